@@ -1,0 +1,33 @@
+# tidecp_folder(NAME USES targets... [TEST_USES targets...])
+#
+# Builds the folder's sources as the library NAME, its *_test.cc files as the program NAME_test,
+# and each *_main.cc as a program named after the file.
+function(tidecp_folder name)
+  cmake_parse_arguments(arg "" "" "USES;TEST_USES" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB mains CONFIGURE_DEPENDS *_main.cc)
+  list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+
+  if(sources)
+    add_library(${name} STATIC ${sources})
+    target_link_libraries(${name} PUBLIC ${arg_USES})
+  else()
+    add_library(${name} INTERFACE)
+    target_link_libraries(${name} INTERFACE ${arg_USES})
+  endif()
+
+  if(tests)
+    add_executable(${name}_test ${tests})
+    target_link_libraries(${name}_test PRIVATE ${name} ${arg_TEST_USES} GTest::gmock
+                                               GTest::gtest_main)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+
+  foreach(main IN LISTS mains)
+    get_filename_component(program ${main} NAME_WE)
+    string(REGEX REPLACE "_main$" "" program ${program})
+    add_executable(${program} ${main})
+    target_link_libraries(${program} PRIVATE ${name})
+  endforeach()
+endfunction()

@@ -1,0 +1,32 @@
+#include "base/bytes.h"
+
+#include <xxhash.h>
+#include <zstd.h>
+
+#include "base/error.h"
+
+namespace tidecp {
+
+uint64_t checksum(BytesView bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+Bytes compress(BytesView bytes) {
+  Bytes out(ZSTD_compressBound(bytes.size()), '\0');
+  const size_t size = ZSTD_compress(out.data(), out.size(), bytes.data(), bytes.size(), 1);
+  check(ZSTD_isError(size) == 0, "zstd compresses into its own bound");
+  out.resize(size);
+  return out;
+}
+
+Bytes decompress(BytesView bytes, size_t limit_bytes) {
+  const auto size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (size > limit_bytes) throw Error(Code::kCorrupt, "not a zstd frame, or one past the limit");
+  Bytes out(size, '\0');
+  if (ZSTD_decompress(out.data(), out.size(), bytes.data(), bytes.size()) != size) {
+    throw Error(Code::kCorrupt, "a damaged zstd frame");
+  }
+  return out;
+}
+
+}  // namespace tidecp

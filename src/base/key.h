@@ -1,0 +1,59 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+namespace tidecp {
+
+// An opaque label in one mode. Only flows/ knows that some are addresses and some are hours.
+struct Key {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  friend auto operator<=>(const Key&, const Key&) = default;
+};
+
+// A bijection on 64 bits in which every input bit affects every output bit.
+constexpr uint64_t mix(uint64_t x) {
+  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
+  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
+  return x ^ (x >> 31);
+}
+
+// Part of the stored formats: positions and batch digests derive from it.
+constexpr uint64_t hash(Key key, uint64_t seed = 0) {
+  return mix(key.low ^ mix(key.high + 0x9e3779b97f4a7c15 * (seed + 1)));
+}
+
+template <class H>
+H AbslHashValue(H state, const Key& key) {
+  return H::combine(std::move(state), key.high, key.low);
+}
+
+// Cells and rows lie on one line of positions, and a tile is a range of that line. The upper half
+// of a cell's position comes from its first mode, so a source's cells are adjacent and lie with its
+// row. The lower half comes from the middle modes, so a cut can fall inside a heavy slice.
+using Position = uint64_t;
+
+inline constexpr Position kSliceMask = 0xffffffff00000000;
+
+constexpr Position row_position(int mode, Key key) { return hash(key, mode) & kSliceMask; }
+
+// `key_of(mode)` gives the cell's key in that mode.
+template <class KeyOf>
+constexpr Position cell_position(int modes, KeyOf key_of) {
+  uint64_t fiber = 0;
+  for (int mode = 1; mode < modes - 1; ++mode) fiber = hash(key_of(mode), fiber);
+  return row_position(0, key_of(0)) | (fiber & ~kSliceMask);
+}
+
+// Positions from `first` to `last`, both included.
+struct Range {
+  Position first = 0;
+  Position last = ~Position{0};
+
+  bool contains(Position position) const { return first <= position && position <= last; }
+  friend auto operator<=>(const Range&, const Range&) = default;
+};
+
+}  // namespace tidecp

@@ -1,0 +1,85 @@
+#include "base/parallel.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <exception>
+#include <memory>
+#include <mutex>
+
+namespace tidecp {
+namespace {
+
+constexpr int kBackgroundNice = 5;
+
+std::atomic<int> threads = 1;
+thread_local bool in_background = false;
+thread_local bool in_loop = false;
+
+// Helpers that start after the last item was taken find nothing to do, so only `Loop` itself has
+// to outlive the call.
+struct Loop {
+  Loop(size_t items, absl::FunctionRef<void(size_t, int)> body) : items(items), body(body) {}
+
+  void work(int slot) {
+    in_loop = true;
+    for (size_t item = next++; item < items; item = next++) {
+      try {
+        body(item, slot);
+      } catch (...) {
+        std::call_once(failed, [this] { failure = std::current_exception(); });
+      }
+      if (++done == items) done.notify_one();
+    }
+    in_loop = false;
+  }
+
+  const size_t items;
+  const absl::FunctionRef<void(size_t, int)> body;
+  std::atomic<size_t> next = 0;
+  std::atomic<size_t> done = 0;
+  std::once_flag failed;
+  std::exception_ptr failure;
+};
+
+boost::asio::thread_pool& pool() {
+  if (in_background) {
+    static auto* background = new boost::asio::thread_pool(threads - 1);
+    return *background;
+  }
+  static auto* foreground = new boost::asio::thread_pool(threads - 1);
+  return *foreground;
+}
+
+}  // namespace
+
+void set_thread_count(int count) { threads = std::max(count, 1); }
+
+int thread_count() { return threads; }
+
+void enter_background() {
+  if (!std::exchange(in_background, true)) setpriority(PRIO_PROCESS, gettid(), kBackgroundNice);
+}
+
+void parallel_for(size_t items, absl::FunctionRef<void(size_t, int)> body) {
+  const int slots = in_loop ? 1 : static_cast<int>(std::min<size_t>(threads, items));
+  if (slots <= 1) {
+    for (size_t item = 0; item < items; ++item) body(item, 0);
+    return;
+  }
+  const auto loop = std::make_shared<Loop>(items, body);
+  for (int slot = 1; slot < slots; ++slot) {
+    boost::asio::post(pool(), [loop, slot, background = in_background] {
+      if (background) enter_background();
+      loop->work(slot);
+    });
+  }
+  loop->work(0);
+  for (size_t done = loop->done; done < items; done = loop->done) loop->done.wait(done);
+  if (loop->failure) std::rethrow_exception(loop->failure);
+}
+
+}  // namespace tidecp

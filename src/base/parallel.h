@@ -1,0 +1,22 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+
+namespace tidecp {
+
+// Sets how many threads a parallel loop uses. Call it before the first loop; the default is 1.
+void set_thread_count(int threads);
+int thread_count();
+
+// Makes the calling thread, and the loops that it starts, yield the processor to the rest of the
+// process. It cannot be undone, so give such work a thread of its own.
+void enter_background();
+
+// Calls body(item, slot) for every item below `items`, and returns when all are done. Calls that
+// run at the same time have different slots, all below thread_count(). Which slot gets which item
+// varies from run to run. An exception is rethrown here. A nested loop runs serially, in slot 0.
+void parallel_for(size_t items, absl::FunctionRef<void(size_t item, int slot)> body);
+
+}  // namespace tidecp

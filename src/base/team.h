@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+#include "base/wire.h"
+
+namespace tidecp {
+
+// The nodes that run one computation in step. Every member makes the same calls in the same order.
+// Calls block, and throw kUnavailable once the computation is abandoned. One thread per member.
+class Team {
+ public:
+  using Merge = absl::FunctionRef<Bytes(Bytes earlier, Bytes later)>;
+
+  virtual ~Team() = default;
+
+  // In ascending order. A member's place in this list is its seat, and seat 0 is the root.
+  virtual const std::vector<NodeId>& members() const = 0;
+  virtual size_t seat() const = 0;
+
+  // Sends outgoing[s] to seat s, and returns what each seat sent here. Empty parts cost nothing.
+  virtual std::vector<Bytes> exchange(std::vector<Bytes> outgoing) = 0;
+
+  // Merges all members' values in a fixed order. Only the root's result means anything.
+  virtual Bytes reduce(Bytes mine, Merge merge) = 0;
+
+  // Returns the root's value on every member.
+  virtual Bytes broadcast(Bytes value) = 0;
+
+  size_t size() const { return members().size(); }
+  bool is_root() const { return seat() == 0; }
+  size_t seat_of(NodeId member) const;
+
+  // Replaces `values` by their sums over all members: the same bits on each.
+  void sum(std::span<double> values);
+
+  // The root's `value`. Any branch that depends on floating-point results must go through here,
+  // because processors may round differently.
+  template <class T>
+  T agree(const T& value) {
+    return wire::decode<T>(broadcast(is_root() ? wire::encode(value) : Bytes()));
+  }
+
+  // Every member's value by seat, on the root. The others get an empty list.
+  template <class T>
+  std::vector<T> gather(const T& mine) {
+    const Bytes all = reduce(wire::encode(std::pair(seat(), mine)),
+                             [](Bytes earlier, Bytes later) { return std::move(earlier) + later; });
+    if (!is_root()) return {};
+    std::vector<T> values(size());
+    for (wire::Reader reader(all); !reader.rest().empty();) {
+      auto [from, value] = reader.get<std::pair<size_t, T>>();
+      values.at(from) = std::move(value);
+    }
+    return values;
+  }
+};
+
+// A team of one.
+class SoloTeam final : public Team {
+ public:
+  explicit SoloTeam(NodeId self = 0) : members_{self} {}
+
+  const std::vector<NodeId>& members() const override { return members_; }
+  size_t seat() const override { return 0; }
+  std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override { return outgoing; }
+  Bytes reduce(Bytes mine, Merge /*merge*/) override { return mine; }
+  Bytes broadcast(Bytes value) override { return value; }
+
+ private:
+  std::vector<NodeId> members_;
+};
+
+}  // namespace tidecp

@@ -1,0 +1,48 @@
+#include "base/wire.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/key.h"
+
+namespace tidecp {
+namespace {
+
+struct Nothing {
+  bool operator==(const Nothing&) const = default;
+};
+
+struct Sample {
+  int64_t negative;
+  Code code;
+  std::optional<Key> key;
+  std::map<std::string, std::vector<float>> rows;
+  std::variant<Nothing, Duration> choice;
+  std::array<uint32_t, 2> pair;
+  std::vector<bool> flags;
+  bool operator==(const Sample&) const = default;
+};
+
+const Sample& sample() {
+  static const Sample value{-5,  Code::kGone, Key{1, ~0ULL}, {{"a", {1.5F, -2}}, {"", {}}},
+                            3ms, {7, 300},    {true, false}};
+  return value;
+}
+
+TEST(Wire, RoundTrips) { EXPECT_EQ(wire::decode<Sample>(wire::encode(sample())), sample()); }
+
+TEST(Wire, RefusesEveryTruncationAndTrailingBytes) {
+  const Bytes bytes = wire::encode(sample());
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THROW(wire::decode<Sample>(bytes.substr(0, size)), Error);
+  }
+  EXPECT_THROW(wire::decode<Sample>(bytes + "x"), Error);
+}
+
+TEST(Wire, RefusesAHugeSizeBeforeAllocating) {
+  EXPECT_THROW(wire::decode<std::vector<double>>(wire::encode(uint64_t{1} << 60)), Error);
+}
+
+}  // namespace
+}  // namespace tidecp

@@ -1,0 +1,145 @@
+#pragma once
+
+// Everything that a node takes from the outside world, so that the same code runs on a real machine
+// and in the simulation.
+//
+// A node is a set of tasks that share one lock. A task holds that lock except while it waits, uses
+// the disk, or is inside unlocked(). So protocol code is plain sequential code, and shared state
+// can change only across those calls.
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+
+namespace tidecp {
+
+// Thrown out of a waiting call when a simulated node is stopped. Never catch it.
+struct Stopped {};
+
+// A condition variable on the node's lock.
+class Signal {
+ public:
+  virtual ~Signal() = default;
+
+  virtual void notify() = 0;
+
+  // Returns true when notified, which may be spurious, and false at the deadline.
+  virtual bool wait(Time deadline) = 0;
+
+  // Waits until `ready()` or the deadline, and returns `ready()`.
+  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
+    while (!ready()) {
+      if (!wait(deadline)) return ready();
+    }
+    return true;
+  }
+};
+
+inline constexpr Time kNever = Time::max();
+
+// Each lane is its own connection, so that bulk data never delays a vote or a round.
+enum class Lane : uint8_t { kControl, kRound, kBulk };
+inline constexpr size_t kLanes = 3;
+inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
+
+// Messages arrive whole and at most once, and in order within a lane, but any may be lost.
+class Network {
+ public:
+  // Runs under the lock, and must not wait.
+  using Receiver = std::function<void(NodeId from, Lane lane, Bytes message)>;
+
+  virtual ~Network() = default;
+
+  virtual void set_receiver(Receiver receiver) = 0;
+
+  // "host:port". A peer that calls in also tells its own address.
+  virtual void set_address(NodeId peer, const std::string& address) = 0;
+
+  // Never waits. A message to this node itself is delivered later, like any other.
+  virtual void send(NodeId to, Lane lane, Bytes message) = 0;
+
+  // Bytes that were handed to send() and have not left yet. Bulk senders pace themselves by it.
+  virtual size_t queued_bytes(NodeId to, Lane lane) const = 0;
+
+  virtual uint64_t sent_bytes(Lane lane) const = 0;
+  virtual uint64_t received_bytes(Lane lane) const = 0;
+};
+
+// Calls release the lock, and throw kFull or kIo. A failed sync never returns: it stops the node.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual uint64_t size() = 0;
+  virtual Bytes read(uint64_t offset, size_t size) = 0;  // Short at the end of the file.
+  virtual void write(uint64_t offset, BytesView bytes) = 0;
+  virtual void truncate(uint64_t size) = 0;
+  virtual void reserve(uint64_t size) = 0;  // Writes below `size` will find room. Keeps size().
+  virtual void sync() = 0;
+};
+
+// The node's one flat folder. A create, rename or remove is durable only after sync_names().
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual std::vector<std::string> list() = 0;
+  virtual std::shared_ptr<File> open(const std::string& name) = 0;  // Creates it if missing.
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& name) = 0;
+  virtual void sync_names() = 0;
+  virtual uint64_t free_bytes() = 0;
+};
+
+enum class Priority : uint8_t { kNormal, kBackground };
+
+class Env {
+ public:
+  virtual ~Env() = default;
+
+  virtual Time now() = 0;              // Needs no lock.
+  virtual int64_t wall_seconds() = 0;  // May be wrong. No promise may depend on it.
+  virtual uint64_t random() = 0;
+  virtual uint64_t memory_bytes() = 0;  // What this node's process holds.
+
+  // Starts a task, which begins with the lock. An exception that leaves it stops the node.
+  virtual void spawn(std::function<void()> task, Priority priority = Priority::kNormal) = 0;
+  virtual std::unique_ptr<Signal> make_signal() = 0;
+
+  // Runs `body` without or with the lock, whether or not the caller holds it. Threads that are not
+  // tasks, such as the HTTP server's, enter the node through locked(), and may wait inside it.
+  virtual void unlocked(absl::FunctionRef<void()> body) = 0;
+  virtual void locked(absl::FunctionRef<void()> body) = 0;
+
+  // Stops the node at once, as a crash would.
+  [[noreturn]] virtual void die(std::string_view cause) = 0;
+
+  virtual Network& network() = 0;
+  virtual Disk& disk() = 0;
+
+  void sleep(Duration duration) {
+    make_signal()->wait_until(now() + duration, [] { return false; });
+  }
+};
+
+// unlocked() and locked() for a body that returns a value.
+template <class Body>
+auto unlocked(Env& env, Body body) {
+  std::optional<decltype(body())> result;
+  env.unlocked([&] { result.emplace(body()); });
+  return *std::move(result);
+}
+
+template <class Body>
+auto locked(Env& env, Body body) {
+  std::optional<decltype(body())> result;
+  env.locked([&] { result.emplace(body()); });
+  return *std::move(result);
+}
+
+}  // namespace tidecp

@@ -1,0 +1,148 @@
+#pragma once
+
+// Typed messages and calls between nodes. Use everything here under the node's lock.
+//
+// A message is an aggregate with `static constexpr MessageKind kKind` and `static constexpr Lane
+// kLane`. A request also names its `Reply` type, which comes back on the same lane.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "base/wire.h"
+#include "env/env.h"
+
+namespace tidecp::net {
+
+// 0 and 1 are replies. Each folder numbers its own from its base: net 8, control 16, log 32,
+// versions 48, node 64.
+using MessageKind = uint32_t;
+
+class Rpc {
+ public:
+  Rpc(Env& env, NodeId self);
+
+  Env& env() const { return env_; }
+  NodeId self() const { return self_; }
+
+  // `handler(from, message)` must not wait.
+  template <class Message, class Handler>
+  void on(Handler handler) {
+    add_handler(Message::kKind, [handler](NodeId from, Lane, wire::Reader& body) mutable {
+      handler(from, wire::decode<Message>(body.rest()));
+    });
+  }
+
+  // `handler(from, request)` returns the reply. It runs as its own task, so it may wait, and an
+  // Error that it throws reaches the caller.
+  template <class Request, class Handler>
+  void serve(Handler handler) {
+    add_service(Request::kKind, [handler](NodeId from, BytesView request) {
+      return wire::encode<typename Request::Reply>(handler(from, wire::decode<Request>(request)));
+    });
+  }
+
+  template <class Message>
+  void send(NodeId to, const Message& message) {
+    wire::Writer writer;
+    writer.put(Message::kKind);
+    writer.put(message);
+    env_.network().send(to, Message::kLane, writer.take());
+  }
+
+  // Throws what the handler threw, or kUnavailable after `timeout`.
+  template <class Request>
+  typename Request::Reply call(NodeId to, const Request& request, Duration timeout);
+
+  // When the last message from `peer` arrived, or the zero time if none has.
+  Time last_heard(NodeId peer) const { return peer < heard_.size() ? heard_[peer] : Time(); }
+
+ private:
+  template <class Request>
+  friend class Calls;
+
+  using RawHandler = std::function<void(NodeId from, Lane lane, wire::Reader& body)>;
+  using RawService = std::function<Bytes(NodeId from, BytesView request)>;
+  using Outcome = std::variant<Bytes, Error>;
+
+  void add_handler(MessageKind kind, RawHandler handler);
+  void add_service(MessageKind kind, RawService service);
+  void answer(NodeId to, Lane lane, uint64_t call, const RawService& service, BytesView request);
+  void receive(NodeId from, Lane lane, BytesView message);
+
+  Env& env_;
+  const NodeId self_;
+  uint64_t next_call_;
+  std::vector<Time> heard_;
+  absl::flat_hash_map<MessageKind, RawHandler> handlers_;
+  absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
+};
+
+// Several requests in flight at once. Replies that come after its destruction are dropped.
+template <class Request>
+class Calls {
+ public:
+  using Reply = typename Request::Reply;
+
+  struct Answer {
+    NodeId from;
+    size_t call;  // How many calls were added before this one.
+    std::optional<Reply> reply;
+    std::optional<Error> error;  // Set if `reply` is not.
+  };
+
+  explicit Calls(Rpc& rpc) : rpc_(rpc), arrived_(rpc.env().make_signal()) {}
+  Calls(const Calls&) = delete;
+  ~Calls() {
+    for (const uint64_t id : ids_) rpc_.waiting_.erase(id);
+  }
+
+  void add(NodeId to, const Request& request) {
+    const uint64_t id = rpc_.next_call_++;
+    rpc_.waiting_[id] = [this, to, call = ids_.size()](Rpc::Outcome outcome) {
+      if (const auto* error = std::get_if<Error>(&outcome)) {
+        answers_.push_back({to, call, std::nullopt, *error});
+      } else {
+        answers_.push_back({to, call, wire::decode<Reply>(std::get<Bytes>(outcome))});
+      }
+      arrived_->notify();
+    };
+    ids_.push_back(id);
+    wire::Writer writer;
+    writer.put(Request::kKind);
+    writer.put(id);
+    writer.put(request);
+    rpc_.env().network().send(to, Request::kLane, writer.take());
+  }
+
+  size_t outstanding() const { return ids_.size() - taken_; }
+
+  // The next answer to arrive. Nothing at the deadline, or when none is outstanding.
+  std::optional<Answer> next(Time deadline) {
+    if (outstanding() == 0) return std::nullopt;
+    if (!arrived_->wait_until(deadline, [this] { return !answers_.empty(); })) return std::nullopt;
+    Answer answer = std::move(answers_.front());
+    answers_.pop_front();
+    ++taken_;
+    return answer;
+  }
+
+ private:
+  Rpc& rpc_;
+  std::unique_ptr<Signal> arrived_;
+  std::vector<uint64_t> ids_;
+  std::deque<Answer> answers_;
+  size_t taken_ = 0;
+};
+
+template <class Request>
+typename Request::Reply Rpc::call(NodeId to, const Request& request, Duration timeout) {
+  Calls<Request> calls(*this);
+  calls.add(to, request);
+  auto answer = calls.next(env_.now() + timeout);
+  if (!answer) throw Error(Code::kUnavailable, "node {} did not answer", to);
+  if (answer->error) throw Error(*answer->error);
+  return *std::move(answer->reply);
+}
+
+}  // namespace tidecp::net
