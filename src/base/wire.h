@@ -145,7 +145,7 @@ class Reader {
     } else {
       T value{};
       boost::pfr::for_each_field(value,
-                                 [this]<class Field>(Field& field) { field = get<Field>(); });
+                                 [this]<class Field>(Field& field) { field = this->get<Field>(); });
       return value;
     }
   }
