@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "control/state_machine.h"
+#include "net/rpc.h"
+
+namespace tidecp::control {
+
+// One node's part in the control log. Use it under the node's lock. It has tasks, so it must live
+// as long as the node, as must `rpc` and `machine`. It keeps the network's addresses current.
+class Consensus {
+ public:
+  // `founders` is the cluster's first configuration, and matters only while the disk holds no later
+  // one. A node that joins later passes none: it waits to be contacted and never founds a cluster.
+  Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders);
+  ~Consensus();
+
+  // Reads the disk and starts the tasks. Call it from a task, once.
+  void start();
+
+  // The leader that this node has heard from lately, perhaps itself.
+  std::optional<NodeId> leader() const;
+
+  // True only once everything from earlier terms is applied here.
+  bool is_leader() const;
+  uint64_t term() const;
+
+  // Whether this boot has stopped abstaining, and has applied all that was committed before it.
+  bool caught_up() const;
+  uint64_t applied_index() const;
+
+  // Commits `record` through the leader, and returns its index once it is applied here. It is never
+  // sent twice. kUnavailable means that the outcome is unknown, and kBusy that it was refused.
+  uint64_t propose(Bytes record, Time deadline);
+
+  // The same, but only while this node leads in `term`.
+  uint64_t propose_as_leader(uint64_t term, Bytes record, Time deadline);
+
+  // Returns once all that was committed before the call is applied here, or throws kUnavailable.
+  void barrier(Time deadline);
+
+  // On the leader: replaces the configuration, and returns once that is applied. Learners and
+  // addresses change freely, but at most one voter comes or goes (kInvalid). A new voter must be a
+  // learner that is caught up, and no other change may be under way (kBusy).
+  void change_members(std::vector<Member> members, Time deadline);
+
+  // On the leader: the time since `node` last answered it, or since the term began.
+  Duration silence(NodeId node) const;
+
+  // On the leader: whether the latest boot of `node` that it knows of has stopped abstaining.
+  bool is_caught_up(NodeId node) const;
+
+  // Notified when the leader, the term, caught_up() or applied_index() may have changed.
+  Signal& changed();
+
+ private:
+  class Driver;
+  std::unique_ptr<Driver> driver_;
+};
+
+}  // namespace tidecp::control
