@@ -1,0 +1,204 @@
+#pragma once
+
+// What the HTTP layer needs of a node. Every call is thread-safe, may block, and throws Error.
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/key.h"
+#include "base/types.h"
+#include "flows/schema.h"
+#include "tensor/entries.h"
+#include "tensor/values.h"
+
+namespace tidecp::serve {
+
+// Fixed when the cluster is founded.
+struct Settings {
+  flows::Schema schema;
+  tensor::Values values = tensor::Values::kLog1p;
+  uint32_t rank = 32;
+
+  bool operator==(const Settings&) const = default;
+};
+
+struct Acknowledgement {
+  uint64_t entries = 0;
+  Version version = 0;  // The first version that covers the batch.
+};
+
+// Per producer, ascending inclusive ranges of seq.
+using Coverage = std::map<std::string, std::vector<std::pair<uint64_t, uint64_t>>>;
+
+struct Component {
+  uint64_t id = 0;
+  double weight = 0;
+  Version born = 0;
+};
+
+struct Retired {
+  uint64_t id = 0;
+  Version born = 0;
+  Version retired = 0;  // The first version without it.
+};
+
+// The same on every node.
+struct VersionInfo {
+  Version version = 0;
+  std::vector<Component> components;
+  std::vector<Retired> retired;  // The most recent few hundred, oldest first.
+  Coverage covers;
+  uint64_t nonzeros = 0;
+  uint64_t cell_digest = 0;  // Of the stored cells, as tensor::Entries::digest() defines it.
+  double fit = 0;
+  bool fit_is_exact = false;
+  std::optional<Key> window_start;  // With retention, the oldest time label that is kept.
+};
+
+struct Staleness {
+  double seconds = 0;
+  uint64_t batches_behind = 0;
+  double age_seconds = 0;   // Since this node learnt of the version.
+  bool confirmed = true;    // False if the node could not confirm that it is current.
+  bool refreshing = false;  // The gate is closed, so the next version waits for a refresh.
+  bool recovering = false;  // Lost tiles are being rebuilt.
+  std::string refusing;     // Why ingest is being refused, or empty.
+};
+
+struct Loading {
+  Key key;
+  float value = 0;
+};
+
+// Per mode, a component's strongest labels by magnitude, strongest first.
+using Profile = std::vector<std::vector<Loading>>;
+
+struct Cell {
+  std::vector<Key> keys;
+  double count = 0;
+};
+
+// One published version. Columns have unit norm, and are in the order of info().components.
+class View {
+ public:
+  virtual ~View() = default;
+
+  virtual const VersionInfo& info() const = 0;
+  virtual Staleness staleness() const = 0;  // As of this call.
+
+  // Nothing for a label that the version has not seen.
+  virtual std::optional<std::vector<float>> row(int mode, Key key) const = 0;
+
+  // Fetches the whole factor first, so it throws before the first call or not at all. Then calls
+  // `begin` with the number of rows, and `visit` for each row in key order.
+  virtual void factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
+                      absl::FunctionRef<void(Key, std::span<const float>)> visit) const = 0;
+
+  virtual Profile top(size_t column, size_t k) const = 0;  // k is at most 1,000.
+  virtual std::vector<Profile> top_of_all(size_t k) const = 0;
+
+  // The largest stored cells whose label in each mode is in among[mode]. An empty list allows any
+  // label, except in mode 0. Cells are read as they are now, which may be after this version.
+  virtual std::vector<Cell> cells(const std::vector<std::vector<Key>>& among,
+                                  size_t limit) const = 0;
+};
+
+struct Query {
+  std::optional<Version> version;  // Latest if unset.
+  bool allow_stale = false;
+  Version min_version = 0;
+};
+
+// Counters run from the node's start.
+struct NodeMetrics {
+  uint64_t nonzeros = 0;
+  uint64_t tiles = 0;
+  uint64_t entries_applied = 0;  // Entries that arrived at this node's tiles.
+  uint64_t rounds = 0;
+  uint64_t refreshes = 0;
+  uint64_t checkpoints = 0;
+  uint64_t batches_refused = 0;
+  uint64_t moved_bytes = 0;  // Tiles sent away by rebalancing.
+  uint64_t cell_bytes = 0;
+  uint64_t row_bytes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t control_bytes_sent = 0;  // These three add up to peer_bytes_sent.
+  uint64_t round_bytes_sent = 0;
+  uint64_t bulk_bytes_sent = 0;
+  uint64_t round_bytes_received = 0;
+  double cpu_seconds = 0;
+  double background_cpu_seconds = 0;  // Refreshes, checkpoints and exports.
+  double round_seconds = 0;
+  double refresh_seconds = 0;
+};
+
+struct NodeStatus {
+  NodeId id = 0;
+  std::string url;
+  std::string address;  // For peers.
+  bool up = false;
+  std::string state;  // "up", "down", "joining", "repairing", "slow" or "leaving".
+  NodeMetrics metrics;
+};
+
+struct ClusterStatus {
+  Settings settings;
+  std::optional<NodeId> leader;
+  Version version = 0;
+  std::string refusing;  // Why ingest is being refused, or empty.
+  std::vector<NodeStatus> nodes;
+};
+
+struct Verification {
+  Version version = 0;
+  double reported_fit = 0;
+  double exact_fit = 0;
+  double continued_fit = 0;  // ALS continued from the version's factors.
+  double random_fit = 0;     // The best of five random starts.
+  double seeded_fit = 0;
+};
+
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Throws kUnavailable until the node knows them.
+  virtual Settings settings() = 0;
+
+  // Returns once the batch is admitted. Throws kConflict, kBusy or kUnavailable.
+  virtual Acknowledgement put(const std::string& producer, uint64_t seq,
+                              tensor::Entries entries) = 0;
+
+  // The admitted batches of one producer, including those that no version covers yet.
+  virtual Coverage admitted(const std::string& producer) = 0;
+
+  // Throws kNotFound, kGone or kUnavailable. A view stays usable for at least 10 s.
+  virtual std::shared_ptr<const View> view(const Query& query) = 0;
+
+  // The latest version. Throws kBusy if too many are pinned.
+  virtual std::shared_ptr<const View> pin(Duration duration) = 0;
+
+  virtual ClusterStatus cluster() = 0;  // Answers without a leader too.
+  virtual NodeMetrics metrics() = 0;    // This node's.
+  virtual bool is_ready() = 0;          // Caught up, and able to take batches.
+
+  // Refits the latest version's cells in the background. May take as long as many refreshes.
+  virtual Verification verify(uint64_t seed) = 0;
+
+  // Returns the id that the node at this peer address must start with. It begins to vote once the
+  // log is safe under the larger membership. With `replaces`, it takes over that node's id.
+  virtual NodeId add_node(const std::string& address, std::optional<NodeId> replaces) = 0;
+
+  // Starts the removal. The node leaves cluster() once it is safe to stop.
+  virtual void remove_node(NodeId id) = 0;
+};
+
+}  // namespace tidecp::serve
