@@ -1,0 +1,26 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "client/cluster.h"
+
+namespace tidecp::cli {
+
+// The flags of every command that talks to a cluster.
+struct ClientOptions {
+  std::vector<std::string> urls;
+  std::string token_file;
+  std::string ca_file;
+
+  // Adds --url (repeated, or split by commas), --token-file and --ca-file, and returns the first,
+  // for the caller to require. These options must outlive the parsing.
+  CLI::Option* add_to(CLI::App& command);
+
+  // The token is the file's, or else that of the environment's TIDECP_TOKEN.
+  client::Credentials credentials() const;
+  client::Cluster cluster() const { return {urls, credentials()}; }
+};
+
+}  // namespace tidecp::cli

@@ -1,0 +1,2 @@
+find_package(OpenSSL REQUIRED)
+tidecp_folder(client USES flows Boost::json Boost::url OpenSSL::SSL)

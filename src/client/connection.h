@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <boost/json/value.hpp>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace tidecp::client {
+
+struct Credentials {
+  std::string token;    // Sent as a bearer token, unless empty.
+  std::string ca_file;  // The authority that https:// nodes must be signed by; else the system's.
+};
+
+struct Response {
+  int status = 0;
+  std::map<std::string, std::string> headers;  // By lower-case name.
+  Bytes body;
+
+  // Throws kCorrupt if the body is not JSON.
+  boost::json::value json() const;
+
+  // Throws the Error that the status stands for, with the server's words, unless it is 2xx.
+  void require_success() const;
+};
+
+// A blocking HTTP or HTTPS client of one node. It connects when first needed and stays connected.
+// Calls throw kUnavailable if the node cannot be reached or is silent for `timeout`; any status
+// is a Response. Requests must be safe to repeat. One thread at a time.
+class Connection {
+ public:
+  // Throws kInvalid unless `url` is like http://host:port or https://host:port.
+  Connection(std::string url, const Credentials& credentials, Duration timeout = 30s);
+  Connection(Connection&&) noexcept;
+  Connection& operator=(Connection&&) noexcept;
+  ~Connection();
+
+  const std::string& url() const;
+
+  // `target` is a path and query, already percent-encoded.
+  Response get(std::string_view target);
+  Response post(std::string_view target, std::string_view content_type = {}, BytesView body = {});
+  Response put(std::string_view target, std::string_view content_type, BytesView body);
+  Response request(std::string_view method, std::string_view target,
+                   std::string_view content_type = {}, BytesView body = {});
+
+  // A GET that hands a 2xx body to `sink` piece by piece, in place of keeping it.
+  Response download(std::string_view target, absl::FunctionRef<void(BytesView)> sink);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// Escapes text for use as one segment of a path, or as a value in a query.
+std::string percent_encode(std::string_view text);
+
+}  // namespace tidecp::client

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/key.h"
+
+namespace tidecp::flows {
+
+// A host's key is its IPv6 address as a big-endian number. IPv4 hosts are ::ffff:a.b.c.d.
+constexpr Key ipv4(uint32_t address) { return {0, 0xffff00000000 | address}; }
+constexpr bool is_ipv4(Key key) { return key.high == 0 && key.low >> 32 == 0xffff; }
+
+std::optional<Key> parse_address(std::string_view text);
+
+// The canonical text of RFC 5952, except that an IPv4-mapped address prints as IPv4.
+void append_address(std::string& out, Key key);
+std::string format_address(Key key);
+
+}  // namespace tidecp::flows

@@ -1,0 +1,34 @@
+#pragma once
+
+// The bodies of PUT /v1/batches, as docs/batches.md describes them.
+
+#include <string_view>
+
+#include "base/types.h"
+#include "flows/schema.h"
+#include "tensor/entries.h"
+
+namespace tidecp::flows {
+
+inline constexpr std::string_view kCsvType = "text/csv";
+inline constexpr std::string_view kBinaryType = "application/x-tidecp-batch";
+
+inline constexpr size_t kMaxBatchEntries = 1'000'000;
+inline constexpr double kMaxCount = 1e15;
+
+// Decodes a body of either form, which its first bytes tell apart unless `content_type` names the
+// binary one. Times are binned. Throws kInvalid, naming the line or entry and the cause.
+tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
+                             std::string_view content_type, BytesView body);
+
+tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body);
+tensor::Entries decode_binary(const Schema& schema, tensor::Values values, BytesView body);
+
+// The time mode of flows may hold any second: the receiver bins it.
+Bytes encode_csv(const Schema& schema, const tensor::Entries& entries, bool with_header = true);
+Bytes encode_binary(const Schema& schema, const tensor::Entries& entries);
+
+// Why a batch may not hold this count, or nothing if it may.
+std::string_view count_fault(const Schema& schema, tensor::Values values, double count);
+
+}  // namespace tidecp::flows

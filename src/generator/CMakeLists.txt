@@ -1,0 +1,1 @@
+tidecp_folder(generator USES flows Boost::json)
