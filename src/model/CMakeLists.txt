@@ -1,0 +1,1 @@
+tidecp_folder(model USES base tensor partition)

@@ -1,0 +1,44 @@
+#pragma once
+
+// The sparse form of a row: a bit mask of its nonzero components, then those floats. Most host rows
+// are zero in most components. Every bit pattern comes back as it went in, -0 included.
+
+#include <bit>
+#include <span>
+
+#include "base/wire.h"
+#include "tensor/matrix.h"
+
+namespace tidecp::model {
+
+using Word = uint32_t;
+
+// A challenger is wider than the rank until it is pruned.
+inline constexpr size_t kMaxWidth = 2 * kMaxRank;
+
+constexpr size_t mask_words(size_t width) { return (width + 31) / 32; }
+
+inline size_t packed_words(const Word* packed, size_t width) {
+  size_t words = mask_words(width);
+  for (size_t i = 0; i < mask_words(width); ++i) words += std::popcount(packed[i]);
+  return words;
+}
+
+// `out` needs room for a dense row and its mask. Returns the words used.
+size_t pack_row(const float* row, size_t width, Word* out);
+
+// Sets all `width` floats of `row`.
+void unpack_row(const Word* packed, size_t width, float* row);
+
+// Copies one row from untrusted bytes to `out`, which needs room as in pack_row().
+size_t read_packed_row(wire::Reader& reader, size_t width, Word* out);
+
+// One row on the wire. Its width is not sent.
+void write_row(wire::Writer& writer, const float* row, size_t width);
+void read_row(wire::Reader& reader, float* row, size_t width);
+
+// The named rows of a matrix, in that order. Neither their number nor the width is sent.
+void write_rows(wire::Writer& writer, const tensor::Matrix& matrix, std::span<const uint32_t> rows);
+void read_rows(wire::Reader& reader, tensor::Matrix& matrix, std::span<const uint32_t> rows);
+
+}  // namespace tidecp::model

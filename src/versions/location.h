@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+#include "partition/placement.h"
+
+namespace tidecp::versions {
+
+// Where a version's rows are: each with the owner of its position, and with that owner's backup.
+struct Location {
+  Version version = 0;
+  uint64_t attempt = 0;
+  std::shared_ptr<const partition::Placement> placement;
+  std::shared_ptr<const std::vector<NodeId>> workers;  // Ascending. Each staged its rows.
+
+  // The next worker in the ring. A worker that is alone has none.
+  std::optional<NodeId> backup_of(NodeId owner) const {
+    const auto next = std::ranges::upper_bound(*workers, owner);
+    const NodeId backup = next == workers->end() ? workers->front() : *next;
+    return backup == owner ? std::nullopt : std::optional(backup);
+  }
+};
+
+}  // namespace tidecp::versions
