@@ -1,0 +1,67 @@
+#pragma once
+
+// Decides where tiles are cut and who owns them. These are pure functions, and `loads` always has
+// one entry for each tile of `placement`.
+
+#include <span>
+#include <vector>
+
+#include "partition/placement.h"
+
+namespace tidecp::partition {
+
+enum class Strategy : uint8_t {
+  kNaive,         // Equal ranges. Never splits, and moves only the tiles of nodes that have left.
+  kGreedyTarget,  // Walks the tiles in order, and fills one node after another to the mean.
+  kMaxMinFit,     // Gives the largest tile first, each to the lightest node.
+};
+
+struct Load {
+  double stored = 0;    // Cells.
+  double arriving = 0;  // Entries, as a count that decays.
+};
+
+struct TileLoad {
+  uint64_t stored = 0;
+  double arriving = 0;
+  std::vector<Position> cuts;  // Where the owner would split it, if it wants to.
+};
+
+using Edits = std::vector<Placement::Edit>;
+
+// The most that one tile should carry.
+using Limits = Load;
+Limits limits(Load total, size_t workers, Strategy strategy);
+
+struct Split {
+  size_t pieces = 1;
+  bool by_arriving = false;  // Sample the positions of recent entries, not those of stored cells.
+
+  explicit operator bool() const { return pieces > 1; }
+};
+Split wants_split(const TileLoad& load, const Limits& limits);
+
+// Ascending cuts that part a sample of one tile's positions evenly. A cut falls inside a slice only
+// if that slice is heavy. There may be fewer cuts than asked for, since one position is never
+// split.
+std::vector<Position> choose_cuts(std::vector<Position> sample, size_t pieces);
+
+// Makes the cuts that owners asked for, and joins cold neighbours of one owner. No cell moves.
+Edits reshape(const Placement& placement, std::span<const TileLoad> loads, const Limits& limits);
+
+// Spreads the `lost` tiles over `workers`, so that many rebuild them at once. No other tile moves.
+// `loads` may be empty if they are not known.
+Edits assign_lost(const Placement& placement, std::span<const TileLoad> loads,
+                  std::span<const size_t> lost, std::span<const NodeId> workers, Strategy strategy);
+
+// Whether the workers' totals are even enough to leave alone. rebalance() aims well below this
+// mark, and differences that chance explains do not count.
+bool is_balanced(std::span<const Load> totals);
+
+// One step towards balance, which also drains owners that are not in `workers`. It ignores cuts. A
+// node sends and receives at most `budget_cells` each, or one tile. Repeat until it returns
+// nothing.
+Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
+                std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells);
+
+}  // namespace tidecp::partition
