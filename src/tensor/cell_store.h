@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "tensor/cells.h"
+#include "tensor/entries.h"
+#include "tensor/tile.h"
+
+namespace tidecp::tensor {
+
+// The cells of one node's tiles. It is a value: a copy is a cheap snapshot, which another thread
+// may read while the original changes, and which may itself be changed, as after a rollback.
+// Methods that take long run on all threads.
+class CellStore {
+ public:
+  // The cells of an encoded tile whose positions lie in `keep`.
+  struct Part {
+    Range keep;
+    BytesView encoded;
+  };
+
+  struct Found {
+    std::vector<Key> keys;
+    double count = 0;
+
+    bool operator==(const Found&) const = default;
+  };
+
+  // Starts with one tile, which covers all positions.
+  CellStore(int modes, Values values);
+
+  int modes() const { return static_cast<int>(dictionaries_.size()); }
+  Values values() const { return values_; }
+
+  // Adds the entries, and returns what changed, each cell once. Throws kInvalid, with no effect on
+  // the cells, if an entry lies in no tile or has the wrong number of modes.
+  Cells apply(std::span<const Entries> batches);
+  Cells apply(const Entries& batch) { return apply({&batch, 1}); }
+
+  // Merges the runs that most need it, and stops once it has rewritten about `budget_cells`.
+  // Returns how many it rewrote. Call it after each apply(), with some ten times the entries.
+  size_t compact(size_t budget_cells);
+
+  // Holds exactly these tiles from now on, and forgets the cells outside them. The ranges are
+  // ascending and do not overlap. A tile whose range stays the same costs nothing.
+  void recut(std::span<const Range> ranges);
+
+  // Forgets the cells whose key in the last mode is below `first_kept`, and frees their memory.
+  void drop_before(Key first_kept);
+
+  // A tile's cells with their keys, which any node can adopt.
+  Bytes encode(size_t tile) const;
+
+  // Adds the cells of encoded tiles. Throws, with no effect on the cells, kCorrupt for bad bytes,
+  // and kInvalid if a kept cell lies in no tile.
+  void adopt(std::span<const Part> parts);
+
+  // In the order of their ranges.
+  const std::vector<Tile>& tiles() const { return tiles_; }
+
+  // Ascending positions, each to be the first of a new tile, that split a tile into `pieces` of
+  // about equal load. They fall between slices unless a slice is heavy. There may be fewer.
+  std::vector<Position> cuts(size_t tile, size_t pieces, Load load) const;
+
+  Cells cells() const;
+
+  // The `limit` cells with the largest counts, largest first, among those whose key in every mode
+  // is one of wanted[mode]. A list that is empty or missing allows any key; for mode 0 that means
+  // reading every cell.
+  std::vector<Found> find(std::span<const std::vector<Key>> wanted, size_t limit) const;
+
+  int64_t nonzeros() const;
+  double energy() const { return cells().energy(); }
+  size_t bytes() const;  // Of memory, with the dictionaries.
+
+  // While counts are whole, the sum of the digests of all that was applied. It reads every cell.
+  uint64_t digest() const { return cells().digest(); }
+
+  // For each key of the last mode that has any.
+  std::map<Key, int64_t> nonzeros_by_time() const;
+
+ private:
+  std::vector<Labels> labels() const;
+  void shed_dead_labels();
+
+  Values values_;
+  std::vector<std::shared_ptr<Dictionary>> dictionaries_;
+  std::vector<Tile> tiles_;
+};
+
+}  // namespace tidecp::tensor

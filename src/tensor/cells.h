@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/wire.h"
+#include "tensor/block.h"
+#include "tensor/dictionary.h"
+#include "tensor/entries.h"
+#include "tensor/values.h"
+
+namespace tidecp::tensor {
+
+class Run;
+using Runs = std::vector<std::shared_ptr<const Run>>;
+
+// A sparse tensor, or changes to one: the sum of some runs, with the labels that their indexes
+// stand for. It is the input of the kernels. Cheap to copy, and any thread may read a copy.
+//
+// A cell that changed several times may have a *piece* in several runs, and its value is their
+// sum. That is all that linear kernels need. Use merged() to see each cell once.
+class Cells {
+ public:
+  Cells() : Cells(kMinModes, Values::kLog1p) {}
+  Cells(int modes, Values values) : values_(values), labels_(modes) {}
+  // Where runs share a cell, the older comes first.
+  Cells(Values values, std::vector<Labels> labels, Runs runs);
+
+  // The tensor that holds just these entries.
+  static Cells of(const Entries& entries, Values values);
+
+  // The sum of `parts`, oldest first; there must be at least one. Parts from one store share their
+  // runs with the result. Any others, such as those from other nodes, are indexed anew.
+  static Cells concat(std::span<const Cells> parts);
+  void append(const Cells& later);
+
+  int modes() const { return static_cast<int>(labels_.size()); }
+  Values values() const { return values_; }
+  const Runs& runs() const { return runs_; }
+  bool empty() const { return runs_.empty(); }
+
+  // Keys by index, in no particular order. Unless narrowed, it has keys that no cell names.
+  std::span<const Key> labels(int mode) const { return labels_[mode].keys(); }
+
+  // The indexes that some cell names, ascending.
+  std::vector<Index> named(int mode) const;
+
+  size_t pieces() const;     // What a kernel's time follows.
+  int64_t nonzeros() const;  // What these cells add to the number of nonzeros,
+  double energy() const;     // to the squared norm,
+  uint64_t digest() const;   // and to the digest. This one reads every cell.
+
+  // A copy with only the labels that it names: index i of a mode was named(mode)[i]. The cost
+  // follows pieces(), however many labels there were.
+  Cells narrowed() const;
+
+  // One run, in which each cell comes once. It works on one thread.
+  Cells merged() const;
+
+  // The pieces for which keep(block, i) holds, with the same labels. Calls come from all threads.
+  Cells filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) const;
+
+  // About `share` of the cells, each with all of its pieces, merged, with the same labels.
+  Cells sample(double share, uint64_t seed) const;
+
+  // Calls visitor(block, slot) for every block, inside a parallel_for.
+  void visit(absl::FunctionRef<void(const Block& block, int slot)> visitor) const;
+
+  // Each piece with its keys, and its new count less its old.
+  Entries entries() const;
+
+  // Portable: it carries the keys that it names.
+  void write(wire::Writer& writer) const;
+  static Cells read(wire::Reader& reader);
+
+ private:
+  Values values_;
+  std::vector<Labels> labels_;
+  Runs runs_;  // None is empty.
+};
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <initializer_list>
+#include <span>
+#include <vector>
+
+#include "base/key.h"
+#include "base/wire.h"
+
+namespace tidecp::tensor {
+
+// Counts to add to cells, in any order, repeats allowed. It is what the log stores and what is
+// routed between nodes. All columns have the same length, and counts are finite.
+struct Entries {
+  std::vector<std::vector<Key>> keys;  // keys[mode][i]
+  std::vector<double> counts;
+
+  Entries() = default;
+  explicit Entries(int modes) : keys(modes) {}
+
+  int modes() const { return static_cast<int>(keys.size()); }
+  size_t size() const { return counts.size(); }
+  bool empty() const { return counts.empty(); }
+  void reserve(size_t entries);
+
+  // Entries with no modes yet take those of what is first appended.
+  void append(std::span<const Key> cell, double count) {
+    if (keys.empty()) keys.resize(cell.size());
+    check(cell.size() == keys.size(), "a cell has a key for each mode");
+    for (size_t mode = 0; mode < cell.size(); ++mode) keys[mode].push_back(cell[mode]);
+    counts.push_back(count);
+  }
+  void append(std::initializer_list<Key> cell, double count) { append(std::span(cell), count); }
+  void append(const Entries& more);
+
+  Position position(size_t i) const {
+    return cell_position(modes(), [&](int mode) { return keys[mode][i]; });
+  }
+
+  // Deals the entries into `parts` lists, in order. An entry whose part is `parts` or more is
+  // left out.
+  std::vector<Entries> scatter(size_t parts, absl::FunctionRef<size_t(Position)> part_of) const;
+
+  // The sum of cell_digest() over the entries, modulo 2^64. So order does not matter, the digests
+  // of batches add up, and whole counts may be split or summed.
+  uint64_t digest() const;
+
+  void write(wire::Writer& writer) const;
+  static Entries read(wire::Reader& reader);
+
+  bool operator==(const Entries&) const = default;
+};
+
+// Linear in the count while that is a whole number.
+uint64_t cell_digest(std::span<const Key> cell, double count);
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,45 @@
+#pragma once
+
+// The arithmetic of CP. Each kernel runs on all threads, with the widest vector instructions that
+// the processor has. For given inputs, processor and thread count, the result is always the same.
+
+#include <absl/functional/function_ref.h>
+
+#include <Eigen/Core>
+#include <span>
+
+#include "tensor/cells.h"
+#include "tensor/matrix.h"
+
+namespace tidecp::tensor {
+
+// One matrix for each mode, all of one rank, with a row for each of the cells' labels in that mode.
+using Factors = std::span<const Matrix>;
+
+// Sets out(i, r) to the sum, over the cells whose index in `mode` is i, of the cell's value times
+// its rows of the other modes' factors at r. `out` is reshaped to fit. factors[mode] is not read,
+// so it may be empty, or be `out` itself.
+void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out);
+
+// Calls visitor(block, predicted, slot) for every block, inside a parallel_for. predicted[i] is the
+// model's value at cell i, so in merged cells the residual is block.value[i] - predicted[i].
+using PredictionVisitor =
+    absl::FunctionRef<void(const Block& block, std::span<const float> predicted, int slot)>;
+void predict(const Cells& cells, Factors factors, PredictionVisitor visitor);
+
+// For each component, the inner product of the cells with it. Their sum is <X, M>.
+Eigen::VectorXd inner_products(const Cells& cells, Factors factors);
+
+// A'B, for matrices with the same number of rows.
+Eigen::MatrixXd cross(const Matrix& a, const Matrix& b);
+
+// A'A.
+Eigen::MatrixXd gram(const Matrix& a);
+
+// out = A B, reshaped to fit. With B an inverse, this solves every row. `out` may be `a`.
+void multiply(const Matrix& a, const Eigen::MatrixXd& b, Matrix& out);
+
+// out += A B. `out` may be `a`.
+void multiply_add(const Matrix& a, const Eigen::MatrixXd& b, Matrix& out);
+
+}  // namespace tidecp::tensor
