@@ -1,0 +1,75 @@
+#pragma once
+
+// Teams of nodes over the network.
+
+#include "base/team.h"
+#include "net/rpc.h"
+
+namespace tidecp::net {
+
+struct TeamOptions {
+  // A member that is waited for, and answers no ping for this long, is suspected.
+  Duration silence = 3s;
+  // Teams of this size or more exchange small parts in two hops on a grid.
+  size_t grid_members = 64;
+  // A bound on what is kept for teams that this node has not joined yet.
+  size_t early_bytes = size_t{1} << 30;
+};
+
+class Mailbox;
+class PostOffice;
+
+// One member's end of a team. The Team calls come from one task, with or without the lock; they
+// take it when they need it. They never time out on a slow member. Once one has thrown, or the
+// team is destroyed, the members that wait for this one throw too.
+class PeerTeam final : public Team {
+ public:
+  PeerTeam(std::unique_ptr<Mailbox> mailbox, size_t grid_members);
+  ~PeerTeam() override;
+
+  const std::vector<NodeId>& members() const override;
+  size_t seat() const override;
+  std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override;
+  Bytes reduce(Bytes mine, Merge merge) override;
+  Bytes broadcast(Bytes value) override;
+
+  // Any task may use the rest, under the lock.
+
+  // Makes the current call and all later ones throw kUnavailable.
+  void abandon();
+  bool abandoned() const;
+
+  // The member whose silence ended the team. None if a message was lost, or a member gave up.
+  std::optional<NodeId> suspect() const;
+
+  // The time that calls have spent waiting for other members. The slowest member waits least.
+  Duration waited() const;
+
+ private:
+  std::vector<Bytes> exchange_directly(std::vector<Bytes> outgoing);
+  std::vector<Bytes> exchange_on_grid(std::vector<Bytes> outgoing);
+
+  std::unique_ptr<Mailbox> mailbox_;
+  const size_t grid_members_;
+};
+
+// A node has one, which outlives its teams. Use it under the lock.
+class Teams {
+ public:
+  explicit Teams(Rpc& rpc, TeamOptions options = {});
+  ~Teams();
+
+  // Every member gives the same arguments, and joins each (attempt, job) at most once. `members`
+  // ascend and include this node. A team of a dropped attempt starts out abandoned.
+  std::unique_ptr<PeerTeam> join(uint64_t attempt, uint32_t job, std::vector<NodeId> members,
+                                 Lane lane);
+
+  // Abandons the teams of earlier attempts, and frees their messages.
+  void drop_before(uint64_t attempt);
+
+ private:
+  const TeamOptions options_;
+  std::unique_ptr<PostOffice> office_;
+};
+
+}  // namespace tidecp::net

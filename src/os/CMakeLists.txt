@@ -1,0 +1,2 @@
+find_package(OpenSSL REQUIRED)
+tidecp_folder(os USES env OpenSSL::SSL)
