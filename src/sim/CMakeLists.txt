@@ -1,0 +1,1 @@
+tidecp_folder(sim USES env Boost::context)

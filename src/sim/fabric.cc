@@ -1,0 +1,132 @@
+#include "sim/fabric.h"
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace tidecp::sim {
+
+void Port::send(NodeId to, Lane lane, Bytes message) {
+  check(message.size() <= kMaxMessageBytes, "a message is within the limit");
+  sent_[size_t(lane)] += message.size();
+  fabric_.send(*this, to, lane, std::move(message));
+}
+
+size_t Port::queued_bytes(NodeId to, Lane lane) const {
+  const auto link = fabric_.links_.find(Fabric::link_key(self_, to, lane));
+  return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
+}
+
+Port& Fabric::port(NodeId node) {
+  check(node < kMaxNodes, "a node's id is within the limit");
+  while (ports_.size() <= node) ports_.emplace_back(*this, ports_.size());
+  return ports_[node];
+}
+
+void Fabric::cut(NodeId from, NodeId to) {
+  if (from != to) port(from).cut_to_.set(to);
+}
+
+void Fabric::partition(const std::vector<NodeId>& side, Direction direction) {
+  std::bitset<kMaxNodes> inside;
+  for (const NodeId node : side) inside.set(port(node).self_);
+  for (Port& port : ports_) {
+    if (inside[port.self_] && direction != Direction::kIncoming) port.cut_to_ |= ~inside;
+    if (!inside[port.self_] && direction != Direction::kOutgoing) port.cut_to_ |= inside;
+  }
+}
+
+void Fabric::heal() {
+  for (Port& port : ports_) port.cut_to_.reset();
+}
+
+// The delay lets the node's tasks wake either before or after it reads what has piled up.
+void Fabric::resume(NodeId node) {
+  Port& port = this->port(node);
+  port.paused_ = false;
+  scheduler_.at(scheduler_.now() + scheduler_.random().between(0us, 100us), [this, &port] {
+    while (!port.paused_ && !port.held_.empty()) {
+      const size_t slot = port.held_.front();
+      port.held_.pop_front();
+      deliver(slot);
+    }
+  });
+}
+
+void Fabric::reset(NodeId node) {
+  Port& port = this->port(node);
+  port.receiver_ = nullptr;
+  port.sent_ = port.received_ = {};
+  port.reset_at_ = scheduler_.now();
+  ++port.resets_;
+  resume(node);
+}
+
+void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
+  ++sent_messages_;
+  scheduler_.note(checksum(message, to));
+  if (filter_ && !filter_(sender.self_, to, lane, message)) return;
+  Link& link = links_[link_key(sender.self_, to, lane)];
+  if (to >= kMaxNodes || loses(sender, to, link)) return;
+
+  Time& busy_until = sender.busy_until_[size_t(lane)];
+  busy_until = std::max(busy_until, scheduler_.now()) +
+               from_seconds(message.size() / conditions_.bytes_per_second);
+  const Duration flight =
+      scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
+  link.last_arrival = std::max(link.last_arrival, busy_until + flight);
+  link.queued_bytes += message.size();
+
+  if (free_packets_.empty()) {
+    free_packets_.push_back(packets_.size());
+    packets_.emplace_back();
+  }
+  const size_t slot = free_packets_.back();
+  free_packets_.pop_back();
+  packets_[slot] = {.from = sender.self_,
+                    .to = to,
+                    .lane = lane,
+                    .departure = busy_until + flight / 4,
+                    .sender_resets = sender.resets_,
+                    .receiver_resets = port(to).resets_,
+                    .message = std::move(message)};
+  scheduler_.at(link.last_arrival, [this, slot] { arrive(slot); });
+}
+
+bool Fabric::loses(const Port& sender, NodeId to, Link& link) {
+  if (to == sender.self_) return false;
+  Random& random = scheduler_.random();
+  if (conditions_.break_chance > 0 && random.chance(conditions_.break_chance)) {
+    link.broken_until = scheduler_.now() + random.around(conditions_.redial) + 1ns;
+  }
+  return sender.cut_to_[to] || scheduler_.now() < link.broken_until;
+}
+
+void Fabric::arrive(size_t slot) {
+  Port& receiver = ports_[packets_[slot].to];
+  if (receiver.paused_ || !receiver.held_.empty()) {
+    receiver.held_.push_back(slot);
+  } else {
+    deliver(slot);
+  }
+}
+
+void Fabric::deliver(size_t slot) {
+  Packet packet = std::move(packets_[slot]);
+  free_packets_.push_back(slot);
+  links_[link_key(packet.from, packet.to, packet.lane)].queued_bytes -= packet.message.size();
+
+  const Port& sender = ports_[packet.from];
+  Port& receiver = ports_[packet.to];
+  const bool never_left =
+      sender.resets_ != packet.sender_resets && sender.reset_at_ < packet.departure;
+  if (never_left || sender.cut_to_[packet.to]) return;
+  if (receiver.resets_ != packet.receiver_resets || !receiver.receiver_) return;
+  receiver.received_[size_t(packet.lane)] += packet.message.size();
+  try {
+    receiver.receiver_(packet.from, packet.lane, std::move(packet.message));
+  } catch (const Stopped&) {
+    return;  // The handler called die().
+  }
+}
+
+}  // namespace tidecp::sim
