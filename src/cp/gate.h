@@ -1,0 +1,20 @@
+#pragma once
+
+// The gate keeps a model from being published once a refit could beat its fit by 2%.
+
+#include "cp/model.h"
+
+namespace tidecp::cp {
+
+enum class Need : uint8_t {
+  kNothing,
+  kRefreshSoon,
+  kRefreshNow,  // The gate is closed: do not publish.
+};
+
+Need need(const Summary& summary);
+
+// The energy that a refit could explain beyond the model before the promise breaks, less a margin.
+double allowance(const Summary& summary);
+
+}  // namespace tidecp::cp

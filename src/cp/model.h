@@ -1,0 +1,95 @@
+#pragma once
+
+// A CP model, spread over a team. Every function in cp/ that takes a Context is collective: all
+// members call it together. None does any I/O but through the team, or changes its arguments.
+
+#include <memory>
+#include <vector>
+
+#include "base/team.h"
+#include "model/rows.h"
+#include "partition/placement.h"
+
+namespace tidecp::cp {
+
+struct Settings {
+  int modes = 4;  // The last is time.
+  int rank = 32;
+  // Scales the work that a refresh may spend on a small tensor beyond what its new cells pay for.
+  // At 1 that is about a tenth of a second at most. The fit promise on tiny tensors rests on it.
+  double effort = 1;
+};
+
+// Borrows the team and the placement. Every owner in the placement is a member.
+struct Context {
+  Team& team;
+  const partition::Placement& placement;
+  Settings settings;
+};
+
+using ComponentId = uint64_t;
+inline constexpr ComponentId kNoComponent = 0;
+
+// What has been added since the model was last checked against cells. Energies are squared norms.
+struct Accounts {
+  bool trusted = true;     // Whether the summary describes the rows and the cells at all.
+  double charged = 0;      // All the energy ever charged to the gate.
+  double cleared = 0;      // The part of it that refreshes have shown a refit cannot explain.
+  double added = 0;        // All the energy that rounds ever added or removed.
+  double swept = 0;        // The value of `added` at the last sweep of all cells.
+  double sweep_after = 0;  // How much more may be added before the next such sweep is due.
+  uint64_t swept_nonzeros = 0;
+};
+
+// All of a model but its rows. The same bits on every member, and wire-encodable.
+struct Summary {
+  std::vector<std::vector<double>> grams;  // Per mode, A'A: rank x rank.
+  std::vector<ComponentId> ids;            // Per column. An unused column is all zeros.
+  ComponentId next_id = 1;
+  double energy = 0;  // |X|^2
+  double inner = 0;   // <X, M>
+  uint64_t nonzeros = 0;
+  bool exact = true;  // Whether `inner` was computed from the cells, or carried forward by rounds.
+  Accounts accounts;
+};
+
+struct Watch;
+
+// An immutable value: a copy is a cheap snapshot, which any thread may read.
+struct Model {
+  Summary summary;
+  model::Rows rows;  // Those that this member owns, `rank` wide.
+  // What the last refresh left for the next. It is only a shortcut, and need not be stored.
+  std::shared_ptr<const Watch> watch;
+};
+
+Model empty_model(Settings settings);
+
+// Declares the rows to be only a warm start, as when some were lost or cells have expired. That
+// closes the gate. The next refresh recomputes the summary from the cells, keeps exactly the rows
+// that they name, and gives new components ids of `least_new_id` or more.
+Model distrust(Model model, ComponentId least_new_id = 0);
+
+struct Component {
+  ComponentId id = kNoComponent;  // An unused column has none, and zeros for weight and scales.
+  double weight = 0;
+  std::vector<float> scales;  // Per mode, what gives the column unit norm.
+
+  bool operator==(const Component&) const = default;
+};
+
+struct Description {
+  std::vector<Component> components;  // One per column of the rows.
+  double fit = 0;                     // 1 - |X - M| / |X|, or 1 for a tensor of zeros.
+  bool exact = true;
+  uint64_t nonzeros = 0;
+
+  bool operator==(const Description&) const = default;
+};
+
+Description describe(const Summary& summary);
+
+double fit(const Summary& summary);
+double residual_energy(const Summary& summary);  // |X - M|^2
+
+}  // namespace tidecp::cp

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "cp/model.h"
+#include "tensor/cells.h"
+
+namespace tidecp::cp {
+
+// One member's share of a refresh's result.
+struct Refreshed {
+  // The model of the frozen cells. Absent, on every member, if only recent cells were read.
+  std::optional<Model> model;
+  Accounts accounts;  // The frozen model's, as the refresh settled them.
+  std::shared_ptr<const Watch> watch;
+};
+
+// Checks the frozen model against its cells, and improves it if that pays. `all` are this member's
+// cells as of that model, and `recent` its changes since the previous refresh's frozen model. If
+// some of those are missing, it reads `all` instead. `seed` is the same on every member.
+Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                  const tensor::Cells& recent, uint64_t seed);
+
+// Brings a refresh's result up to date, in at most one round. `live` is the frozen model after
+// rounds on `changes_since_frozen`. The members are the refresh's, but the placement may be newer.
+// With no changes since, the gate is open afterwards.
+Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
+               const tensor::Cells& changes_since_frozen);
+
+}  // namespace tidecp::cp

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cp/model.h"
+#include "tensor/cells.h"
+
+namespace tidecp::cp {
+
+// The defaults are those of the fit promise.
+struct VerifyEffort {
+  int random_starts = 5;
+  int most_sweeps = 300;  // ALS stops earlier once the fit moves by under 1e-5 of itself.
+  int contests = 13;      // Of the seeded refit, which runs more if the rank needs them.
+};
+
+// Exact fits, the same on every member.
+struct Verification {
+  double fit = 0;        // Of the model itself.
+  double continued = 0;  // Of ALS continued from it.
+  double random = 0;     // The best of the random-start refits.
+  double seeded = 0;     // Of a refit from scratch with scouts.
+  uint64_t nonzeros = 0;
+};
+
+Verification verify(Context context, const Model& model, const tensor::Cells& all,
+                    VerifyEffort effort, uint64_t seed);
+
+}  // namespace tidecp::cp
