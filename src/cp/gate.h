@@ -15,6 +15,10 @@ enum class Need : uint8_t {
 Need need(const Summary& summary);
 
 // The energy that a refit could explain beyond the model before the promise breaks, less a margin.
+double allowance(double fit, double energy);
 double allowance(const Summary& summary);
+
+// Whether so much has changed since all cells were last read that the next refresh reads them.
+bool sweep_due(const Accounts& accounts);
 
 }  // namespace tidecp::cp

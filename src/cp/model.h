@@ -30,15 +30,22 @@ struct Context {
 using ComponentId = uint64_t;
 inline constexpr ComponentId kNoComponent = 0;
 
-// What has been added since the model was last checked against cells. Energies are squared norms.
+// The gate's books, in energy: squared norm. Running totals never fall, so a refresh can settle
+// them as of its frozen version while rounds go on adding.
 struct Accounts {
-  bool trusted = true;     // Whether the summary describes the rows and the cells at all.
-  double charged = 0;      // All the energy ever charged to the gate.
-  double cleared = 0;      // The part of it that refreshes have shown a refit cannot explain.
-  double added = 0;        // All the energy that rounds ever added or removed.
-  double swept = 0;        // The value of `added` at the last sweep of all cells.
-  double sweep_after = 0;  // How much more may be added before the next such sweep is due.
-  uint64_t swept_nonzeros = 0;
+  struct Totals {
+    double unexplained = 0;  // What rounds have added to the residual.
+    double changed = 0;      // What they have added to the tensor, or taken from it.
+    uint64_t doubts = 0;     // Calls of distrust().
+  };
+
+  Totals now;
+  Totals checked;   // At the last refresh.
+  Totals swept;     // At the last refresh that read all cells.
+  double owed = 0;  // What a refit could gain at the last refresh. Negative is room to spare.
+  double sweep_after = 0;  // The change after which all cells are due to be read again.
+
+  bool trusted() const { return now.doubts == swept.doubts; }
 };
 
 // All of a model but its rows. The same bits on every member, and wire-encodable.
@@ -90,6 +97,7 @@ struct Description {
 Description describe(const Summary& summary);
 
 double fit(const Summary& summary);
+double fit(double residual_energy, double energy);
 double residual_energy(const Summary& summary);  // |X - M|^2
 
 }  // namespace tidecp::cp

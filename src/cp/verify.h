@@ -19,6 +19,9 @@ struct Verification {
   double random = 0;     // The best of the random-start refits.
   double seeded = 0;     // Of a refit from scratch with scouts.
   uint64_t nonzeros = 0;
+  // On the newest time bin alone: the model's fit, and that of the better of the first two refits.
+  double newest_fit = 0;
+  double newest_refit = 0;
 };
 
 Verification verify(Context context, const Model& model, const tensor::Cells& all,

@@ -1,0 +1,44 @@
+#pragma once
+
+// The small dense algebra of CP, on matrices with a row and a column for each component.
+
+#include <Eigen/Core>
+#include <vector>
+
+#include "base/team.h"
+
+namespace tidecp::cp {
+
+using Small = Eigen::MatrixXd;
+using PerMode = std::vector<Small>;
+
+// Added to the unit diagonal of a normal matrix. Without it, components grow and cancel.
+inline constexpr double kRidge = 1e-4;
+
+// The elementwise product of every mode's matrix but that of `skip`.
+Small hadamard(const PerMode& parts, int skip = -1);
+
+// 1 / sqrt of the diagonal, and 0 for a component of zeros.
+Eigen::VectorXd inverse_norms(const Small& gram);
+
+// The inverse of `normal` with a ridge relative to its diagonal. Components of zeros stay zero.
+Small ridge_inverse(const Small& normal, double ridge);
+
+// For each component, the energy lost if it is dropped and the others' weights are solved again.
+Eigen::VectorXd losses(const PerMode& grams);
+
+// Per mode, the factor for each column that gives a component the same norm in every mode.
+std::vector<Eigen::VectorXd> balancing_scales(const PerMode& grams);
+
+// The modes in the order of solving. Time is first, so that a new time bin has a row before the
+// other modes are solved against it.
+std::vector<int> solving_order(int modes);
+
+// Replaces each matrix by its sum over the team, in one collective.
+void sum_over(Team& team, const std::vector<Small*>& parts);
+
+// Matrices to and from their stored form.
+std::vector<std::vector<double>> flattened(const PerMode& parts);
+PerMode unflattened(const std::vector<std::vector<double>>& parts, Eigen::Index rows);
+
+}  // namespace tidecp::cp

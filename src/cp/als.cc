@@ -1,0 +1,87 @@
+#include "cp/als.h"
+
+#include <cmath>
+
+#include "cp/row_ops.h"
+
+namespace tidecp::cp {
+
+Als::Als(Context context, const tensor::Cells& all) : layout_(context, all) {
+  std::array<double, 2> totals{all.energy(), static_cast<double>(all.nonzeros())};
+  context.team.sum(totals);
+  nonzeros_ = static_cast<uint64_t>(totals[1]);
+  energy_ = nonzeros_ > 0 ? totals[0] : 0;
+}
+
+double Als::unit() const { return unit_energy(energy_, nonzeros_); }
+
+double Als::residual_energy(const Factors& factors) const {
+  return energy_ - 2 * factors.inner + hadamard(factors.grams).sum();
+}
+
+double Als::fit(const Factors& factors) const { return cp::fit(residual_energy(factors), energy_); }
+
+Factors Als::factors(Spread rows) const {
+  Factors factors{std::move(rows), PerMode(layout_.modes())};
+  layout_.share(factors.rows);
+  std::vector<Small*> grams;
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    factors.grams[mode] = tensor::gram(factors.rows.own[mode]);
+    grams.push_back(&factors.grams[mode]);
+  }
+  sum_over(layout_.team(), grams);
+  return factors;
+}
+
+Factors Als::zeros(int width) const {
+  return factors(layout_.read(model::Rows(layout_.modes(), width)));
+}
+
+Factors Als::random(int width, uint64_t seed) const {
+  Spread rows;
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    const std::span<const Key> keys = layout_.keys(mode);
+    tensor::Matrix& own = rows.own.emplace_back(keys.size(), width);
+    for_each_row(keys.size(), [&](size_t i) {
+      const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
+      for (int r = 0; r < width; ++r) own(i, r) = (mix(row_seed + r) >> 40) * 0x1p-24F;
+    });
+  }
+  return factors(std::move(rows));
+}
+
+void Als::measure(Factors& factors) const {
+  factors.inner = tensor::inner_products(layout_.cells(), layout_.for_cells(factors.rows)).sum();
+  layout_.team().sum({&factors.inner, 1});
+}
+
+void Als::sweep(Factors& factors, double ridge) {
+  const std::vector<int> order = solving_order(layout_.modes());
+  for (const int mode : order) {
+    // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
+    const Small normal = hadamard(factors.grams, mode);
+    tensor::Matrix& own = factors.rows.own[mode];
+    layout_.mttkrp(factors.rows, mode, mttkrp_);
+    tensor::multiply(mttkrp_, ridge_inverse(normal, ridge), own);
+    sparsify(own, normal.diagonal(), unit());
+    layout_.share(factors.rows, mode);
+
+    factors.grams[mode] = tensor::gram(own);
+    Small inner = Small::Constant(1, 1, mode == order.back() ? dot(mttkrp_, own) : 0);
+    sum_over(layout_.team(), {&factors.grams[mode], &inner});
+    factors.inner = inner(0);
+  }
+  ++sweeps_;
+}
+
+void Als::converge(Factors& factors, int most, double tolerance, double ridge) {
+  double before = -1;
+  for (int done = 0; done < most; ++done) {
+    sweep(factors, ridge);
+    const double now = fit(factors);
+    if (layout_.team().agree(std::abs(now - before) <= tolerance * std::abs(now))) return;
+    before = now;
+  }
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "cp/algebra.h"
+#include "cp/layout.h"
+
+namespace tidecp::cp {
+
+// A model in the open, of any width. All but `rows` is the same on every member.
+struct Factors {
+  Spread rows;
+  PerMode grams;
+  double inner = 0;  // <X, M>, once swept or measured.
+
+  Eigen::Index width() const { return grams[0].cols(); }
+};
+
+// Exact alternating least squares on all of a team's cells. Methods are collective.
+class Als {
+ public:
+  Als(Context context, const tensor::Cells& all);
+
+  const Layout& layout() const { return layout_; }
+  double energy() const { return energy_; }
+  uint64_t nonzeros() const { return nonzeros_; }
+  double unit() const;
+  double residual_energy(const Factors& factors) const;
+  double fit(const Factors& factors) const;
+
+  // Completes factors from their owners' rows.
+  Factors factors(Spread rows) const;
+  Factors zeros(int width) const;
+  // Uniform in [0, 1), by key: the same model however the rows are spread.
+  Factors random(int width, uint64_t seed) const;
+
+  // Sets `inner`, in one pass over the cells.
+  void measure(Factors& factors) const;
+
+  // Solves each mode in turn, in one pass over the cells each.
+  void sweep(Factors& factors, double ridge = kRidge);
+
+  // Sweeps until the fit moves by under `tolerance` of itself, or `most` times.
+  void converge(Factors& factors, int most, double tolerance, double ridge = kRidge);
+
+  // How many sweeps there have been.
+  int sweeps() const { return sweeps_; }
+
+ private:
+  Layout layout_;
+  double energy_ = 0;
+  uint64_t nonzeros_ = 0;
+  int sweeps_ = 0;
+  tensor::Matrix mttkrp_;
+};
+
+}  // namespace tidecp::cp

@@ -1,0 +1,41 @@
+#include "cp/gate.h"
+
+#include <algorithm>
+
+namespace tidecp::cp {
+namespace {
+
+// The rest of the 2% is for what the last refresh left unconverged.
+constexpr double kMargin = 0.7;
+
+// A refresh starts once this share of the room is used, so that it ends before the gate closes.
+constexpr double kSoon = 0.35;
+
+// Near a fit of 1 the formula's allowance vanishes, although no refit could gain 2% there.
+constexpr double kLeastMisfit = 0.005;
+
+// The reported fit drifts with the change since the last sweep, so an overdue one closes the gate.
+constexpr double kOverdue = 2;
+
+double unswept(const Accounts& accounts) { return accounts.now.changed - accounts.swept.changed; }
+
+}  // namespace
+
+double allowance(double fit, double energy) {
+  return kMargin * 0.04 * std::max(fit, 0.0) * std::max(1 - fit, kLeastMisfit) * energy;
+}
+
+double allowance(const Summary& summary) { return allowance(fit(summary), summary.energy); }
+
+bool sweep_due(const Accounts& accounts) { return unswept(accounts) > accounts.sweep_after; }
+
+Need need(const Summary& summary) {
+  const Accounts& accounts = summary.accounts;
+  const double pending = accounts.now.unexplained - accounts.checked.unexplained;
+  const double room = std::max(allowance(summary) - accounts.owed, 0.0);
+  if (!accounts.trusted() || pending > room) return Need::kRefreshNow;
+  if (unswept(accounts) > kOverdue * accounts.sweep_after) return Need::kRefreshNow;
+  return pending > kSoon * room || sweep_due(accounts) ? Need::kRefreshSoon : Need::kNothing;
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,19 @@
+#pragma once
+
+// A small tensor is solved on the root alone, which is faster than hundreds of collectives.
+
+#include <absl/functional/function_ref.h>
+
+#include "cp/model.h"
+#include "tensor/cells.h"
+
+namespace tidecp::cp {
+
+// Whether a tensor of this many cells is worth gathering.
+bool worth_gathering(const Team& team, double pieces);
+
+// Brings all rows and cells to the root, and there calls `solve` with a team of one. Collective.
+void on_root(Context context, const Model& model, const tensor::Cells& cells,
+             absl::FunctionRef<void(Context, const Model&, const tensor::Cells&)> solve);
+
+}  // namespace tidecp::cp

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cp/model.h"
+#include "tensor/kernels.h"
+
+namespace tidecp::cp {
+
+// One member's part of a matrix for each mode, over the labels that the team's cells name.
+struct Spread {
+  std::vector<tensor::Matrix> own;     // A row for each of Layout::keys(mode).
+  std::vector<tensor::Matrix> copies;  // A row for each label of this member's cells.
+};
+
+// Who owns and who needs each row that a team's cells name. This is all that tells one node from a
+// thousand: partial rows go to their owner, and a solved row goes back only to those who name it.
+// Keys travel once, on construction. A team of one keeps no copies and sends nothing.
+// Methods are collective unless they say otherwise. One thread per member.
+class Layout {
+ public:
+  Layout(Context context, tensor::Cells cells);
+
+  // Local.
+  Team& team() const { return team_; }
+  int modes() const { return cells_.modes(); }
+  const tensor::Cells& cells() const { return cells_; }
+  std::span<const Key> keys(int mode) const { return alone() ? cells_.labels(mode) : owned_[mode]; }
+  tensor::Factors for_cells(const Spread& rows) const { return alone() ? rows.own : rows.copies; }
+
+  // Local: this member's own rows of a mode, from and to their stored form.
+  tensor::Matrix read(const model::Rows& stored, int mode) const;
+  model::Rows written(const model::Rows& stored, int mode, const tensor::Matrix& own) const;
+
+  // Local: the same for every mode, with no copies yet.
+  Spread read(const model::Rows& stored) const;
+
+  // Updates the copies of one mode, or of all, from their owners.
+  void share(Spread& rows, int mode) const;
+  void share(Spread& rows) const;
+
+  // The MTTKRP of all the team's cells, for this member's own rows. It reads the other modes'
+  // copies, and spoils those of `mode`.
+  void mttkrp(Spread& rows, int mode, tensor::Matrix& out) const;
+
+ private:
+  using Indexes = std::vector<tensor::Index>;
+  // The rows of one mode that this member has in common with another, in an order both know.
+  struct Link {
+    Indexes named;  // Among the cells' labels here: the other member owns them.
+    Indexes owned;  // Among keys() here: the other member names them.
+  };
+
+  bool alone() const { return team_.size() == 1; }
+  void link(const partition::Placement& placement);
+  void share(Spread& rows, int first_mode, int end_mode) const;
+
+  Team& team_;
+  tensor::Cells cells_;
+  std::vector<Indexes> named_;
+  std::vector<std::vector<Key>> owned_;
+  std::vector<std::vector<Link>> links_;  // links_[mode][seat]
+};
+
+}  // namespace tidecp::cp

@@ -1,0 +1,59 @@
+#include "cp/model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidecp::cp {
+
+Model empty_model(Settings settings) {
+  const size_t rank = settings.rank;
+  Summary summary;
+  summary.grams.assign(settings.modes, std::vector<double>(rank * rank));
+  summary.ids.assign(rank, kNoComponent);
+  return {std::move(summary), model::Rows(settings.modes, rank)};
+}
+
+Model distrust(Model model, ComponentId least_new_id) {
+  ++model.summary.accounts.now.doubts;
+  model.summary.next_id = std::max(model.summary.next_id, least_new_id);
+  model.summary.exact = false;
+  model.watch.reset();
+  return model;
+}
+
+double residual_energy(const Summary& summary) {
+  const size_t rank = summary.ids.size();
+  double model_energy = 0;
+  for (size_t i = 0; i < rank * rank; ++i) {
+    double product = 1;
+    for (const auto& gram : summary.grams) product *= gram[i];
+    model_energy += product;
+  }
+  return std::max(summary.energy - 2 * summary.inner + model_energy, 0.0);
+}
+
+double fit(double residual_energy, double energy) {
+  return energy > 0 ? 1 - std::sqrt(std::max(residual_energy, 0.0) / energy) : 1;
+}
+
+double fit(const Summary& summary) { return fit(residual_energy(summary), summary.energy); }
+
+Description describe(const Summary& summary) {
+  const size_t rank = summary.ids.size();
+  Description description{{}, fit(summary), summary.exact, summary.nonzeros};
+  for (size_t r = 0; r < rank; ++r) {
+    Component component{summary.ids[r], 1};
+    for (const auto& gram : summary.grams) {
+      const double norm = std::sqrt(std::max(gram[r * rank + r], 0.0));
+      component.weight *= norm;
+      component.scales.push_back(norm > 0 ? static_cast<float>(1 / norm) : 0);
+    }
+    if (component.id == kNoComponent || component.weight == 0) {
+      component = {kNoComponent, 0, std::vector<float>(summary.grams.size())};
+    }
+    description.components.push_back(std::move(component));
+  }
+  return description;
+}
+
+}  // namespace tidecp::cp

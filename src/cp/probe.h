@@ -1,0 +1,33 @@
+#pragma once
+
+// A probe is the cheap kind of refresh. It sends scouts over the recent changes alone, to tell
+// diffuse noise, which no refit could explain, from what might deserve a component.
+
+#include <vector>
+
+#include "cp/model.h"
+#include "tensor/cells.h"
+
+namespace tidecp::cp {
+
+// What one refresh leaves for the next. All but `rows` is the same on every member.
+struct Watch {
+  std::vector<NodeId> members;
+  model::Rows rows;  // The model as of that refresh's frozen version,
+  double energy;     // the tensor's energy then,
+  double changed;    // and Accounts::Totals::changed, which tells versions apart.
+  // The energies of the best patterns that were left out when all cells were last read.
+  std::vector<double> rivals;
+  // The norms of the best patterns of each probe since, summed by their place. Norms are added, not
+  // energies, because a pattern may have hit the same cells each time.
+  std::vector<double> suspects;
+};
+
+// The most that swapping the watched patterns for the model's weakest components could gain. It is
+// negative by as much as the strongest of them falls short.
+double owed(const Summary& summary, const Watch& watch);
+
+// The watch as of `frozen`, given all changes since the model's own watch. Collective.
+Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed);
+
+}  // namespace tidecp::cp

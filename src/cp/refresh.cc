@@ -1,0 +1,174 @@
+#include "cp/refresh.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cp/gate.h"
+#include "cp/gather.h"
+#include "cp/probe.h"
+#include "cp/round.h"
+#include "cp/search.h"
+#include "cp/succession.h"
+#include "model/redeal.h"
+
+namespace tidecp::cp {
+namespace {
+
+// Work is counted in cells swept at rank 32, some 30 ns each.
+constexpr double kFreeWork = 4e6;
+
+// A tensor is small if the free work pays for this many sweeps.
+constexpr double kSmallSweeps = 8;
+
+// The share of the tensor's energy that may change between sweeps of all cells.
+constexpr double kSmallGrowth = 0.02;
+constexpr double kLargeGrowth = 0.1;
+
+// In shares of the gate's allowance.
+constexpr double kWorthAnother = 0.25;
+constexpr double kWorthAnotherLarge = 1;
+constexpr double kMostOwed = 0.4;
+constexpr double kMostSpare = 1;
+
+constexpr int kMostContests = 60;
+constexpr int kPatience = 4;
+
+// What the members must know of each other to choose the kind of refresh.
+struct Census {
+  double pieces;
+  bool can_probe;
+};
+
+Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
+                   const tensor::Cells& recent) {
+  const Watch* watch = frozen.watch.get();
+  const bool watching = watch != nullptr && watch->members == team.members() &&
+                        watch->changed == frozen.summary.accounts.checked.changed;
+  std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
+                             recent.energy()};
+  team.sum(sums);
+  if (sums[1] > 0) return {sums[0], false};
+  const double missing = frozen.summary.energy - watch->energy - sums[2];
+  return {sums[0], std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
+}
+
+// How many sweeps the free work pays for.
+double free_sweeps(Settings settings, double pieces) {
+  const double rank = settings.rank;
+  const double sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;
+  return settings.effort * kFreeWork / sweep;
+}
+
+double allowance(const Als& als, const Factors& factors) {
+  return cp::allowance(als.fit(factors), als.energy());
+}
+
+// Contests go on while they gain much. After that, free work goes to more of them, and to random
+// starts, until several in a row have gained nothing.
+void search_small(Als& als, Search& search, double sweeps) {
+  for (int contests = 0, idle = 0; contests < kMostContests; ++contests) {
+    const double gain = search.contest() / allowance(als, search.incumbent());
+    idle = gain > 0.02 ? 0 : idle + 1;
+    if (!(gain > kWorthAnother) && (idle >= kPatience || search.work() > sweeps / 2)) break;
+  }
+  als.converge(search.incumbent(), std::clamp(sweeps / 8, 1.0, 50.0), 1e-4);
+  for (int starts = 0; starts < 12 && search.work() + 20 < sweeps; ++starts) {
+    if (search.random_contest(std::min(sweeps - search.work(), 100.0)) > 0) search.contest();
+  }
+}
+
+void search_large(Als& als, Search& search) {
+  for (int contests = 0; contests < kMostContests; ++contests) {
+    const double gain = search.quick_contest();
+    if (!als.layout().team().agree(gain > kWorthAnotherLarge * allowance(als, search.incumbent())))
+      break;
+  }
+}
+
+struct Swept {
+  Model model;
+  std::vector<double> rivals;
+};
+
+Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, double sweeps,
+                uint64_t seed) {
+  Als als(context, all);
+  Search search(als, als.factors(als.layout().read(frozen.rows)), seed);
+  if (sweeps >= kSmallSweeps && context.team.size() == 1) {
+    search_small(als, search, sweeps);
+  } else {
+    search_large(als, search);
+  }
+  // A rival that is stronger than the weakest component has just taken a place, or failed to.
+  std::vector<double> rivals = search.rivals();
+  const double weakest = losses(search.incumbent().grams).minCoeff();
+  for (double& rival : rivals) rival = std::min(rival, weakest);
+  return {succeed(frozen, als, std::move(search.incumbent())), std::move(rivals)};
+}
+
+Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                       double pieces, uint64_t seed) {
+  Team& team = context.team;
+  const double sweeps = free_sweeps(context.settings, pieces);
+  Swept swept{empty_model(context.settings)};
+  if (worth_gathering(team, pieces)) {
+    on_root(context, frozen, all, [&](Context solo, const Model& model, const auto& cells) {
+      swept = sweep_all(solo, model, cells, sweeps, seed);
+    });
+    swept.model.rows = model::redeal(team, swept.model.rows, context.placement);
+  } else {
+    swept = sweep_all(context, frozen, all, sweeps, seed);
+  }
+
+  Summary& summary = swept.model.summary;
+  Accounts& accounts = summary.accounts;
+  Watch watch{team.members(), swept.model.rows, 0, 0, std::move(swept.rivals)};
+  const bool small = sweeps >= kSmallSweeps;
+  accounts.checked = accounts.swept = accounts.now;
+  accounts.owed =
+      small ? 0 : std::clamp(owed(summary, watch), -kMostSpare * allowance(summary), 0.0);
+  accounts.sweep_after = (small ? kSmallGrowth : kLargeGrowth) * summary.energy;
+  std::tie(summary, watch.rivals) = team.agree(std::pair(summary, watch.rivals));
+  watch.energy = summary.energy;
+  watch.changed = accounts.now.changed;
+  return {swept.model, accounts, small ? nullptr : std::make_shared<Watch>(std::move(watch))};
+}
+
+}  // namespace
+
+Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                  const tensor::Cells& recent, uint64_t seed) {
+  Team& team = context.team;
+  Accounts accounts = frozen.summary.accounts;
+  const Census census = take_census(team, frozen, all, recent);
+  if (team.agree(census.can_probe && accounts.trusted() && !sweep_due(accounts))) {
+    Watch watch = probe(context, frozen, recent, seed);
+    const double room = allowance(frozen.summary);
+    accounts.checked = accounts.now;
+    accounts.owed = team.agree(std::max(owed(frozen.summary, watch), -kMostSpare * room));
+    if (team.agree(accounts.owed < kMostOwed * room)) {
+      return {std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
+    }
+  }
+  return full_refresh(context, frozen, all, census.pieces, seed);
+}
+
+Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
+               const tensor::Cells& changes_since_frozen) {
+  const Accounts::Totals& now = live.summary.accounts.now;
+  Model model = live;
+  if (refreshed.model) {
+    model = *refreshed.model;
+    model.rows = model::redeal(context.team, model.rows, context.placement);
+    model = round(context, model, changes_since_frozen);
+    model.summary.accounts.now.doubts = now.doubts;
+    model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);
+  } else {
+    model.summary.accounts = refreshed.accounts;
+    model.summary.accounts.now = now;
+  }
+  model.watch = refreshed.watch;
+  return model;
+}
+
+}  // namespace tidecp::cp

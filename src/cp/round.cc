@@ -1,0 +1,75 @@
+#include "cp/round.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cp/cache.h"
+#include "cp/layout.h"
+#include "cp/row_ops.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Matrix;
+
+// What a member's share of the changes adds to the summary.
+enum Tally : uint8_t { kEnergy, kNonzeros, kPieces, kInner, kTallies };
+
+void account(const Summary& before, const Cache& cache, const Small& tallies, Summary& after) {
+  const double previous_energy = hadamard(unflattened(before.grams, before.ids.size())).sum();
+  after.grams = flattened(cache.grams());
+  after.energy = std::max(before.energy + tallies(kEnergy), 0.0);
+  after.nonzeros += static_cast<int64_t>(tallies(kNonzeros));
+  // <X, A> = <old cells, A> + <changes, A>. The old residual is taken as orthogonal to A - P.
+  after.inner += cache.inner_with_previous() - previous_energy + tallies(kInner);
+  after.exact = false;
+  after.accounts.now.unexplained += std::max(residual_energy(after) - residual_energy(before), 0.0);
+  after.accounts.now.changed += std::abs(tallies(kEnergy));
+}
+
+}  // namespace
+
+Model round(Context context, const Model& model, const tensor::Cells& changes) {
+  const Summary& summary = model.summary;
+  const Layout layout(context, changes.narrowed());
+  Spread rows = layout.read(model.rows);
+  layout.share(rows);
+
+  Model next = model;
+  Cache cache(unflattened(summary.grams, summary.ids.size()));
+  Small tallies = Small::Zero(kTallies, 1);
+  const std::vector<int> order = solving_order(layout.modes());
+  for (const int mode : order) {
+    const bool last = mode == order.back();
+    const Small normal = hadamard(cache.grams(), mode);
+    Matrix previous = std::move(rows.own[mode]);
+    Matrix& now = rows.own[mode];
+
+    // A_n = P_n + (cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
+    // Written as a step, so that the ridge damps the step and does not shrink the row each round.
+    Matrix step;
+    layout.mttkrp(rows, mode, step);
+    const Matrix of_changes = last ? step : Matrix();
+    cache.add_shortfall(mode, previous, step);
+    now = previous;
+    // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
+    if (summary.accounts.trusted()) tensor::multiply_add(step, ridge_inverse(normal, kRidge), now);
+    sparsify(now, normal.diagonal(), unit_energy(summary.energy, summary.nonzeros));
+    subtract(now, previous, step);
+
+    if (last) {
+      tallies << changes.energy(), changes.nonzeros(), changes.pieces(), dot(of_changes, now);
+    } else {
+      layout.share(rows, mode);
+    }
+    Small previous_by_step = tensor::cross(previous, step);
+    Small step_by_step = tensor::gram(step);
+    sum_over(context.team, {&previous_by_step, &step_by_step, &tallies});
+    cache.advance(mode, previous_by_step, step_by_step);
+    next.rows = layout.written(next.rows, mode, now);
+  }
+  if (tallies(kPieces) > 0) account(summary, cache, tallies, next.summary);
+  return next;
+}
+
+}  // namespace tidecp::cp

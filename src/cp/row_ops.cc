@@ -1,0 +1,95 @@
+#include "cp/row_ops.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "base/parallel.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Matrix;
+using Lanes = Eigen::Array<float, Matrix::kPadding, 1>;
+
+constexpr size_t kChunkRows = 2048;
+
+size_t chunks(size_t rows) { return (rows + kChunkRows - 1) / kChunkRows; }
+
+template <class Body>
+void in_chunks(size_t rows, Body body) {
+  parallel_for(chunks(rows), [&](size_t chunk, int /*slot*/) {
+    const size_t end = std::min(rows, (chunk + 1) * kChunkRows);
+    for (size_t i = chunk * kChunkRows; i < end; ++i) body(i, chunk);
+  });
+}
+
+auto row_of(const Matrix& a, size_t i) {
+  return Eigen::Map<const Eigen::ArrayXf>(a.row(i).data(), a.cols());
+}
+
+auto row_of(Matrix& a, size_t i) { return Eigen::Map<Eigen::ArrayXf>(a.row(i).data(), a.cols()); }
+
+// Sums term(i) over the rows, in an order that does not depend on the threads.
+template <class Term>
+Eigen::VectorXd column_sums(const Matrix& shape, Term term) {
+  std::vector<Eigen::ArrayXd> sums(chunks(shape.rows()), Eigen::ArrayXd::Zero(shape.cols()));
+  in_chunks(shape.rows(), [&](size_t i, size_t chunk) { sums[chunk] += term(i); });
+  Eigen::ArrayXd total = Eigen::ArrayXd::Zero(shape.cols());
+  for (const auto& sum : sums) total += sum;
+  return total;
+}
+
+}  // namespace
+
+void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body) {
+  in_chunks(rows, [&](size_t i, size_t /*chunk*/) { body(i); });
+}
+
+double dot(const Matrix& a, const Matrix& b) {
+  const auto term = [&](size_t i) {
+    return row_of(a, i).cast<double>() * row_of(b, i).cast<double>();
+  };
+  return column_sums(a, term).sum();
+}
+
+Eigen::VectorXd leanings(const Matrix& a) {
+  return column_sums(a,
+                     [&](size_t i) { return (row_of(a, i) * row_of(a, i).abs()).cast<double>(); });
+}
+
+void subtract(const Matrix& a, const Matrix& b, Matrix& out) {
+  in_chunks(a.rows(), [&](size_t i, size_t) { row_of(out, i) = row_of(a, i) - row_of(b, i); });
+}
+
+Matrix side_by_side(const Matrix& left, const Matrix& right) {
+  Matrix both(left.rows(), left.cols() + right.cols());
+  in_chunks(left.rows(),
+            [&](size_t i, size_t) { row_of(both, i) << row_of(left, i), row_of(right, i); });
+  return both;
+}
+
+double unit_energy(double energy, double nonzeros) {
+  return std::clamp(energy / std::max(nonzeros, 1.0), 0.0, 1.0);
+}
+
+void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
+  // In amplitudes, the square roots of energies, which cannot overflow a float.
+  const auto always = static_cast<float>(std::sqrt(1e-9 * unit));
+  const auto never = static_cast<float>(std::sqrt(1e-2 * unit));
+  const size_t stride = rows.stride();
+  Eigen::ArrayXf norms = Eigen::ArrayXf::Zero(stride);
+  norms.head(rows.cols()) = weights.array().max(0).sqrt().cast<float>();
+  in_chunks(rows.rows(), [&](size_t i, size_t) {
+    float* __restrict row = rows.data() + i * stride;
+    const float* __restrict norm = norms.data();
+    Lanes largest = Lanes::Zero();
+    for (size_t r = 0; r < stride; r += Matrix::kPadding) {
+      largest = largest.max(Lanes::Map(row + r).abs() * Lanes::Map(norm + r));
+    }
+    const float least = std::clamp(1e-2F * largest.maxCoeff(), always, never);
+    for (size_t r = 0; r < stride; ++r) row[r] = std::abs(row[r]) * norm[r] > least ? row[r] : 0;
+  });
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,36 @@
+#pragma once
+
+// Elementwise work on factor rows, on all threads. Products are in tensor/kernels.h.
+
+#include <absl/functional/function_ref.h>
+
+#include <Eigen/Core>
+
+#include "tensor/matrix.h"
+
+namespace tidecp::cp {
+
+// Calls body(i) for each i below `rows`.
+void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body);
+
+// The sum of the elementwise product.
+double dot(const tensor::Matrix& a, const tensor::Matrix& b);
+
+// For each column, the sum of x |x|. Its sign is that of the column's strong entries.
+Eigen::VectorXd leanings(const tensor::Matrix& a);
+
+// out = a - b. `out` has the same shape, and may be either.
+void subtract(const tensor::Matrix& a, const tensor::Matrix& b, tensor::Matrix& out);
+
+// The columns of `left`, then those of `right`.
+tensor::Matrix side_by_side(const tensor::Matrix& left, const tensor::Matrix& right);
+
+// The energy of a typical cell, or 1 if that is less: the yardstick of sparsify().
+double unit_energy(double energy, double nonzeros);
+
+// Zeroes negligible entries, so that rows are small to send and store. Entry r of a row puts
+// energy row[r]^2 weights[r] into the model. It goes if that is below 1e-9 `unit`, or below both
+// 1e-4 of the row's largest and 1e-2 `unit`. So even a faint new row keeps its strong entries.
+void sparsify(tensor::Matrix& rows, const Eigen::VectorXd& weights, double unit);
+
+}  // namespace tidecp::cp

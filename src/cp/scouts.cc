@@ -1,0 +1,83 @@
+#include "cp/scouts.h"
+
+#include <algorithm>
+#include <bitset>
+#include <cmath>
+
+#include "cp/row_ops.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Matrix;
+
+// Scouts that are more alike than this have found the same thing.
+constexpr double kSameCosine = 0.5;
+
+Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode) {
+  std::bitset<4096> maybe;
+  for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
+  Matrix rows(keys.size(), seeds.size());
+  for_each_row(keys.size(), [&](size_t i) {
+    if (!maybe[keys[i].low % maybe.size()]) return;
+    for (size_t s = 0; s < seeds.size(); ++s) rows(i, s) = keys[i] == seeds[s][mode] ? 1 : 0;
+  });
+  return rows;
+}
+
+std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy) {
+  const Small overlap = hadamard(grams);
+  const Eigen::VectorXd scale = inverse_norms(overlap);
+  std::vector<Scouts::Find> all;
+  for (size_t s = 0; s < overlap.cols(); ++s) {
+    if (overlap(s, s) > least_energy) all.push_back({s, overlap(s, s)});
+  }
+  std::ranges::stable_sort(all, std::greater(), &Scouts::Find::energy);
+  std::vector<Scouts::Find> finds;
+  for (const auto& find : all) {
+    const auto same = [&, a = find.column](const Scouts::Find& b) {
+      return std::abs(overlap(a, b.column)) * scale[a] * scale[b.column] > kSameCosine;
+    };
+    if (std::ranges::none_of(finds, same)) finds.push_back(find);
+  }
+  return finds;
+}
+
+}  // namespace
+
+Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
+                   int sweeps, double unit) {
+  if (seeds.empty()) return {};
+  const int modes = layout.modes();
+  Scouts scouts{{}, PerMode(modes, Small::Identity(seeds.size(), seeds.size()))};
+  PerMode shared(modes);  // M'S
+  std::vector<Small*> sums;
+  for (int mode = 0; mode < modes; ++mode) {
+    scouts.rows.own.push_back(indicators(layout.keys(mode), seeds, mode));
+    shared[mode] = tensor::cross(explained.own[mode], scouts.rows.own[mode]);
+    sums.push_back(&shared[mode]);
+  }
+  layout.share(scouts.rows);
+  sum_over(layout.team(), sums);
+
+  for (int sweep = 0; sweep < sweeps; ++sweep) {
+    for (const int mode : solving_order(modes)) {
+      // S_n = (MTTKRP_n(X; S) - M_n (* M_k'S_k)) / diag(* S_k'S_k)
+      const Small normal = hadamard(scouts.grams, mode);
+      Matrix& own = scouts.rows.own[mode];
+      layout.mttkrp(scouts.rows, mode, own);
+      tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
+      tensor::multiply(own, inverse_norms(normal).cwiseAbs2().asDiagonal(), own);
+      sparsify(own, normal.diagonal(), unit);
+      layout.share(scouts.rows, mode);
+
+      scouts.grams[mode] = tensor::gram(own);
+      shared[mode] = tensor::cross(explained.own[mode], own);
+      sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
+    }
+  }
+  scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit));
+  return scouts;
+}
+
+}  // namespace tidecp::cp

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cp/algebra.h"
+#include "cp/layout.h"
+#include "cp/seeds.h"
+
+namespace tidecp::cp {
+
+// Rank-1 fits to a residual. Each is fitted as if the others were not there.
+struct Scouts {
+  struct Find {
+    size_t column;
+    double energy;  // What it would take off the residual.
+  };
+
+  Spread rows;
+  PerMode grams;
+  std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
+};
+
+// Starts a scout at each seed, and sweeps them over the layout's cells less `explained`, of which
+// only the owners' rows are read. `unit` is as in sparsify(). Collective.
+Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
+                   int sweeps, double unit);
+
+}  // namespace tidecp::cp

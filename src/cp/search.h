@@ -1,0 +1,50 @@
+#pragma once
+
+#include "cp/als.h"
+#include "cp/scouts.h"
+
+namespace tidecp::cp {
+
+// How many scouts go out together.
+size_t scout_count(int rank);
+
+// The search for a better model of all cells. An incumbent meets challengers, and is replaced only
+// by one whose exact fit is better. Methods are collective, and return the energy gained.
+class Search {
+ public:
+  // Sweeps `start` once, to make it the incumbent. Borrows `als`.
+  Search(Als& als, Factors start, uint64_t seed);
+
+  Factors& incumbent() { return incumbent_; }
+
+  // Scouts widen the incumbent, and the wide model is swept, pruned and swept again.
+  double contest();
+
+  // The same for a large tensor. Only scouts that rival the weakest component join, so often there
+  // is no challenger, and the wide model is not swept.
+  double quick_contest();
+
+  // The challenger is ALS from a random start.
+  double random_contest(int most_sweeps);
+
+  // The energies of what the last scouts found, strongest first.
+  const std::vector<double>& rivals() const { return rivals_; }
+
+  // The work so far, in sweeps of the incumbent.
+  double work() const { return als_.sweeps() + other_work_; }
+
+ private:
+  Scouts scout();
+  Factors widened(const Scouts& scouts, size_t finds) const;
+  Factors pruned(Factors wide, int stages) const;
+  double judge(Factors challenger);
+
+  Als& als_;
+  Factors incumbent_;
+  uint64_t seed_;
+  tensor::Cells sample_;
+  std::vector<double> rivals_;
+  double other_work_ = 0;
+};
+
+}  // namespace tidecp::cp

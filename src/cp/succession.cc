@@ -1,0 +1,106 @@
+#include "cp/succession.h"
+
+#include <algorithm>
+
+#include "cp/row_ops.h"
+
+namespace tidecp::cp {
+namespace {
+
+// The least product of the modes' cosines at which two components are the same one.
+constexpr double kSameCongruence = 0.25;
+
+struct Resemblance {
+  PerMode cosines;  // Per mode, previous columns by new ones.
+  Small leanings;   // New columns by mode.
+};
+
+// Where each new column goes: a matrix per mode that permutes, flips and balances.
+struct Plan {
+  std::vector<std::vector<double>> mix;
+  std::vector<ComponentId> ids;
+  ComponentId next_id;
+};
+
+Resemblance compare(const Model& previous, const Layout& layout, const Factors& factors) {
+  const int modes = layout.modes();
+  Resemblance found{PerMode(modes), Small(factors.width(), modes)};
+  PerMode grams(modes);
+  std::vector<Small*> sums{&found.leanings};
+  for (int mode = 0; mode < modes; ++mode) {
+    const tensor::Matrix old = layout.read(previous.rows, mode);
+    grams[mode] = tensor::gram(old);
+    found.cosines[mode] = tensor::cross(old, factors.rows.own[mode]);
+    found.leanings.col(mode) = leanings(factors.rows.own[mode]);
+    sums.insert(sums.end(), {&grams[mode], &found.cosines[mode]});
+  }
+  sum_over(layout.team(), sums);
+  for (int mode = 0; mode < modes; ++mode) {
+    found.cosines[mode] = inverse_norms(grams[mode]).asDiagonal() * found.cosines[mode] *
+                          inverse_norms(factors.grams[mode]).asDiagonal();
+  }
+  return found;
+}
+
+Plan make_plan(const Summary& previous, const PerMode& grams, const Resemblance& resemblance) {
+  const int modes = grams.size();
+  const Eigen::Index rank = grams[0].cols();
+  const std::vector<Eigen::VectorXd> scales = balancing_scales(grams);
+  Plan plan{{}, std::vector<ComponentId>(rank, kNoComponent), previous.next_id};
+  PerMode mix(modes, Small::Zero(rank, rank));
+  Eigen::VectorXd unplaced = hadamard(grams).diagonal();
+  const auto place = [&](Eigen::Index r, Eigen::Index column, ComponentId id, auto leaning_in) {
+    double parity = 1;
+    for (int mode = 0; mode < modes; ++mode) {
+      const double sign = mode == modes - 1 ? parity : leaning_in(mode) < 0 ? -1 : 1;
+      mix[mode](r, column) = sign * scales[mode][r];
+      parity *= sign;
+    }
+    plan.ids[column] = id;
+    unplaced[r] = 0;
+  };
+
+  Small congruence = hadamard(resemblance.cosines);
+  for (Eigen::Index column = 0, r = 0; congruence.maxCoeff(&column, &r) > kSameCongruence;) {
+    congruence.row(column).setZero();
+    if (previous.ids[column] == kNoComponent) continue;
+    congruence.col(r).setZero();
+    place(r, column, previous.ids[column],
+          [&](int m) { return resemblance.cosines[m](column, r); });
+  }
+  for (Eigen::Index r = 0; unplaced.maxCoeff(&r) > 0;) {
+    const Eigen::Index column = std::ranges::find(plan.ids, kNoComponent) - plan.ids.begin();
+    place(r, column, plan.next_id++, [&](int mode) { return resemblance.leanings(r, mode); });
+  }
+  plan.mix = flattened(mix);
+  return plan;
+}
+
+}  // namespace
+
+Model succeed(const Model& previous, const Als& als, Factors factors) {
+  const Layout& layout = als.layout();
+  factors.rows.copies.clear();
+  const Resemblance resemblance = compare(previous, layout, factors);
+  Plan plan = layout.team().agree(make_plan(previous.summary, factors.grams, resemblance));
+  const PerMode mix = unflattened(plan.mix, factors.width());
+
+  model::Rows rows(layout.modes(), factors.width());
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    tensor::Matrix own = std::move(factors.rows.own[mode]);
+    tensor::multiply(own, mix[mode], own);
+    rows = layout.written(rows, mode, own);
+    factors.grams[mode] = mix[mode].transpose() * factors.grams[mode] * mix[mode];
+  }
+  return {{.grams = flattened(factors.grams),
+           .ids = std::move(plan.ids),
+           .next_id = plan.next_id,
+           .energy = als.energy(),
+           .inner = factors.inner,
+           .nonzeros = als.nonzeros(),
+           .exact = true,
+           .accounts = previous.summary.accounts},
+          std::move(rows)};
+}
+
+}  // namespace tidecp::cp
