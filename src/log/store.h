@@ -4,17 +4,11 @@
 #include <memory>
 #include <span>
 
+#include "log/options.h"
 #include "log/receipt.h"
 #include "net/rpc.h"
 
 namespace tidecp::log {
-
-struct Options {
-  // Always left free, for the control log. Stripes also leave room for the next checkpoint.
-  uint64_t reserve_bytes = uint64_t{32} << 20;
-  uint64_t file_bytes = uint64_t{64} << 20;
-  uint64_t scrub_bytes_per_second = uint64_t{2} << 20;  // 0 turns the scrub off.
-};
 
 // One node's part of the erasure-coded store: it writes and reads objects, and holds fragments for
 // its peers. Use it under the node's lock, from any number of tasks. It lives as long as the node.
@@ -28,9 +22,13 @@ class Store {
 
   // Returns once the object is safe under every configuration. `produce(segment)` is called under
   // the lock and may wait. It is called in order, and again from 0 if the write has to start over.
-  // Throws kUnavailable without a majority, or kFull if full disks are why.
+  // Throws kUnavailable without a majority, or kFull if full disks are why. Throws kBusy if so
+  // few nodes are up that one segment's fragments would take over 1 GiB.
   Receipt write(const Targets& targets, size_t segments, absl::FunctionRef<Bytes(size_t)> produce,
                 Patience patience);
+
+  // About how many bytes a write would now send for each byte of a large object.
+  double expansion(const Targets& targets, Patience patience) const;
 
   // Throws kUnavailable if too few holders answer, and kGone if too few have their fragment.
   Bytes read(const Receipt& receipt, size_t segment);

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tidecp::log {
+
+struct Options {
+  // Always left free, for the control log. Stripes also leave room for the next checkpoint.
+  uint64_t reserve_bytes = uint64_t{32} << 20;
+  uint64_t file_bytes = uint64_t{64} << 20;
+  uint64_t scrub_bytes_per_second = uint64_t{2} << 20;  // 0 turns the scrub off.
+};
+
+}  // namespace tidecp::log
