@@ -18,6 +18,8 @@ inline constexpr size_t kMaxWidth = 2 * kMaxRank;
 
 constexpr size_t mask_words(size_t width) { return (width + 31) / 32; }
 
+inline constexpr size_t kMaxRowWords = mask_words(kMaxWidth) + kMaxWidth;
+
 inline size_t packed_words(const Word* packed, size_t width) {
   size_t words = mask_words(width);
   for (size_t i = 0; i < mask_words(width); ++i) words += std::popcount(packed[i]);
@@ -32,6 +34,9 @@ void unpack_row(const Word* packed, size_t width, float* row);
 
 // Copies one row from untrusted bytes to `out`, which needs room as in pack_row().
 size_t read_packed_row(wire::Reader& reader, size_t width, Word* out);
+
+// Throws kCorrupt past kMaxWidth.
+size_t read_width(wire::Reader& reader);
 
 // One row on the wire. Its width is not sent.
 void write_row(wire::Writer& writer, const float* row, size_t width);

@@ -10,20 +10,12 @@
 #include "base/key.h"
 #include "base/wire.h"
 #include "model/strong.h"
-#include "tensor/matrix.h"
+#include "model/table.h"
 
 namespace tidecp::model {
 
 class Layer;
-
-// Rows in the open: values.row(i) belongs to keys[i].
-struct Table {
-  std::vector<Key> keys;
-  tensor::Matrix values;
-
-  void write(wire::Writer& writer) const;
-  static Table read(wire::Reader& reader);
-};
+using Stack = std::vector<std::shared_ptr<const Layer>>;  // Newest first. None is empty.
 
 // One node's factor rows, of every mode, by key. An immutable value: a copy is a cheap snapshot,
 // and any thread may read one. A row of zeros is still a row.
@@ -36,6 +28,9 @@ class Rows {
 
   int modes() const { return static_cast<int>(stacks_.size()); }
   size_t width() const { return width_; }
+  bool same_shape(const Rows& other) const {
+    return modes() == other.modes() && width_ == other.width_;
+  }
   bool empty() const;
   size_t count(int mode) const;  // Walks the mode.
   size_t bytes() const;          // Layers shared with other snapshots count in full.
@@ -66,8 +61,7 @@ class Rows {
   // Drops the rows of `mode` whose keys are below `first`. Walks that mode.
   [[nodiscard]] Rows without_before(int mode, Key first) const;
 
-  // Up to `limit_bytes` of rows, or one slice if that is more, from the front of `range`.
-  // Returns the last position that they cover.
+  // About `limit_bytes` of rows from the front of `range`, and the last position that they cover.
   std::pair<Rows, Position> front(Range range, size_t limit_bytes) const;
 
   // What turns `base` into these rows: drop the modes that are `replaced`, then add `rows`. Layers
@@ -84,8 +78,6 @@ class Rows {
   static Rows read(wire::Reader& reader);
 
  private:
-  using Stack = std::vector<std::shared_ptr<const Layer>>;  // Newest first. None is empty.
-
   void push(int mode, std::shared_ptr<const Layer> layer);
 
   size_t width_ = 0;

@@ -1,0 +1,46 @@
+// The wire form of Rows: modes and width, then for each mode a count and that many keys, each with
+// its packed row, in order of Place.
+
+#include <array>
+
+#include "model/rows.h"
+#include "model/scan.h"
+
+namespace tidecp::model {
+
+void Rows::write(wire::Writer& writer) const {
+  writer.put(stacks_.size());
+  writer.put(width_);
+  for (int mode = 0; mode < modes(); ++mode) {
+    writer.put(count(mode));
+    for (Scan scan(stacks_[mode]); !scan.done(); scan.next()) {
+      const Word* const row = scan.record().row();
+      writer.put(scan.place().key);
+      writer.raw(row, packed_words(row, width_) * sizeof(Word));
+    }
+  }
+}
+
+Rows Rows::read(wire::Reader& reader) {
+  const auto modes = reader.get<size_t>();
+  if (modes > kMaxModes) throw Error(Code::kCorrupt, "rows cannot have {} modes", modes);
+  Rows rows(static_cast<int>(modes), read_width(reader));
+  std::array<Word, kKeyWords + kMaxRowWords> record;
+  for (int mode = 0; mode < rows.modes(); ++mode) {
+    BlockWriter writer(rows.width_);
+    std::optional<Place> last;
+    for (size_t left = reader.count(); left > 0; --left) {
+      const auto key = reader.get<Key>();
+      const Place place{hash(key, mode), key};
+      if (last && place <= *last) throw Error(Code::kCorrupt, "rows are out of order");
+      last = place;
+      std::memcpy(record.data(), &key, sizeof key);
+      read_packed_row(reader, rows.width_, record.data() + kKeyWords);
+      writer.add(place.hash, Record{record.data()});
+    }
+    rows.push(mode, std::make_shared<const Layer>(mode, rows.width_, writer.finish()));
+  }
+  return rows;
+}
+
+}  // namespace tidecp::model

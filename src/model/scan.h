@@ -1,0 +1,56 @@
+#pragma once
+
+// Walks of a stack of layers as if it were one. The layers must outlive the walk.
+
+#include <absl/functional/function_ref.h>
+
+#include "model/layer.h"
+
+namespace tidecp::model {
+
+using Layers = std::span<const std::shared_ptr<const Layer>>;  // Newest first.
+
+inline Record find_newest(Layers layers, const Place& place) {
+  for (const auto& layer : layers) {
+    if (const Record record = layer->find(place)) return record;
+  }
+  return {};
+}
+
+// The newest record of each key whose hash is in a range, in order of Place.
+class Scan {
+ public:
+  explicit Scan(Layers layers, HashRange range = {});
+
+  bool done() const { return cursors_.empty(); }
+  const Place& place() const { return cursors_[least_].place; }
+  Record record() const { return cursors_[least_].record; }
+  void next();
+
+ private:
+  struct Cursor {
+    const Layer* layer;
+    const Block* block;
+    Record record;
+    Place place;
+
+    bool advance();  // False at the layer's end.
+  };
+
+  void find_least();
+
+  std::vector<Cursor> cursors_;
+  size_t least_ = 0;
+  uint64_t last_;
+};
+
+// Cuts all hashes into consecutive ranges that are worth a parallel item each.
+std::vector<HashRange> shares_of(Layers layers);
+
+// One layer with the records of `layers` that lie in `ranges`, which ascend and are disjoint.
+// `layers` is not empty.
+std::shared_ptr<const Layer> merged(
+    Layers layers, std::span<const HashRange> ranges,
+    absl::FunctionRef<bool(Key)> wanted = [](Key) { return true; });
+
+}  // namespace tidecp::model
