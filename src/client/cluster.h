@@ -7,6 +7,7 @@
 #include "client/connection.h"
 #include "flows/schema.h"
 #include "tensor/entries.h"
+#include "tensor/values.h"
 
 namespace tidecp::client {
 

@@ -1,1 +1,1 @@
-tidecp_folder(flows USES base $<TARGET_NAME_IF_EXISTS:tensor>)
+tidecp_folder(flows USES tensor absl::strings absl::time)

@@ -9,7 +9,7 @@
 namespace tidecp::flows {
 
 // A host's key is its IPv6 address as a big-endian number. IPv4 hosts are ::ffff:a.b.c.d.
-constexpr Key ipv4(uint32_t address) { return {0, 0xffff00000000 | address}; }
+constexpr Key ipv4(uint32_t address) { return {0, 0xffff00000000U | address}; }
 constexpr bool is_ipv4(Key key) { return key.high == 0 && key.low >> 32 == 0xffff; }
 
 std::optional<Key> parse_address(std::string_view text);

@@ -7,11 +7,13 @@
 #include "base/types.h"
 #include "flows/schema.h"
 #include "tensor/entries.h"
+#include "tensor/values.h"
 
 namespace tidecp::flows {
 
 inline constexpr std::string_view kCsvType = "text/csv";
 inline constexpr std::string_view kBinaryType = "application/x-tidecp-batch";
+inline constexpr std::string_view kBinaryMagic = "\x89TCB";
 
 inline constexpr size_t kMaxBatchEntries = 1'000'000;
 inline constexpr double kMaxCount = 1e15;

@@ -58,4 +58,7 @@ class Schema {
   uint64_t bin_seconds_ = 3600;
 };
 
+// Text from outside, quoted, escaped and cut short, for an error message.
+std::string excerpt(std::string_view text);
+
 }  // namespace tidecp::flows
