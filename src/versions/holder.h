@@ -3,14 +3,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
-#include <tuple>
 
 #include "model/rows.h"
 #include "net/rpc.h"
+#include "versions/messages.h"
 
 namespace tidecp::versions {
-
-struct StagePart;
 
 // Keeps in memory, for each recent version, this node's rows and the copy of its neighbour's, and
 // serves both to Readers. One per node, for the node's life. Use it under the node's lock.
@@ -26,7 +24,8 @@ class Holder {
              absl::FunctionRef<bool()> abandoned);
 
   // Drops every other version, except that one being exported stays while its pages are read.
-  // Keep versions that are staged and may yet be published. Never waits.
+  // Keep versions that may yet be published: a neighbour can stage one before this node does.
+  // Never waits.
   void keep_only(absl::FunctionRef<bool(Version version, uint64_t attempt)> wanted);
 
   // The rows of `owner` that this node holds, if it does.
@@ -36,17 +35,35 @@ class Holder {
   size_t size() const { return held_.size(); }
 
  private:
-  using Name = std::tuple<Version, uint64_t, NodeId>;  // With its attempt and owner.
-
   struct Held {
     model::Rows rows;
-    uint64_t stage = 0;            // Numbered by the owner, upward.
-    std::optional<NodeId> backup;  // Set once that node has confirmed its copy.
-    Time exported_until;
+    uint64_t serial = 0;
+    std::optional<NodeId> backup;  // Of own rows, once that node has confirmed its copy.
+    Time exported_until = Time::min();
   };
 
+  struct Arriving {
+    Stage stage;
+    Bytes patch;
+    bool applying = false;
+  };
+
+  std::optional<Stage> last_copied_to(NodeId backup) const;
+  bool copy(const Stage& stage, const model::Rows& rows, std::optional<Stage> base, NodeId backup,
+            absl::FunctionRef<bool()> abandoned);
+  bool deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<bool()> abandoned);
+  void receive(const StagePiece& piece);
+  void apply(const StagePiece& piece, Bytes patch);
+  Held* held(const Stage& stage);
+
+  void serve_reads();
+  Held& held(const Share& share);
+
   net::Rpc& rpc_;
-  std::map<Name, Held> held_;
+  Env& env_;
+  uint64_t next_serial_;
+  std::map<Share, Held> held_;
+  std::map<NodeId, Arriving> arriving_;  // By owner.
 };
 
 }  // namespace tidecp::versions

@@ -10,12 +10,23 @@
 
 namespace tidecp::versions {
 
+// Names one worker's rows in one version, wherever they are held.
+struct Share {
+  Version version = 0;
+  uint64_t attempt = 0;
+  NodeId owner = 0;
+
+  friend auto operator<=>(const Share&, const Share&) = default;
+};
+
 // Where a version's rows are: each with the owner of its position, and with that owner's backup.
 struct Location {
   Version version = 0;
   uint64_t attempt = 0;
   std::shared_ptr<const partition::Placement> placement;
   std::shared_ptr<const std::vector<NodeId>> workers;  // Ascending. Each staged its rows.
+
+  Share share_of(NodeId owner) const { return {version, attempt, owner}; }
 
   // The next worker in the ring. A worker that is alone has none.
   std::optional<NodeId> backup_of(NodeId owner) const {

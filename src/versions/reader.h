@@ -23,7 +23,9 @@ class Factor {
  public:
   virtual ~Factor() = default;
 
-  // The next rows, or none at the end. Throws as a Reader does; the first call asks every owner.
+  virtual size_t size() const = 0;  // Rows in all.
+
+  // The next rows, or none at the end. Throws as a Reader does.
   virtual model::Table next() = 0;
 };
 
@@ -44,6 +46,7 @@ class Reader {
   Row row(const Location& location, int mode, Key key);
   std::vector<Row> rows(const Location& location, int mode, std::span<const Key> keys);
 
+  // Every owner has answered once by the time this returns.
   std::unique_ptr<Factor> factor(const Location& location, int mode);
 
   // The `k` strongest labels of each mode, at most kMaxTop, in one column or in every column.

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+
+#include "net/rpc.h"
+#include "versions/location.h"
+#include "versions/messages.h"
+
+namespace tidecp::versions {
+
+struct Patience {
+  Duration hedge;   // Until the other holder is asked too.
+  Duration resend;  // Between further requests, in case a message was lost.
+  Duration limit;
+};
+
+inline constexpr Patience kInteractive{20ms, 500ms, 3s};
+inline constexpr Patience kBulk{300ms, 3s, 20s};
+
+// Gets each request answered by either of the two nodes that hold its share. Under the node's lock.
+class Asker {
+ public:
+  explicit Asker(net::Rpc& rpc) : rpc_(rpc) {}
+
+  Env& env() const { return rpc_.env(); }
+
+  // One reply for each request, in order. Throws a share's error if all its holders gave one, and
+  // kUnavailable at the limit.
+  template <class Request>
+  std::vector<typename Request::Reply> ask(const Location& location,
+                                           const std::vector<Request>& requests, Patience patience);
+
+ private:
+  // The holders of one share that have not refused it, the more promising first.
+  struct Holders {
+    std::vector<NodeId> nodes;
+    size_t asked = 0;
+  };
+
+  Holders holders_of(const Location& location, NodeId owner) const;
+  bool in_doubt(NodeId node) const;
+
+  net::Rpc& rpc_;
+  std::map<NodeId, Time> overtaken_;  // When each was last slower than a hedge.
+};
+
+template <class Request>
+std::vector<typename Request::Reply> Asker::ask(const Location& location,
+                                                const std::vector<Request>& requests,
+                                                Patience patience) {
+  std::vector<typename Request::Reply> replies(requests.size());
+  std::map<size_t, Holders> open;
+  net::Calls<Request> calls(rpc_);
+  std::vector<size_t> request_of_call;
+  const auto ask_next = [&](size_t request, Holders& holders) {
+    calls.add(holders.nodes[holders.asked++ % holders.nodes.size()], requests[request]);
+    request_of_call.push_back(request);
+  };
+  for (size_t i = 0; i < requests.size(); ++i) {
+    ask_next(i, open[i] = holders_of(location, requests[i].share.owner));
+  }
+
+  const Time limit = env().now() + patience.limit;
+  for (Time wake = env().now() + patience.hedge; !open.empty();) {
+    auto answer = calls.next(std::min(wake, limit));
+    if (!answer) {
+      if (env().now() >= limit) break;
+      for (auto& [request, holders] : open) {
+        if (holders.asked == 1) overtaken_[holders.nodes[0]] = env().now();
+        // A node that is alone is asked again only when its answer may have been lost.
+        if (holders.nodes.size() > 1 || holders.asked > 1) ask_next(request, holders);
+        holders.asked = std::max<size_t>(holders.asked, 2);
+      }
+      wake = env().now() + patience.resend;
+      continue;
+    }
+    const auto found = open.find(request_of_call[answer->call]);
+    if (found == open.end()) continue;
+    auto& [request, holders] = *found;
+    if (answer->reply) {
+      replies[request] = *std::move(answer->reply);
+      open.erase(found);
+    } else if (std::erase(holders.nodes, answer->from) > 0) {
+      if (holders.nodes.empty()) throw Error(*answer->error);
+      if (holders.asked == 1) ask_next(request, holders);
+    }
+  }
+  if (open.empty()) return replies;
+  throw Error(Code::kUnavailable, "no holder of node {}'s rows of version {} answered",
+              requests[open.begin()->first].share.owner, location.version);
+}
+
+}  // namespace tidecp::versions

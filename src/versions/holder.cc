@@ -1,0 +1,126 @@
+// Staging, on the owner and on its backup. Reads are served in holder_reads.cc.
+
+#include "versions/holder.h"
+
+namespace tidecp::versions {
+namespace {
+
+// Small enough that a read queued behind a piece is not noticeably late.
+constexpr size_t kPieceBytes = 1 << 20;
+constexpr Duration kPoll = 20ms;
+constexpr Duration kResend = 300ms;
+constexpr Duration kSilence = 5s;
+
+}  // namespace
+
+// Serials start at random, so that a copy from an earlier boot is never taken for a base.
+Holder::Holder(net::Rpc& rpc) : rpc_(rpc), env_(rpc.env()), next_serial_(env_.random() >> 8) {
+  rpc.serve<StagePiece>([this](NodeId, const StagePiece& piece) {
+    receive(piece);
+    return true;
+  });
+  serve_reads();
+}
+
+void Holder::stage(Version version, uint64_t attempt, model::Rows rows,
+                   std::optional<NodeId> backup, absl::FunctionRef<bool()> abandoned) {
+  Stage stage{{version, attempt, rpc_.self()}, next_serial_++};
+  if (backup && !copy(stage, rows, last_copied_to(*backup), *backup, abandoned)) {
+    stage.serial = next_serial_++;
+    if (!copy(stage, rows, std::nullopt, *backup, abandoned)) {
+      throw Error(Code::kUnavailable, "node {} refused a copy of version {}", *backup, version);
+    }
+  }
+  held_[stage.share] = {std::move(rows), stage.serial, backup};
+}
+
+void Holder::keep_only(absl::FunctionRef<bool(Version, uint64_t)> wanted) {
+  const Time now = env_.now();
+  std::erase_if(held_, [&](const auto& entry) {
+    const auto& [share, held] = entry;
+    return held.exported_until <= now && !wanted(share.version, share.attempt);
+  });
+  std::erase_if(arriving_, [&](const auto& entry) {
+    const Share& share = entry.second.stage.share;
+    return !wanted(share.version, share.attempt);
+  });
+}
+
+std::optional<model::Rows> Holder::find(Version version, uint64_t attempt, NodeId owner) const {
+  const auto found = held_.find({version, attempt, owner});
+  return found == held_.end() ? std::nullopt : std::optional(found->second.rows);
+}
+
+std::optional<Stage> Holder::last_copied_to(NodeId backup) const {
+  std::optional<Stage> last;
+  for (const auto& [share, held] : held_) {
+    if (held.backup == backup && (!last || held.serial > last->serial)) last = {share, held.serial};
+  }
+  return last;
+}
+
+// Returns false if the backup lacks `base`.
+bool Holder::copy(const Stage& stage, const model::Rows& rows, std::optional<Stage> base,
+                  NodeId backup, absl::FunctionRef<bool()> abandoned) {
+  const model::Rows before = base ? held(*base)->rows : model::Rows();
+  const Bytes patch = unlocked(env_, [&] { return wire::encode(rows.patch_from(before)); });
+  for (size_t offset = 0; offset < patch.size(); offset += kPieceBytes) {
+    const bool last = offset + kPieceBytes >= patch.size();
+    const StagePiece piece{stage, base, offset, last, patch.substr(offset, kPieceBytes)};
+    if (!deliver(piece, backup, abandoned)) return false;
+  }
+  return true;
+}
+
+bool Holder::deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<bool()> abandoned) {
+  net::Calls<StagePiece> calls(rpc_);
+  calls.add(backup, piece);
+  Time sent = env_.now();
+  for (Time heard = sent; !abandoned() && env_.now() < heard + kSilence;) {
+    if (const auto answer = calls.next(env_.now() + kPoll)) {
+      if (answer->reply) return true;
+      if (answer->error->code() != Code::kBusy || calls.outstanding() == 0) return false;
+      heard = env_.now();
+    }
+    if (env_.now() >= sent + kResend && env_.network().queued_bytes(backup, piece.kLane) == 0) {
+      calls.add(backup, piece);
+      sent = env_.now();
+    }
+  }
+  throw Error(Code::kUnavailable, "node {} did not take a copy of version {}", backup,
+              piece.stage.share.version);
+}
+
+void Holder::receive(const StagePiece& piece) {
+  if (held(piece.stage) != nullptr) return;
+  if (piece.base && held(*piece.base) == nullptr) throw Error(Code::kGone, "the base is not held");
+  Arriving& arriving = arriving_[piece.stage.share.owner];
+  if (piece.offset == 0 && arriving.stage != piece.stage) arriving = {.stage = piece.stage};
+  if (arriving.stage == piece.stage && arriving.applying) {
+    if (piece.last) throw Error(Code::kBusy, "the copy is being made");
+    return;
+  }
+  if (arriving.stage != piece.stage || piece.offset > arriving.patch.size()) {
+    throw Error(Code::kGone, "earlier pieces are missing");
+  }
+  if (piece.offset < arriving.patch.size()) return;
+  arriving.patch += piece.bytes;
+  arriving.applying = piece.last;
+  if (piece.last) apply(piece, std::exchange(arriving.patch, {}));
+}
+
+void Holder::apply(const StagePiece& piece, Bytes patch) {
+  const model::Rows base = piece.base ? held(*piece.base)->rows : model::Rows();
+  model::Rows rows =
+      unlocked(env_, [&] { return base.patched(wire::decode<model::Rows::Patch>(patch)); });
+  Held& held = held_[piece.stage.share];
+  if (held.serial > piece.stage.serial) throw Error(Code::kConflict, "a later copy is held");
+  held = {std::move(rows), piece.stage.serial};
+}
+
+Holder::Held* Holder::held(const Stage& stage) {
+  const auto found = held_.find(stage.share);
+  return found != held_.end() && found->second.serial == stage.serial ? &found->second : nullptr;
+}
+
+}  // namespace tidecp::versions

@@ -1,0 +1,77 @@
+// A Holder's answers to Readers. Each works on a snapshot of the rows, without the lock.
+
+#include "versions/holder.h"
+#include "versions/reader.h"
+
+namespace tidecp::versions {
+namespace {
+
+// An export outlasts an unpinned version, so each page keeps the version for the next.
+constexpr Duration kExportLease = 30s;
+constexpr size_t kRangeBytes = 8 << 20;
+
+// A worker with no tiles may have staged rows that have no shape.
+bool has_mode(const model::Rows& rows, uint32_t mode) { return mode < uint32_t(rows.modes()); }
+
+ReadRows::Reply answer(const model::Rows& rows, const ReadRows& request) {
+  ReadRows::Reply found;
+  for (const Key key : request.keys) {
+    found.push_back(has_mode(rows, request.mode) ? rows.find(request.mode, key) : std::nullopt);
+  }
+  return found;
+}
+
+ReadPage::Reply answer(const model::Rows& rows, const ReadPage& request) {
+  if (!has_mode(rows, request.mode)) return {0, wire::encode(model::Table())};
+  const size_t limit = std::min<size_t>(request.limit, ReadPage::kMaxRows);
+  return {request.after ? 0 : rows.count(request.mode),
+          wire::encode(rows.page(request.mode, request.after, limit))};
+}
+
+ReadRange::Reply answer(const model::Rows& rows, const ReadRange& request) {
+  Range span{~Position{0}, 0};
+  for (const Range range : request.ranges) {
+    if (range.last < request.first) continue;
+    span.first = std::min(span.first, std::max(range.first, request.first));
+    span.last = std::max(span.last, range.last);
+  }
+  const auto [front, last] = rows.front(span, kRangeBytes);
+  return {wire::encode(front.within(request.ranges)), last == span.last ? ~Position{0} : last};
+}
+
+ReadTop::Reply answer(const model::Rows& rows, const ReadTop& request) {
+  const auto [only, depth] = request.query;
+  std::vector<Top> tops;
+  for (size_t component = 0; component < rows.width(); ++component) {
+    if (only && component != *only) continue;
+    Top& top = tops.emplace_back();
+    for (int mode = 0; mode < rows.modes(); ++mode) {
+      top.push_back(rows.top(mode, component, std::min<size_t>(depth, kMaxTop)));
+    }
+  }
+  return wire::encode(tops);
+}
+
+}  // namespace
+
+void Holder::serve_reads() {
+  const auto handler = [this]<class Request>(NodeId, const Request& request) {
+    Held& found = held(request.share);
+    if (std::is_same_v<Request, ReadPage>) found.exported_until = env_.now() + kExportLease;
+    return unlocked(env_, [&request, rows = found.rows] { return answer(rows, request); });
+  };
+  rpc_.serve<ReadRows>(handler);
+  rpc_.serve<ReadPage>(handler);
+  rpc_.serve<ReadRange>(handler);
+  rpc_.serve<ReadTop>(handler);
+}
+
+Holder::Held& Holder::held(const Share& share) {
+  const auto found = held_.find(share);
+  if (found == held_.end()) {
+    throw Error(Code::kGone, "node {}'s rows of version {} are gone", share.owner, share.version);
+  }
+  return found->second;
+}
+
+}  // namespace tidecp::versions

@@ -1,0 +1,103 @@
+#pragma once
+
+// What Holders and Readers say to each other. Long payloads are Bytes, so that they can be encoded
+// and decoded without the node's lock.
+
+#include <optional>
+#include <vector>
+
+#include "base/key.h"
+#include "net/rpc.h"
+#include "versions/location.h"
+
+namespace tidecp::versions {
+
+// One call of Holder::stage().
+struct Stage {
+  Share share;
+  uint64_t serial = 0;  // Rises with each stage of one boot.
+
+  friend bool operator==(const Stage&, const Stage&) = default;
+};
+
+// A piece of an encoded Rows::Patch. The last piece is answered once the backup holds the result,
+// or with kGone if it lacks the base. A repeat of it gets kBusy meanwhile.
+struct StagePiece {
+  static constexpr net::MessageKind kKind = 48;
+  static constexpr Lane kLane = Lane::kRound;
+  using Reply = bool;
+
+  Stage stage;
+  std::optional<Stage> base;
+  uint64_t offset = 0;
+  bool last = false;
+  Bytes bytes;
+};
+
+struct ReadRows {
+  static constexpr net::MessageKind kKind = 49;
+  static constexpr Lane kLane = Lane::kRound;
+  using Reply = std::vector<std::optional<std::vector<float>>>;
+
+  Share share;
+  uint32_t mode = 0;
+  std::vector<Key> keys;
+};
+
+struct ReadPage {
+  static constexpr net::MessageKind kKind = 50;
+  static constexpr Lane kLane = Lane::kBulk;
+  static constexpr size_t kMaxRows = 1 << 16;
+  struct Reply {
+    uint64_t rows_in_all = 0;  // Counted for the first page only.
+    Bytes table;
+  };
+
+  Share share;
+  uint32_t mode = 0;
+  std::optional<Key> after;
+  uint32_t limit = 0;
+};
+
+struct ReadRange {
+  static constexpr net::MessageKind kKind = 51;
+  static constexpr Lane kLane = Lane::kBulk;
+  struct Reply {
+    Bytes rows;
+    Position last = 0;  // The rows cover the ranges up to here.
+  };
+
+  Share share;
+  std::vector<Range> ranges;
+  Position first = 0;
+};
+
+struct TopQuery {
+  std::optional<uint32_t> component;  // All if unset.
+  uint32_t depth = 0;
+
+  friend auto operator<=>(const TopQuery&, const TopQuery&) = default;
+};
+
+// The strongest labels of one share. The reply is an encoded std::vector<Top>.
+struct ReadTop {
+  static constexpr net::MessageKind kKind = 52;
+  static constexpr Lane kLane = Lane::kRound;
+  using Reply = Bytes;
+
+  Share share;
+  TopQuery query;
+};
+
+// Asks a worker, named as the share's owner, to merge the ReadTop replies of all workers.
+struct MergeTop {
+  static constexpr net::MessageKind kKind = 53;
+  static constexpr Lane kLane = Lane::kRound;
+  using Reply = Bytes;
+
+  Share share;
+  TopQuery query;
+  std::vector<NodeId> workers;
+};
+
+}  // namespace tidecp::versions

@@ -1,0 +1,309 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "sim/world.h"
+#include "versions/holder.h"
+#include "versions/reader.h"
+
+namespace tidecp::versions {
+namespace {
+
+constexpr int kModes = 3;
+constexpr size_t kWidth = 6;
+
+struct Node {
+  Node(Env& env, NodeId id) : rpc(env, id), holder(rpc), reader(rpc) {}
+
+  net::Rpc rpc;
+  Holder holder;
+  Reader reader;
+};
+
+// Workers that stage versions of a model, which `whole` holds in one piece to compare with. The
+// node after the last worker only reads.
+class Cluster {
+ public:
+  explicit Cluster(size_t workers, uint64_t seed = 1)
+      : outsider(workers), nodes_(workers + 1), own_(workers, whole), world(seed) {
+    std::vector<NodeId> ids(workers);
+    std::iota(ids.begin(), ids.end(), 0);
+    location.placement = std::make_shared<partition::Placement>(partition::Placement::even(ids, 3));
+    location.workers = std::make_shared<std::vector<NodeId>>(ids);
+    for (NodeId id = 0; id <= workers; ++id) {
+      world.machine(id).start([this, id](Env& env) {
+        auto node = std::make_shared<Node>(env, id);
+        nodes_[id] = node.get();
+        return node;
+      });
+    }
+    world.run_for(100ms);
+  }
+
+  void change(int mode, size_t count, uint64_t labels) {
+    std::vector<Key> keys(count);
+    tensor::Matrix values(count, kWidth);
+    for (size_t i = 0; i < count; ++i) {
+      keys[i].low = world.random().next() % labels;
+      for (int j = 0; j < 3; ++j) {
+        values(i, world.random().next() % kWidth) = float(world.random().next() % 5000) - 2500;
+      }
+    }
+    add(model::Rows(kModes, kWidth).with(mode, keys, values));
+  }
+
+  void add(const model::Rows& changed) {
+    whole = whole.with(changed);
+    const auto parts = changed.split(
+        own_.size(), [this](Position position) { return location.placement->owner_at(position); });
+    for (NodeId id = 0; id < own_.size(); ++id) own_[id] = own_[id].with(parts[id]);
+  }
+
+  void stage(NodeId id, absl::FunctionRef<bool()> abandoned = [] { return false; }) {
+    world.call(id, [&] {
+      nodes_[id]->holder.stage(location.version, location.attempt, own_[id], location.backup_of(id),
+                               abandoned);
+    });
+  }
+
+  // Returns the bytes that staging sent.
+  uint64_t publish() {
+    const uint64_t before = sent_bytes();
+    ++location.version;
+    for (const NodeId id : *location.workers) stage(id);
+    return sent_bytes() - before;
+  }
+
+  void fill(size_t rows) {
+    for (int mode = 0; mode < kModes; ++mode) change(mode, mode == 0 ? rows : 300, 10 * rows);
+    publish();
+  }
+
+  void keep_from(Version first) {
+    for (const NodeId id : *location.workers) {
+      world.call(id, [&] {
+        nodes_[id]->holder.keep_only([&](Version version, uint64_t) { return version >= first; });
+      });
+    }
+  }
+
+  template <class Body>
+  auto read(Body body, std::optional<NodeId> through = {}) {
+    const NodeId id = through.value_or(outsider);
+    std::optional<decltype(body(nodes_[id]->reader))> result;
+    world.call(id, [&] { result = body(nodes_[id]->reader); });
+    return *std::move(result);
+  }
+
+  Top expected_top(size_t component, size_t k) const {
+    return {whole.top(0, component, k), whole.top(1, component, k), whole.top(2, component, k)};
+  }
+
+  void expect_readable() {
+    const model::Table all = whole.page(0, {}, SIZE_MAX);
+    read([&](Reader& reader) {
+      const std::vector<Key> keys = {all.keys[0], {9, 9}, all.keys[77], all.keys.back()};
+      const auto rows = reader.rows(location, 0, keys);
+      for (size_t i = 0; i < keys.size(); ++i) EXPECT_EQ(rows[i], whole.find(0, keys[i]));
+      EXPECT_EQ(reader.top(location, 2, 10), expected_top(2, 10));
+      EXPECT_EQ(reader.top(location, 0, kMaxTop), expected_top(0, kMaxTop));
+      EXPECT_EQ(reader.tops(location, 64).at(5), expected_top(5, 64));
+
+      const auto factor = reader.factor(location, 0);
+      EXPECT_EQ(factor->size(), all.keys.size());
+      size_t at = 0;
+      for (model::Table page; !(page = factor->next()).keys.empty();) {
+        for (size_t i = 0; i < page.keys.size(); ++i, ++at) {
+          EXPECT_EQ(page.keys[i], all.keys.at(at));
+          EXPECT_TRUE(std::ranges::equal(page.values.row(i), all.values.row(at)));
+        }
+      }
+      EXPECT_EQ(at, all.keys.size());
+
+      const std::vector<Range> tiles = {location.placement->range(2), location.placement->range(0)};
+      EXPECT_TRUE(wire::encode(reader.fetch(location, 0, tiles)) ==
+                  wire::encode(whole.within(tiles)));
+      return true;
+    });
+  }
+
+  uint64_t sent_bytes() {
+    uint64_t bytes = 0;
+    for (NodeId id = 0; id <= outsider; ++id) {
+      bytes += world.machine(id).network().sent_bytes(Lane::kRound);
+    }
+    return bytes;
+  }
+
+  const NodeId outsider;
+  Location location{.attempt = 1};
+  model::Rows whole{kModes, kWidth};
+
+ private:
+  std::vector<Node*> nodes_;
+  std::vector<model::Rows> own_;
+
+ public:
+  sim::World world;
+};
+
+std::optional<Code> failure(absl::FunctionRef<void()> body) {
+  try {
+    body();
+  } catch (const Error& error) {
+    return error.code();
+  }
+  return std::nullopt;
+}
+
+std::optional<Code> top_failure(Cluster& cluster, const Location& location, size_t component = 1) {
+  return failure(
+      [&] { cluster.read([&](Reader& reader) { return reader.top(location, component, 5); }); });
+}
+
+TEST(Versions, EverySizeOfClusterReadsTheSameRowsBeforeAndAfterAFailure) {
+  for (const size_t workers : {1, 2, 5, 40}) {
+    Cluster cluster(workers);
+    cluster.fill(50000);
+    cluster.expect_readable();
+    if (workers == 1) continue;
+    for (int round = 0; round < 10; ++round) {
+      cluster.change(0, 3000, 500000);
+      cluster.publish();
+    }
+    cluster.world.machine(0).crash();
+    cluster.expect_readable();
+    cluster.world.machine(0).restart();
+    cluster.expect_readable();
+  }
+}
+
+TEST(Versions, LongSharesTravelInPiecesOverANetworkThatLoses) {
+  Cluster cluster(2);
+  cluster.world.fabric().conditions().break_chance = 0.05;
+  cluster.fill(700000);
+  cluster.world.machine(0).crash();
+  cluster.expect_readable();
+}
+
+TEST(Versions, StagingSendsTheBatchEvenAcrossMerges) {
+  Cluster cluster(3);
+  cluster.fill(30000);
+  for (int round = 0; round < 100; ++round) {
+    cluster.change(0, 500, 300000);
+    EXPECT_LT(cluster.publish(), 500 * 22);
+    cluster.keep_from(cluster.location.version);
+  }
+  cluster.world.machine(1).restart();
+  cluster.world.run_for(1s);
+  EXPECT_GT(cluster.publish(), 30000 * 10);
+  cluster.world.machine(0).crash();
+  cluster.expect_readable();
+}
+
+TEST(Versions, ASlowBackupIsWaitedForAndASilentOneIsNot) {
+  Cluster cluster(2);
+  cluster.world.machine(1).conditions().compute = 20s;
+  cluster.change(0, 1000, 5000);
+  cluster.stage(0);
+
+  cluster.world.machine(1).pause();
+  EXPECT_EQ(failure([&] { cluster.stage(0); }), Code::kUnavailable);
+  const Time give_up = cluster.world.now() + 100ms;
+  EXPECT_EQ(failure([&] { cluster.stage(0, [&] { return cluster.world.now() > give_up; }); }),
+            Code::kUnavailable);
+  EXPECT_LT(cluster.world.now(), give_up + 100ms);
+}
+
+TEST(Versions, StagingAgainReplacesBothCopies) {
+  Cluster cluster(3);
+  cluster.fill(1000);
+  cluster.change(0, 1000, 10000);
+  --cluster.location.version;
+  cluster.publish();
+  cluster.world.machine(0).crash();
+  cluster.expect_readable();
+}
+
+TEST(Versions, WhatIsNotHeldIsAnErrorAndNeverOtherNumbers) {
+  for (const size_t workers : {4, 20}) {
+    Cluster cluster(workers);
+    cluster.fill(1000);
+    const Location first = cluster.location;
+    cluster.publish();
+    cluster.keep_from(2);
+    Location other_attempt = cluster.location;
+    ++other_attempt.attempt;
+    EXPECT_EQ(top_failure(cluster, first), Code::kGone);
+    EXPECT_EQ(top_failure(cluster, other_attempt), Code::kGone);
+    EXPECT_EQ(top_failure(cluster, cluster.location, kWidth), Code::kNotFound);
+
+    cluster.world.fabric().partition({1, 2});
+    EXPECT_EQ(top_failure(cluster, cluster.location), Code::kUnavailable);
+    cluster.world.fabric().heal();
+    EXPECT_EQ(top_failure(cluster, cluster.location), std::nullopt);
+    cluster.world.machine(1).restart();
+    cluster.world.machine(2).restart();
+    EXPECT_EQ(top_failure(cluster, cluster.location, 2), Code::kGone);
+  }
+}
+
+TEST(Versions, OnlyTheFirstReadWaitsForADeadOwner) {
+  Cluster cluster(3);
+  cluster.fill(1000);
+  cluster.world.machine(0).pause();
+  const Time start = cluster.world.now();
+  for (size_t component = 0; component < kWidth; ++component) {
+    EXPECT_EQ(top_failure(cluster, cluster.location, component), std::nullopt);
+  }
+  EXPECT_LT(cluster.world.now() - start, 60ms);
+}
+
+TEST(Versions, AnExportKeepsItsVersionWhileItGoesOn) {
+  Cluster cluster(2);
+  cluster.fill(150000);
+  const auto factor = cluster.read([&](Reader& r) { return r.factor(cluster.location, 0); });
+  const auto next_after = [&](Duration pause) {
+    cluster.world.run_for(pause);
+    cluster.keep_from(2);
+    return failure([&] { cluster.read([&](Reader&) { return factor->next(); }); });
+  };
+  EXPECT_EQ(next_after(0s), std::nullopt);
+  EXPECT_EQ(next_after(20s), std::nullopt);
+  EXPECT_EQ(next_after(20s), std::nullopt);
+  EXPECT_EQ(next_after(40s), Code::kGone);
+}
+
+TEST(Versions, TopIsExactWhenOneWorkerHasAllTheStrongest) {
+  Cluster cluster(30);
+  cluster.fill(5000);
+  std::vector<Key> keys;
+  for (Key key{1, 0}; keys.size() < 50; ++key.low) {
+    if (cluster.location.placement->owner_at(row_position(0, key)) == 7) keys.push_back(key);
+  }
+  tensor::Matrix values(keys.size(), kWidth);
+  for (size_t i = 0; i < keys.size(); ++i) values(i, 2) = values(i, 5) = -1e6;
+  cluster.add(model::Rows(kModes, kWidth).with(0, keys, values));
+  cluster.publish();
+  cluster.expect_readable();
+}
+
+TEST(Versions, ReadersOnAllNodesShareOneMerge) {
+  constexpr size_t kWorkers = 200;
+  Cluster cluster(kWorkers);
+  cluster.fill(20000);
+  const uint64_t before = cluster.world.fabric().sent_messages();
+  size_t done = 0;
+  for (size_t i = 0; i < 2 * kWorkers; ++i) {
+    cluster.world.spawn([&, i] {
+      const auto top = [&](Reader& reader) { return reader.top(cluster.location, 3, 10); };
+      EXPECT_EQ(cluster.read(top, i % kWorkers), cluster.expected_top(3, 10));
+      ++done;
+    });
+  }
+  ASSERT_TRUE(cluster.world.run_until([&] { return done == 2 * kWorkers; }, 10s));
+  EXPECT_LT(cluster.world.fabric().sent_messages() - before, 5 * kWorkers);
+}
+
+}  // namespace
+}  // namespace tidecp::versions
