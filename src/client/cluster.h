@@ -28,7 +28,8 @@ class Cluster {
   // kUnavailable if none does, and otherwise as Response::require_success.
   boost::json::value get_json(std::string_view target, Duration patience = 10s);
 
-  // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones.
+  // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided
+  // that it lists a known one: behind a proxy or a tunnel, its URLs mean nothing here.
   Settings discover(bool adopt_nodes = true, Duration patience = 10s);
 
   std::vector<std::string> urls() const;
@@ -43,6 +44,8 @@ class Cluster {
     std::string url;
     Time shunned_until;
   };
+
+  void add(std::string_view url);
 
   const Credentials credentials_;
   mutable std::mutex mutex_;

@@ -57,6 +57,9 @@ class Connection {
   std::unique_ptr<Impl> impl_;
 };
 
+// A node's URL with no final slash. Throws kInvalid if it is not one.
+std::string normal_url(std::string_view url);
+
 // Escapes text for use as one segment of a path, or as a value in a query.
 std::string percent_encode(std::string_view text);
 

@@ -89,6 +89,16 @@ uint64_t Stream::entries_before(uint64_t batch) const {
   return batch >= batches() ? spec_.entries : batch * spec_.batch_entries;
 }
 
+uint64_t Stream::batch_at(uint64_t entry) const {
+  const uint64_t batch = batches_holding(entry);
+  if (entries_before(batch) != entry) {
+    throw Error(Code::kInvalid,
+                "no batch starts at entry {}: the stream has {} entries, in batches of {}", entry,
+                spec_.entries, spec_.batch_entries);
+  }
+  return batch;
+}
+
 tensor::Entries Stream::batch(uint64_t number) const {
   const uint64_t first = entries_before(number);
   const uint64_t end = entries_before(number + 1);

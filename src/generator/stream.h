@@ -28,6 +28,9 @@ class Stream {
   uint64_t batches_holding(uint64_t entries) const;
   uint64_t entries_before(uint64_t batch) const;
 
+  // The batch that starts at this entry, or batches() for the end. Throws kInvalid if none does.
+  uint64_t batch_at(uint64_t entry) const;
+
   // Keys are those of flows::Schema(): src, dst, port and the start of the hour.
   tensor::Entries batch(uint64_t number) const;
 

@@ -1,0 +1,1 @@
+tidecp_folder(bench USES client generator)
