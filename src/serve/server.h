@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "os/credentials.h"
+#include "serve/service.h"
+
+namespace tidecp::serve {
+
+struct Options {
+  std::string host = "127.0.0.1";              // An address or a name.
+  uint16_t port = 0;                           // Zero picks a free one.
+  std::optional<os::Credentials> credentials;  // With them it speaks HTTPS and needs tokens.
+};
+
+// A node's HTTP interface and console. It borrows the service, and calls it from threads of its
+// own.
+class Server {
+ public:
+  // Binds the port. Throws kIo if it cannot, and kInvalid if the credentials are bad.
+  Server(Service& service, const Options& options);
+
+  // Cuts every connection, and waits for the calls to the service that are under way.
+  ~Server();
+
+  // Begins to answer, and returns at once.
+  void start();
+
+  uint16_t port() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tidecp::serve
