@@ -1,0 +1,86 @@
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "flows/batch.h"
+#include "serve/documents.h"
+#include "serve/limits.h"
+#include "serve/routes.h"
+
+namespace tidecp::serve {
+namespace {
+
+struct Memory {
+  Budget bodies{"batches", kBodyBudgetBytes, kPatience};
+  Budget entries{"batches", kEntryBudgetBytes, kPatience};
+};
+
+std::string producer_of(const Call& call) {
+  std::string name = *call.text("producer");
+  if (name.empty() || name.size() > kMaxProducerBytes ||
+      !std::ranges::all_of(name, absl::ascii_isgraph)) {
+    throw Error(Code::kInvalid,
+                "a producer's name must be 1 to {} printable ASCII characters, with no space",
+                kMaxProducerBytes);
+  }
+  return name;
+}
+
+// Any type but these is read as a batch, because curl calls every body a form.
+void refuse_other_formats(const Exchange& exchange) {
+  const std::string_view type = exchange.header("Content-Type");
+  if (type.starts_with("application/json") || type.starts_with("multipart/")) {
+    throw Rejection(415, fmt::format("a batch is {} or {}", flows::kCsvType, flows::kBinaryType));
+  }
+  const std::string_view encoding = exchange.header("Content-Encoding");
+  if (!encoding.empty() && encoding != "identity") {
+    throw Rejection(415, fmt::format("a batch has no Content-Encoding; {} is the compact form",
+                                     flows::kBinaryType));
+  }
+}
+
+tensor::Entries read_entries(Exchange& exchange, const Settings& settings, Budget& bodies,
+                             Budget::Lease& entry_memory) {
+  Budget::Lease body_memory(bodies);
+  const Bytes body = exchange.read_body(body_memory);
+  // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
+  const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
+  entry_memory.grow_to(std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes);
+  tensor::Entries entries =
+      flows::decode_batch(settings.schema, settings.values, exchange.header("Content-Type"), body);
+  entry_memory.settle(entries.size() * entry_bytes);
+  return entries;
+}
+
+void put_batch(Service& service, Memory& memory, Call& call) {
+  const std::string producer = producer_of(call);
+  const uint64_t seq = *call.integer("seq", 0, kMaxSeq);
+  refuse_other_formats(call.exchange());
+  Budget::Lease entry_memory(memory.entries);
+  const Acknowledgement ack =
+      service.put(producer, seq,
+                  read_entries(call.exchange(), service.settings(), memory.bodies, entry_memory));
+  call.reply(json::object{
+      {"producer", producer}, {"seq", seq}, {"entries", ack.entries}, {"version", ack.version}});
+}
+
+void get_producer(Service& service, Call& call) {
+  const std::string producer = producer_of(call);
+  Coverage admitted = service.admitted(producer);
+  call.reply(json::object{{"producer", producer}, {"admitted", ranges_json(admitted[producer])}});
+}
+
+}  // namespace
+
+Routes batch_routes(Service& service) {
+  auto memory = std::make_shared<Memory>();
+  return {
+      {"PUT", "/v1/batches/{producer}/{seq}", Audience::kCollector,
+       [&service, memory](Call& call) { put_batch(service, *memory, call); }},
+      {"GET", "/v1/producers/{producer}", Audience::kAnyToken,
+       std::bind_front(get_producer, std::ref(service))},
+  };
+}
+
+}  // namespace tidecp::serve

@@ -1,0 +1,27 @@
+#include "serve/budget.h"
+
+#include "base/error.h"
+
+namespace tidecp::serve {
+
+void Budget::Lease::grow_to(size_t amount) {
+  if (amount <= amount_) return;
+  const size_t more = amount - amount_;
+  std::unique_lock lock(budget_.mutex_);
+  const auto fits = [&] { return budget_.used_ + more <= budget_.capacity_; };
+  if (!budget_.freed_.wait_for(lock, budget_.patience_, fits)) {
+    throw Error(Code::kUnavailable, "this node is busy with too many {}", budget_.holders_);
+  }
+  budget_.used_ += more;
+  amount_ = amount;
+}
+
+void Budget::Lease::settle(size_t amount) {
+  if (amount == amount_) return;
+  const std::lock_guard lock(budget_.mutex_);
+  budget_.used_ = budget_.used_ - amount_ + amount;
+  if (amount < amount_) budget_.freed_.notify_all();
+  amount_ = amount;
+}
+
+}  // namespace tidecp::serve

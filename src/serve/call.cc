@@ -1,0 +1,115 @@
+#include "serve/call.h"
+
+#include <absl/strings/str_split.h>
+
+#include <boost/url/parse.hpp>
+#include <charconv>
+#include <cmath>
+
+#include "base/error.h"
+
+namespace tidecp::serve {
+namespace {
+
+std::vector<std::string> split(std::string_view text, char separator) {
+  return absl::StrSplit(absl::string_view(text.data(), text.size()), separator, absl::SkipEmpty());
+}
+
+template <class Number>
+std::optional<Number> parse_number(const std::string& name, const std::optional<std::string>& text,
+                                   Number least, Number most) {
+  if (!text) return std::nullopt;
+  Number value{};
+  const char* end = text->data() + text->size();
+  const auto [stop, error] = std::from_chars(text->data(), end, value);
+  if (error == std::errc() && stop == end && value >= least && value <= most) return value;
+  throw Error(Code::kInvalid, "{} must be a {}number from {} to {}, not '{:.40}'", name,
+              std::is_integral_v<Number> ? "whole " : "", least, most, *text);
+}
+
+}  // namespace
+
+Call::Call(Exchange& exchange) : exchange_(exchange) {
+  const auto url = boost::urls::parse_uri_reference(exchange.target());
+  if (!url) throw Error(Code::kInvalid, "the path or query is malformed; percent-encode it");
+  for (std::string segment : url->segments()) path_.push_back(std::move(segment));
+  if (!path_.empty() && path_.back().empty()) path_.pop_back();
+  for (auto parameter : url->params()) {
+    query_arguments_.emplace(std::move(parameter.key), std::move(parameter.value));
+  }
+}
+
+bool Call::match(std::string_view pattern) {
+  if (pattern == "/") return path_.empty();
+  if (std::ranges::count(pattern, '/') != path_.size()) return false;
+  const std::vector<std::string> parts = split(pattern, '/');
+  Arguments arguments;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (parts[i].starts_with('{')) {
+      arguments.emplace(parts[i].substr(1, parts[i].size() - 2), path_[i]);
+    } else if (parts[i] != path_[i]) {
+      return false;
+    }
+  }
+  path_arguments_ = std::move(arguments);
+  return true;
+}
+
+std::optional<std::string> Call::text(const std::string& name) const {
+  for (const Arguments* arguments : {&path_arguments_, &query_arguments_}) {
+    if (arguments->contains(name)) return arguments->lower_bound(name)->second;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> Call::list(const std::string& name) const {
+  std::vector<std::string> items;
+  for (auto [at, end] = query_arguments_.equal_range(name); at != end; ++at) {
+    std::ranges::move(split(at->second, ','), std::back_inserter(items));
+  }
+  return items;
+}
+
+std::optional<uint64_t> Call::integer(const std::string& name, uint64_t least,
+                                      uint64_t most) const {
+  return parse_number(name, text(name), least, most);
+}
+
+std::optional<double> Call::real(const std::string& name, double least, double most) const {
+  return parse_number(name, text(name), least, most);
+}
+
+bool Call::flag(const std::string& name) const {
+  const std::string value = text(name).value_or("false");
+  if (value == "true" || value == "True" || value == "1") return true;
+  if (value == "false" || value == "False" || value == "0") return false;
+  throw Error(Code::kInvalid, "{} must be true or false, not '{:.40}'", name, value);
+}
+
+Query Call::query() const {
+  return {.version = text("version") == "latest" ? std::nullopt : integer("version"),
+          .allow_stale = flag("allow_stale"),
+          .min_version = integer("min_version").value_or(0)};
+}
+
+void Call::reply(const json::value& document, int status) {
+  exchange_.reply(status, kJsonType, to_text(document));
+}
+
+Staleness Call::stamp(const View& view) {
+  Staleness staleness = view.staleness();
+  // Rounding up keeps it an upper bound.
+  staleness.seconds = std::ceil(staleness.seconds * 1000) / 1000;
+  staleness.age_seconds = std::ceil(staleness.age_seconds * 1000) / 1000;
+  exchange_.set_header("Tidecp-Version", std::to_string(view.info().version));
+  exchange_.set_header("Tidecp-Staleness-Seconds", fmt::format("{:.3f}", staleness.seconds));
+  return staleness;
+}
+
+void Call::reply(const View& view, const json::value& document) {
+  const std::string body = to_text(document);
+  stamp(view);
+  exchange_.reply(200, kJsonType, body);
+}
+
+}  // namespace tidecp::serve

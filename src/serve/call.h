@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "serve/exchange.h"
+#include "serve/json.h"
+#include "serve/service.h"
+
+namespace tidecp::serve {
+
+// A request whose target has been decoded. Its getters throw kInvalid, naming the argument.
+class Call {
+ public:
+  // Throws kInvalid if the target is malformed. Borrows the exchange.
+  explicit Call(Exchange& exchange);
+
+  Exchange& exchange() { return exchange_; }
+
+  // Whether the path is like "/v1/versions/{version}". If so, its parts become arguments.
+  bool match(std::string_view pattern);
+
+  // An argument from the path or the query. Of repeats, text() gives the first, and list() all of
+  // them, split at commas.
+  std::optional<std::string> text(const std::string& name) const;
+  std::vector<std::string> list(const std::string& name) const;
+  std::optional<uint64_t> integer(const std::string& name, uint64_t least = 0,
+                                  uint64_t most = UINT64_MAX) const;
+  std::optional<double> real(const std::string& name, double least, double most) const;
+  bool flag(const std::string& name) const;
+
+  // The version that the arguments version, allow_stale and min_version ask for.
+  Query query() const;
+
+  void reply(const json::value& document, int status = 200);
+
+  // Sets the headers of a reply that carries model data, and returns the staleness that they state.
+  // Call it last, so that the time spent on the reply is counted.
+  Staleness stamp(const View& view);
+  void reply(const View& view, const json::value& document);
+
+ private:
+  using Arguments = std::multimap<std::string, std::string>;
+
+  Exchange& exchange_;
+  std::vector<std::string> path_;
+  Arguments path_arguments_;
+  Arguments query_arguments_;
+};
+
+}  // namespace tidecp::serve

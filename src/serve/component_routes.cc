@@ -1,0 +1,177 @@
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/error.h"
+#include "serve/documents.h"
+#include "serve/limits.h"
+#include "serve/routes.h"
+
+namespace tidecp::serve {
+namespace {
+
+// A drill-down reads the cells of this many sources, at labels above this share of a column's peak.
+constexpr size_t kDrilledSources = 64;
+constexpr float kDrilledShare = 0.05F;
+
+json::object profile_json(const flows::Schema& schema, const Component& component,
+                          const Profile& profile) {
+  json::object document = component_json(component);
+  json::object& top = document["top"].emplace_object();
+  for (int mode = 0; mode < schema.modes(); ++mode) {
+    json::array& list = top[schema.mode_name(mode)].emplace_array();
+    for (const auto& [key, value] : profile[mode]) {
+      list.push_back(
+          json::object{{"label", label_json(schema, mode, key)}, {"value", float_json(value)}});
+    }
+  }
+  return document;
+}
+
+void get_component(Service& service, Call& call) {
+  const uint64_t id = *call.integer("id");
+  const size_t top = call.integer("top", 1, kMaxTop).value_or(10);
+  const auto view = service.view(call.query());
+  const VersionInfo& info = view->info();
+  const size_t column = column_of(info, id);
+  json::object document =
+      profile_json(service.settings().schema, info.components[column], view->top(column, top));
+  document["version"] = info.version;
+  call.reply(*view, document);
+}
+
+void get_components(Service& service, Call& call) {
+  const size_t top = call.integer("top", 1, kMaxTop).value_or(3);
+  const flows::Schema schema = service.settings().schema;
+  const auto view = service.view(call.query());
+  const VersionInfo& info = view->info();
+  const std::vector<Profile> profiles = view->top_of_all(top);
+  json::array list;
+  for (size_t column = 0; column < profiles.size(); ++column) {
+    list.push_back(profile_json(schema, info.components[column], profiles[column]));
+  }
+  call.reply(*view, json::object{{"version", info.version}, {"components", std::move(list)}});
+}
+
+struct ModelledCell {
+  Cell cell;
+  double value;
+  double modelled;  // By this component alone.
+};
+
+// Strongest first, by what each adds to the inner product of the component with the tensor.
+std::vector<ModelledCell> strongest_cells(const View& view, size_t column, tensor::Values values,
+                                          size_t limit) {
+  const Profile profile = view.top(column, kMaxTop);
+  std::vector<std::vector<Key>> among(profile.size());
+  std::vector<std::map<Key, float>> loadings(profile.size());
+  for (size_t mode = 0; mode < profile.size(); ++mode) {
+    for (const auto& [key, value] : profile[mode]) {
+      if (std::abs(value) <= kDrilledShare * std::abs(profile[mode].front().value)) break;
+      if (mode == 0 && among[mode].size() == kDrilledSources) break;
+      among[mode].push_back(key);
+      loadings[mode][key] = value;
+    }
+    if (among[mode].empty()) return {};
+  }
+  std::vector<ModelledCell> cells;
+  for (Cell& cell : view.cells(among, kMaxTop)) {
+    double modelled = view.info().components[column].weight;
+    for (size_t mode = 0; mode < among.size(); ++mode) modelled *= loadings[mode][cell.keys[mode]];
+    const double value = tensor::value_of(values, cell.count);
+    cells.push_back({std::move(cell), value, modelled});
+  }
+  std::ranges::stable_sort(cells, std::greater(),
+                           [](const ModelledCell& it) { return std::abs(it.value * it.modelled); });
+  cells.resize(std::min(cells.size(), limit));
+  return cells;
+}
+
+void get_cells(Service& service, Budget& drills, Call& call) {
+  const uint64_t id = *call.integer("id");
+  const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
+  const Settings settings = service.settings();
+  Budget::Lease turn(drills);
+  turn.grow_to(1);
+  const auto view = service.view(call.query());
+  json::array list;
+  for (const auto& [cell, value, modelled] :
+       strongest_cells(*view, column_of(view->info(), id), settings.values, top)) {
+    json::object item;
+    for (int mode = 0; mode < settings.schema.modes(); ++mode) {
+      item[settings.schema.mode_name(mode)] = label_json(settings.schema, mode, cell.keys[mode]);
+    }
+    item["count"] = cell.count;
+    item["value"] = float_json(static_cast<float>(value));
+    item["modelled"] = float_json(static_cast<float>(modelled));
+    list.push_back(std::move(item));
+  }
+  call.reply(*view,
+             json::object{
+                 {"version", view->info().version}, {"component", id}, {"cells", std::move(list)}});
+}
+
+// The components in which a row is not zero, by how much of the model it carries in each.
+json::array memberships_json(const VersionInfo& info, const std::vector<float>& row) {
+  const auto strength = [&](size_t column) {
+    return std::abs(row[column] * info.components[column].weight);
+  };
+  std::vector<size_t> columns(row.size());
+  std::iota(columns.begin(), columns.end(), 0);
+  std::ranges::stable_sort(columns, std::greater(), strength);
+  json::array list;
+  for (const size_t column : columns) {
+    if (strength(column) == 0) break;
+    json::object item = component_json(info.components[column]);
+    item["value"] = float_json(row[column]);
+    item["strength"] = float_json(static_cast<float>(strength(column)));
+    list.push_back(std::move(item));
+  }
+  return list;
+}
+
+void look_up(Service& service, Call& call) {
+  const flows::Schema schema = service.settings().schema;
+  const std::string label = *call.text("label");
+  const auto view = service.view(call.query());
+  const VersionInfo& info = view->info();
+  json::object modes;
+  json::value canonical;
+  for (int mode = 0; mode < (schema.is_flows() ? flows::kHour : schema.modes()); ++mode) {
+    const std::optional<Key> key = schema.try_parse_label(mode, label);
+    if (!key) continue;
+    canonical = label_json(schema, mode, *key);
+    if (const auto row = view->row(mode, *key)) {
+      modes[schema.mode_name(mode)] = memberships_json(info, *row);
+    }
+  }
+  if (canonical.is_null()) {
+    throw Error(Code::kInvalid, "'{:.60}' is not {}", label,
+                schema.is_flows() ? "an address or a port" : "an index");
+  }
+  if (modes.empty()) {
+    call.stamp(*view);
+    throw Error(Code::kNotFound, "version {} has not seen {}", info.version, label);
+  }
+  call.reply(*view, json::object{{"version", info.version},
+                                 {"label", std::move(canonical)},
+                                 {"modes", std::move(modes)}});
+}
+
+}  // namespace
+
+Routes component_routes(Service& service) {
+  auto drills = std::make_shared<Budget>("drill-downs", kMaxDrillDowns, kPatience);
+  return {
+      {"GET", "/v1/versions/{version}/components", Audience::kReader,
+       std::bind_front(get_components, std::ref(service))},
+      {"GET", "/v1/versions/{version}/components/{id}", Audience::kReader,
+       std::bind_front(get_component, std::ref(service))},
+      {"GET", "/v1/versions/{version}/components/{id}/cells", Audience::kReader,
+       [&service, drills](Call& call) { get_cells(service, *drills, call); }},
+      {"GET", "/v1/versions/{version}/lookup/{label}", Audience::kReader,
+       std::bind_front(look_up, std::ref(service))},
+  };
+}
+
+}  // namespace tidecp::serve

@@ -1,0 +1,42 @@
+#include "serve/documents.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace tidecp::serve {
+
+json::array ranges_json(const Coverage::mapped_type& ranges) {
+  json::array list;
+  for (const auto& [first, last] : ranges) list.push_back(json::array{first, last});
+  return list;
+}
+
+json::object component_json(const Component& component) {
+  return {{"id", component.id}, {"weight", component.weight}, {"born", component.born}};
+}
+
+json::array labels_json(const flows::Schema& schema, int mode, std::span<const Key> keys) {
+  json::array labels;
+  for (const Key key : keys) labels.push_back(label_json(schema, mode, key));
+  return labels;
+}
+
+int mode_of(const Call& call, const flows::Schema& schema) {
+  const std::string name = *call.text("mode");
+  if (const std::optional<int> mode = schema.mode_named(name)) return *mode;
+  throw Error(Code::kNotFound, "there is no mode '{:.40}', only {}", name,
+              fmt::join(schema.mode_names(), ", "));
+}
+
+size_t column_of(const VersionInfo& info, uint64_t component_id) {
+  const auto found = std::ranges::find(info.components, component_id, &Component::id);
+  if (found == info.components.end()) {
+    throw Error(Code::kNotFound, "version {} has no component {}", info.version, component_id);
+  }
+  return found - info.components.begin();
+}
+
+}  // namespace tidecp::serve

@@ -1,0 +1,21 @@
+#pragma once
+
+// The parts of replies, and of requests, that several routes share.
+
+#include "serve/call.h"
+#include "serve/json.h"
+#include "serve/service.h"
+
+namespace tidecp::serve {
+
+json::array ranges_json(const Coverage::mapped_type& ranges);
+json::object component_json(const Component& component);
+json::array labels_json(const flows::Schema& schema, int mode, std::span<const Key> keys);
+
+// The mode that the argument `mode` names. Throws kNotFound.
+int mode_of(const Call& call, const flows::Schema& schema);
+
+// Throws kNotFound.
+size_t column_of(const VersionInfo& info, uint64_t component_id);
+
+}  // namespace tidecp::serve

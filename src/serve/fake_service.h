@@ -1,0 +1,136 @@
+#pragma once
+
+// For tests: a service with one small version, whose components are a beacon and a port scan.
+
+#include <algorithm>
+#include <cmath>
+#include <mutex>
+
+#include "base/error.h"
+#include "flows/address.h"
+#include "serve/service.h"
+
+namespace tidecp::serve {
+
+class FakeView final : public View {
+ public:
+  static constexpr uint64_t kFirstHour = 1'700'002'800;
+
+  FakeView() {
+    factors_[flows::kSrc] = {{flows::ipv4(0x0a000001), {1, 0}},
+                             {*flows::parse_address("2001:db8::1"), {0, 1}}};
+    factors_[flows::kDst] = {{flows::ipv4(0xc0000201), {1, 0}}, {flows::ipv4(0xc0000202), {0, 1}}};
+    for (uint64_t port = 1; port <= 100; ++port) {
+      factors_[flows::kPort][{0, port}] = {port == 80 ? 1.0F : 0.0F, 0.1F};
+    }
+    for (uint64_t hour = 0; hour < 25; ++hour) {
+      factors_[flows::kHour][{0, kFirstHour + hour * 3600}] = {0.2F, hour == 3 ? 1.0F : 0.0F};
+    }
+  }
+
+  const VersionInfo& info() const override { return info_; }
+  Staleness staleness() const override { return {.seconds = 0.2501, .batches_behind = 2}; }
+
+  std::optional<std::vector<float>> row(int mode, Key key) const override {
+    return factors_[mode].contains(key) ? std::optional(factors_[mode].at(key)) : std::nullopt;
+  }
+
+  void factor(int mode, absl::FunctionRef<void(size_t)> begin,
+              absl::FunctionRef<void(Key, std::span<const float>)> visit) const override {
+    if (mode == flows::kDst) throw Error(Code::kGone, "these rows were lost");
+    begin(factors_[mode].size());
+    for (const auto& [key, values] : factors_[mode]) visit(key, values);
+  }
+
+  Profile top(size_t column, size_t k) const override {
+    Profile profile;
+    for (const auto& factor : factors_) {
+      std::vector<Loading>& list = profile.emplace_back();
+      for (const auto& [key, values] : factor) list.push_back({key, values[column]});
+      std::ranges::stable_sort(list, std::greater(), &Loading::value);
+      list.resize(std::min(list.size(), k));
+    }
+    return profile;
+  }
+
+  std::vector<Profile> top_of_all(size_t k) const override { return {top(0, k), top(1, k)}; }
+
+  // One cell at the first of the labels, and a larger one at the last.
+  std::vector<Cell> cells(const std::vector<std::vector<Key>>& among, size_t) const override {
+    std::vector<Cell> cells = {{.count = 1}, {.count = 12}};
+    for (const std::vector<Key>& keys : among) {
+      cells[0].keys.push_back(keys.front());
+      cells[1].keys.push_back(keys.back());
+    }
+    return cells;
+  }
+
+ private:
+  VersionInfo info_{.version = 42,
+                    .components = {{7, 12.5, 1}, {9, 7, 40}},
+                    .retired = {{3, 1, 40}, {8, 35, 38}},
+                    .covers = {{"sensor-a", {{0, 118}, {120, 120}}}},
+                    .nonzeros = 125,
+                    .fit = 0.47};
+  std::array<std::map<Key, std::vector<float>>, flows::kFlowModes> factors_;
+};
+
+class FakeService final : public Service {
+ public:
+  Settings settings() override { return {.rank = 2}; }
+
+  // The producers "busy" and "unsure" are always refused.
+  Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries) override {
+    if (producer == "busy") throw Error(Code::kBusy, "the backlog is full");
+    if (producer == "unsure") throw Error(Code::kUnavailable, "there is no leader");
+    const std::lock_guard lock(mutex_);
+    if (batches_.try_emplace({producer, seq}, entries).first->second != entries) {
+      throw Error(Code::kConflict, "that batch has other content");
+    }
+    return {entries.size(), 43};
+  }
+
+  Coverage admitted(const std::string& producer) override {
+    const std::lock_guard lock(mutex_);
+    Coverage coverage;
+    for (const auto& [id, entries] : batches_) {
+      if (id.first == producer) coverage[producer].emplace_back(id.second, id.second);
+    }
+    return coverage;
+  }
+
+  std::shared_ptr<const View> view(const Query& query) override {
+    if (query.version.value_or(42) < 42) throw Error(Code::kGone, "that version has expired");
+    if (query.version > 42U) throw Error(Code::kNotFound, "that version is not published");
+    if (query.min_version > 42) throw Error(Code::kUnavailable, "this node is behind");
+    return view_;
+  }
+
+  std::shared_ptr<const View> pin(Duration) override { return view_; }
+
+  ClusterStatus cluster() override {
+    return {settings(), 0, 42, "", {{0, "http://a:1", "a:2", true, "up", metrics()}}};
+  }
+
+  NodeMetrics metrics() override {
+    return {.nonzeros = 125, .control_bytes_sent = 1, .round_bytes_sent = 2, .bulk_bytes_sent = 4};
+  }
+
+  bool is_ready() override { return false; }
+  Verification verify(uint64_t seed) override { return {.version = seed, .seeded_fit = 0.5}; }
+
+  NodeId add_node(const std::string&, std::optional<NodeId> replaces) override {
+    return replaces.value_or(1);
+  }
+
+  void remove_node(NodeId id) override {
+    if (id != 0) throw Error(Code::kNotFound, "there is no node {}", id);
+  }
+
+ private:
+  const std::shared_ptr<const View> view_ = std::make_shared<FakeView>();
+  std::mutex mutex_;
+  std::map<std::pair<std::string, uint64_t>, tensor::Entries> batches_;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,71 @@
+#include "serve/json.h"
+
+#include <array>
+#include <boost/json/serialize.hpp>
+#include <charconv>
+#include <cmath>
+
+namespace tidecp::serve {
+namespace {
+
+template <class Number>
+void append_shortest(std::string& out, Number value) {
+  std::array<char, 32> text;
+  out.append(text.data(), std::to_chars(text.begin(), text.end(), value).ptr);
+}
+
+void append_json(std::string& out, const json::value& value) {
+  const char* separator = "";
+  if (const json::object* object = value.if_object()) {
+    out += '{';
+    for (const auto& [name, member] : *object) {
+      out.append(std::exchange(separator, ", ")).append(json::serialize(name)).append(": ");
+      append_json(out, member);
+    }
+    out += '}';
+  } else if (const json::array* array = value.if_array()) {
+    out += '[';
+    for (const json::value& item : *array) {
+      append_json(out.append(std::exchange(separator, ", ")), item);
+    }
+    out += ']';
+  } else if (!value.is_double()) {
+    out += json::serialize(value);
+  } else if (std::isfinite(value.get_double())) {
+    append_shortest(out, value.get_double());
+  } else {
+    out += "null";
+  }
+}
+
+}  // namespace
+
+std::string to_text(const json::value& value) {
+  std::string out;
+  append_json(out, value);
+  return out += '\n';
+}
+
+void append_float(std::string& out, float value) {
+  // Of all floats, only this one has a shortest text that rounds to another by way of a double.
+  if (std::abs(value) == 7.038531e-26F) {
+    append_shortest(out, double{value});
+  } else {
+    append_shortest(out, value);
+  }
+}
+
+json::value float_json(float value) {
+  std::string text;
+  append_float(text, value);
+  double printed = value;
+  std::from_chars(text.data(), text.data() + text.size(), printed);
+  return printed;
+}
+
+json::value label_json(const flows::Schema& schema, int mode, Key key) {
+  if (schema.is_flows() && mode <= flows::kDst) return json::string(schema.format_label(mode, key));
+  return key.low;
+}
+
+}  // namespace tidecp::serve

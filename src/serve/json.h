@@ -1,0 +1,28 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/key.h"
+#include "flows/schema.h"
+
+namespace tidecp::serve {
+
+namespace json = boost::json;
+
+inline constexpr std::string_view kJsonType = "application/json";
+
+// One line. Unlike Boost's, its numbers read as 0.47 and not 4.7E-1.
+std::string to_text(const json::value& value);
+
+// The shortest text that reads back as `value`, also when read as a double and then narrowed.
+void append_float(std::string& out, float value);
+
+// The number that prints as append_float() does.
+json::value float_json(float value);
+
+// An address is a string, and any other label is a number.
+json::value label_json(const flows::Schema& schema, int mode, Key key);
+
+}  // namespace tidecp::serve

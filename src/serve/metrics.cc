@@ -1,0 +1,122 @@
+#include "serve/metrics.h"
+
+#include <prometheus/text_serializer.h>
+
+#include <variant>
+
+#include "base/error.h"
+
+namespace tidecp::serve {
+namespace {
+
+using prometheus::MetricType;
+
+struct Figure {
+  std::string_view name;
+  std::variant<uint64_t NodeMetrics::*, double NodeMetrics::*> member;
+  MetricType type;
+  std::string_view help;
+};
+
+constexpr MetricType kGauge = MetricType::Gauge;
+constexpr MetricType kCounter = MetricType::Counter;
+using M = NodeMetrics;
+
+constexpr Figure kFigures[] = {
+    {"nonzeros", &M::nonzeros, kGauge, "Cells that this node computes on"},
+    {"tiles", &M::tiles, kGauge, "Tiles that this node owns"},
+    {"entries_applied", &M::entries_applied, kCounter, "Entries that arrived at its tiles"},
+    {"rounds", &M::rounds, kCounter, "Rounds that it took part in"},
+    {"refreshes", &M::refreshes, kCounter, "Refreshes that it took part in"},
+    {"checkpoints", &M::checkpoints, kCounter, "Checkpoints that it wrote"},
+    {"batches_refused", &M::batches_refused, kCounter, "Batches that it answered with 429"},
+    {"moved_bytes", &M::moved_bytes, kCounter, "Tiles sent away by rebalancing"},
+    {"cell_bytes", &M::cell_bytes, kGauge, "Memory that holds cells"},
+    {"row_bytes", &M::row_bytes, kGauge, "Memory that holds factor rows"},
+    {"memory_bytes", &M::memory_bytes, kGauge, "Memory of the process"},
+    {"peak_memory_bytes", &M::peak_memory_bytes, kGauge, "The most memory since its start"},
+    {"disk_bytes", &M::disk_bytes, kGauge, "Size of its folder"},
+    {"control_bytes_sent", &M::control_bytes_sent, kCounter, "Sent to peers for agreement"},
+    {"round_bytes_sent", &M::round_bytes_sent, kCounter, "Sent to peers for rounds"},
+    {"bulk_bytes_sent", &M::bulk_bytes_sent, kCounter, "Sent to peers for all else"},
+    {"round_bytes_received", &M::round_bytes_received, kCounter, "Received for rounds"},
+    {"cpu_seconds", &M::cpu_seconds, kCounter, "Processor time"},
+    {"background_cpu_seconds", &M::background_cpu_seconds, kCounter,
+     "Processor time of refreshes, checkpoints and exports"},
+    {"round_seconds", &M::round_seconds, kCounter, "Time spent in rounds"},
+    {"refresh_seconds", &M::refresh_seconds, kCounter, "Time spent in refreshes"},
+};
+
+using Families = std::vector<prometheus::MetricFamily>;
+
+void add(Families& families, std::string_view name, MetricType type, std::string_view help,
+         double value) {
+  prometheus::ClientMetric metric;
+  metric.counter.value = metric.gauge.value = value;
+  families.push_back({fmt::format("tidecp_{}{}", name, type == kCounter ? "_total" : ""),
+                      std::string(help),
+                      type,
+                      {metric}});
+}
+
+void add_version(Families& families, const View& view) {
+  const VersionInfo& info = view.info();
+  const Staleness staleness = view.staleness();
+  add(families, "version", kGauge, "The newest version that this node knows", info.version);
+  add(families, "version_nonzeros", kGauge, "Cells of the whole tensor", info.nonzeros);
+  add(families, "fit", kGauge, "That version's fit", info.fit);
+  add(families, "staleness_seconds", kGauge, "Age of the oldest acknowledged batch that it lacks",
+      staleness.seconds);
+  add(families, "batches_behind", kGauge, "Acknowledged batches that it lacks",
+      staleness.batches_behind);
+  add(families, "confirmed", kGauge, "1 if this node knows it is current", staleness.confirmed);
+  add(families, "gate_closed", kGauge, "1 while publishing awaits a refresh", staleness.refreshing);
+  add(families, "recovering", kGauge, "1 while lost tiles are rebuilt", staleness.recovering);
+  add(families, "refusing", kGauge, "1 while ingest is refused", !staleness.refusing.empty());
+}
+
+}  // namespace
+
+void add_metrics(json::object& node, const NodeMetrics& metrics) {
+  node["peer_bytes_sent"] =
+      metrics.control_bytes_sent + metrics.round_bytes_sent + metrics.bulk_bytes_sent;
+  for (const Figure& figure : kFigures) {
+    std::visit([&](auto member) { node[figure.name] = metrics.*member; }, figure.member);
+  }
+}
+
+Metrics::Metrics()
+    : requests_(prometheus::BuildCounter()
+                    .Name("tidecp_http_requests_total")
+                    .Help("Requests answered")
+                    .Register(registry_)),
+      request_seconds_(prometheus::BuildHistogram()
+                           .Name("tidecp_http_request_seconds")
+                           .Help("Time from a request's header to the end of its reply")
+                           .Register(registry_)) {}
+
+void Metrics::count_request(const std::string& route, int status, Duration took) {
+  static const prometheus::Histogram::BucketBoundaries buckets = {0.001, 0.005, 0.02, 0.05, 0.2,
+                                                                  0.5,   1,     2,    5,    30};
+  requests_.Add({{"route", route}, {"status", std::to_string(status)}}).Increment();
+  request_seconds_.Add({{"route", route}}, buckets).Observe(to_seconds(took));
+}
+
+std::string Metrics::scrape(Service& service, size_t connections) const {
+  Families families = registry_.Collect();
+  add(families, "http_connections", kGauge, "Open connections of clients", connections);
+  add(families, "ready", kGauge, "1 if this node can take batches", service.is_ready());
+  const NodeMetrics metrics = service.metrics();
+  for (const Figure& figure : kFigures) {
+    const auto read = [&](auto member) { return static_cast<double>(metrics.*member); };
+    add(families, figure.name, figure.type, figure.help, std::visit(read, figure.member));
+  }
+  try {
+    add_version(families, *service.view({.allow_stale = true}));
+  } catch (const Error&) {
+    add(families, "version", kGauge, "The newest version that this node knows", 0);
+  }
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+}  // namespace tidecp::serve

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <prometheus/counter.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include "serve/json.h"
+#include "serve/service.h"
+
+namespace tidecp::serve {
+
+// Adds each of a node's figures to its entry in /v1/cluster.
+void add_metrics(json::object& node, const NodeMetrics& metrics);
+
+// What /metrics shows. Thread-safe.
+class Metrics {
+ public:
+  static constexpr std::string_view kContentType = "text/plain; version=0.0.4";
+
+  Metrics();
+
+  void count_request(const std::string& route, int status, Duration took);
+
+  // Works without a leader, which is when it is needed most.
+  std::string scrape(Service& service, size_t connections) const;
+
+ private:
+  prometheus::Registry registry_;
+  prometheus::Family<prometheus::Counter>& requests_;
+  prometheus::Family<prometheus::Histogram>& request_seconds_;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,33 @@
+#pragma once
+
+// The HTTP interface, as docs/api.md describes it. Routes borrow the service, and are called from
+// many threads at once.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "serve/access.h"
+#include "serve/call.h"
+#include "serve/service.h"
+
+namespace tidecp::serve {
+
+struct Route {
+  std::string_view method;
+  std::string pattern;
+  Audience audience;
+  std::function<void(Call&)> answer;
+};
+
+using Routes = std::vector<Route>;
+
+Routes batch_routes(Service& service);
+Routes version_routes(Service& service);
+Routes factor_routes(Service& service);
+Routes component_routes(Service& service);
+Routes finding_routes(Service& service);
+Routes cluster_routes(Service& service);
+Routes console_routes();
+
+}  // namespace tidecp::serve

@@ -1,0 +1,84 @@
+#include "serve/server.h"
+
+#include <fmt/ranges.h>
+
+#include "base/error.h"
+#include "serve/errors.h"
+#include "serve/listener.h"
+#include "serve/metrics.h"
+#include "serve/routes.h"
+
+namespace tidecp::serve {
+
+class Server::Impl {
+ public:
+  Impl(Service& service, const Options& options)
+      : tls_(options.credentials ? std::optional(options.credentials->server_context())
+                                 : std::nullopt),
+        listener_(options.host, options.port, tls_ ? &*tls_ : nullptr) {
+    const bool loopback = listener_.endpoint().address().is_loopback();
+    access_.emplace(
+        options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
+        loopback ? std::optional(options.host) : std::nullopt);
+    routes_ = console_routes();
+    for (const auto routes_of : {batch_routes, version_routes, factor_routes, component_routes,
+                                 finding_routes, cluster_routes}) {
+      std::ranges::move(routes_of(service), std::back_inserter(routes_));
+    }
+    routes_.push_back({"GET", "/metrics", Audience::kReader, [this, &service](Call& call) {
+                         call.exchange().reply(200, Metrics::kContentType,
+                                               metrics_.scrape(service, listener_.connections()));
+                       }});
+  }
+
+  void start() {
+    listener_.start([this](Exchange& exchange) { answer(exchange); });
+  }
+
+  uint16_t port() const { return listener_.endpoint().port(); }
+
+ private:
+  void answer(Exchange& exchange) {
+    const Time start = std::chrono::steady_clock::now();
+    const Route* route = nullptr;
+    reporting_errors(exchange, [&] {
+      Call call(exchange);
+      route = &route_for(call);
+      access_->require(route->audience, exchange);
+      route->answer(call);
+    });
+    metrics_.count_request(route != nullptr ? route->pattern : "none", exchange.status(),
+                           std::chrono::steady_clock::now() - start);
+  }
+
+  const Route& route_for(Call& call) const {
+    Exchange& exchange = call.exchange();
+    std::vector<std::string_view> allowed;
+    for (const Route& route : routes_) {
+      if (!call.match(route.pattern)) continue;
+      if (route.method == exchange.method()) return route;
+      allowed.push_back(route.method);
+    }
+    if (allowed.empty()) throw Error(Code::kNotFound, "nothing is at {:.200}", exchange.target());
+    const std::string methods = fmt::to_string(fmt::join(allowed, ", "));
+    exchange.set_header("Allow", methods);
+    throw Rejection(405, "this path takes only " + methods);
+  }
+
+  Routes routes_;
+  Metrics metrics_;
+  std::optional<Access> access_;
+  std::optional<boost::asio::ssl::context> tls_;
+  Listener listener_;  // Last, so that its threads end before what they use.
+};
+
+Server::Server(Service& service, const Options& options)
+    : impl_(std::make_unique<Impl>(service, options)) {}
+
+Server::~Server() = default;
+
+void Server::start() { impl_->start(); }
+
+uint16_t Server::port() const { return impl_->port(); }
+
+}  // namespace tidecp::serve
