@@ -76,19 +76,23 @@ class CellStore {
   double energy() const { return cells().energy(); }
   size_t bytes() const;  // Of memory, with the dictionaries.
 
-  // While counts are whole, the sum of the digests of all that was applied. It reads every cell.
-  uint64_t digest() const { return cells().digest(); }
+  // While counts are whole, the sum of the digests of all that was applied.
+  uint64_t digest() const;
 
   // For each key of the last mode that has any.
   std::map<Key, int64_t> nonzeros_by_time() const;
 
  private:
+  struct Located;
+
+  Located locate(std::span<const Entries> batches);
   std::vector<Labels> labels() const;
-  void shed_dead_labels();
+  void shed_dead_labels(size_t pieces_before);
 
   Values values_;
   std::vector<std::shared_ptr<Dictionary>> dictionaries_;
   std::vector<Tile> tiles_;
+  size_t forgotten_ = 0;  // Pieces dropped since the last search for dead labels.
 };
 
 }  // namespace tidecp::tensor

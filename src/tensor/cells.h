@@ -24,6 +24,8 @@ using Runs = std::vector<std::shared_ptr<const Run>>;
 // sum. That is all that linear kernels need. Use merged() to see each cell once.
 class Cells {
  public:
+  using Visitor = absl::FunctionRef<void(const Block& block, int slot)>;
+
   Cells() : Cells(kMinModes, Values::kLog1p) {}
   Cells(int modes, Values values) : values_(values), labels_(modes) {}
   // Where runs share a cell, the older comes first.
@@ -67,7 +69,10 @@ class Cells {
   Cells sample(double share, uint64_t seed) const;
 
   // Calls visitor(block, slot) for every block, inside a parallel_for.
-  void visit(absl::FunctionRef<void(const Block& block, int slot)> visitor) const;
+  void visit(Visitor visitor) const;
+
+  // The same for blocks drawn at random, with about `pieces` in all. It reads no others.
+  void visit_some(size_t pieces, uint64_t seed, Visitor visitor) const;
 
   // Each piece with its keys, and its new count less its old.
   Entries entries() const;
@@ -77,6 +82,8 @@ class Cells {
   static Cells read(wire::Reader& reader);
 
  private:
+  void visit_share(double share, uint64_t seed, Visitor visitor) const;
+
   Values values_;
   std::vector<Labels> labels_;
   Runs runs_;  // None is empty.

@@ -14,7 +14,7 @@ namespace tidecp::tensor {
 class Labels {
  public:
   Labels() = default;
-  explicit Labels(std::span<const Key> keys);
+  explicit Labels(std::vector<Key> keys);
 
   std::span<const Key> keys() const { return keys_; }
 
@@ -51,7 +51,7 @@ class Dictionary {
 
  private:
   size_t home(Key key) const;
-  size_t slot_of(Key key, size_t home) const;
+  size_t slot_of(Key key, size_t slot) const;
   void grow();
 
   mutable std::shared_mutex mutex_;

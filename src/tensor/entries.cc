@@ -1,7 +1,6 @@
 #include "tensor/entries.h"
 
-#include <bit>
-#include <cmath>
+#include <algorithm>
 
 namespace tidecp::tensor {
 
@@ -39,21 +38,12 @@ std::vector<Entries> Entries::scatter(size_t parts,
   return dealt;
 }
 
-uint64_t cell_digest(std::span<const Key> cell, double count) {
-  uint64_t name = 0;
-  for (const Key key : cell) name = hash(key, name);
-  const bool whole = std::abs(count) < 0x1p63 && count == std::trunc(count);
-  const uint64_t weight = whole ? static_cast<uint64_t>(static_cast<int64_t>(count))
-                                : mix(std::bit_cast<uint64_t>(count));
-  return (name | 1) * weight;
-}
-
 uint64_t Entries::digest() const {
   uint64_t sum = 0;
-  std::vector<Key> cell(modes());
   for (size_t i = 0; i < size(); ++i) {
-    for (int mode = 0; mode < modes(); ++mode) cell[mode] = keys[mode][i];
-    sum += cell_digest(cell, counts[i]);
+    uint64_t name = 0;
+    for (size_t mode = 0; mode < keys.size(); ++mode) name += digest_term(mode, keys[mode][i]);
+    sum += cell_digest(name, counts[i]);
   }
   return sum;
 }

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <bit>
+#include <cmath>
 #include <initializer_list>
 #include <span>
 #include <vector>
@@ -53,7 +55,18 @@ struct Entries {
   bool operator==(const Entries&) const = default;
 };
 
+// A cell's name is the sum of these over its modes.
+constexpr uint64_t digest_term(size_t mode, Key key) { return hash(key, mode); }
+
 // Linear in the count while that is a whole number.
-uint64_t cell_digest(std::span<const Key> cell, double count);
+inline uint64_t cell_digest(uint64_t name, double count) {
+  const auto whole = static_cast<int64_t>(std::abs(count) < 0x1p63 ? count : 0);
+  const bool is_whole = static_cast<double>(whole) == count;
+  return (mix(name) | 1) * (is_whole ? whole : mix(std::bit_cast<uint64_t>(count)));
+}
+
+// The wire form of one column of keys.
+void write_keys(wire::Writer& writer, std::span<const Key> keys);
+std::vector<Key> read_keys(wire::Reader& reader);
 
 }  // namespace tidecp::tensor

@@ -13,12 +13,14 @@
 
 namespace tidecp::tensor {
 
-// One matrix for each mode, all of one rank, with a row for each of the cells' labels in that mode.
+// One matrix for each mode, all of one rank, with at least a row for each of the cells' labels in
+// that mode.
 using Factors = std::span<const Matrix>;
 
 // Sets out(i, r) to the sum, over the cells whose index in `mode` is i, of the cell's value times
-// its rows of the other modes' factors at r. `out` is reshaped to fit. factors[mode] is not read,
-// so it may be empty, or be `out` itself.
+// its rows of the other modes' factors at r. `out` gets a row for each label, or as many as
+// factors[mode] if that has more. Only the shape of factors[mode] is read: it may be empty, or be
+// `out`.
 void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out);
 
 // Calls visitor(block, predicted, slot) for every block, inside a parallel_for. predicted[i] is the

@@ -1,20 +1,58 @@
 #pragma once
 
+#include <span>
+
 #include "base/key.h"
 #include "tensor/cells.h"
+#include "tensor/run.h"
 
 namespace tidecp::tensor {
 
 enum class Load : uint8_t { kStored, kArriving };
 
-// The cells of one range of positions. A value, whose copies share their runs.
+// The cells of one range of positions. A value, whose copies share their runs. Where a method takes
+// labels, they are those of each mode of the tile's store.
 struct Tile {
   Range range;
   Runs runs;            // Oldest first.
   double arriving = 0;  // Entries applied, each weighing less with every later CellStore::apply.
+  uint64_t digest = 0;  // The sum of cell_digest() over the cells.
 
   int64_t nonzeros() const;
   size_t bytes() const;
+
+  // Adds pieces that each go from zero to an amount, in any order, and uses them as scratch space.
+  // Returns the new run, or null if nothing changed.
+  RunPointer add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels);
+
+  // How many of the newest runs should become one: none, or at least two.
+  size_t runs_to_merge() const;
+
+  // The cells that lie in `part`, with their share of `arriving`.
+  Tile within(Range part, std::span<const Labels> labels) const;
+
+  // See CellStore::cuts.
+  std::vector<Position> cuts(size_t pieces, Load load, std::span<const Labels> labels) const;
+};
+
+// Which of these ascending tiles holds the position. Throws kInvalid if none does.
+size_t tile_at(std::span<const Tile> tiles, Position position);
+
+Position position_of(const Tuple& cell, std::span<const Labels> labels);
+
+// Tells whether cells lie in a range. It is fast on sorted cells, since the first index alone
+// decides for all but the slices at the range's ends. It borrows the labels.
+class RangeTest {
+ public:
+  RangeTest(Range range, std::span<const Labels> labels) : range_(range), labels_(labels) {}
+
+  bool operator()(const Tuple& cell);
+
+ private:
+  Range range_;
+  std::span<const Labels> labels_;
+  Index source_ = Dictionary::kAbsent;
+  Range slice_;
 };
 
 }  // namespace tidecp::tensor

@@ -1,0 +1,24 @@
+#pragma once
+
+// The inner loops of the sparse kernels, on one block and one thread.
+
+#include "tensor/block.h"
+
+namespace tidecp::tensor {
+
+// Where each mode's rows lie. All have one stride.
+struct Operands {
+  int modes = 0;
+  size_t stride = 0;
+  std::array<const float*, kMaxModes> rows{};
+};
+
+// Adds to each cell's row of `out` its value times its rows in the modes other than `mode`. It
+// fetches the rows of `next` meanwhile.
+void add_products(const Block& block, const Block& next, const Operands& factors, int mode,
+                  float* out);
+
+// Sets predicted[i] to the sum over components of the product of cell i's rows.
+void predict_block(const Block& block, const Operands& factors, float* predicted);
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,145 @@
+#include "tensor/cell_store.h"
+
+#include "tensor/digest.h"
+#include "tensor/loops.h"
+#include "tensor/merge.h"
+#include "tensor/renumbering.h"
+#include "tensor/run_builder.h"
+
+namespace tidecp::tensor {
+namespace {
+
+// The tiles that have a position in `range`.
+std::span<const Tile> overlapping(std::span<const Tile> tiles, Range range) {
+  return {std::ranges::partition_point(
+              tiles, [&](const Tile& tile) { return tile.range.last < range.first; }),
+          std::ranges::partition_point(
+              tiles, [&](const Tile& tile) { return tile.range.first <= range.last; })};
+}
+
+}  // namespace
+
+CellStore::CellStore(int modes, Values values) : values_(values), dictionaries_(modes), tiles_(1) {
+  check(kMinModes <= modes && modes <= kMaxModes, "a tensor has 3 to 5 modes");
+  for (auto& dictionary : dictionaries_) dictionary = std::make_shared<Dictionary>();
+}
+
+std::vector<Labels> CellStore::labels() const {
+  std::vector<Labels> all(modes());
+  std::ranges::transform(dictionaries_, all.begin(), &Dictionary::labels);
+  return all;
+}
+
+Cells CellStore::cells() const {
+  Runs runs;
+  for (const Tile& tile : tiles_) runs.insert(runs.end(), tile.runs.begin(), tile.runs.end());
+  return {values_, labels(), std::move(runs)};
+}
+
+int64_t CellStore::nonzeros() const {
+  int64_t sum = 0;
+  for (const Tile& tile : tiles_) sum += tile.nonzeros();
+  return sum;
+}
+
+uint64_t CellStore::digest() const {
+  uint64_t sum = 0;
+  for (const Tile& tile : tiles_) sum += tile.digest;
+  return sum;
+}
+
+size_t CellStore::bytes() const {
+  size_t sum = 0;
+  for (const Tile& tile : tiles_) sum += tile.bytes();
+  for (const auto& dictionary : dictionaries_) sum += dictionary->bytes();
+  return sum;
+}
+
+std::vector<Position> CellStore::cuts(size_t tile, size_t pieces, Load load) const {
+  return tiles_.at(tile).cuts(pieces, load, labels());
+}
+
+void CellStore::recut(std::span<const Range> ranges) {
+  if (std::ranges::equal(ranges, tiles_, {}, {}, &Tile::range)) return;
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    check(ranges[i].first <= ranges[i].last && (i == 0 || ranges[i - 1].last < ranges[i].first),
+          "tiles ascend and do not overlap");
+  }
+  const size_t pieces = cells().pieces();
+  const std::vector<Labels> labels = this->labels();
+  std::vector<Tile> tiles(ranges.size());
+  parallel_if_large(pieces, tiles.size(), [&](size_t i, int /*slot*/) {
+    Tile& tile = tiles[i];
+    tile.range = ranges[i];
+    for (const Tile& old : overlapping(tiles_, tile.range)) {
+      const Tile part = old.within(tile.range, labels);
+      tile.runs.insert(tile.runs.end(), part.runs.begin(), part.runs.end());
+      tile.arriving += part.arriving;
+      tile.digest += part.digest;
+    }
+  });
+  tiles_ = std::move(tiles);
+  shed_dead_labels(pieces);
+}
+
+void CellStore::drop_before(Key first_kept) {
+  const size_t pieces = cells().pieces();
+  const int time = modes() - 1;
+  const std::vector<Labels> labels = this->labels();
+  const auto is_kept = [&](Index index) { return labels[time].keys()[index] >= first_kept; };
+  parallel_if_large(pieces, tiles_.size(), [&](size_t i, int /*slot*/) {
+    for (RunPointer& run : tiles_[i].runs) {
+      if (std::ranges::all_of(run->nonzeros_by_time(), [&](auto at) { return is_kept(at.first); }))
+        continue;
+      run = rewrite(*run, run->kind(), [&](const Piece& piece) {
+        if (is_kept(piece.cell[time])) return true;
+        tiles_[i].digest -= digest_of({&piece, 1}, labels);
+        return false;
+      });
+    }
+    std::erase(tiles_[i].runs, nullptr);
+  });
+  shed_dead_labels(pieces);
+}
+
+// Finding dead labels reads every cell, and shedding them rewrites every cell. So it looks only
+// once a good share of the cells has gone, and sheds only if most labels are dead.
+void CellStore::shed_dead_labels(size_t pieces_before) {
+  std::vector<Renumbering> renumberings;
+  const std::vector<Labels> old = labels();
+  {
+    const Cells all = cells();
+    forgotten_ += pieces_before - all.pieces();
+    if (forgotten_ <= all.pieces() / 4) return;
+    forgotten_ = 0;
+    size_t known = 0;
+    size_t live = 0;
+    for (int mode = 0; mode < modes(); ++mode) {
+      known += old[mode].keys().size();
+      live += renumberings.emplace_back(all.runs(), mode, old[mode].keys().size()).named().size();
+    }
+    if (2 * live > known) return;
+  }
+  parallel_for(modes(), [&](size_t mode, int /*slot*/) {
+    dictionaries_[mode] = std::make_shared<Dictionary>();
+    dictionaries_[mode]->add(renumberings[mode].keys(old[mode].keys()));
+  });
+  parallel_for(tiles_.size(), [&](size_t i, int /*slot*/) {
+    for (RunPointer& run : tiles_[i].runs) run = renumber(*run, run->kind(), renumberings);
+  });
+}
+
+std::map<Key, int64_t> CellStore::nonzeros_by_time() const {
+  const Cells all = cells();
+  parallel_if_large(all.pieces(), all.runs().size(),
+                    [&](size_t i, int /*slot*/) { all.runs()[i]->nonzeros_by_time(); });
+  std::map<Key, int64_t> sums;
+  for (const RunPointer& run : all.runs()) {
+    for (const auto& [index, nonzeros] : run->nonzeros_by_time())
+      sums[all.labels(modes() - 1)[index]] += nonzeros;
+  }
+  std::erase_if(sums, [](const auto& sum) { return sum.second == 0; });
+  return sums;
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,102 @@
+// Drill-down: from some labels to their strongest cells.
+
+#include "tensor/cell_store.h"
+#include "tensor/loops.h"
+#include "tensor/merge.h"
+
+namespace tidecp::tensor {
+namespace {
+
+// The indexes that a search allows in each mode, ascending. No list allows any.
+using Allowed = std::array<std::optional<std::vector<Index>>, kMaxModes>;
+
+bool allows(const Allowed& allowed, const Tuple& cell) {
+  for (int mode = 1; mode < kMaxModes; ++mode) {
+    if (allowed[mode] && !std::ranges::binary_search(*allowed[mode], cell[mode])) return false;
+  }
+  return true;
+}
+
+// Keeps the best of what it is offered. Ties go by key, so that every node agrees on them.
+class Strongest {
+ public:
+  Strongest(size_t limit, std::span<const Labels> labels) : limit_(limit), labels_(labels) {}
+
+  void offer(const Piece& piece) {
+    if (floor_ && !is_stronger(piece, *floor_)) return;
+    pieces_.push_back(piece);
+    if (pieces_.size() / 2 > limit_) floor_ = best().back();
+  }
+
+  const std::vector<Piece>& best() {
+    std::ranges::sort(pieces_,
+                      [this](const Piece& a, const Piece& b) { return is_stronger(a, b); });
+    pieces_.resize(std::min(pieces_.size(), limit_));
+    return pieces_;
+  }
+
+ private:
+  bool is_stronger(const Piece& a, const Piece& b) const {
+    if (a.after != b.after) return a.after > b.after;
+    for (size_t mode = 0; mode < labels_.size(); ++mode) {
+      const auto keys = labels_[mode].keys();
+      if (a.cell[mode] != b.cell[mode]) return keys[a.cell[mode]] < keys[b.cell[mode]];
+    }
+    return false;
+  }
+
+  size_t limit_;
+  std::span<const Labels> labels_;
+  std::vector<Piece> pieces_;
+  std::optional<Piece> floor_;
+};
+
+void search(const Tile& tile, const Allowed& allowed, const Labels& sources, Strongest& strongest) {
+  const auto scan = [&](Index first, Index last) {
+    Merger merger(tile.runs, {first});
+    for (Piece piece; merger.next(piece) && piece.cell[0] <= last;) {
+      if (piece.after != 0 && allows(allowed, piece.cell)) strongest.offer(piece);
+    }
+  };
+  if (!allowed[0]) return scan(0, ~Index{0});
+  for (const Index source : *allowed[0]) {
+    const Position slice = row_position(0, sources.keys()[source]);
+    if (slice <= tile.range.last && tile.range.first <= (slice | ~kSliceMask)) scan(source, source);
+  }
+}
+
+}  // namespace
+
+std::vector<CellStore::Found> CellStore::find(std::span<const std::vector<Key>> wanted,
+                                              size_t limit) const {
+  if (limit == 0) return {};
+  Allowed allowed;
+  for (size_t mode = 0; mode < std::min<size_t>(wanted.size(), modes()); ++mode) {
+    if (wanted[mode].empty()) continue;
+    std::vector<Index>& indexes = allowed[mode].emplace(wanted[mode].size());
+    dictionaries_[mode]->find(wanted[mode], indexes);
+    std::erase(indexes, Dictionary::kAbsent);
+    std::ranges::sort(indexes);
+    indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+  }
+
+  const std::vector<Labels> labels = this->labels();
+  std::vector<Strongest> by_slot(thread_count(), Strongest(limit, labels));
+  parallel_for(tiles_.size(), [&](size_t tile, int slot) {
+    search(tiles_[tile], allowed, labels[0], by_slot[slot]);
+  });
+  Strongest overall(limit, labels);
+  for (Strongest& strongest : by_slot) {
+    for (const Piece& piece : strongest.best()) overall.offer(piece);
+  }
+
+  std::vector<Found> found;
+  for (const Piece& piece : overall.best()) {
+    found.push_back({{}, piece.after});
+    for (int mode = 0; mode < modes(); ++mode)
+      found.back().keys.push_back(labels[mode].keys()[piece.cell[mode]]);
+  }
+  return found;
+}
+
+}  // namespace tidecp::tensor

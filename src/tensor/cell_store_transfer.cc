@@ -1,0 +1,94 @@
+// How tiles leave and enter a store, in moves and checkpoints.
+
+#include "tensor/cell_store.h"
+#include "tensor/loops.h"
+#include "tensor/merge.h"
+#include "tensor/renumbering.h"
+#include "tensor/run_builder.h"
+
+namespace tidecp::tensor {
+namespace {
+
+// Decoded parts take more memory than stored ones, so each thread has only a few at a time.
+constexpr size_t kPartsPerThread = 2;
+
+// The cells of one part that fall in one tile.
+struct Share {
+  size_t tile;
+  Cells cells;  // Narrowed, so that only the keys that are kept enter the dictionaries.
+  std::vector<std::vector<Index>> indexes;
+};
+
+std::vector<Share> divide(const Cells& cells, Range keep, std::span<const Tile> tiles) {
+  if (cells.runs().size() > 1) throw Error(Code::kCorrupt, "an encoded tile has several runs");
+  if (cells.empty()) return {};
+  const Run& run = *cells.runs().front();
+  std::vector<Labels> labels;
+  for (int mode = 0; mode < cells.modes(); ++mode) {
+    labels.emplace_back(std::vector(cells.labels(mode).begin(), cells.labels(mode).end()));
+  }
+  RangeTest is_kept(keep, labels);
+  std::map<size_t, RunBuilder> builders;
+  RunBuilder* builder = nullptr;
+  std::optional<RangeTest> is_in_tile;
+  run.for_each([&](const Piece& piece) {
+    if (piece.before != 0) throw Error(Code::kCorrupt, "an encoded tile holds changes");
+    if (!is_kept(piece.cell)) return;
+    if (!is_in_tile || !(*is_in_tile)(piece.cell)) {
+      const size_t tile = tile_at(tiles, position_of(piece.cell, labels));
+      is_in_tile.emplace(tiles[tile].range, labels);
+      builder = &builders.try_emplace(tile, run.kind(), 0).first->second;
+    }
+    builder->add(piece);
+  });
+  std::vector<Share> shares;
+  shares.reserve(builders.size());
+  for (auto& [tile, built] : builders) {
+    shares.push_back({tile, Cells(cells.values(), labels, {built.finish()}).narrowed()});
+  }
+  return shares;
+}
+
+}  // namespace
+
+Bytes CellStore::encode(size_t tile) const {
+  return wire::encode(Cells(values_, labels(), tiles_.at(tile).runs).merged());
+}
+
+void CellStore::adopt(std::span<const Part> parts) {
+  std::vector<Tile> tiles = tiles_;
+  const size_t at_once = kPartsPerThread * thread_count();
+  for (size_t first = 0; first < parts.size(); first += at_once) {
+    const auto group = slice(parts, first, at_once);
+    std::vector<std::vector<Share>> divided(group.size());
+    parallel_for(group.size(), [&](size_t i, int /*slot*/) {
+      const auto cells = wire::decode<Cells>(group[i].encoded);
+      if (cells.modes() != modes() || cells.values() != values_) {
+        throw Error(Code::kCorrupt, "an encoded tile is of another kind of tensor");
+      }
+      divided[i] = divide(cells, group[i].keep, tiles);
+    });
+
+    std::vector<Share*> shares;
+    for (auto& part : divided) {
+      for (Share& share : part) shares.emplace_back(&share)->indexes.resize(modes());
+    }
+    parallel_for(modes(), [&](size_t mode, int /*slot*/) {
+      for (Share* share : shares) {
+        share->indexes[mode] =
+            dictionaries_[mode]->add(share->cells.labels(static_cast<int>(mode)));
+      }
+    });
+    const std::vector<Labels> labels = this->labels();
+    parallel_for(tiles.size(), [&](size_t tile, int /*slot*/) {
+      for (const Share* share : shares) {
+        if (share->tile != tile) continue;
+        std::vector<Piece> pieces = translate(*share->cells.runs().front(), share->indexes);
+        tiles[tile].add({modes(), values_, true}, pieces, labels);
+      }
+    });
+  }
+  tiles_ = std::move(tiles);
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,187 @@
+#include "tensor/cells.h"
+
+#include <numeric>
+
+#include "tensor/digest.h"
+#include "tensor/merge.h"
+#include "tensor/renumbering.h"
+#include "tensor/run_builder.h"
+#include "tensor/stretch.h"
+
+namespace tidecp::tensor {
+namespace {
+
+Run::Kind kind_of(const Cells& cells) { return {cells.modes(), cells.values()}; }
+
+Runs map_runs(const Cells& cells, absl::FunctionRef<RunPointer(const Run&)> make) {
+  Runs made(cells.runs().size());
+  parallel_if_large(cells.pieces(), made.size(),
+                    [&](size_t i, int /*slot*/) { made[i] = make(*cells.runs()[i]); });
+  return made;
+}
+
+// Whether a hash falls in the given share of all hashes.
+bool is_drawn(uint64_t hash, double share) {
+  return static_cast<double>(hash >> 11) < share * 0x1p53;
+}
+
+Cells concat_unrelated(std::span<const Cells> parts) {
+  const Run::Kind kind = kind_of(parts.front());
+  std::vector<Dictionary> dictionaries(kind.modes);
+  Runs runs;
+  for (const Cells& wide : parts) {
+    const Cells part = wide.narrowed();
+    std::vector<std::vector<Index>> indexes(kind.modes);
+    for (int mode = 0; mode < kind.modes; ++mode) {
+      indexes[mode] = dictionaries[mode].add(part.labels(mode));
+    }
+    const Runs translated = map_runs(part, [&](const Run& run) {
+      std::vector<Piece> pieces = translate(run, indexes);
+      return build_run(kind, sort_and_join(pieces));
+    });
+    runs.insert(runs.end(), translated.begin(), translated.end());
+  }
+  std::vector<Labels> labels(kind.modes);
+  std::ranges::transform(dictionaries, labels.begin(), &Dictionary::labels);
+  return {kind.values, std::move(labels), std::move(runs)};
+}
+
+}  // namespace
+
+Cells::Cells(Values values, std::vector<Labels> labels, Runs runs)
+    : values_(values), labels_(std::move(labels)), runs_(std::move(runs)) {
+  std::erase(runs_, nullptr);
+}
+
+Cells Cells::of(const Entries& entries, Values values) {
+  std::vector<Piece> pieces(entries.size());
+  std::vector<Labels> labels;
+  for (int mode = 0; mode < entries.modes(); ++mode) {
+    Dictionary dictionary;
+    const std::vector<Index> indexes = dictionary.add(entries.keys[mode]);
+    for (size_t i = 0; i < pieces.size(); ++i) pieces[i].cell[mode] = indexes[i];
+    labels.push_back(dictionary.labels());
+  }
+  for (size_t i = 0; i < pieces.size(); ++i) pieces[i].after = entries.counts[i];
+  return {values, std::move(labels), {build_run({entries.modes(), values}, sort_and_join(pieces))}};
+}
+
+Cells Cells::concat(std::span<const Cells> parts) {
+  check(!parts.empty(), "there is something to concatenate");
+  std::vector<Cells> filled;
+  std::ranges::remove_copy_if(parts, std::back_inserter(filled), &Cells::empty);
+  if (filled.empty()) return parts.back();
+
+  Cells sum = filled.front();
+  for (const Cells& part : std::span(filled).subspan(1)) {
+    check(part.modes() == sum.modes() && part.values_ == sum.values_, "parts are of one kind");
+    for (int mode = 0; mode < sum.modes(); ++mode) {
+      if (!part.labels_[mode].agrees_with(sum.labels_[mode])) return concat_unrelated(filled);
+      if (part.labels(mode).size() > sum.labels(mode).size())
+        sum.labels_[mode] = part.labels_[mode];
+    }
+    sum.runs_.insert(sum.runs_.end(), part.runs_.begin(), part.runs_.end());
+  }
+  return sum;
+}
+
+void Cells::append(const Cells& later) { *this = concat(std::array{*this, later}); }
+
+std::vector<Index> Cells::named(int mode) const {
+  return Renumbering(runs_, mode, labels(mode).size()).named();
+}
+
+size_t Cells::pieces() const { return count_pieces(runs_); }
+
+int64_t Cells::nonzeros() const {
+  int64_t sum = 0;
+  for (const RunPointer& run : runs_) sum += run->nonzeros();
+  return sum;
+}
+
+double Cells::energy() const {
+  double sum = 0;
+  for (const RunPointer& run : runs_) sum += run->energy();
+  return sum;
+}
+
+uint64_t Cells::digest() const {
+  std::vector<uint64_t> sums(runs_.size());
+  parallel_if_large(pieces(), runs_.size(),
+                    [&](size_t i, int /*slot*/) { sums[i] = digest_of(*runs_[i], labels_); });
+  return std::reduce(sums.begin(), sums.end());
+}
+
+Cells Cells::narrowed() const {
+  std::vector<Renumbering> renumberings;
+  std::vector<Labels> kept;
+  for (int mode = 0; mode < modes(); ++mode) {
+    renumberings.emplace_back(runs_, mode, labels(mode).size());
+    kept.emplace_back(renumberings.back().keys(labels(mode)));
+  }
+  return {values_, std::move(kept), map_runs(*this, [&](const Run& run) {
+            return renumber(run, kind_of(*this), renumberings);
+          })};
+}
+
+Cells Cells::merged() const {
+  if (runs_.size() < 2) return *this;
+  return {values_, labels_, {merge(runs_, kind_of(*this))}};
+}
+
+Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) const {
+  return {values_, labels_, map_runs(*this, [&](const Run& run) {
+            RunBuilder builder(kind_of(*this), 0);
+            Block block;
+            for (size_t b = 0; b < run.blocks(); ++b) {
+              run.decode(b, block);
+              for (size_t i = 0; i < block.size; ++i) {
+                if (keep(block, i)) builder.add(run.at(b * kBlockCells + i));
+              }
+            }
+            return builder.finish();
+          })};
+}
+
+Cells Cells::sample(double share, uint64_t seed) const {
+  const auto keep = [&, salt = mix(seed + 1)](const Block& block, size_t i) {
+    Tuple cell{};
+    for (int mode = 0; mode < modes(); ++mode) cell[mode] = block.index[mode][i];
+    return is_drawn(hash_cell(cell, salt), share);
+  };
+  return (share >= 1 ? *this : filter(keep)).merged();
+}
+
+void Cells::visit(Visitor visitor) const { visit_share(1, 0, visitor); }
+
+void Cells::visit_some(size_t pieces, uint64_t seed, Visitor visitor) const {
+  if (!empty()) visit_share(static_cast<double>(pieces) / this->pieces(), seed, visitor);
+}
+
+void Cells::visit_share(double share, uint64_t seed, Visitor visitor) const {
+  const std::vector<Stretch> stretches = stretches_of(runs_);
+  parallel_if_large(pieces(), stretches.size(), [&](size_t item, int slot) {
+    const auto [run, first, last] = stretches[item];
+    Block block;
+    for (size_t b = first; b < last; ++b) {
+      if (!is_drawn(hash({item, b}, seed), share)) continue;
+      run->decode(b, block);
+      visitor(block, slot);
+    }
+  });
+}
+
+Entries Cells::entries() const {
+  Entries listed(modes());
+  listed.reserve(pieces());
+  std::array<Key, kMaxModes> keys;
+  for (const RunPointer& run : runs_) {
+    run->for_each([&](const Piece& piece) {
+      for (int mode = 0; mode < modes(); ++mode) keys[mode] = labels(mode)[piece.cell[mode]];
+      listed.append(slice(keys, 0, modes()), Piece::sum(piece.after, -piece.before));
+    });
+  }
+  return listed;
+}
+
+}  // namespace tidecp::tensor

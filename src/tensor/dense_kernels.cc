@@ -1,0 +1,160 @@
+// Products of tall matrices.
+
+#include "tensor/kernels.h"
+#include "tensor/loops.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "tensor/dense_kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace tidecp::tensor::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Rows are taken this many at a time, into a buffer that stays in the cache.
+constexpr size_t kBandRows = 32;
+
+// C += A B, for eight rows and one vector of columns. Element (i, k) of A is a[i * a_row + k *
+// a_step], so A may be transposed. B and C have the same stride.
+template <class D, class T>
+HWY_INLINE void add_tile(D d, const T* a, size_t a_row, size_t a_step, const T* b, T* c,
+                         size_t stride, size_t depth) {
+  const auto load = [&](size_t i) HWY_ATTR { return hn::Load(d, c + i * stride); };
+  auto c0 = load(0), c1 = load(1), c2 = load(2), c3 = load(3);
+  auto c4 = load(4), c5 = load(5), c6 = load(6), c7 = load(7);
+  for (size_t k = 0; k < depth; ++k, a += a_step, b += stride) {
+    const auto row = hn::Load(d, b);
+    size_t i = 0;
+    const auto add = [&](auto&... sum) HWY_ATTR {
+      ((sum = hn::MulAdd(hn::Set(d, a[i++ * a_row]), row, sum)), ...);
+    };
+    add(c0, c1, c2, c3, c4, c5, c6, c7);
+  }
+  size_t i = 0;
+  const auto store = [&](auto... sum) HWY_ATTR { (hn::Store(sum, d, c + i++ * stride), ...); };
+  store(c0, c1, c2, c3, c4, c5, c6, c7);
+}
+
+// Adds A'B over some rows to `sums`, which is a.stride() by b.stride(). If `a` is `b`, only the
+// upper triangle is sure to be set.
+void add_cross(const Matrix& a, const Matrix& b, size_t first, size_t last, double* sums) {
+  const hn::CappedTag<double, 8> d;
+  const bool same = &a == &b;
+  Buffer<double> band_a(kBandRows * a.stride());
+  Buffer<double> band_b(same ? 0 : kBandRows * b.stride());
+  const double* right = same ? band_a.data() : band_b.data();
+  for (; first < last; first += kBandRows) {
+    const size_t rows = std::min(kBandRows, last - first);
+    for (size_t i = 0; i < rows * a.stride(); ++i) band_a[i] = a.data()[first * a.stride() + i];
+    for (size_t i = 0; !same && i < rows * b.stride(); ++i)
+      band_b[i] = b.data()[first * b.stride() + i];
+    for (size_t i = 0; i < a.cols(); i += 8) {
+      for (size_t j = same ? i : 0; j < b.cols(); j += hn::Lanes(d)) {
+        add_tile(d, &band_a[i], 1, a.stride(), right + j, sums + i * b.stride() + j, b.stride(),
+                 rows);
+      }
+    }
+  }
+}
+
+// Sets some rows of `out` to those of A B, or adds them.
+void multiply_rows(const Matrix& a, const Matrix& b, size_t first, size_t last, bool add,
+                   Matrix& out) {
+  const hn::CappedTag<float, 16> d;
+  Buffer<float> band(kBandRows * a.stride(), 0.0F);
+  Buffer<float> sums(kBandRows * b.stride(), 0.0F);
+  for (; first < last; first += kBandRows) {
+    const size_t rows = std::min(kBandRows, last - first);
+    float* target = out.data() + first * b.stride();
+    std::copy_n(a.data() + first * a.stride(), rows * a.stride(), band.data());
+    if (add) {
+      std::copy_n(target, rows * b.stride(), sums.data());
+    } else {
+      std::ranges::fill(sums, 0.0F);
+    }
+    for (size_t i = 0; i < rows; i += 8) {
+      for (size_t j = 0; j < b.cols(); j += hn::Lanes(d)) {
+        add_tile(d, &band[i * a.stride()], a.stride(), 1, b.data() + j, &sums[i * b.stride() + j],
+                 b.stride(), a.cols());
+      }
+    }
+    std::copy_n(sums.data(), rows * b.stride(), target);
+  }
+}
+
+}  // namespace tidecp::tensor::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tidecp::tensor {
+
+HWY_EXPORT(add_cross);
+HWY_EXPORT(multiply_rows);
+
+namespace {
+
+// Shares out rows in a way that does not depend on timing.
+class Parts {
+ public:
+  explicit Parts(size_t rows)
+      : rows_(rows), size_(std::clamp<size_t>(rows / kLeastRows, 1, 2 * thread_count())) {}
+
+  size_t size() const { return size_; }
+  size_t first(size_t part) const { return rows_ * part / size_; }
+
+ private:
+  static constexpr size_t kLeastRows = 1024;
+
+  size_t rows_;
+  size_t size_;
+};
+
+void multiply_into(const Matrix& a, const Eigen::MatrixXd& b, bool add, Matrix& out) {
+  check(b.rows() == a.cols() && out.rows() == a.rows() && out.cols() == b.cols(), "shapes agree");
+  Matrix padded(b.rows(), b.cols());
+  for (Eigen::Index i = 0; i < b.rows(); ++i) {
+    for (Eigen::Index j = 0; j < b.cols(); ++j) padded(i, j) = static_cast<float>(b(i, j));
+  }
+  const Parts parts(a.rows());
+  parallel_for(parts.size(), [&](size_t part, int /*slot*/) {
+    HWY_DYNAMIC_DISPATCH(multiply_rows)(a, padded, parts.first(part), parts.first(part + 1), add,
+                                        out);
+  });
+}
+
+}  // namespace
+
+Eigen::MatrixXd cross(const Matrix& a, const Matrix& b) {
+  check(a.rows() == b.rows(), "both matrices have the same rows");
+  const Parts parts(a.rows());
+  std::vector<Buffer<double>> sums(parts.size());
+  parallel_for(parts.size(), [&](size_t part, int /*slot*/) {
+    sums[part].assign(a.stride() * b.stride(), 0.0);
+    HWY_DYNAMIC_DISPATCH(add_cross)(a, b, parts.first(part), parts.first(part + 1),
+                                    sums[part].data());
+  });
+  Eigen::MatrixXd product = Eigen::MatrixXd::Zero(a.cols(), b.cols());
+  for (const Buffer<double>& sum : sums) {
+    const Eigen::Map<const Eigen::MatrixXd> transposed(sum.data(), b.stride(), a.stride());
+    product += transposed.topLeftCorner(b.cols(), a.cols()).transpose();
+  }
+  if (&a == &b) return product.selfadjointView<Eigen::Upper>();
+  return product;
+}
+
+Eigen::MatrixXd gram(const Matrix& a) { return cross(a, a); }
+
+void multiply(const Matrix& a, const Eigen::MatrixXd& b, Matrix& out) {
+  if (out.rows() == a.rows() && out.cols() == b.cols()) return multiply_into(a, b, false, out);
+  Matrix product(a.rows(), b.cols());
+  multiply_into(a, b, false, product);
+  out = std::move(product);
+}
+
+void multiply_add(const Matrix& a, const Eigen::MatrixXd& b, Matrix& out) {
+  multiply_into(a, b, true, out);
+}
+
+}  // namespace tidecp::tensor
+#endif

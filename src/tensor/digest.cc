@@ -1,0 +1,30 @@
+#include "tensor/digest.h"
+
+#include "tensor/entries.h"
+
+namespace tidecp::tensor {
+
+uint64_t digest_of(std::span<const Piece> pieces, std::span<const Labels> labels) {
+  constexpr size_t kAhead = 16;
+  uint64_t sum = 0;
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    const Tuple& later = pieces[std::min(i + kAhead, pieces.size() - 1)].cell;
+    uint64_t name = 0;
+    for (size_t mode = 0; mode < labels.size(); ++mode) {
+      __builtin_prefetch(&labels[mode].keys()[later[mode]]);
+      name += digest_term(mode, labels[mode].keys()[pieces[i].cell[mode]]);
+    }
+    sum += cell_digest(name, pieces[i].after) - cell_digest(name, pieces[i].before);
+  }
+  return sum;
+}
+
+uint64_t digest_of(const Run& run, std::span<const Labels> labels) {
+  uint64_t sum = 0;
+  Run::Pieces pieces;
+  for (size_t block = 0; block < run.blocks(); ++block)
+    sum += digest_of(run.decode(block, pieces), labels);
+  return sum;
+}
+
+}  // namespace tidecp::tensor

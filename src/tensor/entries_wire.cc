@@ -1,0 +1,128 @@
+// The wire form of entries: a version, the modes, the size, each column, and padding.
+//
+// A column of keys is a table of prefixes, then for each key its prefix's number and its low 32
+// bits. IPv4 hosts share one prefix, and so cost 4 bytes. Where there are few distinct keys, as
+// with hours, the table holds whole keys.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "tensor/entries.h"
+#include "tensor/packing.h"
+
+namespace tidecp::tensor {
+namespace {
+
+constexpr uint8_t kFormat = 1;
+constexpr size_t kMostWholeKeys = 64;
+
+// Identical entries pack to almost nothing. Padding keeps to this, so that a reader can bound what
+// it allocates by what it was sent.
+constexpr size_t kMostEntriesPerByte = 2;
+
+// Numbers the keys less their lowest `low_bits`. Gives up if there are more than `limit`.
+bool tabulate(std::span<const Key> keys, int low_bits, size_t limit, std::vector<Key>& table,
+              std::span<uint32_t> numbers) {
+  table.clear();
+  absl::flat_hash_map<Key, uint32_t> known;
+  uint32_t number = 0;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const Key prefix{keys[i].high, keys[i].low >> low_bits};
+    if (table.empty() || table[number] != prefix) {
+      number = known.try_emplace(prefix, table.size()).first->second;
+      if (number == limit) return false;
+      if (number == table.size()) table.push_back(prefix);
+    }
+    numbers[i] = number;
+  }
+  return true;
+}
+
+void write_keys(wire::Writer& writer, std::span<const Key> keys, std::span<uint32_t> numbers) {
+  std::vector<Key> table;
+  const size_t limit = std::min(kMostWholeKeys, keys.size() / 4 + 1);
+  const bool whole = tabulate(keys, 0, limit, table, numbers);
+  if (!whole) tabulate(keys, 32, keys.size(), table, numbers);
+  writer.put(whole);
+  writer.put(table);
+  write_numbers(writer, numbers);
+  if (whole) return;
+  for (size_t i = 0; i < keys.size(); ++i) numbers[i] = static_cast<uint32_t>(keys[i].low);
+  write_numbers(writer, numbers);
+}
+
+std::vector<Key> read_keys(wire::Reader& reader, std::span<uint32_t> numbers) {
+  const auto whole = reader.get<bool>();
+  const auto table = reader.get<std::vector<Key>>();
+  read_numbers(reader, numbers);
+  std::vector<Key> keys(numbers.size());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (numbers[i] >= table.size()) throw Error(Code::kCorrupt, "a key has no prefix");
+    keys[i] = table[numbers[i]];
+  }
+  if (whole) return keys;
+  read_numbers(reader, numbers);
+  for (size_t i = 0; i < keys.size(); ++i) keys[i].low = keys[i].low << 32 | numbers[i];
+  return keys;
+}
+
+size_t read_size(wire::Reader& reader) {
+  const auto size = reader.get<size_t>();
+  if (size / kMostEntriesPerByte > reader.rest().size()) {
+    throw Error(Code::kCorrupt, "{} items cannot fit in {} bytes", size, reader.rest().size());
+  }
+  return size;
+}
+
+template <class WriteItems>
+void write_padded(wire::Writer& writer, size_t size, WriteItems write_items) {
+  writer.put(size);
+  const size_t end = writer.size() + size / kMostEntriesPerByte;
+  write_items();
+  writer.put(Bytes(end - std::min(end, writer.size()), '\0'));
+}
+
+}  // namespace
+
+void write_keys(wire::Writer& writer, std::span<const Key> keys) {
+  std::vector<uint32_t> numbers(keys.size());
+  write_padded(writer, keys.size(), [&] { write_keys(writer, keys, numbers); });
+}
+
+std::vector<Key> read_keys(wire::Reader& reader) {
+  std::vector<uint32_t> numbers(read_size(reader));
+  std::vector<Key> keys = read_keys(reader, numbers);
+  reader.raw(reader.count());
+  return keys;
+}
+
+void Entries::write(wire::Writer& writer) const {
+  writer.put(kFormat);
+  writer.put(keys.size());
+  write_padded(writer, size(), [&] {
+    std::vector<uint32_t> numbers(size());
+    for (const auto& column : keys) {
+      check(column.size() == size(), "the columns of entries have one length");
+      write_keys(writer, column, numbers);
+    }
+    write_counts(writer, counts);
+  });
+}
+
+Entries Entries::read(wire::Reader& reader) {
+  const auto format = reader.get<uint8_t>();
+  if (format != kFormat) throw Error(Code::kCorrupt, "entries have unknown format {}", format);
+  const auto modes = reader.get<size_t>();
+  const size_t size = read_size(reader);
+  if (modes > kMaxModes || (modes < kMinModes && size > 0)) {
+    throw Error(Code::kCorrupt, "entries have {} modes", modes);
+  }
+  Entries entries;
+  std::vector<uint32_t> numbers(size);
+  for (size_t mode = 0; mode < modes; ++mode) entries.keys.push_back(read_keys(reader, numbers));
+  entries.counts.resize(size);
+  read_counts(reader, entries.counts);
+  reader.raw(reader.count());
+  return entries;
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/parallel.h"
+
+namespace tidecp::tensor {
+
+// A parallel_for that stays on this thread when it has too few cells to pay for waking others.
+inline void parallel_if_large(size_t cells, size_t items,
+                              absl::FunctionRef<void(size_t item, int slot)> body) {
+  constexpr size_t kWorthThreads = 2048;
+  if (cells >= kWorthThreads) return parallel_for(items, body);
+  for (size_t item = 0; item < items; ++item) body(item, 0);
+}
+
+constexpr size_t divide_up(size_t amount, size_t unit) { return (amount + unit - 1) / unit; }
+
+// At most `size` items from `first` on.
+template <class Range>
+auto slice(Range&& items, size_t first, size_t size) {
+  const std::span all(items);
+  return all.subspan(first, std::min(size, all.size() - first));
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "tensor/packing.h"
+#include "tensor/piece.h"
+#include "tensor/values.h"
+
+namespace tidecp::tensor {
+
+// Pieces of distinct cells, sorted by cell, in blocks of packed columns. Immutable, so any thread
+// may read it. A RunBuilder makes it.
+class Run {
+ public:
+  // What a run is made for. Only a stored one has the filter that look_up() needs.
+  struct Kind {
+    int modes;
+    Values values;
+    bool stored = false;
+  };
+
+  using Pieces = std::array<Piece, kBlockCells>;
+
+  explicit Run(Kind kind) : kind_(kind) {}
+
+  Kind kind() const { return kind_; }
+  size_t size() const { return size_; }
+  size_t blocks() const { return headers_.size(); }
+  size_t block_size(size_t block) const {
+    return std::min(kBlockCells, size_ - block * kBlockCells);
+  }
+  int64_t nonzeros() const { return nonzeros_; }
+  double energy() const { return energy_; }
+  size_t bytes() const;
+
+  // What the run adds to the nonzeros of each index in the last mode that it names. The first call
+  // reads every piece.
+  const std::map<Index, int64_t>& nonzeros_by_time() const;
+
+  void decode(size_t block, Block& out) const;
+  void decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const;
+  std::span<Piece> decode(size_t block, Pieces& out) const;
+  Piece at(size_t i) const;
+  void prefetch(size_t block) const;
+
+  template <class Visitor>
+  void for_each(Visitor visitor) const {
+    Pieces pieces;
+    for (size_t block = 0; block < blocks(); ++block) {
+      for (Piece& piece : decode(block, pieces)) visitor(piece);
+    }
+  }
+
+  // The last block that starts at or before `cell`, or else the first.
+  size_t block_of(const Tuple& cell) const;
+
+  // For each i in `pending` whose cell is here, sets pieces[i].before to its count here, and takes
+  // i out of `pending`. hashes[i] is hash_cell() of that cell. The run must be a stored one.
+  void look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
+               std::vector<uint32_t>& pending) const;
+
+ private:
+  friend class RunBuilder;
+
+  // A block's columns are its modes, and then these. Counts that are not small and whole are
+  // stored as doubles, which their width says.
+  static constexpr int kBefore = kMaxModes;
+  static constexpr int kAfter = kMaxModes + 1;
+  static constexpr int kColumns = kMaxModes + 2;
+  static constexpr uint8_t kDoubleWidth = 64;
+
+  struct alignas(64) Header {
+    uint64_t offset;
+    Tuple first;
+    std::array<uint32_t, kColumns> base;
+    std::array<uint8_t, kColumns> width;
+  };
+
+  struct Column {
+    const uint8_t* packed;
+    Frame frame;
+
+    uint32_t number(size_t i) const { return unpack_one(packed, frame, i); }
+    double count(size_t i) const;
+    void counts(size_t size, double* out) const;
+  };
+
+  std::array<Column, kColumns> columns(size_t block) const;
+  bool search(size_t block, Piece& piece) const;
+
+  // A Bloom filter in which a cell's bits share one word.
+  size_t filter_word(uint64_t hash) const { return (hash >> 32) * filter_.size() >> 32; }
+  static uint64_t filter_bits(uint64_t hash) {
+    uint64_t bits = 0;
+    for (int shift = 0; shift < 24; shift += 6) bits |= uint64_t{1} << (hash >> shift & 63);
+    return bits;
+  }
+
+  Kind kind_;
+  size_t size_ = 0;
+  int64_t nonzeros_ = 0;
+  double energy_ = 0;
+  Index first_time_ = ~Index{0};  // Bounds on the indexes in the last mode.
+  Index last_time_ = 0;
+  std::vector<Header> headers_;
+  std::vector<uint64_t> heads_;  // Of each block's first cell: what a search reads first.
+  std::vector<uint8_t> packed_;
+  std::vector<uint64_t> filter_;
+
+  mutable std::once_flag tallied_;
+  mutable std::map<Index, int64_t> nonzeros_by_time_;
+};
+
+using RunPointer = std::shared_ptr<const Run>;
+
+// value_of(), from a table where the count is small.
+class WholeValues {
+ public:
+  explicit WholeValues(Values values);
+
+  double operator()(uint32_t count) const {
+    return count < kTabulated ? table_[count] : value_of(values_, count);
+  }
+
+ private:
+  static constexpr uint32_t kTabulated = 4096;
+
+  Values values_;
+  const double* table_;
+};
+
+}  // namespace tidecp::tensor

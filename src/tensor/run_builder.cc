@@ -1,0 +1,106 @@
+#include "tensor/run_builder.h"
+
+#include "tensor/loops.h"
+
+namespace tidecp::tensor {
+
+// About 2% of the cells that a run lacks pass its filter.
+constexpr size_t kFilterBitsPerCell = 10;
+constexpr size_t kUsualBytesPerCell = 10;
+
+RunBuilder::RunBuilder(Run::Kind kind, size_t most_pieces) : run_(std::make_shared<Run>(kind)) {
+  run_->headers_.reserve(divide_up(most_pieces, kBlockCells));
+  packed_.reserve(most_pieces * kUsualBytesPerCell + kPackingSlack);
+  if (kind.stored) hashes_.reserve(most_pieces);
+}
+
+uint8_t* RunBuilder::extend(size_t bytes) {
+  const size_t at = packed_.size();
+  packed_.resize(at + bytes + kPackingSlack);
+  packed_.resize(at + bytes);
+  return packed_.data() + at;
+}
+
+void RunBuilder::append_numbers(const uint32_t* numbers, int column, Run::Header& header) {
+  const Frame frame = frame_of({numbers, size_});
+  header.base[column] = frame.base;
+  header.width[column] = frame.width;
+  pack({numbers, size_}, frame, extend(packed_bytes(size_, frame.width)));
+}
+
+void RunBuilder::append_counts(const double* counts, int column, Run::Header& header) {
+  const Values values = run_->kind_.values;
+  int64_t nonzeros = 0;
+  double energy = 0;
+  std::array<uint32_t, kBlockCells> whole;
+  if (to_whole({counts, size_}, whole.data())) {
+    append_numbers(whole.data(), column, header);
+    if (header.base[column] == 0 && header.width[column] == 0) return;
+    const WholeValues value(values);
+    for (const uint32_t count : slice(whole, 0, size_)) {
+      nonzeros += count != 0;
+      energy += std::pow(value(count), 2);
+    }
+  } else {
+    header.width[column] = Run::kDoubleWidth;
+    std::memcpy(extend(size_ * sizeof(double)), counts, size_ * sizeof(double));
+    for (const double count : std::span(counts, size_)) {
+      nonzeros += count != 0;
+      energy += std::pow(value_of(values, count), 2);
+    }
+  }
+  const int sign = column == Run::kAfter ? 1 : -1;
+  run_->nonzeros_ += sign * nonzeros;
+  run_->energy_ += sign * energy;
+}
+
+void RunBuilder::seal_block() {
+  Run& run = *run_;
+  Run::Header header{.offset = packed_.size()};
+  for (int mode = 0; mode < run.kind_.modes; ++mode) {
+    header.first[mode] = index_[mode][0];
+    append_numbers(index_[mode].data(), mode, header);
+  }
+  append_counts(before_.data(), Run::kBefore, header);
+  append_counts(after_.data(), Run::kAfter, header);
+  run.headers_.push_back(header);
+
+  Index last_time = run.last_time_;
+  for (const Index time : slice(index_[run.kind_.modes - 1], 0, size_)) {
+    last_time = std::max(last_time, time);
+  }
+  run.last_time_ = last_time;
+  run.first_time_ = std::min(run.first_time_, header.base[run.kind_.modes - 1]);
+  if (run.kind_.stored) {
+    hashes_.resize(run.size_ + size_);
+    for (size_t i = 0; i < size_; ++i) {
+      hashes_[run.size_ + i] =
+          hash_cell({index_[0][i], index_[1][i], index_[2][i], index_[3][i], index_[4][i]});
+    }
+  }
+  run.size_ += std::exchange(size_, 0);
+}
+
+RunPointer RunBuilder::finish() {
+  if (size_ > 0) seal_block();
+  Run& run = *run_;
+  if (run.size_ == 0) return nullptr;
+
+  run.packed_.reserve(packed_.size() + kPackingSlack);
+  run.packed_.assign(packed_.begin(), packed_.end());
+  run.packed_.resize(packed_.size() + kPackingSlack);
+  run.headers_.shrink_to_fit();
+  run.heads_.reserve(run.blocks());
+  for (const Run::Header& header : run.headers_) run.heads_.push_back(head(header.first));
+  run.filter_.resize(divide_up(hashes_.size() * kFilterBitsPerCell, 64));
+  for (const uint64_t hash : hashes_) run.filter_[run.filter_word(hash)] |= Run::filter_bits(hash);
+  return std::move(run_);
+}
+
+RunPointer build_run(Run::Kind kind, std::span<const Piece> pieces) {
+  RunBuilder builder(kind, pieces.size());
+  for (const Piece& piece : pieces) builder.add(piece);
+  return builder.finish();
+}
+
+}  // namespace tidecp::tensor

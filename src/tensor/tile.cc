@@ -1,0 +1,158 @@
+#include "tensor/tile.h"
+
+#include <numeric>
+
+#include "tensor/digest.h"
+#include "tensor/merge.h"
+#include "tensor/run_builder.h"
+
+namespace tidecp::tensor {
+namespace {
+
+constexpr size_t kSampledCells = 8192;
+
+// A cut moves by at most this share of a piece to keep a slice whole.
+constexpr double kCutTolerance = 0.1;
+
+// The newest runs that together hold the recent arrivals.
+std::span<const RunPointer> recent_runs(const Tile& tile) {
+  size_t first = tile.runs.size();
+  for (size_t pieces = 0; first > 0 && (pieces == 0 || pieces < tile.arriving / 2);) {
+    pieces += tile.runs[--first]->size();
+  }
+  return std::span(tile.runs).subspan(first);
+}
+
+// Ascending. A cell is stored once, so for that load only its first piece counts.
+std::vector<Position> sample_positions(const Tile& tile, Load load,
+                                       std::span<const Labels> labels) {
+  const auto runs = load == Load::kStored ? std::span(tile.runs) : recent_runs(tile);
+  const size_t step = count_pieces(runs) / kSampledCells + 1;
+  std::vector<Position> positions;
+  size_t i = 0;
+  for (const RunPointer& run : runs) {
+    for (; i < run->size(); i += step) {
+      const Piece piece = run->at(i);
+      if (load == Load::kStored && piece.before != 0) continue;
+      positions.push_back(position_of(piece.cell, labels));
+    }
+    i -= run->size();
+  }
+  std::ranges::sort(positions);
+  return positions;
+}
+
+// A cut near the sample's item `wanted`: at either end of its slice, or else of its position.
+Position cut_near(std::span<const Position> sample, size_t wanted, double tolerance) {
+  for (const Position mask : {kSliceMask, ~Position{0}}) {
+    const Position start = sample[wanted] & mask;
+    const size_t first = std::ranges::lower_bound(sample, start) - sample.begin();
+    const size_t last = std::ranges::upper_bound(sample, start | ~mask) - sample.begin();
+    const bool after = last < sample.size() && (first == 0 || last - wanted < wanted - first);
+    if ((after ? last - wanted : wanted - first) <= tolerance || mask != kSliceMask) {
+      return after ? sample[last] & mask : start;
+    }
+  }
+  crash("the last mask always gives a cut");
+}
+
+}  // namespace
+
+size_t tile_at(std::span<const Tile> tiles, Position position) {
+  size_t tile = 0;
+  for (size_t left = tiles.size(); left > 1; left -= left / 2) {
+    tile += __builtin_unpredictable(tiles[tile + left / 2].range.first <= position) ? left / 2 : 0;
+  }
+  if (tiles.empty() || !tiles[tile].range.contains(position)) {
+    throw Error(Code::kInvalid, "no tile here holds position {:#x}", position);
+  }
+  return tile;
+}
+
+Position position_of(const Tuple& cell, std::span<const Labels> labels) {
+  return cell_position(static_cast<int>(labels.size()),
+                       [&](int mode) { return labels[mode].keys()[cell[mode]]; });
+}
+
+bool RangeTest::operator()(const Tuple& cell) {
+  if (cell[0] != source_) {
+    source_ = cell[0];
+    slice_.first = row_position(0, labels_[0].keys()[source_]);
+    slice_.last = slice_.first | ~kSliceMask;
+  }
+  if (slice_.last < range_.first || slice_.first > range_.last) return false;
+  if (range_.first <= slice_.first && slice_.last <= range_.last) return true;
+  return range_.contains(position_of(cell, labels_));
+}
+
+int64_t Tile::nonzeros() const {
+  int64_t sum = 0;
+  for (const RunPointer& run : runs) sum += run->nonzeros();
+  return sum;
+}
+
+size_t Tile::bytes() const {
+  size_t sum = 0;
+  for (const RunPointer& run : runs) sum += run->bytes();
+  return sum;
+}
+
+RunPointer Tile::add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels) {
+  if (pieces.empty()) return nullptr;
+  pieces = sort_and_join(pieces);
+  std::vector<uint64_t> hashes(pieces.size());
+  for (size_t i = 0; i < pieces.size(); ++i) hashes[i] = hash_cell(pieces[i].cell);
+  std::vector<uint32_t> pending(pieces.size());
+  std::iota(pending.begin(), pending.end(), 0);
+  for (size_t i = runs.size(); i-- > 0;) runs[i]->look_up(pieces, hashes, pending);
+  for (Piece& piece : pieces) piece.after = Piece::sum(piece.before, piece.after);
+  digest += digest_of(pieces, labels);
+  RunPointer run = build_run(kind, pieces);
+  if (run) runs.push_back(run);
+  return run;
+}
+
+// A run is merged with all that follow it once they are some three times its size. The first is
+// merged much sooner, because a cell that is also in a later run takes memory and time twice.
+// Tiles fill at the same rate, so each has its own thresholds, or they would all merge at once.
+size_t Tile::runs_to_merge() const {
+  constexpr size_t kLeastSize = 64;  // A run costs about this much, however small.
+  const double stagger = 0.7 + 0.6 * static_cast<double>(mix(range.first + 1) >> 11) * 0x1p-53;
+  size_t chosen = 0;
+  double later = 0;
+  for (size_t i = runs.size(); i-- > 0;) {
+    const double size = std::max(runs[i]->size(), kLeastSize);
+    if (later >= stagger * (i == 0 ? 0.5 : 3) * size) chosen = runs.size() - i;
+    later += size;
+  }
+  return chosen;
+}
+
+Tile Tile::within(Range part, std::span<const Labels> labels) const {
+  if (part.first <= range.first && range.last <= part.last) return *this;
+  Tile kept{{std::max(range.first, part.first), std::min(range.last, part.last)}};
+  RangeTest is_inside(part, labels);
+  for (const RunPointer& run : runs) {
+    kept.runs.push_back(
+        rewrite(*run, run->kind(), [&](const Piece& piece) { return is_inside(piece.cell); }));
+  }
+  std::erase(kept.runs, nullptr);
+  for (const RunPointer& run : kept.runs) kept.digest += digest_of(*run, labels);
+  const std::vector<Position> recent = sample_positions(*this, Load::kArriving, labels);
+  const auto inside = std::ranges::count_if(recent, [&](Position at) { return part.contains(at); });
+  if (inside > 0) kept.arriving = arriving * inside / recent.size();
+  return kept;
+}
+
+std::vector<Position> Tile::cuts(size_t pieces, Load load, std::span<const Labels> labels) const {
+  const std::vector<Position> sample = sample_positions(*this, load, labels);
+  std::vector<Position> found;
+  for (size_t k = 1; k < pieces && !sample.empty(); ++k) {
+    const double tolerance = kCutTolerance * sample.size() / pieces;
+    const Position cut = cut_near(sample, k * sample.size() / pieces, tolerance);
+    if (cut > (found.empty() ? sample.front() : found.back())) found.push_back(cut);
+  }
+  return found;
+}
+
+}  // namespace tidecp::tensor
