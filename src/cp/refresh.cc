@@ -59,15 +59,11 @@ double free_sweeps(Settings settings, double pieces) {
   return settings.effort * kFreeWork / sweep;
 }
 
-double allowance(const Als& als, const Factors& factors) {
-  return cp::allowance(als.fit(factors), als.energy());
-}
-
 // Contests go on while they gain much. After that, free work goes to more of them, and to random
 // starts, until several in a row have gained nothing.
 void search_small(Als& als, Search& search, double sweeps) {
   for (int contests = 0, idle = 0; contests < kMostContests; ++contests) {
-    const double gain = search.contest() / allowance(als, search.incumbent());
+    const double gain = search.contest() / search.allowance();
     idle = gain > 0.02 ? 0 : idle + 1;
     if (!(gain > kWorthAnother) && (idle >= kPatience || search.work() > sweeps / 2)) break;
   }
@@ -80,8 +76,7 @@ void search_small(Als& als, Search& search, double sweeps) {
 void search_large(Als& als, Search& search) {
   for (int contests = 0; contests < kMostContests; ++contests) {
     const double gain = search.quick_contest();
-    if (!als.layout().team().agree(gain > kWorthAnotherLarge * allowance(als, search.incumbent())))
-      break;
+    if (!als.layout().team().agree(gain > kWorthAnotherLarge * search.allowance())) break;
   }
 }
 

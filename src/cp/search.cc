@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/row_ops.h"
 
@@ -13,6 +14,9 @@ constexpr double kNegligible = 3e-7;
 
 // A scout grows once the incumbent makes way for it, so it need not beat the weakest outright.
 constexpr double kRival = 0.8;
+
+// In shares of the gate's allowance.
+constexpr double kClearWin = 0.1;
 
 }  // namespace
 
@@ -57,8 +61,10 @@ double Search::quick_contest() {
 double Search::random_contest(int most_sweeps) {
   Factors challenger = als_.random(incumbent_.width(), ++seed_);
   als_.converge(challenger, most_sweeps, 1e-4);
-  return judge(std::move(challenger));
+  return judge(std::move(challenger), kClearWin * allowance());
 }
+
+double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
 
 Scouts Search::scout() {
   const Layout& layout = als_.layout();
@@ -105,10 +111,9 @@ Factors Search::pruned(Factors wide, int stages) const {
   return als_.factors(std::move(wide.rows));
 }
 
-double Search::judge(Factors challenger) {
-  const double gain = als_.layout().team().agree(als_.residual_energy(incumbent_) -
-                                                 als_.residual_energy(challenger));
-  if (!(gain > kNegligible * als_.energy())) return 0;
+double Search::judge(Factors challenger, double least_gain) {
+  const double gain = als_.residual_energy(incumbent_) - als_.residual_energy(challenger);
+  if (!als_.layout().team().agree(gain > least_gain + kNegligible * als_.energy())) return 0;
   incumbent_ = std::move(challenger);
   return gain;
 }

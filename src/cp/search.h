@@ -24,8 +24,11 @@ class Search {
   // is no challenger, and the wide model is not swept.
   double quick_contest();
 
-  // The challenger is ALS from a random start.
+  // The challenger is ALS from a random start. It must win clearly: where the best model is not
+  // unique, its components are arbitrary blends of patterns that scouts keep apart.
   double random_contest(int most_sweeps);
+
+  double allowance() const;  // The gate's, for the incumbent.
 
   // The energies of what the last scouts found, strongest first.
   const std::vector<double>& rivals() const { return rivals_; }
@@ -37,7 +40,7 @@ class Search {
   Scouts scout();
   Factors widened(const Scouts& scouts, size_t finds) const;
   Factors pruned(Factors wide, int stages) const;
-  double judge(Factors challenger);
+  double judge(Factors challenger, double least_gain = 0);
 
   Als& als_;
   Factors incumbent_;

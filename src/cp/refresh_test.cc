@@ -1,0 +1,200 @@
+#include "cp/refresh.h"
+
+#include <gmock/gmock.h>
+
+#include "cp/fixtures_test.h"
+
+namespace tidecp::cp {
+namespace {
+
+using study::Replay;
+using testing::ElementsAre;
+using testing::IsSupersetOf;
+
+class RefreshTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Members, RefreshTest, testing::Values(1, 3));
+
+TEST_P(RefreshTest, AnEmptyTensorHasNoComponents) {
+  Replay replay(setup(4, GetParam()));
+  EXPECT_EQ(need(replay.summary()), Need::kNothing);
+  refresh_now(replay);
+  EXPECT_EQ(need(replay.summary()), Need::kNothing);
+  EXPECT_THAT(live_ids(replay.summary()), ElementsAre());
+  EXPECT_EQ(fit(replay.summary()), 1);
+  EXPECT_EQ(replay.verify({}).seeded, 1);
+}
+
+TEST_P(RefreshTest, OneCellOfAnySizeIsOneComponent) {
+  for (const double count : {1e-6, 1.0, 1e15}) {
+    Replay replay(setup(4, GetParam()));
+    tensor::Entries cell;
+    cell.append({key(1), key(2), key(3), key(4)}, count);
+    replay.ingest(cell);
+    EXPECT_THAT(live_ids(replay.summary()), ElementsAre(1));
+    EXPECT_NEAR(describe(replay.summary()).components[0].weight / count, 1, 1e-3);
+    EXPECT_GT(fit(replay.summary()), 0.998);
+  }
+}
+
+TEST_P(RefreshTest, AHugeCountAmongOrdinaryOnesIsFitted) {
+  Replay replay(setup(4, GetParam()));
+  for (int hour = 0; hour < 6; ++hour) {
+    tensor::Entries batch = ordinary_hour(hour);
+    if (hour == 2) batch.append({key(1), key(2), key(0), key(2)}, 1e15);
+    replay.ingest(batch);
+    EXPECT_NEAR(fit(replay.summary()), measure(replay).fit, 0.005);
+  }
+  EXPECT_GT(measure(replay).fit, 0.998);
+}
+
+TEST_P(RefreshTest, ARankAboveTheTrueRankLeavesColumnsUnused) {
+  Replay replay(setup(16, GetParam()));
+  for (int pattern = 0; pattern < 6; pattern += 2) replay.ingest(block(pattern, 0));
+  EXPECT_THAT(live_ids(replay.summary()), ElementsAre(1, 2, 3));
+  EXPECT_GT(measure(replay).fit, 0.998);
+}
+
+TEST_P(RefreshTest, FillsTheRankIfTheDataAllow) {
+  Replay replay(setup(20, GetParam()));
+  replay.ingest(ordinary_hour(0));
+  EXPECT_EQ(live_ids(replay.summary()).size(), 20);
+}
+
+TEST_P(RefreshTest, ComponentsKeepTheirIdsAndSigns) {
+  Replay replay(setup(3, GetParam()));
+  replay.ingest(ordinary_hour(0));
+  const std::vector<ComponentId> ids = live_ids(replay.summary());
+  for (int hour = 1; hour < 10; ++hour) {
+    replay.ingest(ordinary_hour(hour));
+    ASSERT_EQ(live_ids(replay.summary()), ids);
+    for (int mode = 0; mode < 4; ++mode) {
+      for (int r = 0; r < 3; ++r) EXPECT_GT(replay.rows().top(mode, r, 1).at(0).value, 0);
+    }
+  }
+}
+
+TEST_P(RefreshTest, ACampaignClosesTheGateAndTakesANewId) {
+  Replay replay(setup(3, GetParam()));
+  replay.ingest(ordinary_hour(0));
+  replay.round(block(7, 1, 5));
+  EXPECT_EQ(need(replay.summary()), Need::kRefreshNow);
+  refresh_now(replay);
+  EXPECT_EQ(need(replay.summary()), Need::kNothing);
+  EXPECT_THAT(live_ids(replay.summary()), IsSupersetOf({4}));
+  EXPECT_TRUE(replay.summary().exact);
+  EXPECT_NEAR(fit(replay.summary()), measure(replay).fit, 1e-4);
+}
+
+TEST(Refresh, CatchesUpWithRoundsAndMovesThatCameMeanwhile) {
+  Replay replay(setup(3, 3));
+  for (int hour = 0; hour < 5; ++hour) replay.round(ordinary_hour(hour));
+  replay.start_refresh();
+  replay.round(ordinary_hour(5));
+  const std::vector<NodeId> nodes{2, 0};
+  const auto placement = partition::Placement::even(nodes, 2);
+  replay.place(placement);
+  replay.round(ordinary_hour(6));
+  replay.finish_refresh();
+
+  const Verification found = replay.verify({});
+  EXPECT_EQ(replay.summary().nonzeros, found.nonzeros);
+  EXPECT_GT(found.fit, 0.99 * found.seeded);
+  EXPECT_GT(found.newest_fit, found.newest_refit - 0.01);
+  EXPECT_TRUE(replay.members()[1].model.rows.empty());
+}
+
+TEST_P(RefreshTest, RebuildsADistrustedModelFromItsCells) {
+  Replay replay(setup(3, GetParam()));
+  replay.ingest(block(9, 0));
+  for (int hour = 1; hour < 5; ++hour) replay.ingest(ordinary_hour(hour));
+  replay.members().back().model.rows = empty_model({.rank = 3}).rows;
+  for (Replay::Member& member : replay.members()) {
+    member.store.drop_before(key(1));
+    member.model = distrust(member.model, 100);
+  }
+  EXPECT_EQ(need(replay.summary()), Need::kRefreshNow);
+  replay.ingest(block(5, 5, 9));
+
+  const Verification found = replay.verify({});
+  EXPECT_EQ(replay.summary().nonzeros, found.nonzeros);
+  EXPECT_NEAR(fit(replay.summary()), found.fit, 1e-4);
+  EXPECT_GT(found.fit, 0.99 * found.seeded);
+  EXPECT_GE(std::ranges::max(replay.summary().ids), 100);
+  EXPECT_EQ(replay.rows().count(kTime), 5);
+  EXPECT_FALSE(replay.rows().find(0, key(900)));
+}
+
+TEST(Refresh, DoubtsRaisedWhileItRunsKeepTheGateClosed) {
+  Replay replay(setup(3));
+  replay.round(ordinary_hour(0));
+  replay.start_refresh();
+  replay.members()[0].model = distrust(replay.members()[0].model);
+  replay.finish_refresh();
+  EXPECT_EQ(need(replay.summary()), Need::kRefreshNow);
+}
+
+// With no free effort, every tensor is treated as a large one.
+class ProbeTest : public RefreshTest {
+ protected:
+  ProbeTest() : replay_(thrifty()) {
+    for (int hour = 0; hour < 30; ++hour) replay_.round(ordinary_hour(hour));
+    refresh_now(replay_);
+  }
+
+  static study::Setup thrifty() {
+    study::Setup result = setup(4, GetParam());
+    result.settings.effort = 0;
+    return result;
+  }
+
+  Replay replay_;
+};
+INSTANTIATE_TEST_SUITE_P(Members, ProbeTest, testing::Values(1, 3));
+
+TEST_P(ProbeTest, ClearsDiffuseNoiseWithoutOldCells) {
+  replay_.round(noise(2000, 30, 100'000, 1));
+  ASSERT_EQ(need(replay_.summary()), Need::kRefreshNow);
+  for (Replay::Member& member : replay_.members()) member.store.drop_before(key(99));
+  refresh_now(replay_);
+  EXPECT_EQ(replay_.costs().probes.calls, 1);
+  EXPECT_EQ(need(replay_.summary()), Need::kNothing);
+}
+
+TEST_P(ProbeTest, ACampaignThatCreepsInStillGetsAComponent) {
+  for (int i = 0; i < 40; ++i) {
+    tensor::Entries batch = noise(150, 30, 100'000, i);
+    batch.append(block(7, 30, 0.05));
+    replay_.ingest(batch);
+    const Verification found = replay_.verify({.random_starts = 0, .contests = 2});
+    ASSERT_GT(found.fit, 0.98 * found.seeded) << i;
+  }
+  EXPECT_GT(replay_.costs().probes.calls, 0);
+  EXPECT_NEAR(predicted(replay_.rows(), {key(700), key(700), key(1), key(30)}), 2, 0.2);
+}
+
+TEST_P(ProbeTest, ReadsAllCellsIfRecentOnesAreMissing) {
+  replay_.round(noise(2000, 30, 100'000, 1));
+  replay_.members().back().recent.clear();
+  refresh_now(replay_);
+  EXPECT_EQ(replay_.costs().probes.calls, 0);
+  EXPECT_TRUE(replay_.summary().exact);
+}
+
+TEST(Refresh, WorksWithThreeModesAndWithFive) {
+  for (const int modes : {3, 5}) {
+    study::Setup generic = setup(4, 2);
+    generic.settings.modes = modes;
+    Replay replay(generic);
+    for (int hour = 0; hour < 5; ++hour) {
+      tensor::Entries batch = ordinary_hour(hour);
+      if (modes == 3) batch.keys.erase(batch.keys.begin() + 2);
+      if (modes == 5) batch.keys.insert(batch.keys.begin() + 1, std::vector(batch.size(), key(7)));
+      replay.ingest(batch);
+      const Verification found = replay.verify({});
+      EXPECT_GT(found.fit, 0.98 * std::max({found.continued, found.random, found.seeded}));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::cp
