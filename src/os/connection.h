@@ -1,0 +1,103 @@
+#pragma once
+
+// A connection carries one lane from one node to another. The caller sends a preamble in the clear,
+// both start TLS if they have credentials, the caller sends a Hello, and the other answers with a
+// refusal or an empty frame. Then only the caller sends: each message is a frame.
+
+#include <array>
+#include <bit>
+#include <utility>
+// Asio 1.81 uses std::exchange without including it.
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "env/env.h"
+
+namespace tidecp::os {
+
+namespace asio = boost::asio;
+using asio::awaitable;
+using asio::ip::tcp;
+
+inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr Duration kHandshakeTimeout = 10s;
+
+struct Preamble {
+  std::array<char, 6> magic = {'t', 'i', 'd', 'e', 'c', 'p'};
+  uint8_t version = kProtocolVersion;
+  uint8_t uses_tls = 0;
+  uint8_t lane = 0;
+};
+
+struct Hello {
+  std::string cluster;
+  NodeId from = 0;
+  NodeId to = 0;
+  std::string address;
+};
+
+// Who this node is. `tls` is null without credentials.
+struct Identity {
+  std::string cluster;
+  NodeId self = 0;
+  std::string address;
+  std::shared_ptr<asio::ssl::context> tls;
+};
+
+struct HostPort {
+  std::string host;
+  uint16_t port = 0;
+
+  // From "host:port" or "[v6]:port". Throws kInvalid.
+  static HostPort parse(const std::string& address);
+};
+
+std::string to_address(const tcp::endpoint& endpoint);
+
+// A frame is its size in four little-endian bytes, and then the message.
+using FrameHeader = std::array<char, 4>;
+static_assert(std::endian::native == std::endian::little);
+inline FrameHeader frame_header(uint32_t size) { return std::bit_cast<FrameHeader>(size); }
+
+// Used on its executor's one thread. Calls throw when the connection fails or is closed.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  explicit Connection(tcp::socket socket)
+      : socket_(std::move(socket)), deadline_(socket_.get_executor()) {}
+
+  tcp::socket& socket() { return socket_; }
+  void close();
+
+  // Each call replaces the last deadline.
+  void close_after(Duration timeout);
+  void keep_open() { deadline_.cancel(); }
+
+  // Sets a connected socket up for small messages, and to notice a dead peer.
+  void tune();
+
+  awaitable<void> start_tls(asio::ssl::context& context,
+                            asio::ssl::stream_base::handshake_type role);
+
+  awaitable<void> write(const std::vector<Bytes>& segments);
+  awaitable<void> write_frame(BytesView message);
+
+  // One message, or more if they have arrived. Throws kCorrupt if one is over the limit.
+  awaitable<std::vector<Bytes>> read_frames(size_t limit_bytes);
+
+  // The one short frame of a handshake.
+  awaitable<Bytes> read_greeting();
+
+ private:
+  awaitable<size_t> read_some(asio::mutable_buffer into);
+  awaitable<Bytes> read_large(BytesView start, size_t size);
+
+  tcp::socket socket_;
+  asio::steady_timer deadline_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  Bytes buffer_;
+  size_t filled_ = 0;
+};
+
+}  // namespace tidecp::os
