@@ -8,6 +8,8 @@
 
 namespace tidecp::control {
 
+class Driver;
+
 // One node's part in the control log. Use it under the node's lock. It has tasks, so it must live
 // as long as the node, as must `rpc` and `machine`. It keeps the network's addresses current.
 class Consensus {
@@ -32,7 +34,7 @@ class Consensus {
   uint64_t applied_index() const;
 
   // Commits `record` through the leader, and returns its index once it is applied here. It is never
-  // sent twice. kUnavailable means that the outcome is unknown, and kBusy that it was refused.
+  // appended twice. kUnavailable means that the outcome is unknown, and kBusy that it was refused.
   uint64_t propose(Bytes record, Time deadline);
 
   // The same, but only while this node leads in `term`.
@@ -56,7 +58,10 @@ class Consensus {
   Signal& changed();
 
  private:
-  class Driver;
+  std::optional<uint64_t> forward(NodeId leader, const Bytes& packed, Time deadline);
+  uint64_t await_commit(uint64_t index, Time deadline);
+
+  net::Rpc& rpc_;
   std::unique_ptr<Driver> driver_;
 };
 

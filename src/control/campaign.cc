@@ -1,0 +1,114 @@
+#include "control/campaign.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidecp::control {
+namespace {
+
+// A term is a count followed by random bits. Rivals then stand in different terms, so the highest
+// wins where a shared term would split the vote.
+Term term_after(Term term, uint64_t random) {
+  constexpr Term kRandomBits = 0xffff;
+  return (term | kRandomBits) + 1 + (random & kRandomBits);
+}
+
+}  // namespace
+
+Campaign::Campaign(Replica& replica)
+    : replica_(replica),
+      timing_(replica.timing()),
+      voters_(count_voters(replica.log.members())),
+      id_(replica.random()),
+      deadline_(replica.now + timing_.election_timeout(replica.random())),
+      highest_term_(replica.term) {
+  ask();
+}
+
+void Campaign::receive(NodeId from, const Opinion& opinion) {
+  if (voting_ || opinion.campaign != id_ || !is_voter(replica_.log.members(), from)) return;
+  highest_term_ = std::max(highest_term_, opinion.term);
+  answers_[from] = {opinion.granted, opinion.abstaining, opinion.empty};
+}
+
+void Campaign::receive(NodeId from, const Vote& vote) {
+  if (!voting_ || vote.term != replica_.term || !is_voter(replica_.log.members(), from)) return;
+  answers_.try_emplace(from, Answer{vote.granted, vote.abstaining, false});
+}
+
+void Campaign::step() {
+  const Time now = replica_.now;
+  if (!voting_ && has_majority()) return start_vote();
+  if (polling()) {
+    if (!polling_since_) {
+      polling_since_ = now;
+      deadline_ = now + timing_.patience + timing_.election_timeout(replica_.random());
+    }
+    if (poll_is_complete()) {
+      for (const auto& [id, answer] : answers_) polled_.push_back(id);
+      return start_vote();
+    }
+  } else if (std::exchange(polling_since_, std::nullopt)) {
+    deadline_ = now + timing_.election_timeout(replica_.random());
+  }
+  if ((voting_ || polling_since_) && now >= asked_at_ + timing_.resend()) ask();
+}
+
+bool Campaign::won() const {
+  if (!voting_) return false;
+  const auto answered = [this](NodeId id) { return answers_.contains(id); };
+  return has_majority() ||
+         (!polled_.empty() && unopposed() && std::ranges::all_of(polled_, answered));
+}
+
+bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {
+  // A rival that hears nobody must not be able to spoil every poll, so polling outranks the id.
+  return !voting_ && std::tuple(canvass.last, canvass.polling, replica_.self) >
+                         std::tuple(replica_.log.last(), polling_since_.has_value(), rival);
+}
+
+bool Campaign::has_majority() const {
+  return answers_.size() >= majority() && std::ranges::count_if(answers_, [](const auto& answer) {
+                                            return answer.second.granted &&
+                                                   !answer.second.abstaining;
+                                          }) >= majority();
+}
+
+bool Campaign::unopposed() const {
+  return std::ranges::all_of(answers_, [](const auto& answer) { return answer.second.granted; });
+}
+
+bool Campaign::poll_is_complete() const {
+  const size_t silent = voters_ - answers_.size();
+  if (silent == 0) return true;
+  if (replica_.now < *polling_since_ + timing_.patience) return false;
+  // An empty disk in a cluster with a history is the one kind of damage that shows.
+  const size_t wiped =
+      std::ranges::count_if(answers_, [](const auto& answer) { return answer.second.empty; });
+  return silent + wiped <= largest_minority(voters_) || !replica_.log.has_records();
+}
+
+void Campaign::start_vote() {
+  voting_ = true;
+  polling_since_.reset();
+  answers_.clear();
+  replica_.term = term_after(highest_term_, replica_.random());
+  deadline_ = replica_.now + timing_.election_timeout(replica_.random());
+  ask();
+}
+
+void Campaign::ask() {
+  asked_at_ = replica_.now;
+  const EntryId last = replica_.log.last();
+  for (const Member& member : replica_.log.members()) {
+    if (!member.voter) continue;
+    if (!voting_) {
+      // Those who have answered are asked again, which keeps them from standing too.
+      replica_.send(member.id, Canvass{id_, last, polling_since_.has_value()});
+    } else if (!answers_.contains(member.id)) {
+      replica_.send(member.id, VoteRequest{replica_.term, last});
+    }
+  }
+}
+
+}  // namespace tidecp::control

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "control/feed.h"
+
+namespace tidecp::control {
+
+// Leads for one term: commits entries, confirms barriers, and welcomes nodes that have started.
+class Leader {
+ public:
+  // `replica` must outlive it. `polled` is the winning campaign's.
+  Leader(Replica& replica, std::vector<NodeId> polled);
+
+  void receive(NodeId from, const Ack& ack);
+  void receive(NodeId from, const ReadRequest& request);
+
+  // Sends what is due. Returns false once this node must stop leading.
+  bool step();
+  Time wake_at() const;
+
+  // Whether an entry of this term is committed, and with it all of earlier terms.
+  bool established() const { return replica_.commit >= first_index_; }
+
+  // These need established(), and throw kBusy or kInvalid without effect.
+  Index propose(Bytes record);
+  Index change_members(Members members);
+
+  // Not empty while this leader relies on the poll that elected it.
+  const std::vector<NodeId>& polled() const { return polled_; }
+
+  Duration silence(NodeId node) const;
+  bool is_caught_up(NodeId node) const;
+
+ private:
+  // What the latest boot of a member has told this leader.
+  struct Peer {
+    Feed feed;
+    Time heard;
+    bool voter = false;
+    std::optional<BootId> boot;
+    bool counts = false;
+    Index welcome = 0;
+    Index durable = 0;
+    uint64_t beat = 0;
+    Time snapshot_deadline;  // A snapshot is on its way until then.
+  };
+
+  struct Read {
+    NodeId from;
+    ReadReply reply;
+    uint64_t beat;  // The first heartbeat after the request.
+  };
+
+  // The greatest value that a quorum has reached: a majority that counts, or all who were polled.
+  uint64_t agreed(absl::FunctionRef<uint64_t(const Peer&)> value) const;
+  bool is_responsive(const Peer& peer) const;
+  bool has_live_majority(const Members& members) const;
+  bool read_needs_beat() const;
+
+  Index append(Entry::Payload payload);
+  void add_peers();
+  void advance();
+  void replicate(bool heartbeat);
+  void send_snapshots();
+
+  Replica& replica_;
+  Timing timing_;
+  const Time elected_at_;
+  const Index first_index_;
+  std::vector<NodeId> polled_;
+  std::map<NodeId, Peer> peers_;
+  size_t voters_ = 0;
+  Index newest_welcome_ = 0;
+
+  uint64_t beat_ = 0;
+  uint64_t confirmed_beat_ = 0;
+  Time beat_at_;
+  std::deque<Read> reads_;
+};
+
+}  // namespace tidecp::control

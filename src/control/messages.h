@@ -1,0 +1,117 @@
+#pragma once
+
+// What replicas tell each other. Any of it may be lost, late or repeated.
+
+#include "control/log.h"
+#include "net/rpc.h"
+
+namespace tidecp::control {
+
+// The pre-vote, which is also the poll. It binds nobody.
+struct Canvass {
+  static constexpr net::MessageKind kKind = 16;
+  static constexpr Lane kLane = Lane::kControl;
+
+  uint64_t campaign = 0;
+  EntryId last;
+  bool polling = false;  // A majority has answered, and the sender is waiting for the rest.
+};
+
+struct Opinion {
+  static constexpr net::MessageKind kKind = 17;
+  static constexpr Lane kLane = Lane::kControl;
+
+  uint64_t campaign = 0;
+  Term term = 0;
+  bool granted = false;
+  bool abstaining = false;
+  bool empty = false;  // The sender has no log at all.
+};
+
+struct VoteRequest {
+  static constexpr net::MessageKind kKind = 18;
+  static constexpr Lane kLane = Lane::kControl;
+
+  Term term = 0;
+  EntryId last;
+};
+
+struct Vote {
+  static constexpr net::MessageKind kKind = 19;
+  static constexpr Lane kLane = Lane::kControl;
+
+  Term term = 0;
+  bool granted = false;
+  bool abstaining = false;
+};
+
+// The entry at `index` was appended after `boot` began. Its commit ends that boot's abstention.
+struct Welcome {
+  BootId boot = 0;
+  Index index = 0;
+};
+
+struct Append {
+  static constexpr net::MessageKind kKind = 20;
+  static constexpr Lane kLane = Lane::kControl;
+
+  Term term = 0;
+  EntryId previous;
+  std::vector<Entry> entries;
+  Index commit = 0;
+  uint64_t beat = 0;  // The leader's latest heartbeat. An echo proves that it still led then.
+  bool wants_ack = false;
+  std::optional<Welcome> welcome;
+};
+
+struct Install {
+  static constexpr net::MessageKind kKind = 21;
+  static constexpr Lane kLane = Lane::kBulk;
+
+  Term term = 0;
+  Snapshot snapshot;
+};
+
+struct Mismatch {
+  Index previous = 0;  // Of the Append that did not fit.
+  EntryId hint;        // The logs share nothing later.
+};
+
+struct Ack {
+  static constexpr net::MessageKind kKind = 22;
+  static constexpr Lane kLane = Lane::kControl;
+
+  Term term = 0;
+  BootId boot = 0;
+  bool abstaining = false;
+  uint64_t beat = 0;
+  Index matched = 0;  // The sender has the leader's log up to here,
+  Index durable = 0;  // and up to here on its disk.
+  std::optional<Mismatch> mismatch;
+};
+
+struct ReadRequest {
+  static constexpr net::MessageKind kKind = 23;
+  static constexpr Lane kLane = Lane::kControl;
+
+  BootId boot = 0;
+  uint64_t ticket = 0;
+};
+
+struct ReadReply {
+  static constexpr net::MessageKind kKind = 24;
+  static constexpr Lane kLane = Lane::kControl;
+
+  ReadRequest request;
+  Index index = 0;
+};
+
+using Message =
+    std::variant<Canvass, Opinion, VoteRequest, Vote, Append, Install, Ack, ReadRequest, ReadReply>;
+
+struct Envelope {
+  NodeId to = 0;
+  Message message;
+};
+
+}  // namespace tidecp::control

@@ -1,0 +1,185 @@
+#include "control/raft.h"
+
+#include <algorithm>
+
+namespace tidecp::control {
+namespace {
+
+void move_all(std::vector<Envelope>& from, std::vector<Envelope>& to) {
+  std::ranges::move(from, std::back_inserter(to));
+  from.clear();
+}
+
+}  // namespace
+
+Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
+    : replica_{.self = self,
+               .boot = boot,
+               .term = stored.update.term,
+               .log = Log(std::move(stored), std::move(founders)),
+               .now = now},
+      written_term_(replica_.term) {
+  replica_.commit = replica_.log.base().index;
+  postpone_election();
+  // An old disk may name only a few of today's voters, and a poll of those would miss the rest.
+  // The smallest configurations have nobody else to object, so they listen for longer first.
+  if (count_voters(replica_.log.members()) <= 2) election_at_ += replica_.timing().spread;
+}
+
+void Raft::receive(NodeId from, Message message) {
+  std::visit([&](auto& chosen) { handle(from, std::move(chosen)); }, message);
+}
+
+std::vector<Envelope> Raft::step() {
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->step();
+  step_election();
+  if (Leader* leader = leading(); leader != nullptr && !leader->step()) stand_back();
+  barriers_.step(leader());
+  if (!has_write()) move_all(replica_.held, writing_ ? after_write_ : replica_.outbox);
+  return std::exchange(replica_.outbox, {});
+}
+
+Time Raft::wake_at() const {
+  Time wake = std::min(barriers_.wake_at(), replica_.now + replica_.timing().heartbeat);
+  if (const auto* leader = std::get_if<Leader>(&role_)) return std::min(wake, leader->wake_at());
+  return election_at_ > replica_.now ? std::min(wake, election_at_) : wake;
+}
+
+bool Raft::has_write() const {
+  return replica_.term != written_term_ || replica_.log.has_unwritten();
+}
+
+Write Raft::take_write() {
+  check(!std::exchange(writing_, true), "one write at a time");
+  move_all(replica_.held, after_write_);
+  written_term_ = replica_.term;
+  return replica_.log.take_write(replica_.term);
+}
+
+void Raft::finish_write() {
+  writing_ = false;
+  replica_.log.finish_write();
+  move_all(after_write_, replica_.outbox);
+}
+
+void Raft::compact(Index index, Bytes state) {
+  Log& log = replica_.log;
+  if (index <= log.snapshot()->last.index) return;
+  log.adopt({log.id_at(index), log.members_at(index), std::move(state)});
+}
+
+std::optional<NodeId> Raft::leader() const {
+  if (std::holds_alternative<Leader>(role_)) return replica_.self;
+  const auto* follower = std::get_if<Follower>(&role_);
+  if (!follower || replica_.now >= leader_heard_ + replica_.timing().leader_memory()) return {};
+  return follower->leader();
+}
+
+void Raft::handle(NodeId from, const Canvass& canvass) {
+  const EntryId last = replica_.log.last();
+  const bool granted = !leader() && canvass.last >= last;
+  if (!leader() && !granted) drafted_ = true;
+  if (granted && from != replica_.self) {
+    // Making way keeps a thousand nodes from all asking each other.
+    const auto* campaign = std::get_if<Campaign>(&role_);
+    if (campaign == nullptr) {
+      postpone_election();
+    } else if (campaign->yields_to(from, canvass)) {
+      stand_back();
+    }
+  }
+  // A node that cannot write stays silent, or a poll would wait for its vote for ever.
+  replica_.send_when_durable(from, Opinion{canvass.campaign, replica_.term, granted,
+                                           replica_.abstaining, last.index == 0});
+}
+
+void Raft::handle(NodeId from, const Opinion& opinion) {
+  if (auto* campaign = std::get_if<Campaign>(&role_)) campaign->receive(from, opinion);
+}
+
+void Raft::handle(NodeId from, const VoteRequest& request) {
+  const auto* campaign = std::get_if<Campaign>(&role_);
+  const bool own =
+      from == replica_.self && campaign && campaign->voting() && request.term == replica_.term;
+  const bool fresh = own || request.term > replica_.term;
+  observe(request.term);
+  if (fresh && request.last >= replica_.log.last()) vote_ = {request.term, from};
+  const bool granted = vote_ == std::pair(replica_.term, from) && request.term == replica_.term;
+  replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.abstaining});
+}
+
+void Raft::handle(NodeId from, const Vote& vote) {
+  observe(vote.term);
+  if (auto* campaign = std::get_if<Campaign>(&role_)) campaign->receive(from, vote);
+}
+
+void Raft::handle(NodeId from, Append append) {
+  if (Follower* follower = follow(from, append.term)) follower->receive(std::move(append));
+}
+
+void Raft::handle(NodeId from, Install install) {
+  if (Follower* follower = follow(from, install.term)) follower->receive(std::move(install));
+}
+
+void Raft::handle(NodeId from, const Ack& ack) {
+  observe(ack.term);
+  if (leading() && ack.term == replica_.term) leading()->receive(from, ack);
+}
+
+void Raft::handle(NodeId from, const ReadRequest& request) {
+  if (leading()) leading()->receive(from, request);
+}
+
+void Raft::handle(NodeId /*from*/, const ReadReply& reply) { barriers_.receive(reply); }
+
+void Raft::observe(Term term) {
+  if (term <= replica_.term) return;
+  replica_.term = term;
+  stand_back();
+}
+
+Follower* Raft::follow(NodeId from, Term term) {
+  if (term < replica_.term) {
+    replica_.send(from, Vote{.term = replica_.term});  // Deposes the sender.
+    return nullptr;
+  }
+  observe(term);
+  if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
+  leader_heard_ = replica_.now;
+  drafted_ = false;
+  postpone_election();
+  return &std::get<Follower>(role_);
+}
+
+void Raft::stand_back() {
+  role_.emplace<Idle>();
+  postpone_election();
+}
+
+void Raft::postpone_election() {
+  election_at_ = replica_.now + replica_.timing().election_timeout(replica_.random());
+}
+
+void Raft::step_election() {
+  if (leading()) return;
+  auto* campaign = std::get_if<Campaign>(&role_);
+  if (campaign != nullptr) {
+    campaign->step();
+    if (campaign->won()) {
+      std::vector<NodeId> polled = campaign->polled();
+      role_.emplace<Leader>(replica_, std::move(polled));
+      return;
+    }
+  }
+  if (campaign != nullptr ? !campaign->expired() : replica_.now < election_at_) return;
+  // A node that is no voter in its own log may be one in another's, and block it unless it stands.
+  const Members& members = replica_.log.members();
+  const bool drafted = std::exchange(drafted_, false) && count_voters(members) > 0;
+  if (drafted || is_voter(members, replica_.self)) {
+    role_.emplace<Campaign>(replica_);
+  } else {
+    stand_back();
+  }
+}
+
+}  // namespace tidecp::control

@@ -1,0 +1,227 @@
+// Seeded runs under faults drawn at random. TIDECP_SEEDS=first:count chooses other seeds.
+
+#include <gtest/gtest.h>
+
+#include <cstdio>
+#include <set>
+
+#include "control/fake_cluster.h"
+
+namespace tidecp::control {
+namespace {
+
+enum class Bug : uint8_t { kNone, kSkippedAbstention, kSkippedSync, kIgnoredLog };
+
+void plant(Bug bug, Message& message) {
+  std::visit(
+      [&]<class Kind>(Kind& chosen) {
+        if constexpr (requires { chosen.abstaining; }) {
+          if (bug == Bug::kSkippedAbstention && !std::is_same_v<Kind, Ack>)
+            chosen.abstaining = false;
+        }
+        if constexpr (requires { chosen.last; }) {
+          if (bug == Bug::kIgnoredLog) chosen.last.index += 1000;
+        }
+      },
+      message);
+}
+
+class Scenario {
+ public:
+  Scenario(uint64_t seed, Bug bug)
+      : founders_(1 + mix(seed) % 7), cluster_(seed, founders_, founders_ + 2), bug_(bug) {
+    cluster_.enforces_assumption = true;
+    cluster_.conditions.snapshot_every = 2 + cluster_.draw(60);
+    cluster_.filter = [this](NodeId from, Envelope& envelope) { return passes(from, envelope); };
+    backups_.resize(cluster_.size());
+  }
+
+  // Returns the property that broke, or nothing.
+  std::string run() {
+    const Duration gap = 300ms + cluster_.draw(Duration(4s));
+    for (int faults = 0; faults < 40; ++faults) {
+      draw_fault();
+      for (const Time end = cluster_.now() + cluster_.draw(gap); cluster_.now() < end;) work();
+    }
+    const bool converged = heal();
+    if (!cluster_.violation().empty()) return cluster_.violation();
+    return converged ? "" : "a healed cluster converges";
+  }
+
+  const FakeCluster::Counts& counts() const { return cluster_.counts; }
+
+ private:
+  NodeId any_node() { return cluster_.draw(cluster_.size()); }
+  NodeId victim() { return cluster_.chance(0.4) ? cluster_.leader().value_or(0) : any_node(); }
+
+  bool passes(NodeId from, Envelope& envelope) {
+    plant(bug_, envelope.message);
+    // Like a smaller batch and the loss of the next, so that old entries travel without a no-op.
+    auto* append = std::get_if<Append>(&envelope.message);
+    if (append != nullptr && cluster_.chance(2 * cluster_.conditions.loss)) {
+      append->entries.resize(cluster_.draw(append->entries.size() + 1));
+    }
+    return !cuts_.contains({from, envelope.to});
+  }
+
+  void work() {
+    for (NodeId id = 0; id < cluster_.size(); ++id) {
+      if (cluster_.chance(0.5)) cluster_.propose(id, std::to_string(++records_));
+      if (cluster_.chance(0.2)) cluster_.barrier(id);
+    }
+    cluster_.run(cluster_.draw(Duration(200ms)));
+  }
+
+  void draw_fault() {
+    switch (cluster_.draw(12)) {
+      case 0:
+        return cluster_.crash(victim());
+      case 1:
+        return cluster_.restart(victim());
+      case 2:
+      case 3:
+        return start_all();
+      case 4:
+        return lose_power();
+      case 5:
+        return partition();
+      case 6:
+        return cuts_.clear();
+      case 7:
+        return change_conditions();
+      case 8:
+      case 9:
+        return damage(victim());
+      default:
+        return change_members();
+    }
+  }
+
+  void start_all() {
+    for (NodeId id = 0; id < cluster_.size(); ++id) {
+      cluster_.start(id);
+      if (cluster_.chance(0.3)) backups_[id] = cluster_.disk(id);
+    }
+  }
+
+  void lose_power() {
+    for (NodeId id = 0; id < cluster_.size(); ++id) cluster_.crash(id);
+    while (cluster_.chance(0.6)) damage(any_node());
+    for (NodeId id = 0; id < cluster_.size(); ++id) {
+      if (cluster_.chance(0.9)) cluster_.start(id);
+    }
+  }
+
+  void partition() {
+    cuts_.clear();
+    const uint64_t side = cluster_.chance(0.3) ? 1 << victim() : cluster_.draw(1 << 9);
+    const uint64_t directions = 1 + cluster_.draw(3);
+    const double share = cluster_.chance(0.7) ? 1 : 0.5;
+    for (NodeId a = 0; a < cluster_.size(); ++a) {
+      for (NodeId b = 0; b < cluster_.size(); ++b) {
+        if (!(side >> a & 1) || (side >> b & 1) || !cluster_.chance(share)) continue;
+        if (directions & 1) cuts_.emplace(a, b);
+        if (directions & 2) cuts_.emplace(b, a);
+      }
+    }
+  }
+
+  void change_conditions() {
+    FakeCluster::Conditions& conditions = cluster_.conditions;
+    conditions.delay = cluster_.chance(0.5) ? 1ms : 150ms;
+    conditions.sync = cluster_.chance(0.5) ? 2ms : 400ms;
+    conditions.loss = cluster_.chance(0.5) ? 0 : 0.2;
+    conditions.duplication = cluster_.chance(0.5) ? 0 : 0.1;
+    conditions.straggling = cluster_.chance(0.5) ? 0 : 0.1;
+    conditions.skips_sync = bug_ == Bug::kSkippedSync;
+  }
+
+  // Damage stays a minority of the voters, even if one of them is on its way out.
+  void damage(NodeId id) {
+    size_t voters = count_voters(cluster_.committed_members());
+    if (removing_) --voters;
+    if (cluster_.damaged() >= largest_minority(voters)) return;
+    cluster_.replace_disk(id, cluster_.chance(0.5) ? backups_[id] : Write{});
+    if (cluster_.chance(0.8)) cluster_.start(id);
+  }
+
+  // A stranger becomes a learner, a learner a voter, and a voter leaves or becomes a learner.
+  void change_members() {
+    const std::optional<NodeId> leader = cluster_.leader();
+    if (!leader) return;
+    Members members = cluster_.raft(*leader).log().members();
+    const NodeId id = victim();
+    const auto place = std::ranges::lower_bound(members, id, {}, &Member::id);
+    const bool removes = is_voter(members, id);
+    if (removes && cluster_.damaged() > 0) return;
+    if (find_member(members, id) == nullptr) {
+      members.insert(place, {id, "", false});
+    } else if (removes && cluster_.chance(0.5)) {
+      members.erase(place);
+    } else {
+      place->voter = !place->voter;
+    }
+    if (cluster_.change_members(*leader, members)) removing_ = removes;
+  }
+
+  bool heal() {
+    cuts_.clear();
+    cluster_.conditions = {};
+    start_all();
+    cluster_.run(5s);
+    if (!cluster_.settle()) return false;
+    cluster_.propose(*cluster_.leader(), "last");
+    const Members members = cluster_.committed_members();
+    for (const Member& member : members) cluster_.barrier(member.id);
+    const size_t passed = cluster_.counts.barriers;
+    cluster_.run(1s);
+    return cluster_.is_committed("last") && cluster_.counts.barriers >= passed + members.size();
+  }
+
+  const size_t founders_;
+  FakeCluster cluster_;
+  const Bug bug_;
+  std::set<std::pair<NodeId, NodeId>> cuts_;
+  std::vector<Write> backups_;
+  uint64_t records_ = 0;
+  bool removing_ = false;
+};
+
+TEST(RandomFaults, BreakNoProperty) {
+  uint64_t first = 0;
+  uint64_t count = 400;
+  if (const char* seeds = std::getenv("TIDECP_SEEDS")) {
+    ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first, &count), 2);
+  }
+  FakeCluster::Counts total;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    Scenario scenario(seed, Bug::kNone);
+    EXPECT_EQ(scenario.run(), "") << "seed " << seed;
+    total.elections += scenario.counts().elections;
+    total.polls += scenario.counts().polls;
+    total.installs += scenario.counts().installs;
+    total.barriers += scenario.counts().barriers;
+  }
+  fmt::print("{} seeds: {} elections, {} by poll, {} snapshots sent, {} barriers\n", count,
+             total.elections, total.polls, total.installs, total.barriers);
+  if (count < 100) return;
+  EXPECT_GT(total.elections, total.polls);
+  EXPECT_GT(total.polls, count);
+  EXPECT_GT(total.installs, count);
+}
+
+bool is_caught(Bug bug) {
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    if (Scenario(seed, bug).run() != "a committed entry never changes") continue;
+    fmt::print("caught at seed {}\n", seed);
+    return true;
+  }
+  return false;
+}
+
+TEST(RandomFaults, CatchASkippedAbstention) { EXPECT_TRUE(is_caught(Bug::kSkippedAbstention)); }
+TEST(RandomFaults, CatchASkippedSync) { EXPECT_TRUE(is_caught(Bug::kSkippedSync)); }
+TEST(RandomFaults, CatchAVoteThatIgnoresTheLog) { EXPECT_TRUE(is_caught(Bug::kIgnoredLog)); }
+
+}  // namespace
+}  // namespace tidecp::control

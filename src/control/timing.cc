@@ -1,0 +1,29 @@
+#include "control/timing.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidecp::control {
+
+Timing::Timing(size_t nodes) : nodes(nodes) {
+  constexpr size_t kSmall = 9;
+  constexpr size_t kLarge = 1000;
+  const size_t extra = std::max(nodes, kSmall) - kSmall;
+  const double scale = std::sqrt(static_cast<double>(extra) / (kLarge - kSmall));
+  const auto seconds = [&](double small, double large) {
+    return from_seconds(small + scale * (large - small));
+  };
+  heartbeat = seconds(0.1, 0.5);
+  timeout = seconds(0.9, 4);
+  spread = seconds(0.5, 2);
+  patience = seconds(5, 20);
+  read_gap = 250us * static_cast<int64_t>(extra);
+}
+
+Duration Timing::election_timeout(uint64_t random) const {
+  const double uniform = static_cast<double>(random >> 11) * 0x1p-53;
+  const double n = static_cast<double>(std::max<size_t>(nodes, 2));
+  return timeout + from_seconds(to_seconds(spread) * std::log1p(uniform * (n - 1)) / std::log(n));
+}
+
+}  // namespace tidecp::control

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace tidecp::control {
+
+// The protocol's intervals, which grow with the cluster because one leader serves it all.
+struct Timing {
+  explicit Timing(size_t nodes);
+
+  // Skewed toward its upper end, so that only a few of any number of nodes stand first.
+  Duration election_timeout(uint64_t random) const;
+  Duration longest_election_timeout() const { return timeout + spread; }
+
+  // Shorter than any election timeout, so that the first node to stand finds the others willing.
+  Duration leader_memory() const { return timeout - 2 * heartbeat; }
+  Duration resend() const { return 2 * heartbeat; }
+
+  size_t nodes;
+  Duration heartbeat;
+  Duration timeout;
+  Duration spread;
+  Duration patience;  // How long a poll waits for the silent once a majority has answered.
+  Duration read_gap;  // The least time between heartbeats sent for the sake of barriers.
+};
+
+}  // namespace tidecp::control
