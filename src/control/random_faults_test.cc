@@ -16,8 +16,7 @@ void plant(Bug bug, Message& message) {
   std::visit(
       [&]<class Kind>(Kind& chosen) {
         if constexpr (requires { chosen.abstaining; }) {
-          if (bug == Bug::kSkippedAbstention && !std::is_same_v<Kind, Ack>)
-            chosen.abstaining = false;
+          if (bug == Bug::kSkippedAbstention) chosen.abstaining = false;
         }
         if constexpr (requires { chosen.last; }) {
           if (bug == Bug::kIgnoredLog) chosen.last.index += 1000;
@@ -41,7 +40,7 @@ class Scenario {
     const Duration gap = 300ms + cluster_.draw(Duration(4s));
     for (int faults = 0; faults < 40; ++faults) {
       draw_fault();
-      for (const Time end = cluster_.now() + cluster_.draw(gap); cluster_.now() < end;) work();
+      work_for(cluster_.draw(gap));
     }
     const bool converged = heal();
     if (!cluster_.violation().empty()) return cluster_.violation();
@@ -64,16 +63,18 @@ class Scenario {
     return !cuts_.contains({from, envelope.to});
   }
 
-  void work() {
-    for (NodeId id = 0; id < cluster_.size(); ++id) {
-      if (cluster_.chance(0.5)) cluster_.propose(id, std::to_string(++records_));
-      if (cluster_.chance(0.2)) cluster_.barrier(id);
+  void work_for(Duration duration) {
+    for (const Time end = cluster_.now() + duration; cluster_.now() < end;) {
+      for (NodeId id = 0; id < cluster_.size(); ++id) {
+        if (cluster_.chance(0.5)) cluster_.propose(id, std::to_string(++records_));
+        if (cluster_.chance(0.2)) cluster_.barrier(id);
+      }
+      cluster_.run(cluster_.draw(Duration(200ms)));
     }
-    cluster_.run(cluster_.draw(Duration(200ms)));
   }
 
   void draw_fault() {
-    switch (cluster_.draw(12)) {
+    switch (cluster_.draw(15)) {
       case 0:
         return cluster_.crash(victim());
       case 1:
@@ -92,6 +93,10 @@ class Scenario {
       case 8:
       case 9:
         return damage(victim());
+      case 10:
+      case 11:
+      case 12:
+        return switch_sides();
       default:
         return change_members();
     }
@@ -124,6 +129,31 @@ class Scenario {
         if (directions & 2) cuts_.emplace(b, a);
       }
     }
+  }
+
+  // The old-disk trap: a bare majority moves on, then one of them forgets and joins the others.
+  void switch_sides() {
+    start_all();
+    cuts_.clear();
+    if (!cluster_.settle(5s)) return;
+    std::vector<NodeId> voters;
+    for (const Member& member : cluster_.committed_members()) {
+      if (member.voter) voters.insert(voters.begin() + cluster_.draw(voters.size() + 1), member.id);
+    }
+    const size_t minority = largest_minority(voters.size());
+    const auto cut_after = [&](size_t count) {
+      cuts_.clear();
+      for (size_t a = 0; a < count; ++a) {
+        for (size_t b = count; b < voters.size(); ++b) {
+          cuts_.insert({{voters[a], voters[b]}, {voters[b], voters[a]}});
+        }
+      }
+    };
+    cut_after(minority);
+    work_for(cluster_.draw(Duration(3s)));
+    damage(voters[minority]);
+    cut_after(minority + 1);
+    work_for(cluster_.draw(Duration(4s)));
   }
 
   void change_conditions() {
