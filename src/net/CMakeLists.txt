@@ -1,1 +1,2 @@
-tidecp_folder(net USES env)
+tidecp_folder(net USES env absl::btree TEST_USES sim)
+target_link_libraries(team_bench PRIVATE os)

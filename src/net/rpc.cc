@@ -8,6 +8,9 @@ namespace {
 constexpr MessageKind kReply = 0;
 constexpr MessageKind kFailure = 1;
 
+// Each is a thread on a real machine. This lets every node have two requests here at once.
+constexpr size_t kMostServing = 2 * kMaxNodes;
+
 }  // namespace
 
 // Call ids start at random, so that a reply meant for an earlier boot matches nothing.
@@ -15,17 +18,17 @@ Rpc::Rpc(Env& env, NodeId self) : env_(env), self_(self), next_call_(env.random(
   const auto finish = [this](uint64_t call, Outcome outcome) {
     if (auto waiter = waiting_.extract(call)) waiter.mapped()(std::move(outcome));
   };
-  add_handler(kReply, [finish](NodeId, Lane, wire::Reader& body) {
-    const auto call = body.get<uint64_t>();
-    finish(call, Bytes(body.rest()));
+  add_handler(kReply, [finish](NodeId, Lane, Payload body) {
+    const auto call = body.take<uint64_t>();
+    finish(call, std::move(body));
   });
-  add_handler(kFailure, [finish](NodeId, Lane, wire::Reader& body) {
-    const auto call = body.get<uint64_t>();
-    const auto code = body.get<Code>();
-    finish(call, Error(code, "{}", body.rest()));
+  add_handler(kFailure, [finish](NodeId, Lane, Payload body) {
+    const auto call = body.take<uint64_t>();
+    const auto code = body.take<Code>();
+    finish(call, Error(code, "{}", body.view()));
   });
   env.network().set_receiver(
-      [this](NodeId from, Lane lane, Bytes message) { receive(from, lane, message); });
+      [this](NodeId from, Lane lane, Bytes message) { receive(from, lane, std::move(message)); });
 }
 
 void Rpc::add_handler(MessageKind kind, RawHandler handler) {
@@ -34,33 +37,42 @@ void Rpc::add_handler(MessageKind kind, RawHandler handler) {
 
 void Rpc::add_service(MessageKind kind, RawService service) {
   const auto shared = std::make_shared<RawService>(std::move(service));
-  add_handler(kind, [this, shared](NodeId from, Lane lane, wire::Reader& body) {
-    const auto call = body.get<uint64_t>();
-    env_.spawn([this, shared, from, lane, call, request = Bytes(body.rest())] {
-      answer(from, lane, call, *shared, request);
+  add_handler(kind, [this, shared](NodeId from, Lane lane, Payload body) {
+    const auto call = body.take<uint64_t>();
+    if (serving_ >= kMostServing) {
+      return fail(from, lane, call, Error(Code::kBusy, "node {} has too many requests", self_));
+    }
+    ++serving_;
+    env_.spawn([this, shared, from, lane, call, request = std::move(body)] {
+      answer(from, lane, call, *shared, request.view());
+      --serving_;
     });
   });
 }
 
 void Rpc::answer(NodeId to, Lane lane, uint64_t call, const RawService& service,
                  BytesView request) {
-  Bytes reply;
   try {
-    reply = wire::encode(std::pair(kReply, call)) + service(to, request);
+    env_.network().send(to, lane, wire::encode(std::pair(kReply, call)) + service(to, request));
   } catch (const Error& error) {
-    reply = wire::encode(std::pair(kFailure, call)) + wire::encode(error.code()) + error.what();
+    fail(to, lane, call, error);
   }
-  env_.network().send(to, lane, std::move(reply));
 }
 
-void Rpc::receive(NodeId from, Lane lane, BytesView message) {
+void Rpc::fail(NodeId to, Lane lane, uint64_t call, const Error& error) {
+  env_.network().send(
+      to, lane,
+      wire::encode(std::pair(kFailure, call)) + wire::encode(error.code()) + error.what());
+}
+
+void Rpc::receive(NodeId from, Lane lane, Bytes message) {
   if (from >= kMaxNodes) return;
   if (from >= heard_.size()) heard_.resize(from + 1);
   heard_[from] = env_.now();
   try {
-    wire::Reader body(message);
-    const auto handler = handlers_.find(body.get<MessageKind>());
-    if (handler != handlers_.end()) handler->second(from, lane, body);
+    Payload body(std::move(message));
+    const auto handler = handlers_.find(body.take<MessageKind>());
+    if (handler != handlers_.end()) handler->second(from, lane, std::move(body));
   } catch (const Error& error) {
     spdlog::warn("dropped a message from node {}: {}", from, error.what());
   }

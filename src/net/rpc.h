@@ -18,6 +18,37 @@ namespace tidecp::net {
 // versions 48, node 64.
 using MessageKind = uint32_t;
 
+// The unread end of a message, which it owns.
+class Payload {
+ public:
+  explicit Payload(Bytes message) : message_(std::move(message)) {}
+
+  BytesView view() const { return BytesView(message_).substr(start_); }
+  Bytes release() && { return std::move(message_.erase(0, start_)); }
+
+  template <class T>
+  T take() {
+    wire::Reader reader(view());
+    T value = reader.get<T>();
+    start_ = message_.size() - reader.rest().size();
+    return value;
+  }
+
+ private:
+  Bytes message_;
+  size_t start_ = 0;
+};
+
+// Needs no lock.
+template <class Header>
+Bytes pack(const Header& header, BytesView payload = {}) {
+  wire::Writer writer;
+  writer.put(Header::kKind);
+  writer.put(header);
+  if (!payload.empty()) writer.raw(payload.data(), payload.size());
+  return writer.take();
+}
+
 class Rpc {
  public:
   Rpc(Env& env, NodeId self);
@@ -28,13 +59,23 @@ class Rpc {
   // `handler(from, message)` must not wait.
   template <class Message, class Handler>
   void on(Handler handler) {
-    add_handler(Message::kKind, [handler](NodeId from, Lane, wire::Reader& body) mutable {
-      handler(from, wire::decode<Message>(body.rest()));
+    add_handler(Message::kKind, [handler](NodeId from, Lane, Payload body) mutable {
+      handler(from, wire::decode<Message>(body.view()));
+    });
+  }
+
+  // For a message that is a header and then bulk bytes, which `handler(from, header, payload)` may
+  // keep without a copy. The sender makes it with pack(), and gives it to the network itself.
+  template <class Header, class Handler>
+  void on_packed(Handler handler) {
+    add_handler(Header::kKind, [handler](NodeId from, Lane, Payload body) mutable {
+      const auto header = body.take<Header>();
+      handler(from, header, std::move(body));
     });
   }
 
   // `handler(from, request)` returns the reply. It runs as its own task, so it may wait, and an
-  // Error that it throws reaches the caller.
+  // Error that it throws reaches the caller. Past a bound on such tasks, callers get kBusy.
   template <class Request, class Handler>
   void serve(Handler handler) {
     add_service(Request::kKind, [handler](NodeId from, BytesView request) {
@@ -44,10 +85,7 @@ class Rpc {
 
   template <class Message>
   void send(NodeId to, const Message& message) {
-    wire::Writer writer;
-    writer.put(Message::kKind);
-    writer.put(message);
-    env_.network().send(to, Message::kLane, writer.take());
+    env_.network().send(to, Message::kLane, pack(message));
   }
 
   // Throws what the handler threw, or kUnavailable after `timeout`.
@@ -61,18 +99,20 @@ class Rpc {
   template <class Request>
   friend class Calls;
 
-  using RawHandler = std::function<void(NodeId from, Lane lane, wire::Reader& body)>;
+  using RawHandler = std::function<void(NodeId from, Lane lane, Payload body)>;
   using RawService = std::function<Bytes(NodeId from, BytesView request)>;
-  using Outcome = std::variant<Bytes, Error>;
+  using Outcome = std::variant<Payload, Error>;
 
   void add_handler(MessageKind kind, RawHandler handler);
   void add_service(MessageKind kind, RawService service);
   void answer(NodeId to, Lane lane, uint64_t call, const RawService& service, BytesView request);
-  void receive(NodeId from, Lane lane, BytesView message);
+  void fail(NodeId to, Lane lane, uint64_t call, const Error& error);
+  void receive(NodeId from, Lane lane, Bytes message);
 
   Env& env_;
   const NodeId self_;
   uint64_t next_call_;
+  size_t serving_ = 0;
   std::vector<Time> heard_;
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
@@ -103,7 +143,7 @@ class Calls {
       if (const auto* error = std::get_if<Error>(&outcome)) {
         answers_.push_back({to, call, std::nullopt, *error});
       } else {
-        answers_.push_back({to, call, wire::decode<Reply>(std::get<Bytes>(outcome))});
+        answers_.push_back({to, call, wire::decode<Reply>(std::get<Payload>(outcome).view())});
       }
       arrived_->notify();
     };

@@ -4,6 +4,7 @@
 
 #include "base/team.h"
 #include "net/rpc.h"
+#include "net/topology.h"
 
 namespace tidecp::net {
 
@@ -20,8 +21,8 @@ class Mailbox;
 class PostOffice;
 
 // One member's end of a team. The Team calls come from one task, with or without the lock; they
-// take it when they need it. They never time out on a slow member. Once one has thrown, or the
-// team is destroyed, the members that wait for this one throw too.
+// take it when they need it. They never time out on a slow member. Once the team is abandoned
+// or destroyed, the members that wait for this one throw too.
 class PeerTeam final : public Team {
  public:
   PeerTeam(std::unique_ptr<Mailbox> mailbox, size_t grid_members);
@@ -46,11 +47,9 @@ class PeerTeam final : public Team {
   Duration waited() const;
 
  private:
-  std::vector<Bytes> exchange_directly(std::vector<Bytes> outgoing);
-  std::vector<Bytes> exchange_on_grid(std::vector<Bytes> outgoing);
-
   std::unique_ptr<Mailbox> mailbox_;
-  const size_t grid_members_;
+  const bool uses_grid_;
+  const TreePlace tree_;
 };
 
 // A node has one, which outlives its teams. Use it under the lock.

@@ -1,0 +1,127 @@
+#include "net/exchange.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "net/topology.h"
+
+namespace tidecp::net {
+namespace {
+
+// From about this size, sending a part twice costs more than a message of its own.
+constexpr size_t kLargePartBytes = 8 << 10;
+
+// A part on its way over the grid.
+struct Item {
+  size_t from;
+  size_t to;
+  BytesView bytes;  // Empty in a notice of a large part.
+
+  void write(wire::Writer& writer) const {
+    writer.varint(from);
+    writer.varint(to);
+    writer.put(bytes);
+  }
+  static Item read(wire::Reader& reader) {
+    return {reader.varint(), reader.varint(), reader.raw(reader.count())};
+  }
+};
+
+void for_each_item(const std::vector<Bytes>& bundles, size_t seats,
+                   absl::FunctionRef<void(const Item&)> visit) {
+  for (const Bytes& bundle : bundles) {
+    for (wire::Reader reader(bundle); !reader.rest().empty();) {
+      const auto item = reader.get<Item>();
+      if (item.from >= seats || item.to >= seats) throw Error(Code::kCorrupt, "no such seat");
+      visit(item);
+    }
+  }
+}
+
+// Sends parcels[i] to receivers[i], and returns what each of `senders` sent. Both lists include
+// this member, whose own parcel stays here.
+std::vector<Bytes> hop(Mailbox& mailbox, const std::vector<size_t>& receivers,
+                       std::vector<Bytes> parcels, std::vector<size_t> senders) {
+  const size_t self = mailbox.seat();
+  const size_t own = std::ranges::find(receivers, self) - receivers.begin();
+  std::vector<Mailbox::Outgoing> outgoing;
+  // Each member starts after itself, so that they do not all send to the same one first.
+  for (size_t turn = 1; turn < receivers.size(); ++turn) {
+    const size_t i = (own + turn) % receivers.size();
+    outgoing.push_back({receivers[i], parcels[i]});
+  }
+  const Step step = mailbox.send(outgoing);
+  Bytes kept = std::move(parcels[own]);
+  parcels.clear();
+
+  const auto place = std::ranges::find(senders, self) - senders.begin();
+  senders.erase(senders.begin() + place);
+  std::vector<Bytes> received = mailbox.receive(step, senders);
+  received.insert(received.begin() + place, std::move(kept));
+  return received;
+}
+
+std::vector<Bytes> take_all(std::vector<wire::Writer> writers) {
+  std::vector<Bytes> bundles;
+  bundles.reserve(writers.size());
+  for (wire::Writer& writer : writers) bundles.push_back(writer.take());
+  return bundles;
+}
+
+}  // namespace
+
+std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoing) {
+  std::vector<size_t> everyone(outgoing.size());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  return hop(mailbox, everyone, std::move(outgoing), everyone);
+}
+
+std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoing) {
+  const size_t self = mailbox.seat();
+  const size_t seats = outgoing.size();
+  const Grid grid(seats);
+  std::vector<Bytes> incoming(seats);
+  incoming[self] = std::exchange(outgoing[self], {});
+
+  std::vector<Mailbox::Outgoing> large;
+  std::vector<wire::Writer> by_column(grid.columns());
+  for (size_t turn = 1; turn < seats; ++turn) {
+    const size_t to = (self + turn) % seats;
+    const BytesView part = outgoing[to];
+    if (part.empty()) continue;
+    const bool is_large = part.size() >= kLargePartBytes;
+    if (is_large) large.push_back({to, part});
+    by_column[grid.column_of(to)].put(Item{self, to, is_large ? "" : part});
+  }
+  const Step direct_step = mailbox.send(large);
+  outgoing.clear();
+
+  std::vector<size_t> relays(grid.columns());
+  for (size_t column = 0; column < relays.size(); ++column)
+    relays[column] = grid.relay(self, column);
+  std::vector<Bytes> bundles =
+      hop(mailbox, relays, take_all(std::move(by_column)), grid.senders_through(self));
+
+  const std::vector<size_t> mates = grid.column_mates(self);
+  std::vector<wire::Writer> by_row(mates.size());
+  for_each_item(bundles, seats, [&](const Item& item) {
+    if (grid.column_of(item.to) != grid.column_of(self)) throw Error(Code::kCorrupt, "wrong relay");
+    by_row[grid.row_of(item.to)].put(item);
+  });
+  bundles = hop(mailbox, mates, take_all(std::move(by_row)), mates);
+
+  std::vector<bool> announced(seats);
+  for_each_item(bundles, seats, [&](const Item& item) {
+    incoming[item.from] = item.bytes;
+    announced[item.from] = item.bytes.empty();
+  });
+  std::vector<size_t> senders;
+  for (size_t seat = 0; seat < seats; ++seat) {
+    if (announced[seat]) senders.push_back(seat);
+  }
+  std::vector<Bytes> parts = mailbox.receive(direct_step, senders);
+  for (size_t i = 0; i < parts.size(); ++i) incoming[senders[i]] = std::move(parts[i]);
+  return incoming;
+}
+
+}  // namespace tidecp::net

@@ -1,0 +1,145 @@
+#include "net/mailbox.h"
+
+#include <algorithm>
+
+namespace tidecp::net {
+namespace {
+
+constexpr size_t kChunkBytes = (size_t{1} << 20) - 64;  // With its header, within a size class.
+constexpr size_t kWindowBytes = size_t{4} << 20;
+constexpr Duration kRoomPoll = 1ms;
+constexpr Step kNoStep = ~Step{0};
+
+// Silence is counted in pings and not in time, so a member that was itself paused blames nobody.
+constexpr int kPingsBeforeSuspicion = 8;
+
+Bytes join_chunks(std::vector<Payload> chunks) {
+  if (chunks.size() == 1) return std::move(chunks.front()).release();
+  Bytes whole;
+  whole.reserve(chunks.size() * chunks.front().view().size());
+  for (Payload& chunk : chunks) whole += Payload(std::move(chunk)).view();
+  return whole;
+}
+
+}  // namespace
+
+Mailbox::Mailbox(PostOffice& office, TeamId team, std::vector<NodeId> members, Lane lane,
+                 Duration silence)
+    : office_(office),
+      env_(office.rpc().env()),
+      team_(team),
+      members_(std::move(members)),
+      seat_(std::ranges::find(members_, office.rpc().self()) - members_.begin()),
+      lane_(lane),
+      ping_gap_(silence / kPingsBeforeSuspicion),
+      box_(office.join(team)) {
+  check(seat_ < members_.size() && std::ranges::is_sorted(members_),
+        "a team's members ascend, and include this node");
+}
+
+Mailbox::~Mailbox() {
+  env_.locked([this] { office_.leave(team_); });
+}
+
+// The parcels take turns, a chunk each, so that a slow receiver holds up only its own.
+Step Mailbox::send(const std::vector<Outgoing>& parcels) {
+  const Step step = next_step_++;
+  std::vector<Transfer> transfers;
+  transfers.reserve(parcels.size());
+  for (const auto& [seat, bytes] : parcels) transfers.push_back({members_[seat], bytes});
+  env_.locked([&] {
+    throw_if_ended();
+    while (!transfers.empty()) {
+      wait_for_room(transfers);
+      send_chunks(step, transfers);
+      std::erase_if(transfers, std::mem_fn(&Transfer::done));
+    }
+    box_->sent_before = next_step_;
+  });
+  return step;
+}
+
+bool Mailbox::has_room(const Transfer& transfer) const {
+  return env_.network().queued_bytes(transfer.to, lane_) < kWindowBytes;
+}
+
+void Mailbox::wait_for_room(const std::vector<Transfer>& transfers) {
+  const auto any_room = [&] {
+    return std::ranges::any_of(transfers, [this](const Transfer& one) { return has_room(one); });
+  };
+  if (any_room()) return;
+  for (const Transfer& transfer : transfers) box_->awaited[transfer.to] = 0;
+  watch(kNoStep, kRoomPoll, any_room);
+}
+
+void Mailbox::send_chunks(Step step, std::vector<Transfer>& transfers) {
+  std::vector<std::pair<Transfer*, Bytes>> chunks;
+  for (Transfer& transfer : transfers) {
+    if (has_room(transfer)) chunks.emplace_back(&transfer, Bytes());
+  }
+  env_.unlocked([&] {
+    for (auto& [transfer, message] : chunks) {
+      const BytesView piece = transfer->rest.substr(0, kChunkBytes);
+      transfer->rest.remove_prefix(piece.size());
+      message = pack(Chunk{team_, step, transfer->chunks++, transfer->rest.empty()}, piece);
+    }
+  });
+  throw_if_ended();
+  for (auto& [transfer, message] : chunks) {
+    env_.network().send(transfer->to, lane_, std::move(message));
+  }
+}
+
+std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats) {
+  std::vector<Parcel> parcels;
+  env_.locked([&] {
+    throw_if_ended();
+    for (const size_t seat : seats) {
+      if (!box_->parcels[{step, members_[seat]}].whole) box_->awaited[members_[seat]] = 0;
+    }
+    watch(step, ping_gap_, [this] { return box_->awaited.empty(); });
+    for (const size_t seat : seats) {
+      parcels.push_back(std::move(box_->parcels.extract({step, members_[seat]}).mapped()));
+    }
+  });
+  std::vector<Bytes> received;
+  if (parcels.empty()) return received;
+  env_.unlocked([&] {
+    for (Parcel& parcel : parcels) received.push_back(join_chunks(std::move(parcel.chunks)));
+  });
+  return received;
+}
+
+// Waits until `ready()`, and meanwhile checks on the members in `awaited`.
+void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
+  box_->awaited_step = step;
+  Time now = env_.now();
+  for (Time next_ping = now + ping_gap_; !ended() && !ready();) {
+    if (now >= next_ping) {
+      ping_awaited();
+      next_ping = now + ping_gap_;
+      continue;
+    }
+    box_->changed->wait(std::min(next_ping, now + poll));
+    const Time before = std::exchange(now, env_.now());
+    waited_ += now - before;
+  }
+  box_->awaited.clear();
+  throw_if_ended();
+}
+
+void Mailbox::ping_awaited() {
+  for (auto& [peer, unanswered] : box_->awaited) {
+    if (++unanswered > kPingsBeforeSuspicion) {
+      suspect_ = peer;
+      return box_->end(fmt::format("node {} is silent", peer));
+    }
+    office_.rpc().send(peer, Ping{team_, box_->awaited_step, lane_, box_->seen.contains(peer)});
+  }
+}
+
+void Mailbox::throw_if_ended() const {
+  if (ended()) throw Error(Code::kUnavailable, "the team has ended: {}", *box_->ended);
+}
+
+}  // namespace tidecp::net

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "net/post_office.h"
+
+namespace tidecp::net {
+
+// Parcels of any size between the seats of one team. send() and receive() come from one task, with
+// or without the lock, and throw kUnavailable once the team has ended. The rest need the lock.
+class Mailbox {
+ public:
+  struct Outgoing {
+    size_t seat;
+    BytesView bytes;
+  };
+
+  Mailbox(PostOffice& office, TeamId team, std::vector<NodeId> members, Lane lane,
+          Duration silence);
+  Mailbox(const Mailbox&) = delete;
+  ~Mailbox();  // With or without the lock.
+
+  const std::vector<NodeId>& members() const { return members_; }
+  size_t seat() const { return seat_; }
+
+  // Takes the next step, in which this member sends these parcels and no others.
+  Step send(const std::vector<Outgoing>& parcels);
+
+  // The step that the next send() will take.
+  Step next_step() const { return next_step_; }
+
+  // What those seats sent here in `step`, in the same order.
+  std::vector<Bytes> receive(Step step, const std::vector<size_t>& seats);
+
+  void abandon() { box_->end("this node gave it up"); }
+  bool ended() const { return box_->ended.has_value(); }
+  std::optional<NodeId> suspect() const { return suspect_; }
+  Duration waited() const { return waited_; }
+
+ private:
+  struct Transfer {
+    NodeId to;
+    BytesView rest;
+    uint32_t chunks = 0;
+
+    bool done() const { return chunks > 0 && rest.empty(); }
+  };
+
+  bool has_room(const Transfer& transfer) const;
+  void wait_for_room(const std::vector<Transfer>& transfers);
+  void send_chunks(Step step, std::vector<Transfer>& transfers);
+  void watch(Step step, Duration poll, absl::FunctionRef<bool()> ready);
+  void ping_awaited();
+  void throw_if_ended() const;
+
+  PostOffice& office_;
+  Env& env_;
+  const TeamId team_;
+  const std::vector<NodeId> members_;
+  const size_t seat_;
+  const Lane lane_;
+  const Duration ping_gap_;
+  const std::shared_ptr<Box> box_;
+  Step next_step_ = 0;
+  std::optional<NodeId> suspect_;
+  Duration waited_{};
+};
+
+}  // namespace tidecp::net

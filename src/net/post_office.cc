@@ -1,0 +1,109 @@
+#include "net/post_office.h"
+
+namespace tidecp::net {
+namespace {
+
+constexpr size_t kMostLeftTeams = 1024;
+constexpr size_t kChunkOverheadBytes = 512;
+
+void heard_from(Box& box, NodeId peer, bool joined) {
+  if (joined) box.seen.insert(peer);
+  if (const auto wait = box.awaited.find(peer); wait != box.awaited.end()) wait->second = 0;
+}
+
+}  // namespace
+
+void Box::end(std::string cause) {
+  if (ended) return;
+  ended = std::move(cause);
+  parcels = {};
+  seen = {};
+  if (changed) changed->notify();
+}
+
+PostOffice::PostOffice(Rpc& rpc, size_t most_early_bytes)
+    : rpc_(rpc), most_early_bytes_(most_early_bytes) {
+  rpc.on_packed<Chunk>(std::bind_front(&PostOffice::store, this));
+  rpc.on<Ping>(std::bind_front(&PostOffice::answer, this));
+  rpc.on<Alive>([this](NodeId from, const Alive& alive) {
+    if (Box* box = find(alive.team)) heard_from(*box, from, alive.joined);
+  });
+  rpc.on<Finished>([this](NodeId from, const Finished& finished) {
+    Box* box = find(finished.team);
+    if (box != nullptr && box->awaited_step == finished.step && box->awaited.contains(from)) {
+      box->end(fmt::format("node {} gave up, or a message from it was lost", from));
+    }
+  });
+}
+
+std::shared_ptr<Box> PostOffice::join(TeamId team) {
+  auto box = std::make_shared<Box>();
+  if (team.attempt < first_attempt_) {
+    box->end("its attempt was dropped");
+  } else {
+    box = boxes_.try_emplace(team, box).first->second;
+  }
+  check(!box->joined, "a node joins each team once");
+  box->joined = true;
+  box->changed = rpc_.env().make_signal();
+  early_bytes_ -= std::exchange(box->early_bytes, 0);
+  return box;
+}
+
+void PostOffice::leave(TeamId team) {
+  if (Box* box = find(team)) box->end("this node left it");
+  left_.push_back(team);
+  if (left_.size() <= kMostLeftTeams) return;
+  if (const Box* oldest = find(left_.front())) early_bytes_ -= oldest->early_bytes;
+  boxes_.erase(left_.front());
+  left_.pop_front();
+}
+
+void PostOffice::drop_before(uint64_t attempt) {
+  first_attempt_ = std::max(first_attempt_, attempt);
+  while (!boxes_.empty() && boxes_.begin()->first.attempt < first_attempt_) {
+    Box& box = *boxes_.begin()->second;
+    early_bytes_ -= box.early_bytes;
+    box.end("its attempt was dropped");
+    boxes_.erase(boxes_.begin());
+  }
+}
+
+Box* PostOffice::find(TeamId team) {
+  const auto box = boxes_.find(team);
+  return box == boxes_.end() ? nullptr : box->second.get();
+}
+
+// A chunk that is dropped here, or that follows a gap, is found out like any lost message.
+void PostOffice::store(NodeId from, const Chunk& chunk, Payload payload) {
+  if (chunk.team.attempt < first_attempt_) return;
+  Box* box = find(chunk.team);
+  if (box == nullptr || !box->joined) {
+    const size_t bytes = payload.view().size() + kChunkOverheadBytes;
+    if (early_bytes_ + bytes > most_early_bytes_) return;
+    if (box == nullptr) box = (boxes_[chunk.team] = std::make_shared<Box>()).get();
+    early_bytes_ += bytes;
+    box->early_bytes += bytes;
+  }
+  if (box->ended) return;
+  heard_from(*box, from, true);
+
+  Parcel& parcel = box->parcels[{chunk.step, from}];
+  if (parcel.whole || chunk.index != parcel.chunks.size()) return;
+  parcel.chunks.push_back(std::move(payload));
+  parcel.whole = chunk.last;
+  if (!parcel.whole || chunk.step != box->awaited_step) return;
+  if (box->awaited.erase(from) > 0 && box->awaited.empty()) box->changed->notify();
+}
+
+void PostOffice::answer(NodeId from, const Ping& ping) {
+  if (size_t(ping.lane) >= kLanes) throw Error(Code::kCorrupt, "a ping names no lane");
+  const Box* box = find(ping.team);
+  const bool joined = box != nullptr && box->joined;
+  rpc_.send(from, Alive{ping.team, joined});
+  const bool finished = joined ? box->ended || ping.step < box->sent_before
+                               : ping.seen_in_team || ping.team.attempt < first_attempt_;
+  if (finished) rpc_.env().network().send(from, ping.lane, pack(Finished{ping.team, ping.step}));
+}
+
+}  // namespace tidecp::net

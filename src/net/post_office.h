@@ -1,0 +1,106 @@
+#pragma once
+
+// Where the messages of a node's teams arrive. Use everything here under the lock.
+//
+// A team's calls are numbered steps, and in one step a member sends another at most one parcel.
+// Nothing is acknowledged or resent. A member that has waited a while pings the sender, which
+// answers with Alive. If the parcel has left already, the sender also puts Finished behind it on
+// the same lane, so to get Finished first proves that the parcel was lost.
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "net/rpc.h"
+
+namespace tidecp::net {
+
+using Step = uint64_t;
+
+struct TeamId {
+  uint64_t attempt = 0;
+  uint32_t job = 0;
+
+  friend auto operator<=>(const TeamId&, const TeamId&) = default;
+};
+
+// Packed with a piece of a parcel.
+struct Chunk {
+  static constexpr MessageKind kKind = 8;
+  TeamId team;
+  Step step;
+  uint32_t index;
+  bool last;
+};
+
+struct Ping {
+  static constexpr MessageKind kKind = 9;
+  static constexpr Lane kLane = Lane::kControl;
+  TeamId team;
+  Step step;
+  Lane lane;
+  bool seen_in_team;  // If so, a receiver that does not know the team has restarted.
+};
+
+struct Alive {
+  static constexpr MessageKind kKind = 10;
+  static constexpr Lane kLane = Lane::kControl;
+  TeamId team;
+  bool joined;
+};
+
+// Its sender will send nothing more for the step. It travels on the team's lane.
+struct Finished {
+  static constexpr MessageKind kKind = 11;
+  TeamId team;
+  Step step;
+};
+
+struct Parcel {
+  std::vector<Payload> chunks;
+  bool whole = false;
+};
+
+// What one node knows of one team.
+struct Box {
+  // Drops the parcels, and wakes the member. Only the first cause is kept.
+  void end(std::string cause);
+
+  absl::flat_hash_map<std::pair<Step, NodeId>, Parcel> parcels;
+  absl::flat_hash_set<NodeId> seen;
+  size_t early_bytes = 0;
+  bool joined = false;
+  std::optional<std::string> ended;
+  Step sent_before = 0;  // The member has given the network all that it sends in earlier steps.
+
+  // While the member waits: for whom, with the pings that each has left unanswered.
+  absl::btree_map<NodeId, int> awaited;
+  Step awaited_step = 0;
+  std::unique_ptr<Signal> changed;
+};
+
+class PostOffice {
+ public:
+  PostOffice(Rpc& rpc, size_t most_early_bytes);
+
+  Rpc& rpc() const { return rpc_; }
+
+  std::shared_ptr<Box> join(TeamId team);
+  void leave(TeamId team);
+  void drop_before(uint64_t attempt);
+
+ private:
+  Box* find(TeamId team);
+  void store(NodeId from, const Chunk& chunk, Payload payload);
+  void answer(NodeId from, const Ping& ping);
+
+  Rpc& rpc_;
+  const size_t most_early_bytes_;
+  size_t early_bytes_ = 0;
+  uint64_t first_attempt_ = 0;
+  std::map<TeamId, std::shared_ptr<Box>> boxes_;
+  std::deque<TeamId> left_;  // Their boxes stay for a while, to answer pings.
+};
+
+}  // namespace tidecp::net

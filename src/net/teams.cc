@@ -1,0 +1,64 @@
+#include "net/teams.h"
+
+#include "net/exchange.h"
+
+namespace tidecp::net {
+namespace {
+
+std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesView bytes) {
+  std::vector<Mailbox::Outgoing> parcels;
+  parcels.reserve(seats.size());
+  for (const size_t seat : seats) parcels.push_back({seat, bytes});
+  return parcels;
+}
+
+}  // namespace
+
+PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, size_t grid_members)
+    : mailbox_(std::move(mailbox)), uses_grid_(size() >= grid_members), tree_(seat(), size()) {}
+
+PeerTeam::~PeerTeam() = default;
+
+const std::vector<NodeId>& PeerTeam::members() const { return mailbox_->members(); }
+size_t PeerTeam::seat() const { return mailbox_->seat(); }
+
+std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
+  check(outgoing.size() == size(), "an exchange has a part for each seat");
+  return (uses_grid_ ? exchange_on_grid : exchange_directly)(*mailbox_, std::move(outgoing));
+}
+
+Bytes PeerTeam::reduce(Bytes mine, Merge merge) {
+  for (Bytes& later : mailbox_->receive(mailbox_->next_step(), tree_.children)) {
+    mine = merge(std::move(mine), std::move(later));
+  }
+  mailbox_->send(to_each(tree_.parent, mine));
+  return mine;
+}
+
+Bytes PeerTeam::broadcast(Bytes value) {
+  if (!is_root()) value = std::move(mailbox_->receive(mailbox_->next_step(), tree_.parent).front());
+  mailbox_->send(to_each(tree_.children, value));
+  return value;
+}
+
+void PeerTeam::abandon() { mailbox_->abandon(); }
+bool PeerTeam::abandoned() const { return mailbox_->ended(); }
+std::optional<NodeId> PeerTeam::suspect() const { return mailbox_->suspect(); }
+Duration PeerTeam::waited() const { return mailbox_->waited(); }
+
+Teams::Teams(Rpc& rpc, TeamOptions options)
+    : options_(options), office_(std::make_unique<PostOffice>(rpc, options.early_bytes)) {}
+
+Teams::~Teams() = default;
+
+std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vector<NodeId> members,
+                                      Lane lane) {
+  return std::make_unique<PeerTeam>(
+      std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
+                                options_.silence),
+      options_.grid_members);
+}
+
+void Teams::drop_before(uint64_t attempt) { office_->drop_before(attempt); }
+
+}  // namespace tidecp::net

@@ -1,0 +1,254 @@
+#include "net/teams.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "net/post_office.h"
+#include "sim/world.h"
+
+namespace tidecp::net {
+namespace {
+
+struct Node {
+  Node(Env& env, NodeId self, TeamOptions options) : rpc(env, self), teams(rpc, options) {}
+
+  Rpc rpc;
+  Teams teams;
+};
+
+struct Outcome {
+  bool over = false;
+  bool failed = false;
+  std::optional<NodeId> suspect;
+  Duration waited{};
+};
+
+using Job = std::function<void(Env& env, PeerTeam& team)>;
+
+class Cluster {
+ public:
+  Cluster(uint64_t seed, NodeId size, TeamOptions options = {})
+      : nodes(size), members(size), world(seed) {
+    std::iota(members.begin(), members.end(), 0);
+    for (const NodeId id : members) {
+      world.machine(id).start([this, id, options](Env& env) {
+        auto node = std::make_shared<Node>(env, id, options);
+        nodes[id] = node.get();
+        return node;
+      });
+    }
+    world.run_for(1ms);
+  }
+
+  // Each member joins at its own time, and runs `job` without the lock.
+  const std::vector<Outcome>& start(const Job& job, Lane lane = Lane::kRound) {
+    std::vector<Outcome>& outcomes = jobs_.emplace_back(members.size());
+    for (const NodeId id : members) {
+      Env& env = world.machine(id);
+      env.spawn([=, this, &env, &outcome = outcomes[id], number = jobs_.size()] {
+        env.sleep(world.random().between(0ms, 20ms));
+        const auto team = nodes[id]->teams.join(1, number, members, lane);
+        try {
+          env.unlocked([&] { job(env, *team); });
+        } catch (const Error& error) {
+          EXPECT_EQ(error.code(), Code::kUnavailable);
+        }
+        outcome = {true, team->abandoned(), team->suspect(), team->waited()};
+      });
+    }
+    return outcomes;
+  }
+
+  std::vector<Node*> nodes;
+  std::vector<NodeId> members;
+
+ private:
+  std::deque<std::vector<Outcome>> jobs_;
+
+ public:
+  sim::World world;
+};
+
+bool succeeded(const Outcome& outcome) { return outcome.over && !outcome.failed; }
+
+// Empty, small, and now and then as large as `most`.
+Bytes part(size_t from, size_t to, size_t most) {
+  sim::Random random(from * kMaxNodes + to);
+  const uint64_t kind = random.below(8);
+  Bytes bytes(kind < 2 ? 0 : random.below(kind == 7 ? most : 20), '\0');
+  for (char& byte : bytes) byte = static_cast<char>(random.next());
+  return bytes;
+}
+
+Job every_call(size_t most_bytes) {
+  return [most_bytes](Env& /*env*/, PeerTeam& team) {
+    std::vector<Bytes> outgoing;
+    std::vector<Bytes> expected;
+    Bytes seats;
+    for (size_t seat = 0; seat < team.size(); ++seat) {
+      outgoing.push_back(part(team.seat(), seat, most_bytes));
+      expected.push_back(part(seat, team.seat(), most_bytes));
+      seats += wire::encode(seat);
+    }
+    EXPECT_TRUE(team.exchange(std::move(outgoing)) == expected);
+    const Bytes merged = team.reduce(wire::encode(team.seat()), std::plus<>());
+    EXPECT_EQ(team.broadcast(merged), seats);
+  };
+}
+
+// Never ends by itself. Seat `slow` computes for `delay` before each sum.
+Job endless_sums(size_t slow = 0, Duration delay = 10ms) {
+  return [=](Env& env, PeerTeam& team) {
+    for (std::array<double, 1> values{};;) {
+      if (team.seat() == slow) env.locked([&] { env.sleep(delay); });
+      team.sum(values);
+    }
+  };
+}
+
+TEST(Teams, EveryCallIsRightAtEverySizeOnBothTopologies) {
+  for (const size_t grid_members : {size_t{0}, size_t{kMaxNodes}}) {
+    for (NodeId size = 1; size <= 40; ++size) {
+      Cluster cluster(size, size, {.grid_members = grid_members});
+      const auto& round = cluster.start(every_call(20'000));
+      const auto& refresh = cluster.start(every_call(100), Lane::kBulk);
+      cluster.world.run_for(1s);
+      ASSERT_TRUE(std::ranges::all_of(round, succeeded)) << size;
+      ASSERT_TRUE(std::ranges::all_of(refresh, succeeded)) << size;
+    }
+  }
+}
+
+TEST(Teams, AThousandMembersSendAFewDozenMessagesEach) {
+  Cluster cluster(1, 1001);
+  const auto& outcomes = cluster.start(every_call(100));
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+  EXPECT_LE(cluster.world.fabric().sent_messages(), 1001 * 64);
+}
+
+TEST(Teams, ALargeParcelIsPacedOverASlowLink) {
+  Bytes value(30 << 20, '\0');
+  std::ranges::generate(value, [i = 0]() mutable { return static_cast<char>(i++ % 251); });
+  Cluster cluster(1, 2);
+  cluster.world.fabric().conditions().bytes_per_second = 1e6;
+  const auto& outcomes = cluster.start([&](Env&, PeerTeam& team) {
+    EXPECT_TRUE(team.broadcast(team.is_root() ? value : "") == value);
+  });
+  for (int second = 0; second < 40; ++second) {
+    cluster.world.run_for(1s);
+    ASSERT_LE(cluster.world.machine(0).network().queued_bytes(1, Lane::kRound), 5 << 20);
+  }
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+}
+
+TEST(Teams, ASlowMemberIsWaitedForAndWaitsLeast) {
+  Cluster cluster(1, 12);
+  const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
+    if (team.seat() == 4) env.locked([&] { env.sleep(10min); });
+    every_call(100)(env, team);
+  });
+  cluster.world.run_for(11min);
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+  for (const NodeId id : cluster.members) EXPECT_EQ(outcomes[id].waited < 1s, id == 4);
+}
+
+TEST(Teams, AnyOneLostChunkFailsTheTeamWithNoSuspect) {
+  for (const size_t grid_members : {size_t{0}, size_t{kMaxNodes}}) {
+    for (int lost = 0, sent = 1; lost < sent; ++lost) {
+      Cluster cluster(lost, 4, {.grid_members = grid_members});
+      sent = 0;
+      cluster.world.fabric().set_filter([&](NodeId, NodeId, Lane, BytesView message) {
+        return message[0] != Chunk::kKind || sent++ != lost;
+      });
+      const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
+        team.exchange({"a", Bytes(team.is_root() ? 3 << 20 : 9000, 'b'), "", "c"});
+        every_call(100)(env, team);
+      });
+      cluster.world.run_for(10s);
+      EXPECT_TRUE(std::ranges::any_of(outcomes, &Outcome::failed));
+      for (const Outcome& outcome : outcomes) EXPECT_TRUE(outcome.over && !outcome.suspect);
+    }
+  }
+}
+
+TEST(Teams, OnlyTheSilentMemberIsSuspected) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    Cluster cluster(seed, 20);
+    const auto& outcomes = cluster.start(endless_sums());
+    cluster.world.run_for(cluster.world.random().between(30ms, 100ms));
+    const NodeId victim = cluster.world.random().below(20);
+    sim::Machine& machine = cluster.world.machine(victim);
+    seed % 2 == 0 ? machine.crash() : machine.pause();
+    cluster.world.run_for(10s);
+    machine.resume();
+    cluster.world.run_for(2s);
+    EXPECT_TRUE(std::ranges::any_of(outcomes, [](auto& one) { return one.suspect.has_value(); }));
+    for (const NodeId id : cluster.members) {
+      EXPECT_EQ(outcomes[id].failed, cluster.world.machine(id).up());
+      EXPECT_EQ(outcomes[id].suspect.value_or(victim), victim);
+    }
+  }
+}
+
+TEST(Teams, AReceiverThatStopsReadingIsSuspected) {
+  Cluster cluster(1, 2);
+  cluster.world.machine(1).pause();
+  const auto& outcomes =
+      cluster.start([](Env&, PeerTeam& team) { team.broadcast(Bytes(10 << 20, 'x')); });
+  cluster.world.run_for(5s);
+  EXPECT_EQ(outcomes[0].suspect, 1);
+}
+
+TEST(Teams, AWaiterThatWasPausedBlamesNobody) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Cluster cluster(seed, 2);
+    const auto& outcomes = cluster.start(endless_sums(0, 1h));
+    cluster.world.run_for(cluster.world.random().between(1s, 2s));
+    cluster.world.machine(1).pause();
+    cluster.world.run_for(1min);
+    cluster.world.machine(1).resume();
+    cluster.world.run_for(1min);
+    EXPECT_FALSE(outcomes[1].over);
+  }
+}
+
+TEST(Teams, AMemberThatRestartsQuicklyStillFailsTheTeam) {
+  Cluster cluster(1, 3);
+  const auto& outcomes = cluster.start(endless_sums());
+  cluster.world.run_for(100ms);
+  cluster.world.machine(2).restart();
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(outcomes[0].failed && outcomes[1].failed);
+}
+
+TEST(Teams, DroppingAnAttemptAbandonsItsTeamsEverywhere) {
+  Cluster cluster(1, 3);
+  const auto& running = cluster.start(endless_sums());
+  cluster.world.run_for(100ms);
+  cluster.nodes[1]->teams.drop_before(2);
+  const auto& late = cluster.start(endless_sums());
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(std::ranges::all_of(running, &Outcome::failed));
+  EXPECT_TRUE(std::ranges::all_of(late, &Outcome::failed));
+}
+
+TEST(Teams, MessagesForATeamNotYetJoinedAreKeptUpToABound) {
+  Cluster cluster(1, 2, {.early_bytes = 10'000});
+  const auto broadcast = [&](NodeId id, uint32_t job, size_t size) {
+    cluster.world.run_for(1s);
+    cluster.world.call(id, [&] {
+      cluster.nodes[id]->teams.join(1, job, {0, 1}, Lane::kBulk)->broadcast(Bytes(size, 'x'));
+    });
+  };
+  for (uint32_t job = 0; job < 3; ++job) {
+    broadcast(0, job, 8000);
+    EXPECT_NO_THROW(broadcast(1, job, 0));
+  }
+  broadcast(0, 3, 12'000);
+  EXPECT_THROW(broadcast(1, 3, 0), Error);
+}
+
+}  // namespace
+}  // namespace tidecp::net

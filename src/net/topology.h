@@ -1,0 +1,41 @@
+#pragma once
+
+// Who talks to whom in a team, by seat.
+
+#include <cstddef>
+#include <vector>
+
+namespace tidecp::net {
+
+// A seat's place in the tree of reduce and broadcast. Each subtree is a run of seats that starts at
+// its root, so merging a seat's value with its children's, in order, keeps the order of seats.
+struct TreePlace {
+  TreePlace(size_t seat, size_t seats);
+
+  std::vector<size_t> parent;  // Empty for the root.
+  std::vector<size_t> children;
+};
+
+// Seats in rows, of which the last may be short. A part goes along its sender's row to a relay in
+// its receiver's column, and then along that column.
+class Grid {
+ public:
+  explicit Grid(size_t seats);
+
+  size_t columns() const { return columns_; }
+  size_t column_of(size_t seat) const { return seat % columns_; }
+  size_t row_of(size_t seat) const { return seat / columns_; }
+
+  // Where the short row has no seat in that column, the row before it stands in.
+  size_t relay(size_t sender, size_t column) const;
+
+  // Both include `seat` itself.
+  std::vector<size_t> senders_through(size_t seat) const;
+  std::vector<size_t> column_mates(size_t seat) const;
+
+ private:
+  size_t seats_;
+  size_t columns_;
+};
+
+}  // namespace tidecp::net
