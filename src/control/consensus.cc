@@ -2,22 +2,12 @@
 
 #include <algorithm>
 
-#include "control/driver.h"
+#include "control/forwarder.h"
 
 namespace tidecp::control {
 namespace {
 
 constexpr size_t kMaxRecordBytes = 32 << 20;
-constexpr Duration kLongestForward = 60s;
-constexpr Duration kRecheck = 50ms;
-
-struct Forward {
-  static constexpr net::MessageKind kKind = 25;
-  static constexpr Lane kLane = Lane::kControl;
-  using Reply = std::optional<Index>;  // Nothing if the node does not lead, and did nothing.
-
-  Bytes packed;
-};
 
 Members in_order(Members members) {
   std::ranges::sort(members, {}, &Member::id);
@@ -37,21 +27,30 @@ Bytes pack_record(BytesView record) {
   return pack(record);
 }
 
+Index await_commit(Driver& driver, EntryId id, Time deadline) {
+  const Raft& raft = driver.raft();
+  const bool led = raft.term() == id.term && driver.serving() != nullptr;
+  driver.wake();
+  // A follower learns the outcome from whoever leads next. A deposed leader may be cut off.
+  driver.changed().wait_until(deadline, [&] {
+    const bool superseded = raft.log().id_at(raft.commit()).term > id.term;
+    return driver.applied() >= id.index || superseded || (led && driver.serving() == nullptr);
+  });
+  if (driver.applied() >= id.index && (raft.term() == id.term || raft.log().holds(id))) {
+    return id.index;
+  }
+  throw Error(Code::kUnavailable, "no majority is known to have the record; it may yet commit");
+}
+
 }  // namespace
 
 Consensus::Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders)
-    : rpc_(rpc), driver_(std::make_unique<Driver>(rpc, machine, in_order(std::move(founders)))) {}
+    : driver_(std::make_unique<Driver>(rpc, machine, in_order(std::move(founders)))),
+      forwarder_(std::make_unique<Forwarder>(rpc, *driver_)) {}
 
 Consensus::~Consensus() = default;
 
-void Consensus::start() {
-  driver_->start();
-  rpc_.serve<Forward>([this](NodeId, Forward request) -> Forward::Reply {
-    if (!is_leader()) return std::nullopt;
-    const Index index = driver_->serving()->propose(std::move(request.packed));
-    return await_commit(index, rpc_.env().now() + kLongestForward);
-  });
-}
+void Consensus::start() { driver_->start(); }
 
 std::optional<NodeId> Consensus::leader() const { return driver_->raft().leader(); }
 bool Consensus::is_leader() const { return driver_->serving() != nullptr; }
@@ -62,24 +61,20 @@ Signal& Consensus::changed() { return driver_->changed(); }
 
 uint64_t Consensus::propose(Bytes record, Time deadline) {
   Bytes packed = pack_record(record);
-  Env& env = rpc_.env();
-  while (changed().wait_until(deadline, [this] { return leader().has_value(); })) {
-    if (is_leader()) return await_commit(driver_->serving()->propose(std::move(packed)), deadline);
-    if (const std::optional<Index> index = forward(*leader(), packed, deadline)) {
-      if (changed().wait_until(deadline, [&] { return applied_index() >= *index; })) return *index;
-      throw Error(Code::kUnavailable, "the record is committed, but this node lags");
-    }
-    changed().wait(std::min(deadline, env.now() + kRecheck));
-    if (env.now() >= deadline) break;
+  const auto ready = [this] { return is_leader() || (leader() && !driver_->raft().leading()); };
+  if (!changed().wait_until(deadline, ready)) {
+    throw Error(Code::kUnavailable, "the cluster has no leader that this node can reach");
   }
-  throw Error(Code::kUnavailable, "the cluster has no leader that this node can reach");
+  const EntryId id = is_leader() ? EntryId{term(), driver_->serving()->propose(std::move(packed))}
+                                 : forwarder_->forward(*leader(), std::move(packed), deadline);
+  return await_commit(*driver_, id, deadline);
 }
 
 uint64_t Consensus::propose_as_leader(uint64_t term, Bytes record, Time deadline) {
   if (!is_leader() || this->term() != term) {
     throw Error(Code::kUnavailable, "this node does not lead in term {:#x}", term);
   }
-  return await_commit(driver_->serving()->propose(pack_record(record)), deadline);
+  return await_commit(*driver_, {term, driver_->serving()->propose(pack_record(record))}, deadline);
 }
 
 void Consensus::barrier(Time deadline) {
@@ -95,7 +90,8 @@ void Consensus::barrier(Time deadline) {
 
 void Consensus::change_members(std::vector<Member> members, Time deadline) {
   if (!is_leader()) throw Error(Code::kUnavailable, "only the leader changes the members");
-  await_commit(driver_->serving()->change_members(in_order(std::move(members))), deadline);
+  const Index index = driver_->serving()->change_members(in_order(std::move(members)));
+  await_commit(*driver_, {term(), index}, deadline);
 }
 
 Duration Consensus::silence(NodeId node) const {
@@ -106,33 +102,6 @@ Duration Consensus::silence(NodeId node) const {
 bool Consensus::is_caught_up(NodeId node) const {
   const Leader* leader = driver_->raft().leading();
   return leader != nullptr && leader->is_caught_up(node);
-}
-
-std::optional<uint64_t> Consensus::forward(NodeId leader, const Bytes& packed, Time deadline) {
-  Env& env = rpc_.env();
-  const Term sent_in = term();
-  net::Calls<Forward> calls(rpc_);
-  calls.add(leader, {packed});
-  // A deposed leader may never answer, so the caller is not kept waiting for it.
-  while (env.now() < deadline && term() == sent_in) {
-    const auto answer = calls.next(std::min(deadline, env.now() + kRecheck));
-    if (!answer) continue;
-    if (answer->error) throw Error(*answer->error);
-    return *answer->reply;
-  }
-  throw Error(Code::kUnavailable, "leader {} did not answer; the record may yet commit", leader);
-}
-
-// For an entry that this node has just appended as leader.
-uint64_t Consensus::await_commit(uint64_t index, Time deadline) {
-  const EntryId id{term(), index};
-  driver_->wake();
-  changed().wait_until(
-      deadline, [&] { return applied_index() >= index || term() != id.term || !is_leader(); });
-  if (applied_index() >= index && (term() == id.term || driver_->raft().log().holds(id))) {
-    return index;
-  }
-  throw Error(Code::kUnavailable, "no majority stored the record in time; it may yet commit");
 }
 
 }  // namespace tidecp::control

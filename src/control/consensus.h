@@ -9,6 +9,7 @@
 namespace tidecp::control {
 
 class Driver;
+class Forwarder;
 
 // One node's part in the control log. Use it under the node's lock. It has tasks, so it must live
 // as long as the node, as must `rpc` and `machine`. It keeps the network's addresses current.
@@ -58,11 +59,8 @@ class Consensus {
   Signal& changed();
 
  private:
-  std::optional<uint64_t> forward(NodeId leader, const Bytes& packed, Time deadline);
-  uint64_t await_commit(uint64_t index, Time deadline);
-
-  net::Rpc& rpc_;
   std::unique_ptr<Driver> driver_;
+  std::unique_ptr<Forwarder> forwarder_;
 };
 
 }  // namespace tidecp::control

@@ -1,0 +1,363 @@
+// Scripted cases. The fake cluster checks the safety properties throughout.
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "control/fake_cluster.h"
+
+namespace tidecp::control {
+namespace {
+
+using Group = std::set<NodeId>;
+
+constexpr std::string_view kChanged = "a committed entry never changes";
+
+class RaftTest : public testing::Test {
+ protected:
+  // Afterwards node 0 leads, and every founder is caught up.
+  void found(size_t founders, size_t spares = 0) {
+    cluster_.emplace(1, founders, founders + spares);
+    cluster_->filter = [this](NodeId from, Envelope& envelope) {
+      const Message& message = envelope.message;
+      if (candidate_ && from != candidate_ && std::holds_alternative<Canvass>(message))
+        return false;
+      if (side_.contains(from) != side_.contains(envelope.to)) return false;
+      return !filter_ || filter_(from, envelope);
+    };
+    candidate_ = 0;
+    ASSERT_TRUE(cluster_->settle());
+    candidate_.reset();
+  }
+
+  void TearDown() override { EXPECT_EQ(cluster_->violation(), expected_violation_); }
+
+  void elect(NodeId id, Group side) {
+    side_ = std::move(side);
+    candidate_ = id;
+    const Term before = raft(id).term();
+    ASSERT_TRUE(cluster_->run_until(
+        20s, [&] { return raft(id).leading() != nullptr && raft(id).term() > before; }));
+    candidate_.reset();
+  }
+
+  bool commit(const Bytes& record) {
+    if (!cluster_->run_until(30s, [&] { return cluster_->leader().has_value(); })) return false;
+    cluster_->propose(*cluster_->leader(), record);
+    return cluster_->run_until(1s, [&] { return cluster_->is_committed(record); });
+  }
+
+  void change(NodeId id, std::optional<bool> voter) {
+    Members members = cluster_->committed_members();
+    std::erase_if(members, [&](const Member& member) { return member.id == id; });
+    if (voter) members.push_back({id, "", *voter});
+    std::ranges::sort(members, {}, &Member::id);
+    ASSERT_TRUE(cluster_->change_members(*cluster_->leader(), members));
+    ASSERT_TRUE(cluster_->settle());
+    ASSERT_EQ(cluster_->committed_members(), members);
+  }
+
+  void heal() {
+    side_.clear();
+    filter_ = nullptr;
+    for (NodeId id = 0; id < cluster_->size(); ++id) cluster_->start(id);
+    cluster_->settle();
+  }
+
+  bool holds(NodeId id, const Bytes& record) {
+    const Log& log = raft(id).log();
+    for (Index index = log.last().index; index > log.base().index; --index) {
+      if (log.at(index).payload == Entry::Payload(record)) return true;
+    }
+    return false;
+  }
+
+  Raft& raft(NodeId id) { return cluster_->raft(id); }
+
+  // Nodes 0 and 1 commit a record. Node 1 returns with an older disk, while node 0 is slow.
+  void spring_old_disk_trap() {
+    const Write old = cluster_->disk(1);
+    side_ = {0, 1};
+    ASSERT_TRUE(commit("acknowledged"));
+    cluster_->replace_disk(1, old);
+    cluster_->start(1);
+    side_ = {0};
+    cluster_->run(4s);
+  }
+
+  // Node 2 votes for node 3 and forgets it. Nodes 0 and 1 are still in the term before, and node
+  // 4's vote, which makes node 3 leader, comes only after node 0 has had time to commit.
+  void forget_a_vote(bool welcomes_at_once) {
+    std::optional<Envelope> late;
+    filter_ = [&](NodeId, Envelope& envelope) {
+      // A pre-vote binds nobody. Granting it saves waiting until node 0 has stepped down.
+      if (auto* opinion = std::get_if<Opinion>(&envelope.message)) opinion->granted = true;
+      if (envelope.to != 4 || !std::holds_alternative<VoteRequest>(envelope.message)) return true;
+      late = envelope;
+      return false;
+    };
+    const Term before = raft(0).term();
+    candidate_ = 3;
+    side_ = {3};
+    cluster_->run(600ms);
+    side_ = {0, 1};
+    ASSERT_TRUE(cluster_->run_until(3s, [&] { return late.has_value(); }));
+    cluster_->run(20ms);
+    ASSERT_GT(raft(2).term(), before);
+    ASSERT_NE(raft(0).leading(), nullptr);
+
+    cluster_->replace_disk(2, {});
+    cluster_->start(2);
+    side_ = {0, 1, 2};
+    filter_ = [=](NodeId, Envelope& envelope) {
+      auto* append = std::get_if<Append>(&envelope.message);
+      if (welcomes_at_once && append != nullptr && append->welcome) append->welcome->index = 0;
+      return true;
+    };
+    cluster_->propose(0, "doomed");
+    cluster_->run(150ms);
+    ASSERT_TRUE(holds(2, "doomed"));
+    cluster_->inject(3, *late);
+    cluster_->run(20ms);
+    ASSERT_NE(raft(3).leading(), nullptr);
+  }
+
+  std::optional<FakeCluster> cluster_;
+  Group side_;  // These are cut off from the others.
+  std::optional<NodeId> candidate_;
+  FakeCluster::Filter filter_;
+  std::string_view expected_violation_;
+};
+
+TEST_F(RaftTest, Figure8CopiesOfAnOlderTermCommitNothing) {
+  found(5);
+  side_ = {0, 1};
+  cluster_->propose(0, "older");
+  cluster_->run(50ms);
+
+  filter_ = [](NodeId, Envelope& envelope) {
+    return !std::holds_alternative<Append>(envelope.message);
+  };
+  elect(4, {2, 3, 4});
+  elect(0, {0, 1, 2});
+  filter_ = [](NodeId, Envelope& envelope) {
+    if (auto* append = std::get_if<Append>(&envelope.message)) {
+      std::erase_if(append->entries,
+                    [&](const Entry& entry) { return entry.term == append->term; });
+    }
+    return true;
+  };
+  cluster_->run(1s);
+  ASSERT_TRUE(holds(0, "older") && holds(1, "older") && holds(2, "older"));
+  EXPECT_FALSE(cluster_->is_committed("older"));
+
+  side_ = {2, 3, 4};
+  cluster_->crash(0);
+  elect(4, {2, 3, 4});
+  heal();
+  EXPECT_FALSE(holds(0, "older"));
+}
+
+TEST_F(RaftTest, AnOldDiskElectsNobody) {
+  found(3);
+  spring_old_disk_trap();
+  EXPECT_EQ(cluster_->leader(), std::nullopt);
+  heal();
+  EXPECT_TRUE(holds(1, "acknowledged") && holds(2, "acknowledged"));
+}
+
+TEST_F(RaftTest, AnOldDiskThatDidNotAbstainWouldLoseARecord) {
+  found(3);
+  filter_ = [](NodeId, Envelope& envelope) {
+    std::visit(
+        [](auto& message) {
+          if constexpr (requires { message.abstaining; }) message.abstaining = false;
+        },
+        envelope.message);
+    return true;
+  };
+  candidate_ = 2;
+  spring_old_disk_trap();
+  expected_violation_ = kChanged;
+}
+
+TEST_F(RaftTest, AForgottenVoteKeepsNoOldLeaderGoing) {
+  found(5);
+  forget_a_vote(false);
+  EXPECT_FALSE(cluster_->is_committed("doomed"));
+  heal();
+  EXPECT_TRUE(commit("next"));
+}
+
+TEST_F(RaftTest, AForgottenVoteWouldLoseARecordIfCatchingUpWereEnough) {
+  found(5);
+  forget_a_vote(true);
+  EXPECT_TRUE(cluster_->is_committed("doomed"));
+  side_ = {0};
+  cluster_->run(5s);
+  expected_violation_ = kChanged;
+}
+
+TEST_F(RaftTest, ALeaderForgetsWhatAnEarlierBootStored) {
+  found(5);
+  side_ = {0, 1};
+  std::optional<Envelope> stale;
+  filter_ = [&](NodeId from, Envelope& envelope) {
+    if (from == 1) stale = envelope;
+    return true;
+  };
+  cluster_->propose(0, "twice");
+  cluster_->run(50ms);
+  filter_ = [](NodeId, Envelope& envelope) {
+    const auto* append = std::get_if<Append>(&envelope.message);
+    return envelope.to != 1 || append == nullptr || append->entries.empty();
+  };
+  cluster_->replace_disk(1, {});
+  cluster_->start(1);
+  cluster_->run(300ms);
+  cluster_->inject(1, *stale);
+  EXPECT_FALSE(raft(0).leading()->is_caught_up(1));
+  side_ = {0, 1, 2};
+  cluster_->run(300ms);
+  EXPECT_TRUE(holds(2, "twice"));
+  EXPECT_FALSE(cluster_->is_committed("twice"));
+  heal();
+  EXPECT_TRUE(holds(1, "twice"));
+}
+
+TEST_F(RaftTest, APowerLossWithAMinorityOfBadDisksLosesNothing) {
+  found(5);
+  const Write old = cluster_->disk(1);
+  side_ = {0, 1, 2};
+  ASSERT_TRUE(commit("acknowledged"));
+  for (NodeId id = 0; id < 5; ++id) cluster_->crash(id);
+  cluster_->replace_disk(0, {});
+  cluster_->replace_disk(1, old);
+  side_.clear();
+  for (const NodeId id : {0, 1, 3, 4}) cluster_->start(id);
+  cluster_->run(4s);  // The only node with the record is slow to boot.
+  const Time complete = cluster_->now();
+  heal();
+  EXPECT_LT(cluster_->now() - complete, 3s);
+  for (NodeId id = 0; id < 5; ++id) EXPECT_TRUE(holds(id, "acknowledged"));
+}
+
+TEST_F(RaftTest, APollCountsTheSilentAndTheWipedAgainstF) {
+  found(5);
+  ASSERT_TRUE(commit("first"));
+  cluster_->crash(3);
+  cluster_->crash(4);
+  cluster_->restart(0);
+  EXPECT_TRUE(commit("two are silent"));
+  ASSERT_TRUE(cluster_->settle());
+
+  cluster_->crash(2);
+  cluster_->run(2s);
+  EXPECT_FALSE(commit("three are silent"));
+  cluster_->replace_disk(2, {});
+  cluster_->start(2);
+  EXPECT_FALSE(commit("two are silent and one is wiped"));
+  cluster_->start(3);
+  EXPECT_TRUE(commit("one is silent and one is wiped"));
+}
+
+TEST_F(RaftTest, AWipedFounderDoesNotFoundTheClusterAgain) {
+  found(1, 4);
+  for (NodeId id = 1; id < 5; ++id) {
+    change(id, false);
+    change(id, true);
+  }
+  ASSERT_TRUE(commit("grown"));
+  for (NodeId id = 0; id < 5; ++id) cluster_->crash(id);
+  cluster_->replace_disk(0, {});
+  heal();
+  EXPECT_TRUE(holds(0, "grown"));
+}
+
+TEST_F(RaftTest, ALeaderRemovesItself) {
+  found(3);
+  change(0, std::nullopt);
+  EXPECT_NE(cluster_->leader(), 0);
+  cluster_->crash(0);
+  EXPECT_TRUE(commit("after"));
+}
+
+TEST_F(RaftTest, UnsafeChangesOfMembersAreRefused) {
+  found(3, 1);
+  EXPECT_FALSE(cluster_->change_members(0, {{0}}));
+  EXPECT_FALSE(cluster_->change_members(0, {{0}, {1}, {2}, {3}}));
+  cluster_->crash(2);
+  cluster_->run(2s);
+  EXPECT_FALSE(cluster_->change_members(0, {{0}, {2}}));
+  EXPECT_TRUE(cluster_->change_members(0, {{0}, {1}}));
+  EXPECT_FALSE(cluster_->change_members(0, {{0}}));
+}
+
+TEST_F(RaftTest, ALeaderThatHearsNobodyIsReplaced) {
+  found(5);
+  filter_ = [](NodeId, Envelope& envelope) { return envelope.to != 0; };
+  cluster_->run(4s);
+  EXPECT_EQ(raft(0).leading(), nullptr);
+  EXPECT_TRUE(commit("after"));
+}
+
+TEST_F(RaftTest, AFollowerThatHearsNobodyDisturbsNobody) {
+  found(5);
+  const Term term = raft(0).term();
+  filter_ = [](NodeId, Envelope& envelope) { return envelope.to != 4; };
+  cluster_->run(20s);
+  heal();
+  EXPECT_EQ(raft(4).term(), term);
+}
+
+TEST_F(RaftTest, ADeposedLeaderPassesNoBarrier) {
+  found(3);
+  side_ = {0};
+  cluster_->barrier(0);
+  cluster_->run(5s);
+  ASSERT_TRUE(commit("newer"));
+  EXPECT_EQ(cluster_->counts.barriers, 0);
+  heal();
+  cluster_->run(1s);
+  EXPECT_EQ(cluster_->counts.barriers, 1);
+}
+
+TEST_F(RaftTest, AThousandVotersSurviveLosingTheLeaderAndALargestMinority) {
+  constexpr size_t kNodes = 1001;
+  FakeCluster& cluster = cluster_.emplace(1, kNodes, kNodes);
+  cluster.conditions = {.delay = 100ms, .sync = 50ms};
+  ASSERT_TRUE(cluster.settle());
+  fmt::print("founded in {:.1f} s with {} messages\n", to_seconds(cluster.now() - Time()),
+             cluster.counts.messages);
+  ASSERT_TRUE(commit("before"));
+
+  cluster.run(1s);
+  size_t messages = cluster.counts.messages;
+  for (NodeId id = 0; id < kNodes; ++id) {
+    cluster.barrier(id);
+    cluster.run(1ms);
+  }
+  cluster.run(1s);
+  EXPECT_EQ(cluster.counts.barriers, kNodes);
+  EXPECT_LT(cluster.counts.messages - messages, 20 * kNodes);
+
+  const NodeId leader = *cluster.leader();
+  for (NodeId i = 0; i < largest_minority(kNodes); ++i) cluster.crash((leader + i) % kNodes);
+  const Time lost = cluster.now();
+  messages = cluster.counts.messages;
+  ASSERT_TRUE(commit("after"));
+  fmt::print("failed over in {:.1f} s with {} messages\n", to_seconds(cluster.now() - lost),
+             cluster.counts.messages - messages);
+  EXPECT_LT(cluster.counts.messages - messages, 50 * kNodes);
+
+  for (NodeId id = 0; id < kNodes; ++id) cluster.restart(id);
+  const Time restarted = cluster.now();
+  messages = cluster.counts.messages;
+  ASSERT_TRUE(cluster.settle());
+  fmt::print("resumed in {:.1f} s with {} messages\n", to_seconds(cluster.now() - restarted),
+             cluster.counts.messages - messages);
+  EXPECT_TRUE(holds(leader, "before") && holds(leader, "after"));
+}
+
+}  // namespace
+}  // namespace tidecp::control
