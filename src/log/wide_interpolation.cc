@@ -22,7 +22,7 @@ namespace tidecp::log {
 namespace {
 
 constexpr uint32_t kOrder = 65535;  // Of the field's multiplicative group.
-constexpr size_t kStripBytes = 4096;
+constexpr size_t kStripBytes = 2048;
 
 // gf-complete needs the regions of one call to be aligned alike.
 struct alignas(32) Block {

@@ -19,12 +19,19 @@ enum class Strategy : uint8_t {
 struct Load {
   double stored = 0;    // Cells.
   double arriving = 0;  // Entries, as a count that decays.
+
+  Load operator+(Load other) const { return {stored + other.stored, arriving + other.arriving}; }
+  Load operator-(Load other) const { return {stored - other.stored, arriving - other.arriving}; }
+  Load& operator+=(Load other) { return *this = *this + other; }
+  Load& operator-=(Load other) { return *this = *this - other; }
 };
 
 struct TileLoad {
   uint64_t stored = 0;
   double arriving = 0;
   std::vector<Position> cuts;  // Where the owner would split it, if it wants to.
+
+  Load load() const { return {static_cast<double>(stored), arriving}; }
 };
 
 using Edits = std::vector<Placement::Edit>;
@@ -46,6 +53,9 @@ Split wants_split(const TileLoad& load, const Limits& limits);
 // split.
 std::vector<Position> choose_cuts(std::vector<Position> sample, size_t pieces);
 
+// Whether neighbours with this load in all should be one tile.
+bool can_join(Load joined, const Limits& limits);
+
 // Makes the cuts that owners asked for, and joins cold neighbours of one owner. No cell moves.
 Edits reshape(const Placement& placement, std::span<const TileLoad> loads, const Limits& limits);
 
@@ -58,9 +68,10 @@ Edits assign_lost(const Placement& placement, std::span<const TileLoad> loads,
 // mark, and differences that chance explains do not count.
 bool is_balanced(std::span<const Load> totals);
 
-// One step towards balance, which also drains owners that are not in `workers`. It ignores cuts. A
-// node sends and receives at most `budget_cells` each, or one tile. Repeat until it returns
-// nothing.
+// One step towards balance, which also drains owners that are not in `workers`, and brings cold
+// slivers together for reshape() to join. A tile with cuts waits to be split, so do not mix the two
+// functions' edits. A node sends and receives at most `budget_cells` each, or one tile. Repeat
+// until it returns nothing.
 Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
                 std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells);
 

@@ -1,0 +1,168 @@
+// Which tiles move. The Ledger decides where to.
+
+#include "partition/planner.h"
+
+#include <algorithm>
+#include <numeric>
+#include <queue>
+
+#include "partition/ledger.h"
+
+namespace tidecp::partition {
+namespace {
+
+// A node this far below the mean is filled, even though no other is above the aim.
+constexpr double kHungry = 1;
+
+// Slivers are gathered once there are this many tiles for each that the limits call for.
+constexpr double kCrowding = 2.5;
+
+// The naive strategy and an unknown load both count tiles.
+constexpr Load kAnyTile{.stored = 1e6};
+
+std::vector<Load> loads_to_plan_by(const Placement& placement, std::span<const TileLoad> loads,
+                                   Strategy strategy) {
+  std::vector<Load> result(placement.size(), kAnyTile);
+  if (loads.empty() || strategy == Strategy::kNaive) return result;
+  check(loads.size() == placement.size(), "each tile has a load");
+  std::ranges::transform(loads, result.begin(), &TileLoad::load);
+  return result;
+}
+
+// Picks the fewest cells whose leaving brings every node within the aim.
+class Shedding {
+ public:
+  Shedding(const Ledger& ledger, std::span<const TileLoad> loads)
+      : ledger_(ledger), kept_(ledger.seats()), distances_(ledger.seats()) {
+    for (size_t seat = 0; seat < ledger.seats(); ++seat) distances_[seat] = ledger.distance(seat);
+    for (size_t tile = 0; tile < loads.size(); ++tile) {
+      const size_t seat = ledger.seat_of(tile);
+      if (seat == Ledger::kNoSeat) {
+        shed_.push_back(tile);
+      } else if (loads[tile].cuts.empty()) {
+        kept_[seat].push_back(tile);
+      } else {
+        // Its pieces can move in the next step, so no other tile should leave on its account.
+        distances_[seat] -= ledger.size(tile);
+      }
+    }
+  }
+
+  std::vector<size_t> take() && { return std::move(shed_); }
+
+  // Hot tiles go first, since that also sheds some cells.
+  void trim_excess() {
+    for (size_t seat = 0; seat < ledger_.seats(); ++seat) {
+      for (const auto load : {&Load::arriving, &Load::stored}) {
+        while (distances_[seat].*load > kAim) {
+          if (!shed_one(seat, load, distances_[seat].*load - kAim)) break;
+        }
+      }
+    }
+  }
+
+  // Takes from the heaviest nodes what the hungry ones lack.
+  void feed_hungry() {
+    double lacking = 0;
+    std::priority_queue<std::pair<double, size_t>> heaviest;
+    for (size_t seat = 0; seat < ledger_.seats(); ++seat) {
+      const double distance = ledger_.distance(seat).stored;
+      if (distance < -kHungry) lacking += -distance - kAim;
+      heaviest.emplace(distances_[seat].stored, seat);
+    }
+    for (const size_t tile : shed_) lacking -= ledger_.size(tile).stored;
+    while (lacking > 0 && !heaviest.empty() && heaviest.top().first > 0) {
+      const auto [distance, seat] = heaviest.top();
+      heaviest.pop();
+      if (!shed_one(seat, &Load::stored, distance)) continue;
+      lacking -= ledger_.size(shed_.back()).stored;
+      heaviest.emplace(distances_[seat].stored, seat);
+    }
+  }
+
+ private:
+  // Sheds the tile that removes the most of `excess` for each cell moved.
+  bool shed_one(size_t seat, double Load::* load, double excess) {
+    constexpr double kOverhead = 0.01;  // Of moving a tile at all. It favours a few large ones.
+    const auto worth = [&](size_t tile) {
+      const Load size = ledger_.size(tile);
+      return std::min(size.*load, excess) / (size.stored + kOverhead);
+    };
+    const auto best = std::ranges::max_element(kept_[seat], {}, worth);
+    if (best == kept_[seat].end() || worth(*best) <= 0) return false;
+    distances_[seat] -= ledger_.size(*best);
+    shed_.push_back(*best);
+    kept_[seat].erase(best);
+    return true;
+  }
+
+  const Ledger& ledger_;
+  std::vector<std::vector<size_t>> kept_;  // By seat.
+  std::vector<Load> distances_;            // By seat, without what was shed.
+  std::vector<size_t> shed_;
+};
+
+// A heavy host that has gone quiet leaves small tiles all over the cluster, and only neighbours
+// with one owner can be joined. No move here upsets the balance.
+void gather_slivers(Ledger& ledger, std::span<const TileLoad> loads, Strategy strategy) {
+  Load total;
+  for (const TileLoad& load : loads) total += load.load();
+  const Limits most = limits(total, ledger.seats(), strategy);
+  if (loads.size() < kCrowding * total.stored / most.stored) return;
+
+  Load run = loads[0].load();
+  for (size_t tile = 1; tile < loads.size(); ++tile) {
+    const size_t from = ledger.seat_of(tile);
+    const size_t to = ledger.seat_of(tile - 1);
+    run += loads[tile].load();
+    if (can_join(run, most) && from != to) {
+      const Load after = ledger.distance(to) + ledger.size(tile);
+      if (std::max(after.stored, after.arriving) <= kAim &&
+          (ledger.distance(from) - ledger.size(tile)).stored >= -kHungry &&
+          ledger.can_afford(tile, to)) {
+        ledger.move(tile, to);
+      }
+    }
+    if (!can_join(run, most) || ledger.seat_of(tile) != to) run = loads[tile].load();
+  }
+}
+
+}  // namespace
+
+Edits assign_lost(const Placement& placement, std::span<const TileLoad> loads,
+                  std::span<const size_t> lost, std::span<const NodeId> workers,
+                  Strategy strategy) {
+  check(!workers.empty(), "there is a worker");
+  // Recovery takes as long as its busiest node, so even an empty one gets little over its share.
+  const Ledger::Budget budget{.tiles_received = lost.size() * 5 / 4 / workers.size() + 1};
+  Ledger ledger(placement, loads_to_plan_by(placement, loads, strategy), lost, workers, budget);
+  ledger.place({lost.begin(), lost.end()}, strategy);
+  return ledger.edits();
+}
+
+bool is_balanced(std::span<const Load> totals) {
+  const Gauge gauge(std::accumulate(totals.begin(), totals.end(), Load()), totals.size());
+  return std::ranges::all_of(totals, [&](Load total) {
+    const Load distance = gauge.distance(total);
+    return std::max(distance.stored, distance.arriving) <= kAlarm && distance.stored >= -kStarved;
+  });
+}
+
+Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
+                std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells) {
+  check(loads.size() == placement.size(), "each tile has a load");
+  Ledger ledger(placement, loads_to_plan_by(placement, loads, strategy), {}, workers,
+                {.cells = static_cast<double>(budget_cells)});
+  Shedding shedding(ledger, loads);
+  if (strategy != Strategy::kNaive) {
+    shedding.trim_excess();
+    shedding.feed_hungry();
+  }
+  ledger.place(std::move(shedding).take(), strategy);
+  if (strategy != Strategy::kNaive && ledger.edits().empty()) {
+    gather_slivers(ledger, loads, strategy);
+  }
+  return ledger.edits();
+}
+
+}  // namespace tidecp::partition
