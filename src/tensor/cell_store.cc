@@ -71,12 +71,7 @@ void CellStore::recut(std::span<const Range> ranges) {
   parallel_if_large(pieces, tiles.size(), [&](size_t i, int /*slot*/) {
     Tile& tile = tiles[i];
     tile.range = ranges[i];
-    for (const Tile& old : overlapping(tiles_, tile.range)) {
-      const Tile part = old.within(tile.range, labels);
-      tile.runs.insert(tile.runs.end(), part.runs.begin(), part.runs.end());
-      tile.arriving += part.arriving;
-      tile.digest += part.digest;
-    }
+    for (const Tile& old : overlapping(tiles_, tile.range)) tile.inherit(old, labels);
   });
   tiles_ = std::move(tiles);
   shed_dead_labels(pieces);

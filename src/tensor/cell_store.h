@@ -54,8 +54,8 @@ class CellStore {
   // A tile's cells with their keys, which any node can adopt.
   Bytes encode(size_t tile) const;
 
-  // Adds the cells of encoded tiles. Throws, with no effect on the cells, kCorrupt for bad bytes,
-  // and kInvalid if a kept cell lies in no tile.
+  // Adds the cells of encoded tiles, and their arriving load. Throws, with no effect on the cells,
+  // kCorrupt for bad bytes, and kInvalid if a kept cell lies in no tile.
   void adopt(std::span<const Part> parts);
 
   // In the order of their ranges.

@@ -97,8 +97,12 @@ Cells CellStore::apply(std::span<const Entries> batches) {
   Runs changes(tiles_.size());
   parallel_if_large(located.pieces.size(), tiles_.size(), [&](size_t i, int /*slot*/) {
     Tile& tile = tiles_[i];
-    tile.arriving = kArrivalDecay * tile.arriving + located.in(i).size();
-    changes[i] = tile.add({modes(), values_, true}, located.in(i), labels);
+    const std::span<Piece> pieces = located.in(i);
+    tile.arriving *= kArrivalDecay;
+    tile.note_arrivals(pieces.size(), [&](uint64_t random) {
+      return position_of(pieces[random % pieces.size()].cell, labels);
+    });
+    changes[i] = tile.add({modes(), values_, true}, pieces, labels);
   });
   return {values_, std::move(labels), std::move(changes)};
 }

@@ -12,6 +12,31 @@ namespace {
 // Decoded parts take more memory than stored ones, so each thread has only a few at a time.
 constexpr size_t kPartsPerThread = 2;
 
+constexpr uint8_t kFormat = 1;
+
+struct Encoded {
+  double arriving = 0;
+  std::vector<Position> recent;
+  Cells cells;  // One run, with every old count zero.
+
+  void write(wire::Writer& writer) const {
+    writer.put(kFormat);
+    writer.put(arriving);
+    writer.put(recent);
+    writer.put(cells);
+  }
+
+  static Encoded read(wire::Reader& reader) {
+    const auto format = reader.get<uint8_t>();
+    if (format != kFormat) throw Error(Code::kCorrupt, "a tile has unknown format {}", format);
+    Encoded tile{reader.get<double>(), reader.get<std::vector<Position>>(), reader.get<Cells>()};
+    if (!(0 <= tile.arriving && tile.arriving < 0x1p64) || tile.cells.runs().size() > 1) {
+      throw Error(Code::kCorrupt, "a tile is malformed");
+    }
+    return tile;
+  }
+};
+
 // The cells of one part that fall in one tile.
 struct Share {
   size_t tile;
@@ -20,7 +45,6 @@ struct Share {
 };
 
 std::vector<Share> divide(const Cells& cells, Range keep, std::span<const Tile> tiles) {
-  if (cells.runs().size() > 1) throw Error(Code::kCorrupt, "an encoded tile has several runs");
   if (cells.empty()) return {};
   const Run& run = *cells.runs().front();
   std::vector<Labels> labels;
@@ -52,7 +76,9 @@ std::vector<Share> divide(const Cells& cells, Range keep, std::span<const Tile> 
 }  // namespace
 
 Bytes CellStore::encode(size_t tile) const {
-  return wire::encode(Cells(values_, labels(), tiles_.at(tile).runs).merged());
+  const Tile& from = tiles_.at(tile);
+  return wire::encode(
+      Encoded{from.arriving, from.recent, Cells(values_, labels(), from.runs).merged()});
 }
 
 void CellStore::adopt(std::span<const Part> parts) {
@@ -60,9 +86,11 @@ void CellStore::adopt(std::span<const Part> parts) {
   const size_t at_once = kPartsPerThread * thread_count();
   for (size_t first = 0; first < parts.size(); first += at_once) {
     const auto group = slice(parts, first, at_once);
+    std::vector<Encoded> decoded(group.size());
     std::vector<std::vector<Share>> divided(group.size());
     parallel_for(group.size(), [&](size_t i, int /*slot*/) {
-      const auto cells = wire::decode<Cells>(group[i].encoded);
+      decoded[i] = wire::decode<Encoded>(group[i].encoded);
+      const Cells cells = std::move(decoded[i].cells);
       if (cells.modes() != modes() || cells.values() != values_) {
         throw Error(Code::kCorrupt, "an encoded tile is of another kind of tensor");
       }
@@ -81,6 +109,9 @@ void CellStore::adopt(std::span<const Part> parts) {
     });
     const std::vector<Labels> labels = this->labels();
     parallel_for(tiles.size(), [&](size_t tile, int /*slot*/) {
+      for (size_t i = 0; i < group.size(); ++i) {
+        tiles[tile].inherit_arrivals(decoded[i].arriving, decoded[i].recent, group[i].keep);
+      }
       for (const Share* share : shares) {
         if (share->tile != tile) continue;
         std::vector<Piece> pieces = translate(*share->cells.runs().front(), share->indexes);

@@ -3,69 +3,80 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <bit>
-#include <tuple>
-
-#include "tensor/buffer.h"
+#include <vector>
 
 namespace tidecp::tensor {
 namespace {
 
-constexpr size_t kWorthVectors = 24;
-
-// Sorts numbers made of each piece's indexes and its place, which keeps the sort stable. Returns
-// false if those need more than 128 bits.
-bool sort_as_numbers(std::span<Piece> pieces) {
-  Tuple used{};
-  for (const Piece& piece : pieces) {
-    for (int mode = 0; mode < kMaxModes; ++mode) used[mode] |= piece.cell[mode];
-  }
-  const int place_bits = std::bit_width(pieces.size());
-  int bits = place_bits;
-  for (Index& width : used) bits += width = std::bit_width(width);
-  if (bits > 128) return false;
-
-  Buffer<hwy::uint128_t> numbers(pieces.size());
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    __uint128_t number = 0;
-    for (int mode = 0; mode < kMaxModes; ++mode) {
-      number = number << (used[mode] % 64) | pieces[i].cell[mode];
+// The leading `bits` of a cell's indexes laid end to end, each as wide as the pieces need.
+class Prefix {
+ public:
+  Prefix(std::span<const Piece> pieces, int bits) {
+    Tuple used{};
+    for (const Piece& piece : pieces) {
+      for (int mode = 0; mode < kMaxModes; ++mode) used[mode] |= piece.cell[mode];
     }
-    number = number << (place_bits % 64) | i;
-    numbers[i] = {.lo = static_cast<uint64_t>(number), .hi = static_cast<uint64_t>(number >> 64)};
+    for (int mode = 0; mode < kMaxModes; ++mode) {
+      const int width = std::bit_width(used[mode]);
+      kept_[mode] = std::min(width, bits);
+      dropped_[mode] = width - kept_[mode];
+      bits -= kept_[mode];
+    }
   }
+
+  bool is_whole() const { return std::ranges::max(dropped_) == 0; }
+
+  uint64_t operator()(const Tuple& cell) const {
+    uint64_t prefix = 0;
+    for (int mode = 0; mode < kMaxModes; ++mode) {
+      prefix = prefix << kept_[mode] | uint64_t{cell[mode]} >> dropped_[mode];
+    }
+    return prefix;
+  }
+
+ private:
+  std::array<int, kMaxModes> kept_{};
+  std::array<int, kMaxModes> dropped_{};
+};
+
+// The pieces' places in stable order. A prefix and a place make one word, which vectors sort fast.
+// Only pieces with the same prefix are then compared in full.
+std::vector<uint64_t> sorted_places(std::span<const Piece> pieces) {
+  const int place_bits = std::bit_width(pieces.size());
+  const Prefix prefix(pieces, 64 - place_bits);
+  std::vector<uint64_t> words(pieces.size());
+  for (size_t i = 0; i < words.size(); ++i) words[i] = prefix(pieces[i].cell) << place_bits | i;
   thread_local const hwy::Sorter sorter;
-  sorter(numbers.data(), numbers.size(), hwy::SortAscending());
+  sorter(words.data(), words.size(), hwy::SortAscending());
 
-  const std::vector<Piece> unsorted(pieces.begin(), pieces.end());
-  const uint64_t place_mask = (uint64_t{1} << place_bits) - 1;
-  for (size_t i = 0; i < pieces.size(); ++i) pieces[i] = unsorted[numbers[i].lo & place_mask];
-  return true;
-}
-
-void sort_by_comparing(std::span<Piece> pieces) {
-  std::vector<std::pair<Piece, size_t>> placed(pieces.size());
-  for (size_t i = 0; i < pieces.size(); ++i) placed[i] = {pieces[i], i};
-  std::ranges::sort(placed, {},
-                    [](const auto& item) { return std::tie(item.first.cell, item.second); });
-  for (size_t i = 0; i < pieces.size(); ++i) pieces[i] = placed[i].first;
+  const bool is_settled = prefix.is_whole();
+  for (auto first = words.begin(), last = first; first != words.end(); first = last) {
+    const uint64_t shared = *first >> place_bits << place_bits;
+    while (last != words.end() && (*last ^ shared) >> place_bits == 0) *last++ ^= shared;
+    if (is_settled || last - first == 1) continue;
+    std::sort(first, last, [&](uint64_t a, uint64_t b) {
+      return a < b ? !precedes(pieces[b].cell, pieces[a].cell)
+                   : precedes(pieces[a].cell, pieces[b].cell);
+    });
+  }
+  return words;
 }
 
 }  // namespace
 
 std::span<Piece> sort_and_join(std::span<Piece> pieces) {
   if (pieces.size() < 2) return pieces;
-  if (pieces.size() < kWorthVectors || !sort_as_numbers(pieces)) {
-    sort_by_comparing(pieces);
-  }
-  size_t last = 0;
-  for (const Piece& piece : pieces.subspan(1)) {
-    if (piece.cell == pieces[last].cell) {
-      pieces[last].extend(piece);
+  const std::vector<Piece> unsorted(pieces.begin(), pieces.end());
+  size_t size = 0;
+  for (const uint64_t place : sorted_places(unsorted)) {
+    const Piece& piece = unsorted[place];
+    if (size > 0 && piece.cell == pieces[size - 1].cell) {
+      pieces[size - 1].extend(piece);
     } else {
-      pieces[++last] = piece;
+      pieces[size++] = piece;
     }
   }
-  return pieces.first(last + 1);
+  return pieces.first(size);
 }
 
 }  // namespace tidecp::tensor

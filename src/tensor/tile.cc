@@ -10,35 +10,23 @@ namespace tidecp::tensor {
 namespace {
 
 constexpr size_t kSampledCells = 8192;
+constexpr size_t kSampledArrivals = 256;
 
 // A cut moves by at most this share of a piece to keep a slice whole.
 constexpr double kCutTolerance = 0.1;
 
-// The newest runs that together hold the recent arrivals.
-std::span<const RunPointer> recent_runs(const Tile& tile) {
-  size_t first = tile.runs.size();
-  for (size_t pieces = 0; first > 0 && (pieces == 0 || pieces < tile.arriving / 2);) {
-    pieces += tile.runs[--first]->size();
-  }
-  return std::span(tile.runs).subspan(first);
-}
-
-// Ascending. A cell is stored once, so for that load only its first piece counts.
-std::vector<Position> sample_positions(const Tile& tile, Load load,
-                                       std::span<const Labels> labels) {
-  const auto runs = load == Load::kStored ? std::span(tile.runs) : recent_runs(tile);
+// A cell is stored once, so only its first piece counts.
+std::vector<Position> sample_stored(const Runs& runs, std::span<const Labels> labels) {
   const size_t step = count_pieces(runs) / kSampledCells + 1;
   std::vector<Position> positions;
   size_t i = 0;
   for (const RunPointer& run : runs) {
     for (; i < run->size(); i += step) {
       const Piece piece = run->at(i);
-      if (load == Load::kStored && piece.before != 0) continue;
-      positions.push_back(position_of(piece.cell, labels));
+      if (piece.before == 0) positions.push_back(position_of(piece.cell, labels));
     }
     i -= run->size();
   }
-  std::ranges::sort(positions);
   return positions;
 }
 
@@ -128,24 +116,53 @@ size_t Tile::runs_to_merge() const {
   return chosen;
 }
 
-Tile Tile::within(Range part, std::span<const Labels> labels) const {
-  if (part.first <= range.first && range.last <= part.last) return *this;
-  Tile kept{{std::max(range.first, part.first), std::min(range.last, part.last)}};
-  RangeTest is_inside(part, labels);
-  for (const RunPointer& run : runs) {
-    kept.runs.push_back(
-        rewrite(*run, run->kind(), [&](const Piece& piece) { return is_inside(piece.cell); }));
+void Tile::note_arrivals(double entries, absl::FunctionRef<Position(uint64_t)> draw) {
+  if (entries <= 0) return;
+  arriving += entries;
+  uint64_t state = digest + std::bit_cast<uint64_t>(arriving);
+  const auto random = [&] { return mix(++state); };
+  const double rounding = static_cast<double>(random() >> 11) * 0x1p-53;
+  const size_t replaced =
+      recent.empty()
+          ? kSampledArrivals
+          : std::min<size_t>(kSampledArrivals, kSampledArrivals * (entries / arriving) + rounding);
+  recent.resize(kSampledArrivals);
+  for (size_t i = 0; i < replaced; ++i) {
+    std::swap(recent[i], recent[i + random() % (kSampledArrivals - i)]);
+    recent[i] = draw(random());
   }
-  std::erase(kept.runs, nullptr);
-  for (const RunPointer& run : kept.runs) kept.digest += digest_of(*run, labels);
-  const std::vector<Position> recent = sample_positions(*this, Load::kArriving, labels);
-  const auto inside = std::ranges::count_if(recent, [&](Position at) { return part.contains(at); });
-  if (inside > 0) kept.arriving = arriving * inside / recent.size();
-  return kept;
+}
+
+void Tile::inherit_arrivals(double entries, std::span<const Position> sample, Range part) {
+  std::vector<Position> inside;
+  std::ranges::copy_if(sample, std::back_inserter(inside),
+                       [&](Position at) { return range.contains(at) && part.contains(at); });
+  if (inside.empty()) return;
+  size_t drawn = 0;
+  note_arrivals(entries * (static_cast<double>(inside.size()) / sample.size()),
+                [&](uint64_t /*random*/) { return inside[drawn++ % inside.size()]; });
+}
+
+void Tile::inherit(const Tile& other, std::span<const Labels> labels) {
+  inherit_arrivals(other.arriving, other.recent, range);
+  if (range.first <= other.range.first && other.range.last <= range.last) {
+    runs.insert(runs.end(), other.runs.begin(), other.runs.end());
+    digest += other.digest;
+    return;
+  }
+  RangeTest is_inside(range, labels);
+  for (const RunPointer& run : other.runs) {
+    const RunPointer kept =
+        rewrite(*run, run->kind(), [&](const Piece& piece) { return is_inside(piece.cell); });
+    if (!kept) continue;
+    runs.push_back(kept);
+    digest += digest_of(*kept, labels);
+  }
 }
 
 std::vector<Position> Tile::cuts(size_t pieces, Load load, std::span<const Labels> labels) const {
-  const std::vector<Position> sample = sample_positions(*this, load, labels);
+  std::vector<Position> sample = load == Load::kStored ? sample_stored(runs, labels) : recent;
+  std::ranges::sort(sample);
   std::vector<Position> found;
   for (size_t k = 1; k < pieces && !sample.empty(); ++k) {
     const double tolerance = kCutTolerance * sample.size() / pieces;

@@ -16,7 +16,8 @@ struct Tile {
   Range range;
   Runs runs;            // Oldest first.
   double arriving = 0;  // Entries applied, each weighing less with every later CellStore::apply.
-  uint64_t digest = 0;  // The sum of cell_digest() over the cells.
+  std::vector<Position> recent;  // A sample of their positions, drawn by that weight.
+  uint64_t digest = 0;           // The sum of cell_digest() over the cells.
 
   int64_t nonzeros() const;
   size_t bytes() const;
@@ -25,11 +26,18 @@ struct Tile {
   // Returns the new run, or null if nothing changed.
   RunPointer add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels);
 
+  // Adds to `arriving`. draw(n) gives the position of one of the entries, for a random number n.
+  void note_arrivals(double entries, absl::FunctionRef<Position(uint64_t)> draw);
+
+  // Adds those of another tile's arrivals that fell both in this tile and in `part`.
+  void inherit_arrivals(double entries, std::span<const Position> sample, Range part);
+
   // How many of the newest runs should become one: none, or at least two.
   size_t runs_to_merge() const;
 
-  // The cells that lie in `part`, with their share of `arriving`.
-  Tile within(Range part, std::span<const Labels> labels) const;
+  // Takes on the cells and arrivals of `other` that lie in this range. It has none of those cells
+  // yet.
+  void inherit(const Tile& other, std::span<const Labels> labels);
 
   // See CellStore::cuts.
   std::vector<Position> cuts(size_t pieces, Load load, std::span<const Labels> labels) const;

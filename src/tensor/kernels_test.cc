@@ -1,0 +1,190 @@
+#include "tensor/kernels.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <atomic>
+
+#include "tensor/cell_store.h"
+#include "tensor/test_data.h"
+
+namespace tidecp::tensor {
+namespace {
+
+// A third of the rows are zero, and a third have one nonzero.
+Matrix random_matrix(std::mt19937_64& random, size_t rows, size_t cols) {
+  Matrix matrix(rows, cols);
+  for (size_t i = 0; i < rows; ++i) {
+    const size_t kind = random() % 3;
+    for (size_t filled = 0; filled < (kind < 2 ? kind : cols); ++filled) {
+      matrix(i, random() % cols) = static_cast<float>(random() % 2001) / 1000 - 1;
+    }
+  }
+  return matrix;
+}
+
+Eigen::MatrixXd widened(const Matrix& matrix) {
+  return Eigen::MatrixXd::NullaryExpr(matrix.rows(), matrix.cols(),
+                                      [&](auto i, auto j) { return matrix(i, j); });
+}
+
+void expect_close(const Eigen::MatrixXd& actual, const Eigen::MatrixXd& expected,
+                  double tolerance) {
+  ASSERT_EQ(actual.rows(), expected.rows());
+  ASSERT_EQ(actual.cols(), expected.cols());
+  EXPECT_LE((actual - expected).norm(), tolerance * (expected.norm() + 1));
+}
+
+// A tensor in several runs, the same as a plain list, and factors with some spare rows.
+struct Problem {
+  Problem(int modes, size_t entries, size_t rank) {
+    std::mt19937_64 random(entries + rank);
+    CellStore store(modes, Values::kLog1p);
+    Counts counts;
+    for (int batch = 0; batch < 3; ++batch) {
+      Entries added = random_entries(random, modes, entries / 3, entries);
+      if (batch == 2) added.counts[0] = 0.5;
+      add_counts(counts, added);
+      store.apply(added);
+    }
+    cells = store.cells();
+    std::vector<std::map<Key, Index>> indexes(modes);
+    for (int mode = 0; mode < modes; ++mode) {
+      for (Index index = 0; const Key key : cells.labels(mode)) indexes[mode][key] = index++;
+      factors.push_back(random_matrix(random, indexes[mode].size() + 2, rank));
+    }
+    for (const auto& [keys, count] : counts) {
+      Tuple cell{};
+      for (int mode = 0; mode < modes; ++mode) cell[mode] = indexes[mode][keys[mode]];
+      list.emplace_back(cell, std::log1p(count));
+    }
+  }
+
+  double product(const Tuple& cell, size_t r, int without = -1) const {
+    double result = 1;
+    for (int mode = 0; mode < cells.modes(); ++mode)
+      result *= mode == without ? 1 : factors[mode](cell[mode], r);
+    return result;
+  }
+
+  Eigen::MatrixXd naive_mttkrp(int mode) const {
+    Eigen::MatrixXd sums = Eigen::MatrixXd::Zero(factors[mode].rows(), factors[mode].cols());
+    for (const auto& [cell, value] : list) {
+      for (Eigen::Index r = 0; r < sums.cols(); ++r)
+        sums(cell[mode], r) += value * product(cell, r, mode);
+    }
+    return sums;
+  }
+
+  Cells cells;
+  std::vector<std::pair<Tuple, double>> list;
+  std::vector<Matrix> factors;
+};
+
+// Runs a test once for each instruction set that this processor has.
+class Kernels : public testing::TestWithParam<int64_t> {
+ protected:
+  Kernels() { hwy::SetSupportedTargetsForTest(GetParam()); }
+  ~Kernels() override { hwy::SetSupportedTargetsForTest(0); }
+};
+
+INSTANTIATE_TEST_SUITE_P(All, Kernels, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                         [](const auto& info) { return hwy::TargetName(info.param); });
+
+TEST_P(Kernels, MttkrpMatchesTheNaiveSum) {
+  const std::vector<std::pair<size_t, size_t>> shapes{
+      {3, 1}, {600, 7}, {600, 16}, {600, 32}, {600, 33}, {600, 129}, {600, 256}, {45'000, 19}};
+  for (int modes = kMinModes; modes <= kMaxModes; ++modes) {
+    for (const auto& [entries, rank] : shapes) {
+      const Problem problem(modes, entries, rank);
+      for (int mode = 0; mode < modes; ++mode) {
+        SCOPED_TRACE(fmt::format("mode {} of {}, {} entries, rank {}", mode, modes, entries, rank));
+        Matrix out;
+        mttkrp(problem.cells, problem.factors, mode, out);
+        expect_close(widened(out), problem.naive_mttkrp(mode), 1e-5);
+
+        std::vector<Matrix> factors = problem.factors;
+        mttkrp(problem.cells, factors, mode, factors[mode]);
+        EXPECT_TRUE(factors[mode] == out);
+      }
+    }
+  }
+}
+
+TEST_P(Kernels, PredictionsMatchTheNaiveSum) {
+  for (const int modes : {3, 4, 5}) {
+    const size_t rank = 20 * modes - 53;
+    const Problem problem(modes, 6000, rank);
+    std::atomic<size_t> seen = 0;
+    predict(problem.cells, problem.factors, [&](const Block& block, auto predicted, int /*slot*/) {
+      for (size_t i = 0; i < predicted.size(); ++i, ++seen) {
+        Tuple cell{};
+        for (int mode = 0; mode < modes; ++mode) cell[mode] = block.index[mode][i];
+        double expected = 0;
+        for (size_t r = 0; r < rank; ++r) expected += problem.product(cell, r);
+        EXPECT_NEAR(predicted[i], expected, 1e-5);
+      }
+    });
+    EXPECT_EQ(seen, problem.cells.pieces());
+    const Eigen::MatrixXd terms = problem.naive_mttkrp(0).cwiseProduct(widened(problem.factors[0]));
+    expect_close(inner_products(problem.cells, problem.factors), terms.colwise().sum().transpose(),
+                 1e-5);
+  }
+}
+
+TEST_P(Kernels, DenseProductsMatchEigen) {
+  std::mt19937_64 random(1);
+  for (const auto [rows, left, right] :
+       {std::array{0, 3, 3}, {1, 1, 1}, {37, 17, 5}, {4100, 32, 32}, {70, 100, 256}}) {
+    Matrix a = random_matrix(random, rows, left);
+    Matrix b = random_matrix(random, rows, right);
+    const Eigen::MatrixXd wide_a = widened(a);
+    const Eigen::MatrixXd wide_b = widened(b);
+    expect_close(cross(a, b), wide_a.transpose() * wide_b, 1e-13);
+    expect_close(gram(a), wide_a.transpose() * wide_a, 1e-13);
+
+    const Eigen::MatrixXd small = widened(random_matrix(random, left, right));
+    multiply_add(a, small, b);
+    expect_close(widened(b), wide_b + wide_a * small, 1e-6);
+    multiply(a, small, a);
+    expect_close(widened(a), wide_a * small, 1e-6);
+    EXPECT_TRUE(wire::decode<Matrix>(wire::encode(a)) == a);
+  }
+}
+
+TEST_P(Kernels, PackedNumbersOfEveryWidthComeBack) {
+  std::mt19937_64 random(1);
+  for (int width = 0; width <= 32; ++width) {
+    std::vector<uint32_t> numbers(300);
+    for (uint32_t& number : numbers) number = ~(random() & ((uint64_t{1} << width) - 1));
+    wire::Writer writer;
+    write_numbers(writer, numbers);
+    const Bytes bytes = writer.take();
+    wire::Reader reader(bytes);
+    std::vector<uint32_t> read(numbers.size());
+    read_numbers(reader, read);
+    EXPECT_EQ(read, numbers);
+  }
+}
+
+// Summed in floats, this row would be 1% out.
+TEST(Mttkrp, StaysAccurateOnARowWithMillionsOfTerms) {
+  constexpr uint64_t kSide = 1800;
+  CellStore store(3, Values::kLog1p);
+  for (uint64_t i = 0; i < kSide; ++i) {
+    Entries entries;
+    for (uint64_t j = 0; j < kSide; ++j) entries.append({{0, i}, {0, j}, {0, 0}}, 1);
+    store.apply(entries);
+    store.compact(10 * kSide);
+  }
+  std::vector<Matrix> factors(3, Matrix(kSide, 1));
+  for (Matrix& factor : factors) {
+    for (size_t i = 0; i < kSide; ++i) factor(i, 0) = 1;
+  }
+  Matrix out;
+  mttkrp(store.cells(), factors, 2, out);
+  EXPECT_NEAR(out(0, 0) / (kSide * kSide * std::log(2)), 1, 5e-5);
+}
+
+}  // namespace
+}  // namespace tidecp::tensor
