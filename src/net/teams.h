@@ -12,7 +12,7 @@ struct TeamOptions {
   // A member that is waited for, and answers no ping for this long, is suspected.
   Duration silence = 3s;
   // Teams of this size or more exchange small parts in two hops on a grid.
-  size_t grid_members = 64;
+  size_t grid_members = 16;
   // A bound on what is kept for teams that this node has not joined yet.
   size_t early_bytes = size_t{1} << 30;
 };

@@ -45,6 +45,11 @@ std::string to_address(const tcp::endpoint& endpoint) {
                      endpoint.port());
 }
 
+std::string cause_of(const std::exception& error) {
+  const auto* system = dynamic_cast<const boost::system::system_error*>(&error);
+  return system != nullptr ? system->code().message() : error.what();
+}
+
 void Connection::close() {
   boost::system::error_code ignored;
   std::ignore = socket_.close(ignored);

@@ -56,6 +56,9 @@ struct HostPort {
 
 std::string to_address(const tcp::endpoint& endpoint);
 
+// For the log: what() without Boost's source location.
+std::string cause_of(const std::exception& error);
+
 // A frame is its size in four little-endian bytes, and then the message.
 using FrameHeader = std::array<char, 4>;
 static_assert(std::endian::native == std::endian::little);

@@ -37,6 +37,7 @@ void Link::send(Bytes message) {
   enqueue({header.data(), header.size()});
   if (message.size() < kSegmentBytes) {
     enqueue(message);
+    if (!pumping_ && write_at_once()) return;
   } else {
     queued_bytes_ += message.size();
     queue_.push_back(std::move(message));
@@ -67,9 +68,23 @@ void Link::enqueue(BytesView bytes) {
   queued_bytes_ += bytes.size();
 }
 
+// The queue holds one small frame. Returns true if it all left. This saves waking the lane's thread
+// but makes a system call under the node's lock, which pays only in a round's dependent hops.
+bool Link::write_at_once() {
+  if (lane_ != Lane::kRound || plain_socket_ < 0) return false;
+  Bytes& frame = queue_.front();
+  const ssize_t sent =
+      ::send(plain_socket_, frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent <= 0) return false;
+  queued_bytes_ -= sent;
+  if (frame.erase(0, sent).empty()) queue_.pop_front();
+  return queue_.empty();
+}
+
 bool Link::stop_if_idle() {
   const std::lock_guard lock(mutex_);
   pumping_ = !queue_.empty();
+  plain_socket_ = connection_ && !identity_.tls ? connection_->socket().native_handle() : -1;
   return !pumping_;
 }
 
@@ -110,10 +125,11 @@ awaitable<void> Link::dial() {
     co_await connect(*connection);
     co_await greet(*connection);
   } catch (const std::exception& error) {
+    const std::string cause = cause_of(error);
     // A peer that is merely down is no news. One that is there and will not talk is.
     const auto level = connection->socket().is_open() ? spdlog::level::warn : spdlog::level::debug;
-    if (std::exchange(last_failure_, error.what()) != error.what()) {
-      spdlog::log(level, "cannot reach node {}: {}", peer_, error.what());
+    if (std::exchange(last_failure_, cause) != cause) {
+      spdlog::log(level, "cannot reach node {}: {}", peer_, cause);
     }
     disconnect();
     co_return;
@@ -167,7 +183,7 @@ awaitable<void> Link::watch(std::shared_ptr<Connection> connection) {
   try {
     co_await connection->read_greeting();
   } catch (const std::exception& error) {
-    spdlog::debug("lost the connection to node {}: {}", peer_, error.what());
+    spdlog::debug("lost the connection to node {}: {}", peer_, cause_of(error));
   }
   if (connection == connection_) disconnect();
 }
@@ -176,6 +192,7 @@ awaitable<void> Link::watch(std::shared_ptr<Connection> connection) {
 void Link::disconnect() {
   const std::lock_guard lock(mutex_);
   for (const Bytes& segment : std::exchange(queue_, {})) queued_bytes_ -= segment.size();
+  plain_socket_ = -1;
   if (connection_) std::exchange(connection_, nullptr)->close();
 }
 

@@ -26,6 +26,7 @@ class Link {
 
  private:
   void enqueue(BytesView bytes);
+  bool write_at_once();
   bool stop_if_idle();
   std::vector<Bytes> take_batch();
 
@@ -47,6 +48,7 @@ class Link {
   std::deque<Bytes> queue_;  // Small frames share a segment. A large message is its own.
   std::atomic<size_t> queued_bytes_ = 0;
   bool pumping_ = false;
+  int plain_socket_ = -1;  // The connection's, if it is up and has no TLS.
 
   std::shared_ptr<Connection> connection_;
   asio::steady_timer pause_;

@@ -97,7 +97,7 @@ awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lan
   try {
     peer = co_await greet(*connection);
   } catch (const std::exception& error) {
-    complain(error.what());
+    complain(cause_of(error));
     co_return;
   }
   if (const auto older = std::exchange(newest_[size_t(lane)][peer], connection).lock()) {

@@ -1,0 +1,79 @@
+#include "net/rpc.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world.h"
+
+namespace tidecp::net {
+namespace {
+
+struct Halve {
+  static constexpr MessageKind kKind = 15;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = uint32_t;
+  uint32_t number;
+  Duration delay;
+};
+
+class RpcTest : public testing::Test {
+ protected:
+  RpcTest() {
+    for (NodeId id = 0; id < 2; ++id) {
+      world_.machine(id).start([this, id](Env& env) {
+        auto rpc = std::make_shared<Rpc>(env, id);
+        rpc->serve<Halve>([&env](NodeId, const Halve& request) {
+          env.sleep(request.delay);
+          if (request.number % 2 != 0) throw Error(Code::kInvalid, "odd");
+          return request.number / 2;
+        });
+        if (id == 0) caller_ = rpc.get();
+        return rpc;
+      });
+    }
+    world_.run_for(1ms);
+  }
+
+  using Result = std::variant<uint32_t, Code>;
+
+  Result call(const Halve& request) {
+    Result result;
+    try {
+      world_.call(0, [&] { result = caller_->call(1, request, 1s); });
+    } catch (const Error& error) {
+      result = error.code();
+    }
+    return result;
+  }
+
+  Rpc* caller_ = nullptr;
+  sim::World world_{1};
+};
+
+TEST_F(RpcTest, ACallGivesItsOwnReplyOrErrorOrTimesOut) {
+  EXPECT_EQ(call({3}), Result(Code::kInvalid));
+  EXPECT_EQ(call({8, 1100ms}), Result(Code::kUnavailable));
+  EXPECT_EQ(call({6, 500ms}), Result(3U));
+}
+
+TEST_F(RpcTest, AFloodOfRequestsIsRefusedAndThenServiceResumes) {
+  size_t refused = 0;
+  world_.call(0, [&] {
+    Calls<Halve> calls(*caller_);
+    for (int i = 0; i < 5000; ++i) calls.add(1, {2, 1s});
+    while (const auto answer = calls.next(kNever)) {
+      refused += answer->error && answer->error->code() == Code::kBusy;
+    }
+  });
+  EXPECT_EQ(refused, 5000 - 2 * kMaxNodes);
+  EXPECT_EQ(call({6}), Result(3U));
+}
+
+TEST_F(RpcTest, BytesThatDoNotDecodeAreDropped) {
+  for (const Bytes message : {"", "\xff", "\x01", "\x0f", "\x0f\x01\xff", "\x7f"}) {
+    world_.machine(0).network().send(1, Lane::kControl, message);
+  }
+  EXPECT_EQ(call({6}), Result(3U));
+}
+
+}  // namespace
+}  // namespace tidecp::net
