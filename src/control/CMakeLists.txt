@@ -1,1 +1,1 @@
-tidecp_folder(control USES net TEST_USES $<TARGET_NAME_IF_EXISTS:sim>)
+tidecp_folder(control USES net TEST_USES sim os)

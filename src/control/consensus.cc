@@ -33,7 +33,8 @@ Index await_commit(Driver& driver, EntryId id, Time deadline) {
   driver.wake();
   // A follower learns the outcome from whoever leads next. A deposed leader may be cut off.
   driver.changed().wait_until(deadline, [&] {
-    const bool superseded = raft.log().id_at(raft.commit()).term > id.term;
+    const bool superseded =
+        raft.commit() < id.index && raft.log().id_at(raft.commit()).term > id.term;
     return driver.applied() >= id.index || superseded || (led && driver.serving() == nullptr);
   });
   if (driver.applied() >= id.index && (raft.term() == id.term || raft.log().holds(id))) {
