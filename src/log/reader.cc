@@ -71,9 +71,13 @@ class Fetch {
  private:
   // This node comes first and laggards last. Low ids are systematic, and need no decoding.
   std::vector<NodeId> by_preference(const NodeSet& holders) const {
-    std::vector<NodeId> nodes = holders.list();
-    std::ranges::stable_partition(nodes, [&](NodeId node) { return node == rpc_.self(); });
-    std::ranges::stable_partition(nodes, [&](NodeId node) { return !laggards_.contains(node); });
+    std::vector<NodeId> nodes;
+    std::vector<NodeId> late;
+    for (const NodeId node : holders.list()) {
+      std::vector<NodeId>& group = laggards_.contains(node) ? late : nodes;
+      group.insert(node == rpc_.self() ? group.begin() : group.end(), node);
+    }
+    nodes.insert(nodes.end(), late.begin(), late.end());
     return nodes;
   }
 

@@ -173,11 +173,11 @@ void Shelf::delete_unused_volumes() {
     for (;;) {
       const auto unused = std::ranges::find_if(volumes_, is_unused);
       if (unused == volumes_.end()) return;
-      const std::shared_ptr<Volume> volume = *unused;
+      Volume* const volume = unused->get();
       volume->file.reset();
       env_.disk().remove(volume->name);
       used_bytes_ -= volume->bytes;
-      std::erase(volumes_, volume);
+      std::erase_if(volumes_, [&](const auto& each) { return each.get() == volume; });
     }
   } catch (const Error& error) {
     spdlog::warn("cannot delete a log file: {}", error.what());

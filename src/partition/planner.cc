@@ -15,7 +15,8 @@ namespace {
 constexpr double kHungry = 1;
 
 // Slivers are gathered once there are this many tiles for each that the limits call for.
-constexpr double kCrowding = 2.5;
+constexpr double kCrowding = 3;
+constexpr double kSliverFill = 1.0 / 8;
 
 // The naive strategy and an unknown load both count tiles.
 constexpr Load kAnyTile{.stored = 1e6};
@@ -115,7 +116,7 @@ void gather_slivers(Ledger& ledger, std::span<const TileLoad> loads, Strategy st
     const size_t from = ledger.seat_of(tile);
     const size_t to = ledger.seat_of(tile - 1);
     run += loads[tile].load();
-    if (can_join(run, most) && from != to) {
+    if (can_join(run, most) && from != to && loads[tile].stored <= kSliverFill * most.stored) {
       const Load after = ledger.distance(to) + ledger.size(tile);
       if (std::max(after.stored, after.arriving) <= kAim &&
           (ledger.distance(from) - ledger.size(tile)).stored >= -kHungry &&

@@ -19,8 +19,8 @@ TEST(Tiling, LargeAndHotTilesSplitButTinyTensorsAndNaiveOnesDoNot) {
 }
 
 TEST(Tiling, OnlyHeavySlicesAreCutInside) {
-  std::vector<Position> sample;
-  for (uint64_t i = 0; i < 100; ++i) sample.push_back(slice(i / 4) + 7 + i);
+  std::vector<Position> sample(100);
+  for (uint64_t i = 0; i < 100; ++i) sample[i] = slice(i / 4) + 7 + i;
   EXPECT_EQ(choose_cuts(sample, 2), std::vector{slice(12)});
   for (uint64_t i = 0; i < 200; ++i) sample.push_back(slice(50) + 1 + i);
   EXPECT_EQ(choose_cuts(sample, 3), std::vector({slice(50) + 1, slice(50) + 101}));
