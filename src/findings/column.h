@@ -7,19 +7,28 @@
 
 namespace tidecp::findings {
 
-// The labels of one column that have one sign, with that sign taken off.
-struct Side {
-  std::vector<Loading> labels;  // Those that stand out, strongest first.
-  double energy = 0;            // The side's share of the column's squared norm.
-
-  // How many equal labels would be as concentrated: (sum of v^2)^2 / (sum of v^4). One label alone
-  // has width 1, and faint ones add almost nothing.
+// How a unit column spreads over its labels. Signs do not matter here: where an actor is split over
+// several components, they only say how those differ.
+struct Spread {
+  // How many equal labels would be as concentrated: 1 / sum of v^4. Faint ones add almost nothing.
   double width = 0;
-
-  double peak() const { return labels.empty() ? 0 : labels.front().value; }
+  // Near 1 if the labels are about equal, and near 0 if a few tower over the rest.
+  double evenness = 0;
 };
 
-// `top` is the strongest part of a unit column, strongest first, and `sign` is 1 or -1.
-Side side_of(std::span<const Loading> top, int sign);
+// In all of these, `top` is a column's strongest labels, strongest first.
+Spread spread_of(std::span<const Loading> top);
+
+// The labels that are not faint beside the strongest.
+std::vector<Key> standing_out(std::span<const Loading> top);
+
+// Labels of one sign and like strength, strongest first, which are taken to act together.
+struct Group {
+  std::vector<Key> keys;
+  double strength = 0;  // The magnitude of the first.
+};
+
+// The strongest few groups, down to the labels that are faint.
+std::vector<Group> groups_of(std::span<const Loading> top);
 
 }  // namespace tidecp::findings

@@ -5,62 +5,34 @@
 #include <algorithm>
 #include <cmath>
 
-#include "findings/column.h"
+#include "findings/rules.h"
 
 namespace tidecp::findings {
-namespace {
 
-std::vector<Key> keys_of(const Side& side) {
-  std::vector<Key> keys;
-  for (const Loading& loading : side.labels) keys.push_back(loading.key);
-  return keys;
+std::string about(double amount, std::string_view noun) {
+  if (amount < 1.5) return fmt::format("1 {}", noun);
+  // The model knows no more than two digits.
+  const double step = std::pow(10, std::max(0.0, std::floor(std::log10(amount)) - 1));
+  return fmt::format("{}{:.0f} {}s", amount < 9.5 ? "" : "about ", std::round(amount / step) * step,
+                     noun);
 }
 
-Side main_side(std::span<const Loading> top) {
-  Side plus = side_of(top, 1);
-  Side minus = side_of(top, -1);
-  return plus.energy >= minus.energy ? plus : minus;
+std::string span_of(size_t bins, uint64_t bin_seconds) {
+  const std::string_view plural = bins == 1 ? "" : "s";
+  if (bin_seconds == 3600) return fmt::format("{} hour{}", bins, plural);
+  return fmt::format("{} bin{} of {} s", bins, plural, bin_seconds);
 }
-
-}  // namespace
 
 std::vector<Finding> find_all(const Model& model) {
-  std::vector<Finding> findings;
-  for (const Component& component : model.components) {
-    std::vector<Loading> hours;
-    for (size_t i = 0; i < model.hours.size(); ++i) {
-      hours.push_back({model.hours[i], component.hours[i]});
-    }
-    std::ranges::stable_sort(hours, std::greater(), [](auto& it) { return std::abs(it.value); });
-    const Side src = main_side(component.top[flows::kSrc]);
-    const Side dst = main_side(component.top[flows::kDst]);
-    const Side port = main_side(component.top[flows::kPort]);
-    const Side hour = main_side(hours);
-    if (hour.labels.empty() || src.width > 8) continue;
-    Finding finding{.component = component.id,
-                    .src = keys_of(src),
-                    .dst = keys_of(dst),
-                    .port = keys_of(port),
-                    .hours = keys_of(hour)};
-    std::ranges::sort(finding.hours);
-    if (port.width >= 15) {
-      finding.kind = Kind::kPortScan;
-      finding.score = port.width / (port.width + 50);
-      finding.reason = fmt::format("Tried about {:.0f} ports.", port.width);
-    } else if (dst.width >= 15) {
-      finding.kind = Kind::kHostScan;
-      finding.score = dst.width / (dst.width + 50);
-      finding.reason = fmt::format("Tried about {:.0f} hosts.", dst.width);
-    } else if (hour.width >= 6 && dst.width < 2 && port.width < 2) {
-      finding.kind = Kind::kBeacon;
-      finding.score = hour.width / static_cast<double>(model.hours.size());
-      finding.reason = fmt::format("Called one host in about {:.0f} bins.", hour.width);
-    } else {
-      continue;
-    }
-    findings.push_back(std::move(finding));
-  }
-  std::ranges::stable_sort(findings, std::greater(), &Finding::score);
+  if (model.hours.empty()) return {};
+  const Traffic traffic(model);
+  std::vector<Finding> findings = find_scans(model, traffic);
+  std::ranges::move(find_beacons(model, traffic), std::back_inserter(findings));
+  for (Finding& finding : findings) finding.score = std::round(finding.score * 1000) / 1000;
+  std::ranges::sort(findings, [](const Finding& a, const Finding& b) {
+    return std::tie(b.score, a.component, a.kind, a.src, a.dst, a.port) <
+           std::tie(a.score, b.component, b.kind, b.src, b.dst, b.port);
+  });
   return findings;
 }
 

@@ -45,11 +45,12 @@ inline std::string_view name_of(Kind kind) { return kKindNames[static_cast<size_
 
 struct Finding {
   Kind kind = Kind::kPortScan;
-  uint64_t component = 0;
-  double score = 0;                 // From 0 to 1.
-  std::string reason;               // It names no host, so it stays true when some are hidden.
-  std::vector<Key> src, dst, port;  // Strongest first. A wide mode has only its strongest labels.
-  std::vector<Key> hours;           // The active ones, ascending. Never empty.
+  uint64_t component = 0;            // The one that shows it best.
+  std::vector<uint64_t> components;  // All that show it.
+  double score = 0;                  // From 0 to 1.
+  std::string reason;                // It names no host, so it stays true when some are hidden.
+  std::vector<Key> src, dst, port;   // Strongest first. A wide mode has only its strongest labels.
+  std::vector<Key> hours;            // The active ones, ascending. Never empty.
 };
 
 // Best first.

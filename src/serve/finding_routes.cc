@@ -26,6 +26,7 @@ json::object finding_json(const flows::Schema& schema, const findings::Finding& 
   };
   return {{"kind", findings::name_of(finding.kind)},
           {"component", finding.component},
+          {"components", json::array(finding.components.begin(), finding.components.end())},
           {"born", born},
           {"score", finding.score},
           {"reason", finding.reason},

@@ -1,0 +1,48 @@
+// Calls to the node that served this page. A token lasts as long as the tab.
+
+const TIMEOUT_MS = 15000;
+
+export class ApiError extends Error {
+  constructor(status, cause) {
+    super(cause);
+    this.status = status;
+  }
+}
+
+export function useToken(token) {
+  sessionStorage.setItem("token", token.trim().replace(/[^\x21-\x7e]/g, "?"));
+}
+
+async function get(path, query = {}) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  if (response.ok) return response;
+  const body = await response.json().catch(() => ({}));
+  throw new ApiError(response.status, body.error ?? response.statusText);
+}
+
+export async function getCluster() {
+  return (await get("cluster")).json();
+}
+
+// Null before the first version. A node that is cut off serves what it has, and says so.
+export async function getLatest() {
+  try {
+    return await (await get("versions/latest", { allow_stale: true })).json();
+  } catch (error) {
+    if (error.status === 404) return null;
+    throw error;
+  }
+}
+
+// Reads part of one version, so that a page never mixes two.
+export function read(version, path, query = {}) {
+  return get(`versions/${version.version}/${path}`, { ...query, allow_stale: true });
+}
+
+export async function readJson(version, path, query) {
+  return (await read(version, path, query)).json();
+}

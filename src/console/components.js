@@ -1,0 +1,100 @@
+import { read, readJson } from "./api.js";
+import { card, el, empty, figures, table } from "./dom.js";
+import { findingsTable } from "./findings.js";
+import { badgesOf, componentLink, count, label, labels, modeTitle, real } from "./format.js";
+import { loadingPlot, meter, timePlot } from "./plots.js";
+
+// Far weaker labels are the fit's noise.
+function strong(loadings) {
+  return loadings.filter((it) => Math.abs(it.value) > 0.02 * Math.abs(loadings[0].value));
+}
+
+export function componentsPage() {
+  const element = el("div");
+
+  async function update(version, cluster) {
+    const [{ components }, { findings }] = await Promise.all([
+      readJson(version, "components", { top: 3 }),
+      readJson(version, "findings"),
+    ]);
+    components.sort((a, b) => b.weight - a.weight);
+    const modes = cluster.modes.filter((mode) => mode !== "hour");
+    const row = (it) => [
+      componentLink(it.id),
+      el("span", { class: "score" }, meter(it.weight / components[0].weight), real(it.weight)),
+      ...modes.map((mode) => labels(mode, strong(it.top[mode]).map((top) => top.label), 2)),
+      badgesOf(it.id, findings),
+      count(it.born),
+    ];
+    const titles = ["Component", "Weight", ...modes.map(modeTitle), "Finding", ">Born in version"];
+    element.replaceChildren(card("Components", "Heaviest first", table(titles, components.map(row))));
+  }
+
+  return { element, update };
+}
+
+async function readTimeColumn(version, id) {
+  const text = await (await read(version, "factors/hour")).text();
+  const [header, ...rows] = text.trim().split("\n").map((line) => line.split(","));
+  const column = header.indexOf(String(id));
+  return rows.map((row) => ({ label: Number(row[0]), value: Number(row[column]) }));
+}
+
+function modeCard(mode, top) {
+  const shown = strong(top);
+  const share = shown.reduce((sum, it) => sum + it.value ** 2, 0);
+  const note = `Top ${shown.length}: ${(100 * share).toFixed(share < 0.1 ? 1 : 0)}% of the column`;
+  return card(modeTitle(mode), note, loadingPlot(mode, shown));
+}
+
+function cellsTable(cells, modes) {
+  if (!cells.length) return empty("No stored cell lies at this component's strongest labels.");
+  const row = (cell) => [
+    ...modes.map((mode) => label(mode, cell[mode])),
+    cell.count.toLocaleString("en-US"),
+    real(cell.value),
+    real(cell.modelled),
+  ];
+  return table([...modes.map(modeTitle), ">Count", ">Value", ">This component"], cells.map(row));
+}
+
+export function componentPage(refresh, id) {
+  const [live, cells] = [el("div"), el("div")];
+  // A drill-down reads stored cells on many nodes, so it runs only when asked for.
+  let drill = false;
+  const onclick = () => {
+    drill = true;
+    refresh();
+  };
+  const drillDown = card("Strongest cells", el("button", { onclick }, "Read the cells"), cells);
+  drillDown.hidden = true;
+
+  async function update(version, cluster) {
+    const path = `components/${encodeURIComponent(id)}`;
+    const [component, { findings }, hours] = await Promise.all([
+      readJson(version, path, { top: 10 }),
+      readJson(version, "findings"),
+      cluster.bin_seconds ? readTimeColumn(version, id) : null,
+    ]);
+    const own = findings.filter((it) => it.components.includes(component.id));
+    const modes = cluster.modes.filter((mode) => mode !== "hour");
+    const page = [
+      figures([
+        ["Component", `#${component.id}`],
+        ["Weight", real(component.weight)],
+        ["Born in version", count(component.born)],
+        ["As of version", count(version.version)],
+      ]),
+      own.length > 0 && el("section", { class: "card" }, findingsTable(own, cluster)),
+      hours && card(modeTitle("hour"), "", timePlot(hours)),
+      el("div", { class: "columns" }, modes.map((mode) => modeCard(mode, component.top[mode]))),
+    ];
+    live.replaceChildren(el("div", {}, page));
+    drillDown.hidden = false;
+    if (!drill) return;
+    drill = false;
+    cells.replaceChildren(cellsTable((await readJson(version, `${path}/cells`)).cells, cluster.modes));
+  }
+
+  return { element: el("div", {}, live, drillDown), update };
+}

@@ -1,0 +1,51 @@
+// Turns the model's numbers and labels into text and links.
+
+import { el } from "./dom.js";
+
+export const KINDS = { port_scan: "Port scan", host_scan: "Host scan", beacon: "Beacon" };
+
+export function count(number) {
+  return Math.round(number).toLocaleString("en-US");
+}
+
+export function real(number) {
+  return Math.abs(number) >= 1000 ? count(number) : number.toPrecision(3);
+}
+
+export function bytes(number) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(number, 1)) / 3));
+  return `${(number / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+// In UTC, as in "2024-04-19 13:00".
+export function time(seconds) {
+  return new Date(seconds * 1000).toISOString().slice(0, 16).replace("T", " ");
+}
+
+export function label(mode, value) {
+  if (mode === "hour") return el("span", { class: "time" }, time(value));
+  return el("a", { class: "label", href: `#/lookup/${encodeURIComponent(value)}` }, value);
+}
+
+export function labels(mode, values, most) {
+  const shown = values.slice(0, most).map((value) => label(mode, value));
+  const more = values.length > most && el("span", { class: "faint" }, "…");
+  return el("span", { class: "labels" }, shown, more);
+}
+
+export function modeTitle(mode) {
+  return { src: "Source", dst: "Destination", port: "Port", hour: "Time (UTC)" }[mode] ?? mode;
+}
+
+export function componentLink(id) {
+  return el("a", { href: `#/components/${id}` }, `#${id}`);
+}
+
+export function badge(kind) {
+  return el("span", { class: `badge ${kind}` }, KINDS[kind] ?? kind);
+}
+
+export function badgesOf(id, findings) {
+  const kinds = findings.filter((it) => it.components.includes(id)).map((it) => it.kind);
+  return [...new Set(kinds)].map(badge);
+}

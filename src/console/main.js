@@ -1,0 +1,114 @@
+// Routes by the URL's fragment, and keeps the page current.
+//
+// A page is made by a function (refresh, argument) and has an `element` and an async
+// `update(version, cluster)`. It calls `refresh` when the user has changed what it should show.
+
+import { getCluster, getLatest, useToken } from "./api.js";
+import { componentPage, componentsPage } from "./components.js";
+import { findingsPage } from "./findings.js";
+import { lookupPage } from "./lookup.js";
+import { nodesPage } from "./nodes.js";
+import { showStaleness } from "./staleness.js";
+
+const POLL_MS = 2000;
+const main = document.querySelector("main");
+const notice = document.querySelector("#notice");
+const login = document.querySelector("#login");
+
+let page;
+let drawn; // What the page shows, or undefined if it must be drawn again.
+let wake = () => {};
+let woken = false;
+
+function refresh() {
+  woken = true;
+  wake();
+}
+
+function route() {
+  const [, name, ...rest] = location.hash.split("/");
+  const argument = rest.length ? decodeURIComponent(rest.join("/")) : "";
+  const pages = new Map([
+    ["components", argument ? componentPage : componentsPage],
+    ["lookup", lookupPage],
+    ["nodes", nodesPage],
+  ]);
+  page = (pages.get(name) ?? findingsPage)(refresh, argument);
+  main.replaceChildren(page.element);
+  for (const link of document.querySelectorAll("nav a")) {
+    link.classList.toggle("current", link.dataset.page === (pages.has(name) ? name : "findings"));
+  }
+  refresh();
+}
+
+function say(text) {
+  notice.textContent = text;
+  notice.hidden = !text;
+}
+
+function askForToken(cause) {
+  document.querySelector("#login-cause").textContent = cause;
+  login.showModal();
+  return new Promise((resolve) => login.addEventListener("close", resolve, { once: true }));
+}
+
+async function update() {
+  const askedAt = performance.now();
+  const current = page;
+  let failure;
+  const latest = getLatest().catch((error) => void (failure = error));
+  const [cluster, version] = await Promise.all([getCluster(), latest]);
+  const state = `${version?.version} ${cluster.nodes.map((node) => node.state)}`;
+  try {
+    if (current.needsNoVersion || (version && state !== drawn)) await current.update(version, cluster);
+  } catch (error) {
+    // That a label is unknown is a current answer too.
+    if (error.status === 404 || error.status === 400) showStaleness(version, askedAt);
+    throw error;
+  }
+  if (failure) throw failure;
+  drawn = state;
+  showStaleness(version, askedAt);
+  say(version ? "" : "Nothing is published yet. Send flows with tidecp ingest or tidecp generate.");
+}
+
+// Redrawing would drop the selection of someone who is copying an address.
+function isSelecting() {
+  return !getSelection().isCollapsed && main.contains(getSelection().anchorNode);
+}
+
+async function poll() {
+  for (;;) {
+    const asked = woken;
+    woken = false;
+    if (asked) drawn = undefined;
+    try {
+      if (asked || !(document.hidden || isSelecting())) await update();
+    } catch (error) {
+      const cause = error.status ? error.message : `this node does not answer (${error.message})`;
+      const sentence = `${cause[0].toUpperCase()}${cause.slice(1)}.`;
+      if (error.status === 401 || error.status === 403) await askForToken(sentence);
+      else say(sentence);
+    }
+    if (woken) continue;
+    await new Promise((resolve) => {
+      wake = resolve;
+      setTimeout(resolve, POLL_MS);
+    });
+  }
+}
+
+login.querySelector("form").addEventListener("submit", (event) => {
+  useToken(event.target.token.value);
+  event.target.reset();
+  refresh();
+});
+document.querySelector("#search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const wanted = event.target.label.value.trim();
+  if (wanted) location.hash = `#/lookup/${encodeURIComponent(wanted)}`;
+});
+document.addEventListener("visibilitychange", refresh);
+addEventListener("hashchange", route);
+route();
+poll();

@@ -1,0 +1,63 @@
+import { el, svg } from "./dom.js";
+import { label, real, time } from "./format.js";
+
+// A bar as long as `share` of its track.
+export function meter(share, style = "") {
+  const bar = el("span", { class: share < 0 ? "negative" : style });
+  bar.style.width = `${Math.min(1, Math.abs(share) || 0) * 100}%`;
+  return el("span", { class: "meter" }, bar);
+}
+
+// The strongest labels of one mode.
+export function loadingPlot(mode, loadings) {
+  const peak = Math.abs(loadings[0]?.value);
+  const rows = loadings.map((it) => [
+    label(mode, it.label),
+    meter(it.value / peak),
+    el("span", { class: "number" }, it.value.toFixed(3)),
+  ]);
+  return el("div", { class: "loadings" }, rows);
+}
+
+// Which bins are active, on an axis from `first` to `last`.
+export function activityStrip(hours, first, last, binSeconds, style) {
+  const span = last + binSeconds - first;
+  const width = Math.max((100 * binSeconds) / span, 1);
+  const mark = (hour) =>
+    svg("rect", { x: Math.min((100 * (hour - first)) / span, 100 - width), width, height: 1 });
+  const shape = { class: `strip ${style}`, viewBox: "0 0 100 1", preserveAspectRatio: "none" };
+  const title = svg("title", {}, `${time(hours[0])} to ${time(hours.at(-1))}`);
+  return svg("svg", shape, title, hours.map(mark));
+}
+
+// One column per bin. Bins without any flow are left out, so a gap of years takes no room.
+export function timePlot(points) {
+  const [width, height, left, top, bottom] = [1200, 190, 48, 10, 26];
+  const high = points.reduce((most, it) => Math.max(most, it.value), 1e-9);
+  const low = points.reduce((least, it) => Math.min(least, it.value), 0);
+  const y = (value) => top + ((height - top - bottom) * (high - value)) / (high - low);
+  const step = (width - left) / points.length;
+  const thickness = Math.min(step * 0.8, 48);
+  const column = ({ label: hour, value }, i) => {
+    const box = {
+      class: value < 0 ? "negative" : "",
+      x: left + step * (i + 0.5) - thickness / 2,
+      y: y(Math.max(value, 0)),
+      width: thickness,
+      height: Math.abs(y(value) - y(0)),
+    };
+    return svg("rect", box, svg("title", {}, `${time(hour)}: ${real(value)}`));
+  };
+  const level = (value) => [
+    svg("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
+    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, value.toFixed(2)),
+  ];
+  const every = Math.ceil(points.length / 6);
+  const tick = ({ label: hour }, i) => {
+    const x = left + step * (i + 0.5) - thickness / 2;
+    return i % every === 0 && x < width - 110 && svg("text", { x, y: height - 6 }, time(hour));
+  };
+  const levels = [0, ...[high, low].filter((value) => Math.abs(y(value) - y(0)) > 14)];
+  const shape = { class: "time-plot", viewBox: `0 0 ${width} ${height}`, role: "img" };
+  return svg("svg", shape, levels.map(level), points.map(column), points.map(tick));
+}
