@@ -59,7 +59,7 @@ class Caster {
         std::max({200.0, std::min(spec.entries / 18.0, 1.12e6), spec.entries / 1500.0});
     const double sources = 0.6 * hosts / (1 + kNewSourcesPerHour * (spec.hours - 1));
     sources_ = std::max(20.0, std::min(sources, cells_ / 4));
-    residents_ = take(Pool::kInside, sources_ * 0.4);
+    residents_ = take(Pool::kInside, sources_ * 0.5);
     joiners_ = take(Pool::kInside, residents_.count / 4 + 1);
     sites_ = take(Pool::kSites, 0.45 * hosts);
   }
@@ -212,7 +212,7 @@ class Caster {
     const uint64_t count = residents_.count;
     const std::array<uint64_t, 4> cuts = {0, count / 256 + 1, count / 16 + 2, count};
     for (size_t tier = 0; tier < 3; ++tier) {
-      add_noise(Kind::kChatter, 0, {Pool::kInside, cuts[tier], cuts[tier + 1] - cuts[tier]}, 0.03);
+      add_noise(Kind::kChatter, 0, {Pool::kInside, cuts[tier], cuts[tier + 1] - cuts[tier]}, 0.025);
     }
     add_noise(Kind::kChatter, 0, take(Pool::kVisitors, sources_ - count), 0).turnover =
         kNewSourcesPerHour * sources_ + 0.5;
