@@ -42,6 +42,7 @@ struct Flow {
   Key dst;
   uint16_t port = 0;
   uint32_t count = 0;
+  uint16_t hour = 0;  // Of the stream, which sets it.
 };
 
 // Numbers the cells that a campaign makes in one hour. Different numbers give different cells,

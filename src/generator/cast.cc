@@ -15,11 +15,11 @@ constexpr double kNoiseRepeats = 0.25;
 // What sets a scenario apart. A share is of one hour's cells.
 struct Recipe {
   int services = 10;
-  double service_share = 0.04;
+  double service_share = 0.036;
   int late_services = 4;
-  double late_service_share = 0.025;
+  double late_service_share = 0.022;
   int scans = 4;  // Of each kind.
-  double scan_share = 0.03;
+  double scan_share = 0.025;
   bool all_start_at_once = false;
   uint64_t heavy_stints = 2;  // How many hosts take a heavy role in turn.
   double heavy_share = 0.04;
@@ -49,6 +49,25 @@ Recipe recipe_for(Scenario scenario) {
 
 uint64_t at_least_one(double amount) { return std::max(1.0, amount); }
 
+// Random numbers that fill their range evenly, so that their sum barely depends on the seed.
+class EvenDraws {
+ public:
+  EvenDraws(double low, double high, double step, Dice& dice)
+      : low_(low), high_(high), step_(step), place_(dice.between(0, 1)) {}
+
+  double next() {
+    place_ += step_;
+    place_ -= static_cast<int>(place_);
+    return low_ + (high_ - low_) * place_;
+  }
+
+ private:
+  double low_;
+  double high_;
+  double step_;
+  double place_;
+};
+
 class Caster {
  public:
   explicit Caster(const Spec& spec)
@@ -57,11 +76,11 @@ class Caster {
     // Small streams cannot name a million hosts, and get one for each 18 entries.
     const double hosts =
         std::max({200.0, std::min(spec.entries / 18.0, 1.12e6), spec.entries / 1500.0});
-    const double sources = 0.6 * hosts / (1 + kNewSourcesPerHour * (spec.hours - 1));
-    sources_ = std::max(20.0, std::min(sources, cells_ / 4));
+    const double sources = 0.5 * hosts / (1 + kNewSourcesPerHour * (spec.hours - 1));
+    sources_ = std::max(20.0, std::min(sources, cells_ / 5));
     residents_ = take(Pool::kInside, sources_ * 0.5);
     joiners_ = take(Pool::kInside, residents_.count / 4 + 1);
-    sites_ = take(Pool::kSites, 0.45 * hosts);
+    sites_ = take(Pool::kSites, 0.58 * hosts);
   }
 
   std::vector<Campaign> run() && {
@@ -130,7 +149,7 @@ class Caster {
   Campaign& add_service(uint64_t first_hour, double share) {
     const std::vector<std::vector<uint16_t>> ports = {
         {443}, {443}, {443}, {80, 443}, {53}, {445}, {88, 389}, {993}, {5432}, {3128}, {123}};
-    const double cells = share * cells_ * dice_.between(0.5, 1.5);
+    const double cells = share * cells_ * sizes_.next();
     Campaign& service = add(Kind::kService, first_hour);
     service.ports = ports[dice_.below(ports.size())];
     const double callers = cells / service.ports.size();
@@ -139,14 +158,14 @@ class Caster {
         take(Pool::kServers, std::max<uint64_t>(servers, 1 + 2 * callers / residents_.count));
     service.sources = some_residents(callers / service.destinations.count);
     service.joiners = {Pool::kInside, joiners_.first, service.sources.count / 5};
-    service.level = dice_.between(1.6, 2.2);
+    service.level = levels_.next();
     service.repeats = 0.85;
     return service;
   }
 
   void add_scan(uint64_t first_hour, bool of_ports) {
     constexpr std::array<uint16_t, 6> kSweptPorts = {22, 23, 445, 1433, 3389, 5900};
-    const uint64_t cells = at_least_one(recipe_.scan_share * cells_ * dice_.between(0.6, 1.4));
+    const uint64_t cells = at_least_one(recipe_.scan_share * cells_ * sizes_.next());
     Campaign& scan = add(of_ports ? Kind::kPortScan : Kind::kHostScan, first_hour);
     if (!recipe_.all_start_at_once) {
       const uint64_t hours = at_least_one(spec_.hours * dice_.between(0.12, 0.35));
@@ -221,6 +240,8 @@ class Caster {
   const Spec& spec_;
   const Recipe recipe_;
   Dice dice_;
+  EvenDraws sizes_{0.5, 1.5, 0.618034, dice_};
+  EvenDraws levels_{1.9, 2.6, 0.414214, dice_};
   double cells_ = 0;      // In an hour.
   uint64_t sources_ = 0;  // In an hour.
   std::array<uint64_t, 5> taken_{};

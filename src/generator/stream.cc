@@ -33,6 +33,26 @@ const Spec& checked(const Spec& spec) {
   return spec;
 }
 
+// Real batches come in no helpful order.
+tensor::Entries shuffled(const std::vector<Flow>& made, Dice dice) {
+  std::vector<uint32_t> order(made.size());
+  std::iota(order.begin(), order.end(), 0);
+  for (size_t i = 1; i < order.size(); ++i) std::swap(order[i], order[dice.below(i + 1)]);
+
+  tensor::Entries entries(flows::kFlowModes);
+  for (auto& keys : entries.keys) keys.resize(made.size());
+  entries.counts.resize(made.size());
+  for (size_t i = 0; i < made.size(); ++i) {
+    const Flow& flow = made[order[i]];
+    entries.keys[flows::kSrc][i] = flow.src;
+    entries.keys[flows::kDst][i] = flow.dst;
+    entries.keys[flows::kPort][i].low = flow.port;
+    entries.keys[flows::kHour][i].low = kStartSeconds + 3600 * flow.hour;
+    entries.counts[i] = flow.count;
+  }
+  return entries;
+}
+
 }  // namespace
 
 Stream::Stream(const Spec& spec)
@@ -102,39 +122,29 @@ uint64_t Stream::batch_at(uint64_t entry) const {
 tensor::Entries Stream::batch(uint64_t number) const {
   const uint64_t first = entries_before(number);
   const uint64_t end = entries_before(number + 1);
-  tensor::Entries out(flows::kFlowModes);
-  out.reserve(end - first);
+  std::vector<Flow> made;
+  made.reserve(end - first);
   for (const Hour& hour : *hours_) {
     const uint64_t hour_end = hour.first_entry + hour.entries;
     if (hour_end <= first || hour.first_entry >= end) continue;
     const auto from = hour.split(std::max(first, hour.first_entry) - hour.first_entry);
     const auto to = hour.split(std::min(end, hour_end) - hour.first_entry);
     for (size_t lane = 0; lane < hour.lanes.size(); ++lane) {
-      emit(hour.lanes[lane], from[lane], to[lane], out, Dice(number)[out.size()]);
+      hour.lanes[lane].emit(from[lane], to[lane], made);
     }
   }
-  return out;
+  return shuffled(made, Dice(mix(number)));
 }
 
-// Each entry swaps places with a random earlier one, since real batches come in no helpful order.
-void Stream::emit(const Lane& lane, uint64_t from, uint64_t to, tensor::Entries& out, Dice order) {
-  const Key hour{0, kStartSeconds + 3600 * lane.hour};
-  const Dice repeats = lane.cells.campaign().dice[~lane.hour];
-  const uint64_t fresh = lane.echoes ? 0 : lane.cells.cells();
-  uint64_t made = lane.echoes ? lane.cells.cells() : spread(from, fresh, lane.entries);
+void Stream::Lane::emit(uint64_t from, uint64_t to, std::vector<Flow>& out) const {
+  const Dice repeats = cells.campaign().dice[~hour];
+  const uint64_t fresh = echoes ? 0 : cells.cells();
+  uint64_t made = echoes ? cells.cells() : spread(from, fresh, entries);
   for (uint64_t entry = from; entry < to; ++entry) {
-    const bool is_new = (entry + 1) * fresh > made * lane.entries;
-    const Flow flow = lane.cells[is_new ? made++ : repeats[entry].below(made)];
-    const size_t place = order.below(out.size() + 1);
-    const auto insert = [place](auto& column, auto value) {
-      column.push_back(value);
-      std::swap(column[place], column.back());
-    };
-    insert(out.keys[flows::kSrc], flow.src);
-    insert(out.keys[flows::kDst], flow.dst);
-    insert(out.keys[flows::kPort], Key{0, flow.port});
-    insert(out.keys[flows::kHour], hour);
-    insert(out.counts, static_cast<double>(flow.count));
+    const bool is_new = (entry + 1) * fresh > made * entries;
+    const uint64_t repeated = repeats[entry].below(made);
+    out.emplace_back(cells[is_new ? made : repeated]).hour = hour;
+    made += is_new ? 1 : 0;
   }
 }
 

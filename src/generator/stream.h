@@ -48,6 +48,8 @@ class Stream {
     uint64_t entries = 0;
     uint64_t hour = 0;    // Of the flows, which for late ones is not that of the lane.
     bool echoes = false;  // Every entry repeats a cell that an earlier hour sent.
+
+    void emit(uint64_t from, uint64_t to, std::vector<Flow>& out) const;
   };
 
   struct Hour {
@@ -60,7 +62,6 @@ class Stream {
   };
 
   Hour plan(uint64_t hour, const Hour* previous) const;
-  static void emit(const Lane& lane, uint64_t from, uint64_t to, tensor::Entries& out, Dice order);
 
   Spec spec_;
   std::shared_ptr<const std::vector<Campaign>> campaigns_;
