@@ -22,6 +22,7 @@ struct Options {
   size_t rank = 32;
   int threads = 1;
   int sweeps = 5;
+  bool log1p = false;
 };
 
 void parse_line(const std::string& line, Entries& entries) {
@@ -49,16 +50,17 @@ Entries read_batch(std::istream& in) {
 }
 
 // The store is left as ingest leaves it, with several runs in a tile.
-CellStore load(const std::string& path) {
+CellStore load(const std::string& path, bool log1p) {
   std::ifstream in(path);
   Entries batch = read_batch(in);
   if (batch.empty()) throw Error(Code::kInvalid, "{} has no cells", path);
-  CellStore store(batch.modes(), Values::kCount);
+  CellStore store(batch.modes(), log1p ? Values::kLog1p : Values::kCount);
   const auto placement = partition::Placement::even(std::array{NodeId{0}}, kTiles);
   std::vector<Range> ranges(kTiles);
   for (size_t tile = 0; tile < kTiles; ++tile) ranges[tile] = placement.range(tile);
   store.recut(ranges);
   for (; !batch.empty(); batch = read_batch(in)) {
+    for (double& count : batch.counts) count = log1p ? std::round(std::expm1(count)) : count;
     store.apply(batch);
     store.compact(10 * batch.size());
   }
@@ -98,7 +100,7 @@ double sweep(const Cells& cells, std::vector<Matrix>& factors, std::vector<Eigen
 
 void run(const Options& options) {
   set_thread_count(options.threads);
-  const CellStore store = load(options.path);
+  const CellStore store = load(options.path, options.log1p);
   const Cells cells = store.cells();
   fmt::print("nonzeros {} runs {} bytes/nonzero {:.2f}\n", cells.nonzeros(), cells.runs().size(),
              static_cast<double>(store.bytes()) / cells.nonzeros());
@@ -135,6 +137,7 @@ int main(int argc, char** argv) {
   app.add_option("--rank", options.rank)->check(CLI::Range(1, 256));
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--sweeps", options.sweeps);
+  app.add_flag("--log1p", options.log1p, "The values are log1p of whole counts: store the counts");
   CLI11_PARSE(app, argc, argv);
   try {
     tidecp::tensor::run(options);

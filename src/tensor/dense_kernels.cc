@@ -1,4 +1,5 @@
-// Products of tall matrices.
+// Products of tall matrices. Factors are mostly zeros, so each band of rows is multiplied either
+// densely or from a list of its nonzeros.
 
 #include "tensor/kernels.h"
 #include "tensor/loops.h"
@@ -14,6 +15,9 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 // Rows are taken this many at a time, into a buffer that stays in the cache.
 constexpr size_t kBandRows = 32;
+
+// A listed element costs about as much as this many in a tile.
+constexpr size_t kSparseOneIn = 6;
 
 // C += A B, for eight rows and one vector of columns. Element (i, k) of A is a[i * a_row + k *
 // a_step], so A may be transposed. B and C have the same stride.
@@ -36,23 +40,78 @@ HWY_INLINE void add_tile(D d, const T* a, size_t a_row, size_t a_step, const T* 
   store(c0, c1, c2, c3, c4, c5, c6, c7);
 }
 
+// Some rows of a matrix. If few of their elements are nonzero, it lists those.
+class Band {
+ public:
+  explicit Band(const Matrix& matrix)
+      : matrix_(matrix), places_(kBandRows * matrix.stride()), values_(places_.size()) {}
+
+  // Returns whether they were few enough to list.
+  bool scan(size_t first, size_t rows) {
+    const hn::CappedTag<float, Matrix::kPadding> d;
+    const hn::RebindToUnsigned<decltype(d)> du;
+    const size_t stride = matrix_.stride();
+    const size_t most = rows * stride / kSparseOneIn;
+    const float* row = matrix_.row(first).data();
+    size_t size = 0;
+    for (size_t i = 0; i < rows && size <= most; ++i, row += stride) {
+      for (size_t j = 0; j < stride; j += hn::Lanes(d)) {
+        const auto values = hn::Load(d, row + j);
+        const auto kept = hn::Not(hn::Eq(values, hn::Zero(d)));
+        const auto places = hn::Add(hn::Iota(du, 0), hn::Set(du, i * Matrix::kMaxColumns + j));
+        hn::StoreU(hn::Compress(places, hn::RebindMask(du, kept)), du, &places_[size]);
+        hn::StoreU(hn::Compress(values, kept), d, &values_[size]);
+        size += hn::CountTrue(d, kept);
+      }
+    }
+    size_ = size;
+    return size <= most;
+  }
+
+  size_t size() const { return size_; }
+  size_t row(size_t k) const { return places_[k] / Matrix::kMaxColumns; }
+  size_t column(size_t k) const { return places_[k] % Matrix::kMaxColumns; }
+  float value(size_t k) const { return values_[k]; }
+
+ private:
+  const Matrix& matrix_;
+  Buffer<uint32_t> places_;
+  Buffer<float> values_;
+  size_t size_ = 0;
+};
+
 // Adds A'B over some rows to `sums`, which is a.stride() by b.stride(). If `a` is `b`, only the
 // upper triangle is sure to be set.
 void add_cross(const Matrix& a, const Matrix& b, size_t first, size_t last, double* sums) {
   const hn::CappedTag<double, 8> d;
+  const hn::Rebind<float, decltype(d)> df;
   const bool same = &a == &b;
-  Buffer<double> band_a(kBandRows * a.stride());
-  Buffer<double> band_b(same ? 0 : kBandRows * b.stride());
-  const double* right = same ? band_a.data() : band_b.data();
+  const size_t stride = b.stride();
+  Band band(a);
+  Buffer<double> left(kBandRows * a.stride());
+  Buffer<double> right(same ? 0 : kBandRows * stride);
   for (; first < last; first += kBandRows) {
     const size_t rows = std::min(kBandRows, last - first);
-    for (size_t i = 0; i < rows * a.stride(); ++i) band_a[i] = a.data()[first * a.stride() + i];
-    for (size_t i = 0; !same && i < rows * b.stride(); ++i)
-      band_b[i] = b.data()[first * b.stride() + i];
+    const float* from_b = b.row(first).data();
+    if (band.scan(first, rows)) {
+      for (size_t k = 0; k < band.size(); ++k) {
+        const auto value = hn::Set(d, band.value(k));
+        const float* row = from_b + band.row(k) * stride;
+        double* sum = sums + band.column(k) * stride;
+        for (size_t j = 0; j < stride; j += hn::Lanes(d)) {
+          hn::Store(
+              hn::MulAdd(value, hn::PromoteTo(d, hn::Load(df, row + j)), hn::Load(d, sum + j)), d,
+              sum + j);
+        }
+      }
+      continue;
+    }
+    std::copy_n(a.row(first).data(), rows * a.stride(), left.data());
+    if (!same) std::copy_n(from_b, rows * stride, right.data());
     for (size_t i = 0; i < a.cols(); i += 8) {
       for (size_t j = same ? i : 0; j < b.cols(); j += hn::Lanes(d)) {
-        add_tile(d, &band_a[i], 1, a.stride(), right + j, sums + i * b.stride() + j, b.stride(),
-                 rows);
+        add_tile(d, &left[i], 1, a.stride(), &(same ? left : right)[j], sums + i * stride + j,
+                 stride, rows);
       }
     }
   }
@@ -61,25 +120,38 @@ void add_cross(const Matrix& a, const Matrix& b, size_t first, size_t last, doub
 // Sets some rows of `out` to those of A B, or adds them.
 void multiply_rows(const Matrix& a, const Matrix& b, size_t first, size_t last, bool add,
                    Matrix& out) {
-  const hn::CappedTag<float, 16> d;
-  Buffer<float> band(kBandRows * a.stride(), 0.0F);
-  Buffer<float> sums(kBandRows * b.stride(), 0.0F);
+  const hn::CappedTag<float, Matrix::kPadding> d;
+  const size_t stride = b.stride();
+  Band band(a);
+  Buffer<float> left(kBandRows * a.stride(), 0.0F);
+  Buffer<float> sums(kBandRows * stride, 0.0F);
   for (; first < last; first += kBandRows) {
     const size_t rows = std::min(kBandRows, last - first);
-    float* target = out.data() + first * b.stride();
-    std::copy_n(a.data() + first * a.stride(), rows * a.stride(), band.data());
-    if (add) {
-      std::copy_n(target, rows * b.stride(), sums.data());
-    } else {
-      std::ranges::fill(sums, 0.0F);
+    float* target = out.row(first).data();
+    const bool is_sparse = band.scan(first, rows);
+    if (!is_sparse) std::copy_n(a.row(first).data(), rows * a.stride(), left.data());
+    if (!add && !(&out == &a && band.size() == 0)) std::fill_n(target, rows * stride, 0.0F);
+    if (is_sparse) {
+      for (size_t k = 0; k < band.size(); ++k) {
+        const auto value = hn::Set(d, band.value(k));
+        const float* row = b.row(band.column(k)).data();
+        float* sum = target + band.row(k) * stride;
+        for (size_t j = 0; j < stride; j += hn::Lanes(d)) {
+          hn::Store(hn::MulAdd(value, hn::Load(d, row + j), hn::Load(d, sum + j)), d, sum + j);
+        }
+      }
+      continue;
     }
+    // Tiles are whole, so the last rows of the matrix go through a buffer.
+    float* sum = rows == kBandRows ? target : sums.data();
+    if (sum != target) std::copy_n(target, rows * stride, sum);
     for (size_t i = 0; i < rows; i += 8) {
       for (size_t j = 0; j < b.cols(); j += hn::Lanes(d)) {
-        add_tile(d, &band[i * a.stride()], a.stride(), 1, b.data() + j, &sums[i * b.stride() + j],
-                 b.stride(), a.cols());
+        add_tile(d, &left[i * a.stride()], a.stride(), 1, b.data() + j, sum + i * stride + j,
+                 stride, a.cols());
       }
     }
-    std::copy_n(sums.data(), rows * b.stride(), target);
+    if (sum != target) std::copy_n(sum, rows * stride, target);
   }
 }
 

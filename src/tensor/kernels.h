@@ -32,7 +32,7 @@ void predict(const Cells& cells, Factors factors, PredictionVisitor visitor);
 // For each component, the inner product of the cells with it. Their sum is <X, M>.
 Eigen::VectorXd inner_products(const Cells& cells, Factors factors);
 
-// A'B, for matrices with the same number of rows.
+// A'B, for matrices with the same number of rows. This and the products below skip the zeros of A.
 Eigen::MatrixXd cross(const Matrix& a, const Matrix& b);
 
 // A'A.

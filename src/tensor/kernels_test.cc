@@ -11,11 +11,11 @@
 namespace tidecp::tensor {
 namespace {
 
-// A third of the rows are zero, and a third have one nonzero.
+// The first half has a mix of zero, sparse and dense rows. The second has no dense ones.
 Matrix random_matrix(std::mt19937_64& random, size_t rows, size_t cols) {
   Matrix matrix(rows, cols);
   for (size_t i = 0; i < rows; ++i) {
-    const size_t kind = random() % 3;
+    const size_t kind = random() % (i <= rows / 2 ? 4 : 2);
     for (size_t filled = 0; filled < (kind < 2 ? kind : cols); ++filled) {
       matrix(i, random() % cols) = static_cast<float>(random() % 2001) / 1000 - 1;
     }
