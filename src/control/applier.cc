@@ -10,16 +10,16 @@ constexpr size_t kLargeBytes = 1024;
 constexpr char kPlain = 0;
 constexpr char kCompressed = 1;
 
-Bytes unpack(BytesView packed) {
-  if (packed.starts_with(kPlain)) return Bytes(packed.substr(1));
-  if (packed.starts_with(kCompressed)) return decompress(packed.substr(1));
-  throw Error(Code::kCorrupt, "a control record is packed in an unknown way");
-}
-
 }  // namespace
 
 Bytes pack(BytesView bytes) {
   return bytes.size() < kLargeBytes ? kPlain + Bytes(bytes) : kCompressed + compress(bytes);
+}
+
+Bytes unpack(BytesView packed) {
+  if (packed.starts_with(kPlain)) return Bytes(packed.substr(1));
+  if (packed.starts_with(kCompressed)) return decompress(packed.substr(1));
+  throw Error(Code::kCorrupt, "a control record is packed in an unknown way");
 }
 
 void Applier::apply(const Log& log, Index commit) {

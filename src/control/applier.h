@@ -6,6 +6,7 @@ namespace tidecp::control {
 
 // A record or a snapshot's state as the log keeps it: compressed if it is large.
 Bytes pack(BytesView bytes);
+Bytes unpack(BytesView packed);  // Throws kCorrupt.
 
 // Carries a state machine through the committed entries.
 class Applier {

@@ -11,11 +11,8 @@ constexpr size_t kMaxRecordBytes = 32 << 20;
 
 Members in_order(Members members) {
   std::ranges::sort(members, {}, &Member::id);
-  if (std::ranges::adjacent_find(members, {}, &Member::id) != members.end()) {
-    throw Error(Code::kInvalid, "two members have the same id");
-  }
-  if (!members.empty() && members.back().id >= kMaxNodes) {
-    throw Error(Code::kInvalid, "node ids must be below {}", kMaxNodes);
+  if (!is_well_formed(members)) {
+    throw Error(Code::kInvalid, "members need distinct ids below {}", kMaxNodes);
   }
   return members;
 }

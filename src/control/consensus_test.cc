@@ -41,8 +41,8 @@ class Cluster {
   Cluster(uint64_t seed, size_t founders, size_t spares = 0)
       : nodes_(founders + spares), world_(seed) {
     spdlog::set_level(spdlog::level::err);
-    std::vector<Member> members;
-    for (NodeId id = 0; id < founders; ++id) members.push_back({id, "host:1", true});
+    std::vector<Member> members(founders);
+    for (NodeId id = 0; id < founders; ++id) members[id] = {id, "host:1", true};
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       world_.machine(id).start([=, this](Env& env) {
         auto node = std::make_shared<Node>(env, id, id < founders ? members : decltype(members){});
@@ -156,6 +156,31 @@ TEST(Consensus, SnapshotsBoundTheDiskAndBringANewVoterUp) {
   EXPECT_EQ(cluster.read(3).value().size(), 150);
   EXPECT_EQ(cluster[3].ledger.restores, 1);
   EXPECT_EQ(cluster[3].ledger.members.back(), (Member{3, "host:2", true}));
+}
+
+// More than the log can survive: all the voters that this node knows of are damaged.
+TEST(Consensus, AFounderThatBeganASecondHistoryStopsAndThenRejoins) {
+  Cluster cluster(1, 1, 2);
+  ASSERT_TRUE(cluster.on(cluster.leader(), [&](Node& node) {
+    std::vector<Member> members = {{0, "host:1", true}, {1, "host:2", false}, {2, "host:3", false}};
+    node.consensus.change_members(members, node.soon());
+    for (const NodeId id : {1, 2}) {
+      node.rpc.env().sleep(1s);
+      members[id].voter = true;
+      node.consensus.change_members(members, node.soon());
+    }
+    node.consensus.propose("first", node.soon());
+  }));
+  sim::Machine& founder = cluster.world().machine(0);
+  founder.crash();
+  founder.drive().wipe();
+  cluster.world().fabric().partition({0});
+  founder.restart();
+  ASSERT_TRUE(cluster.propose(0, "second"));
+  cluster.world().fabric().heal();
+  ASSERT_TRUE(cluster.world().run_until([&] { return !founder.up(); }, 10s));
+  founder.restart();
+  EXPECT_EQ(cluster.read(0), std::vector<Bytes>{"first"});
 }
 
 TEST(Consensus, AStallOfEveryProcessChangesNoLeader) {

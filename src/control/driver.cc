@@ -92,9 +92,13 @@ void Driver::update_addresses() {
   if (std::exchange(addresses_from_, source) == source) return;
   for (const Member& member : log.members()) {
     // The leader has told its own address, which an old configuration must not replace.
-    if (member.id >= kMaxNodes || member.id == raft_->leader()) continue;
-    env_.network().set_address(member.id, member.address);
+    if (member.id == raft_->leader()) continue;
+    const Member* known = find_member(addressed_, member.id);
+    if (known == nullptr || known->address != member.address) {
+      env_.network().set_address(member.id, member.address);
+    }
   }
+  addressed_ = log.members();
 }
 
 void Driver::announce() {

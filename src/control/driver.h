@@ -64,6 +64,7 @@ class Driver {
   std::tuple<std::optional<NodeId>, Term, Index, bool, std::optional<Term>> announced_;
   uint64_t passed_ticket_ = 0;
   std::optional<EntryId> addresses_from_;
+  Members addressed_;
 };
 
 }  // namespace tidecp::control

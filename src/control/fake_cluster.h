@@ -55,7 +55,7 @@ class FakeCluster {
   void inject(NodeId from, Envelope envelope);
 
   size_t size() const { return nodes_.size(); }
-  bool is_up(NodeId id) const { return nodes_[id].raft != nullptr; }
+  bool is_up(NodeId id) const { return id < size() && nodes_[id].raft != nullptr; }
   Raft& raft(NodeId id) { return *nodes_[id].raft; }
   std::optional<NodeId> leader();  // The established leader with the highest term.
   size_t damaged() const;

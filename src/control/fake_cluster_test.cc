@@ -211,10 +211,11 @@ void FakeCluster::check_commits(NodeId id) {
   const Log& log = node.raft->log();
   if (const Snapshot& snapshot = *log.snapshot(); node.applied < snapshot.last.index) {
     node.applied = snapshot.last.index;
-    node.digest = wire::decode<uint64_t>(snapshot.state);
-    expect(node.digest == committed_.at(node.applied - 1).digest, "a snapshot is true");
+    const bool known = node.applied <= committed_.size();
+    node.digest = known ? committed_[node.applied - 1].digest : 0;
+    expect(known && snapshot.state == wire::encode(node.digest), "a snapshot is true");
   }
-  while (node.applied < node.raft->commit()) {
+  while (violation_.empty() && node.applied < node.raft->commit()) {
     const Entry& entry = log.at(++node.applied);
     node.digest = checksum(wire::encode(entry), node.digest);
     if (node.applied > committed_.size()) {

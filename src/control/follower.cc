@@ -14,6 +14,7 @@ void Follower::receive(Append append) {
   Index index = append.previous.index;
   for (Entry& entry : append.entries) {
     if (agrees_with({entry.term, ++index})) continue;
+    if (index <= matched_) throw Error(Code::kConflict, "leader {} changed its log", leader_);
     if (index <= log.last().index) log.truncate(index);
     log.append(std::move(entry));
   }

@@ -53,6 +53,7 @@ Index Forwarder::append_once(Request request) {
     throw Error(Code::kUnavailable, "node {} no longer leads", rpc_.self());
   }
   if (request.after < forgotten_) throw Error(Code::kUnavailable, "the proposer lags too far");
+  unpack(request.packed);  // Once committed, a record that does not unpack would stop every node.
 
   const Index index = driver_.serving()->propose(std::move(request.packed));
   driver_.wake();

@@ -127,11 +127,11 @@ bool Leader::is_caught_up(NodeId node) const {
 
 uint64_t Leader::agreed(absl::FunctionRef<uint64_t(const Peer&)> value) const {
   std::vector<uint64_t> values;
-  values.reserve(voters_);
+  values.reserve(peers_.size());
   for (const auto& [id, peer] : peers_) {
     if (peer.voter) values.push_back(peer.counts ? value(peer) : 0);
   }
-  const auto by_majority = values.begin() + largest_minority(voters_);
+  const auto by_majority = values.begin() + largest_minority(values.size());
   std::nth_element(values.begin(), by_majority, values.end());
   if (polled_.empty()) return *by_majority;
   uint64_t by_poll = UINT64_MAX;
@@ -161,7 +161,6 @@ void Leader::add_peers() {
     peers_.try_emplace(member.id, Peer{Feed(replica_.log.last().index), replica_.now});
   }
   for (auto& [id, peer] : peers_) peer.voter = is_voter(members, id);
-  voters_ = count_voters(members);
   timing_ = replica_.timing();
 }
 

@@ -70,7 +70,6 @@ class Leader {
   const Index first_index_;
   std::vector<NodeId> polled_;
   std::map<NodeId, Peer> peers_;
-  size_t voters_ = 0;
   Index newest_welcome_ = 0;
 
   uint64_t beat_ = 0;

@@ -19,6 +19,11 @@ size_t size_bytes(const Entry& entry) {
 
 }  // namespace
 
+bool is_well_formed(const Members& members) {
+  return std::ranges::adjacent_find(members, std::greater_equal(), &Member::id) == members.end() &&
+         (members.empty() || members.back().id < kMaxNodes);
+}
+
 const Member* find_member(const Members& members, NodeId id) {
   const auto found = std::lower_bound(members.begin(), members.end(), id,
                                       [](const Member& member, NodeId x) { return member.id < x; });

@@ -13,6 +13,8 @@ using Term = uint64_t;
 using Index = uint64_t;
 using Members = std::vector<Member>;  // In order of id.
 
+// Whether the ids ascend, and are all below kMaxNodes.
+bool is_well_formed(const Members& members);
 const Member* find_member(const Members& members, NodeId id);
 bool is_voter(const Members& members, NodeId id);
 size_t count_voters(const Members& members);

@@ -63,6 +63,7 @@ TEST(Loopback, CommitsAndFailsOver) {
   const size_t size = chosen != nullptr ? std::stoul(chosen) : 9;
   std::deque<Node> nodes;
   std::vector<Member> founders;
+  founders.reserve(size);
   for (NodeId id = 0; id < size; ++id)
     founders.push_back({id, nodes.emplace_back(id).env.address()});
   for (Node& node : nodes) node.start(founders);

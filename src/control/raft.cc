@@ -35,7 +35,7 @@ std::vector<Envelope> Raft::step() {
   step_election();
   if (Leader* leader = leading(); leader != nullptr && !leader->step()) stand_back();
   barriers_.step(leader());
-  if (!has_write()) move_all(replica_.held, writing_ ? after_write_ : replica_.outbox);
+  if (!has_write() && !writing_) move_all(replica_.held, replica_.outbox);
   return std::exchange(replica_.outbox, {});
 }
 
@@ -114,10 +114,15 @@ void Raft::handle(NodeId from, const Vote& vote) {
 }
 
 void Raft::handle(NodeId from, Append append) {
+  for (const Entry& entry : append.entries) {
+    const auto* members = std::get_if<Members>(&entry.payload);
+    if (members != nullptr && !is_well_formed(*members)) return;
+  }
   if (Follower* follower = follow(from, append.term)) follower->receive(std::move(append));
 }
 
 void Raft::handle(NodeId from, Install install) {
+  if (!is_well_formed(install.snapshot.members)) return;
   if (Follower* follower = follow(from, install.term)) follower->receive(std::move(install));
 }
 

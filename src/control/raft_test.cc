@@ -198,6 +198,21 @@ TEST_F(RaftTest, AForgottenVoteWouldLoseARecordIfCatchingUpWereEnough) {
   expected_violation_ = kChanged;
 }
 
+TEST_F(RaftTest, AVoteIsOnTheDiskBeforeItIsSent) {
+  found(5);
+  cluster_->conditions.sync = 200ms;
+  size_t votes = 0;
+  filter_ = [&](NodeId from, Envelope& envelope) {
+    if (const auto* vote = std::get_if<Vote>(&envelope.message); vote != nullptr && vote->granted) {
+      EXPECT_GE(cluster_->disk(from).update.term, vote->term);
+      ++votes;
+    }
+    return true;
+  };
+  elect(1, {0});
+  EXPECT_GE(votes, 3);
+}
+
 TEST_F(RaftTest, ALeaderForgetsWhatAnEarlierBootStored) {
   found(5);
   side_ = {0, 1};

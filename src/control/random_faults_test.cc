@@ -240,6 +240,34 @@ TEST(RandomFaults, BreakNoProperty) {
   EXPECT_GT(total.installs, count);
 }
 
+// A peer that lies can break any property, but must not make a node misbehave in memory.
+TEST(RandomFaults, GarbledMessagesCrashNothing) {
+  size_t garbled = 0;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    FakeCluster cluster(seed, 3, 3);
+    cluster.conditions.snapshot_every = 3;
+    cluster.filter = [&](NodeId, Envelope& envelope) {
+      if (!cluster.chance(0.1)) return true;
+      Bytes bytes = wire::encode(envelope.message);
+      bytes[cluster.draw(bytes.size())] ^= static_cast<char>(1 << cluster.draw(8));
+      try {
+        envelope.message = wire::decode<Message>(bytes);
+        ++garbled;
+      } catch (const Error& error) {
+        EXPECT_EQ(error.code(), Code::kCorrupt);
+      }
+      return true;
+    };
+    for (NodeId turn = 0; turn < 100; ++turn) {
+      cluster.propose(turn % 3, "record");
+      cluster.barrier(turn % 3);
+      if (cluster.chance(0.02)) cluster.restart(turn % 3);
+      cluster.run(100ms);
+    }
+  }
+  EXPECT_GT(garbled, 10'000);
+}
+
 bool is_caught(Bug bug) {
   for (uint64_t seed = 0; seed < 3000; ++seed) {
     if (Scenario(seed, bug).run() != "a committed entry never changes") continue;
