@@ -19,6 +19,41 @@ std::atomic<int> threads = 1;
 thread_local bool in_background = false;
 thread_local bool in_loop = false;
 
+// The clocks of the background threads that are alive, and the time of those that have ended.
+class BackgroundClock {
+ public:
+  BackgroundClock() {
+    pthread_getcpuclockid(pthread_self(), &id_);
+    const std::scoped_lock lock(mutex);
+    alive.push_back(id_);
+  }
+  BackgroundClock(const BackgroundClock&) = delete;
+  ~BackgroundClock() {
+    const std::scoped_lock lock(mutex);
+    ended_seconds += read(id_);
+    std::erase(alive, id_);
+  }
+
+  static double total_seconds() {
+    const std::scoped_lock lock(mutex);
+    double seconds = ended_seconds;
+    for (const clockid_t id : alive) seconds += read(id);
+    return seconds;
+  }
+
+ private:
+  static double read(clockid_t id) {
+    timespec time{};
+    clock_gettime(id, &time);
+    return time.tv_sec + time.tv_nsec * 1e-9;
+  }
+
+  static inline std::mutex mutex;
+  static inline std::vector<clockid_t> alive;
+  static inline double ended_seconds = 0;
+  clockid_t id_ = 0;
+};
+
 // Helpers that start after the last item was taken find nothing to do, so only `Loop` itself has
 // to outlive the call.
 struct Loop {
@@ -61,8 +96,12 @@ void set_thread_count(int count) { threads = std::max(count, 1); }
 int thread_count() { return threads; }
 
 void enter_background() {
-  if (!std::exchange(in_background, true)) setpriority(PRIO_PROCESS, gettid(), kBackgroundNice);
+  if (std::exchange(in_background, true)) return;
+  thread_local const BackgroundClock clock;
+  setpriority(PRIO_PROCESS, gettid(), kBackgroundNice);
 }
+
+double background_cpu_seconds() { return BackgroundClock::total_seconds(); }
 
 void parallel_for(size_t items, absl::FunctionRef<void(size_t, int)> body) {
   const int slots = in_loop ? 1 : static_cast<int>(std::min<size_t>(threads, items));

@@ -14,6 +14,9 @@ int thread_count();
 // process. It cannot be undone, so give such work a thread of its own.
 void enter_background();
 
+// The processor time that all such threads have used.
+double background_cpu_seconds();
+
 // Calls body(item, slot) for every item below `items`, and returns when all are done. Calls that
 // run at the same time have different slots, all below thread_count(). Which slot gets which item
 // varies from run to run. An exception is rethrown here. A nested loop runs serially, in slot 0.
