@@ -13,39 +13,25 @@
 
 #include "base/key.h"
 #include "base/types.h"
-#include "flows/schema.h"
+#include "ledger/batch_book.h"
+#include "ledger/version.h"
 #include "tensor/entries.h"
-#include "tensor/values.h"
 
 namespace tidecp::serve {
 
-// Fixed when the cluster is founded.
-struct Settings {
-  flows::Schema schema;
-  tensor::Values values = tensor::Values::kLog1p;
-  uint32_t rank = 32;
-
-  bool operator==(const Settings&) const = default;
-};
+using ledger::Coverage;
+using ledger::Retired;
+using ledger::Settings;
 
 struct Acknowledgement {
   uint64_t entries = 0;
   Version version = 0;  // The first version that covers the batch.
 };
 
-// Per producer, ascending inclusive ranges of seq.
-using Coverage = std::map<std::string, std::vector<std::pair<uint64_t, uint64_t>>>;
-
 struct Component {
   uint64_t id = 0;
   double weight = 0;
   Version born = 0;
-};
-
-struct Retired {
-  uint64_t id = 0;
-  Version born = 0;
-  Version retired = 0;  // The first version without it.
 };
 
 // The same on every node.
@@ -179,6 +165,9 @@ class Service {
 
   // The admitted batches of one producer, including those that no version covers yet.
   virtual Coverage admitted(const std::string& producer) = 0;
+
+  // What those batches held, ascending.
+  virtual std::vector<ledger::Account> receipts(const std::string& /*producer*/) { return {}; }
 
   // Throws kNotFound, kGone or kUnavailable. A view stays usable for at least 10 s.
   virtual std::shared_ptr<const View> view(const Query& query) = 0;

@@ -1,0 +1,1 @@
+tidecp_folder(ledger USES control log partition versions flows absl::btree)

@@ -1,0 +1,23 @@
+#pragma once
+
+// What nodes ask the leader to put into its next Advance record. The sender repeats a message until
+// its own copy of the ledger shows the outcome.
+
+#include "ledger/records.h"
+#include "net/rpc.h"
+
+namespace tidecp::ledger {
+
+struct PleaseAdmit {
+  static constexpr net::MessageKind kKind = 64;
+  static constexpr Lane kLane = Lane::kControl;
+  Offer offer;
+};
+
+struct PleasePublish {
+  static constexpr net::MessageKind kKind = 65;
+  static constexpr Lane kLane = Lane::kControl;
+  Publication publication;
+};
+
+}  // namespace tidecp::ledger

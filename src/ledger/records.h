@@ -1,0 +1,133 @@
+#pragma once
+
+// What the control log holds. These structs are a stored format: see kFormat.
+
+#include <variant>
+
+#include "base/key.h"
+#include "ledger/coverage.h"
+#include "ledger/settings.h"
+#include "log/receipt.h"
+#include "partition/placement.h"
+
+namespace tidecp::ledger {
+
+// Starts every record and every snapshot.
+inline constexpr uint32_t kFormat = 1;
+
+using StripeNumber = uint64_t;  // In order of admission, from 1.
+using AttemptNumber = uint64_t;
+
+// Fixes the cluster's settings. Only the first has an effect.
+struct Found {
+  Settings settings;
+};
+
+// A node has started. Its receipts from earlier boots are void unless already admitted.
+struct Boot {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::string url;
+};
+
+// A node has compared its disk with the catalog.
+struct Audit {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::vector<log::ObjectId> missing;
+};
+
+// Abandons all unpublished work, and names the nodes that start again from the latest version.
+struct Attempt {
+  std::vector<NodeId> workers;  // Ascending.
+};
+
+struct BatchStub {
+  BatchId id;
+  uint64_t digest = 0;
+  uint64_t entries = 0;
+};
+
+// A durable stripe that asks to be admitted.
+struct Offer {
+  log::Receipt receipt;
+  NodeId writer = 0;
+  std::vector<BatchStub> batches;  // In the stripe's order.
+};
+
+struct Column {
+  uint32_t place = 0;  // In the stored rows, where some columns may be unused.
+  uint64_t id = 0;
+  double weight = 0;
+  std::vector<float> scales;  // By mode: what gives the stored column a norm of 1.
+};
+
+// What a version says about its model.
+struct Figures {
+  std::vector<Column> columns;
+  uint64_t next_component_id = 1;
+  uint64_t nonzeros = 0;
+  uint64_t cell_digest = 0;
+  double fit = 0;
+  bool fit_is_exact = false;
+  std::optional<Key> window_start;
+};
+
+// Rejected unless its attempt is the current one and it covers the last admission.
+struct Publication {
+  AttemptNumber attempt = 0;
+  Version version = 0;
+  StripeNumber through = 0;
+  std::vector<partition::Placement::Edit> edits;  // From the version before.
+  Figures figures;
+};
+
+// Publishes a version, then admits stripes into the next. Acknowledgements follow this record.
+struct Advance {
+  std::optional<Publication> publish;
+  std::vector<Offer> admit;
+  std::vector<Version> expire;
+};
+
+// Every worker's tiles and rows as of one version. It replaces the stripes up to `through`.
+struct Checkpoint {
+  AttemptNumber attempt = 0;
+  StripeNumber through = 0;
+  std::optional<Key> window_start;
+  partition::Placement placement;
+  std::vector<NodeId> writers;
+  std::vector<log::Receipt> receipts;  // One for each writer.
+};
+
+// Frees the fragments of a checkpoint that failed, by voiding every receipt not yet admitted.
+struct Discard {};
+
+// Keeps the version that is the latest when this is applied.
+struct Pin {
+  Duration duration;
+};
+
+// Starts refusing batches everywhere, or stops if `cause` is empty.
+struct Refuse {
+  std::string cause;
+};
+
+// An operator wants this node removed.
+struct Leave {
+  NodeId node = 0;
+};
+
+// This node is about to gain or lose its vote, so the log must be safe both before and after.
+struct Prepare {
+  NodeId node = 0;
+};
+
+// Keeps only this many of the newest time bins, or everything if it is 0.
+struct Retain {
+  uint64_t bins = 0;
+};
+
+using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
+                            Leave, Prepare, Retain>;
+
+}  // namespace tidecp::ledger
