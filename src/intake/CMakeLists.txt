@@ -1,0 +1,1 @@
+tidecp_folder(intake USES ledger tensor)

@@ -1,0 +1,120 @@
+#include "intake/stripe_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "intake/stripe_format.h"
+#include "ledger/messages.h"
+
+namespace tidecp::intake {
+namespace {
+
+constexpr size_t kStripeBytes = size_t{4} << 20;
+constexpr int kConcurrentWrites = 3;
+
+}  // namespace
+
+StripeWriter::StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, log::Store& store)
+    : rpc_(rpc), env_(rpc.env()), ledger_(ledger), store_(store), wake_(env_.make_signal()) {}
+
+void StripeWriter::start() {
+  env_.spawn([this] { pack_forever(); });
+}
+
+std::shared_ptr<const StripeWriter::Ticket> StripeWriter::submit(Batch batch) {
+  const auto ticket = std::make_shared<Ticket>(Ticket{std::move(batch)});
+  check(waiting_.emplace(ticket->batch.stub.id, ticket).second, "a batch waits only once");
+  waiting_entries_ += ticket->batch.stub.entries;
+  unpacked_.push_back(ticket);
+  wake_->notify();
+  return ticket;
+}
+
+std::shared_ptr<const StripeWriter::Ticket> StripeWriter::find(const ledger::BatchId& id) const {
+  const auto ticket = waiting_.find(id);
+  return ticket == waiting_.end() ? nullptr : ticket->second;
+}
+
+std::shared_ptr<const Bytes> StripeWriter::cached(log::ObjectId stripe) const {
+  const auto bytes = cache_.find(stripe);
+  return bytes == cache_.end() ? nullptr : bytes->second;
+}
+
+void StripeWriter::pack_forever() {
+  for (;;) {
+    wake_->wait_until(
+        kNever, [this] { return !unpacked_.empty() && writes_under_way_ < kConcurrentWrites; });
+    Tickets tickets;
+    for (size_t bytes = 0; !unpacked_.empty() && bytes < kStripeBytes; unpacked_.pop_front()) {
+      bytes += unpacked_.front()->batch.entries.size();
+      tickets.push_back(unpacked_.front());
+    }
+    ++writes_under_way_;
+    env_.spawn([this, tickets = std::move(tickets)] { carry(tickets); });
+
+    // A stripe costs a message to every node and a sync on each, so let the next one fill.
+    if (unpacked_.empty()) {
+      const Duration linger = 2ms + 400us * ledger_.state().roster.members.size();
+      wake_->wait_until(env_.now() + 25ms, [this] { return waiting_.empty(); });
+      if (!waiting_.empty()) env_.sleep(linger);
+    }
+  }
+}
+
+void StripeWriter::carry(const Tickets& tickets) {
+  ledger::PleaseAdmit request{{.writer = rpc_.self()}};
+  std::vector<BytesView> parts;
+  for (const auto& ticket : tickets) {
+    request.offer.batches.push_back(ticket->batch.stub);
+    parts.emplace_back(ticket->batch.entries);
+  }
+  const auto bytes =
+      std::make_shared<const Bytes>(unlocked(env_, [&] { return pack_stripe(parts); }));
+  for (const auto& ticket : tickets) Bytes().swap(ticket->batch.entries);
+
+  const auto admitted = [&] {
+    return std::ranges::all_of(request.offer.batches, [&](const ledger::BatchStub& batch) {
+      return covers(ledger_.state().book.admitted, batch.id);
+    });
+  };
+  log::Receipt& receipt = request.offer.receipt;
+  try {
+    // A receipt is voided if holders restart before it is admitted, and must then be earned again.
+    for (bool first = true; first || !admitted(); first = false) {
+      cache_.erase(receipt.id);
+      if (!first) ++writes_under_way_;
+      receipt = write(*bytes);
+      cache_[receipt.id] = bytes;
+      ledger_.petition(request, [&] { return admitted() || !ledger_.state().accepts(receipt); });
+    }
+  } catch (const Error& error) {
+    for (const auto& ticket : tickets) ticket->failure = error.what();
+    ledger_.consensus().changed().notify();
+  }
+  settle(tickets);
+
+  const ledger::StripeNumber last = ledger_.state().catalog.last();
+  if (cache_.contains(receipt.id)) {
+    ledger_.wait_until(kNever, [&] { return ledger_.state().published_through() >= last; });
+    cache_.erase(receipt.id);
+  }
+}
+
+log::Receipt StripeWriter::write(const Bytes& bytes) {
+  const absl::Cleanup done = [this] {
+    --writes_under_way_;
+    wake_->notify();
+  };
+  return store_.write(ledger_.targets(), 1, [&](size_t) { return bytes; }, log::Patience::kQuick);
+}
+
+void StripeWriter::settle(const Tickets& tickets) {
+  for (const auto& ticket : tickets) {
+    waiting_.erase(ticket->batch.stub.id);
+    waiting_entries_ -= ticket->batch.stub.entries;
+  }
+  wake_->notify();
+}
+
+}  // namespace tidecp::intake

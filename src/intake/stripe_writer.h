@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "ledger/ledger.h"
+#include "log/store.h"
+
+namespace tidecp::intake {
+
+struct Batch {
+  ledger::BatchStub stub;
+  Bytes entries;  // Encoded.
+};
+
+// Packs batches into stripes, makes each durable, and offers it to the leader until it is admitted.
+// Use it under the node's lock. It lives as long as the node.
+class StripeWriter {
+ public:
+  // The ledger's signal is notified when `failure` is set. Success shows in the ledger itself.
+  struct Ticket {
+    Batch batch;
+    std::optional<std::string> failure;
+  };
+
+  StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, log::Store& store);
+  void start();
+
+  std::shared_ptr<const Ticket> submit(Batch batch);
+
+  // The ticket of a batch that was submitted, and is neither admitted nor failed yet.
+  std::shared_ptr<const Ticket> find(const ledger::BatchId& id) const;
+  size_t waiting_batches() const { return waiting_.size(); }
+  uint64_t waiting_entries() const { return waiting_entries_; }
+
+  // A stripe written here stays in memory until it is published, to save its round a decoding.
+  std::shared_ptr<const Bytes> cached(log::ObjectId stripe) const;
+
+ private:
+  using Tickets = std::vector<std::shared_ptr<Ticket>>;
+
+  void pack_forever();
+  void carry(const Tickets& tickets);
+  log::Receipt write(const Bytes& bytes);
+  void settle(const Tickets& tickets);
+
+  net::Rpc& rpc_;
+  Env& env_;
+  ledger::Ledger& ledger_;
+  log::Store& store_;
+  std::unique_ptr<Signal> wake_;
+  std::deque<std::shared_ptr<Ticket>> unpacked_;
+  std::map<ledger::BatchId, std::shared_ptr<Ticket>> waiting_;
+  uint64_t waiting_entries_ = 0;
+  int writes_under_way_ = 0;
+  std::map<log::ObjectId, std::shared_ptr<const Bytes>> cache_;
+};
+
+}  // namespace tidecp::intake
