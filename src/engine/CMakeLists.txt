@@ -1,0 +1,1 @@
+tidecp_folder(engine USES cp intake ledger versions)

@@ -1,0 +1,133 @@
+#include "engine/delivery.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "intake/stripe_format.h"
+
+namespace tidecp::engine {
+namespace {
+
+using ledger::StripeNumber;
+using tensor::Entries;
+
+// Each stripe costs its reader a few dozen messages, however small it is.
+constexpr uint64_t kStripeOverheadEntries = 500;
+
+struct Fetched {
+  ledger::Stripe stripe;
+  std::shared_ptr<const Bytes> bytes;
+};
+
+// The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
+std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
+                                       StripeNumber through) {
+  attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
+  const ledger::State& state = attempt.state();
+  std::vector<Fetched> own;
+  for (StripeNumber number = after + 1; number <= through; ++number) {
+    const ledger::Stripe& stripe = state.catalog.stripe(number);
+    const bool at_writer = number > state.published_through() && state.is_worker(stripe.writer);
+    if ((at_writer ? stripe.writer : team.members()[number % team.size()]) == attempt.self()) {
+      own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id)});
+    }
+  }
+  std::vector<log::SegmentRef> uncached;
+  for (const Fetched& fetched : own) {
+    if (!fetched.bytes) uncached.push_back({&fetched.stripe.receipt, 0});
+  }
+  if (uncached.empty()) return own;
+  std::vector<Bytes> decoded = attempt.site.log.read(uncached);
+  auto next = decoded.begin();
+  for (Fetched& fetched : own) {
+    if (!fetched.bytes) fetched.bytes = std::make_shared<const Bytes>(std::move(*next++));
+  }
+  return own;
+}
+
+Entries without_expired(Entries entries, std::optional<Key> window_start) {
+  const auto expired = [&](Key time) { return time < *window_start; };
+  if (!window_start || entries.empty() || std::ranges::none_of(entries.keys.back(), expired)) {
+    return entries;
+  }
+  Entries kept(entries.modes());
+  std::vector<Key> cell(entries.modes());
+  for (size_t i = 0; i < entries.size(); ++i) {
+    for (int mode = 0; mode < entries.modes(); ++mode) cell[mode] = entries.keys[mode][i];
+    if (!expired(cell.back())) kept.append(cell, entries.counts[i]);
+  }
+  return kept;
+}
+
+// Small batches go together, so that each seat's part of them is worth encoding.
+std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batches, size_t seats) {
+  const size_t enough_bytes = std::max<size_t>(128 << 10, seats * (8 << 10));
+  std::vector<std::span<const BytesView>> bundles;
+  for (size_t first = 0, end = 0; first < batches.size(); first = end) {
+    for (size_t bytes = 0; end < batches.size() && bytes < enough_bytes; ++end) {
+      bytes += batches[end].size();
+    }
+    bundles.push_back(batches.subspan(first, end - first));
+  }
+  return bundles;
+}
+
+std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
+  std::vector<BytesView> parts;
+  for (const Bytes& bytes : incoming) {
+    for (wire::Reader reader(bytes); !reader.rest().empty();) {
+      parts.push_back(reader.raw(reader.count()));
+    }
+  }
+  std::vector<Entries> entries(parts.size());
+  parallel_for(parts.size(), [&](size_t i, int) { entries[i] = wire::decode<Entries>(parts[i]); });
+  return entries;
+}
+
+}  // namespace
+
+StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
+  const uint64_t most = attempt.site.options.round_entries * attempt.workers->size();
+  for (uint64_t entries = 0; after < limit && entries < most;) {
+    entries += attempt.state().catalog.stripe(++after).entries + kStripeOverheadEntries;
+  }
+  return after;
+}
+
+std::vector<Entries> deliver(const Attempt& attempt, Team& team, StripeNumber after,
+                             StripeNumber through, std::optional<Key> window_start,
+                             SeatAt seat_at) {
+  const std::vector<Fetched> own =
+      locked(attempt.env(), [&] { return fetch_own_stripes(attempt, team, after, through); });
+  std::vector<BytesView> batches;
+  for (const Fetched& fetched : own) {
+    std::ranges::copy(intake::unpack_stripe(*fetched.bytes, fetched.stripe),
+                      std::back_inserter(batches));
+  }
+
+  const auto bundles = bundle(batches, team.size());
+  std::vector<Entries> mine(bundles.size());
+  std::vector<std::vector<Bytes>> theirs(bundles.size(), std::vector<Bytes>(team.size()));
+  parallel_for(bundles.size(), [&](size_t i, int) {
+    auto entries = wire::decode<Entries>(bundles[i].front());
+    for (const BytesView batch : bundles[i].subspan(1))
+      entries.append(wire::decode<Entries>(batch));
+    auto parts = without_expired(std::move(entries), window_start).scatter(team.size(), seat_at);
+    mine[i] = std::move(parts[team.seat()]);
+    for (size_t seat = 0; seat < team.size(); ++seat) {
+      if (seat == team.seat() || parts[seat].empty()) continue;
+      theirs[i][seat] = wire::encode(wire::encode(parts[seat]));
+    }
+  });
+
+  std::vector<Bytes> outgoing(team.size());
+  for (std::vector<Bytes>& parts : theirs) {
+    for (size_t seat = 0; seat < team.size(); ++seat) outgoing[seat] += std::move(parts[seat]);
+    parts.clear();
+  }
+  std::ranges::move(decode_all(team.exchange(std::move(outgoing))), std::back_inserter(mine));
+  std::erase_if(mine, [](const Entries& entries) { return entries.empty(); });
+  return mine;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "engine/site.h"
+#include "tensor/entries.h"
+
+namespace tidecp::engine {
+
+// The seat that should get the entries at a position, or team.size() for none.
+using SeatAt = absl::FunctionRef<size_t(Position)>;
+
+// The last stripe, up to `limit`, that fits into one round after `after`. Needs the lock.
+ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
+                               ledger::StripeNumber limit);
+
+// Collective. Reads the admitted stripes after `after` up to `through`, each on one member, and
+// returns the entries that `seat_at` sends here, less those before `window_start`.
+std::vector<tensor::Entries> deliver(const Attempt& attempt, Team& team, ledger::StripeNumber after,
+                                     ledger::StripeNumber through, std::optional<Key> window_start,
+                                     SeatAt seat_at);
+
+}  // namespace tidecp::engine

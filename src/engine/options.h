@@ -1,0 +1,16 @@
+#pragma once
+
+#include "partition/planner.h"
+
+namespace tidecp::engine {
+
+struct Options {
+  partition::Strategy strategy = partition::Strategy::kMaxMinFit;
+  size_t first_tiles_per_node = 32;
+  uint64_t round_entries = 250'000;        // The most that one round should bring each worker.
+  uint64_t rebalance_cells = 2'000'000;    // The most that a worker splits, or moves, in one step.
+  uint64_t least_log_bytes = 32ULL << 20;  // A shorter log is never worth a checkpoint.
+  double refresh_effort = 1;
+};
+
+}  // namespace tidecp::engine

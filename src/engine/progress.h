@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "cp/verify.h"
+#include "engine/share.h"
+
+namespace tidecp::engine {
+
+// A request, waiting at the root, to refit the latest version's cells.
+struct Verifying {
+  uint64_t seed = 0;
+  Version version = 0;  // Set once it has started.
+  double reported_fit = 0;
+  std::optional<cp::Verification> result;
+};
+
+// What a worker keeps from one attempt to the next. Use it under the node's lock.
+struct Progress {
+  // Its shares of the newest versions that it has staged, the last perhaps unpublished.
+  std::map<std::pair<Version, ledger::AttemptNumber>, std::shared_ptr<const Share>> staged;
+  std::shared_ptr<Verifying> verifying;
+
+  bool recovering = false;
+  bool gate_closed = false;
+
+  uint64_t entries_applied = 0;
+  uint64_t rounds = 0;
+  uint64_t refreshes = 0;
+  uint64_t checkpoints = 0;
+  uint64_t moved_bytes = 0;
+  Duration round_time{};
+  Duration busy_time{};  // The part of round_time that was not spent waiting for others.
+  Duration refresh_time{};
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "engine/share.h"
+#include "engine/site.h"
+
+namespace tidecp::engine {
+
+using TileLoads = std::vector<partition::TileLoad>;
+
+TileLoads tile_loads(const tensor::CellStore& store);
+partition::Load total_load(const TileLoads& loads);
+
+// One load for each tile of `placement`. Tiles of owners that are not listed get none.
+TileLoads in_tile_order(const partition::Placement& placement,
+                        const std::map<NodeId, TileLoads>& by_owner);
+
+struct Rebalanced {
+  bool changed = false;
+  uint64_t sent_bytes = 0;
+};
+
+// Collective. One bounded step towards balance: it splits the tiles that are over `limits`, or else
+// moves some, each with its rows, which are its cache. `hosts` are the nodes that should own tiles;
+// only the root's matter.
+Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits& limits,
+                     std::span<const NodeId> hosts, Share& share);
+
+}  // namespace tidecp::engine

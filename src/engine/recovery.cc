@@ -1,0 +1,173 @@
+#include "engine/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "engine/checkpoint.h"
+#include "engine/delivery.h"
+#include "engine/rebalance.h"
+
+namespace tidecp::engine {
+namespace {
+
+using partition::Placement;
+
+struct Plan {
+  log::NodeSet survivors;
+  partition::Edits edits;
+  size_t lost_tiles = 0;
+};
+
+Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
+                   const std::optional<Share>& kept) {
+  std::optional<TileLoads> mine;
+  if (kept) mine = tile_loads(kept->store);
+  const auto all = team.gather(mine);
+  Plan plan;
+  if (team.is_root()) {
+    std::map<NodeId, TileLoads> by_owner;
+    for (size_t seat = 0; seat < all.size(); ++seat) {
+      if (!all[seat]) continue;
+      plan.survivors.insert(team.members()[seat]);
+      by_owner[team.members()[seat]] = *all[seat];
+    }
+    std::vector<size_t> lost;
+    for (size_t tile = 0; tile < before.size(); ++tile) {
+      if (!plan.survivors.contains(before.owner(tile))) lost.push_back(tile);
+    }
+    plan.lost_tiles = lost.size();
+    // A lost tile's load is unknown, so it is taken to be the mean of the others.
+    TileLoads loads = in_tile_order(before, by_owner);
+    const partition::Load total = total_load(loads);
+    const size_t known = std::max<size_t>(before.size() - lost.size(), 1);
+    for (const size_t tile : lost) {
+      loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
+    }
+    plan.edits =
+        partition::assign_lost(before, loads, lost, team.members(), attempt.site.options.strategy);
+  }
+  return team.agree(plan);
+}
+
+// Replays the log onto the lost tiles. Every member decodes a part of it, whether it needs any.
+void replay(const Attempt& attempt, Team& team, const ledger::Published& latest, const Plan& plan,
+            ledger::StripeNumber after, Share& share) {
+  std::vector<size_t> seats(share.placement->size(), team.size());
+  for (size_t tile = 0; tile < seats.size(); ++tile) {
+    if (plan.survivors.contains(latest.placement->owner(tile))) continue;
+    seats[tile] = team.seat_of(share.placement->owner(tile));
+  }
+  const auto seat_at = [&](Position position) { return seats[share.placement->tile_at(position)]; };
+  while (after < latest.through) {
+    const auto through = team.agree(locked(attempt.env(), [&] {
+      attempt.insist_on_current();
+      return round_end(attempt, after, latest.through);
+    }));
+    const auto entries = deliver(attempt, team, after, through, share.window_start, seat_at);
+    share.store.compact(10 * share.store.apply(entries).pieces());
+    after = through;
+  }
+}
+
+// Adds the lost tiles' rows from their second copies. Returns how many tiles' rows were not there.
+size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
+                  std::span<const Range> adopted, model::Rows& rows) {
+  std::map<NodeId, std::vector<Range>> by_owner;
+  for (const Range range : adopted)
+    by_owner[latest.placement->owner_at(range.first)].push_back(range);
+  const versions::Location location = latest.location();
+  size_t missing = 0;
+  for (const auto& [owner, ranges] : by_owner) {
+    const std::optional<NodeId> backup = location.backup_of(owner);
+    try {
+      if (!backup || !std::ranges::binary_search(*attempt.workers, *backup)) {
+        throw Error(Code::kGone, "its backup is away too");
+      }
+      rows = rows.with(locked(attempt.env(),
+                              [&] { return attempt.site.reader.fetch(location, owner, ranges); }));
+    } catch (const Error& error) {
+      spdlog::debug("the rows of node {} are lost: {}", owner, error.what());
+      missing += ranges.size();
+    }
+  }
+  return missing;
+}
+
+void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
+                   const ledger::Checkpoint& checkpoint, std::span<const Range> adopted,
+                   bool survived, Share& share) {
+  const Bytes summary = team.broadcast(
+      team.reduce(survived ? wire::encode(share.model.summary) : Bytes(),
+                  [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
+  double missing_tiles = 0;
+  if (!summary.empty()) {
+    share.model = {wire::decode<cp::Summary>(summary), share.model.rows};
+    missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
+  }
+  team.sum({&missing_tiles, 1});
+  if (!summary.empty() && missing_tiles == 0) return;
+
+  // With most rows gone, the checkpoint's older but whole model is the better start.
+  if (summary.empty() || 2 * missing_tiles > share.placement->size()) {
+    share.model = restore_model(attempt, checkpoint, ranges_of(*share.placement, attempt.self()));
+  }
+  share.model = cp::distrust(share.model, latest.figures.next_component_id);
+}
+
+// The last line of defence: never build on cells that differ from those of the published version.
+void check_cells(const Attempt& attempt, Team& team, const ledger::Figures& published,
+                 const tensor::CellStore& store) {
+  uint64_t nonzeros = 0;
+  uint64_t digest = 0;
+  for (const auto& part :
+       team.gather(std::pair<uint64_t, uint64_t>(store.nonzeros(), store.digest()))) {
+    nonzeros += part.first;
+    digest += part.second;
+  }
+  // Sums of fractions depend on their order, so only whole counts give the same cells again.
+  const bool same = nonzeros == published.nonzeros && digest == published.cell_digest;
+  if (!team.agree(same || !attempt.settings.schema.is_flows())) {
+    throw Error(Code::kCorrupt, "the recovered cells differ from those of the latest version");
+  }
+}
+
+}  // namespace
+
+Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
+              std::optional<Share> kept) {
+  if (!latest) {
+    Share share(attempt.settings);
+    share.placement =
+        ledger::Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
+    share.store.recut(ranges_of(*share.placement, attempt.self()));
+    return share;
+  }
+
+  const Plan plan = plan_recovery(attempt, team, *latest->placement, kept);
+  const bool survived = kept.has_value();
+  Share share = survived ? *std::move(kept) : Share(attempt.settings);
+  share.placement = ledger::Shared(latest->placement->edited(plan.edits));
+  share.through = latest->through;
+  share.window_start = latest->figures.window_start;
+  const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
+  share.store.recut(owned);
+  std::vector<Range> adopted;
+  std::ranges::copy_if(owned, std::back_inserter(adopted), [&](Range range) {
+    return !plan.survivors.contains(latest->placement->owner_at(range.first));
+  });
+
+  const auto checkpoint = locked(attempt.env(), [&] {
+    attempt.insist_on_current();
+    return attempt.state().catalog.checkpoint;
+  });
+  if (plan.lost_tiles > 0) {
+    if (team.is_root()) spdlog::info("rebuilding {} lost tiles", plan.lost_tiles);
+    restore_cells(attempt, checkpoint, adopted, share.store);
+    if (share.window_start != checkpoint.window_start) share.store.drop_before(*share.window_start);
+    replay(attempt, team, *latest, plan, checkpoint.through, share);
+  }
+  recover_model(attempt, team, *latest, checkpoint, adopted, survived, share);
+  check_cells(attempt, team, latest->figures, share.store);
+  return share;
+}
+
+}  // namespace tidecp::engine

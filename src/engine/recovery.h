@@ -1,0 +1,17 @@
+#pragma once
+
+#include "engine/share.h"
+#include "engine/site.h"
+
+namespace tidecp::engine {
+
+// Collective, and the first thing that an attempt does. Returns this member's share of `latest`,
+// which is unset before the first version. `kept` is the share that it had then, if it still does.
+//
+// Survivors keep their tiles. The tiles of all others are spread over the team and rebuilt from the
+// checkpoint and the log. Their rows come from the second copy; if that is gone too, the model is
+// only a warm start, and the gate stays closed until a refresh has solved it again.
+Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
+              std::optional<Share> kept);
+
+}  // namespace tidecp::engine

@@ -1,0 +1,50 @@
+#include "engine/retention.h"
+
+#include <ranges>
+
+namespace tidecp::engine {
+namespace {
+
+constexpr int64_t kLeastCells = 10;
+constexpr double kLeastShareOfMeanBin = 0.01;
+
+}  // namespace
+
+std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t bins,
+                                 const flows::Schema& schema, int64_t wall_seconds) {
+  const uint64_t width = std::max<uint64_t>(schema.bin_seconds(), 1);
+  double total = 0;
+  for (const auto& [time, nonzeros] : nonzeros_by_time) total += nonzeros;
+  const double enough =
+      std::max<double>(kLeastCells, kLeastShareOfMeanBin * total / nonzeros_by_time.size());
+  for (const auto& [time, nonzeros] : std::views::reverse(nonzeros_by_time)) {
+    const bool ahead = schema.is_flows() && time.low > wall_seconds + width;
+    if (ahead || nonzeros < enough) continue;
+    if (time.low / width < bins) break;
+    return Key{time.high, time.low - (bins - 1) * width};
+  }
+  return std::nullopt;
+}
+
+bool move_window(const Attempt& attempt, Team& team, uint64_t bins, Share& share) {
+  std::map<Key, int64_t> by_time;
+  for (const auto& part : team.gather(share.store.nonzeros_by_time())) {
+    for (const auto& [time, nonzeros] : part) by_time[time] += nonzeros;
+  }
+  const int64_t wall_seconds = locked(attempt.env(), [&] { return attempt.env().wall_seconds(); });
+  const auto chosen = choose_window(by_time, bins, attempt.settings.schema, wall_seconds);
+  const auto [start, drops] =
+      team.agree(std::pair(chosen, chosen && by_time.begin()->first < *chosen));
+  if (start <= share.window_start) return false;
+
+  share.window_start = start;
+  if (drops) {
+    share.store.drop_before(*start);
+    share.model.rows = share.model.rows.without_before(share.store.modes() - 1, *start);
+    share.model = cp::distrust(share.model);
+    share.recent = share.settling = {};
+  }
+  return true;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,200 @@
+#include "engine/rounds.h"
+
+#include "cp/gate.h"
+#include "cp/round.h"
+#include "engine/checkpoint.h"
+#include "engine/delivery.h"
+#include "engine/rebalance.h"
+#include "engine/retention.h"
+
+namespace tidecp::engine {
+namespace {
+
+// Merging runs may rewrite this many cells for each that a round changed.
+constexpr size_t kCompactionRatio = 10;
+
+void tally_store(const tensor::CellStore& store, Tally& tally) {
+  const TileLoads loads = tile_loads(store);
+  tally.load = total_load(loads);
+  tally.tiles = loads.size();
+  tally.digest = store.digest();
+  for (const partition::TileLoad& load : loads) {
+    tally.largest_tile.stored = std::max<double>(tally.largest_tile.stored, load.stored);
+    tally.largest_tile.arriving = std::max(tally.largest_tile.arriving, load.arriving);
+  }
+}
+
+}  // namespace
+
+Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, Share share)
+    : attempt_(attempt),
+      env_(attempt.env()),
+      team_(team),
+      progress_(progress),
+      share_(std::move(share)),
+      conductor_(attempt) {}
+
+void Rounds::run() {
+  for (bool first = true;; first = false) {
+    const Step step =
+        team_.agree(team_.is_root() ? locked(env_, [&] { return await_step(); }) : Step());
+    const Time started_at = env_.now();
+    const Duration waited_before = locked(env_, [&] {
+      start_jobs(step);
+      return team_.waited();
+    });
+
+    bool changed = first || step.finish_refresh || step.through > share_.through;
+    Tally tally;
+    if (step.finish_refresh) finish_refresh();
+    if (step.retain_bins) changed |= move_window(attempt_, team_, *step.retain_bins, share_);
+    if (step.start_refresh) start_refresh(*step.start_refresh);
+    const size_t pieces = step.through > share_.through ? absorb(step.through, tally) : 0;
+
+    const Time rebalance_at = env_.now();
+    Rebalanced rebalanced;
+    if (step.rebalance) {
+      const auto hosts = locked(env_, [&] { return conductor_.hosts(); });
+      rebalanced = rebalance(attempt_, team_, *step.rebalance, hosts, share_);
+    }
+    const Duration rebalancing = env_.now() - rebalance_at;
+    changed |= rebalanced.changed;
+
+    if (changed) stage(step.version);
+    tally_store(share_.store, tally);
+    std::vector<Tally> tallies = team_.gather(tally);
+    env_.locked([&] {
+      const Duration took = env_.now() - started_at;
+      progress_.round_time += took;
+      progress_.busy_time += took - (team_.waited() - waited_before);
+      progress_.moved_bytes += rebalanced.sent_bytes;
+      progress_.gate_closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
+      if (!team_.is_root()) return;
+      conductor_.note(step, std::move(tallies), rebalanced.changed, rebalancing);
+      if (changed || unpublished_) unpublished_ = !conductor_.publish(share_);
+    });
+
+    if (share_.store.compact(kCompactionRatio * pieces) > 0) keep(step.version);
+  }
+}
+
+Step Rounds::await_step() {
+  for (;;) {
+    collect_jobs();
+    const bool verify = progress_.verifying && progress_.verifying->version == 0 && !verify_;
+    const std::optional<Step> step = conductor_.decide({
+        .share = share_,
+        .unpublished = unpublished_,
+        .refreshing = refresh_.has_value(),
+        .refresh_done = refresh_ && refresh_->done(),
+        .checkpointing = checkpoint_.has_value(),
+        .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
+    });
+    if (step) return *step;
+    attempt_.site.ledger.consensus().changed().wait(env_.now() + 100ms);
+    attempt_.insist_on_current();
+  }
+}
+
+void Rounds::collect_jobs() {
+  if (checkpoint_ && checkpoint_->done()) {
+    const bool recorded = std::exchange(checkpoint_, {})->take(attempt_);
+    recorded ? void(++progress_.checkpoints) : conductor_.note_failed_checkpoint();
+  }
+  if (verify_ && verify_->done()) {
+    const cp::Verification result = std::exchange(verify_, {})->take(attempt_);
+    if (team_.is_root() && progress_.verifying) progress_.verifying->result = result;
+    attempt_.wake();
+  }
+}
+
+void Rounds::start_jobs(const Step& step) {
+  collect_jobs();
+  // The root has moved on to this version, so the one before it is published.
+  std::erase_if(progress_.staged,
+                [&](const auto& staged) { return staged.first.first + 1 < step.version; });
+  if (step.start_checkpoint) {
+    checkpoint_.emplace(attempt_, ++jobs_started_,
+                        [share = share_](const Attempt& attempt, Team& team) {
+                          return write_checkpoint(attempt, team, share);
+                        });
+  }
+  if (step.start_verify) {
+    if (team_.is_root() && progress_.verifying) {
+      progress_.verifying->version = step.version - 1;
+      progress_.verifying->reported_fit = cp::fit(share_.model.summary);
+    }
+    const auto verify = [share = share_, seed = *step.start_verify](const Attempt& attempt,
+                                                                    Team& team) {
+      return cp::verify(attempt.context(team, *share.placement), share.model, share.store.cells(),
+                        {}, seed);
+    };
+    verify_.emplace(attempt_, ++jobs_started_, verify);
+  }
+}
+
+void Rounds::start_refresh(uint64_t seed) {
+  share_.settling.append(std::exchange(share_.recent, {}));
+  auto refresh = [frozen = share_, seed](const Attempt& attempt, Team& team) {
+    return cp::refresh(attempt.context(team, *frozen.placement), frozen.model, frozen.store.cells(),
+                       frozen.settling.sum(attempt.settings), seed);
+  };
+  env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
+}
+
+void Rounds::finish_refresh() {
+  const cp::Refreshed refreshed = locked(env_, [&] {
+    cp::Refreshed result = refresh_->take(attempt_);
+    ++progress_.refreshes;
+    progress_.refresh_time += std::exchange(refresh_, {})->took();
+    return result;
+  });
+  share_.model = cp::catch_up(attempt_.context(team_, *share_.placement), refreshed, share_.model,
+                              share_.recent.sum(attempt_.settings));
+  share_.settling = {};
+}
+
+// A round: entries go to their tiles and become changes, and the changes update the model.
+size_t Rounds::absorb(ledger::StripeNumber through, Tally& tally) {
+  const partition::Placement& placement = *share_.placement;
+  std::vector<size_t> seats(team_.members().back() + 1);
+  for (size_t seat = 0; seat < team_.size(); ++seat) seats[team_.members()[seat]] = seat;
+  std::vector<tensor::Entries> entries =
+      deliver(attempt_, team_, share_.through, through, share_.window_start,
+              [&](Position position) { return seats[placement.owner_at(position)]; });
+
+  size_t arrived = 0;
+  for (const tensor::Entries& part : entries) {
+    arrived += part.size();
+    tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
+  }
+  tensor::Cells changes = share_.store.apply(std::exchange(entries, {}));
+  share_.model = cp::round(attempt_.context(team_, placement), share_.model, changes);
+  share_.through = through;
+
+  const size_t pieces = changes.pieces();
+  share_.recent.push(std::move(changes));
+  env_.locked([&] {
+    ++progress_.rounds;
+    progress_.entries_applied += arrived;
+  });
+  return pieces;
+}
+
+// Puts the rows on two nodes, and keeps the share to fall back on should this version be published.
+void Rounds::stage(Version version) {
+  keep(version);
+  env_.locked([&] {
+    const versions::Location location{.workers = attempt_.workers.pointer()};
+    attempt_.site.holder.stage(version, attempt_.number, share_.model.rows,
+                               location.backup_of(attempt_.self()),
+                               [&] { return attempt_.abandoned() || team_.abandoned(); });
+  });
+}
+
+void Rounds::keep(Version version) {
+  auto snapshot = std::make_shared<const Share>(share_);
+  env_.locked([&] { progress_.staged[{version, attempt_.number}].swap(snapshot); });
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cp/refresh.h"
+#include "engine/conductor.h"
+#include "engine/progress.h"
+
+namespace tidecp::engine {
+
+// One worker's life within an attempt. All workers take the same steps, which the root chooses.
+class Rounds {
+ public:
+  // Borrows all but the share, which recover() made.
+  Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, Share share);
+
+  // Call it without the lock. It ends only by throwing, when the attempt fails or is abandoned.
+  [[noreturn]] void run();
+
+ private:
+  Step await_step();
+  void collect_jobs();
+  void start_jobs(const Step& step);
+  void start_refresh(uint64_t seed);
+  void finish_refresh();
+  size_t absorb(ledger::StripeNumber through, Tally& tally);
+  void stage(Version version);
+  void keep(Version version);
+
+  const Attempt& attempt_;
+  Env& env_;
+  net::PeerTeam& team_;
+  Progress& progress_;
+  Share share_;
+  Conductor conductor_;      // Used on the root only,
+  bool unpublished_ = true;  // as is this.
+
+  uint32_t jobs_started_ = 0;
+  std::optional<Job<cp::Refreshed>> refresh_;
+  std::optional<Job<bool>> checkpoint_;
+  std::optional<Job<cp::Verification>> verify_;
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "cp/model.h"
+#include "ledger/version.h"
+#include "tensor/cell_store.h"
+
+namespace tidecp::engine {
+
+// The changes of many rounds, oldest first. A copy is cheap.
+class ChangeList {
+ public:
+  void push(tensor::Cells changes);
+  void append(const ChangeList& later);
+  tensor::Cells sum(const ledger::Settings& settings) const;
+
+ private:
+  std::vector<std::shared_ptr<const tensor::Cells>> parts_;
+};
+
+// One worker's part of the tensor and the model. A copy is a cheap snapshot, which is all that a
+// rollback, a refresh or a checkpoint needs.
+struct Share {
+  explicit Share(const ledger::Settings& settings);
+
+  ledger::Shared<partition::Placement> placement;
+  tensor::CellStore store;  // The tiles that `placement` gives this worker.
+  cp::Model model;
+  ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
+  std::optional<Key> window_start;   // less the cells before this time.
+  ChangeList recent;                 // Since the last refresh was started.
+  ChangeList settling;               // Before that, until that refresh has ended.
+};
+
+// The ranges of `node`'s tiles, ascending.
+std::vector<Range> ranges_of(const partition::Placement& placement, NodeId node);
+
+// The tiles that overlap `range`: the first, and one past the last.
+inline std::pair<size_t, size_t> tiles_in(const partition::Placement& placement, Range range) {
+  return {placement.tile_at(range.first), placement.tile_at(range.last) + 1};
+}
+
+inline Range overlap(Range a, Range b) {
+  return {std::max(a.first, b.first), std::min(a.last, b.last)};
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "cp/model.h"
+#include "engine/options.h"
+#include "intake/stripe_writer.h"
+#include "net/teams.h"
+#include "versions/holder.h"
+#include "versions/reader.h"
+
+namespace tidecp::engine {
+
+// The parts of the node that the engine stands on. The engine's code runs without the node's lock,
+// and takes it to use any of these.
+struct Site {
+  net::Rpc& rpc;
+  net::Teams& teams;
+  ledger::Ledger& ledger;
+  log::Store& log;
+  intake::StripeWriter& writer;
+  versions::Holder& holder;
+  versions::Reader& reader;
+  Options options;
+};
+
+// What stays fixed during one attempt. It borrows the site.
+struct Attempt {
+  const Site& site;
+  ledger::AttemptNumber number;
+  ledger::Settings settings;
+  ledger::Shared<std::vector<NodeId>> workers;
+
+  Env& env() const { return site.rpc.env(); }
+  NodeId self() const { return site.rpc.self(); }
+
+  cp::Context context(Team& team, const partition::Placement& placement) const {
+    return {
+        team,
+        placement,
+        {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort}};
+  }
+
+  // The rest need the lock.
+  const ledger::State& state() const { return site.ledger.state(); }
+  bool abandoned() const { return state().attempt != number; }
+  void insist_on_current() const {
+    if (abandoned()) throw Error(Code::kUnavailable, "a newer attempt has begun");
+  }
+
+  // Waits until `ready()` or the deadline. Throws kUnavailable if the attempt is abandoned.
+  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) const {
+    const bool woken = site.ledger.wait_until(deadline, [&] { return abandoned() || ready(); });
+    insist_on_current();
+    return woken;
+  }
+  void wake() const { site.ledger.consensus().changed().notify(); }
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "engine/share.h"
+#include "engine/site.h"
+
+namespace tidecp::engine {
+
+// What all workers do next, in the order of these fields. The root decides, and broadcasts it.
+struct Step {
+  Version version = 0;  // The one being computed.
+  bool start_checkpoint = false;
+  std::optional<uint64_t> start_verify;  // With this seed.
+  bool finish_refresh = false;
+  std::optional<uint64_t> retain_bins;    // Move the retention window, if the data says so.
+  std::optional<uint64_t> start_refresh;  // With this seed.
+  ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
+  std::optional<partition::Limits> rebalance;
+};
+
+// What each worker tells the root after a step.
+struct Tally {
+  partition::Load load;
+  partition::Load largest_tile;
+  uint64_t tiles = 0;
+  uint64_t digest = 0;
+  Key newest_time;  // Among the entries of this step.
+};
+
+}  // namespace tidecp::engine

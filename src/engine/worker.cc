@@ -1,0 +1,95 @@
+#include "engine/worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "engine/recovery.h"
+#include "engine/rounds.h"
+
+namespace tidecp::engine {
+
+void Worker::start() {
+  site_.rpc.env().spawn([this] { work_forever(); });
+  site_.rpc.env().spawn([this] { tidy_forever(); });
+}
+
+// An attempt that began before this boot meant the process that ran here then.
+bool Worker::is_named() const {
+  const ledger::State& state = site_.ledger.state();
+  const ledger::Member* self = state.roster.find(site_.rpc.self());
+  return self != nullptr && self->boot == boot_ && self->booted_at < state.attempt &&
+         state.is_worker(site_.rpc.self());
+}
+
+std::shared_ptr<const Share> Worker::published_share() const {
+  const ledger::Published* latest = site_.ledger.state().latest();
+  if (latest == nullptr) return nullptr;
+  const auto staged = progress_.staged.find({latest->version, latest->attempt});
+  return staged == progress_.staged.end() ? nullptr : staged->second;
+}
+
+void Worker::work_forever() {
+  const ledger::State& state = site_.ledger.state();
+  for (ledger::AttemptNumber last = 0;;) {
+    site_.ledger.wait_until(kNever, [&] { return state.attempt != last && is_named(); });
+    const Attempt attempt{site_, state.attempt, *state.settings, state.workers};
+    last = attempt.number;
+    const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
+    try {
+      work(attempt, *team);
+    } catch (const Error& error) {
+      if (!attempt.abandoned()) spdlog::warn("stopped computing: {}", error.what());
+      if (error.code() == Code::kCorrupt) progress_.staged.clear();
+    }
+    stuck_ = {attempt.number, team->suspect()};
+    progress_.recovering = true;
+    progress_.gate_closed = false;
+    attempt.wake();
+  }
+}
+
+void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
+  Env& env = attempt.env();
+  std::optional<ledger::Published> latest;
+  if (attempt.state().latest() != nullptr) latest = *attempt.state().latest();
+  std::optional<Share> kept;
+  if (const auto share = published_share()) kept = *share;
+  std::erase_if(progress_.staged, [&](const auto& staged) {
+    return !latest || staged.first != std::pair(latest->version, latest->attempt);
+  });
+
+  progress_.recovering = true;
+  Share share = unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept)); });
+  progress_.recovering = false;
+  attempt.wake();
+  env.unlocked([&] { Rounds(attempt, team, progress_, std::move(share)).run(); });
+}
+
+// Ends the teams of abandoned attempts, and frees what no version needs any more.
+void Worker::tidy_forever() {
+  const ledger::State& state = site_.ledger.state();
+  for (;;) {
+    const ledger::AttemptNumber attempt = state.attempt;
+    site_.teams.drop_before(attempt);
+    site_.holder.keep_only([&](Version version, uint64_t staged_in) {
+      if (version > state.latest_version()) return staged_in >= attempt;
+      const auto retained = state.versions.find(version);
+      return retained != state.versions.end() && retained->second.published->attempt == staged_in;
+    });
+    if (!is_named() && !published_share()) progress_.staged.clear();
+    site_.ledger.wait_until(site_.rpc.env().now() + 500ms,
+                            [&] { return state.attempt != attempt; });
+  }
+}
+
+Verifying Worker::verify(uint64_t seed) {
+  if (progress_.verifying) throw Error(Code::kBusy, "a verification is already under way");
+  const ledger::AttemptNumber attempt = site_.ledger.state().attempt;
+  const auto request = progress_.verifying = std::make_shared<Verifying>(Verifying{seed});
+  site_.ledger.wait_until(
+      kNever, [&] { return request->result || site_.ledger.state().attempt != attempt; });
+  progress_.verifying.reset();
+  if (!request->result) throw Error(Code::kUnavailable, "a node failed during the verification");
+  return *request;
+}
+
+}  // namespace tidecp::engine

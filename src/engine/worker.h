@@ -1,0 +1,42 @@
+#pragma once
+
+#include "engine/progress.h"
+#include "engine/site.h"
+
+namespace tidecp::engine {
+
+// Why this node could not go on with an attempt.
+struct Stuck {
+  ledger::AttemptNumber attempt = 0;
+  std::optional<NodeId> suspect;
+};
+
+// This node's part in computing versions: it joins every attempt that names it. Use it under the
+// node's lock. It lives as long as the node.
+class Worker {
+ public:
+  Worker(const Site& site, BootId boot) : site_(site), boot_(boot) {}
+  void start();
+
+  const Progress& progress() const { return progress_; }
+  const std::optional<Stuck>& stuck() const { return stuck_; }
+
+  // This node's share of the latest version, or null.
+  std::shared_ptr<const Share> published_share() const;
+
+  // On the root: refits the latest version's cells. Throws kBusy if one is under way.
+  Verifying verify(uint64_t seed);
+
+ private:
+  bool is_named() const;
+  void work_forever();
+  void work(const Attempt& attempt, net::PeerTeam& team);
+  void tidy_forever();
+
+  const Site site_;
+  const BootId boot_;
+  Progress progress_;
+  std::optional<Stuck> stuck_;
+};
+
+}  // namespace tidecp::engine
