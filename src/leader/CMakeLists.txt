@@ -1,0 +1,1 @@
+tidecp_folder(leader USES ledger)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "leader/report.h"
+#include "ledger/ledger.h"
+
+namespace tidecp::leader {
+
+// The leader's main job: it writes the Advance records, each of which publishes one version and
+// admits durable stripes into the next. It runs on every node, and acts while that node leads.
+class Admitter {
+ public:
+  // A version should bring each worker at most `round_entries`. Borrows the rest.
+  Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports, uint64_t round_entries);
+  void start();
+
+ private:
+  void advance_forever();
+  ledger::Advance compose();
+  bool may_admit(bool publishing) const;
+  uint64_t version_entries() const { return round_entries_ * ledger_.state().workers->size(); }
+
+  Env& env_;
+  ledger::Ledger& ledger_;
+  const Reports& reports_;
+  const uint64_t round_entries_;
+  std::unique_ptr<Signal> wake_;
+
+  std::optional<ledger::Publication> publication_;
+  std::deque<ledger::Offer> offers_;
+  std::set<log::ObjectId> offered_;
+  uint64_t offered_entries_ = 0;
+  Time admitted_at_;
+  Time next_admission_;
+  Time next_expiry_;
+};
+
+}  // namespace tidecp::leader

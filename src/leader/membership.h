@@ -1,0 +1,27 @@
+#pragma once
+
+#include "ledger/ledger.h"
+
+namespace tidecp::leader {
+
+// Adds and removes nodes, one vote at a time, and only once the log is safe under the new
+// membership. It runs on every node, and acts while that node leads. Use it under the node's lock.
+class Membership {
+ public:
+  Membership(net::Rpc& rpc, ledger::Ledger& ledger);
+  void start();
+
+  // On any node. Returns the id of the node at `address`, which joins without a vote.
+  NodeId add(const std::string& address, std::optional<NodeId> replaces);
+  void remove(NodeId node);
+
+ private:
+  NodeId enrol(const std::string& address, std::optional<NodeId> replaces);
+  void step();
+  void commit(NodeId node, const std::optional<control::Member>& becomes);
+
+  net::Rpc& rpc_;
+  ledger::Ledger& ledger_;
+};
+
+}  // namespace tidecp::leader

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "ledger/records.h"
+#include "net/rpc.h"
+
+namespace tidecp::leader {
+
+// What each node tells the leader about itself, at a steady pace and when something goes wrong.
+struct Report {
+  static constexpr net::MessageKind kKind = 67;
+  static constexpr Lane kLane = Lane::kControl;
+
+  BootId boot = 0;
+  uint64_t applied_index = 0;
+  ledger::AttemptNumber stuck_in = 0;  // The last attempt that it had to give up,
+  std::optional<NodeId> suspect;       // and the node whose silence was why.
+  bool recovering = false;
+  bool gate_closed = false;
+  bool disk_full = false;
+  bool memory_full = false;
+  uint64_t retain_bins = 0;  // What its operator asked for.
+
+  // These count from its boot.
+  uint64_t rounds = 0;
+  uint64_t entries_applied = 0;
+  Duration busy_time{};
+};
+
+// The newest from each node.
+using Reports = std::map<NodeId, Report>;
+
+inline Duration report_period(size_t nodes) { return std::clamp<Duration>(nodes * 2ms, 200ms, 2s); }
+
+// A node that has not answered the leader for this long is left out of the next attempt.
+inline Duration silence_limit(size_t nodes) { return 2s + nodes * 8ms; }
+
+}  // namespace tidecp::leader

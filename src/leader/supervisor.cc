@@ -1,0 +1,199 @@
+#include "leader/supervisor.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace tidecp::leader {
+namespace {
+
+constexpr Duration kTick = 50ms;
+constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
+
+// A node that could join waits this long at most for a refresh that publishing depends on.
+constexpr Duration kJoinPatience = 60s;
+
+}  // namespace
+
+Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
+    : env_(rpc.env()), self_(rpc.self()), ledger_(ledger) {
+  rpc.on<Report>([this](NodeId from, const Report& report) { reports_[from] = report; });
+}
+
+void Supervisor::start() {
+  env_.spawn([this] { supervise_forever(); });
+}
+
+void Supervisor::supervise_forever() {
+  control::Consensus& consensus = ledger_.consensus();
+  for (;; env_.sleep(kTick)) {
+    if (!consensus.is_leader()) {
+      reports_.clear();
+      wanted_since_.reset();
+      ledger_.wait_until(kNever, [&] { return consensus.is_leader(); });
+      spdlog::info("leading in term {}", consensus.term());
+    }
+    try {
+      if (const auto record = decide()) ledger_.propose_as_leader(consensus.term(), *record);
+    } catch (const Error& error) {
+      spdlog::debug("could not record a decision: {}", error.what());
+    }
+  }
+}
+
+std::optional<ledger::Record> Supervisor::decide() {
+  const ledger::State& state = ledger_.state();
+  if (!state.settings) return std::nullopt;
+  suspicion_.watch_pace(reports_, *state.workers, ledger_.consensus().applied_index(), env_.now());
+  if (auto attempt = next_attempt()) {
+    spdlog::info("computing on {} of {} nodes", attempt->workers.size(),
+                 state.roster.members.size());
+    return attempt;
+  }
+  const auto reported = [&](NodeId worker) { return reports_.contains(worker); };
+  if (state.workers->empty() || !std::ranges::all_of(*state.workers, reported)) return std::nullopt;
+  if (const std::string cause = refusal(); cause != state.refusing) {
+    cause.empty() ? spdlog::info("taking batches again")
+                  : spdlog::warn("refusing batches: {}", cause);
+    return ledger::Refuse{cause};
+  }
+  if (const auto bins = agreed_retention(); bins && *bins != state.retained_bins) {
+    return ledger::Retain{*bins};
+  }
+  return std::nullopt;
+}
+
+bool Supervisor::is_heard(NodeId node, Duration within) const {
+  return node == self_ || ledger_.consensus().silence(node) < within;
+}
+
+bool Supervisor::is_lost(NodeId worker) const {
+  const ledger::State& state = ledger_.state();
+  const ledger::Member* member = state.roster.find(worker);
+  if (member == nullptr || member->booted_at > state.attempt) return true;
+  const auto report = reports_.find(worker);
+  return (report != reports_.end() && report->second.boot != member->boot) ||
+         !is_heard(worker, silence_limit(state.roster.members.size()));
+}
+
+// Nodes that fail together fall silent at slightly different times, hence the shorter limit.
+bool Supervisor::is_available(NodeId node, const ledger::Member& member) const {
+  const auto report = reports_.find(node);
+  return report != reports_.end() && report->second.boot == member.boot &&
+         is_heard(node, silence_limit(ledger_.state().roster.members.size()) * 2 / 3);
+}
+
+bool Supervisor::is_drained(NodeId node, const ledger::Member& member) const {
+  const ledger::State& state = ledger_.state();
+  if (!member.leaving) return false;
+  if (!state.is_worker(node) || state.latest() == nullptr) return true;
+  const partition::Placement& placement = *state.latest()->placement;
+  for (size_t tile = 0; tile < placement.size(); ++tile) {
+    if (placement.owner(tile) == node) return false;
+  }
+  return true;
+}
+
+std::vector<NodeId> Supervisor::choose_workers() const {
+  const ledger::State& state = ledger_.state();
+  std::vector<NodeId> workers;
+  std::vector<NodeId> spare;
+  for (const auto& [node, member] : state.roster.members) {
+    if (!is_available(node, member) || is_drained(node, member)) continue;
+    (suspicion_.is_barred(node, env_.now()) ? spare : workers).push_back(node);
+  }
+  // Stripes are written to workers, so there must be a majority of them, however slow.
+  const size_t majority = largest_minority(state.roster.voters().size()) + 1;
+  for (; workers.size() < majority && !spare.empty(); spare.pop_back())
+    workers.push_back(spare.back());
+  std::ranges::sort(workers);
+  return workers;
+}
+
+bool Supervisor::has_stuck_worker() const {
+  return std::ranges::any_of(reports_, [&](const auto& report) {
+    return report.second.stuck_in == ledger_.state().attempt;
+  });
+}
+
+std::optional<ledger::Attempt> Supervisor::next_attempt() {
+  const ledger::State& state = ledger_.state();
+  const size_t nodes = state.roster.members.size();
+  const std::vector<NodeId> chosen = choose_workers();
+  const bool lost = std::ranges::any_of(*state.workers, [&](NodeId node) { return is_lost(node); });
+  const bool broken = state.attempt == 0 || lost || has_stuck_worker();
+  const bool reshuffled = std::ranges::any_of(state.roster.members, [&](const auto& entry) {
+    const auto& [node, member] = entry;
+    const bool wanted = std::ranges::binary_search(chosen, node);
+    return state.is_worker(node) ? !wanted && is_available(node, member) : wanted;
+  });
+  if (chosen.empty() || (!broken && !reshuffled)) {
+    wanted_since_.reset();
+    return std::nullopt;
+  }
+  if (!wanted_since_) wanted_since_ = env_.now();
+  const Duration waited = env_.now() - *wanted_since_;
+
+  // A node that answers but has not reported yet is starting, or about to be found silent.
+  const bool unsure = std::ranges::any_of(state.roster.members, [&](const auto& entry) {
+    return is_heard(entry.first, silence_limit(nodes)) && !is_available(entry.first, entry.second);
+  });
+  if (unsure && waited < silence_limit(nodes) * (state.attempt == 0 ? 3 : 1)) return std::nullopt;
+
+  const bool fruitful = state.catalog.last() == 0 ||
+                        (state.latest() != nullptr && state.latest()->attempt == state.attempt);
+  if (fruitful) fruitless_attempts_ = 0;
+  if (broken) {
+    // More accusations may be on their way, and an attempt that keeps failing must not spin.
+    const Duration pause = report_period(nodes) * (1 << std::min(fruitless_attempts_, 4));
+    if (!lost && state.attempt != 0 && waited < pause) return std::nullopt;
+    weigh_accusations();
+  } else {
+    const auto root = reports_.find(state.workers->front());
+    const bool busy = !fruitful || (root != reports_.end() && root->second.gate_closed);
+    if (busy && waited < kJoinPatience) return std::nullopt;
+  }
+  ++fruitless_attempts_;
+  wanted_since_.reset();
+  return ledger::Attempt{choose_workers()};
+}
+
+void Supervisor::weigh_accusations() {
+  std::vector<std::pair<NodeId, NodeId>> accusations;
+  for (const auto& [node, report] : reports_) {
+    if (report.stuck_in == ledger_.state().attempt && report.suspect && !is_lost(*report.suspect) &&
+        !is_lost(node)) {
+      accusations.emplace_back(node, *report.suspect);
+    }
+  }
+  suspicion_.weigh_accusations(accusations, env_.now());
+}
+
+std::string Supervisor::refusal() const {
+  const ledger::State& state = ledger_.state();
+  std::vector<NodeId> full_disks;
+  for (const NodeId worker : *state.workers) {
+    const Report& report = reports_.at(worker);
+    if (report.memory_full) return fmt::format("node {} is near its memory limit", worker);
+    if (report.disk_full) full_disks.push_back(worker);
+  }
+  // Writing around many full disks would only fill the others faster.
+  const size_t tolerated = largest_minority(state.roster.voters().size());
+  if (!full_disks.empty() && (2 * full_disks.size() > tolerated ||
+                              state.workers->size() - full_disks.size() <= tolerated)) {
+    return fmt::format("the disk of node {} is full", full_disks.front());
+  }
+  if (state.is_degraded() && state.catalog.degraded_bytes_per_node > kMostDegradedBytesPerNode) {
+    return "too much was written while many nodes were down";
+  }
+  return {};
+}
+
+// Expiry cannot be undone, so one node started with the wrong flag must not cause it.
+std::optional<uint64_t> Supervisor::agreed_retention() const {
+  const std::vector<NodeId>& workers = *ledger_.state().workers;
+  const uint64_t bins = reports_.at(workers.front()).retain_bins;
+  const auto agrees = [&](NodeId worker) { return reports_.at(worker).retain_bins == bins; };
+  return std::ranges::all_of(workers, agrees) ? std::optional(bins) : std::nullopt;
+}
+
+}  // namespace tidecp::leader

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "leader/suspicion.h"
+#include "ledger/ledger.h"
+
+namespace tidecp::leader {
+
+// Decides from the nodes' reports who computes, and whether the cluster must refuse batches. It
+// runs on every node, and acts while that node leads.
+class Supervisor {
+ public:
+  Supervisor(net::Rpc& rpc, ledger::Ledger& ledger);
+  void start();
+
+  const Reports& reports() const { return reports_; }
+
+ private:
+  void supervise_forever();
+  std::optional<ledger::Record> decide();
+
+  bool is_heard(NodeId node, Duration within) const;
+  bool is_lost(NodeId worker) const;
+  bool is_available(NodeId node, const ledger::Member& member) const;
+  bool is_drained(NodeId node, const ledger::Member& member) const;
+  std::vector<NodeId> choose_workers() const;
+  bool has_stuck_worker() const;
+  std::optional<ledger::Attempt> next_attempt();
+  void weigh_accusations();
+
+  std::string refusal() const;
+  std::optional<uint64_t> agreed_retention() const;
+
+  Env& env_;
+  const NodeId self_;
+  ledger::Ledger& ledger_;
+  Reports reports_;
+  Suspicion suspicion_;
+  std::optional<Time> wanted_since_;  // When a new attempt became due.
+  int fruitless_attempts_ = 0;
+};
+
+}  // namespace tidecp::leader

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+
+#include "leader/report.h"
+
+namespace tidecp::leader {
+
+// Finds the nodes that answer the leader and still hold the others up, because they cannot reach
+// some peer or are much slower than the rest, and bars them from attempts for a while.
+class Suspicion {
+ public:
+  bool is_barred(NodeId node, Time now) const;
+
+  // An attempt broke with these (accuser, suspect) pairs. Either side of a bad link may be at
+  // fault, so the node most often involved is barred, but only if it happens twice.
+  void weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations, Time now);
+
+  // Call it often. `committed` is the leader's applied index.
+  void watch_pace(const Reports& reports, std::span<const NodeId> workers, uint64_t committed,
+                  Time now);
+
+ private:
+  struct History {
+    int involvements = 0;
+    Time involved_at;
+    int slow_windows = 0;
+    Report at_window_start;
+    int bars = 0;
+    Time barred_until;
+  };
+
+  void bar(NodeId node, std::string_view cause, Time now);
+
+  std::map<NodeId, History> nodes_;
+  Time window_start_;
+  uint64_t committed_at_window_start_ = 0;
+};
+
+}  // namespace tidecp::leader
