@@ -8,5 +8,7 @@ tidecp_folder(cli USES base $<TARGET_NAME_IF_EXISTS:node> $<TARGET_NAME_IF_EXIST
               $<TARGET_NAME_IF_EXISTS:flows> $<TARGET_NAME_IF_EXISTS:client>
               $<TARGET_NAME_IF_EXISTS:generator> $<TARGET_NAME_IF_EXISTS:bench>
               $<TARGET_NAME_IF_EXISTS:logs> $<TARGET_NAME_IF_EXISTS:os>)
+pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+target_link_libraries(tidecp PRIVATE PkgConfig::jemalloc)
 target_include_directories(tidecp PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(tidecp PRIVATE TIDECP_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "node/options.h"
+
+namespace tidecp::cli {
+
+// The flags that `node` takes and `up` passes on. They must outlive the parsing.
+class NodeFlags {
+ public:
+  void add_to(CLI::App& command);
+
+  // The flags that were given, as arguments for `tidecp node`. Those that divide the machine
+  // between `nodes` processes are added if they were not.
+  std::vector<std::string> arguments(int nodes) const;
+
+  // All but the node's identity and addresses.
+  node::Options options() const;
+
+  int threads() const;
+  uint64_t disk_limit_bytes() const { return disk_limit_mb_ << 20; }
+  const std::string& credentials() const { return credentials_; }
+  const std::string& log_level() const { return log_level_; }
+
+ private:
+  CLI::App* settings_ = nullptr;
+  CLI::App* tuning_ = nullptr;
+
+  uint32_t rank_ = 32;
+  std::string values_ = "log1p";
+  uint64_t bin_seconds_ = 3600;
+  int modes_ = 0;
+
+  std::string partitioning_ = "max-min-fit";
+  double retain_hours_ = 0;
+  int threads_ = 0;
+  uint64_t memory_limit_mb_ = 0;
+  uint64_t disk_limit_mb_ = 0;
+  std::string credentials_;
+  std::string log_level_ = "info";
+};
+
+}  // namespace tidecp::cli

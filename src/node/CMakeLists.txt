@@ -1,0 +1,1 @@
+tidecp_folder(node USES engine leader TEST_USES sim)

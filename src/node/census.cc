@@ -1,0 +1,110 @@
+#include "node/census.h"
+
+namespace tidecp::node {
+namespace {
+
+// A larger cluster reuses a poll for a while, since it costs a message to every node.
+constexpr size_t kAlwaysPolledNodes = 32;
+
+}  // namespace
+
+struct Census::Ask {
+  static constexpr net::MessageKind kKind = 69;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = Answer;
+  Version version = 0;  // The asker's latest, so that the nodes' counts add up to it.
+};
+
+Census::Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
+               const Options& options, BootId boot)
+    : site_(site), worker_(worker), intake_(intake), options_(options) {
+  site.rpc.serve<Ask>([this, boot](NodeId, const Ask& ask) {
+    site_.ledger.wait_until(site_.rpc.env().now() + 200ms,
+                            [&] { return site_.ledger.state().latest_version() >= ask.version; });
+    return Answer{boot, metrics()};
+  });
+}
+
+serve::NodeMetrics Census::metrics() const {
+  Env& env = site_.rpc.env();
+  const engine::Progress& progress = worker_.progress();
+  const Usage usage = options_.usage();
+  serve::NodeMetrics metrics{.entries_applied = progress.entries_applied,
+                             .rounds = progress.rounds,
+                             .refreshes = progress.refreshes,
+                             .checkpoints = progress.checkpoints,
+                             .batches_refused = intake_.refused(),
+                             .moved_bytes = progress.moved_bytes,
+                             .memory_bytes = env.memory_bytes(),
+                             .peak_memory_bytes = usage.peak_memory_bytes,
+                             .disk_bytes = site_.log.used_bytes(),
+                             .control_bytes_sent = env.network().sent_bytes(Lane::kControl),
+                             .round_bytes_sent = env.network().sent_bytes(Lane::kRound),
+                             .bulk_bytes_sent = env.network().sent_bytes(Lane::kBulk),
+                             .round_bytes_received = env.network().received_bytes(Lane::kRound),
+                             .cpu_seconds = usage.cpu_seconds,
+                             .background_cpu_seconds = usage.background_cpu_seconds,
+                             .round_seconds = to_seconds(progress.round_time),
+                             .refresh_seconds = to_seconds(progress.refresh_time)};
+  if (const auto share = worker_.published_share()) {
+    metrics.nonzeros = share->store.nonzeros();
+    metrics.tiles = share->store.tiles().size();
+    metrics.cell_bytes = share->store.bytes();
+    metrics.row_bytes = share->model.rows.bytes();
+  }
+  return metrics;
+}
+
+void Census::poll() {
+  Env& env = site_.rpc.env();
+  const ledger::State& state = site_.ledger.state();
+  const size_t nodes = state.roster.members.size();
+  if (env.now() < answers_expire_at_) return;
+  if (nodes > kAlwaysPolledNodes) answers_expire_at_ = env.now() + 3ms * nodes;
+
+  net::Calls<Ask> calls(site_.rpc);
+  for (const auto& [node, member] : state.roster.members) calls.add(node, {state.latest_version()});
+  // Nodes that are known to be away get only a moment.
+  const Time patient_until = env.now() + 1s + 3ms * nodes;
+  size_t workers_left = state.workers->size();
+  std::map<NodeId, Answer> answers;
+  while (const auto answer = calls.next(workers_left > 0 ? patient_until : env.now() + 50ms)) {
+    if (answer->reply) answers[answer->from] = *answer->reply;
+    if (workers_left > 0 && state.is_worker(answer->from)) --workers_left;
+  }
+  answers_ = std::move(answers);
+}
+
+std::string Census::state_of(NodeId node, const ledger::Member& member) const {
+  const ledger::State& state = site_.ledger.state();
+  const auto answer = answers_.find(node);
+  if (answer == answers_.end()) return "down";
+  if (member.leaving) return "leaving";
+  if (answer->second.boot != member.boot || !member.audited || !member.voter ||
+      member.booted_at > state.attempt) {
+    return "joining";
+  }
+  if (!state.is_worker(node)) return "slow";
+  if (state.latest() != nullptr && state.latest()->attempt < member.booted_at) return "joining";
+  return member.repairing ? "repairing" : "up";
+}
+
+serve::ClusterStatus Census::cluster() {
+  const ledger::State& state = site_.ledger.state();
+  poll();
+  serve::ClusterStatus status{.settings = state.settings.value_or(options_.settings),
+                              .leader = site_.ledger.consensus().leader(),
+                              .version = state.latest_version(),
+                              .refusing = intake_.refusing()};
+  for (const auto& [id, member] : state.roster.members) {
+    serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);
+    node.state = state_of(id, member);
+    node.up = node.state == "up";
+    if (const auto answer = answers_.find(id); answer != answers_.end()) {
+      node.metrics = answer->second.metrics;
+    }
+  }
+  return status;
+}
+
+}  // namespace tidecp::node

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "engine/worker.h"
+#include "intake/intake.h"
+#include "node/options.h"
+#include "serve/service.h"
+
+namespace tidecp::node {
+
+// Counts what this node has done, and asks the others. Use it under the node's lock. It lives as
+// long as the node, and borrows all that it is given.
+class Census {
+ public:
+  Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
+         const Options& options, BootId boot);
+
+  serve::NodeMetrics metrics() const;
+  serve::ClusterStatus cluster();
+
+ private:
+  struct Answer {
+    BootId boot = 0;
+    serve::NodeMetrics metrics;
+  };
+  struct Ask;
+
+  void poll();
+  std::string state_of(NodeId node, const ledger::Member& member) const;
+
+  const engine::Site& site_;
+  const engine::Worker& worker_;
+  const intake::Intake& intake_;
+  const Options& options_;
+  std::map<NodeId, Answer> answers_;
+  Time answers_expire_at_;
+};
+
+}  // namespace tidecp::node

@@ -1,0 +1,148 @@
+#include "node/node.h"
+
+namespace tidecp::node {
+namespace {
+
+constexpr Duration kArrivalPatience = 3s;
+
+struct AskVerify {
+  static constexpr net::MessageKind kKind = 72;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = serve::Verification;
+  uint64_t seed = 0;
+};
+
+}  // namespace
+
+Node::Node(Env& env, Options options)
+    : env_(env),
+      options_(std::move(options)),
+      boot_(env.random() | 1),
+      rpc_(env, options_.self),
+      teams_(rpc_, {.silence = leader::silence_limit(options_.founders.size()) + 1s}),
+      ledger_(rpc_, options_.founders),
+      log_(rpc_, boot_, options_.log),
+      writer_(rpc_, ledger_, log_),
+      intake_(rpc_, ledger_, writer_, options_.queue_entries),
+      holder_(rpc_),
+      reader_(rpc_),
+      site_{rpc_, teams_, ledger_, log_, writer_, holder_, reader_, options_.engine},
+      worker_(site_, boot_),
+      supervisor_(rpc_, ledger_),
+      admitter_(rpc_, ledger_, supervisor_.reports(), options_.engine.round_entries),
+      membership_(rpc_, ledger_),
+      presence_(site_, worker_, options_, boot_),
+      census_(site_, worker_, intake_, options_, boot_),
+      reads_(site_, worker_, intake_) {
+  rpc_.serve<AskVerify>([this](NodeId, const AskVerify& ask) {
+    const engine::Verifying done = worker_.verify(ask.seed);
+    const cp::Verification& fits = *done.result;
+    return serve::Verification{done.version,   done.reported_fit, fits.fit,
+                               fits.continued, fits.random,       fits.seeded};
+  });
+  env.spawn([this] { start(); });
+}
+
+void Node::start() {
+  log_.start();
+  ledger_.consensus().start();
+  writer_.start();
+  worker_.start();
+  supervisor_.start();
+  admitter_.start();
+  membership_.start();
+  presence_.start();
+}
+
+void Node::await_arrival() {
+  const auto arrived = [this] { return presence_.has_arrived() && ledger_.state().settings; };
+  if (!ledger_.wait_until(env_.now() + kArrivalPatience, arrived)) {
+    throw Error(Code::kUnavailable, "this node has not caught up with the cluster");
+  }
+}
+
+serve::Settings Node::settings() {
+  return locked(env_, [this] {
+    if (!ledger_.state().settings) await_arrival();
+    return *ledger_.state().settings;
+  });
+}
+
+serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq,
+                                 tensor::Entries entries) {
+  const uint64_t size = entries.size();
+  intake::Batch batch{{{producer, seq}, entries.digest(), size}, wire::encode(entries)};
+  entries = {};
+  return {size, locked(env_, [&] {
+            await_arrival();
+            return intake_.put(std::move(batch));
+          })};
+}
+
+serve::Coverage Node::admitted(const std::string& producer) {
+  return locked(env_, [&] {
+    await_arrival();
+    ledger_.confirm();
+    const ledger::Coverage& all = ledger_.state().book.admitted;
+    const auto [first, end] = all.equal_range(producer);
+    return ledger::Coverage(first, end);
+  });
+}
+
+std::vector<ledger::Account> Node::receipts(const std::string& producer) {
+  return locked(env_, [&] {
+    await_arrival();
+    ledger_.confirm();
+    return ledger_.state().book.accounts(producer);
+  });
+}
+
+std::shared_ptr<const serve::View> Node::view(const serve::Query& query) {
+  return locked(env_, [&] { return reads_.view(query); });
+}
+
+std::shared_ptr<const serve::View> Node::pin(Duration duration) {
+  return locked(env_, [&] { return reads_.pin(duration); });
+}
+
+serve::ClusterStatus Node::cluster() {
+  return locked(env_, [this] {
+    await_arrival();
+    return census_.cluster();
+  });
+}
+
+serve::NodeMetrics Node::metrics() {
+  return locked(env_, [this] { return census_.metrics(); });
+}
+
+bool Node::is_ready() {
+  return locked(env_, [this] {
+    return presence_.has_arrived() && ledger_.consensus().leader() && ledger_.state().attempt != 0;
+  });
+}
+
+serve::Verification Node::verify(uint64_t seed) {
+  return locked(env_, [&] {
+    reads_.view({});
+    const ledger::AttemptNumber attempt = ledger_.state().attempt;
+    net::Calls<AskVerify> call(rpc_);
+    call.add(ledger_.state().workers->front(), {seed});
+    while (ledger_.state().attempt == attempt) {
+      const auto answer = call.next(env_.now() + 1s);
+      if (answer && answer->error) throw Error(*answer->error);
+      if (answer) return *answer->reply;
+    }
+    throw Error(Code::kUnavailable, "a node failed during the verification");
+  });
+}
+
+NodeId Node::add_node(const std::string& address, std::optional<NodeId> replaces) {
+  return locked(env_, [&] { return membership_.add(address, replaces); });
+}
+
+void Node::remove_node(NodeId id) {
+  env_.locked([&] { membership_.remove(id); });
+}
+
+}  // namespace tidecp::node

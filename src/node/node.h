@@ -1,0 +1,63 @@
+#pragma once
+
+#include "leader/admitter.h"
+#include "leader/membership.h"
+#include "leader/supervisor.h"
+#include "node/census.h"
+#include "node/presence.h"
+#include "node/reads.h"
+
+namespace tidecp::node {
+
+// One node: its parts, wired together. Make it under the node's lock; it then starts by itself. Its
+// methods take the lock, so any thread may call them. It must outlive its tasks.
+class Node final : public serve::Service {
+ public:
+  Node(Env& env, Options options);
+
+  serve::Settings settings() override;
+  serve::Acknowledgement put(const std::string& producer, uint64_t seq,
+                             tensor::Entries entries) override;
+  serve::Coverage admitted(const std::string& producer) override;
+  std::vector<ledger::Account> receipts(const std::string& producer) override;
+  std::shared_ptr<const serve::View> view(const serve::Query& query) override;
+  std::shared_ptr<const serve::View> pin(Duration duration) override;
+  serve::ClusterStatus cluster() override;
+  serve::NodeMetrics metrics() override;
+  bool is_ready() override;
+  serve::Verification verify(uint64_t seed) override;
+  NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
+  void remove_node(NodeId id) override;
+
+  // For tests. Needs the lock.
+  ledger::Ledger& ledger() { return ledger_; }
+
+ private:
+  void start();
+  void await_arrival();
+
+  Env& env_;
+  const Options options_;
+  const BootId boot_;
+
+  net::Rpc rpc_;
+  net::Teams teams_;
+  ledger::Ledger ledger_;
+  log::Store log_;
+  intake::StripeWriter writer_;
+  intake::Intake intake_;
+  versions::Holder holder_;
+  versions::Reader reader_;
+  const engine::Site site_;
+  engine::Worker worker_;
+
+  leader::Supervisor supervisor_;
+  leader::Admitter admitter_;
+  leader::Membership membership_;
+
+  Presence presence_;
+  Census census_;
+  Reads reads_;
+};
+
+}  // namespace tidecp::node

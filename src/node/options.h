@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "control/state_machine.h"
+#include "engine/options.h"
+#include "ledger/settings.h"
+#include "log/store.h"
+
+namespace tidecp::node {
+
+// What the operating system has counted for this process.
+struct Usage {
+  double cpu_seconds = 0;
+  double background_cpu_seconds = 0;
+  uint64_t peak_memory_bytes = 0;
+};
+
+struct Options {
+  NodeId self = 0;
+  std::vector<control::Member> founders;  // Empty for a node that joins a running cluster.
+  std::string url;                        // Where clients reach it.
+
+  ledger::Settings settings;        // Used if this node founds the cluster.
+  bool insist_on_settings = false;  // Stop if the cluster has others.
+  uint64_t retain_seconds = 0;      // Takes effect once every node asks for the same.
+
+  uint64_t memory_limit_bytes = 0;  // 0 means none.
+  uint64_t queue_entries = 1'000'000;
+  engine::Options engine;
+  log::Options log;
+  std::function<Usage()> usage = [] { return Usage(); };
+};
+
+}  // namespace tidecp::node

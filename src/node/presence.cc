@@ -1,0 +1,119 @@
+#include "node/presence.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidecp::node {
+namespace {
+
+// The rest of the memory is for a refresh, and for the tiles of a node that fails.
+constexpr double kMemoryFullShare = 0.85;
+constexpr double kMemoryFreeShare = 0.80;
+
+}  // namespace
+
+Presence::Presence(const engine::Site& site, const engine::Worker& worker, const Options& options,
+                   BootId boot)
+    : site_(site), env_(site.rpc.env()), worker_(worker), options_(options), boot_(boot) {
+  site.log.on_damage([this](log::ObjectId) { damaged_ = true; });
+}
+
+void Presence::start() {
+  env_.spawn([this] { register_forever(); });
+  env_.spawn([this] { report_forever(); });
+}
+
+bool Presence::has_arrived() const {
+  const ledger::Member* self = site_.ledger.state().roster.find(options_.self);
+  return site_.ledger.consensus().caught_up() && self != nullptr && self->boot == boot_;
+}
+
+Duration Presence::period() const {
+  return leader::report_period(site_.ledger.state().roster.members.size());
+}
+
+void Presence::register_forever() {
+  control::Consensus& consensus = site_.ledger.consensus();
+  for (;; env_.sleep(period())) {
+    site_.ledger.wait_until(kNever, [&] { return consensus.caught_up() && consensus.leader(); });
+    try {
+      register_once();
+      collect_garbage();
+      site_.ledger.confirm();  // Each confirmation tightens the bound on staleness.
+    } catch (const Error& error) {
+      spdlog::debug("could not reach the leader: {}", error.what());
+    }
+  }
+}
+
+void Presence::register_once() {
+  ledger::Ledger& ledger = site_.ledger;
+  const ledger::State& state = ledger.state();
+  if (!state.settings && ledger.consensus().is_leader())
+    ledger.propose(ledger::Found{options_.settings});
+  if (state.settings && options_.insist_on_settings && *state.settings != options_.settings) {
+    env_.die(fmt::format(
+        "the cluster was founded with other settings (rank {}): repeat them, or give none",
+        state.settings->rank));
+  }
+
+  if (state.roster.find(options_.self) == nullptr) return;
+  if (!has_arrived()) ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
+  if (!has_arrived() || (state.roster.find(options_.self)->audited && !damaged_)) return;
+
+  const ledger::Audit audit{options_.self, boot_, site_.log.audit(state.catalog.receipts())};
+  if (!audit.missing.empty()) {
+    spdlog::warn("{} stored objects are missing or damaged here, and will be rewritten",
+                 audit.missing.size());
+  }
+  // Stays set until an audit finds nothing more, in case this record is lost.
+  damaged_ = !audit.missing.empty();
+  ledger.propose(audit);
+}
+
+void Presence::collect_garbage() {
+  const ledger::State& state = site_.ledger.state();
+  const std::pair now(state.oldest_era, state.catalog.checkpoint.through);
+  if (std::exchange(collected_, now) == now) return;
+  std::vector<log::ObjectId> live;
+  for (const log::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);
+  site_.log.keep_only(live, state.oldest_era);
+}
+
+void Presence::report_forever() {
+  control::Consensus& consensus = site_.ledger.consensus();
+  const auto urgent = [&] {
+    return std::tuple(consensus.leader(), worker_.progress().recovering, has_arrived(),
+                      worker_.stuck() ? worker_.stuck()->attempt : 0);
+  };
+  for (;;) {
+    const auto before = urgent();
+    const leader::Report report = compose_report();
+    if (const auto leader = consensus.leader()) site_.rpc.send(*leader, report);
+    site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
+  }
+}
+
+leader::Report Presence::compose_report() {
+  const bool disk_full = !site_.log.has_room();
+  const double mark = memory_full_ ? kMemoryFreeShare : kMemoryFullShare;
+  memory_full_ =
+      options_.memory_limit_bytes > 0 && env_.memory_bytes() > mark * options_.memory_limit_bytes;
+  const engine::Progress& progress = worker_.progress();
+  const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
+  const uint64_t bin =
+      site_.ledger.state().settings.value_or(options_.settings).schema.bin_seconds();
+  return {.boot = boot_,
+          .applied_index = site_.ledger.consensus().applied_index(),
+          .stuck_in = stuck.attempt,
+          .suspect = stuck.suspect,
+          .recovering = progress.recovering,
+          .gate_closed = progress.gate_closed,
+          .disk_full = disk_full,
+          .memory_full = memory_full_,
+          .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,
+          .rounds = progress.rounds,
+          .entries_applied = progress.entries_applied,
+          .busy_time = progress.busy_time};
+}
+
+}  // namespace tidecp::node

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "engine/worker.h"
+#include "leader/report.h"
+#include "node/options.h"
+
+namespace tidecp::node {
+
+// Keeps the cluster informed about this node, and this node's disk in step with the catalog. Use it
+// under the node's lock. It lives as long as the node, and borrows all that it is given.
+class Presence {
+ public:
+  Presence(const engine::Site& site, const engine::Worker& worker, const Options& options,
+           BootId boot);
+  void start();
+
+  // Whether this boot is caught up, and known to the cluster.
+  bool has_arrived() const;
+
+ private:
+  Duration period() const;
+  void register_forever();
+  void register_once();
+  void collect_garbage();
+  void report_forever();
+  leader::Report compose_report();
+
+  const engine::Site& site_;
+  Env& env_;
+  const engine::Worker& worker_;
+  const Options& options_;
+  const BootId boot_;
+  bool damaged_ = false;
+  bool memory_full_ = false;
+  std::pair<log::Era, ledger::StripeNumber> collected_;
+};
+
+}  // namespace tidecp::node

@@ -1,0 +1,158 @@
+#include "node/reads.h"
+
+#include <set>
+
+#include "node/version_view.h"
+
+namespace tidecp::node {
+namespace {
+
+constexpr Duration kPeerPatience = 3s;
+
+struct AskStaleness {
+  static constexpr net::MessageKind kKind = 70;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = std::optional<Duration>;
+  ledger::StripeNumber through = 0;
+};
+
+struct AskCells {
+  static constexpr net::MessageKind kKind = 71;
+  static constexpr Lane kLane = Lane::kBulk;
+  using Reply = std::vector<tensor::CellStore::Found>;
+  std::vector<std::vector<Key>> among;
+  size_t limit = 0;
+};
+
+serve::VersionInfo info_of(const ledger::State& state, const ledger::Published& published) {
+  const ledger::Figures& figures = published.figures;
+  serve::VersionInfo info{.version = published.version,
+                          .retired = *published.retired,
+                          .covers = state.coverage(published.version),
+                          .nonzeros = figures.nonzeros,
+                          .cell_digest = figures.cell_digest,
+                          .fit = figures.fit,
+                          .fit_is_exact = figures.fit_is_exact,
+                          .window_start = figures.window_start};
+  for (size_t i = 0; i < figures.columns.size(); ++i) {
+    info.components.push_back(
+        {figures.columns[i].id, figures.columns[i].weight, published.born[i]});
+  }
+  return info;
+}
+
+}  // namespace
+
+Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake)
+    : site_(site), worker_(worker), intake_(intake) {
+  site.rpc.serve<AskStaleness>(
+      [this](NodeId, const AskStaleness& ask) { return site_.ledger.staleness(ask.through); });
+  site.rpc.serve<AskCells>([this](NodeId, const AskCells& ask) {
+    const auto share = worker_.published_share();
+    if (!share) throw Error(Code::kUnavailable, "node {} has no cells now", site_.rpc.self());
+    return unlocked(site_.rpc.env(), [&] { return share->store.find(ask.among, ask.limit); });
+  });
+}
+
+std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
+  if (!site_.ledger.consensus().caught_up()) {
+    throw Error(Code::kUnavailable, "this node has not caught up with the cluster");
+  }
+  if (!query.allow_stale) site_.ledger.confirm();
+
+  const Version latest = site_.ledger.state().latest_version();
+  const Version version = query.version.value_or(latest);
+  if (latest < query.min_version || (query.allow_stale && (version > latest || latest == 0))) {
+    throw Error(Code::kUnavailable, "this node knows only of versions up to {}", latest);
+  }
+  if (latest == 0) throw Error(Code::kNotFound, "no version has been published yet");
+  if (version == 0 || version > latest)
+    throw Error(Code::kNotFound, "there is no version {}", version);
+  return open(version, !query.allow_stale);
+}
+
+std::shared_ptr<const serve::View> Reads::pin(Duration duration) {
+  view({});
+  const uint64_t index = site_.ledger.propose(ledger::Pin{duration});
+  for (const auto& [version, retained] : std::views::reverse(site_.ledger.state().versions)) {
+    if (retained.published->index > index) continue;
+    if (retained.pinned_for >= duration) return open(version, true);
+    break;
+  }
+  throw Error(Code::kBusy, "{} versions are pinned already", ledger::kMaxPinnedVersions);
+}
+
+std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
+  const ledger::State& state = site_.ledger.state();
+  const auto retained = state.versions.find(version);
+  if (retained == state.versions.end()) throw Error(Code::kGone, "version {} has expired", version);
+  const ledger::Shared<ledger::Published> published = retained->second.published;
+  if (!last_info_ || last_info_->version != version) {
+    last_info_ = std::make_shared<const serve::VersionInfo>(info_of(state, *published));
+  }
+  auto view = std::make_shared<const VersionView>(*this, published, last_info_,
+                                                  site_.ledger.learnt_at(version), confirmed);
+  if (confirmed && !site_.ledger.staleness(published->through))
+    borrow_staleness(published->through);
+  return view;
+}
+
+// A node that started after this version was overtaken cannot tell how long ago that was.
+void Reads::borrow_staleness(ledger::StripeNumber through) {
+  const Time asked_at = site_.rpc.env().now();
+  net::Calls<AskStaleness> calls(site_.rpc);
+  for (const NodeId node : *site_.ledger.state().workers | std::views::take(5))
+    calls.add(node, {through});
+  while (const auto answer = calls.next(asked_at + kPeerPatience)) {
+    if (!answer->reply || !*answer->reply) continue;
+    const Duration age = **answer->reply;
+    site_.ledger.note_complete(through, asked_at - age - age / 100);  // Its clock may run slow.
+    return;
+  }
+}
+
+serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_at,
+                                  bool confirmed) const {
+  Env& env = site_.rpc.env();
+  // When no node's clock spans a restart, nothing tighter than the age of Unix time is certain.
+  const std::optional<Duration> bound = site_.ledger.staleness(version.through);
+  return {.seconds = bound ? 1.001 * to_seconds(*bound) : static_cast<double>(env.wall_seconds()),
+          .batches_behind = site_.ledger.state().book.count - version.batches,
+          .age_seconds = to_seconds(env.now() - learnt_at),
+          .confirmed = confirmed,
+          .refreshing = worker_.progress().gate_closed,
+          .recovering =
+              worker_.progress().recovering && site_.ledger.state().is_worker(site_.rpc.self()),
+          .refusing = intake_.refusing()};
+}
+
+std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among,
+                                      size_t limit) const {
+  const partition::Placement& placement = *site_.ledger.state().latest()->placement;
+  std::set<NodeId> owners;
+  for (const Key key : among.at(0)) {
+    const Position first = row_position(0, key);
+    for (auto [tile, end] = engine::tiles_in(placement, {first, first | ~kSliceMask}); tile < end;
+         ++tile) {
+      owners.insert(placement.owner(tile));
+    }
+  }
+  net::Calls<AskCells> calls(site_.rpc);
+  for (const NodeId owner : owners) calls.add(owner, {among, limit});
+
+  std::map<std::vector<Key>, double> counts;  // A tile that is moving may answer twice.
+  for (const Time deadline = site_.rpc.env().now() + 10s; calls.outstanding() > 0;) {
+    const auto answer = calls.next(deadline);
+    if (!answer) throw Error(Code::kUnavailable, "a node that holds these cells did not answer");
+    if (answer->error) throw Error(*answer->error);
+    for (const auto& found : *answer->reply) counts[found.keys] = found.count;
+  }
+  std::vector<serve::Cell> cells;
+  cells.reserve(counts.size());
+  for (const auto& [keys, count] : counts) cells.push_back({keys, count});
+  std::ranges::stable_sort(cells, std::greater(), &serve::Cell::count);
+  if (cells.size() > limit) cells.resize(limit);
+  return cells;
+}
+
+}  // namespace tidecp::node

@@ -1,0 +1,83 @@
+#include "node/version_view.h"
+
+namespace tidecp::node {
+namespace {
+
+serve::Profile scaled(const versions::Top& top, const ledger::Column& column) {
+  serve::Profile profile(column.scales.size());
+  for (size_t mode = 0; mode < profile.size(); ++mode) {
+    for (const model::Strong& strong : top.at(mode)) {
+      profile[mode].push_back({strong.key, strong.value * column.scales[mode]});
+    }
+  }
+  return profile;
+}
+
+}  // namespace
+
+VersionView::VersionView(const Reads& reads, ledger::Shared<ledger::Published> published,
+                         std::shared_ptr<const serve::VersionInfo> info, Time learnt_at,
+                         bool confirmed)
+    : reads_(reads),
+      env_(reads.site().rpc.env()),
+      reader_(reads.site().reader),
+      published_(std::move(published)),
+      info_(std::move(info)),
+      learnt_at_(learnt_at),
+      confirmed_(confirmed) {}
+
+serve::Staleness VersionView::staleness() const {
+  return locked(env_, [&] { return reads_.staleness(*published_, learnt_at_, confirmed_); });
+}
+
+void VersionView::scale(int mode, const float* stored, std::vector<float>& out) const {
+  out.clear();
+  for (const ledger::Column& column : published_->figures.columns) {
+    out.push_back(stored[column.place] * column.scales[mode]);
+  }
+}
+
+std::optional<std::vector<float>> VersionView::row(int mode, Key key) const {
+  const auto stored = locked(env_, [&] { return reader_.row(published_->location(), mode, key); });
+  if (!stored) return std::nullopt;
+  std::vector<float> values;
+  scale(mode, stored->data(), values);
+  return values;
+}
+
+void VersionView::factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
+                         absl::FunctionRef<void(Key, std::span<const float>)> visit) const {
+  const auto factor = locked(env_, [&] { return reader_.factor(published_->location(), mode); });
+  begin(factor->size());
+  std::vector<float> values;
+  for (;;) {
+    const model::Table page = locked(env_, [&] { return factor->next(); });
+    if (page.keys.empty()) return;
+    for (size_t i = 0; i < page.keys.size(); ++i) {
+      scale(mode, std::data(page.values.row(i)), values);
+      visit(page.keys[i], values);
+    }
+  }
+}
+
+serve::Profile VersionView::top(size_t column, size_t k) const {
+  const ledger::Column& chosen = published_->figures.columns.at(column);
+  return scaled(locked(env_, [&] { return reader_.top(published_->location(), chosen.place, k); }),
+                chosen);
+}
+
+std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
+  const auto tops = locked(env_, [&] { return reader_.tops(published_->location(), k); });
+  std::vector<serve::Profile> profiles;
+  for (const ledger::Column& column : published_->figures.columns) {
+    profiles.push_back(scaled(tops.at(column.place), column));
+  }
+  return profiles;
+}
+
+std::vector<serve::Cell> VersionView::cells(const std::vector<std::vector<Key>>& among,
+                                            size_t limit) const {
+  return locked(env_, [&] { return reads_.cells(among, limit); });
+}
+
+}  // namespace tidecp::node

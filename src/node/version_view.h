@@ -1,0 +1,37 @@
+#pragma once
+
+#include "node/reads.h"
+
+namespace tidecp::node {
+
+// A published version as readers see it: the stored rows, less unused columns, and scaled to unit
+// columns by one multiplication each, which gives the same bits on every processor. Any thread may
+// use it, without the node's lock.
+class VersionView final : public serve::View {
+ public:
+  VersionView(const Reads& reads, ledger::Shared<ledger::Published> published,
+              std::shared_ptr<const serve::VersionInfo> info, Time learnt_at, bool confirmed);
+
+  const serve::VersionInfo& info() const override { return *info_; }
+  serve::Staleness staleness() const override;
+  std::optional<std::vector<float>> row(int mode, Key key) const override;
+  void factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
+              absl::FunctionRef<void(Key, std::span<const float>)> visit) const override;
+  serve::Profile top(size_t column, size_t k) const override;
+  std::vector<serve::Profile> top_of_all(size_t k) const override;
+  std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among,
+                                 size_t limit) const override;
+
+ private:
+  void scale(int mode, const float* stored, std::vector<float>& out) const;
+
+  const Reads& reads_;
+  Env& env_;
+  versions::Reader& reader_;
+  const ledger::Shared<ledger::Published> published_;
+  const std::shared_ptr<const serve::VersionInfo> info_;
+  const Time learnt_at_;
+  const bool confirmed_;
+};
+
+}  // namespace tidecp::node
