@@ -22,12 +22,20 @@ export function componentsPage() {
     const row = (it) => [
       componentLink(it.id),
       el("span", { class: "score" }, meter(it.weight / components[0].weight), real(it.weight)),
-      ...modes.map((mode) => labels(mode, strong(it.top[mode]).map((top) => top.label), 2)),
+      ...modes.map((mode) =>
+        labels(
+          mode,
+          strong(it.top[mode]).map((top) => top.label),
+          2,
+        ),
+      ),
       badgesOf(it.id, findings),
       count(it.born),
     ];
     const titles = ["Component", "Weight", ...modes.map(modeTitle), "Finding", ">Born in version"];
-    element.replaceChildren(card("Components", "Heaviest first", table(titles, components.map(row))));
+    element.replaceChildren(
+      card("Components", "Heaviest first", table(titles, components.map(row))),
+    );
   }
 
   return { element, update };
@@ -35,7 +43,10 @@ export function componentsPage() {
 
 async function readTimeColumn(version, id) {
   const text = await (await read(version, "factors/hour")).text();
-  const [header, ...rows] = text.trim().split("\n").map((line) => line.split(","));
+  const [header, ...rows] = text
+    .trim()
+    .split("\n")
+    .map((line) => line.split(","));
   const column = header.indexOf(String(id));
   return rows.map((row) => ({ label: Number(row[0]), value: Number(row[column]) }));
 }
@@ -87,13 +98,19 @@ export function componentPage(refresh, id) {
       ]),
       own.length > 0 && el("section", { class: "card" }, findingsTable(own, cluster)),
       hours && card(modeTitle("hour"), "", timePlot(hours)),
-      el("div", { class: "columns" }, modes.map((mode) => modeCard(mode, component.top[mode]))),
+      el(
+        "div",
+        { class: "columns" },
+        modes.map((mode) => modeCard(mode, component.top[mode])),
+      ),
     ];
     live.replaceChildren(el("div", {}, page));
     drillDown.hidden = false;
     if (!drill) return;
     drill = false;
-    cells.replaceChildren(cellsTable((await readJson(version, `${path}/cells`)).cells, cluster.modes));
+    cells.replaceChildren(
+      cellsTable((await readJson(version, `${path}/cells`)).cells, cluster.modes),
+    );
   }
 
   return { element: el("div", {}, live, drillDown), update };

@@ -30,7 +30,13 @@ export function empty(text) {
 export function table(titles, rows) {
   const style = (column) => ({ class: titles[column].startsWith(">") ? "number" : "" });
   const head = titles.map((title, column) => el("th", style(column), title.replace(/^>/, "")));
-  const body = rows.map((row) => el("tr", {}, row.map((cell, i) => el("td", style(i), cell))));
+  const body = rows.map((row) =>
+    el(
+      "tr",
+      {},
+      row.map((cell, i) => el("td", style(i), cell)),
+    ),
+  );
   const whole = el("table", {}, el("thead", {}, el("tr", {}, head)), el("tbody", {}, body));
   return el("div", { class: "scroll" }, whole);
 }

@@ -1,11 +1,13 @@
 import { readJson } from "./api.js";
 import { el, empty, figures, table } from "./dom.js";
 import { KINDS, badge, componentLink, count, labels, time } from "./format.js";
-import { activityStrip, meter } from "./plots.js";
+import { activityStrip, meter, timeAxis } from "./plots.js";
 
 export function findingsTable(findings, cluster) {
-  const first = Math.min(...findings.map((it) => it.first_seen));
-  const last = Math.max(...findings.map((it) => it.last_seen));
+  const axis = timeAxis(
+    findings.flatMap((it) => it.hours),
+    cluster.bin_seconds,
+  );
   const row = (it) => [
     badge(it.kind),
     el("span", { class: "score" }, meter(it.score, it.kind), it.score.toFixed(2)),
@@ -13,7 +15,7 @@ export function findingsTable(findings, cluster) {
     labels("dst", it.dst, 1),
     labels("port", it.port, 2),
     el("span", { class: "reason" }, it.reason),
-    activityStrip(it.hours, first, last, cluster.bin_seconds, it.kind),
+    activityStrip(it.hours, axis, it.kind),
     el("span", { class: "time" }, time(it.first_seen)),
     componentLink(it.component),
   ];
@@ -59,7 +61,9 @@ export function findingsPage(refresh) {
       return el("button", { "aria-pressed": name === kind, onclick }, title, total);
     };
     tabs.replaceChildren(...Object.entries({ "": "All", ...KINDS }).map(tab));
-    const none = cluster.bin_seconds ? "No scan or beacon matches." : "This tensor is not of flows.";
+    const none = cluster.bin_seconds
+      ? "No scan or beacon matches."
+      : "This tensor is not of flows.";
     list.replaceChildren(ofKind(kind).length ? findingsTable(ofKind(kind), cluster) : empty(none));
   }
 

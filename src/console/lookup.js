@@ -13,12 +13,22 @@ function membershipCard(mode, memberships, components, findings, cluster) {
     return [
       componentLink(it.id),
       el("span", { class: "score" }, meter(it.strength / peak), real(it.strength)),
-      ...others.map((other) => labels(other, top[other].map((loading) => loading.label), 1)),
+      ...others.map((other) =>
+        labels(
+          other,
+          top[other].map((loading) => loading.label),
+          1,
+        ),
+      ),
       badgesOf(it.id, findings),
       real(it.value),
     ];
   };
-  const titles = ["Component", "Strength", ...others.map((it) => `Top ${modeTitle(it)}`)];
+  const titles = [
+    "Component",
+    "Strength",
+    ...others.map((it) => `Top ${modeTitle(it).toLowerCase()}`),
+  ];
   const body = shown.length
     ? table([...titles, "Finding", ">Loading"], shown.map(row))
     : empty("It was seen, but no component describes it.");

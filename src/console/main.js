@@ -60,7 +60,8 @@ async function update() {
   const [cluster, version] = await Promise.all([getCluster(), latest]);
   const state = `${version?.version} ${cluster.nodes.map((node) => node.state)}`;
   try {
-    if (current.needsNoVersion || (version && state !== drawn)) await current.update(version, cluster);
+    if (current.needsNoVersion || (version && state !== drawn))
+      await current.update(version, cluster);
   } catch (error) {
     // That a label is unknown is a current answer too.
     if (error.status === 404 || error.status === 400) showStaleness(version, askedAt);

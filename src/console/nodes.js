@@ -32,7 +32,11 @@ export function nodesPage() {
         ["Arriving entries, max / mean", balance(nodes, "entries_applied")],
         ["Memory", bytes(nodes.reduce((sum, node) => sum + node.memory_bytes, 0))],
       ]),
-      card("Nodes", leader ? "" : "No leader", table([...titles, ">Sent to peers"], nodes.map(row))),
+      card(
+        "Nodes",
+        leader ? "" : "No leader",
+        table([...titles, ">Sent to peers"], nodes.map(row)),
+      ),
     );
   }
 

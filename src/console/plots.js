@@ -19,13 +19,28 @@ export function loadingPlot(mode, loadings) {
   return el("div", { class: "loadings" }, rows);
 }
 
-// Which bins are active, on an axis from `first` to `last`.
-export function activityStrip(hours, first, last, binSeconds, style) {
-  const span = last + binSeconds - first;
-  const width = Math.max((100 * binSeconds) / span, 1);
+// Gives each of these times a place, counted in bins. Long gaps are shortened, so that one old log
+// does not squeeze the rest into a line.
+export function timeAxis(times, binSeconds) {
+  const sorted = [...new Set(times)].sort((a, b) => a - b);
+  const places = new Map();
+  let length = 0;
+  sorted.forEach((hour, i) => {
+    length += i ? Math.min((hour - sorted[i - 1]) / binSeconds, 24) : 1;
+    places.set(hour, length - 1);
+  });
+  return { places, length };
+}
+
+export function activityStrip(hours, { places, length }, style) {
+  const width = Math.max(1, length / 100);
   const mark = (hour) =>
-    svg("rect", { x: Math.min((100 * (hour - first)) / span, 100 - width), width, height: 1 });
-  const shape = { class: `strip ${style}`, viewBox: "0 0 100 1", preserveAspectRatio: "none" };
+    svg("rect", { x: Math.min(places.get(hour), length - width), width, height: 1 });
+  const shape = {
+    class: `strip ${style}`,
+    viewBox: `0 0 ${length} 1`,
+    preserveAspectRatio: "none",
+  };
   const title = svg("title", {}, `${time(hours[0])} to ${time(hours.at(-1))}`);
   return svg("svg", shape, title, hours.map(mark));
 }

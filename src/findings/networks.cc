@@ -48,7 +48,7 @@ std::vector<Finding> hide(std::vector<Finding> findings, const Networks& known_g
   const auto is_good = [&](Key host) { return known_good.contains(host); };
   for (Finding& finding : findings) {
     std::erase_if(finding.src, is_good);
-    std::erase_if(finding.dst, is_good);
+    if (finding.kind == Kind::kBeacon) std::erase_if(finding.dst, is_good);
   }
   std::erase_if(findings, [](const Finding& it) { return it.src.empty() || it.dst.empty(); });
   return findings;

@@ -27,6 +27,7 @@ class Networks {
 };
 
 // Takes these hosts out of each finding, and drops those left with no source or no destination.
+// The targets of a scan stay: a good host that is scanned is still news.
 std::vector<Finding> hide(std::vector<Finding> findings, const Networks& known_good);
 
 }  // namespace tidecp::findings

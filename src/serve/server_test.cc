@@ -155,6 +155,7 @@ TEST_F(Api, FiltersFindings) {
   EXPECT_THAT(kinds(""), testing::UnorderedElementsAre("beacon", "port_scan"));
   EXPECT_THAT(kinds("hide=172.16.0.1,10.0.0.0/8"), testing::ElementsAre("port_scan"));
   EXPECT_THAT(kinds("hide=2001:db8::/32&hide=192.0.2.1"), testing::IsEmpty());
+  EXPECT_THAT(kinds("hide=192.0.2.0/24"), testing::ElementsAre("port_scan"));
   EXPECT_THAT(kinds("since=39"), testing::ElementsAre("port_scan"));
   EXPECT_THAT(kinds("kind=beacon"), testing::ElementsAre("beacon"));
 }
