@@ -234,6 +234,34 @@ TEST(Teams, DroppingAnAttemptAbandonsItsTeamsEverywhere) {
   EXPECT_TRUE(std::ranges::all_of(late, &Outcome::failed));
 }
 
+TEST(Teams, ADamagedMessageGivesAnErrorAtWorst) {
+  size_t errors = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Cluster cluster(seed, 5, {.grid_members = 0});
+    sim::Random random(seed);
+    bool inside = false;
+    cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane lane, BytesView message) {
+      if (inside || message[0] != Chunk::kKind || !random.chance(0.1)) return true;
+      Bytes damaged(message);
+      damaged[random.below(damaged.size())] = static_cast<char>(random.below(12));
+      inside = true;
+      cluster.world.machine(from).network().send(to, lane, damaged);
+      inside = false;
+      return false;
+    });
+    const auto& outcomes = cluster.start([&](Env&, PeerTeam& team) {
+      try {
+        team.exchange(std::vector<Bytes>(5, "part"));
+      } catch (const Error&) {
+        ++errors;
+      }
+    });
+    cluster.world.run_for(10s);
+    ASSERT_TRUE(std::ranges::all_of(outcomes, &Outcome::over)) << seed;
+  }
+  EXPECT_GT(errors, 0);
+}
+
 TEST(Teams, MessagesForATeamNotYetJoinedAreKeptUpToABound) {
   Cluster cluster(1, 2, {.early_bytes = 10'000});
   const auto broadcast = [&](NodeId id, uint32_t job, size_t size) {

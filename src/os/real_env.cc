@@ -35,7 +35,9 @@ uint64_t random_seed() {
 struct RealEnv::Parts {
   Parts(Env& env, const Options& options)
       : folder(env, options.dir, options.disk_quota_bytes),
-        network(env, identity_of(options), options.listen) {}
+        network(env, identity_of(options), options.listen) {
+    for (const auto& [peer, address] : options.fixed_addresses) network.fix_address(peer, address);
+  }
 
   NodeLock lock;
   Folder folder;

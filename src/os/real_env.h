@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "env/env.h"
 
@@ -14,6 +15,7 @@ struct Options {
   std::string cluster;                 // Peers that give another name are turned away.
   std::optional<std::filesystem::path> credentials;  // Turns on mutual TLS between peers.
   uint64_t disk_quota_bytes = 0;                     // A bound on the folder. 0 means none.
+  std::map<NodeId, std::string> fixed_addresses;     // Peers for which set_address() is ignored.
 };
 
 // The Env of a real machine: tasks are threads, the disk is a folder, and the network is TCP.

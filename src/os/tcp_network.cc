@@ -50,9 +50,17 @@ void TcpNetwork::set_receiver(Receiver receiver) {
   });
 }
 
+void TcpNetwork::fix_address(NodeId peer, const std::string& address) {
+  HostPort::parse(address);
+  const std::lock_guard lock(mutex_);
+  peers_[peer].fixed = true;
+  redirect(peers_[peer], address);
+}
+
 void TcpNetwork::set_address(NodeId peer, const std::string& address) {
   const std::lock_guard lock(mutex_);
   Peer& known = peers_[peer];
+  if (known.fixed) return;
   if (std::exchange(known.configured, address) == address || known.address == address) return;
   redirect(known, address);
   for (const auto& link : known.links) {

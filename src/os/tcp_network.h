@@ -16,6 +16,9 @@ class TcpNetwork final : public Network {
 
   const std::string& address() const { return identity_.address; }
 
+  // Later calls of set_address() for this peer are ignored. The peer itself may still tell another.
+  void fix_address(NodeId peer, const std::string& address);
+
   // Call it without the lock. Nothing is sent or delivered afterwards.
   void stop();
 
@@ -30,6 +33,7 @@ class TcpNetwork final : public Network {
   struct Peer {
     std::string configured;  // From set_address().
     std::string address;     // That, or what the peer has told since.
+    bool fixed = false;
     std::array<std::unique_ptr<Link>, kLanes> links;
   };
 

@@ -121,6 +121,16 @@ TEST_F(TcpNetworkTest, ANodeReachesItselfAndAnyoneWhoCalled) {
   EXPECT_EQ(first.await(2), (std::vector<Bytes>{"pong", "note"}));
 }
 
+TEST_F(TcpNetworkTest, AFixedAddressWinsOverAStoredOne) {
+  Peer receiver(options(1));
+  Options sending = options(0);
+  sending.fixed_addresses[1] = receiver.env.address();
+  Peer sender(sending);
+  sender.env.network().set_address(1, sender.env.address());
+  sender.flush(1, "found");
+  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"found"});
+}
+
 TEST_F(TcpNetworkTest, APeerThatReturnsIsReached) {
   Peer sender(options(0));
   Options receiving = options(1);
