@@ -86,7 +86,7 @@ class Caster {
   std::vector<Campaign> run() && {
     const std::vector<uint64_t> starts = start_hours(2 + recipe_.late_services + 2 * recipe_.scans);
     auto start = starts.begin();
-    for (int i = 0; i < 4; ++i) add_beacon(i < 2 ? 0 : *start++);
+    for (int i = 0; i < 4; ++i) add_beacon(i < 2 ? 0 : *start++, i % 2 == 1);
     for (int i = 0; i < recipe_.services; ++i) add_service(0, recipe_.service_share);
     for (int i = 0; i < recipe_.late_services; ++i)
       add_service(*start++, recipe_.late_service_share);
@@ -137,13 +137,15 @@ class Caster {
     return noise;
   }
 
-  void add_beacon(uint64_t first_hour) {
+  // A few sources make too few cells to earn a component in a large stream. A botnet grows with it.
+  void add_beacon(uint64_t first_hour, bool is_botnet) {
     constexpr std::array<uint16_t, 5> kPorts = {443, 8443, 4444, 53, 8080};
     Campaign& beacon = add(Kind::kBeacon, first_hour);
-    beacon.sources = some_residents(1 + dice_.below(3));
+    const uint64_t bots = is_botnet ? std::min(0.001 * cells_, residents_.count / 4.0) : 0;
+    beacon.sources = some_residents(1 + dice_.below(3) + bots);
     beacon.destinations = take(Pool::kActors, 1);
     beacon.ports = {kPorts[dice_.below(kPorts.size())]};
-    beacon.level = dice_.between(5, 8);
+    beacon.level = dice_.between(5, 7);
   }
 
   Campaign& add_service(uint64_t first_hour, double share) {

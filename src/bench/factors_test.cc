@@ -1,0 +1,40 @@
+#include "bench/factors.h"
+
+#include <gtest/gtest.h>
+
+#include "generator/tally.h"
+
+namespace tidecp::bench {
+namespace {
+
+// A component for each of the first cells models those exactly, and leaves the others whole.
+TEST(RecomputedFit, MatchesAModelOfKnownResidual) {
+  constexpr size_t kRank = 40;
+  const generator::Stream stream({.entries = 600, .batch_entries = 100, .hours = 2});
+  generator::Tally tally;
+  for (uint64_t number = 0; number < 4; ++number) tally.add(stream.batch(number));
+  std::vector<Factor> factors;
+  for (int mode = 0; mode < flows::kFlowModes; ++mode) {
+    factors.push_back({tally.labels(mode), std::vector<float>(tally.labels(mode).size() * kRank)});
+  }
+  std::vector<double> weights;
+  double energy = 0;
+  double residual = 0;
+  for (const auto& [index, count] : tally.cells()) {
+    const double value = std::log1p(count);
+    energy += value * value;
+    if (weights.size() == kRank) {
+      residual += value * value;
+      continue;
+    }
+    for (int mode = 0; mode < flows::kFlowModes; ++mode)
+      factors[mode].rows[index[mode] * kRank + weights.size()] = 1;
+    weights.push_back(value);
+  }
+  EXPECT_NEAR(recompute_fit(stream, 4, tensor::Values::kLog1p, weights, factors).fit,
+              1 - std::sqrt(residual / energy), 1e-9);
+  EXPECT_THROW(recompute_fit(stream, 6, tensor::Values::kLog1p, weights, factors), Error);
+}
+
+}  // namespace
+}  // namespace tidecp::bench

@@ -1,0 +1,22 @@
+#pragma once
+
+// The benchmark's results, as JSON and as text. docs/benchmark.md defines each.
+
+#include <boost/json/object.hpp>
+#include <string>
+#include <vector>
+
+namespace tidecp::bench {
+
+// The count, and unless it is zero p50, p99 and worst, by nearest rank.
+boost::json::object percentiles(std::vector<double> values);
+
+// What the nodes did between two readings of /v1/cluster, during which they took `entries` over
+// `seconds` and published `versions`.
+boost::json::object server_figures(const boost::json::value& before,
+                                   const boost::json::value& after, uint64_t entries,
+                                   double seconds, uint64_t versions);
+
+std::string as_text(const boost::json::object& report);
+
+}  // namespace tidecp::bench

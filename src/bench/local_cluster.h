@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace tidecp::bench {
+
+struct LocalOptions {
+  int nodes = 3;
+  int rank = 32;
+  int port = 0;           // The first of 2 x nodes. Zero finds free ones.
+  int threads = 0;        // Per node. Zero shares out `cpus`, or else leaves it to `up`.
+  std::string dir;        // Kept afterwards. If empty, a temporary folder that is not.
+  std::vector<int> cpus;  // If any, the nodes run on these and this process on the others.
+  std::vector<std::string> up_flags;
+};
+
+// As in "0-3,8". Throws kInvalid.
+std::vector<int> parse_cpus(std::string_view list);
+
+// A cluster that this program's own `up` command runs in a child process, for as long as this
+// object lives. SIGINT or SIGTERM cleans it up and ends the process. Create it on the main thread.
+class LocalCluster {
+ public:
+  // Returns once the cluster accepts batches. Throws kUnavailable, with the end of its log, if not.
+  explicit LocalCluster(const LocalOptions& options);
+  ~LocalCluster();
+
+  const std::vector<std::string>& urls() const { return urls_; }
+
+  // With SIGKILL. Thread-safe.
+  void kill(const std::string& url) const;
+
+  std::string log_tail() const;
+
+ private:
+  class SignalWatch;
+
+  void await_ready();
+  void stop();
+
+  std::filesystem::path dir_;
+  bool temporary_;
+  std::mutex stopping_;
+  pid_t up_ = 0;
+  std::vector<std::string> urls_;
+  std::vector<pid_t> pids_;
+  std::unique_ptr<SignalWatch> signals_;
+};
+
+}  // namespace tidecp::bench
