@@ -68,13 +68,14 @@ std::optional<uint64_t> parse_formatted(std::string_view text, std::string_view 
 }
 
 // The number of digits tells seconds from finer units. Lengths that fit none are more likely to be
-// dates without punctuation, and "1.7E+09" is what a spreadsheet leaves of a time.
+// dates without punctuation. "1.7E+09" and the day number "45356.42" are what spreadsheets leave.
 std::optional<uint64_t> parse_epoch(std::string_view text) {
   const size_t digits = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
   if (digits == 13 || digits == 16 || digits == 19) {
     return parse_number<double>(text) ? parse_number<uint64_t>(text.substr(0, 10)) : std::nullopt;
   }
   if (digits > 10 || (digits == 1 && text.size() < 14 && contains(text, "E+"))) return {};
+  if (digits == 5 && contains(text, ".") && !parse_whole<uint32_t>(text)) return {};
   return flows::parse_timestamp(text);
 }
 

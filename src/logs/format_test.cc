@@ -110,6 +110,9 @@ TEST_F(FormatTest, OtherFilesAreRefusedWithTheCause) {
            {"src,dst,port,ts,SRC\n::1,::2,0,0,::3\n", "two columns for src"},
            {"src,dst,port,ts\na,b,c,d\n", "line 2: src"},
            {"{\"a\": 1}\n{}\n", "no column for src"},
+           {"[\n {\n  \"ts\": 1\n }\n]\n", "jq -c"},
+           {"src,dst,port,ts\n::1,::2,1,45356.42\n", "line 2: ts"},
+           {"src;dst;port;ts;count\n::1;::2;1;0;1.200\n", "thousands"},
            {"\xff\xfes", "UTF-16"},
            {"\x1f\x8b and then no gzip", "damaged"}}) {
     EXPECT_EQ(read(text), "");

@@ -25,7 +25,8 @@ class JsonFormat final : public Format {
     if (line.empty() || line.starts_with('#')) return {};
     dom::object object;
     if (parser_.parse(line.data(), line.size()).get(object) != simdjson::SUCCESS) {
-      return Row::broken("it is not one whole JSON object");
+      return Row::broken("it is not one whole JSON object{}",
+                         line.size() == 1 ? "; jq -c puts each object on one line" : "");
     }
     names_.clear();
     values_.clear();

@@ -10,14 +10,13 @@ using Kind = Row::Kind;
 // This many broken rows before any good one mean that the file is something else.
 constexpr size_t kMaxBrokenAtStart = 1000;
 
-// Null while the lines do not tell. A log that was cut by rotation can begin inside a JSON object.
-std::unique_ptr<Format> format_of(std::string_view line, const Options& options) {
-  if (!options.schema.is_flows()) return make_tns_format(options);
+std::unique_ptr<Format> first_format(const Options& options) {
+  return options.schema.is_flows() ? make_table_format(options) : make_tns_format(options);
+}
+
+bool starts_json(std::string_view line) {
   line = trimmed(line);
-  if (line.empty()) return nullptr;
-  const bool json = line.starts_with('{') || line.starts_with("[{") || line == "[" ||
-                    (line.ends_with('}') && line.find("\":") != line.npos);
-  return json ? make_json_format(options) : make_table_format(options);
+  return line.starts_with('{') || line.starts_with("[{");
 }
 
 }  // namespace
@@ -27,12 +26,13 @@ Log::Log(Input& input, const Options& options, bool only_conn, Complaint complai
       options_(options),
       only_conn_(only_conn),
       complain_(std::move(complain)),
-      lines_(input) {}
+      lines_(input),
+      format_(first_format(options)) {}
 
 void Log::rewind() {
   input_.rewind();
   lines_ = Lines(input_);
-  format_ = nullptr;
+  format_ = first_format(options_);
   replies_ = {};
   tally_ = {};
   last_time_ = unclosed_lines_ = 0;
@@ -42,7 +42,10 @@ void Log::rewind() {
 
 const Row* Log::next(bool complete) {
   while (const auto line = lines_.next(complete)) {
-    if (!format_ && !(format_ = format_of(*line, options_))) continue;
+    // JSON may follow a comment, or the end of a line that rotation cut in two.
+    if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
+      format_ = make_json_format(options_);
+    }
     row_ = parse(line_ = *line);
     if (const auto path = format_->zeek_path();
         only_conn_ && !path.empty() && !path.starts_with("conn")) {

@@ -49,7 +49,7 @@ class TableFormat final : public Format {
   Row parse(std::string_view line) override {
     if (std::exchange(summary_follows_, false)) return {};
     if (line.starts_with('#')) return parse_comment(line.substr(1));
-    if (!columns_ && !options_.fields.empty()) use_given_fields(line);
+    if (!columns_ && !options_.fields.empty() && !is_filler(line)) use_given_fields(line);
 
     Row row = columns_ ? parse_data(line) : Row::broken("this is above the header");
     if (row.kind != Row::Kind::kBroken) return row;
@@ -78,6 +78,13 @@ class TableFormat final : public Format {
     if (fields_.size() < needed_fields_ || fields_.size() > columns_->fields) {
       return Row::broken("it has {} fields, and the header {}", fields_.size(), needed_fields_);
     }
+    // Semicolons come from countries where a point groups thousands.
+    if (const auto at = columns_->index[kCount]; at && separator_ == ';') {
+      const std::string_view count = fields_[*at];
+      if (count.size() > 4 && count.size() < 8 && count[count.size() - 4] == '.' && count[0] != '0') {
+        return Row::broken("count {} may be in thousands; leave out the point", flows::excerpt(count));
+      }
+    }
     return parse_flow(fields_, *columns_, options_);
   }
 
@@ -98,7 +105,7 @@ class TableFormat final : public Format {
   bool is_filler(std::string_view line) {
     summary_follows_ = line.starts_with("flows,bytes,packets");
     return summary_follows_ || line.starts_with("Summary") || line.starts_with("sep=") ||
-           line == "No matching flows" || line.find_first_not_of("\t,;| \"\x1a") == line.npos;
+           line == "No matching flows" || line.find_first_not_of("\t,;| \"[\x1a") == line.npos;
   }
 
   bool take_header(std::string_view line) {
