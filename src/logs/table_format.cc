@@ -81,8 +81,10 @@ class TableFormat final : public Format {
     // Semicolons come from countries where a point groups thousands.
     if (const auto at = columns_->index[kCount]; at && separator_ == ';') {
       const std::string_view count = fields_[*at];
-      if (count.size() > 4 && count.size() < 8 && count[count.size() - 4] == '.' && count[0] != '0') {
-        return Row::broken("count {} may be in thousands; leave out the point", flows::excerpt(count));
+      if (count.size() > 4 && count.size() < 8 && count[count.size() - 4] == '.' &&
+          count[0] != '0') {
+        return Row::broken("count {} may be in thousands; leave out the point",
+                           flows::excerpt(count));
       }
     }
     return parse_flow(fields_, *columns_, options_);
