@@ -6,8 +6,8 @@
 namespace tidecp::control {
 namespace {
 
-// A term is a count followed by random bits. Rivals then stand in different terms, so the highest
-// wins where a shared term would split the vote.
+// A term is a count followed by random bits. Rivals then stand in different terms and cannot split
+// the vote, and a node that began a second history is found out and not silently merged.
 Term term_after(Term term, uint64_t random) {
   constexpr Term kRandomBits = 0xffff;
   return (term | kRandomBits) + 1 + (random & kRandomBits);

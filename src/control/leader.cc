@@ -175,7 +175,10 @@ void Leader::advance() {
   // Copies of an older term's entry prove nothing: a later leader may still replace it.
   const Index stored = agreed([](const Peer& peer) { return peer.durable; });
   if (stored >= first_index_) replica_.commit = std::max(replica_.commit, stored);
-  if (established() && replica_.log.durable() >= first_index_) replica_.abstaining = false;
+  if (replica_.abstaining && established() && replica_.log.durable() >= first_index_) {
+    replica_.abstaining = false;
+    return advance();  // This node counts from now on.
+  }
   if (!polled_.empty() && has_live_majority(replica_.log.members())) polled_.clear();
 
   confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; });
