@@ -54,7 +54,6 @@ void PostOffice::leave(TeamId team) {
   if (Box* box = find(team)) box->end("this node left it");
   left_.push_back(team);
   if (left_.size() <= kMostLeftTeams) return;
-  if (const Box* oldest = find(left_.front())) early_bytes_ -= oldest->early_bytes;
   boxes_.erase(left_.front());
   left_.pop_front();
 }
