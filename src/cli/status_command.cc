@@ -29,7 +29,7 @@ json::value latest_version(client::Cluster& cluster) {
 
 std::string describe_staleness(const json::value& staleness) {
   std::string text =
-      fmt::format("{:.1f} s, {} batches behind", staleness.at("seconds").to_number<double>(),
+      fmt::format("{:.1f} s; batches behind: {}", staleness.at("seconds").to_number<double>(),
                   whole(staleness, "batches_behind"));
   if (!staleness.at("confirmed").as_bool()) text += "; this node cannot confirm that it is current";
   if (staleness.at("refreshing").as_bool()) text += "; waiting for a refresh";

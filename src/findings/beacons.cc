@@ -126,6 +126,7 @@ std::vector<Finding> find_beacons(const Model& model, const Traffic& traffic) {
     }
   }
   std::vector<Finding> findings;
+  findings.reserve(beacons.size());
   for (auto& [cell, beacon] : beacons) findings.push_back(std::move(beacon.second));
   return findings;
 }

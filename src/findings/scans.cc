@@ -132,6 +132,7 @@ std::vector<Finding> find_scans(const Model& model, const Traffic& traffic) {
     if (sweeps_hosts(component, hosts)) sight(Kind::kHostScan, hosts);
   }
   std::vector<Finding> findings;
+  findings.reserve(scanners.size());
   for (auto& [scanner, sightings] : scanners) {
     findings.push_back(describe(model, scanner.first, std::move(sightings)));
   }

@@ -67,8 +67,22 @@ void put_batch(Service& service, Memory& memory, Call& call) {
 
 void get_producer(Service& service, Call& call) {
   const std::string producer = producer_of(call);
-  Coverage admitted = service.admitted(producer);
-  call.reply(json::object{{"producer", producer}, {"admitted", ranges_json(admitted[producer])}});
+  Coverage::mapped_type admitted;
+  json::array receipts;
+  for (const ledger::Account& account : service.receipts(producer)) {
+    if (!admitted.empty() && admitted.back().second + 1 == account.first) {
+      admitted.back().second = account.last;
+    } else {
+      admitted.emplace_back(account.first, account.last);
+    }
+    receipts.push_back(json::object{{"first", account.first},
+                                    {"last", account.last},
+                                    {"entries", account.entries},
+                                    {"digest", fmt::format("{:016x}", account.digest)}});
+  }
+  call.reply(json::object{{"producer", producer},
+                          {"admitted", ranges_json(admitted)},
+                          {"receipts", std::move(receipts)}});
 }
 
 }  // namespace

@@ -90,13 +90,13 @@ class FakeService final : public Service {
     return {entries.size(), 43};
   }
 
-  Coverage admitted(const std::string& producer) override {
+  std::vector<ledger::Account> receipts(const std::string& producer) override {
     const std::lock_guard lock(mutex_);
-    Coverage coverage;
+    std::vector<ledger::Account> accounts;
     for (const auto& [id, entries] : batches_) {
-      if (id.first == producer) coverage[producer].emplace_back(id.second, id.second);
+      if (id.first == producer) accounts.push_back({id.second, id.second, entries.size(), 255});
     }
-    return coverage;
+    return accounts;
   }
 
   std::shared_ptr<const View> view(const Query& query) override {

@@ -47,7 +47,14 @@ TEST_F(Api, AcknowledgesABatchAndItsResend) {
   EXPECT_EQ(put("a%2Fb/5").body, ack + "\n");
   EXPECT_EQ(put("a%2Fb/5").body, ack + "\n");
   EXPECT_EQ(put("a%2Fb/5", "src,dst,port,ts\n::1,::2,81,1700000000\n").status, 409);
-  EXPECT_EQ(http_.get("/v1/producers/a%2Fb").json().at("admitted"), json::parse("[[5, 5]]"));
+}
+
+TEST_F(Api, TellsAProducerHowFarItHasGot) {
+  for (const char* id : {"a/0", "a/1", "a/3", "b/2"}) put(id);
+  const json::value producer = http_.get("/v1/producers/a").json();
+  EXPECT_EQ(producer.at("admitted"), json::parse("[[0, 1], [3, 3]]"));
+  EXPECT_EQ(producer.at("receipts").at(2),
+            json::parse(R"({"first": 3, "last": 3, "entries": 1, "digest": "00000000000000ff"})"));
 }
 
 TEST_F(Api, RefusesBadBatchesAndStoresNothing) {
@@ -59,7 +66,7 @@ TEST_F(Api, RefusesBadBatchesAndStoresNothing) {
   }
   EXPECT_EQ(put(std::string(129, 'a') + "/0").status, 400);
   EXPECT_EQ(http_.put("/v1/batches/a/0", "application/json", "{}").status, 415);
-  EXPECT_TRUE(service_.admitted("a").empty());
+  EXPECT_TRUE(service_.receipts("a").empty());
   EXPECT_EQ(put("a/9223372036854775807").status, 200);
 }
 

@@ -163,11 +163,10 @@ class Service {
   virtual Acknowledgement put(const std::string& producer, uint64_t seq,
                               tensor::Entries entries) = 0;
 
-  // The admitted batches of one producer, including those that no version covers yet.
-  virtual Coverage admitted(const std::string& producer) = 0;
+  virtual Coverage admitted(const std::string& /*producer*/) { return {}; }
 
-  // What those batches held, ascending.
-  virtual std::vector<ledger::Account> receipts(const std::string& /*producer*/) { return {}; }
+  // What a producer's admitted batches held, ascending, including those that no version covers yet.
+  virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;
 
   // Throws kNotFound, kGone or kUnavailable. A view stays usable for at least 10 s.
   virtual std::shared_ptr<const View> view(const Query& query) = 0;

@@ -33,9 +33,9 @@ void Socket::finish() {
   if (tls_) {
     // Sends the closing alert without waiting for the client's.
     SSL_set_shutdown(tls_->native_handle(), SSL_RECEIVED_SHUTDOWN);
-    tls_->shutdown(error);
+    error = tls_->shutdown(error);
   }
-  plain_.lowest_layer().shutdown(TimedStream::Tcp::shutdown_send, error);
+  error = plain_.lowest_layer().shutdown(TimedStream::Tcp::shutdown_send, error);
   std::array<char, 16 << 10> discarded;
   while (!error) plain_.read_some(boost::asio::buffer(discarded), error);
 }
