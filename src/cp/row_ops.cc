@@ -13,6 +13,7 @@ using tensor::Matrix;
 using Lanes = Eigen::Array<float, Matrix::kPadding, 1>;
 
 constexpr size_t kChunkRows = 2048;
+constexpr double kAlways = 1e-9;
 
 size_t chunks(size_t rows) { return (rows + kChunkRows - 1) / kChunkRows; }
 
@@ -75,7 +76,7 @@ double unit_energy(double energy, double nonzeros) {
 
 void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
   // In amplitudes, the square roots of energies, which cannot overflow a float.
-  const auto always = static_cast<float>(std::sqrt(1e-9 * unit));
+  const auto always = static_cast<float>(std::sqrt(kAlways * unit));
   const auto never = static_cast<float>(std::sqrt(1e-2 * unit));
   const size_t stride = rows.stride();
   Eigen::ArrayXf norms = Eigen::ArrayXf::Zero(stride);
