@@ -33,12 +33,6 @@ Small ridge_inverse(const Small& normal, double ridge) {
   return Small::Zero(normal.rows(), normal.cols());
 }
 
-Eigen::VectorXd losses(const PerMode& grams) {
-  return ridge_inverse(hadamard(grams), 1e-8).diagonal().unaryExpr([](double x) {
-    return x > 0 ? 1 / x : 0;
-  });
-}
-
 std::vector<Eigen::VectorXd> balancing_scales(const PerMode& grams) {
   const Eigen::ArrayXd norm = hadamard(grams).diagonal().array().max(0).pow(0.5 / grams.size());
   std::vector<Eigen::VectorXd> scales;

@@ -24,9 +24,6 @@ Eigen::VectorXd inverse_norms(const Small& gram);
 // The inverse of `normal` with a ridge relative to its diagonal. Components of zeros stay zero.
 Small ridge_inverse(const Small& normal, double ridge);
 
-// For each component, the energy lost if it is dropped and the others' weights are solved again.
-Eigen::VectorXd losses(const PerMode& grams);
-
 // Per mode, the factor for each column that gives a component the same norm in every mode.
 std::vector<Eigen::VectorXd> balancing_scales(const PerMode& grams);
 

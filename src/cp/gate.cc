@@ -31,11 +31,13 @@ bool sweep_due(const Accounts& accounts) { return unswept(accounts) > accounts.s
 
 Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
-  const double pending = accounts.now.unexplained - accounts.checked.unexplained;
   const double room = std::max(allowance(summary) - accounts.owed, 0.0);
-  if (!accounts.trusted() || pending > room) return Need::kRefreshNow;
-  if (unswept(accounts) > kOverdue * accounts.sweep_after) return Need::kRefreshNow;
-  return pending > kSoon * room || sweep_due(accounts) ? Need::kRefreshSoon : Need::kNothing;
+  if (!accounts.trusted() || accounts.now.unfamiliar - accounts.checked.unfamiliar > room ||
+      unswept(accounts) > kOverdue * accounts.sweep_after) {
+    return Need::kRefreshNow;
+  }
+  const bool soon = accounts.now.unexplained - accounts.checked.unexplained > kSoon * room;
+  return soon || sweep_due(accounts) ? Need::kRefreshSoon : Need::kNothing;
 }
 
 }  // namespace tidecp::cp

@@ -35,6 +35,7 @@ inline constexpr ComponentId kNoComponent = 0;
 struct Accounts {
   struct Totals {
     double unexplained = 0;  // What rounds have added to the residual.
+    double unfamiliar = 0;   // The same, less what only awaits the rest of its time bin.
     double changed = 0;      // What they have added to the tensor, or taken from it.
     uint64_t doubts = 0;     // Calls of distrust().
   };
@@ -57,6 +58,8 @@ struct Summary {
   double inner = 0;   // <X, M>
   uint64_t nonzeros = 0;
   bool exact = true;  // Whether `inner` was computed from the cells, or carried forward by rounds.
+  // The time mode's row for a usual, complete bin. Empty while one bin is much of the tensor.
+  std::vector<double> usual_bin;
   Accounts accounts;
 };
 

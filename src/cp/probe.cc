@@ -3,12 +3,23 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cp/prune.h"
 #include "cp/row_ops.h"
 #include "cp/search.h"
 #include "model/redeal.h"
 
 namespace tidecp::cp {
 namespace {
+
+// A find that matches a component in all modes but time and one other is mostly the part of that
+// component's time bin that happened to arrive. Over the bin such finds cancel, so they count less.
+constexpr double kFamiliarCosine = 0.7;
+constexpr double kFamiliarWeight = 0.1;
+
+struct Suspect {
+  double energy;
+  double persistence;  // Its cosine with the most similar of the last probe's scouts.
+};
 
 // What the rounds made of the recent changes: the model now less the model before, side by side.
 // Scouts are zero outside the rows that those changes name, so no other rows matter.
@@ -25,39 +36,78 @@ Spread difference(const Layout& layout, const model::Rows& now, const model::Row
   return rows;
 }
 
+bool familiar(const Summary& summary, const Scouts& scouts, size_t scout) {
+  const size_t rank = summary.ids.size();
+  for (size_t r = 0; r < rank; ++r) {
+    int differences = 0;
+    for (size_t mode = 0; mode + 1 < summary.grams.size(); ++mode) {
+      const double norms = summary.grams[mode][r * rank + r] * scouts.grams[mode](scout, scout);
+      const double inner = std::abs(scouts.shared[mode](r, scout));
+      differences += inner <= kFamiliarCosine * std::sqrt(norms);
+    }
+    if (differences <= 1) return true;
+  }
+  return false;
+}
+
+// Stores the scouts in the watch, and returns their cosines with those that were there.
+Small replace_scouts(const Layout& layout, Scouts& scouts, Watch& watch) {
+  const size_t count = scouts.grams[0].cols();
+  model::Rows stored(layout.modes(), count);
+  PerMode cosines(layout.modes(), Small::Zero(1, count));
+  std::vector<Small*> sums;
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    tensor::Matrix& own = scouts.rows.own[mode];
+    tensor::multiply(own, inverse_norms(scouts.grams[mode]).asDiagonal(), own);
+    if (watch.scouts.modes() > 0)
+      cosines[mode] = tensor::cross(layout.read(watch.scouts, mode), own);
+    sums.push_back(&cosines[mode]);
+    stored = layout.written(stored, mode, own);
+  }
+  watch.scouts = std::move(stored);
+  sum_over(layout.team(), sums);
+  return hadamard(cosines);
+}
+
 }  // namespace
 
 double owed(const Summary& summary, const Watch& watch) {
-  Eigen::VectorXd weakest = losses(unflattened(summary.grams, summary.ids.size()));
-  std::sort(weakest.begin(), weakest.end());
-  const auto at = [](const std::vector<double>& list, size_t k) {
-    return k < list.size() ? list[k] : 0;
-  };
-  double total = 0;
-  for (size_t k = 0; k < weakest.size(); ++k) {
-    const double gain = at(watch.rivals, k) + std::pow(at(watch.suspects, k), 2) - weakest[k];
-    if (k == 0 || gain > 0) total += gain;
+  const std::vector<double> weakest = losses(unflattened(summary.grams, summary.ids.size()));
+  double total = watch.rival + (watch.suspects.empty() ? 0 : watch.suspects[0]) - weakest[0];
+  for (size_t k = 1; k < std::min(weakest.size(), watch.suspects.size()); ++k) {
+    total += std::max(watch.suspects[k] - weakest[k], 0.0);
   }
   return total;
 }
 
 Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed) {
   const Summary& summary = frozen.summary;
-  const Layout layout(context, recent.narrowed());
-  const Spread explained = difference(
-      layout, frozen.rows, model::redeal(context.team, frozen.watch->rows, context.placement));
-  const std::vector<Seed> seeds = draw_seeds(layout, seed_sample(layout, seed), explained,
-                                             scout_count(context.settings.rank), seed);
-  const Scouts scouts =
-      send_scouts(layout, explained, seeds, 2, unit_energy(summary.energy, summary.nonzeros));
-
   Watch watch = *frozen.watch;
+  const Layout layout(context, recent.narrowed());
+  const Spread explained =
+      difference(layout, frozen.rows, model::redeal(context.team, watch.rows, context.placement));
   watch.rows = frozen.rows;
   watch.energy = summary.energy;
   watch.changed = summary.accounts.now.changed;
-  watch.suspects.resize(std::max(watch.suspects.size(), scouts.finds.size()));
-  for (size_t k = 0; k < scouts.finds.size(); ++k) {
-    watch.suspects[k] += std::sqrt(scouts.finds[k].energy);
+
+  const std::vector<Seed> seeds = draw_seeds(layout, seed_sample(layout, seed), explained,
+                                             scout_count(context.settings.rank), seed);
+  Scouts scouts =
+      send_scouts(layout, explained, seeds, unit_energy(summary.energy, summary.nonzeros));
+  if (scouts.finds.empty()) return watch;
+
+  const Small cosines = replace_scouts(layout, scouts, watch);
+  std::vector<Suspect> found;
+  for (const auto [column, energy] : scouts.finds) {
+    found.push_back({energy * (familiar(summary, scouts, column) ? kFamiliarWeight : 1),
+                     std::max(cosines.col(column).maxCoeff(), 0.0)});
+  }
+  std::ranges::stable_sort(found, std::greater(), &Suspect::energy);
+  watch.suspects.resize(std::max(watch.suspects.size(), found.size()));
+  for (size_t k = 0; k < found.size(); ++k) {
+    // |a + b|^2: a pattern that keeps hitting the same cells grows faster than its parts' sum.
+    double& sum = watch.suspects[k];
+    sum += found[k].energy + 2 * found[k].persistence * std::sqrt(sum * found[k].energy);
   }
   return watch;
 }

@@ -10,17 +10,16 @@
 
 namespace tidecp::cp {
 
-// What one refresh leaves for the next. All but `rows` is the same on every member.
+// What one refresh leaves for the next. All but the rows is the same on every member.
 struct Watch {
   std::vector<NodeId> members;
-  model::Rows rows;  // The model as of that refresh's frozen version,
-  double energy;     // the tensor's energy then,
-  double changed;    // and Accounts::Totals::changed, which tells versions apart.
-  // The energies of the best patterns that were left out when all cells were last read.
-  std::vector<double> rivals;
-  // The norms of the best patterns of each probe since, summed by their place. Norms are added, not
-  // energies, because a pattern may have hit the same cells each time.
+  model::Rows rows;    // The model as of that refresh's frozen version,
+  double energy = 0;   // the tensor's energy then,
+  double changed = 0;  // and Accounts::Totals::changed, which tells versions apart.
+  double rival = 0;    // The energy of the best pattern left out when all cells were last read.
+  // The energies of the best patterns of each probe since, summed by their place.
   std::vector<double> suspects;
+  model::Rows scouts;  // The last probe's, with unit columns.
 };
 
 // The most that swapping the watched patterns for the model's weakest components could gain. It is

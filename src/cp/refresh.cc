@@ -6,6 +6,7 @@
 #include "cp/gate.h"
 #include "cp/gather.h"
 #include "cp/probe.h"
+#include "cp/prune.h"
 #include "cp/round.h"
 #include "cp/search.h"
 #include "cp/succession.h"
@@ -15,7 +16,7 @@ namespace tidecp::cp {
 namespace {
 
 // Work is counted in cells swept at rank 32, some 30 ns each.
-constexpr double kFreeWork = 4e6;
+constexpr double kFreeWork = 2e6;
 
 // A tensor is small if the free work pays for this many sweeps.
 constexpr double kSmallSweeps = 8;
@@ -23,6 +24,9 @@ constexpr double kSmallSweeps = 8;
 // The share of the tensor's energy that may change between sweeps of all cells.
 constexpr double kSmallGrowth = 0.02;
 constexpr double kLargeGrowth = 0.1;
+
+// With fewer time bins than this, the open one moves the whole model, and sweeps come more often.
+constexpr double kMatureBins = 6;
 
 // In shares of the gate's allowance.
 constexpr double kWorthAnother = 0.25;
@@ -32,6 +36,8 @@ constexpr double kMostSpare = 1;
 
 constexpr int kMostContests = 60;
 constexpr int kPatience = 4;
+constexpr int kFreshSweeps = 30;
+constexpr int kRandomSweeps = 60;
 
 // What the members must know of each other to choose the kind of refresh.
 struct Census {
@@ -68,7 +74,8 @@ void search_small(Als& als, Search& search, double sweeps) {
     if (!(gain > kWorthAnother) && (idle >= kPatience || search.work() > sweeps / 2)) break;
   }
   als.converge(search.incumbent(), std::clamp(sweeps / 8, 1.0, 50.0), 1e-4);
-  for (int starts = 0; starts < 12 && search.work() + 20 < sweeps; ++starts) {
+  if (search.work() + kFreshSweeps < sweeps) search.fresh_contest();
+  for (int starts = 0; starts < 12 && search.work() + kRandomSweeps < sweeps; ++starts) {
     if (search.random_contest(std::min(sweeps - search.work(), 100.0)) > 0) search.contest();
   }
 }
@@ -82,7 +89,7 @@ void search_large(Als& als, Search& search) {
 
 struct Swept {
   Model model;
-  std::vector<double> rivals;
+  double rival = 0;
 };
 
 Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, double sweeps,
@@ -95,10 +102,28 @@ Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, 
     search_large(als, search);
   }
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
-  std::vector<double> rivals = search.rivals();
-  const double weakest = losses(search.incumbent().grams).minCoeff();
-  for (double& rival : rivals) rival = std::min(rival, weakest);
-  return {succeed(frozen, als, std::move(search.incumbent())), std::move(rivals)};
+  const double rival = std::min(search.rival(), losses(search.incumbent().grams).front());
+  return {succeed(frozen, als, std::move(search.incumbent())), rival};
+}
+
+// The model's energy over that of a usual time bin.
+double bins_worth(const Summary& summary) {
+  const PerMode grams = unflattened(summary.grams, summary.ids.size());
+  const auto usual = Eigen::VectorXd::Map(summary.usual_bin.data(), summary.usual_bin.size());
+  const double one_bin = usual.dot(hadamard(grams, grams.size() - 1) * usual);
+  return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
+}
+
+// Opens the gate on a model that was just swept.
+void settle(Summary& summary, double rival, bool small) {
+  const double maturity = small ? 0 : std::min(bins_worth(summary) / kMatureBins, 1.0);
+  if (maturity < 1) summary.usual_bin.clear();
+  Accounts& accounts = summary.accounts;
+  accounts.checked = accounts.swept = accounts.now;
+  accounts.owed =
+      small ? 0
+            : std::clamp(owed(summary, {.rival = rival}), -kMostSpare * allowance(summary), 0.0);
+  accounts.sweep_after = std::lerp(kSmallGrowth, kLargeGrowth, maturity) * summary.energy;
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
@@ -116,17 +141,13 @@ Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells
   }
 
   Summary& summary = swept.model.summary;
-  Accounts& accounts = summary.accounts;
-  Watch watch{team.members(), swept.model.rows, 0, 0, std::move(swept.rivals)};
   const bool small = sweeps >= kSmallSweeps;
-  accounts.checked = accounts.swept = accounts.now;
-  accounts.owed =
-      small ? 0 : std::clamp(owed(summary, watch), -kMostSpare * allowance(summary), 0.0);
-  accounts.sweep_after = (small ? kSmallGrowth : kLargeGrowth) * summary.energy;
-  std::tie(summary, watch.rivals) = team.agree(std::pair(summary, watch.rivals));
-  watch.energy = summary.energy;
-  watch.changed = accounts.now.changed;
-  return {swept.model, accounts, small ? nullptr : std::make_shared<Watch>(std::move(watch))};
+  if (team.is_root()) settle(summary, swept.rival, small);
+  std::tie(summary, swept.rival) = team.agree(std::pair(summary, swept.rival));
+  if (small) return {swept.model, summary.accounts};
+  return {swept.model, summary.accounts,
+          std::make_shared<Watch>(Watch{team.members(), swept.model.rows, summary.energy,
+                                        summary.accounts.now.changed, swept.rival})};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "cp/cache.h"
 #include "cp/layout.h"
@@ -12,8 +13,10 @@ namespace {
 
 using tensor::Matrix;
 
+constexpr double kLeastUnfamiliar = 0.2;
+
 // What a member's share of the changes adds to the summary.
-enum Tally : uint8_t { kEnergy, kNonzeros, kPieces, kInner, kTallies };
+enum Tally : uint8_t { kEnergy, kNonzeros, kPieces, kInner, kUsual, kTallies };
 
 void account(const Summary& before, const Cache& cache, const Small& tallies, Summary& after) {
   const double previous_energy = hadamard(unflattened(before.grams, before.ids.size())).sum();
@@ -23,8 +26,23 @@ void account(const Summary& before, const Cache& cache, const Small& tallies, Su
   // <X, A> = <old cells, A> + <changes, A>. The old residual is taken as orthogonal to A - P.
   after.inner += cache.inner_with_previous() - previous_energy + tallies(kInner);
   after.exact = false;
-  after.accounts.now.unexplained += std::max(residual_energy(after) - residual_energy(before), 0.0);
-  after.accounts.now.changed += std::abs(tallies(kEnergy));
+
+  // Early in a time bin, a known pattern has filled few of its cells and is mostly unexplained.
+  // That mends itself as the bin fills, so the energy that a usual bin predicts is not unfamiliar.
+  const double unexplained = std::max(residual_energy(after) - residual_energy(before), 0.0);
+  Accounts::Totals& totals = after.accounts.now;
+  totals.unexplained += unexplained;
+  totals.unfamiliar += before.usual_bin.empty()
+                           ? unexplained
+                           : std::clamp(tallies(kEnergy) - tallies(kUsual),
+                                        kLeastUnfamiliar * unexplained, unexplained);
+  totals.changed += std::abs(tallies(kEnergy));
+}
+
+// <changes, a usual bin>, from this member's rows of the changes' MTTKRP in the time mode.
+double inner_with_usual(const Summary& summary, const Matrix& mttkrp) {
+  const Eigen::VectorXd sums = totals(mttkrp);
+  return std::inner_product(summary.usual_bin.begin(), summary.usual_bin.end(), sums.begin(), 0.0);
 }
 
 }  // namespace
@@ -38,6 +56,7 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
   Model next = model;
   Cache cache(unflattened(summary.grams, summary.ids.size()));
   Small tallies = Small::Zero(kTallies, 1);
+  double usual = 0;
   const std::vector<int> order = solving_order(layout.modes());
   for (const int mode : order) {
     const bool last = mode == order.back();
@@ -49,6 +68,7 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
     // Written as a step, so that the ridge damps the step and does not shrink the row each round.
     Matrix step;
     layout.mttkrp(rows, mode, step);
+    if (mode == order.front()) usual = inner_with_usual(summary, step);
     const Matrix of_changes = last ? step : Matrix();
     cache.add_shortfall(mode, previous, step);
     now = previous;
@@ -58,7 +78,8 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
     subtract(now, previous, step);
 
     if (last) {
-      tallies << changes.energy(), changes.nonzeros(), changes.pieces(), dot(of_changes, now);
+      tallies << changes.energy(), changes.nonzeros(), changes.pieces(), dot(of_changes, now),
+          usual;
     } else {
       layout.share(rows, mode);
     }

@@ -59,6 +59,14 @@ Eigen::VectorXd leanings(const Matrix& a) {
                      [&](size_t i) { return (row_of(a, i) * row_of(a, i).abs()).cast<double>(); });
 }
 
+Eigen::VectorXd magnitudes(const Matrix& a) {
+  return column_sums(a, [&](size_t i) { return row_of(a, i).abs().cast<double>(); });
+}
+
+Eigen::VectorXd totals(const Matrix& a) {
+  return column_sums(a, [&](size_t i) { return row_of(a, i).cast<double>(); });
+}
+
 void subtract(const Matrix& a, const Matrix& b, Matrix& out) {
   in_chunks(a.rows(), [&](size_t i, size_t) { row_of(out, i) = row_of(a, i) - row_of(b, i); });
 }

@@ -14,6 +14,8 @@ using tensor::Matrix;
 // Scouts that are more alike than this have found the same thing.
 constexpr double kSameCosine = 0.5;
 
+constexpr int kSweeps = 2;
+
 Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode) {
   std::bitset<4096> maybe;
   for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
@@ -46,11 +48,12 @@ std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy) {
 }  // namespace
 
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   int sweeps, double unit) {
+                   double unit) {
   if (seeds.empty()) return {};
   const int modes = layout.modes();
   Scouts scouts{{}, PerMode(modes, Small::Identity(seeds.size(), seeds.size()))};
-  PerMode shared(modes);  // M'S
+  PerMode& shared = scouts.shared;
+  shared.resize(modes);
   std::vector<Small*> sums;
   for (int mode = 0; mode < modes; ++mode) {
     scouts.rows.own.push_back(indicators(layout.keys(mode), seeds, mode));
@@ -60,7 +63,7 @@ Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<cons
   layout.share(scouts.rows);
   sum_over(layout.team(), sums);
 
-  for (int sweep = 0; sweep < sweeps; ++sweep) {
+  for (int sweep = 0; sweep < kSweeps; ++sweep) {
     for (const int mode : solving_order(modes)) {
       // S_n = (MTTKRP_n(X; S) - M_n (* M_k'S_k)) / diag(* S_k'S_k)
       const Small normal = hadamard(scouts.grams, mode);

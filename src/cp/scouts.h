@@ -14,13 +14,14 @@ struct Scouts {
   };
 
   Spread rows;
-  PerMode grams;
+  PerMode grams;            // S'S
+  PerMode shared;           // M'S, with M what is explained.
   std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
 };
 
 // Starts a scout at each seed, and sweeps them over the layout's cells less `explained`, of which
 // only the owners' rows are read. `unit` is as in sparsify(). Collective.
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   int sweeps, double unit);
+                   double unit);
 
 }  // namespace tidecp::cp

@@ -38,7 +38,7 @@ double Search::contest() {
     wide = widened(scouts, scouts.finds.size());
   }
   als_.sweep(wide);
-  Factors challenger = pruned(std::move(wide), incumbent_.width() <= 32 ? 4 : 2);
+  Factors challenger = pruned(std::move(wide));
   als_.sweep(challenger);
   return judge(std::move(challenger));
 }
@@ -47,13 +47,13 @@ double Search::quick_contest() {
   Factors wide;
   {
     const Scouts scouts = scout();
-    const double bar = kRival * losses(incumbent_.grams).minCoeff() + kNegligible * als_.energy();
+    const double bar = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
     const size_t finds = als_.layout().team().agree(
-        std::ranges::count_if(rivals_, [&](double energy) { return energy > bar; }));
+        std::ranges::count_if(scouts.finds, [&](const auto& find) { return find.energy > bar; }));
     if (finds == 0) return 0;
     wide = widened(scouts, finds);
   }
-  Factors challenger = pruned(std::move(wide), 4);
+  Factors challenger = pruned(std::move(wide));
   als_.sweep(challenger);
   return judge(std::move(challenger));
 }
@@ -64,16 +64,23 @@ double Search::random_contest(int most_sweeps) {
   return judge(std::move(challenger), kClearWin * allowance());
 }
 
+double Search::fresh_contest() {
+  Factors held = std::exchange(incumbent_, als_.zeros(incumbent_.width()));
+  while (als_.layout().team().agree(contest() > kClearWin * allowance())) {
+  }
+  std::swap(held, incumbent_);
+  return judge(std::move(held), kClearWin * allowance());
+}
+
 double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
 
 Scouts Search::scout() {
   const Layout& layout = als_.layout();
   const std::vector<Seed> seeds =
       draw_seeds(layout, sample_, incumbent_.rows, scout_count(incumbent_.width()), ++seed_);
-  Scouts scouts = send_scouts(layout, incumbent_.rows, seeds, 2, als_.unit());
+  Scouts scouts = send_scouts(layout, incumbent_.rows, seeds, als_.unit());
   other_work_ += 3;
-  rivals_.clear();
-  for (const Scouts::Find& find : scouts.finds) rivals_.push_back(find.energy);
+  rival_ = scouts.finds.empty() ? 0 : scouts.finds[0].energy;
   return scouts;
 }
 
@@ -92,11 +99,11 @@ Factors Search::widened(const Scouts& scouts, size_t finds) const {
   return als_.factors(std::move(rows));
 }
 
-Factors Search::pruned(Factors wide, int stages) const {
+Factors Search::pruned(Factors wide) const {
   Team& team = als_.layout().team();
   PerMode mix;
   if (team.is_root()) {
-    mix = prune(wide.grams, incumbent_.width(), kNegligible * als_.energy(), stages);
+    mix = prune(wide.grams, incumbent_.width(), kNegligible * als_.energy());
   }
   mix = unflattened(team.agree(flattened(mix)), wide.width());
   PerMode grams;

@@ -28,10 +28,13 @@ class Search {
   // unique, its components are arbitrary blends of patterns that scouts keep apart.
   double random_contest(int most_sweeps);
 
+  // The challenger is built from nothing by contests, so it shares none of the incumbent's habits.
+  double fresh_contest();
+
   double allowance() const;  // The gate's, for the incumbent.
 
-  // The energies of what the last scouts found, strongest first.
-  const std::vector<double>& rivals() const { return rivals_; }
+  // The energy of the best that the last scouts found.
+  double rival() const { return rival_; }
 
   // The work so far, in sweeps of the incumbent.
   double work() const { return als_.sweeps() + other_work_; }
@@ -39,14 +42,14 @@ class Search {
  private:
   Scouts scout();
   Factors widened(const Scouts& scouts, size_t finds) const;
-  Factors pruned(Factors wide, int stages) const;
+  Factors pruned(Factors wide) const;
   double judge(Factors challenger, double least_gain = 0);
 
   Als& als_;
   Factors incumbent_;
   uint64_t seed_;
   tensor::Cells sample_;
-  std::vector<double> rivals_;
+  double rival_ = 0;
   double other_work_ = 0;
 };
 

@@ -76,6 +76,18 @@ Plan make_plan(const Summary& previous, const PerMode& grams, const Resemblance&
   return plan;
 }
 
+// The mean of the time mode's rows, each entry weighted by its own size, so that the bins in which
+// a component is idle do not count.
+std::vector<double> usual_row(Team& team, const tensor::Matrix& bins) {
+  Small weighted = leanings(bins);
+  Small weights = magnitudes(bins);
+  sum_over(team, {&weighted, &weights});
+  std::vector<double> row;
+  for (size_t r = 0; r < bins.cols(); ++r)
+    row.push_back(weights(r) > 0 ? weighted(r) / weights(r) : 0);
+  return row;
+}
+
 }  // namespace
 
 Model succeed(const Model& previous, const Als& als, Factors factors) {
@@ -85,10 +97,12 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
   Plan plan = layout.team().agree(make_plan(previous.summary, factors.grams, resemblance));
   const PerMode mix = unflattened(plan.mix, factors.width());
 
+  std::vector<double> usual_bin;
   model::Rows rows(layout.modes(), factors.width());
   for (int mode = 0; mode < layout.modes(); ++mode) {
     tensor::Matrix own = std::move(factors.rows.own[mode]);
     tensor::multiply(own, mix[mode], own);
+    if (mode == layout.modes() - 1) usual_bin = usual_row(layout.team(), own);
     rows = layout.written(rows, mode, own);
     factors.grams[mode] = mix[mode].transpose() * factors.grams[mode] * mix[mode];
   }
@@ -99,6 +113,7 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
            .inner = factors.inner,
            .nonzeros = als.nonzeros(),
            .exact = true,
+           .usual_bin = std::move(usual_bin),
            .accounts = previous.summary.accounts},
           std::move(rows)};
 }
