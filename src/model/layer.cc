@@ -33,10 +33,9 @@ std::vector<std::vector<Source>> spread(int mode, std::span<const Key> keys, siz
 
 }  // namespace
 
-void BlockWriter::add(uint64_t hash, Record record) {
-  const size_t size = record.size(width_);
-  std::copy_n(record.words, size, next_record(hash));
-  used_ += size;
+void BlockWriter::add(uint64_t hash, std::span<const Word> record) {
+  std::ranges::copy(record, next_record(hash));
+  used_ += record.size();
 }
 
 void BlockWriter::add(const Place& place, const float* row) {
@@ -70,14 +69,15 @@ std::vector<Block> joined(std::vector<std::vector<Block>> parts) {
   return blocks;
 }
 
-Layer::Layer(int mode, size_t width, std::vector<Block> blocks)
-    : mode_(mode), width_(width), blocks_(std::move(blocks)) {
+Layer::Layer(int mode, size_t width, std::vector<Block> blocks, Origin origin)
+    : mode_(mode), width_(width), origin_(std::move(origin)), blocks_(std::move(blocks)) {
   for (const Block& block : blocks_) {
     size_ += block.rows;
     words_ += block.words.size();
   }
   check(blocks_.size() <= size_t{1} << kBlockBits, "a slot can name every block");
-  slots_.resize(size_ + size_ * 2 / 3 + 1);
+  slots_.resize(2 * size_ + 1);
+  std::ranges::fill(slots_, 0);
   parallel_for(blocks_.size(), [this](size_t block, int) { index(block); });
 }
 

@@ -23,7 +23,7 @@ class BlockWriter {
  public:
   explicit BlockWriter(size_t width) : width_(width) {}
 
-  void add(uint64_t hash, Record record);
+  void add(uint64_t hash, std::span<const Word> record);
   void add(const Place& place, const float* row);
 
   std::vector<Block> finish();
@@ -44,7 +44,13 @@ std::vector<Block> joined(std::vector<std::vector<Block>> parts);
 // Immutable but for caches that fill on first use, and thread-safe.
 class Layer {
  public:
-  Layer(int mode, size_t width, std::vector<Block> blocks);
+  // That a layer is `added` merged over the layers `onto`, which need not exist any more.
+  struct Origin {
+    std::shared_ptr<const Layer> added;
+    std::vector<std::weak_ptr<const Layer>> onto;
+  };
+
+  Layer(int mode, size_t width, std::vector<Block> blocks, Origin origin = {});
 
   // If a key repeats, its last row wins.
   static std::shared_ptr<const Layer> of(int mode, std::span<const Key> keys,
@@ -55,6 +61,8 @@ class Layer {
   size_t size() const { return size_; }
   size_t bytes() const { return words_ * sizeof(Word) + slots_.size() * sizeof(Slot); }
   const std::vector<Block>& blocks() const { return blocks_; }
+
+  const Origin& origin() const { return origin_; }
 
   // A lookup touches the index and then one record. The steps are apart so that a caller with many
   // keys can overlap those fetches. A guess is rarely another key's record, and never a false miss.
@@ -115,10 +123,11 @@ class Layer {
 
   const int mode_;
   const size_t width_;
+  const Origin origin_;
   size_t size_ = 0;
   size_t words_ = 0;
   std::vector<Block> blocks_;
-  std::vector<Slot> slots_;
+  tensor::Buffer<Slot> slots_;
 
   mutable std::mutex leaders_mutex_;
   mutable std::vector<std::shared_ptr<const Leaders>> leaders_;

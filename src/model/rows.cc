@@ -13,7 +13,7 @@ namespace tidecp::model {
 namespace {
 
 // Each layer is over this many times as large as all the newer ones together.
-constexpr size_t kGrowth = 4;
+constexpr size_t kGrowth = 2;
 constexpr std::array<HashRange, 1> kAllHashes{};
 
 // The hashes of the rows in `ranges`, ascending and disjoint.
@@ -44,8 +44,13 @@ bool has_rows_outside(Layers layers, std::span<const HashRange> ranges) {
   return !Scan(layers, {.first = gap}).done();
 }
 
-// The records of `now` that are not in `before`, or null if `before` has a key that `now` lacks.
+// A layer that makes `before` into `now`, or null if `before` has a key that `now` lacks.
 std::shared_ptr<const Layer> difference(Layers now, Layers before) {
+  const Layer::Origin& origin = now.front()->origin();
+  if (now.size() == 1 &&
+      std::ranges::equal(origin.onto, before, {}, &std::weak_ptr<const Layer>::lock)) {
+    return origin.added;
+  }
   const size_t width = now.front()->width();
   const std::vector<HashRange> shares = shares_of(now);
   std::vector<std::vector<Block>> parts(shares.size());
@@ -54,11 +59,9 @@ std::shared_ptr<const Layer> difference(Layers now, Layers before) {
     BlockWriter writer(width);
     Scan old(before, shares[part]);
     for (Scan scan(now, shares[part]); !scan.done() && !lost_key; scan.next()) {
-      const Record record = scan.record();
       const bool known = !old.done() && old.place() == scan.place();
-      if (!known || !std::ranges::equal(std::span(record.words, record.size(width)),
-                                        std::span(old.record().words, old.record().size(width)))) {
-        writer.add(scan.place().hash, record);
+      if (!known || !std::ranges::equal(scan.words(), old.words())) {
+        writer.add(scan.place().hash, scan.words());
       }
       if (known) old.next();
     }
@@ -84,8 +87,18 @@ void Rows::push(int mode, std::shared_ptr<const Layer> layer) {
     if (newer * kGrowth >= stack[i]->size()) depth = i + 1;
   }
   if (depth == 1) return;
-  stack.front() = merged(Layers(stack).first(depth), kAllHashes);
+  // The origin spares patch_from() a walk of the merged layer, and is kept if it is much smaller.
+  Layer::Origin origin;
+  if (2 * stack.front()->size() < stack[depth - 1]->size() && !stack.front()->origin().added) {
+    origin = {stack.front(), {stack.begin() + 1, stack.begin() + depth}};
+  }
+  stack.front() = std::make_shared<const Layer>(
+      mode, width_, merged(Layers(stack).first(depth), kAllHashes), std::move(origin));
   stack.erase(stack.begin() + 1, stack.begin() + depth);
+}
+
+void Rows::push(int mode, std::vector<Block> blocks) {
+  push(mode, std::make_shared<const Layer>(mode, width_, std::move(blocks)));
 }
 
 Rows Rows::with(int mode, std::span<const Key> keys, const tensor::Matrix& values) const {
@@ -187,10 +200,10 @@ std::vector<Rows> Rows::split(size_t parts, absl::FunctionRef<size_t(Position)> 
   for (int mode = 0; mode < modes(); ++mode) {
     std::vector<BlockWriter> writers(parts, BlockWriter(width_));
     for (Scan scan(stacks_[mode]); !scan.done(); scan.next()) {
-      writers.at(part_at(scan.place().hash & kSliceMask)).add(scan.place().hash, scan.record());
+      writers.at(part_at(scan.place().hash & kSliceMask)).add(scan.place().hash, scan.words());
     }
     for (size_t part = 0; part < parts; ++part) {
-      result[part].push(mode, std::make_shared<const Layer>(mode, width_, writers[part].finish()));
+      result[part].push(mode, writers[part].finish());
     }
   }
   return result;

@@ -15,6 +15,7 @@
 namespace tidecp::model {
 
 class Layer;
+struct Block;
 using Stack = std::vector<std::shared_ptr<const Layer>>;  // Newest first. None is empty.
 
 // One node's factor rows, of every mode, by key. An immutable value: a copy is a cheap snapshot,
@@ -79,6 +80,7 @@ class Rows {
 
  private:
   void push(int mode, std::shared_ptr<const Layer> layer);
+  void push(int mode, std::vector<Block> blocks);
 
   size_t width_ = 0;
   std::vector<Stack> stacks_;

@@ -165,7 +165,7 @@ TEST_P(RowsTest, PatchesFollowTheChangeAcrossMerges) {
   for (int step = 0; step < 30; ++step) {
     const Rows base = rows_;
     change(0, 400);
-    change(0, 100);
+    if (step % 2 == 0) change(0, 100);
     const Rows::Patch patch = rows_.patch_from(base);
     EXPECT_EQ(patch.replaced, 0);
     EXPECT_LE(patch.rows.count(0), 500);

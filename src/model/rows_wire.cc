@@ -14,9 +14,9 @@ void Rows::write(wire::Writer& writer) const {
   for (int mode = 0; mode < modes(); ++mode) {
     writer.put(count(mode));
     for (Scan scan(stacks_[mode]); !scan.done(); scan.next()) {
-      const Word* const row = scan.record().row();
+      const std::span<const Word> row = scan.words().subspan(kKeyWords);
       writer.put(scan.place().key);
-      writer.raw(row, packed_words(row, width_) * sizeof(Word));
+      writer.raw(row.data(), row.size_bytes());
     }
   }
 }
@@ -35,10 +35,10 @@ Rows Rows::read(wire::Reader& reader) {
       if (last && place <= *last) throw Error(Code::kCorrupt, "rows are out of order");
       last = place;
       std::memcpy(record.data(), &key, sizeof key);
-      read_packed_row(reader, rows.width_, record.data() + kKeyWords);
-      writer.add(place.hash, Record{record.data()});
+      const size_t words = read_packed_row(reader, rows.width_, record.data() + kKeyWords);
+      writer.add(place.hash, std::span(record).first(kKeyWords + words));
     }
-    rows.push(mode, std::make_shared<const Layer>(mode, rows.width_, writer.finish()));
+    rows.push(mode, writer.finish());
   }
   return rows;
 }

@@ -7,11 +7,12 @@
 namespace tidecp::model {
 
 bool Scan::Cursor::advance() {
-  record.words += record.size(layer->width());
+  record.words += size;
   if (record.words == block->words.data() + block->words.size()) {
     if (block++ == &layer->blocks().back()) return false;
     record.words = block->words.data();
   }
+  size = record.size(layer->width());
   place = {hash(record.key(), layer->mode()), record.key()};
   return true;
 }
@@ -21,7 +22,8 @@ Scan::Scan(Layers layers, HashRange range) : last_(range.last) {
     auto block = std::ranges::lower_bound(layer->blocks(), range.first, {}, &Block::first_hash);
     if (block != layer->blocks().begin()) --block;
     const Record first{block->words.data()};
-    Cursor cursor{layer.get(), &*block, first, {block->first_hash, first.key()}};
+    Cursor cursor{
+        layer.get(), &*block, first, first.size(layer->width()), {block->first_hash, first.key()}};
     bool live = true;
     while (live && cursor.place.hash < range.first) live = cursor.advance();
     if (live && cursor.place.hash <= last_) cursors_.push_back(cursor);
@@ -60,24 +62,23 @@ std::vector<HashRange> shares_of(Layers layers) {
   return shares;
 }
 
-std::shared_ptr<const Layer> merged(Layers layers, std::span<const HashRange> ranges,
-                                    absl::FunctionRef<bool(Key)> wanted) {
-  const Layer& shape = *layers.front();
+std::vector<Block> merged(Layers layers, std::span<const HashRange> ranges,
+                          absl::FunctionRef<bool(Key)> wanted) {
   const std::vector<HashRange> shares = shares_of(layers);
   std::vector<std::vector<Block>> parts(shares.size());
   parallel_for(shares.size(), [&](size_t part, int) {
     const HashRange share = shares[part];
-    BlockWriter writer(shape.width());
+    BlockWriter writer(layers.front()->width());
     for (auto range = std::ranges::lower_bound(ranges, share.first, {}, &HashRange::last);
          range != ranges.end() && range->first <= share.last; ++range) {
       const HashRange both{std::max(range->first, share.first), std::min(range->last, share.last)};
       for (Scan scan(layers, both); !scan.done(); scan.next()) {
-        if (wanted(scan.place().key)) writer.add(scan.place().hash, scan.record());
+        if (wanted(scan.place().key)) writer.add(scan.place().hash, scan.words());
       }
     }
     parts[part] = writer.finish();
   });
-  return std::make_shared<const Layer>(shape.mode(), shape.width(), joined(std::move(parts)));
+  return joined(std::move(parts));
 }
 
 }  // namespace tidecp::model

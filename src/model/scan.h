@@ -25,6 +25,7 @@ class Scan {
   bool done() const { return cursors_.empty(); }
   const Place& place() const { return cursors_[least_].place; }
   Record record() const { return cursors_[least_].record; }
+  std::span<const Word> words() const { return {record().words, cursors_[least_].size}; }
   void next();
 
  private:
@@ -32,6 +33,7 @@ class Scan {
     const Layer* layer;
     const Block* block;
     Record record;
+    size_t size;  // Of the record, in words.
     Place place;
 
     bool advance();  // False at the layer's end.
@@ -47,9 +49,8 @@ class Scan {
 // Cuts all hashes into consecutive ranges that are worth a parallel item each.
 std::vector<HashRange> shares_of(Layers layers);
 
-// One layer with the records of `layers` that lie in `ranges`, which ascend and are disjoint.
-// `layers` is not empty.
-std::shared_ptr<const Layer> merged(
+// The records of `layers`, which is not empty, that lie in `ranges`, which ascend and are disjoint.
+std::vector<Block> merged(
     Layers layers, std::span<const HashRange> ranges,
     absl::FunctionRef<bool(Key)> wanted = [](Key) { return true; });
 
