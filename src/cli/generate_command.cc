@@ -1,4 +1,5 @@
 #include <boost/json.hpp>
+#include <csignal>
 #include <fstream>
 #include <iostream>
 
@@ -89,6 +90,7 @@ void generate(Options options) {
   if (!options.client.urls.empty()) {
     send_stream(stream, options);
   } else if (options.format != "none") {
+    std::signal(SIGPIPE, SIG_DFL);  // End quietly when piped into `head`.
     write_to(options.output, [&](std::ostream& out) { write_stream(stream, options, out); });
   }
 }
