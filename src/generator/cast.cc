@@ -159,7 +159,7 @@ class Caster {
     service.destinations =
         take(Pool::kServers, std::max<uint64_t>(servers, 1 + 2 * callers / residents_.count));
     service.sources = some_residents(callers / service.destinations.count);
-    service.joiners = {Pool::kInside, joiners_.first, service.sources.count / 5};
+    service.joiners = {Pool::kInside, joiners_.first, service.sources.count / 16};
     service.level = levels_.next();
     service.repeats = 0.85;
     return service;
@@ -170,10 +170,10 @@ class Caster {
     const uint64_t cells = at_least_one(recipe_.scan_share * cells_ * sizes_.next());
     Campaign& scan = add(of_ports ? Kind::kPortScan : Kind::kHostScan, first_hour);
     if (!recipe_.all_start_at_once) {
-      const uint64_t hours = at_least_one(spec_.hours * dice_.between(0.12, 0.35));
+      const uint64_t hours = at_least_one(spec_.hours * dice_.between(0.2, 0.36));
       scan.end_hour = std::min(spec_.hours, first_hour + hours);
     }
-    scan.level = dice_.between(1.0, 1.5);
+    scan.level = dice_.between(1.4, 1.9);
     if (of_ports) {
       const uint64_t targets = std::min<uint64_t>(1 + dice_.below(4), 1 + cells / 200);
       scan.ports.resize(std::min<uint64_t>(cells / targets, 65535));
