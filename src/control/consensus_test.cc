@@ -8,10 +8,10 @@
 namespace tidecp::control {
 namespace {
 
-// Remembers how each record starts.
+// Remembers how each record starts, and the whole of one that starts with "keep".
 struct Ledger final : StateMachine {
   void apply(uint64_t /*index*/, BytesView record) override {
-    names.emplace_back(record.substr(0, 8));
+    names.emplace_back(record.starts_with("keep") ? record : record.substr(0, 8));
   }
   void set_members(uint64_t /*index*/, const std::vector<Member>& now) override { members = now; }
   Bytes snapshot() override { return wire::encode(names); }
@@ -156,6 +156,24 @@ TEST(Consensus, SnapshotsBoundTheDiskAndBringANewVoterUp) {
   EXPECT_EQ(cluster.read(3).value().size(), 150);
   EXPECT_EQ(cluster[3].ledger.restores, 1);
   EXPECT_EQ(cluster[3].ledger.members.back(), (Member{3, "host:2", true}));
+}
+
+TEST(Consensus, ALargeSnapshotCrossesASlowLinkOnceAndDisturbsNobody) {
+  Cluster cluster(1, 3);
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(cluster.propose(0, "keep" + cluster.large_record(i)));
+  const NodeId leader = cluster.leader();
+  const NodeId wiped = (leader + 1) % 3;
+  const uint64_t term = cluster[leader].consensus.term();
+  cluster.world().fabric().conditions().bytes_per_second = 3e6;
+  cluster.world().machine(wiped).crash();
+  cluster.world().machine(wiped).drive().wipe();
+  cluster.world().machine(wiped).restart();
+  cluster.world().run_for(15s);
+  EXPECT_EQ(cluster.read(wiped).value().size(), 200);
+  EXPECT_EQ(cluster[wiped].consensus.term(), term);
+  const uint64_t bulk_bytes = cluster.world().machine(leader).network().sent_bytes(Lane::kBulk);
+  EXPECT_GT(bulk_bytes, 10'000'000);
+  EXPECT_LT(bulk_bytes, 20'000'000);
 }
 
 // More than the log can survive: all the voters that this node knows of are damaged.

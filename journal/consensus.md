@@ -1,0 +1,139 @@
+# The control log
+
+## The problem
+
+Any minority may fail, 499 of 1,000 included, so every node votes. A failed node may also come back
+with an empty, corrupt or older disk, and cannot tell. Plain Raft then loses acknowledged records
+with a single fault: A and B commit a record, B returns with an old disk, and B and C elect a leader
+while A is merely slow.
+
+No library served. etcd is made for a handful of members. Debian's libraft 0.15 commits an older
+term's entry by counting copies, and elected no leader in 40 s at 1,001 voters. With two patches it
+failed over in 1.4-1.7 s, so the protocol itself scales. Ours is in `src/control/`: `Raft` has no
+I/O and moves between `Follower`, `Campaign` and `Leader`; `Driver` and `Storage` connect it to an
+`Env`.
+
+## The fault assumption
+
+Let f = floor((N-1)/2). A node is *damaged* from when its disk loses synced data until it is next
+caught up. A crash or a power loss is not damage. Nodes do not lie, and safety uses no clock.
+
+1. An election or commit by a majority of caught-up nodes is safe under any damage, partition or
+   delay.
+2. Without such a majority there is a poll. It is safe if **the voters that are silent, plus those
+   that are damaged at any time during it, number at most f**. A poll lasts until a majority is
+   caught up again. It is complete at once if all answer. Otherwise it waits 5 s (20 s at 1,000
+   nodes) from when a majority first answered. It refuses if more than f are silent. It also refuses
+   if some are silent, and those plus the visibly empty disks exceed f.
+
+Two cases lie outside this, and no protocol that resumes with f nodes silent can see them coming:
+
+- An old disk while f other voters are silent for the whole wait. This looks just like an intact
+  restart, so the poll goes ahead, and may lose what only the silent nodes have.
+- The f is that of the configuration on the polling node's disk. If a cluster was founded by one
+  node and then grown, and that node is wiped and started as a founder again, it polls only itself.
+  It listens for at least 1.4 s first, which is enough for any leader or candidate that can reach
+  it. If it is also cut off, it begins a second history. It stops when it meets the first, and
+  rejoins on its next start, or once wiped if it has taken a snapshot. Start a replacement as a
+  joining node, which never founds anything.
+
+## Ending an abstention
+
+Every started node abstains: it takes part in everything, but no majority counts it.
+
+The first idea was to count it again once it has the log of a leader that a majority has confirmed.
+That is wrong. With five nodes, X votes for C in term 2 and forgets. L, A and B are still in term 1,
+and confirm L. Then B's vote makes C leader, while L commits with A and X.
+
+The rule that holds is: **a node counts again once its disk has an entry that was appended after its
+boot began, and that committed without it.** The leader appends a no-op when it sees a new boot id,
+and nodes that start together share one. Any campaign that the earlier boot voted for began before
+that entry and lacks it. So the majority that stored the entry either refuses that campaign, or had
+already left the leader's term. The entry also follows all that the earlier boot acknowledged.
+
+What follows from it:
+
+- An ack from an earlier boot was true when it was sent, and is harmless. The leader still forgets a
+  node's progress when its boot id changes.
+- Votes are not stored. A node votes only as it enters a term, and the term is stored first.
+- An abstaining node may stand, and win on the votes of others. Otherwise the best log might be
+  unable to lead.
+
+## The poll
+
+The pre-vote is the poll, so there is no second protocol. A candidate wins a poll if *every* voter
+that answers votes for it, abstaining or not. Under the assumption those include a majority with
+sound disks, so this is an ordinary Raft election whose true voters nobody can name. The same holds
+for commits: until a majority counts again, an entry commits when *all* who were polled have it.
+
+Counting a mere majority of the polled was rejected on paper, because it brings back the forgotten
+vote above. The price is that a recovery waits for its slowest member, snapshots included.
+
+## A thousand voters
+
+| Voters | Heartbeat | Election timeout | Poll's wait | Least gap between barrier rounds |
+|---|---|---|---|---|
+| 1-9 | 0.1 s | 0.9-1.4 s | 5 s | none |
+| 1,000 | 0.5 s | 4-6 s | 20 s | 0.25 s |
+
+- Timeouts are skewed so that few nodes stand first, and a node that grants a pre-vote postpones its
+  own. The best log then finds itself in a few tries.
+- A term ends in 16 random bits. The guess was that this would matter for split votes. It did not
+  (below). It stays because it makes two histories differ, so that they cannot merge unnoticed.
+- Raft's clock skips time in which the process did not run, so a starved machine blames no peer.
+
+Failover in the fake cluster, 1,001 voters, the leader and 499 lost, delays up to 300 ms, 9 seeds:
+
+| Variant (temporary patches) | Median / worst time | Median / worst messages |
+|---|---|---|
+| As built | 5.9 / 6.2 s | 8,675 / 11,747 |
+| Uniform timeouts | 5.5 / 6.0 s | 16,232 / 20,741 |
+| No random bits in terms | 6.0 / 6.2 s | 8,692 / 11,747 |
+
+The fake cluster charges nothing for processor time, so the messages are the figure to go by.
+
+Real sockets and disks, all nodes in one process on a busy 32-core machine, from
+`TIDECP_NODES=9 build/control_test --gtest_filter='Loopback.*'`. Commit is from any node until
+applied there. The 9-node row spans five runs, and the others are one run each.
+
+| Nodes | Median commit | Median barrier | Failover | First start |
+|---|---|---|---|---|
+| 9 | 1.5-3.1 ms | 0.7-1.3 ms | 0.9-1.1 s | 1.0-1.1 s |
+| 64, on one core | 12 ms | 6 ms | 1.8 s | 1.8 s |
+| 200, on two cores | 32 ms | 24 ms | 2.5 s | 2.5 s |
+
+## Storage and forwarding
+
+Two files take turns, each a snapshot followed by updates with chained checksums. Nothing is renamed
+or shortened, so reserved room stays reserved when the disk fills. Damage needs no repair code: the
+log ends at the first bad frame, and that is an old disk. A snapshot is taken when the log outgrows
+both 1 MiB and the last snapshot.
+
+A record was at first sent to the leader once. With 1% of messages breaking their connection, each
+loss held the caller for its whole deadline, and the fault test failed for lack of progress. Now the
+request is repeated within the term, and the leader appends it once.
+
+## Evidence
+
+`TIDECP_SEEDS=0:102000 build/control_test --gtest_filter='*BreakNoProperty'` passed, run in three
+parts: about a million elections, four in ten of them by poll. A seed has 1-7 founders and 40 faults:
+crashes, power loss, old and empty disks, one-way and partial cuts, loss, duplicates, stragglers and
+changes of members. The harness crashes any leader whose poll broke the assumption, so the faults
+need no other limit than that damage stays a minority.
+
+The tests plant a skipped abstention, a skipped sync, a forgotten vote and a vote that ignores the
+log, through the fake network and disk. These were planted once, as temporary patches:
+
+| Bug | Seeds that fail, of 2,000 | Named cases that fail |
+|---|---|---|
+| No abstention | 992 | 5 |
+| A poll won by a majority, not by all | 744 | 2 |
+| A barrier that no majority confirms | 489 | 1 |
+| The leader keeps an earlier boot's progress | 343 | 2 |
+| An abstention ends with no new entry (a forgotten vote) | 73 | 2 |
+| Abstaining nodes count toward commits and barriers | 72 | 1 |
+| Copies of an older term's entry commit it | 0 | 1 (Figure 8) |
+| A vote is sent before it is on the disk | 0 | 1 (added for it) |
+
+The last two show the limits of random faults. The first version of the random test also missed a
+skipped abstention in 3,000 seeds, and gained a fault that lines up the old-disk trap.
