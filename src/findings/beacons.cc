@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
+#include <set>
 
 #include "findings/column.h"
 #include "findings/rules.h"
@@ -10,21 +10,21 @@
 namespace tidecp::findings {
 namespace {
 
-using flows::kDst;
-using flows::kPort;
-using flows::kSrc;
+constexpr double kLeastTargetStrength = 0.3;  // A destination's loading times a port's.
+constexpr size_t kMostFindingsPerTarget = 8;
 
 constexpr size_t kLeastBins = 4;
 constexpr double kLeastLevel = 0.5;  // One flow in a bin is 0.69.
 constexpr double kLeastDuty = 0.75;
 constexpr double kMostWobble = 0.2;
-constexpr double kLeastTargetStrength = 0.4;
 
 // A source's series in the model is shared with the other sources of its components, so each
-// client of a busy service looks steadier than it is. A crowd must be alike, and keep time better.
-constexpr ptrdiff_t kCrowd = 10;  // Sources at least half as strong as the one examined.
-constexpr double kLeastCrowdEvenness = 0.85;
-constexpr double kMostCrowdWobble = 0.03;
+// client of a busy service looks steadier than it is. A crowd must be alike, and keep far better
+// time.
+constexpr ptrdiff_t kCrowd = 10;  // Callers at least half as strong as the one examined.
+constexpr double kLeastCrowdLikeness = 0.85;  // Of its median caller to its strongest.
+constexpr size_t kLeastCrowdBins = 6;
+constexpr double kMostCrowdWobble = 0.015;
 
 struct Rhythm {
   std::vector<Key> hours;  // The active ones.
@@ -70,64 +70,68 @@ std::string describe(const Model& model, const Rhythm& rhythm) {
                      about(std::expm1(rhythm.level), "flow"));
 }
 
-std::optional<Finding> examine(const Model& model, const Traffic& traffic,
-                               const Component& component, const Group& src, const Group& dst,
-                               const Group& port) {
-  const auto is_peer = [&](const Loading& it) { return std::abs(it.value) >= src.strength / 2; };
-  const bool crowd = std::ranges::count_if(component.top[kSrc], is_peer) >= kCrowd;
-  if (crowd && spread_of(component.top[kSrc]).evenness < kLeastCrowdEvenness) return std::nullopt;
-  const std::optional<Rhythm> rhythm =
-      rhythm_of(model, traffic.levels(src.keys.front(), dst.keys.front(), port.keys.front()));
-  if (!rhythm || rhythm->level < kLeastLevel || rhythm->duty < kLeastDuty ||
-      rhythm->wobble > (crowd ? kMostCrowdWobble : kMostWobble)) {
-    return std::nullopt;
-  }
-  const auto bins = static_cast<double>(rhythm->hours.size());
-  const double steadiness = rhythm->duty * (1 - 2 * rhythm->wobble);
-  const double evidence = bins / (bins + 2) * rhythm->level / (rhythm->level + 0.25);
-  return Finding{.kind = Kind::kBeacon,
-                 .component = component.id,
-                 .components = {component.id},
-                 .score = steadiness * evidence * (crowd ? 0.7 : 1),
-                 .reason = describe(model, *rhythm),
-                 .src = src.keys,
-                 .dst = dst.keys,
-                 .port = port.keys,
-                 .hours = rhythm->hours};
+bool is_steady(const Rhythm& rhythm, bool crowd) {
+  if (rhythm.level < kLeastLevel || rhythm.duty < kLeastDuty) return false;
+  if (!crowd) return rhythm.wobble <= kMostWobble;
+  return rhythm.wobble <= kMostCrowdWobble && rhythm.hours.size() >= kLeastCrowdBins;
 }
 
-std::vector<Group> targets_of(std::span<const Loading> top) {
-  std::vector<Group> groups = groups_of(top);
-  std::erase_if(groups, [](const Group& group) { return group.strength < kLeastTargetStrength; });
-  return groups;
+double score_of(const Rhythm& rhythm, bool crowd) {
+  const auto bins = static_cast<double>(rhythm.hours.size());
+  const double steadiness = rhythm.duty * (1 - 2 * rhythm.wobble);
+  const double evidence = bins / (bins + 2) * rhythm.level / (rhythm.level + 0.25);
+  return steadiness * evidence * (crowd ? 0.8 : 1);
+}
+
+// Sources that keep the same hours at a like level are one finding.
+std::vector<Finding> examine(const Model& model, const Traffic& traffic, Key dst, Key port) {
+  const std::vector<Traffic::Caller> callers = traffic.callers(dst, port, kTopLabels);
+  std::vector<Finding> findings;
+  std::vector<double> levels;
+  for (const Traffic::Caller& caller : callers) {
+    const auto is_peer = [&](const Traffic::Caller& it) { return it.norm >= caller.norm / 2; };
+    const ptrdiff_t peers = std::ranges::count_if(callers, is_peer);
+    const bool crowd = peers >= kCrowd;
+    if (crowd && callers[peers / 2].norm < kLeastCrowdLikeness * callers.front().norm) break;
+    const std::optional<Rhythm> rhythm = rhythm_of(model, caller.levels);
+    if (!rhythm || !is_steady(*rhythm, crowd)) continue;
+    if (!findings.empty() && findings.back().hours == rhythm->hours &&
+        rhythm->level >= kAlike * levels.back()) {
+      findings.back().src.push_back(caller.source);
+      continue;
+    }
+    if (findings.size() == kMostFindingsPerTarget) break;
+    const uint64_t component = model.components[caller.column].id;
+    levels.push_back(rhythm->level);
+    findings.push_back({.kind = Kind::kBeacon,
+                        .component = component,
+                        .components = {component},
+                        .score = score_of(*rhythm, crowd),
+                        .reason = describe(model, *rhythm),
+                        .src = {caller.source},
+                        .dst = {dst},
+                        .port = {port},
+                        .hours = rhythm->hours});
+  }
+  return findings;
 }
 
 }  // namespace
 
-// Several components may point at one beacon, and the one that holds most of it is named.
 std::vector<Finding> find_beacons(const Model& model, const Traffic& traffic) {
-  std::map<std::array<Key, 3>, std::pair<double, Finding>> beacons;
+  std::set<std::pair<Key, Key>> targets;
   for (const Component& component : model.components) {
-    const std::vector<Group> sources = groups_of(component.top[kSrc]);
-    for (const Group& dst : targets_of(component.top[kDst])) {
-      for (const Group& port : targets_of(component.top[kPort])) {
-        for (const Group& src : sources) {
-          std::optional<Finding> finding = examine(model, traffic, component, src, dst, port);
-          if (!finding) continue;
-          using std::ranges::min;
-          auto& [most, best] = beacons[{min(src.keys), min(dst.keys), min(port.keys)}];
-          const double held =
-              std::abs(component.weight) * src.strength * dst.strength * port.strength;
-          if (held < most) continue;
-          most = held;
-          best = *std::move(finding);
-        }
+    for (const Loading& dst : component.top[flows::kDst]) {
+      for (const Loading& port : component.top[flows::kPort]) {
+        if (std::abs(dst.value * port.value) < kLeastTargetStrength) break;
+        targets.emplace(dst.key, port.key);
       }
     }
   }
   std::vector<Finding> findings;
-  findings.reserve(beacons.size());
-  for (auto& [cell, beacon] : beacons) findings.push_back(std::move(beacon.second));
+  for (const auto& [dst, port] : targets) {
+    std::ranges::move(examine(model, traffic, dst, port), std::back_inserter(findings));
+  }
   return findings;
 }
 

@@ -6,8 +6,7 @@
 namespace tidecp::findings {
 namespace {
 
-constexpr double kFaint = 0.2;   // Of the strongest label.
-constexpr double kAlike = 0.75;  // Of the strongest label in a group.
+constexpr double kFaint = 0.2;  // Of the strongest label.
 constexpr size_t kMaxGroups = 8;
 
 std::span<const Loading> without_faint(std::span<const Loading> top) {

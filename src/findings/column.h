@@ -7,6 +7,9 @@
 
 namespace tidecp::findings {
 
+// A value is like a larger one if it is at least this share of it.
+inline constexpr double kAlike = 0.75;
+
 // How a unit column spreads over its labels. Signs do not matter here: where an actor is split over
 // several components, they only say how those differ.
 struct Spread {

@@ -124,6 +124,16 @@ TEST_F(Findings, JudgesTheSumOfSignedComponents) {
   EXPECT_THAT(found()[0].src, ElementsAre(Key{0, 2}));
 }
 
+TEST_F(Findings, SeesThroughAHostThatDominatesComponentsWhichCancel) {
+  plant({{{0, 7}, 20}, {{0, 1}, 1}}, labels(9), labels(80), during(0, 24, 3));
+  plant({{{0, 7}, -20}}, labels(9), labels(80), during(0, 24, 3));
+  plant({{{0, 7}, 20}, {{0, 2}, 1}}, labels(9), labels(100, 50), during(0, 1, 1));
+  plant({{{0, 7}, -20}}, labels(9), labels(100, 50), during(0, 1, 1));
+  ASSERT_THAT(found(), SizeIs(2));
+  EXPECT_THAT(found()[0].src, ElementsAre(Key{0, 1}));
+  EXPECT_THAT(found()[1].src, ElementsAre(Key{0, 2}));
+}
+
 TEST_F(Findings, SurvivesEmptyAndZeroComponents) {
   model_.components.push_back({.hours = during(0, 0, 0)});
   const Column zero = {{{0, 1}, 0}};

@@ -13,12 +13,10 @@ namespace {
 
 using flows::kDst;
 using flows::kPort;
-using flows::kSrc;
 
 constexpr double kLeastFanOut = 20;
 constexpr double kLeastFanOutPerSource = 4;
-constexpr double kLeastSourceStrength = 0.1;
-constexpr double kLeastLevel = 0.1;  // Below it, other components cancel this one.
+constexpr double kLeastValue = 0.1;  // Of a cell. Below it, other components cancel this one.
 constexpr double kActiveShare = 0.25;
 
 // Replies in one-way flows go to these, and a scanner has no reason to try only them.
@@ -47,12 +45,6 @@ struct Sighting {
   Spread fan_out;
   double strength;
 };
-
-bool is_cancelled(const Traffic& traffic, const Component& component, Key source) {
-  const std::vector<double> levels =
-      traffic.levels(source, component.top[kDst].front().key, component.top[kPort].front().key);
-  return std::ranges::max(levels) < kLeastLevel;
-}
 
 void add_new(std::vector<Key>& keys, const std::vector<Key>& more) {
   const std::set<Key> known(keys.begin(), keys.end());
@@ -107,25 +99,36 @@ Finding describe(const Model& model, Kind kind, std::vector<Sighting> sightings)
   return finding;
 }
 
+// The sources that do send along a component, if they are few beside what they reach.
+std::vector<Group> scanners_of(const Traffic& traffic, const Component& component, size_t column,
+                               Spread fan_out) {
+  const std::vector<Loading> sources = traffic.net_sources(column);
+  const size_t many = standing_out(sources).size();
+  if (many == kTopLabels || fan_out.width < kLeastFanOutPerSource * many) return {};
+  const auto magnitude = [](float value) { return std::abs(value); };
+  const double peak = component.top[kDst].front().value * component.top[kPort].front().value *
+                      std::ranges::max(component.hours, {}, magnitude);
+  std::vector<Group> groups = groups_of(sources);
+  std::erase_if(groups,
+                [&](const Group& it) { return std::abs(it.strength * peak) < kLeastValue; });
+  return groups;
+}
+
 }  // namespace
 
 // A scanner that varies its targets from hour to hour takes many components, so sightings are
 // gathered by source.
 std::vector<Finding> find_scans(const Model& model, const Traffic& traffic) {
   std::map<std::pair<Kind, Key>, std::vector<Sighting>> scanners;
-  for (const Component& component : model.components) {
-    const Spread sources = spread_of(component.top[kSrc]);
+  for (size_t column = 0; column < model.components.size(); ++column) {
+    const Component& component = model.components[column];
     const Spread hosts = spread_of(component.top[kDst]);
     const Spread ports = spread_of(component.top[kPort]);
-    if (sources.width == 0 || hosts.width == 0 || ports.width == 0) continue;
+    if (hosts.width == 0 || ports.width == 0) continue;
     const auto sight = [&](Kind kind, Spread fan_out) {
-      if (fan_out.width < kLeastFanOutPerSource * sources.width) return;
-      for (const Group& group : groups_of(component.top[kSrc])) {
-        const double strength = group.strength * std::sqrt(group.keys.size());
-        if (group.strength < kLeastSourceStrength && sources.evenness < 0.8) continue;
-        if (is_cancelled(traffic, component, group.keys.front())) continue;
+      for (const Group& group : scanners_of(traffic, component, column, fan_out)) {
         scanners[{kind, std::ranges::min(group.keys)}].push_back(
-            {&component, group.keys, fan_out, strength * std::abs(component.weight)});
+            {&component, group.keys, fan_out, group.strength});
       }
     };
     if (sweeps_ports(component, ports)) sight(Kind::kPortScan, ports);

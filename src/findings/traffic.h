@@ -1,24 +1,51 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <array>
+#include <map>
+#include <vector>
 
 #include "findings/findings.h"
 
 namespace tidecp::findings {
 
-// The traffic that all components together describe. Components cancel and add to each other, so
-// one only suggests where to look, and this says what is there. It borrows the model.
+// The traffic that all components together describe. Models of equal fit can divide it among their
+// components in many ways, some of which cancel, so a component only suggests where to look and
+// this says what is there. A label that is not among a component's strongest counts as zero in it.
+// It borrows the model.
 class Traffic {
  public:
+  struct Caller {
+    Key source;
+    double norm = 0;             // Of its series.
+    std::vector<double> levels;  // log1p of its flows in each of the model's hours.
+    size_t column = 0;           // The component that adds most to its series.
+  };
+
   explicit Traffic(const Model& model);
 
-  // log1p of the flows in each of the model's hours. A label that is not among a component's
-  // strongest counts as zero in it.
-  std::vector<double> levels(Key src, Key dst, Key port) const;
+  // The strongest sources of one destination and port, strongest first.
+  std::vector<Caller> callers(Key dst, Key port, size_t most) const;
+
+  // A component's strongest sources, each by how much of the whole model's traffic from it lies
+  // along the component's destinations, ports and hours. Strongest first.
+  std::vector<Loading> net_sources(size_t column) const;
 
  private:
+  struct Term {
+    size_t column;
+    double value;
+  };
+  using Row = std::vector<Term>;
+  using Square = std::vector<std::vector<double>>;  // Over pairs of components.
+
+  std::vector<double> dense_row(int mode, Key key) const;
+  Square overlaps(int mode) const;
+  Caller describe(Key source, double norm, const std::vector<double>& scales) const;
+
   const Model& model_;
-  std::vector<std::array<absl::flat_hash_map<Key, float>, flows::kHour>> columns_;
+  std::array<std::map<Key, Row>, flows::kHour> rows_;
+  Square hour_overlaps_;
+  Square pattern_overlaps_;  // Of destinations, ports and hours together.
 };
 
 }  // namespace tidecp::findings
