@@ -62,7 +62,7 @@ class Writer {
       if (value) put(*value);
     } else if constexpr (kIsA<T, std::variant>) {
       put(value.index());
-      std::visit([this](const auto& chosen) { put(chosen); }, value);
+      std::visit([this](const auto& chosen) { this->put(chosen); }, value);
     } else if constexpr (kIsA<T, std::pair>) {
       put(value.first);
       put(value.second);
@@ -75,7 +75,7 @@ class Writer {
       varint(value.size());
       for (const auto& item : value) put<typename T::value_type>(item);
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { put(field); });
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
     }
   }
 

@@ -10,7 +10,7 @@
 namespace tidecp::intake {
 namespace {
 
-constexpr size_t kStripeBytes = size_t{4} << 20;
+constexpr size_t kCodedStripeBytes = size_t{12} << 20;
 constexpr int kConcurrentWrites = 3;
 
 }  // namespace
@@ -45,8 +45,9 @@ void StripeWriter::pack_forever() {
   for (;;) {
     wake_->wait_until(
         kNever, [this] { return !unpacked_.empty() && writes_under_way_ < kConcurrentWrites; });
+    const double expansion = store_.expansion(ledger_.targets(), log::Patience::kQuick);
     Tickets tickets;
-    for (size_t bytes = 0; !unpacked_.empty() && bytes < kStripeBytes; unpacked_.pop_front()) {
+    for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion < kCodedStripeBytes; unpacked_.pop_front()) {
       bytes += unpacked_.front()->batch.entries.size();
       tickets.push_back(unpacked_.front());
     }
