@@ -6,8 +6,8 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-sign-compare -g1
-                    -fno-omit-frame-pointer)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-sign-compare
+                    -Wno-deprecated-declarations -g1 -fno-omit-frame-pointer)
 add_link_options(-Wl,--as-needed)
 
 find_package(PkgConfig REQUIRED)

@@ -130,7 +130,7 @@ class Reader {
       return static_cast<T>((value >> 1) ^ (0 - (value & 1)));
     } else if constexpr (std::is_floating_point_v<T>) {
       T value;
-      std::memcpy(&value, raw(sizeof value).data(), sizeof value);
+      raw(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
       return value;
     } else if constexpr (kIsA<T, std::chrono::duration>) {
       return T(get<typename T::rep>());

@@ -23,6 +23,7 @@ struct Flags {
   uint16_t port = 7000;
   uint16_t peer_port = 0;
   std::vector<std::string> peers;
+  bool moved = false;
   std::string join;
   std::optional<NodeId> replace;
   std::string cluster = "tidecp";
@@ -124,6 +125,10 @@ std::vector<control::Member> founders(const Flags& flags, const std::string& add
   options.self = identify(flags, address, credentials);
   options.url = (credentials ? "https://" : "http://") + endpoint(name, flags.port);
 
+  std::map<NodeId, std::string> moved;
+  for (const control::Member& founder : options.founders) {
+    if (flags.moved) moved[founder.id] = founder.address;
+  }
   os::RealEnv env(
       {.self = options.self,
        .listen = endpoint(flags.host, peer_port),
@@ -131,7 +136,8 @@ std::vector<control::Member> founders(const Flags& flags, const std::string& add
        .dir = flags.dir,
        .cluster = flags.cluster,
        .credentials = credentials ? std::optional(flags.node.credentials()) : std::nullopt,
-       .disk_quota_bytes = flags.node.disk_limit_bytes()});
+       .disk_quota_bytes = flags.node.disk_limit_bytes(),
+       .fixed_addresses = moved});
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
@@ -161,6 +167,10 @@ void add_node_command(CLI::App& app) {
                                  "Every founding node as name:peer-port, this one included, in the "
                                  "same order everywhere")
                     ->delimiter(',');
+  command
+      ->add_flag("--moved", flags->moved,
+                 "Trust --peers over the addresses that the cluster has stored")
+      ->needs(peers);
   auto* join = command->add_option("--join", flags->join, "Join the running cluster at this URL")
                    ->excludes(peers);
   command->add_option("--replace", flags->replace, "Join in place of this stopped node")

@@ -10,6 +10,12 @@ namespace tidecp::cli {
 #undef TIDECP_COMMAND
 }  // namespace tidecp::cli
 
+// A page fault costs more than filling the page, so large pages speed up every bulk path. Few
+// arenas keep them from inflating a small node, and freed memory goes back even while the node is
+// idle.
+extern "C" const char* const malloc_conf;
+const char* const malloc_conf = "thp:always,narenas:4,background_thread:true,dirty_decay_ms:5000";
+
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt("tidecp"));

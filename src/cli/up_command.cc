@@ -92,21 +92,25 @@ class Children {
   std::vector<Child> all_;
 };
 
-// The nodes know each other by address, so a folder can only be resumed with the same ports.
-void claim_folder(const Flags& flags) {
+// Returns whether the folder's cluster was founded on other ports.
+bool claim_folder(const Flags& flags) {
   if (flags.port + 2 * flags.nodes - 1 > 65535)
     throw Error(Code::kInvalid, "the ports would pass 65535");
   fs::create_directories(flags.dir);
-  const std::string shape = fmt::format("--nodes {} --port {}", flags.nodes, flags.port);
-  std::string founded;
-  if (std::getline(std::ifstream(flags.dir / "founded-with"), founded) && founded != shape) {
-    throw Error(Code::kConflict, "{} was started with {}", flags.dir.string(), founded);
+  int nodes = flags.nodes;
+  int port = flags.port;
+  if (!fs::exists(flags.dir / "founded-with")) {
+    std::ofstream(flags.dir / "founded-with") << nodes << ' ' << port << '\n';
   }
-  std::ofstream(flags.dir / "founded-with") << shape << '\n';
+  std::ifstream(flags.dir / "founded-with") >> nodes >> port;
+  if (nodes != flags.nodes) {
+    throw Error(Code::kConflict, "{} holds a cluster of {} nodes", flags.dir.string(), nodes);
+  }
   fs::remove(flags.dir / "cluster.json");
+  return port != flags.port;
 }
 
-Child describe_node(const Flags& flags, int node) {
+Child describe_node(const Flags& flags, int node, bool moved) {
   std::vector<std::string> peers;
   for (int peer = 0; peer < flags.nodes; ++peer) {
     peers.push_back(fmt::format("127.0.0.1:{}", flags.port + flags.nodes + peer));
@@ -120,6 +124,7 @@ Child describe_node(const Flags& flags, int node) {
                std::to_string(flags.port + node), "--peer-port",
                std::to_string(flags.port + flags.nodes + node), "--peers",
                fmt::to_string(fmt::join(peers, ","))}};
+  if (moved) child.argv.emplace_back("--moved");
   std::ranges::copy(flags.node.arguments(flags.nodes), std::back_inserter(child.argv));
   return child;
 }
@@ -167,9 +172,9 @@ std::string last_line(const fs::path& file) {
 
 void run(const Flags& flags) {
   flags.node.options();  // Bad flags are reported here, not by each node.
-  claim_folder(flags);
+  const bool moved = claim_folder(flags);
   Children children;
-  for (int node = 0; node < flags.nodes; ++node) children.start(describe_node(flags, node));
+  for (int node = 0; node < flags.nodes; ++node) children.start(describe_node(flags, node, moved));
 
   const auto fail = [](const Child& child) {
     throw Error(Code::kUnavailable, "the node at {} did not start: {}", child.url,

@@ -79,16 +79,6 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq,
           })};
 }
 
-serve::Coverage Node::admitted(const std::string& producer) {
-  return locked(env_, [&] {
-    await_arrival();
-    ledger_.confirm();
-    const ledger::Coverage& all = ledger_.state().book.admitted;
-    const auto [first, end] = all.equal_range(producer);
-    return ledger::Coverage(first, end);
-  });
-}
-
 std::vector<ledger::Account> Node::receipts(const std::string& producer) {
   return locked(env_, [&] {
     await_arrival();

@@ -18,7 +18,6 @@ class Node final : public serve::Service {
   serve::Settings settings() override;
   serve::Acknowledgement put(const std::string& producer, uint64_t seq,
                              tensor::Entries entries) override;
-  serve::Coverage admitted(const std::string& producer) override;
   std::vector<ledger::Account> receipts(const std::string& producer) override;
   std::shared_ptr<const serve::View> view(const serve::Query& query) override;
   std::shared_ptr<const serve::View> pin(Duration duration) override;

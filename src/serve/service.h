@@ -163,8 +163,6 @@ class Service {
   virtual Acknowledgement put(const std::string& producer, uint64_t seq,
                               tensor::Entries entries) = 0;
 
-  virtual Coverage admitted(const std::string& /*producer*/) { return {}; }
-
   // What a producer's admitted batches held, ascending, including those that no version covers yet.
   virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;
 
