@@ -4,7 +4,6 @@
 #include <Eigen/Cholesky>
 #include <charconv>
 #include <fstream>
-#include <random>
 
 #include "base/parallel.h"
 #include "partition/placement.h"
@@ -27,6 +26,7 @@ struct Options {
 
 void parse_line(const std::string& line, Entries& entries) {
   std::vector<double> fields;
+  fields.reserve(kMaxModes + 1);
   for (const char *at = line.data(), *end = at + line.size(); at < end;) {
     const auto [next, failure] = std::from_chars(at, end, fields.emplace_back());
     if (failure != std::errc()) throw Error(Code::kInvalid, "cannot read the line '{}'", line);
@@ -105,15 +105,15 @@ void run(const Options& options) {
   fmt::print("nonzeros {} runs {} bytes/nonzero {:.2f}\n", cells.nonzeros(), cells.runs().size(),
              static_cast<double>(store.bytes()) / cells.nonzeros());
 
-  std::mt19937_64 random(1);
-  std::uniform_real_distribution<float> uniform;
+  uint64_t drawn = 0;
   std::vector<Matrix> factors;
   std::vector<Eigen::MatrixXd> grams;
   for (int mode = 0; mode < cells.modes(); ++mode) {
     Matrix& factor = factors.emplace_back(cells.labels(mode).size(), options.rank);
     const float scale = 1 / std::sqrt(static_cast<float>(factor.rows()));
     for (size_t i = 0; i < factor.rows(); ++i) {
-      for (float& value : factor.row(i)) value = scale * uniform(random);
+      for (float& value : factor.row(i))
+        value = scale * 0x1p-24F * static_cast<float>(mix(++drawn) >> 40);
     }
     grams.push_back(gram(factor));
   }

@@ -1,5 +1,7 @@
 #include "tensor/block_kernels.h"
 
+#include "tensor/loops.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "tensor/block_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -11,63 +13,126 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kLineFloats = 16;
 
-// Works on a panel of columns two vectors wide. The sum stays in registers while cells share their
-// output row, and nothing branches on that, since it is unpredictable.
-template <int kInputs, class D>
-void add_panel(D d, const Block& block, const Block& next, const Operands& factors, int mode,
-               float* out, size_t column) {
-  alignas(64) static constexpr std::array<float, 2 * kLineFloats> kZeros{};
-  const size_t lanes = hn::Lanes(d);
-  const size_t stride = factors.stride;
-  std::array<const float*, kInputs> rows;
-  std::array<int, kInputs> input;
-  for (int k = 0; k < kInputs; ++k) {
-    input[k] = k + (k >= mode);
-    rows[k] = factors.rows[input[k]] + column;
-  }
-  out += column;
-  const auto fetch = [&](const float* row) {
-    for (size_t at = 0; at < 2 * lanes; at += kLineFloats) __builtin_prefetch(row + at, 0, 2);
-  };
+// Labels are numbered as they first appear, so the first rows are the hottest and stay in the
+// cache.
+constexpr size_t kCachedFloats = size_t{1} << 14;
 
-  auto low = hn::Zero(d);
-  auto high = hn::Zero(d);
-  const float* previous = nullptr;
-  for (size_t i = 0, size = block.size, ahead = next.size; i < size; ++i) {
-    if (i < ahead) {
-      fetch(out + next.index[mode][i] * stride);
-      for (int k = 0; k < kInputs; ++k) fetch(rows[k] + next.index[input[k]][i] * stride);
+// Cells between two bursts of prefetches.
+constexpr size_t kBurstCells = 8;
+
+// The rows that a block is about to need, less those that are surely in the cache.
+struct Wanted {
+  std::array<const float*, kMaxModes * kBlockCells> rows;
+  size_t size = 0;
+
+  void add(const float* matrix, size_t stride, const Index* indexes, size_t cells) {
+    const hn::CappedTag<Index, 16> d;
+    const auto cached = hn::Set(d, kCachedFloats / stride);
+    std::array<Index, kBlockCells + 16> cold;
+    size_t found = 0;
+    for (size_t i = 0; i < cells; i += hn::Lanes(d)) {
+      // The last index is compared with what follows the column, which at worst loses a prefetch.
+      const auto index = hn::LoadU(d, indexes + i);
+      const auto is_cold =
+          hn::AndNot(hn::Eq(index, hn::LoadU(d, indexes + i + 1)), hn::Gt(index, cached));
+      const auto kept = hn::And(is_cold, hn::FirstN(d, cells - i));
+      hn::StoreU(hn::Compress(index, kept), d, cold.data() + found);
+      found += hn::CountTrue(d, kept);
     }
-    auto term_low = hn::Set(d, block.value[i]);
+    const float** to = rows.data() + size;
+    for (size_t k = 0; k < found; ++k) to[k] = matrix + cold[k] * stride;
+    size += found;
+  }
+};
+
+// A block laid out for the inner loop: the inputs, then the output. Offsets count pairs of floats,
+// which an address can scale for free.
+template <int kInputs>
+struct Terms {
+  alignas(64) std::array<std::array<uint32_t, kBlockCells>, kInputs + 1> offsets;
+  std::array<const float*, kInputs> inputs;
+  float* out;
+  const float* values;
+  size_t size;
+};
+
+// Works on a panel of columns two vectors wide. With kHold, the sum stays in registers while cells
+// share their output row, which pays only if that seldom changes.
+template <bool kHold, int kInputs, class D>
+void add_panel(D d, const Terms<kInputs>& terms, const Wanted& wanted, size_t column) {
+  const size_t lanes = hn::Lanes(d);
+  std::array<const float*, kInputs> inputs;
+  for (int k = 0; k < kInputs; ++k) inputs[k] = terms.inputs[k] + column;
+  float* const out = terms.out + column;
+  const float* const values = terms.values;
+  const size_t size = terms.size;
+  const size_t burst = divide_up(wanted.size, divide_up(size, kBurstCells));
+
+  float* target = out + size_t{2} * terms.offsets[kInputs][0];
+  auto low = hn::Load(d, target);
+  auto high = hn::Load(d, target + lanes);
+  const auto add_cell = [&](size_t i) HWY_ATTR {
+    float* const row_out = out + size_t{2} * terms.offsets[kInputs][i];
+    if (!kHold || row_out != target) {
+      target = row_out;
+      low = hn::Load(d, target);
+      high = hn::Load(d, target + lanes);
+    }
+    auto term_low = hn::Set(d, values[i]);
     auto term_high = term_low;
-    for (int k = 0; k < kInputs; ++k) {
-      const float* row = rows[k] + block.index[input[k]][i] * stride;
+    for (int k = 1; k < kInputs; ++k) {
+      const float* row = inputs[k] + size_t{2} * terms.offsets[k][i];
       term_low = hn::Mul(term_low, hn::Load(d, row));
       term_high = hn::Mul(term_high, hn::Load(d, row + lanes));
     }
-    float* target = out + block.index[mode][i] * stride;
-    const bool same = target == previous;
-    const float* stored = __builtin_unpredictable(same) ? kZeros.data() : target;
-    static constexpr std::array<float, 2> kCarry{0, 1};
-    const auto carry = hn::Set(d, kCarry[same]);
-    low = hn::MulAdd(low, carry, hn::Add(term_low, hn::Load(d, stored)));
-    high = hn::MulAdd(high, carry, hn::Add(term_high, hn::Load(d, stored + lanes)));
+    const float* row = inputs[0] + size_t{2} * terms.offsets[0][i];
+    low = hn::MulAdd(term_low, hn::Load(d, row), low);
+    high = hn::MulAdd(term_high, hn::Load(d, row + lanes), high);
     hn::Store(low, d, target);
     hn::Store(high, d, target + lanes);
-    previous = target;
+  };
+
+  size_t i = 0;
+  for (size_t fetched = 0; i + kBurstCells <= size; i += kBurstCells) {
+    for (const size_t last = std::min(fetched + burst, wanted.size); fetched < last; ++fetched) {
+      for (size_t at = 0; at < 2 * lanes; at += kLineFloats) {
+        __builtin_prefetch(wanted.rows[fetched] + column + at, 0, 2);
+      }
+    }
+    HWY_UNROLL(8) for (size_t k = 0; k < kBurstCells; ++k) add_cell(i + k);
   }
+  for (; i < size; ++i) add_cell(i);
 }
 
 template <int kInputs>
 void add_panels(const Block& block, const Block& next, const Operands& factors, int mode,
                 float* out) {
-  const hn::CappedTag<float, kLineFloats> wide;
-  const hn::CappedTag<float, kLineFloats / 2> narrow;
-  size_t column = 0;
-  for (; column + 2 * hn::Lanes(wide) <= factors.stride; column += 2 * hn::Lanes(wide)) {
-    add_panel<kInputs>(wide, block, next, factors, mode, out, column);
+  const size_t stride = factors.stride;
+  Terms<kInputs> terms;
+  terms.out = out;
+  terms.values = block.value.data();
+  terms.size = block.size;
+  Wanted wanted;
+  for (int k = 0; k <= kInputs; ++k) {
+    const int from = k == kInputs ? mode : k + (k >= mode);
+    const float* rows = k == kInputs ? out : terms.inputs[k] = factors.rows[from];
+    for (size_t i = 0; i < block.size; ++i)
+      terms.offsets[k][i] = block.index[from][i] * static_cast<uint32_t>(stride / 2);
+    if (factors.sizes[from] * stride > kCachedFloats)
+      wanted.add(rows, stride, next.index[from].data(), next.size);
   }
-  if (column < factors.stride) add_panel<kInputs>(narrow, block, next, factors, mode, out, column);
+  uint32_t changes = 0;
+  for (size_t i = 1; i < block.size; ++i)
+    changes += block.index[mode][i] != block.index[mode][i - 1];
+
+  const auto add = [&](auto d, size_t column) HWY_ATTR {
+    if (changes * 4 < block.size) return add_panel<true>(d, terms, wanted, column);
+    add_panel<false>(d, terms, wanted, column);
+  };
+  const hn::CappedTag<float, kLineFloats> wide;
+  size_t column = 0;
+  for (; column + 2 * hn::Lanes(wide) <= stride; column += 2 * hn::Lanes(wide)) add(wide, column);
+  if (column < stride) add(hn::CappedTag<float, kLineFloats / 2>(), column);
 }
 
 void add_products(const Block& block, const Block& next, const Operands& factors, int mode,

@@ -11,6 +11,7 @@ struct Operands {
   int modes = 0;
   size_t stride = 0;
   std::array<const float*, kMaxModes> rows{};
+  std::array<size_t, kMaxModes> sizes{};  // In rows.
 };
 
 // Adds to each cell's row of `out` its value times its rows in the modes other than `mode`. It

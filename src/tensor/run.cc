@@ -17,19 +17,6 @@ size_t first_failing(size_t first, size_t last, IsBefore is_before) {
 
 }  // namespace
 
-WholeValues::WholeValues(Values values) : values_(values) {
-  static const auto tables = [] {
-    std::array<std::array<double, kTabulated>, 3> made{};
-    for (size_t kind = 0; kind < made.size(); ++kind) {
-      for (uint32_t count = 0; count < kTabulated; ++count) {
-        made[kind][count] = value_of(static_cast<Values>(kind), count);
-      }
-    }
-    return made;
-  }();
-  table_ = tables[static_cast<size_t>(values)].data();
-}
-
 double Run::Column::count(size_t i) const {
   if (frame.width != kDoubleWidth) return number(i);
   double count = 0;
@@ -80,25 +67,23 @@ void Run::decode(size_t block, Block& out) const {
   }
   const Column& before = column[kBefore];
   const Column& after = column[kAfter];
-  if (before.frame.width == kDoubleWidth || after.frame.width == kDoubleWidth) {
-    for (size_t i = 0; i < size; ++i) {
-      out.value[i] = static_cast<float>(value_of(kind_.values, after.count(i)) -
-                                        value_of(kind_.values, before.count(i)));
-    }
+  if (!before.is_tabulated() || !after.is_tabulated()) {
+    std::array<double, kBlockCells> befores;
+    std::array<double, kBlockCells> afters;
+    before.counts(size, befores.data());
+    after.counts(size, afters.data());
+    const ValueTable& value = ValueTable::of(kind_.values);
+    for (size_t i = 0; i < size; ++i)
+      out.value[i] = static_cast<float>(value(afters[i]) - value(befores[i]));
     return;
   }
-  const WholeValues value(kind_.values);
-  std::array<uint32_t, kBlockCells> afters;
-  unpack(after.packed, after.frame, size, afters.data());
-  if (before.frame.width == 0 && before.frame.base == 0) {
-    for (size_t i = 0; i < size; ++i) out.value[i] = static_cast<float>(value(afters[i]));
-    return;
-  }
-  std::array<uint32_t, kBlockCells> befores;
-  unpack(before.packed, before.frame, size, befores.data());
-  for (size_t i = 0; i < size; ++i) {
-    out.value[i] = static_cast<float>(value(afters[i]) - value(befores[i]));
-  }
+  const float* value = ValueTable::of(kind_.values).floats();
+  std::array<uint32_t, kBlockCells> counts;
+  unpack(after.packed, after.frame, size, counts.data());
+  for (size_t i = 0; i < size; ++i) out.value[i] = value[counts[i]];
+  if (before.frame.width == 0 && before.frame.base == 0) return;
+  unpack(before.packed, before.frame, size, counts.data());
+  for (size_t i = 0; i < size; ++i) out.value[i] -= value[counts[i]];
 }
 
 void Run::decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const {

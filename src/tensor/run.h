@@ -9,7 +9,7 @@
 
 #include "tensor/packing.h"
 #include "tensor/piece.h"
-#include "tensor/values.h"
+#include "tensor/value_table.h"
 
 namespace tidecp::tensor {
 
@@ -86,6 +86,9 @@ class Run {
     Frame frame;
 
     uint32_t number(size_t i) const { return unpack_one(packed, frame, i); }
+    bool is_tabulated() const {
+      return frame.width < 32 && frame.base + frame.mask() < ValueTable::kSize;
+    }
     double count(size_t i) const;
     void counts(size_t size, double* out) const;
   };
@@ -117,21 +120,5 @@ class Run {
 };
 
 using RunPointer = std::shared_ptr<const Run>;
-
-// value_of(), from a table where the count is small.
-class WholeValues {
- public:
-  explicit WholeValues(Values values);
-
-  double operator()(uint32_t count) const {
-    return count < kTabulated ? table_[count] : value_of(values_, count);
-  }
-
- private:
-  static constexpr uint32_t kTabulated = 4096;
-
-  Values values_;
-  const double* table_;
-};
 
 }  // namespace tidecp::tensor

@@ -36,7 +36,7 @@ void RunBuilder::append_counts(const double* counts, int column, Run::Header& he
   if (to_whole({counts, size_}, whole.data())) {
     append_numbers(whole.data(), column, header);
     if (header.base[column] == 0 && header.width[column] == 0) return;
-    const WholeValues value(values);
+    const ValueTable& value = ValueTable::of(values);
     for (const uint32_t count : slice(whole, 0, size_)) {
       nonzeros += count != 0;
       energy += std::pow(value(count), 2);

@@ -10,6 +10,7 @@
 
 #include "tensor/block_kernels.h"
 #include "tensor/kernels.h"
+#include "tensor/sieve.h"
 #include "tensor/stretch.h"
 
 namespace tidecp::tensor {
@@ -25,6 +26,7 @@ Operands operands_of(const Cells& cells, Factors factors, int unread = -1) {
   const Matrix& any = factors[unread == 0 ? 1 : 0];
   Operands operands{cells.modes(), any.stride()};
   for (int mode = 0; mode < cells.modes(); ++mode) {
+    operands.sizes[mode] = cells.labels(mode).size();
     if (mode == unread) continue;
     check(factors[mode].cols() == any.cols(), "factors have one rank");
     check(factors[mode].rows() >= cells.labels(mode).size(), "a factor has a row for each label");
@@ -77,14 +79,16 @@ class Adder {
 
 // Calls use(block, next) for each block in turn.
 template <class Use>
-void read_ahead(std::span<const Stretch> stretches, Use use) {
+void read_ahead(std::span<const Stretch> stretches, const Sieve& sieve, Use use) {
   std::array<Block, 2> blocks;
   size_t read = 0;
   for (const auto [run, first, last] : stretches) {
-    for (size_t b = first; b < last; ++b, ++read) {
+    for (size_t b = first; b < last; ++b) {
       if (b + 1 < run->blocks()) run->prefetch(b + 1);
-      run->decode(b, blocks[read % 2]);
-      if (read > 0) use(blocks[(read - 1) % 2], blocks[read % 2]);
+      Block& next = blocks[read % 2];
+      run->decode(b, next);
+      sieve.apply(next);
+      if (next.size > 0 && read++ > 0) use(blocks[read % 2], next);
     }
   }
   blocks[read % 2].size = 0;
@@ -110,10 +114,10 @@ class Lane {
         out_adder_(factors, mode, out.data()),
         mail_(lanes + 1) {}
 
-  void read(std::span<const Stretch> stretches) {
+  void read(std::span<const Stretch> stretches, const Sieve& sieve) {
     for (auto& blocks : mail_) blocks.clear();
     Buffer<Block>& mine = mail_.back();
-    read_ahead(stretches, [&](const Block& block, const Block& next) {
+    read_ahead(stretches, sieve, [&](const Block& block, const Block& next) {
       const auto targets = slice(block.index[mode_], 0, block.size);
       if (std::ranges::max(targets) < own_.rows()) return own_adder_.add(block, next);
       for (size_t i = 0; i < block.size; ++i) post(block, i);
@@ -123,10 +127,9 @@ class Lane {
 
   void receive(const Lane& from, size_t self) { out_adder_.add(from.mail_[self]); }
 
-  const Matrix& finish() {
+  void finish() {
     own_adder_.finish();
     out_adder_.finish();
-    return own_;
   }
 
   const Matrix& own() const { return own_; }
@@ -151,7 +154,7 @@ class Lane {
   std::vector<Buffer<Block>> mail_;  // For each owner, and last for this lane's own rows.
 };
 
-void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count,
+void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, const Sieve& sieve,
                   const Operands& factors, int mode, Matrix& out) {
   // The copies must cost little beside the cells.
   const size_t own_rows = std::min({out.rows(), kMostOwnFloats / out.stride(), pieces / count / 8});
@@ -164,7 +167,7 @@ void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count,
   std::vector<std::span<const Stretch>> shares(count);
   while (!left.empty()) {
     for (auto& share : shares) share = take(left, divide_up(pieces, count * waves));
-    parallel_for(count, [&](size_t lane, int /*slot*/) { lanes[lane]->read(shares[lane]); });
+    parallel_for(count, [&](size_t lane, int /*slot*/) { lanes[lane]->read(shares[lane], sieve); });
     parallel_for(count, [&](size_t lane, int /*slot*/) {
       for (const auto& from : lanes) lanes[lane]->receive(*from, lane);
     });
@@ -187,13 +190,15 @@ void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   out.reset(std::max(cells.labels(mode).size(), factors[mode].rows()),
             factors[mode == 0 ? 1 : 0].cols());
   if (out.cols() == 0) return;
+  const Sieve sieve(cells, factors, mode);
   const std::vector<Stretch> stretches = stretches_of(cells.runs());
   const size_t pieces = cells.pieces();
   const size_t lanes = std::min<size_t>(thread_count(), pieces / kLeastLanePieces);
-  if (lanes > 1) return add_in_lanes(stretches, pieces, lanes, operands, mode, out);
+  if (lanes > 1) return add_in_lanes(stretches, pieces, lanes, sieve, operands, mode, out);
 
   Adder adder(operands, mode, out.data());
-  read_ahead(stretches, [&](const Block& block, const Block& next) { adder.add(block, next); });
+  read_ahead(stretches, sieve,
+             [&](const Block& block, const Block& next) { adder.add(block, next); });
   adder.finish();
 }
 

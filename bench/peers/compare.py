@@ -1,0 +1,145 @@
+"""Times tidecp's kernels beside other CP programs, whose binaries you supply.
+
+`sweep` times exact ALS sweeps. `stream` reports ALTO-stream's entries a second and fit.
+Runs alternate between programs, and all are printed. See README.md.
+"""
+
+import argparse
+import os
+import re
+import statistics
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+NUMBER = r"[-+.\de]+|-?nan"
+
+# Programs start from different random factors, so their fits differ a little. A program that is
+# further than this from the best did not do the same work, and its time means nothing.
+FIT_TOLERANCE = 0.25
+
+
+@dataclass(frozen=True)
+class Program:
+    name: str
+    command: list[str]
+    sweep_line: str  # A pattern with the groups `seconds` and `fit`.
+
+
+@dataclass(frozen=True)
+class Timing:
+    seconds: float
+    fit: float
+
+
+def output_of(command: list[str], threads: int) -> str:
+    environment = os.environ | {"OMP_NUM_THREADS": str(threads), "OPENBLAS_NUM_THREADS": str(threads)}
+    done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    if done.returncode != 0:
+        sys.exit(f"{' '.join(command)} failed with status {done.returncode}:\n{done.stderr[-2000:]}")
+    return done.stdout
+
+
+def last_number(pattern: str, text: str) -> float:
+    found = re.findall(pattern, text)
+    if not found:
+        sys.exit(f"nothing matches {pattern!r} in:\n{text[-2000:]}")
+    return float(found[-1])
+
+
+def programs(arguments: argparse.Namespace, rank: int, threads: int) -> list[Program]:
+    tensor, sweeps = str(arguments.tensor), arguments.sweeps
+    seconds, fit = f"(?P<seconds>{NUMBER})", f"(?P<fit>{NUMBER})"
+    flags = f"--rank {rank} --threads {threads} --sweeps {sweeps}" + " --log1p" * arguments.log1p
+    found = [Program("tidecp", [arguments.ours, tensor, *flags.split()], f"seconds {seconds} fit {fit}")]
+    if arguments.alto:
+        flags = f"-r {rank} -m {sweeps} -e 1e-12 -x 1"
+        line = rf"fit: {fit}.*MTTKRP\): {seconds} s"
+        found.append(Program("ALTO", [arguments.alto, "-i", tensor, *flags.split()], line))
+    if arguments.splatt:
+        flags = f"-r {rank} -i {sweeps} -t {threads} --csf=all --tol=0 --seed=1 --nowrite"
+        line = rf"\({seconds}s\)\s+fit = {fit}"
+        found.append(Program("SPLATT", [arguments.splatt, "cpd", tensor, *flags.split()], line))
+    return found
+
+
+def time_sweeps(program: Program, threads: int) -> Timing:
+    """The median sweep, leaving out the first, which faults memory in; and the final fit."""
+    lines = list(re.finditer(program.sweep_line, output_of(program.command, threads)))
+    if len(lines) < 2:
+        sys.exit(f"{program.name} reported fewer than two sweeps")
+    return Timing(statistics.median(float(line["seconds"]) for line in lines[1:]), float(lines[-1]["fit"]))
+
+
+def compare_sweeps(arguments: argparse.Namespace, rank: int, threads: int) -> None:
+    entrants = programs(arguments, rank, threads)
+    timings: dict[str, list[Timing]] = {program.name: [] for program in entrants}
+    for _ in range(arguments.repeats):
+        for program in entrants:
+            timings[program.name].append(time_sweeps(program, threads))
+
+    medians = {name: statistics.median(run.seconds for run in runs) for name, runs in timings.items()}
+    best_fit = max(runs[-1].fit for runs in timings.values())
+    for name, runs in timings.items():
+        trusted = all(run.fit >= (1 - FIT_TOLERANCE) * best_fit for run in runs)
+        ratio = f"{medians[name] / medians['tidecp']:.2f}" if trusted else "bad fit"
+        seconds = " ".join(f"{run.seconds:.3f}" for run in runs)
+        print(f"| {rank} | {threads} | {name} | {seconds} | {runs[-1].fit:.4f} | {ratio} |", flush=True)
+
+
+def sweep(arguments: argparse.Namespace) -> None:
+    print("| Rank | Threads | Program | Seconds a sweep | Fit | Median over tidecp's |")
+    print("|---" * 6 + "|")
+    for rank in arguments.ranks:
+        for threads in arguments.threads:
+            compare_sweeps(arguments, rank, threads)
+
+
+def stream(arguments: argparse.Namespace) -> None:
+    """ALTO-stream takes one slice of the last mode at a time, with its repeats already summed."""
+    with arguments.tensor.open() as lines:
+        last_mode = len(next(lines).split()) - 2
+        cells = 1 + sum(1 for _ in lines)
+    entries = arguments.entries or cells
+    print("| Rank | Threads | Seconds | Entries/s | Fit |")
+    print("|---" * 5 + "|")
+    for rank in arguments.ranks:
+        flags = f"-r {rank} -l {arguments.model} -a {last_mode} -x 1".split()
+        for threads in arguments.threads * arguments.repeats:
+            text = output_of([arguments.alto_stream, "-i", str(arguments.tensor), *flags], threads)
+            seconds = last_number(rf"CPSTREAM \(ALTO\): ({NUMBER}) s", text)
+            # What it calls the fit error is the square of the relative error.
+            fit = 1 - last_number(rf"final fit error: ({NUMBER})", text) ** 0.5
+            print(f"| {rank} | {threads} | {seconds:.1f} | {entries / seconds:.0f} | {fit:.4f} |", flush=True)
+
+
+def main() -> None:
+    shared = argparse.ArgumentParser(add_help=False)
+    shared.add_argument("tensor", type=Path, help="a .tns file, with indexes from 1")
+    shared.add_argument("--ranks", type=int, nargs="+", default=[32])
+    shared.add_argument("--threads", type=int, nargs="+", default=[1, 8])
+    shared.add_argument("--repeats", type=int, default=3)
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    command = commands.add_parser("sweep", parents=[shared])
+    command.add_argument("--ours", default="build/als_bench")
+    command.add_argument("--alto", help="ALTO's cpd64")
+    command.add_argument("--splatt", help="SPLATT's splatt")
+    command.add_argument("--sweeps", type=int, default=5)
+    command.add_argument("--log1p", action="store_true", help="the values are log1p of whole counts")
+    command.set_defaults(run=sweep)
+
+    command = commands.add_parser("stream", parents=[shared])
+    command.add_argument("--alto-stream", required=True, help="ALTO-stream's cpd128")
+    command.add_argument("--model", default="spcpstream_alto", choices=["spcpstream_alto", "cpstream_alto"])
+    command.add_argument("--entries", type=int, help="how many were summed into the file's cells")
+    command.set_defaults(run=stream)
+
+    arguments = parser.parse_args()
+    arguments.run(arguments)
+
+
+if __name__ == "__main__":
+    main()
