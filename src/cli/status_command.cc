@@ -19,12 +19,15 @@ uint64_t whole(const json::value& object, std::string_view name) {
 
 // A stale version is better than none when the cluster is in trouble.
 json::value latest_version(client::Cluster& cluster) {
-  try {
-    return cluster.get_json("/v1/versions/latest?allow_stale=true", 0s);
-  } catch (const Error& error) {
-    if (error.code() == Code::kInvalid) throw;
-    return nullptr;
+  for (const char* target : {"/v1/versions/latest", "/v1/versions/latest?allow_stale=true"}) {
+    try {
+      return cluster.get_json(target, 0s);
+    } catch (const Error& error) {
+      if (error.code() == Code::kNotFound) break;
+      if (error.code() != Code::kUnavailable) throw;
+    }
   }
+  return nullptr;
 }
 
 std::string describe_staleness(const json::value& staleness) {

@@ -69,7 +69,6 @@ void add_version(Families& families, const View& view) {
       staleness.seconds);
   add(families, "batches_behind", kGauge, "Acknowledged batches that it lacks",
       staleness.batches_behind);
-  add(families, "confirmed", kGauge, "1 if this node knows it is current", staleness.confirmed);
   add(families, "gate_closed", kGauge, "1 while publishing awaits a refresh", staleness.refreshing);
   add(families, "recovering", kGauge, "1 while lost tiles are rebuilt", staleness.recovering);
   add(families, "refusing", kGauge, "1 while ingest is refused", !staleness.refusing.empty());

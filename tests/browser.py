@@ -1,0 +1,89 @@
+"""Drives headless Chromium through the few WebDriver calls that the console's test needs."""
+
+import json
+import os
+import re
+import subprocess
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+ENTER = "\ue007"
+FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--window-size=1440,900",
+    *(["--no-sandbox"] if os.geteuid() == 0 else []),
+]
+
+
+def _call(url: str, body: object = None, method: str = "POST") -> Any:
+    request = urllib.request.Request(url, json.dumps(body or {}).encode(), method=method)
+    with urllib.request.urlopen(request, timeout=60) as response:
+        return json.load(response)["value"]
+
+
+class Browser:
+    def __init__(self, session_url: str) -> None:
+        self.session_url = session_url
+
+    def open(self, url: str) -> None:
+        _call(f"{self.session_url}/url", {"url": url})
+
+    def run(self, script: str, *args: object) -> Any:
+        return _call(f"{self.session_url}/execute/sync", {"script": script, "args": args})
+
+    def texts(self, selector: str) -> list[str]:
+        script = "return [...document.querySelectorAll(arguments[0])].map((it) => it.textContent)"
+        return list(self.run(script, selector))
+
+    def wait_for(self, selector: str, text: str = "") -> None:
+        deadline = time.monotonic() + 60
+        while not any(text in found for found in self.texts(selector)):
+            assert time.monotonic() < deadline, f"no {text!r} in {selector}: {self.texts('body')}"
+            time.sleep(0.1)
+
+    def click(self, selector: str) -> None:
+        # By script, because the page may redraw between finding an element and clicking it.
+        self.wait_for(selector)
+        self.run("document.querySelector(arguments[0]).click()", selector)
+
+    def enter(self, selector: str, text: str) -> None:
+        """Replaces a field's text, and presses Enter."""
+        self.wait_for(selector)
+        self.run("document.querySelector(arguments[0]).select()", selector)
+        found = _call(f"{self.session_url}/element", {"using": "css selector", "value": selector})
+        (element,) = found.values()
+        _call(f"{self.session_url}/element/{element}/value", {"text": text + ENTER})
+
+    def script_errors(self) -> list[str]:
+        """Exceptions and breaches of the content security policy. Replies such as 404 are not."""
+        log = _call(f"{self.session_url}/se/log", {"type": "browser"})
+        return [entry["message"] for entry in log if entry["source"] != "network"]
+
+
+@contextmanager
+def start_browser(chromium: str, chromedriver: str) -> Iterator[Browser]:
+    with subprocess.Popen([chromedriver, "--port=0"], stdout=subprocess.PIPE, text=True) as driver:
+        try:
+            assert driver.stdout
+            ports = (re.search(r"successfully on port (\d+)", line) for line in driver.stdout)
+            url = f"http://127.0.0.1:{next(filter(None, ports))[1]}/session"
+            wanted = {
+                "acceptInsecureCerts": True,
+                "goog:chromeOptions": {"binary": chromium, "args": FLAGS},
+            }
+            url += "/" + _call(url, {"capabilities": {"alwaysMatch": wanted}})["sessionId"]
+            try:
+                yield Browser(url)
+            finally:
+                _call(url, method="DELETE")
+        finally:
+            driver.terminate()
