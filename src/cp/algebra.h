@@ -13,7 +13,7 @@ using Small = Eigen::MatrixXd;
 using PerMode = std::vector<Small>;
 
 // Added to the unit diagonal of a normal matrix. Without it, components grow and cancel.
-inline constexpr double kRidge = 1e-4;
+inline constexpr double kRidge = 4e-5;
 
 // The elementwise product of every mode's matrix but that of `skip`.
 Small hadamard(const PerMode& parts, int skip = -1);
@@ -33,6 +33,11 @@ std::vector<int> solving_order(int modes);
 
 // Replaces each matrix by its sum over the team, in one collective.
 void sum_over(Team& team, const std::vector<Small*>& parts);
+
+inline auto as_vector(std::vector<double>& v) { return Eigen::VectorXd::Map(v.data(), v.size()); }
+inline auto as_vector(const std::vector<double>& v) {
+  return Eigen::VectorXd::Map(v.data(), v.size());
+}
 
 // Matrices to and from their stored form.
 std::vector<std::vector<double>> flattened(const PerMode& parts);

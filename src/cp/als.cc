@@ -2,9 +2,27 @@
 
 #include <cmath>
 
+#include "cp/gate.h"
 #include "cp/row_ops.h"
 
 namespace tidecp::cp {
+namespace {
+
+// Only keeps a singular system solvable in floats.
+constexpr double kSlightRidge = 1e-7;
+
+// The price of energy that cancels, beside that of energy unexplained. The charge stops at a share
+// of the gate's allowance: where cancelling gains more than that, a refit would use it too.
+constexpr double kCancelPrice = 0.01;
+constexpr double kMostCharge = 0.25;
+
+// For each component, the part of its energy that the others cancel.
+Eigen::ArrayXd cancelled(const Small& overlap) {
+  const Eigen::ArrayXd own = overlap.diagonal();
+  return (own - overlap.rowwise().sum().array()).max(0).min(own);
+}
+
+}  // namespace
 
 Als::Als(Context context, const tensor::Cells& all) : layout_(context, all) {
   std::array<double, 2> totals{all.energy(), static_cast<double>(all.nonzeros())};
@@ -17,6 +35,28 @@ double Als::unit() const { return unit_energy(energy_, nonzeros_); }
 
 double Als::residual_energy(const Factors& factors) const {
   return energy_ - 2 * factors.inner + hadamard(factors.grams).sum();
+}
+
+double Als::most_charge(const Small& overlap) const {
+  // Near a least-squares solution, the residual is what the model's energy leaves.
+  return kMostCharge * allowance(cp::fit(energy_ - overlap.sum(), energy_), energy_);
+}
+
+double Als::cost(const Factors& factors) const {
+  const Small overlap = hadamard(factors.grams);
+  return residual_energy(factors) +
+         std::min(kCancelPrice * cancelled(overlap).sum(), most_charge(overlap));
+}
+
+Small Als::inverse(const PerMode& grams, int mode, Restraint restraint) const {
+  Small normal = hadamard(grams, mode);
+  if (restraint == Restraint::kNone) return ridge_inverse(normal, kSlightRidge);
+  const Small overlap = hadamard(grams);
+  const Eigen::ArrayXd charges = kCancelPrice * cancelled(overlap);
+  if (charges.sum() < most_charge(overlap)) {
+    normal.diagonal().array() *= 1 + charges * inverse_norms(overlap).array().square();
+  }
+  return ridge_inverse(normal, kRidge);
 }
 
 double Als::fit(const Factors& factors) const { return cp::fit(residual_energy(factors), energy_); }
@@ -34,7 +74,7 @@ Factors Als::factors(Spread rows) const {
 }
 
 Factors Als::zeros(int width) const {
-  return factors(layout_.read(model::Rows(layout_.modes(), width)));
+  return factors(layout_.read(empty_model({layout_.modes(), width})));
 }
 
 Factors Als::random(int width, uint64_t seed) const {
@@ -55,14 +95,14 @@ void Als::measure(Factors& factors) const {
   layout_.team().sum({&factors.inner, 1});
 }
 
-void Als::sweep(Factors& factors, double ridge) {
+void Als::sweep(Factors& factors, Restraint restraint) {
   const std::vector<int> order = solving_order(layout_.modes());
   for (const int mode : order) {
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
     const Small normal = hadamard(factors.grams, mode);
     tensor::Matrix& own = factors.rows.own[mode];
     layout_.mttkrp(factors.rows, mode, mttkrp_);
-    tensor::multiply(mttkrp_, ridge_inverse(normal, ridge), own);
+    tensor::multiply(mttkrp_, inverse(factors.grams, mode, restraint), own);
     sparsify(own, normal.diagonal(), unit());
     layout_.share(factors.rows, mode);
 
@@ -74,13 +114,31 @@ void Als::sweep(Factors& factors, double ridge) {
   ++sweeps_;
 }
 
-void Als::converge(Factors& factors, int most, double tolerance, double ridge) {
+void Als::converge(Factors& factors, int most, double tolerance) {
   double before = -1;
   for (int done = 0; done < most; ++done) {
-    sweep(factors, ridge);
+    sweep(factors, Restraint::kNone);
     const double now = fit(factors);
     if (layout_.team().agree(std::abs(now - before) <= tolerance * std::abs(now))) return;
     before = now;
+  }
+}
+
+void Als::accelerate(Factors& factors, int most, double tolerance) {
+  Spread before = factors.rows;
+  for (int done = 0, streak = 0; done < most; ++done) {
+    for (int mode = 0; mode < layout_.modes(); ++mode) {
+      extrapolate(before.own[mode], factors.rows.own[mode], streak / (streak + 2.0F));
+    }
+    Factors trial = this->factors(std::move(before));
+    sweep(trial);
+    const auto [better, settled] = layout_.team().agree(
+        std::pair(cost(trial) < cost(factors) || streak == 0,
+                  std::abs(fit(trial) - fit(factors)) <= tolerance * std::abs(fit(trial))));
+    if (better) std::swap(factors, trial);
+    if (settled && (better || streak == 1)) return;
+    streak = better ? streak + 1 : 0;
+    before = std::move(trial.rows);
   }
 }
 

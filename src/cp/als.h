@@ -14,6 +14,11 @@ struct Factors {
   Eigen::Index width() const { return grams[0].cols(); }
 };
 
+enum class Restraint : uint8_t {
+  kNone,      // Plain ALS, for references.
+  kReadable,  // Holds back components that cancel one another: they fit, but mean nothing.
+};
+
 // Exact alternating least squares on all of a team's cells. Methods are collective.
 class Als {
  public:
@@ -24,6 +29,7 @@ class Als {
   uint64_t nonzeros() const { return nonzeros_; }
   double unit() const;
   double residual_energy(const Factors& factors) const;
+  double cost(const Factors& factors) const;  // That, plus a charge for cancelling.
   double fit(const Factors& factors) const;
 
   // Completes factors from their owners' rows.
@@ -36,15 +42,22 @@ class Als {
   void measure(Factors& factors) const;
 
   // Solves each mode in turn, in one pass over the cells each.
-  void sweep(Factors& factors, double ridge = kRidge);
+  void sweep(Factors& factors, Restraint restraint = Restraint::kReadable);
 
-  // Sweeps until the fit moves by under `tolerance` of itself, or `most` times.
-  void converge(Factors& factors, int most, double tolerance, double ridge = kRidge);
+  // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
+  void converge(Factors& factors, int most, double tolerance);
+
+  // The same for swept factors, with momentum, which crosses the long flats of ALS several times
+  // faster. It holds two more copies of the rows.
+  void accelerate(Factors& factors, int most, double tolerance);
 
   // How many sweeps there have been.
   int sweeps() const { return sweeps_; }
 
  private:
+  double most_charge(const Small& overlap) const;
+  Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
+
   Layout layout_;
   double energy_ = 0;
   uint64_t nonzeros_ = 0;

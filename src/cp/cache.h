@@ -14,6 +14,13 @@ namespace tidecp::cp {
 // class carries the small products forward while a round turns P into A.
 class Cache {
  public:
+  // How the touched rows of a mode moved: from P, by the step S.
+  struct Move {
+    Small previous_by_previous;  // P'P
+    Small previous_by_step;      // P'S
+    Small step_by_step;          // S'S
+  };
+
   // Starts at A = P, from P'P.
   explicit Cache(const PerMode& grams) : grams_(grams), shared_(grams) {}
 
@@ -24,13 +31,17 @@ class Cache {
   // Taking the difference first keeps a small batch from drowning in a large model's rounding.
   void add_shortfall(int mode, const tensor::Matrix& previous, tensor::Matrix& out) const;
 
-  // Records A_n = P_n + S, from P_n'S and S'S.
-  void advance(int mode, const Small& previous_by_step, const Small& step_by_step);
+  // Records the move. The untouched rows have a shortfall too, as when a time bin grows without
+  // them, and the best that can be done without touching them is to scale each column. Records
+  // that as well, and returns the factors.
+  Eigen::VectorXd advance(int mode, const Move& move);
 
   const PerMode& grams() const { return grams_; }                         // A'A
   double inner_with_previous() const { return hadamard(shared_).sum(); }  // <P, A>
 
  private:
+  Small shortfall(int mode) const { return hadamard(shared_, mode) - hadamard(grams_, mode); }
+
   PerMode grams_;
   PerMode shared_;  // P'A
 };

@@ -20,7 +20,7 @@ class CacheTest : public testing::Test {
     study::Replay replay(setup(3));
     replay.ingest(entries);
     als_.emplace(Context{team_, placement_, {.rank = 3}}, replay.members()[0].store.cells());
-    return als_->factors(als_->layout().read(replay.rows()));
+    return als_->factors(als_->layout().read(replay.members()[0].model));
   }
 
   Matrix direct(Factors& factors, int mode) {
@@ -53,7 +53,8 @@ TEST_F(CacheTest, FollowsTheOtherModesAsTheyMove) {
   const Matrix moved = als_->random(3, 1).rows.own[1];
   Matrix step = moved;
   subtract(moved, factors.rows.own[1], step);
-  cache.advance(1, tensor::cross(factors.rows.own[1], step), tensor::gram(step));
+  cache.advance(1,
+                {factors.grams[1], tensor::cross(factors.rows.own[1], step), tensor::gram(step)});
   factors.rows.own[1] = moved;
 
   EXPECT_LT(relative_error(cache.mttkrp(0, factors.rows.own[0]), direct(factors, 0)), 3e-4);

@@ -67,12 +67,15 @@ inline std::vector<ComponentId> live_ids(const Summary& summary) {
   return ids;
 }
 
-inline double predicted(const model::Rows& rows, const std::vector<Key>& cell) {
+inline double predicted(const study::Replay& replay, const std::vector<Key>& cell) {
+  const model::Rows rows = replay.rows();
+  const Description description = describe(replay.summary());
   double sum = 0;
   for (size_t r = 0; r < rows.width(); ++r) {
-    double product = 1;
+    const Component& component = description.components[r];
+    double product = component.weight;
     for (int mode = 0; mode < rows.modes(); ++mode)
-      product *= rows.find(mode, cell[mode]).value()[r];
+      product *= rows.find(mode, cell[mode]).value()[r] * component.scales[mode];
     sum += product;
   }
   return sum;

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/parallel.h"
+#include "cp/algebra.h"
 #include "cp/row_ops.h"
 #include "model/packing.h"
 
@@ -111,9 +112,15 @@ Matrix Layout::read(const model::Rows& stored, int mode) const {
   return own;
 }
 
-Spread Layout::read(const model::Rows& stored) const {
+Matrix Layout::read(const Model& model, int mode) const {
+  Matrix own = read(model.rows, mode);
+  scale_columns(own, as_vector(model.summary.scales[mode]));
+  return own;
+}
+
+Spread Layout::read(const Model& model) const {
   Spread rows;
-  for (int mode = 0; mode < modes(); ++mode) rows.own.push_back(read(stored, mode));
+  for (int mode = 0; mode < modes(); ++mode) rows.own.push_back(read(model, mode));
   return rows;
 }
 

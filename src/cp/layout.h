@@ -33,8 +33,9 @@ class Layout {
   tensor::Matrix read(const model::Rows& stored, int mode) const;
   model::Rows written(const model::Rows& stored, int mode, const tensor::Matrix& own) const;
 
-  // Local: the same for every mode, with no copies yet.
-  Spread read(const model::Rows& stored) const;
+  // Local: a model's rows with their scales applied, for one mode or, with no copies yet, for all.
+  tensor::Matrix read(const Model& model, int mode) const;
+  Spread read(const Model& model) const;
 
   // Updates the copies of one mode, or of all, from their owners.
   void share(Spread& rows, int mode) const;

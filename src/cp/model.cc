@@ -9,6 +9,7 @@ Model empty_model(Settings settings) {
   const size_t rank = settings.rank;
   Summary summary;
   summary.grams.assign(settings.modes, std::vector<double>(rank * rank));
+  summary.scales.assign(settings.modes, std::vector<double>(rank, 1));
   summary.ids.assign(rank, kNoComponent);
   return {std::move(summary), model::Rows(settings.modes, rank)};
 }
@@ -43,10 +44,10 @@ Description describe(const Summary& summary) {
   Description description{{}, fit(summary), summary.exact, summary.nonzeros};
   for (size_t r = 0; r < rank; ++r) {
     Component component{summary.ids[r], 1};
-    for (const auto& gram : summary.grams) {
-      const double norm = std::sqrt(std::max(gram[r * rank + r], 0.0));
+    for (size_t mode = 0; mode < summary.grams.size(); ++mode) {
+      const double norm = std::sqrt(std::max(summary.grams[mode][r * rank + r], 0.0));
       component.weight *= norm;
-      component.scales.push_back(norm > 0 ? static_cast<float>(1 / norm) : 0);
+      component.scales.push_back(norm > 0 ? static_cast<float>(summary.scales[mode][r] / norm) : 0);
     }
     if (component.id == kNoComponent || component.weight == 0) {
       component = {kNoComponent, 0, std::vector<float>(summary.grams.size())};

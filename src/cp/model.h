@@ -36,6 +36,7 @@ struct Accounts {
   struct Totals {
     double unexplained = 0;  // What rounds have added to the residual.
     double unfamiliar = 0;   // The same, less what only awaits the rest of its time bin.
+    double compounded = 0;   // The part of it beyond the changes' own energy, from repeated cells.
     double changed = 0;      // What they have added to the tensor, or taken from it.
     uint64_t doubts = 0;     // Calls of distrust().
   };
@@ -52,7 +53,10 @@ struct Accounts {
 // All of a model but its rows. The same bits on every member, and wire-encodable.
 struct Summary {
   std::vector<std::vector<double>> grams;  // Per mode, A'A: rank x rank.
-  std::vector<ComponentId> ids;            // Per column. An unused column is all zeros.
+  // Per mode and column, what the stored rows are multiplied by to give A. So a round can shrink a
+  // column without touching its rows.
+  std::vector<std::vector<double>> scales;
+  std::vector<ComponentId> ids;  // Per column. An unused column is all zeros.
   ComponentId next_id = 1;
   double energy = 0;  // |X|^2
   double inner = 0;   // <X, M>
@@ -83,7 +87,7 @@ Model distrust(Model model, ComponentId least_new_id = 0);
 struct Component {
   ComponentId id = kNoComponent;  // An unused column has none, and zeros for weight and scales.
   double weight = 0;
-  std::vector<float> scales;  // Per mode, what gives the column unit norm.
+  std::vector<float> scales;  // Per mode, what gives the stored column unit norm.
 
   bool operator==(const Component&) const = default;
 };

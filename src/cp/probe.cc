@@ -14,7 +14,6 @@ namespace {
 // A find that matches a component in all modes but time and one other is mostly the part of that
 // component's time bin that happened to arrive. Over the bin such finds cancel, so they count less.
 constexpr double kFamiliarCosine = 0.7;
-constexpr double kFamiliarWeight = 0.1;
 
 struct Suspect {
   double energy;
@@ -23,14 +22,11 @@ struct Suspect {
 
 // What the rounds made of the recent changes: the model now less the model before, side by side.
 // Scouts are zero outside the rows that those changes name, so no other rows matter.
-Spread difference(const Layout& layout, const model::Rows& now, const model::Rows& before) {
+Spread difference(const Layout& layout, const Model& now, Model before) {
+  as_vector(before.summary.scales.back()) *= -1;
   Spread rows;
   for (int mode = 0; mode < layout.modes(); ++mode) {
-    tensor::Matrix old = layout.read(before, mode);
-    if (mode == layout.modes() - 1) {
-      tensor::multiply(old, -Small::Identity(old.cols(), old.cols()), old);
-    }
-    rows.own.push_back(side_by_side(layout.read(now, mode), old));
+    rows.own.push_back(side_by_side(layout.read(now, mode), layout.read(before, mode)));
   }
   layout.share(rows);
   return rows;
@@ -50,6 +46,12 @@ bool familiar(const Summary& summary, const Scouts& scouts, size_t scout) {
   return false;
 }
 
+// Early in a bin they add to the residual and later they take from it, as the rounds' books show.
+double familiar_weight(const Accounts::Totals& before, const Accounts::Totals& now) {
+  const double changed = now.changed - before.changed;
+  return changed > 0 ? std::clamp((now.unexplained - before.unexplained) / changed, 0.1, 1.0) : 1;
+}
+
 // Stores the scouts in the watch, and returns their cosines with those that were there.
 Small replace_scouts(const Layout& layout, Scouts& scouts, Watch& watch) {
   const size_t count = scouts.grams[0].cols();
@@ -58,7 +60,7 @@ Small replace_scouts(const Layout& layout, Scouts& scouts, Watch& watch) {
   std::vector<Small*> sums;
   for (int mode = 0; mode < layout.modes(); ++mode) {
     tensor::Matrix& own = scouts.rows.own[mode];
-    tensor::multiply(own, inverse_norms(scouts.grams[mode]).asDiagonal(), own);
+    scale_columns(own, inverse_norms(scouts.grams[mode]));
     if (watch.scouts.modes() > 0)
       cosines[mode] = tensor::cross(layout.read(watch.scouts, mode), own);
     sums.push_back(&cosines[mode]);
@@ -84,11 +86,13 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   const Summary& summary = frozen.summary;
   Watch watch = *frozen.watch;
   const Layout layout(context, recent.narrowed());
-  const Spread explained =
-      difference(layout, frozen.rows, model::redeal(context.team, watch.rows, context.placement));
-  watch.rows = frozen.rows;
-  watch.energy = summary.energy;
-  watch.changed = summary.accounts.now.changed;
+  watch.base.rows = model::redeal(context.team, watch.base.rows, context.placement);
+  const Spread explained = difference(layout, frozen, watch.base);
+  const Accounts::Totals& before = frozen.watch->base.summary.accounts.now;
+  const double weight = familiar_weight(before, summary.accounts.now);
+  // Small changes to cells that were already unexplained are too faint for the scouts to see.
+  watch.rival += summary.accounts.now.compounded - before.compounded;
+  watch.base = {summary, frozen.rows};
 
   const std::vector<Seed> seeds = draw_seeds(layout, seed_sample(layout, seed), explained,
                                              scout_count(context.settings.rank), seed);
@@ -99,7 +103,7 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   const Small cosines = replace_scouts(layout, scouts, watch);
   std::vector<Suspect> found;
   for (const auto [column, energy] : scouts.finds) {
-    found.push_back({energy * (familiar(summary, scouts, column) ? kFamiliarWeight : 1),
+    found.push_back({energy * (familiar(summary, scouts, column) ? weight : 1),
                      std::max(cosines.col(column).maxCoeff(), 0.0)});
   }
   std::ranges::stable_sort(found, std::greater(), &Suspect::energy);

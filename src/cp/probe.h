@@ -13,10 +13,9 @@ namespace tidecp::cp {
 // What one refresh leaves for the next. All but the rows is the same on every member.
 struct Watch {
   std::vector<NodeId> members;
-  model::Rows rows;    // The model as of that refresh's frozen version,
-  double energy = 0;   // the tensor's energy then,
-  double changed = 0;  // and Accounts::Totals::changed, which tells versions apart.
-  double rival = 0;    // The energy of the best pattern left out when all cells were last read.
+  Model base;        // As of that refresh's frozen version, with no watch of its own.
+  double rival = 0;  // The energy of the best pattern left out when all cells were last read, plus
+                     // what has compounded since.
   // The energies of the best patterns of each probe since, summed by their place.
   std::vector<double> suspects;
   model::Rows scouts;  // The last probe's, with unit columns.

@@ -26,7 +26,7 @@ constexpr double kSmallGrowth = 0.02;
 constexpr double kLargeGrowth = 0.1;
 
 // With fewer time bins than this, the open one moves the whole model, and sweeps come more often.
-constexpr double kMatureBins = 6;
+constexpr double kMatureBins = 12;
 
 // In shares of the gate's allowance.
 constexpr double kWorthAnother = 0.25;
@@ -35,6 +35,7 @@ constexpr double kMostOwed = 0.4;
 constexpr double kMostSpare = 1;
 
 constexpr int kMostContests = 60;
+constexpr double kTolerance = 1e-5;
 constexpr int kPatience = 4;
 constexpr int kFreshSweeps = 30;
 constexpr int kRandomSweeps = 60;
@@ -48,13 +49,14 @@ struct Census {
 Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
                    const tensor::Cells& recent) {
   const Watch* watch = frozen.watch.get();
-  const bool watching = watch != nullptr && watch->members == team.members() &&
-                        watch->changed == frozen.summary.accounts.checked.changed;
+  const bool watching =
+      watch != nullptr && watch->members == team.members() &&
+      watch->base.summary.accounts.now.changed == frozen.summary.accounts.checked.changed;
   std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
                              recent.energy()};
   team.sum(sums);
   if (sums[1] > 0) return {sums[0], false};
-  const double missing = frozen.summary.energy - watch->energy - sums[2];
+  const double missing = frozen.summary.energy - watch->base.summary.energy - sums[2];
   return {sums[0], std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
 }
 
@@ -68,12 +70,13 @@ double free_sweeps(Settings settings, double pieces) {
 // Contests go on while they gain much. After that, free work goes to more of them, and to random
 // starts, until several in a row have gained nothing.
 void search_small(Als& als, Search& search, double sweeps) {
+  als.sweep(search.incumbent());
   for (int contests = 0, idle = 0; contests < kMostContests; ++contests) {
     const double gain = search.contest() / search.allowance();
     idle = gain > 0.02 ? 0 : idle + 1;
-    if (!(gain > kWorthAnother) && (idle >= kPatience || search.work() > sweeps / 2)) break;
+    if (!(gain > kWorthAnother) && (idle >= kPatience || search.work() > sweeps / 3)) break;
   }
-  als.converge(search.incumbent(), std::clamp(sweeps / 8, 1.0, 50.0), 1e-4);
+  als.accelerate(search.incumbent(), std::clamp(sweeps / 3, 2.0, 100.0), kTolerance);
   if (search.work() + kFreshSweeps < sweeps) search.fresh_contest();
   for (int starts = 0; starts < 12 && search.work() + kRandomSweeps < sweeps; ++starts) {
     if (search.random_contest(std::min(sweeps - search.work(), 100.0)) > 0) search.contest();
@@ -95,7 +98,7 @@ struct Swept {
 Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, double sweeps,
                 uint64_t seed) {
   Als als(context, all);
-  Search search(als, als.factors(als.layout().read(frozen.rows)), seed);
+  Search search(als, als.factors(als.layout().read(frozen)), seed);
   if (sweeps >= kSmallSweeps && context.team.size() == 1) {
     search_small(als, search, sweeps);
   } else {
@@ -109,7 +112,7 @@ Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, 
 // The model's energy over that of a usual time bin.
 double bins_worth(const Summary& summary) {
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  const auto usual = Eigen::VectorXd::Map(summary.usual_bin.data(), summary.usual_bin.size());
+  const auto usual = as_vector(summary.usual_bin);
   const double one_bin = usual.dot(hadamard(grams, grams.size() - 1) * usual);
   return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
 }
@@ -146,8 +149,7 @@ Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells
   std::tie(summary, swept.rival) = team.agree(std::pair(summary, swept.rival));
   if (small) return {swept.model, summary.accounts};
   return {swept.model, summary.accounts,
-          std::make_shared<Watch>(Watch{team.members(), swept.model.rows, summary.energy,
-                                        summary.accounts.now.changed, swept.rival})};
+          std::make_shared<Watch>(Watch{team.members(), swept.model, swept.rival})};
 }
 
 }  // namespace

@@ -169,7 +169,7 @@ TEST_P(ProbeTest, ACampaignThatCreepsInStillGetsAComponent) {
     ASSERT_GT(found.fit, 0.98 * found.seeded) << i;
   }
   EXPECT_GT(replay_.costs().probes.calls, 0);
-  EXPECT_NEAR(predicted(replay_.rows(), {key(700), key(700), key(1), key(30)}), 2, 0.2);
+  EXPECT_NEAR(predicted(replay_, {key(700), key(700), key(1), key(30)}), 2, 0.2);
 }
 
 TEST_P(ProbeTest, ReadsAllCellsIfRecentOnesAreMissing) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "cp/cache.h"
 #include "cp/layout.h"
 #include "cp/row_ops.h"
@@ -16,7 +17,7 @@ using tensor::Matrix;
 constexpr double kLeastUnfamiliar = 0.2;
 
 // What a member's share of the changes adds to the summary.
-enum Tally : uint8_t { kEnergy, kNonzeros, kPieces, kInner, kUsual, kTallies };
+enum Tally : uint8_t { kEnergy, kNonzeros, kPieces, kSquares, kInner, kUsual, kTallies };
 
 void account(const Summary& before, const Cache& cache, const Small& tallies, Summary& after) {
   const double previous_energy = hadamard(unflattened(before.grams, before.ids.size())).sum();
@@ -36,7 +37,16 @@ void account(const Summary& before, const Cache& cache, const Small& tallies, Su
                            ? unexplained
                            : std::clamp(tallies(kEnergy) - tallies(kUsual),
                                         kLeastUnfamiliar * unexplained, unexplained);
+  totals.compounded += std::max(unexplained - tallies(kSquares), 0.0);
   totals.changed += std::abs(tallies(kEnergy));
+}
+
+double squared_norm(const tensor::Cells& changes) {
+  std::vector<double> sums(thread_count());
+  changes.visit([&](const tensor::Block& block, int slot) {
+    sums[slot] += Eigen::VectorXf::Map(block.value.data(), block.size).cast<double>().squaredNorm();
+  });
+  return std::reduce(sums.begin(), sums.end());
 }
 
 // <changes, a usual bin>, from this member's rows of the changes' MTTKRP in the time mode.
@@ -50,7 +60,7 @@ double inner_with_usual(const Summary& summary, const Matrix& mttkrp) {
 Model round(Context context, const Model& model, const tensor::Cells& changes) {
   const Summary& summary = model.summary;
   const Layout layout(context, changes.narrowed());
-  Spread rows = layout.read(model.rows);
+  Spread rows = layout.read(model);
   layout.share(rows);
 
   Model next = model;
@@ -78,16 +88,18 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
     subtract(now, previous, step);
 
     if (last) {
-      tallies << changes.energy(), changes.nonzeros(), changes.pieces(), dot(of_changes, now),
-          usual;
+      tallies << changes.energy(), changes.nonzeros(), changes.pieces(), squared_norm(changes),
+          dot(of_changes, now), usual;
     } else {
       layout.share(rows, mode);
     }
-    Small previous_by_step = tensor::cross(previous, step);
-    Small step_by_step = tensor::gram(step);
-    sum_over(context.team, {&previous_by_step, &step_by_step, &tallies});
-    cache.advance(mode, previous_by_step, step_by_step);
-    next.rows = layout.written(next.rows, mode, now);
+    Cache::Move move{tensor::gram(previous), tensor::cross(previous, step), tensor::gram(step)};
+    sum_over(context.team,
+             {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &tallies});
+    auto scales = as_vector(next.summary.scales[mode]);
+    scales.array() *= cache.advance(mode, move).array();
+    tensor::multiply(now, scales.cwiseInverse().asDiagonal(), step);
+    next.rows = layout.written(next.rows, mode, step);
   }
   if (tallies(kPieces) > 0) account(summary, cache, tallies, next.summary);
   return next;

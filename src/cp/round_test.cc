@@ -18,13 +18,13 @@ Replay warmed_up(size_t members) {
 }
 
 // A row for every key below 400.
-PerMode dense(const model::Rows& rows) {
+PerMode dense(const Summary& summary, const model::Rows& rows) {
   PerMode factors(4, Small::Zero(400, rows.width()));
   for (int mode = 0; mode < 4; ++mode) {
     const model::Table table = rows.all(mode);
     for (size_t i = 0; i < table.keys.size(); ++i) {
       for (size_t r = 0; r < rows.width(); ++r) {
-        factors[mode](table.keys[i].low, r) = table.values(i, r);
+        factors[mode](table.keys[i].low, r) = table.values(i, r) * summary.scales[mode][r];
       }
     }
   }
@@ -32,6 +32,7 @@ PerMode dense(const model::Rows& rows) {
 }
 
 // A_n = (P_n (* P_k'A_k) + MTTKRP(changes; A)) (* A_k'A_k)^-1, for the rows that are named.
+// The others get the column scales that bring them closest to it.
 PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes) {
   PerMode now = previous;
   for (const int mode : {3, 0, 1, 2}) {
@@ -47,7 +48,14 @@ PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes) {
       for (int k = 0; k < 4; ++k) rows.push_back(now[k].row(changes.keys[k][i].low));
       mttkrp.row(changes.keys[mode][i].low) += changes.counts[i] * hadamard(rows, mode);
     }
-    const Small solved = mttkrp * hadamard(grams, mode).inverse();
+    const Small normal = hadamard(grams, mode);
+    const Small solved = mttkrp * normal.inverse();
+    Small others = previous[mode];
+    for (const Key named : changes.keys[mode]) others.row(named.low).setZero();
+    Small system = (others.transpose() * others).cwiseProduct(normal);
+    system.diagonal() += 1e-3 * grams[mode].diagonal().cwiseProduct(normal.diagonal());
+    const Eigen::VectorXd pull = (others.transpose() * (mttkrp - others * normal)).diagonal();
+    now[mode] = others + others * (system.inverse() * pull).asDiagonal();
     for (const Key named : changes.keys[mode]) now[mode].row(named.low) = solved.row(named.low);
   }
   return now;
@@ -60,10 +68,10 @@ TEST_P(RoundTest, FollowsTheRule) {
   Replay replay = warmed_up(GetParam());
   tensor::Entries changes = block(0, 4, 3);
   changes.append(noise(200, 2, 400, 9));
-  const PerMode wanted = by_the_rule(dense(replay.rows()), changes);
+  const PerMode wanted = by_the_rule(dense(replay.summary(), replay.rows()), changes);
   replay.round(changes);
 
-  const PerMode found = dense(replay.rows());
+  const PerMode found = dense(replay.summary(), replay.rows());
   const PerMode grams = unflattened(replay.summary().grams, 3);
   for (int mode = 0; mode < 4; ++mode) {
     EXPECT_TRUE(found[mode].isApprox(wanted[mode], 1e-3)) << mode;
@@ -90,7 +98,7 @@ TEST_P(RoundTest, AHostThatJoinsAPatternGetsItsRowAtOnce) {
   for (int dst = 0; dst < 3; ++dst) batch.append({key(999), key(dst), key(0), key(4)}, 5 + 5 * dst);
   replay.round(batch);
   // It was there for one hour of five.
-  EXPECT_NEAR(predicted(replay.rows(), {key(999), key(2), key(0), key(4)}), 15.0 / 5, 0.7);
+  EXPECT_NEAR(predicted(replay, {key(999), key(2), key(0), key(4)}), 15.0 / 5, 0.7);
 }
 
 TEST_P(RoundTest, NoChangesChangeNothing) {
@@ -113,8 +121,9 @@ TEST(Round, NeedsNeitherOldCellsNorChangesAtTheirOwner) {
     after[team.seat()] = round({team, placement, {.rank = 3}}, before[team.seat()].model,
                                tensor::Cells::of(changes, tensor::Values::kCount));
   });
-  const PerMode found = dense(after[0].rows.with(after[1].rows).with(after[2].rows));
-  const PerMode wanted = dense(replay.rows());
+  const PerMode found =
+      dense(after[0].summary, after[0].rows.with(after[1].rows).with(after[2].rows));
+  const PerMode wanted = dense(replay.summary(), replay.rows());
   for (int mode = 0; mode < 4; ++mode) EXPECT_TRUE(found[mode].isApprox(wanted[mode], 1e-4));
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "tensor/kernels.h"
 
 namespace tidecp::cp {
 namespace {
@@ -13,7 +14,7 @@ using tensor::Matrix;
 using Lanes = Eigen::Array<float, Matrix::kPadding, 1>;
 
 constexpr size_t kChunkRows = 2048;
-constexpr double kAlways = 1e-9;
+constexpr double kAlways = 1e-8;
 
 size_t chunks(size_t rows) { return (rows + kChunkRows - 1) / kChunkRows; }
 
@@ -67,8 +68,18 @@ Eigen::VectorXd totals(const Matrix& a) {
   return column_sums(a, [&](size_t i) { return row_of(a, i).cast<double>(); });
 }
 
+void scale_columns(Matrix& a, const Eigen::VectorXd& factors) {
+  if (!factors.isOnes(0)) tensor::multiply(a, factors.asDiagonal(), a);
+}
+
 void subtract(const Matrix& a, const Matrix& b, Matrix& out) {
   in_chunks(a.rows(), [&](size_t i, size_t) { row_of(out, i) = row_of(a, i) - row_of(b, i); });
+}
+
+void extrapolate(Matrix& from, const Matrix& through, float further) {
+  in_chunks(from.rows(), [&](size_t i, size_t) {
+    row_of(from, i) = row_of(through, i) + further * (row_of(through, i) - row_of(from, i));
+  });
 }
 
 Matrix side_by_side(const Matrix& left, const Matrix& right) {

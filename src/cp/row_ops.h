@@ -25,8 +25,14 @@ Eigen::VectorXd magnitudes(const tensor::Matrix& a);
 // For each column, the sum of x.
 Eigen::VectorXd totals(const tensor::Matrix& a);
 
+// Multiplies each column by its factor.
+void scale_columns(tensor::Matrix& a, const Eigen::VectorXd& factors);
+
 // out = a - b. `out` has the same shape, and may be either.
 void subtract(const tensor::Matrix& a, const tensor::Matrix& b, tensor::Matrix& out);
+
+// Moves `from` to `through`, and on by `further` times that step.
+void extrapolate(tensor::Matrix& from, const tensor::Matrix& through, float further);
 
 // The columns of `left`, then those of `right`.
 tensor::Matrix side_by_side(const tensor::Matrix& left, const tensor::Matrix& right);
@@ -35,7 +41,7 @@ tensor::Matrix side_by_side(const tensor::Matrix& left, const tensor::Matrix& ri
 double unit_energy(double energy, double nonzeros);
 
 // Zeroes negligible entries, so that rows are small to send and store. Entry r of a row puts
-// energy row[r]^2 weights[r] into the model. It goes if that is below 1e-9 `unit`, or below both
+// energy row[r]^2 weights[r] into the model. It goes if that is below 1e-8 `unit`, or below both
 // 1e-4 of the row's largest and 1e-2 `unit`. So even a faint new row keeps its strong entries.
 void sparsify(tensor::Matrix& rows, const Eigen::VectorXd& weights, double unit);
 

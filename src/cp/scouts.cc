@@ -14,8 +14,6 @@ using tensor::Matrix;
 // Scouts that are more alike than this have found the same thing.
 constexpr double kSameCosine = 0.5;
 
-constexpr int kSweeps = 2;
-
 Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode) {
   std::bitset<4096> maybe;
   for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
@@ -47,6 +45,20 @@ std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy) {
 
 }  // namespace
 
+void Scouts::keep(size_t count) {
+  const std::vector<Eigen::VectorXd> scales = balancing_scales(grams);
+  rows.copies.clear();
+  finds.resize(count);
+  for (size_t mode = 0; mode < grams.size(); ++mode) {
+    Small choice = Small::Zero(grams[mode].cols(), count);
+    for (size_t i = 0; i < count; ++i) choice(finds[i].column, i) = scales[mode][finds[i].column];
+    tensor::multiply(rows.own[mode], choice, rows.own[mode]);
+    grams[mode] = choice.transpose() * grams[mode] * choice;
+    shared[mode] = shared[mode] * choice;
+  }
+  for (size_t i = 0; i < count; ++i) finds[i].column = i;
+}
+
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
                    double unit) {
   if (seeds.empty()) return {};
@@ -63,21 +75,22 @@ Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<cons
   layout.share(scouts.rows);
   sum_over(layout.team(), sums);
 
-  for (int sweep = 0; sweep < kSweeps; ++sweep) {
-    for (const int mode : solving_order(modes)) {
-      // S_n = (MTTKRP_n(X; S) - M_n (* M_k'S_k)) / diag(* S_k'S_k)
-      const Small normal = hadamard(scouts.grams, mode);
-      Matrix& own = scouts.rows.own[mode];
-      layout.mttkrp(scouts.rows, mode, own);
-      tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
-      tensor::multiply(own, inverse_norms(normal).cwiseAbs2().asDiagonal(), own);
-      sparsify(own, normal.diagonal(), unit);
-      layout.share(scouts.rows, mode);
+  // A scout starts in its seed's time bin, so time comes last. One and a half sweeps find as much
+  // as two, and the sweep of a challenger finishes the work.
+  for (int pass = 0; pass < modes + modes / 2; ++pass) {
+    const int mode = pass % modes;
+    // S_n = (MTTKRP_n(X; S) - M_n (* M_k'S_k)) / diag(* S_k'S_k)
+    const Small normal = hadamard(scouts.grams, mode);
+    Matrix& own = scouts.rows.own[mode];
+    layout.mttkrp(scouts.rows, mode, own);
+    tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
+    scale_columns(own, inverse_norms(normal).cwiseAbs2());
+    sparsify(own, normal.diagonal(), unit);
+    layout.share(scouts.rows, mode);
 
-      scouts.grams[mode] = tensor::gram(own);
-      shared[mode] = tensor::cross(explained.own[mode], own);
-      sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
-    }
+    scouts.grams[mode] = tensor::gram(own);
+    shared[mode] = tensor::cross(explained.own[mode], own);
+    sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
   }
   scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit));
   return scouts;

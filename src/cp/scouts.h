@@ -17,6 +17,9 @@ struct Scouts {
   PerMode grams;            // S'S
   PerMode shared;           // M'S, with M what is explained.
   std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
+
+  // Keeps only the columns of the first `count` finds, balanced, and drops the copies. Local.
+  void keep(size_t count);
 };
 
 // Starts a scout at each seed, and sweeps them over the layout's cells less `explained`, of which

@@ -26,41 +26,60 @@ Search::Search(Als& als, Factors start, uint64_t seed)
     : als_(als),
       incumbent_(std::move(start)),
       seed_(mix(seed)),
-      sample_(seed_sample(als.layout(), seed)) {
-  if (!hadamard(incumbent_.grams).isZero(0)) als_.sweep(incumbent_);
-}
+      sample_(seed_sample(als.layout(), seed)) {}
 
 double Search::contest() {
-  Factors wide;
-  {
-    const Scouts scouts = scout();
-    if (scouts.finds.empty()) return 0;
-    wide = widened(scouts, scouts.finds.size());
+  Scouts scouts = scout();
+  if (scouts.finds.empty()) return 0;
+  scouts.keep(scouts.finds.size());
+  for (size_t mode = 0; mode < scouts.grams.size(); ++mode) {
+    tensor::Matrix& own = scouts.rows.own[mode];
+    own = side_by_side(incumbent_.rows.own[mode], own);
   }
+  Factors wide = als_.factors(std::move(scouts.rows));
   als_.sweep(wide);
-  Factors challenger = pruned(std::move(wide));
-  als_.sweep(challenger);
-  return judge(std::move(challenger));
+
+  const PerMode mix = agreed_pruning(wide.grams);
+  for (size_t mode = 0; mode < mix.size(); ++mode) {
+    tensor::multiply(wide.rows.own[mode], mix[mode], wide.rows.own[mode]);
+  }
+  return judge(swept(std::move(wide.rows), wide.grams, mix));
 }
 
 double Search::quick_contest() {
-  Factors wide;
-  {
-    const Scouts scouts = scout();
-    const double bar = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
-    const size_t finds = als_.layout().team().agree(
-        std::ranges::count_if(scouts.finds, [&](const auto& find) { return find.energy > bar; }));
-    if (finds == 0) return 0;
-    wide = widened(scouts, finds);
+  Scouts scouts = scout();
+  const double bar = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
+  const size_t joining = als_.layout().team().agree(
+      std::ranges::count_if(scouts.finds, [&](const auto& find) { return find.energy > bar; }));
+  double gain = 0;
+  if (joining > 0) {
+    scouts.keep(joining);
+    PerMode grams;
+    for (size_t mode = 0; mode < scouts.grams.size(); ++mode) {
+      const Eigen::Index width = incumbent_.width() + joining;
+      grams.emplace_back(width, width) << incumbent_.grams[mode], scouts.shared[mode],
+          scouts.shared[mode].transpose(), scouts.grams[mode];
+    }
+    const PerMode mix = agreed_pruning(grams);
+    for (size_t mode = 0; mode < mix.size(); ++mode) {
+      tensor::Matrix& own = scouts.rows.own[mode];
+      tensor::multiply(own, mix[mode].bottomRows(joining), own);
+      tensor::multiply_add(incumbent_.rows.own[mode], mix[mode].topRows(incumbent_.width()), own);
+    }
+    als_.measure(incumbent_);
+    incumbent_.rows.copies.clear();
+    gain = judge(swept(std::move(scouts.rows), grams, mix));
+    if (gain == 0) als_.layout().share(incumbent_.rows);
   }
-  Factors challenger = pruned(std::move(wide));
-  als_.sweep(challenger);
-  return judge(std::move(challenger));
+  scouts = {};
+  if (gain == 0) als_.sweep(incumbent_);
+  return gain;
 }
 
 double Search::random_contest(int most_sweeps) {
   Factors challenger = als_.random(incumbent_.width(), ++seed_);
-  als_.converge(challenger, most_sweeps, 1e-4);
+  als_.sweep(challenger);
+  als_.accelerate(challenger, most_sweeps, 2e-5);
   return judge(std::move(challenger), kClearWin * allowance());
 }
 
@@ -84,42 +103,28 @@ Scouts Search::scout() {
   return scouts;
 }
 
-Factors Search::widened(const Scouts& scouts, size_t finds) const {
-  const std::vector<Eigen::VectorXd> scales = balancing_scales(scouts.grams);
-  Spread rows;
-  tensor::Matrix chosen;
-  for (size_t mode = 0; mode < scales.size(); ++mode) {
-    Small choice = Small::Zero(scales[mode].size(), finds);
-    for (size_t i = 0; i < finds; ++i) {
-      choice(scouts.finds[i].column, i) = scales[mode][scouts.finds[i].column];
-    }
-    tensor::multiply(scouts.rows.own[mode], choice, chosen);
-    rows.own.push_back(side_by_side(incumbent_.rows.own[mode], chosen));
-  }
-  return als_.factors(std::move(rows));
-}
-
-Factors Search::pruned(Factors wide) const {
+PerMode Search::agreed_pruning(const PerMode& wide) const {
   Team& team = als_.layout().team();
   PerMode mix;
-  if (team.is_root()) {
-    mix = prune(wide.grams, incumbent_.width(), kNegligible * als_.energy());
-  }
-  mix = unflattened(team.agree(flattened(mix)), wide.width());
-  PerMode grams;
+  if (team.is_root()) mix = prune(wide, incumbent_.width(), kNegligible * als_.energy());
+  return unflattened(team.agree(flattened(mix)), wide[0].cols());
+}
+
+Factors Search::swept(Spread mixed, const PerMode& wide, const PerMode& mix) {
+  Factors factors{std::move(mixed)};
   for (size_t mode = 0; mode < mix.size(); ++mode) {
-    grams.push_back(mix[mode].transpose() * wide.grams[mode] * mix[mode]);
+    factors.grams.push_back(mix[mode].transpose() * wide[mode] * mix[mode]);
   }
   for (size_t mode = 0; mode < mix.size(); ++mode) {
-    tensor::Matrix& own = wide.rows.own[mode];
-    tensor::multiply(own, mix[mode], own);
-    sparsify(own, hadamard(grams, mode).diagonal(), als_.unit());
+    sparsify(factors.rows.own[mode], hadamard(factors.grams, mode).diagonal(), als_.unit());
   }
-  return als_.factors(std::move(wide.rows));
+  als_.layout().share(factors.rows);
+  als_.sweep(factors);
+  return factors;
 }
 
 double Search::judge(Factors challenger, double least_gain) {
-  const double gain = als_.residual_energy(incumbent_) - als_.residual_energy(challenger);
+  const double gain = als_.cost(incumbent_) - als_.cost(challenger);
   if (!als_.layout().team().agree(gain > least_gain + kNegligible * als_.energy())) return 0;
   incumbent_ = std::move(challenger);
   return gain;

@@ -12,16 +12,16 @@ size_t scout_count(int rank);
 // by one whose exact fit is better. Methods are collective, and return the energy gained.
 class Search {
  public:
-  // Sweeps `start` once, to make it the incumbent. Borrows `als`.
+  // `start` is the first incumbent. Borrows `als`.
   Search(Als& als, Factors start, uint64_t seed);
 
   Factors& incumbent() { return incumbent_; }
 
-  // Scouts widen the incumbent, and the wide model is swept, pruned and swept again.
+  // Scouts widen the incumbent, which is swept already. The wide model is swept, pruned, and swept.
   double contest();
 
-  // The same for a large tensor. Only scouts that rival the weakest component join, so often there
-  // is no challenger, and the wide model is not swept.
+  // The same for a large tensor, in one sweep. The incumbent need not be swept, but is afterwards.
+  // Only scouts that rival its weakest component join, so often there is no challenger.
   double quick_contest();
 
   // The challenger is ALS from a random start. It must win clearly: where the best model is not
@@ -41,8 +41,9 @@ class Search {
 
  private:
   Scouts scout();
-  Factors widened(const Scouts& scouts, size_t finds) const;
-  Factors pruned(Factors wide) const;
+  PerMode agreed_pruning(const PerMode& wide) const;
+  // Completes and sweeps the owners' rows of a wide model times `mix`.
+  Factors swept(Spread mixed, const PerMode& wide, const PerMode& mix);
   double judge(Factors challenger, double least_gain = 0);
 
   Als& als_;

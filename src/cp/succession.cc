@@ -107,6 +107,7 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
     factors.grams[mode] = mix[mode].transpose() * factors.grams[mode] * mix[mode];
   }
   return {{.grams = flattened(factors.grams),
+           .scales = empty_model({layout.modes(), int(factors.width())}).summary.scales,
            .ids = std::move(plan.ids),
            .next_id = plan.next_id,
            .energy = als.energy(),

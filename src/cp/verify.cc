@@ -10,9 +10,6 @@ namespace {
 
 constexpr double kTolerance = 1e-5;
 
-// The references are plain ALS: this ridge only keeps a singular system solvable in floats.
-constexpr double kSlightRidge = 1e-7;
-
 // The cells of the newest time bin.
 class NewestBin {
  public:
@@ -53,12 +50,12 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
   Als als(context, all);
   const NewestBin newest(als);
   const auto converged_fit = [&](Factors& factors) {
-    als.converge(factors, effort.most_sweeps, kTolerance, kSlightRidge);
+    als.converge(factors, effort.most_sweeps, kTolerance);
     return context.team.agree(als.fit(factors));
   };
 
   Verification result{.nonzeros = als.nonzeros()};
-  Factors factors = als.factors(als.layout().read(model.rows));
+  Factors factors = als.factors(als.layout().read(model));
   als.measure(factors);
   result.fit = als.fit(factors);
   result.newest_fit = newest.fit(factors.rows);

@@ -20,6 +20,8 @@ void print_quality(const Outcome& o) {
              quantile(o.to_promised, 0.5), quantile(o.to_seeded, 0), quantile(o.to_seeded, 0.5));
   fmt::print("fit error {:.4f} | newest hour {:.3f} / {:.3f} | ", quantile(o.fit_errors, 1),
              quantile(o.newest_gaps, 1), quantile(o.newest_gaps, 0.5));
+  fmt::print("inflation {:.1f} / {:.1f} | ", quantile(o.inflations, 1),
+             quantile(o.inflations, 0.5));
   fmt::print("campaigns {} of {} after {} / {} batches | waits {} of {}\n", o.delays.size(),
              o.late_campaigns, quantile(o.delays, 1), quantile(o.delays, 0.5), o.costs.waits,
              o.costs.rounds.calls);

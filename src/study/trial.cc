@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "cp/algebra.h"
 #include "flows/schema.h"
 
 namespace tidecp::study {
@@ -46,6 +47,9 @@ void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   if (effort.contests > 0) outcome.to_seeded.push_back(found.fit / found.seeded);
   outcome.fit_errors.push_back(std::abs(reported - found.fit));
   outcome.newest_gaps.push_back(found.newest_refit - found.newest_fit);
+  const cp::Small overlap =
+      cp::hadamard(cp::unflattened(replay.summary().grams, replay.summary().ids.size()));
+  outcome.inflations.push_back(overlap.trace() / overlap.sum());
   spdlog::debug(
       "{} cells: reported {:.4f} exact {:.4f} continued {:.4f} random {:.4f} seeded {:.4f}, "
       "newest hour {:.3f} of {:.3f}",
