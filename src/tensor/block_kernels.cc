@@ -142,6 +142,31 @@ void add_products(const Block& block, const Block& next, const Operands& factors
   add_panels<4>(block, next, factors, mode, out);
 }
 
+void split_block(Block& block, int modes, int mode, Index limit, Block& rest) {
+  const hn::CappedTag<Index, 16> d;
+  const hn::RebindToFloat<decltype(d)> df;
+  Index most = 0;
+  for (size_t i = 0; i < block.size; ++i) most = std::max(most, block.index[mode][i]);
+  rest.size = 0;
+  if (most < limit) return;
+  const size_t size = std::exchange(block.size, 0);
+  for (size_t i = 0; i < size; i += hn::Lanes(d)) {
+    const auto valid = hn::FirstN(d, size - i);
+    const auto stays =
+        hn::And(valid, hn::Lt(hn::Load(d, &block.index[mode][i]), hn::Set(d, limit)));
+    const auto append = [&](auto chosen, Block& to) HWY_ATTR {
+      for (int k = 0; k < modes; ++k) {
+        hn::StoreU(hn::Compress(hn::Load(d, &block.index[k][i]), chosen), d, &to.index[k][to.size]);
+      }
+      hn::StoreU(hn::Compress(hn::Load(df, &block.value[i]), hn::RebindMask(df, chosen)), df,
+                 &to.value[to.size]);
+      to.size += hn::CountTrue(d, chosen);
+    };
+    append(hn::AndNot(stays, valid), rest);
+    append(stays, block);
+  }
+}
+
 void predict_block(const Block& block, const Operands& factors, float* predicted) {
   const hn::CappedTag<float, kLineFloats> d;
   const auto row = [&](int mode, size_t i) {
@@ -167,6 +192,26 @@ namespace tidecp::tensor {
 
 HWY_EXPORT(add_products);
 HWY_EXPORT(predict_block);
+HWY_EXPORT(split_block);
+
+Operands operands_of(const Cells& cells, Factors factors, int unread) {
+  check(factors.size() == cells.modes(), "there is a factor for each mode");
+  const Matrix& any = factors[unread == 0 ? 1 : 0];
+  Operands operands{cells.modes(), any.stride()};
+  for (int mode = 0; mode < cells.modes(); ++mode) {
+    operands.sizes[mode] = cells.labels(mode).size();
+    check(operands.sizes[mode] * any.stride() / 2 <= ~uint32_t{0}, "a factor is under 32 GiB");
+    if (mode == unread) continue;
+    check(factors[mode].cols() == any.cols(), "factors have one rank");
+    check(factors[mode].rows() >= operands.sizes[mode], "a factor has a row for each label");
+    operands.rows[mode] = factors[mode].data();
+  }
+  return operands;
+}
+
+void split_block(Block& block, int modes, int mode, Index limit, Block& rest) {
+  HWY_DYNAMIC_DISPATCH(split_block)(block, modes, mode, limit, rest);
+}
 
 void add_products(const Block& block, const Block& next, const Operands& factors, int mode,
                   float* out) {

@@ -3,6 +3,7 @@
 // The inner loops of the sparse kernels, on one block and one thread.
 
 #include "tensor/block.h"
+#include "tensor/kernels.h"
 
 namespace tidecp::tensor {
 
@@ -13,6 +14,12 @@ struct Operands {
   std::array<const float*, kMaxModes> rows{};
   std::array<size_t, kMaxModes> sizes{};  // In rows.
 };
+
+// Borrows the factors. That of the mode `unread` may have any shape.
+Operands operands_of(const Cells& cells, Factors factors, int unread = -1);
+
+// Moves to `rest` the cells whose index in `mode` is `limit` or more.
+void split_block(Block& block, int modes, int mode, Index limit, Block& rest);
 
 // Adds to each cell's row of `out` its value times its rows in the modes other than `mode`. It
 // fetches the rows of `next` meanwhile.

@@ -1,0 +1,25 @@
+// What a model says of some cells.
+
+#include "tensor/block_kernels.h"
+#include "tensor/kernels.h"
+#include "tensor/loops.h"
+
+namespace tidecp::tensor {
+
+void predict(const Cells& cells, Factors factors, PredictionVisitor visitor) {
+  const Operands operands = operands_of(cells, factors);
+  cells.visit([&](const Block& block, int slot) {
+    std::array<float, kBlockCells> predicted;
+    predict_block(block, operands, predicted.data());
+    visitor(block, slice(predicted, 0, block.size), slot);
+  });
+}
+
+Eigen::VectorXd inner_products(const Cells& cells, Factors factors) {
+  const auto smallest = std::ranges::min_element(factors, {}, &Matrix::rows);
+  Matrix products;
+  mttkrp(cells, factors, static_cast<int>(smallest - factors.begin()), products);
+  return cross(products, *smallest).diagonal();
+}
+
+}  // namespace tidecp::tensor
