@@ -14,7 +14,8 @@ namespace tidecp::cli {
 // arenas keep them from inflating a small node, and freed memory goes back even while the node is
 // idle.
 extern "C" const char* const malloc_conf;
-const char* const malloc_conf = "thp:always,narenas:4,background_thread:true,dirty_decay_ms:5000";
+const char* const malloc_conf =
+    "thp:always,narenas:4,oversize_threshold:0,background_thread:true,dirty_decay_ms:5000";
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
