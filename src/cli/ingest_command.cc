@@ -42,8 +42,11 @@ void run(Flags& flags) {
       throw Error(Code::kInvalid, "name a file or a folder, or pipe a log in");
     plan.paths = {"-"};
   }
-  if (plan.paths == std::vector<std::string>{"-"})
-    plan.follow = false;  // A pipe is read to its end.
+  // A pipe is read until it closes, which would hold up the following of files.
+  if (std::ranges::count(plan.paths, "-") > 0 && std::exchange(plan.follow, false) &&
+      plan.paths.size() > 1) {
+    throw Error(Code::kInvalid, "--follow takes either files or standard input");
+  }
 
   std::optional<client::Cluster> cluster;
   if (!flags.client.urls.empty()) {

@@ -18,7 +18,6 @@ class ToCluster final : public Destination {
     const auto document =
         cluster_.get_json("/v1/producers/" + client::percent_encode(producer), patience_);
     std::vector<Receipt> receipts;
-    if (!document.as_object().contains("receipts")) return receipts;
     try {
       for (const boost::json::value& receipt : document.at("receipts").as_array()) {
         const auto number = [&](const char* name) {

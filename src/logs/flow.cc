@@ -125,6 +125,7 @@ Row parse_flow(std::span<const std::string_view> fields, const Columns& columns,
                            ? "is not an epoch or ISO 8601 time; --time-format reads others"
                            : "does not match --time-format");
   }
+  row.seconds = *seconds;
   row.cell[flows::kHour] = options.schema.bin_of(*seconds);
 
   if (columns.index[kCount]) {

@@ -44,6 +44,7 @@ struct Row {
   Kind kind = Kind::kNothing;
   std::array<Key, kMaxModes> cell;
   double count = 1;
+  uint64_t seconds = 0;  // A flow's time before it is binned.
   std::optional<Direction> direction;
   std::string fault;
 

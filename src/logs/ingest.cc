@@ -9,6 +9,10 @@
 namespace tidecp::logs {
 namespace {
 
+// A small file spends its time waiting for one acknowledgement. A large one holds two full batches.
+constexpr uint64_t kLargeBytes = 256 << 10;
+constexpr size_t kLargeJobs = 16;
+
 class Ingest {
  public:
   Ingest(const Plan& plan, Destination& destination, Report& report, const std::atomic<bool>& stop)
@@ -40,15 +44,21 @@ class Ingest {
 
  private:
   void visit(const std::vector<Source*>& due) {
-    std::atomic<size_t> next = 0;
+    std::array<std::vector<Source*>, 2> queues;
+    for (Source* source : due) {
+      queues[plan_.jobs > kLargeJobs && source->bytes() > kLargeBytes].push_back(source);
+    }
+    std::array<std::atomic<size_t>, 2> next{};
     std::atomic<bool> cluster_failed = false;
-    std::vector<std::jthread> jobs(std::min(plan_.jobs, due.size()));
-    for (std::jthread& job : jobs) {
-      job = std::jthread([&] {
-        for (size_t i = next++; i < due.size() && !stop_ && !cluster_failed; i = next++) {
-          if (due[i]->visit(stop_)) cluster_failed = true;
-        }
-      });
+    const auto work = [&](bool large) {
+      for (size_t i; (i = next[large]++) < queues[large].size() && !stop_ && !cluster_failed;) {
+        if (queues[large][i]->visit(stop_)) cluster_failed = true;
+      }
+    };
+    std::vector<std::jthread> jobs;
+    for (const bool large : {true, false}) {
+      const size_t count = std::min(large ? kLargeJobs : plan_.jobs, queues[large].size());
+      for (size_t i = 0; i < count; ++i) jobs.emplace_back(work, large);
     }
   }
 

@@ -65,7 +65,7 @@ TEST_F(OnceTest, ALogMayGrowBeRenamedAndBeGzipped) {
   EXPECT_EQ(run(cluster_).sent, 0);
   append("a.csv", rows(25, 27));
   fs::rename(folder_ / "a.csv", folder_ / "b.csv");
-  EXPECT_EQ(run(cluster_).sent, 2);
+  EXPECT_EQ(run(cluster_).summary(), "27 rows in 1 file: 2 sent, 25 sent before");
   append_gzip("c.gz", kHeader + rows(0, 13));
   append_gzip("c.gz", rows(13, 40));
   EXPECT_EQ(run(cluster_).sent, 13);

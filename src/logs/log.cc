@@ -82,13 +82,12 @@ Row Log::parse(std::string_view line) {
     unclosed_from_ = lines_.number();
     unclosed_lines_ = 1;
   }
-  if (row.kind != Kind::kEntry || !options_.schema.is_flows()) return row;
+  if (row.kind != Kind::kEntry) return row;
   // An epoch time that has lost digits is still a number.
-  const uint64_t time = row.cell[flows::kHour].low;
-  if (!lines_.was_ended() && last_time_ > 1'000'000'000 && time < last_time_ / 5) {
+  if (!lines_.was_ended() && last_time_ > 1'000'000'000 && row.seconds < last_time_ / 5) {
     return Row::broken("the last line is cut short");
   }
-  last_time_ = time;
+  last_time_ = row.seconds;
   return row;
 }
 

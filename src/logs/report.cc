@@ -33,8 +33,8 @@ std::string Totals::summary() const {
   const auto mention = [&](uint64_t count, std::string_view what) {
     if (count > 0) text += fmt::format(", {} {}", count, what);
   };
-  mention(tally.entries - std::min(sent, tally.entries),
-          failed_files > 0 ? "sent before or not at all" : "sent before");
+  mention(safe - std::min(sent, safe), "sent before");
+  mention(tally.entries - safe, "not acknowledged");
   mention(tally.portless, "left out for having no port (ICMP and the like)");
   mention(tally.replies, "left out as replies");
   mention(tally.zeros, "left out for a count of zero");

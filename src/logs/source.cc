@@ -36,12 +36,14 @@ bool Source::visit(const std::atomic<bool>& stop) {
     send(stop);
     return false;
   } catch (const OtherLog&) {
-    now_ = {.other_logs = 1};
+    now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
   } catch (const Error& error) {
     report_.say(fmt::format("{}: error: {}", file_.path, error.what()));
     now_.failed_files = 1;
     cluster_failed = error.code() == Code::kUnavailable || error.code() == Code::kBusy;
   }
+  // A file that is no log has no rows, broken or not.
+  if (open_ && open_->log.tally().entries == 0) open_ = nullptr;
   update_report();
   open_ = nullptr;
   closed_at_ = cluster_failed ? std::nullopt : std::optional(file_.stamp);
@@ -54,7 +56,7 @@ void Source::send(const std::atomic<bool>& stop) {
   if (is_tns(file_.path) && plan_.options.schema.is_flows()) {
     throw Error(Code::kInvalid, "a .tns file needs a cluster that was started with --modes");
   }
-  if (open_ && open_->input.was_rewritten()) {
+  if (open_ ? open_->input.was_rewritten() : file_.stamp.bytes < now_.bytes) {
     open_ = nullptr;
     now_ = {.files = 1};
     reported_ = {.files = 1};
@@ -88,6 +90,7 @@ void Source::update_report() {
   if (open_) {
     now_.tally = open_->log.tally();
     now_.sent = open_->sent_earlier + open_->upload.sent();
+    now_.safe = open_->upload.safe();
     now_.bytes = open_->input.offset();
   }
   report_.advance(std::exchange(reported_, now_), now_);

@@ -15,6 +15,7 @@ class Source {
   // Notes where the file is now, and how it looks.
   void found(Found file) { file_ = std::move(file); }
 
+  uint64_t bytes() const { return file_.stamp.bytes; }
   bool is_open() const { return open_ != nullptr; }
   bool needs_visit() const { return is_open() || closed_at_ != file_.stamp; }
 

@@ -70,7 +70,8 @@ bool Upload::advance(bool complete) {
 // The name leaves out the line's last field, which may have been cut short at an earlier run.
 void Upload::look_up(const Row& first) {
   const std::string_view line = log_.line();
-  const uint64_t name = checksum(line.substr(0, line.find_last_of("\t,;| ")), name_of(first));
+  const uint64_t name =
+      checksum(line.substr(0, line.find_last_of("\t,;| ")), name_of(first) + first.seconds);
   producer_ = fmt::format("{}-{:016x}", settings_.sensor, name);
   if (rivals_ > 0) producer_ += fmt::format("-{}", rivals_);
   for (const Receipt& receipt : destination_.receipts(producer_)) {
@@ -94,6 +95,7 @@ bool Upload::matches_receipts(const Row& row) {
     note_(fmt::format("line {} was sent before it was whole, and is not sent again",
                       log_.line_number()));
   }
+  safe_ += checked_.entries;
   unchecked_.pop_front();
   checked_ = {};
   return true;
@@ -108,6 +110,7 @@ bool Upload::is_accounted_for() {
       fmt::format("it is taken for an earlier copy of a longer log that was sent; its last {} "
                   "entries could not be checked, and --sensor would send it as a log of its own",
                   checked_.entries));
+  safe_ += checked_.entries;
   return true;
 }
 
@@ -135,7 +138,9 @@ void Upload::send() {
 
 void Upload::await_acknowledgement() {
   if (!in_flight_.valid()) return;
-  sent_ += in_flight_.get();
+  const size_t entries = in_flight_.get();
+  sent_ += entries;
+  safe_ += entries;
   conflicts_ = 0;
   input_.forget();
 }
@@ -145,7 +150,7 @@ void Upload::start_over() {
   producer_.clear();
   unchecked_.clear();
   checked_ = {};
-  next_seq_ = 0;
+  next_seq_ = safe_ = 0;
   batch_ = {};
 }
 

@@ -34,6 +34,7 @@ class Upload {
   bool step(bool complete);
 
   uint64_t sent() const { return sent_; }  // Entries that this upload had acknowledged.
+  uint64_t safe() const { return safe_; }  // Entries that the cluster is known to have.
 
  private:
   bool advance(bool complete);
@@ -60,6 +61,7 @@ class Upload {
   uint64_t next_seq_ = 0;
   tensor::Entries batch_;
   uint64_t sent_ = 0;
+  uint64_t safe_ = 0;
   size_t conflicts_ = 0;
   std::future<size_t> in_flight_;
 };
