@@ -36,11 +36,12 @@ tell apart logs that begin alike. The price is one batch in flight for each log.
 - **A rotated copy can be shorter than what was sent**: a gzip still being written, or a copy made just
   before the last rows. A followed file is not judged until it is quiet, a cut gzip never is, and a log
   whose first 1,000 entries or more match whole receipts is believed to be a copy.
-- **Small files wait for acknowledgements, not for parsing.** 2,000 files of 20 rows took 41 s with 32
-  in flight, on 1.2 s of processor time. SMALL
+- **Small files wait for acknowledgements, not for parsing.** 2,000 files of 20 rows took 3.6 s with 32
+  in flight and 1.8 s with 128, on under 1 s of processor time. An earlier run with 32 took 41 s on the
+  same processor time, so the cluster's pace decides. Large files stay at 16, to bound memory.
 
 One 3-million-row CSV took 3.1 s to a three-node cluster, and 0.6 s to check again. All figures are
-from a shared 32-core machine with a load average of 50 to 90.
+from a shared 32-core machine with a load average of 50 to 140.
 
 ## Reading
 

@@ -19,14 +19,14 @@ its packed row, so a hit costs two cache misses, and `gather` overlaps them for 
 
 `rows_bench`: 5 million rows of width 32 with 3 nonzeros each, and 200 rounds of 100,000 uniformly
 random keys, which is the worst case for merging. One thread with jemalloc on a busy shared machine;
-nanoseconds a key, as the range of three runs (two for growth 1).
+nanoseconds a key, as the range of three runs.
 
 | | `gather` | `with` | `patch_from` |
 |---|---|---|---|
 | Growth 4, patch by comparing layers | 131-136 | 615-669 | 301-335 |
 | Growth 4, patch from the merge's origin | 107-153 | 561-851 | 22-32 |
 | **Growth 2** | 139-171 | 493-578 | 44-54 |
-| Growth 1 | 157-170 | 358-406 | 37-38 |
+| Growth 1 | 154-170 | 358-406 | 36-38 |
 
 A round pays `with` twice, on the owner and on the backup, so a lower growth is faster. Growth 1 lets
 hidden rows take as much memory as live ones, and growth 2 half as much, which decided it. Such a row

@@ -101,7 +101,7 @@ TopCache::Tops TopCache::once(const Location& location, TopQuery query, bool del
 void TopCache::remember(const Name& name, const std::vector<Top>& tops) {
   size_t bytes = 1024;
   for (const Top& top : tops) {
-    for (const auto& list : top) bytes += sizeof list + list.size() * sizeof(model::Strong);
+    for (const auto& list : top) bytes += (list.size() + 1) * sizeof(model::Strong);
   }
   landed_.emplace_back(name, bytes);
   for (bytes_ += bytes; bytes_ > kCacheBytes && landed_.size() > 1; landed_.pop_front()) {
