@@ -13,9 +13,9 @@ TEST(RecomputedFit, MatchesAModelOfKnownResidual) {
   const generator::Stream stream({.entries = 600, .batch_entries = 100, .hours = 2});
   generator::Tally tally;
   for (uint64_t number = 0; number < 4; ++number) tally.add(stream.batch(number));
-  std::vector<Factor> factors;
+  std::vector<Factor> factors(flows::kFlowModes);
   for (int mode = 0; mode < flows::kFlowModes; ++mode) {
-    factors.push_back({tally.labels(mode), std::vector<float>(tally.labels(mode).size() * kRank)});
+    factors[mode] = {tally.labels(mode), std::vector<float>(tally.labels(mode).size() * kRank)};
   }
   std::vector<double> weights;
   double energy = 0;

@@ -19,14 +19,15 @@ class Visitor {
   // A 200 or a 404, or nothing if the attempt failed.
   std::optional<client::Response> get(std::string_view target) {
     if (!connection_) connection_.emplace(cluster_.pick(), cluster_.credentials(), kReadTimeout);
+    client::Response response;
     try {
-      client::Response response = connection_->get(target);
+      response = connection_->get(target);
       if (response.status != 404) response.require_success();
       return response;
     } catch (const Error& error) {
       if (error.code() == Code::kInvalid)
         record_.note_fault(fmt::format("GET {}: {}", target, error.what()));
-      cluster_.report_failure(connection_->url());
+      cluster_.report_failure(connection_->url(), response.status != 0);
       connection_.reset();
       return std::nullopt;
     }

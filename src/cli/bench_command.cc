@@ -10,6 +10,7 @@
 #include "bench/local_cluster.h"
 #include "cli/client_options.h"
 #include "cli/stream_options.h"
+#include "serve/json.h"
 
 namespace tidecp::cli {
 namespace {
@@ -53,7 +54,7 @@ void run(Options options) {
   const boost::json::object report = bench::run_benchmark(cluster, options.plan);
   const bool passed = report.at("faults").as_array().empty();
   if (!passed && local) spdlog::error("the cluster's log ends:\n{}", local->log_tail());
-  const std::string json = boost::json::serialize(report) + '\n';
+  const std::string json = serve::to_text(report);
   fmt::print("{}", options.json_path == "-" ? json : bench::as_text(report));
   std::fflush(stdout);
   if (!options.json_path.empty() && options.json_path != "-" &&

@@ -9,6 +9,7 @@
 #include "flows/batch.h"
 #include "generator/tally.h"
 #include "generator/truth.h"
+#include "serve/json.h"
 
 namespace tidecp::cli {
 namespace {
@@ -57,18 +58,18 @@ void send_stream(const generator::Stream& stream, const Options& options) {
   const bench::Fed fed = bench::feed(
       cluster, stream, options.feed,
       [&](const bench::Delivery& delivery) { version = std::max(version, delivery.ack.version); });
-  std::cout << boost::json::object{{"producer", options.feed.producer},
-                                   {"batches", fed.batches},
-                                   {"entries", fed.entries},
-                                   {"bytes", fed.bytes},
-                                   {"seconds", fed.seconds},
-                                   {"entries_per_second", std::llround(fed.entries / fed.seconds)},
-                                   {"refusals", fed.refusals},
-                                   {"failed_attempts", fed.failures},
-                                   {"version", version},
-                                   {"cell_digest", fmt::format("{:016x}", fed.digest)},
-                                   {"stream_nonzeros", stream.cells_before(fed.end_batch)}}
-            << '\n';
+  std::cout << serve::to_text(
+      boost::json::object{{"producer", options.feed.producer},
+                          {"batches", fed.batches},
+                          {"entries", fed.entries},
+                          {"bytes", fed.bytes},
+                          {"seconds", fed.seconds},
+                          {"entries_per_second", std::llround(fed.entries / fed.seconds)},
+                          {"refusals", fed.refusals},
+                          {"failed_attempts", fed.failures},
+                          {"version", version},
+                          {"cell_digest", fmt::format("{:016x}", fed.digest)},
+                          {"stream_nonzeros", stream.cells_before(fed.end_batch)}});
   if (!fed.error.empty())
     throw Error(Code::kUnavailable, "a batch was not acknowledged: {}", fed.error);
 }

@@ -12,7 +12,8 @@ namespace {
 namespace json = boost::json;
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kShunTime = 5s;
+constexpr Duration kShunAfterAnswer = 2s;
+constexpr Duration kShunAfterSilence = 20s;
 
 Settings settings_of(const json::value& document) {
   const std::map<std::string, tensor::Values> values = {{"log1p", tensor::Values::kLog1p},
@@ -48,14 +49,15 @@ json::value Cluster::get_json(std::string_view target, Duration patience) {
       std::max<Duration>(nodes > 1 ? std::min<Duration>(patience / 2, 10s) : patience, 1s);
   for (size_t attempt = 1;; ++attempt) {
     const std::string url = pick();
+    Response response;
     try {
-      const Response response = Connection(url, credentials_, timeout).get(target);
+      response = Connection(url, credentials_, timeout).get(target);
       response.require_success();
       return response.json();
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable || Clock::now() >= deadline) throw;
     }
-    report_failure(url);
+    report_failure(url, response.status != 0);
     if (attempt >= std::min<size_t>(nodes, 8)) std::this_thread::sleep_for(100ms);
   }
 }
@@ -97,10 +99,11 @@ std::string Cluster::pick(std::string_view other_than) {
   return best != nullptr ? best->url : nodes_.front().url;
 }
 
-void Cluster::report_failure(const std::string& url) {
+void Cluster::report_failure(const std::string& url, bool answered) {
   const std::lock_guard lock(mutex_);
   const auto node = std::ranges::find(nodes_, url, &Node::url);
-  if (node != nodes_.end()) node->shunned_until = Clock::now() + kShunTime;
+  if (node != nodes_.end())
+    node->shunned_until = Clock::now() + (answered ? kShunAfterAnswer : kShunAfterSilence);
 }
 
 }  // namespace tidecp::client

@@ -37,7 +37,9 @@ class Cluster {
 
   // The next node in turn, passing over `other_than` and those that failed lately, if it can.
   std::string pick(std::string_view other_than = {});
-  void report_failure(const std::string& url);
+
+  // A node that did not even answer is passed over for longer, since trying it costs a timeout.
+  void report_failure(const std::string& url, bool answered = false);
 
  private:
   struct Node {

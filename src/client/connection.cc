@@ -152,8 +152,9 @@ class Connection::Impl {
       const BytesView bytes(piece.data(), piece.size() - parser.get().body().size);
       if (sink != nullptr && response.status / 100 == 2) {
         (*sink)(bytes);
-      } else if ((response.body += bytes).size() > kMaxKeptBodyBytes) {
-        require(http::error::body_limit);
+      } else {
+        if (response.body.size() > kMaxKeptBodyBytes) require(http::error::body_limit);
+        response.body += bytes;
       }
     }
     reusable_ = !unsent && parser.keep_alive();

@@ -52,7 +52,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
       const bool refused = error.code() == Code::kBusy;
       if (!refused && error.code() != Code::kUnavailable) throw;
       ++(refused ? counters_.refusals : counters_.failures);
-      if (!refused) cluster_.report_failure(connection_->url());
+      if (!refused) cluster_.report_failure(connection_->url(), response.status != 0);
       connection_.reset();  // Even a refusal may be this node's alone.
       const Duration pause = refused ? retry_after(response) : backoff;
       if (Clock::now() + pause > deadline) throw;

@@ -15,7 +15,10 @@ std::optional<Key> parse_ipv4(std::string_view text) {
   uint32_t address = 0;
   size_t at = 0;
   for (int part = 0; part < 4; ++part) {
-    if (part > 0 && (at == text.size() || text[at++] != '.')) return std::nullopt;
+    if (part > 0) {
+      if (at == text.size() || text[at] != '.') return std::nullopt;
+      ++at;
+    }
     const size_t start = at;
     uint32_t octet = 0;
     for (; at < text.size() && at < start + 3 && text[at] >= '0' && text[at] <= '9'; ++at) {
@@ -60,7 +63,9 @@ void append_address(std::string& out, Key key) {
   int gap_size = 1;  // A single zero is not shortened.
   for (int i = 0, zeros = 0; i < 8; ++i) {
     zeros = group(i) == 0 ? zeros + 1 : 0;
-    if (zeros > gap_size) gap_start = i + 1 - (gap_size = zeros);
+    if (zeros <= gap_size) continue;
+    gap_size = zeros;
+    gap_start = i + 1 - zeros;
   }
   for (int i = 0; i < 8; ++i) {
     if (i == gap_start) {

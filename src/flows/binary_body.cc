@@ -67,7 +67,8 @@ Header read_header(const Schema& schema, BytesView body) {
   if (body.size() < sizeof(Header) || !body.starts_with(kBinaryMagic)) {
     throw Error(Code::kInvalid, "the body does not start with a binary batch's header");
   }
-  const auto header = load<Header>(body.data(), 0);
+  Header header{};
+  body.copy(reinterpret_cast<char*>(&header), sizeof header);
   if (header.version != kFormatVersion) {
     throw Error(Code::kInvalid, "the batch has format {}, and this node reads {}", header.version,
                 kFormatVersion);

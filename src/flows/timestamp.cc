@@ -25,8 +25,8 @@ std::optional<int64_t> parse_iso(std::string_view text) {
 std::optional<int64_t> parse_epoch(std::string_view text) {
   // A fraction is dropped as text, since a double could round it up into the next bin.
   int64_t whole = 0;
-  const char* const end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data(), end, whole);
+  const char* const end = text.end();
+  const auto [stop, error] = std::from_chars(text.begin(), end, whole);
   if (error != std::errc() || text[0] == '-') return std::nullopt;
   if (stop == end || (*stop == '.' && std::all_of(stop + 1, end, is_digit))) return whole;
   const auto real = parse_number<double>(text);

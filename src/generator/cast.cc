@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -212,7 +213,7 @@ class Caster {
     const uint64_t lag = spec_.hours / 2;
     const size_t first = campaigns_.size();
     for (int i = 0; i < 4; ++i) add_service(lag, 0.06);
-    add_noise(Kind::kChatter, lag, take(Pool::kInside, at_least_one(sources_ / 10)), 0.08);
+    add_noise(Kind::kChatter, lag, take(Pool::kInside, at_least_one(sources_ / 10.0)), 0.08);
     for (size_t i = first; i < campaigns_.size(); ++i) {
       campaigns_[i].lag_hours = lag;
       campaigns_[i].end_hour = std::min(spec_.hours, 2 * lag - lag / 4);
@@ -223,7 +224,7 @@ class Caster {
     constexpr uint64_t kFarFromOtherVisitors = uint64_t{1} << 40;
     const Hosts hosts{Pool::kVisitors, kFarFromOtherVisitors, at_least_one(0.45 * cells_)};
     Campaign& flood = add_noise(Kind::kChatter, spec_.hours / 3, hosts, 0);
-    flood.end_hour = flood.first_hour + at_least_one(spec_.hours / 4);
+    flood.end_hour = flood.first_hour + at_least_one(spec_.hours / 4.0);
     flood.turnover = hosts.count;
     flood.repeats = 0;
   }
@@ -236,7 +237,7 @@ class Caster {
       add_noise(Kind::kChatter, 0, {Pool::kInside, cuts[tier], cuts[tier + 1] - cuts[tier]}, 0.025);
     }
     add_noise(Kind::kChatter, 0, take(Pool::kVisitors, sources_ - count), 0).turnover =
-        kNewSourcesPerHour * sources_ + 0.5;
+        std::lround(kNewSourcesPerHour * sources_);
   }
 
   const Spec& spec_;

@@ -21,7 +21,7 @@ uint64_t spread(uint64_t taken, uint64_t part, uint64_t whole) {
   return whole == 0 ? 0 : (taken * part + whole - 1) / whole;
 }
 
-const Spec& checked(const Spec& spec) {
+Spec checked(const Spec& spec) {
   const auto require = [](std::string_view what, uint64_t value, uint64_t most) {
     if (value < 1 || value > most) {
       throw Error(Code::kInvalid, "{} must be from 1 to {}, not {}", what, most, value);
@@ -58,6 +58,7 @@ tensor::Entries shuffled(const std::vector<Flow>& made, Dice dice) {
 Stream::Stream(const Spec& spec)
     : spec_(checked(spec)), campaigns_(std::make_shared<std::vector<Campaign>>(cast(spec))) {
   std::vector<Hour> hours;
+  hours.reserve(spec.hours);
   for (uint64_t hour = 0; hour < spec.hours; ++hour) {
     hours.push_back(plan(hour, hours.empty() ? nullptr : &hours.back()));
   }
