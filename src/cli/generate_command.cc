@@ -85,13 +85,14 @@ void generate(Options options) {
   if (feed.producer.empty())
     feed.producer = bench::producer_for(options.spec, feed.copy, feed.copies);
 
+  // End quietly when piped into `head`.
+  if (options.client.urls.empty()) std::signal(SIGPIPE, SIG_DFL);
   if (!options.truth.empty()) {
     write_to(options.truth, [&](std::ostream& out) { out << generator::truth(stream) << '\n'; });
   }
   if (!options.client.urls.empty()) {
     send_stream(stream, options);
   } else if (options.format != "none") {
-    std::signal(SIGPIPE, SIG_DFL);  // End quietly when piped into `head`.
     write_to(options.output, [&](std::ostream& out) { write_stream(stream, options, out); });
   }
 }
