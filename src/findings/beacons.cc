@@ -120,7 +120,7 @@ std::vector<Finding> examine(const Model& model, const Traffic& traffic, Key dst
 
 std::vector<Finding> find_beacons(const Model& model, const Traffic& traffic) {
   std::set<std::pair<Key, Key>> targets;
-  for (const Component& component : model.components) {
+  for (const Component& component : traffic.net_components()) {
     for (const Loading& dst : component.top[flows::kDst]) {
       for (const Loading& port : component.top[flows::kPort]) {
         if (std::abs(dst.value * port.value) < kLeastTargetStrength) break;

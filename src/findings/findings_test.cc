@@ -134,6 +134,15 @@ TEST_F(Findings, SeesThroughAHostThatDominatesComponentsWhichCancel) {
   EXPECT_THAT(found()[1].src, ElementsAre(Key{0, 2}));
 }
 
+TEST_F(Findings, SeesThroughAPortThatDominatesComponentsWhichCancel) {
+  Column ports = labels(100, 80);
+  ports.insert(ports.begin(), {{0, 23}, 90});
+  plant(labels(1), labels(9), ports, during(0, 1, 0.7F));
+  plant(labels(1), labels(9), labels(23), during(0, 1, -63));
+  ASSERT_THAT(found(), SizeIs(1));
+  EXPECT_EQ(found()[0].reason, "Tried about 80 ports on 1 host, over 1 hour.");
+}
+
 TEST_F(Findings, SurvivesEmptyAndZeroComponents) {
   model_.components.push_back({.hours = during(0, 0, 0)});
   const Column zero = {{{0, 1}, 0}};

@@ -99,14 +99,14 @@ Finding describe(const Model& model, Kind kind, std::vector<Sighting> sightings)
   return finding;
 }
 
-// The sources that do send along a component, if they are few beside what they reach.
-std::vector<Group> scanners_of(const Traffic& traffic, const Component& component, size_t column,
-                               Spread fan_out) {
-  const std::vector<Loading> sources = traffic.net_sources(column);
+// A component's sources, if they are few beside what they reach.
+std::vector<Group> scanners_of(const Component& component, Spread fan_out) {
+  const std::vector<Loading>& sources = component.top[flows::kSrc];
   const size_t many = standing_out(sources).size();
   if (many == kTopLabels || fan_out.width < kLeastFanOutPerSource * many) return {};
   const auto magnitude = [](float value) { return std::abs(value); };
-  const double peak = component.top[kDst].front().value * component.top[kPort].front().value *
+  const double peak = component.weight * component.top[kDst].front().value *
+                      component.top[kPort].front().value *
                       std::ranges::max(component.hours, {}, magnitude);
   std::vector<Group> groups = groups_of(sources);
   std::erase_if(groups,
@@ -120,15 +120,14 @@ std::vector<Group> scanners_of(const Traffic& traffic, const Component& componen
 // gathered by source.
 std::vector<Finding> find_scans(const Model& model, const Traffic& traffic) {
   std::map<std::pair<Kind, Key>, std::vector<Sighting>> scanners;
-  for (size_t column = 0; column < model.components.size(); ++column) {
-    const Component& component = model.components[column];
+  for (const Component& component : traffic.net_components()) {
     const Spread hosts = spread_of(component.top[kDst]);
     const Spread ports = spread_of(component.top[kPort]);
     if (hosts.width == 0 || ports.width == 0) continue;
     const auto sight = [&](Kind kind, Spread fan_out) {
-      for (const Group& group : scanners_of(traffic, component, column, fan_out)) {
+      for (const Group& group : scanners_of(component, fan_out)) {
         scanners[{kind, std::ranges::min(group.keys)}].push_back(
-            {&component, group.keys, fan_out, group.strength});
+            {&component, group.keys, fan_out, group.strength * component.weight});
       }
     };
     if (sweeps_ports(component, ports)) sight(Kind::kPortScan, ports);

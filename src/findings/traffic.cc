@@ -10,9 +10,17 @@ namespace {
 // In the tensor's units. A component with less at a destination and port says nothing of them.
 constexpr double kNegligible = 0.01;
 
+constexpr int kSweeps = 3;
+
 void sort_by_magnitude(std::vector<Loading>& loadings) {
   std::ranges::sort(loadings, std::greater(),
                     [](const Loading& it) { return std::pair(std::abs(it.value), it.key); });
+}
+
+double energy_of(const std::vector<Loading>& loadings) {
+  double energy = 0;
+  for (const Loading& loading : loadings) energy += double{loading.value} * loading.value;
+  return energy;
 }
 
 }  // namespace
@@ -26,29 +34,59 @@ Traffic::Traffic(const Model& model) : model_(model) {
       }
     }
   }
-  const Square dst = overlaps(flows::kDst);
-  const Square port = overlaps(flows::kPort);
-  hour_overlaps_ = pattern_overlaps_ = dst;
+  hour_overlaps_.assign(rank, std::vector<double>(rank));
   for (size_t i = 0; i < rank; ++i) {
     const std::vector<float>& hours = model.components[i].hours;
     for (size_t j = 0; j < rank; ++j) {
       hour_overlaps_[i][j] =
           std::inner_product(hours.begin(), hours.end(), model.components[j].hours.begin(), 0.0);
-      pattern_overlaps_[i][j] = dst[i][j] * port[i][j] * hour_overlaps_[i][j];
     }
   }
+  for (size_t column = 0; column < rank; ++column) net_components_.push_back(net_component(column));
 }
 
-Traffic::Square Traffic::overlaps(int mode) const {
-  const size_t rank = model_.components.size();
-  Square products(rank, std::vector<double>(rank));
-  for (const auto& [key, row] : rows_[mode]) {
-    for (const Term& a : row) {
-      for (const Term& b : row) products[a.column][b.column] += a.value * b.value;
+// The inner products of a column with each component's. Beyond the list it is taken to meet only
+// that of the component that it came from, where it adds `unlisted`.
+std::vector<double> Traffic::overlaps(int mode, size_t column, const std::vector<Loading>& top,
+                                      double unlisted) const {
+  std::vector<double> products(model_.components.size());
+  products[column] = unlisted;
+  for (const Loading& loading : top) {
+    for (const Term& term : rows_[mode].at(loading.key)) {
+      products[term.column] += loading.value * term.value;
     }
   }
-  for (size_t i = 0; i < rank; ++i) products[i][i] = 1;
   return products;
+}
+
+Component Traffic::net_component(size_t column) const {
+  Component net = model_.components[column];
+  std::array<double, flows::kHour> unlisted;
+  std::array<std::vector<double>, flows::kHour> along;
+  for (int mode = 0; mode < flows::kHour; ++mode) {
+    unlisted[mode] = std::max(0.0, 1 - energy_of(net.top[mode]));
+    along[mode] = overlaps(mode, column, net.top[mode], unlisted[mode]);
+  }
+  // Sources come last, so that those named do send to the destinations and ports named.
+  for (int step = 0; step < kSweeps * flows::kHour; ++step) {
+    const int mode = flows::kPort - step % flows::kHour;
+    const auto scale = [&](size_t other) {
+      return model_.components[other].weight * hour_overlaps_[column][other] *
+             along[(mode + 1) % flows::kHour][other] * along[(mode + 2) % flows::kHour][other];
+    };
+    std::vector<Loading>& top = net.top[mode];
+    for (Loading& loading : top) {
+      double sum = 0;
+      for (const Term& term : rows_[mode].at(loading.key)) sum += scale(term.column) * term.value;
+      loading.value = static_cast<float>(sum);
+    }
+    net.weight = std::sqrt(energy_of(top) + scale(column) * scale(column) * unlisted[mode]);
+    if (net.weight == 0) return {.id = net.id};
+    for (Loading& loading : top) loading.value = static_cast<float>(loading.value / net.weight);
+    sort_by_magnitude(top);
+    along[mode] = overlaps(mode, column, top, unlisted[mode] * scale(column) / net.weight);
+  }
+  return net;
 }
 
 std::vector<double> Traffic::dense_row(int mode, Key key) const {
@@ -103,19 +141,6 @@ Traffic::Caller Traffic::describe(Key source, double norm,
     if (model_.values != tensor::Values::kLog1p) level = std::log1p(level);
   }
   return caller;
-}
-
-std::vector<Loading> Traffic::net_sources(size_t column) const {
-  std::vector<Loading> sources = model_.components[column].top[flows::kSrc];
-  for (Loading& source : sources) {
-    double net = 0;
-    for (const auto& [other, value] : rows_[flows::kSrc].at(source.key)) {
-      net += model_.components[other].weight * value * pattern_overlaps_[column][other];
-    }
-    source.value = static_cast<float>(net);
-  }
-  sort_by_magnitude(sources);
-  return sources;
 }
 
 }  // namespace tidecp::findings

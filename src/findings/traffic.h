@@ -26,9 +26,9 @@ class Traffic {
   // The strongest sources of one destination and port, strongest first.
   std::vector<Caller> callers(Key dst, Key port, size_t most) const;
 
-  // A component's strongest sources, each by how much of the whole model's traffic from it lies
-  // along the component's destinations, ports and hours. Strongest first.
-  std::vector<Loading> net_sources(size_t column) const;
+  // The model's components with what cancels taken out. Each is refitted to the whole model by a
+  // few sweeps of rank-1 ALS, which keep its hours and the labels of its lists.
+  const std::vector<Component>& net_components() const { return net_components_; }
 
  private:
   struct Term {
@@ -39,13 +39,15 @@ class Traffic {
   using Square = std::vector<std::vector<double>>;  // Over pairs of components.
 
   std::vector<double> dense_row(int mode, Key key) const;
-  Square overlaps(int mode) const;
+  std::vector<double> overlaps(int mode, size_t column, const std::vector<Loading>& top,
+                               double unlisted) const;
+  Component net_component(size_t column) const;
   Caller describe(Key source, double norm, const std::vector<double>& scales) const;
 
   const Model& model_;
   std::array<std::map<Key, Row>, flows::kHour> rows_;
   Square hour_overlaps_;
-  Square pattern_overlaps_;  // Of destinations, ports and hours together.
+  std::vector<Component> net_components_;
 };
 
 }  // namespace tidecp::findings
