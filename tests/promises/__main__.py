@@ -1,0 +1,70 @@
+"""`python3 -m promises record ...` and `python3 -m promises check ...`."""
+
+import argparse
+import contextlib
+import sys
+import time
+from pathlib import Path
+
+from .client import Client
+from .record import Record
+from .recorder import Load, Recorder
+from .transport import Transport
+from .workload import Workload
+
+
+def record(options: argparse.Namespace) -> int:
+    token = options.token_file.read_text().strip() if options.token_file else None
+    nodes = [url.rstrip("/") for urls in options.url for url in urls.split(",")]
+    client = Client(nodes, Transport(token, options.ca_file, options.timeout))
+    recorder = Recorder(client, Load(Workload(options.seed, options.batch_entries), options.batches_per_second))
+    recorder.note(f"started at {time.time():.3f} by the wall clock")
+    recorder.start()
+    with contextlib.suppress(KeyboardInterrupt):
+        time.sleep(options.seconds)
+    recorder.finish(options.patience).save(options.out)
+    print(f"{len(recorder.acknowledged)} batches acknowledged, {options.out.stat().st_size} bytes in {options.out}")
+    return 0
+
+
+def check(options: argparse.Namespace) -> int:
+    from . import checker  # Imported late, so that recording needs no NumPy.
+
+    report = checker.check(Record.load(options.record), options.refits, options.jobs, options.versions_may_be_lost)
+    print(report)
+    return 1 if report.violations or not report.history.acks else 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="promises", description="Check a tidecp cluster against its promises.")
+    commands = parser.add_subparsers(required=True)
+
+    recording = commands.add_parser("record", help="play clients against a fresh cluster, and save what they saw")
+    recording.set_defaults(run=record)
+    add = recording.add_argument
+    add("--url", nargs="+", action="extend", required=True, help="every node, apart or with commas")
+    add("--seconds", type=float, required=True, help="how long to send for")
+    add("--out", type=Path, required=True)
+    add("--token-file", type=Path, help="a token that may both send and read")
+    add("--ca-file", type=Path, help="the certificate that signed the nodes' own")
+    add("--seed", type=int, default=1)
+    add("--batches-per-second", type=float, default=20)
+    add("--batch-entries", type=int, default=100)
+    add("--timeout", type=float, default=5, help="seconds before a silent node is given up for another")
+    add("--patience", type=float, default=120, help="seconds to wait at the end for the last batch's version")
+
+    checking = commands.add_parser("check", help="judge a record; exits 1 if a promise was broken")
+    checking.set_defaults(run=check)
+    add = checking.add_argument
+    add("record", type=Path)
+    add("--refits", type=int, default=4, help="how many versions to refit")
+    add("--jobs", type=int, default=4, help="processes that refit")
+    add("--versions-may-be-lost", action="store_true", help="several nodes failed at once: allow 410 during a pin")
+
+    options = parser.parse_args()
+    status: int = options.run(options)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,81 @@
+"""Judges a record against every promise."""
+
+import math
+import statistics
+from collections import Counter
+from dataclasses import dataclass
+
+from . import model, protocol
+from .history import History
+from .record import Record
+
+PROTOCOL_CHECKS = (
+    protocol.acknowledged_means_included,
+    protocol.acknowledged_is_published,
+    protocol.acknowledgement_is_true,
+    protocol.coverage_only_grows,
+    protocol.coverage_names_only_what_was_sent,
+    protocol.one_content_per_id,
+    protocol.malformed_batches_get_400,
+    protocol.refusals_are_explicit,
+    protocol.versions_never_go_backward,
+    protocol.identical_bytes,
+    protocol.reads_answer_or_fail_cleanly,
+    protocol.versions_stay_readable,
+    protocol.staleness_is_never_understated,
+    protocol.batches_behind_is_never_understated,
+)
+MODEL_CHECKS = (
+    model.Models.nonzeros_are_exact,
+    model.Models.factors_have_the_labels_sent,
+    model.Models.rows_match_factors,
+    model.Models.reported_fit_is_true,
+)
+FIT_CHECKS = (model.within_two_percent, model.near_the_seeded_refit)
+
+
+@dataclass(frozen=True)
+class Report:
+    history: History
+    cases: dict[str, int]  # How many cases each check examined. One that examined none proves nothing.
+    violations: dict[str, list[str]]  # Only of the checks that failed.
+    refits: list[model.Refit]
+    freshness: list[float]
+
+    def __str__(self) -> str:
+        record, lines = self.history.record, []
+        for name, cases in self.cases.items():
+            found = self.violations.get(name, [])
+            outcome = f"FAILED {len(found)} of" if found else "held" if cases else "not tested"
+            lines.append(f"{name:38}{outcome} {cases or ''}".rstrip())
+            lines += [f"    {violation[:900]}" for violation in found[:3]]
+        if self.history.has_other_producers():
+            lines.append("Other producers wrote to this cluster, so the record cannot tell what its cells should be.")
+        lines.append(f"batches acknowledged: {len(self.history.acks)}, versions seen: {len(self.history.versions)}")
+        for kind, events in (("PUT", record.puts), ("read", record.reads)):
+            lines.append(f"{kind} statuses (0 is no answer): {dict(sorted(Counter(e.status for e in events).items()))}")
+        if delays := self.freshness:
+            p50, p99 = (delays[math.ceil(share * len(delays)) - 1] for share in (0.5, 0.99))
+            lines.append(f"freshness: p50 {p50:.2f} s, p99 {p99:.2f} s, worst {delays[-1]:.2f} s")
+        if self.refits:
+            for name, ratios in (
+                ("promised reference", [refit.promised_ratio for refit in self.refits]),
+                ("seeded refit", [refit.seeded_ratio for refit in self.refits]),
+            ):
+                lines.append(f"fit over the {name}: worst {min(ratios):.4f}, median {statistics.median(ratios):.4f}")
+        return "\n".join(lines + [f"{moment:.3f} {note}" for moment, note in record.notes])
+
+
+def check(record: Record, refits: int = 0, jobs: int = 1, versions_may_be_lost: bool = False) -> Report:
+    """`versions_may_be_lost` says that several nodes failed at once, after which a version's rows may be gone."""
+    history = History(record)
+    models = model.Models(history)
+    refitted = models.refit(refits, jobs)
+    verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS}
+    verdicts |= {check.__name__: list(check(models)) for check in MODEL_CHECKS}
+    verdicts |= {check.__name__: list(check(refitted)) for check in FIT_CHECKS}
+    if versions_may_be_lost:
+        verdicts[protocol.versions_stay_readable.__name__] = []
+    violations = {name: found for name, cases in verdicts.items() if (found := [case for case in cases if case])}
+    cases = {name: len(cases) for name, cases in verdicts.items()}
+    return Report(history, cases, violations, refitted, protocol.freshness(history))

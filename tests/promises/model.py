@@ -1,0 +1,134 @@
+"""The promises about cells, factors and fit. They hold the cluster to the client's batches, not to its own claims."""
+
+import json
+import math
+import random
+import statistics
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+
+from .history import History
+from .protocol import Verdicts, unless
+from .record import MODES, factor_part
+from .refit import Refitter
+from .tensor import Entries, Factors, Tensor, align, parse_factor
+
+FIT_TOLERANCE = 0.005
+EXACT_FIT_TOLERANCE = 0.001  # Float factors, and a square root that magnifies their error near a fit of 1.
+PROMISED_RATIO = 0.98
+SEEDED_MEDIAN_RATIO = 0.98
+SEEDED_WORST_RATIO = 0.95
+RANDOM_STARTS = 5
+
+
+@dataclass(frozen=True)
+class Refit:
+    version: int
+    published: float
+    random: float
+    continued: float
+    seeded: float
+
+    @property
+    def promised_ratio(self) -> float:
+        return self.published / max(self.random, self.continued)
+
+    @property
+    def seeded_ratio(self) -> float:
+        return self.published / self.seeded
+
+
+def _refit(version: int, x: Tensor, published: Factors, rank: int) -> Refit:
+    refitter = Refitter(x)
+    return Refit(
+        version,
+        refitter.fit(published),
+        max(refitter.from_random_start(rank, seed)[1] for seed in range(RANDOM_STARTS)),
+        refitter.converge(published)[1] if len(published[0]) else 0.0,
+        refitter.seeded(rank)[1],
+    )
+
+
+class Models:
+    """The versions whose cells the record determines, and those among them whose factors it kept."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        record = history.record
+        batches = [(history.first_covering(batch), history.content(batch)) for batch in history.attempts]
+        unknown_from = min((version for version, body in batches if body is None), default=math.inf)
+        self.versions = [] if history.has_other_producers() else [v for v in history.versions if v < unknown_from]
+        self._entries = Entries(((v, body) for v, body in batches if body and v < math.inf), record.settings)
+        kept = {(read.version, read.part): record.texts.get(read.content) for read in history.answers}
+        self._rows = {
+            version: [parse_factor(text) for text in texts if text]
+            for version in self.versions
+            if all(texts := [kept.get((version, factor_part(mode))) for mode in MODES])
+        }
+
+    def tensor(self, version: int) -> Tensor:
+        return self._entries.tensor(version, self._history.documents[version].get("window_start"))
+
+    def model(self, version: int) -> tuple[Tensor, Factors] | None:
+        """None if the tensor is empty or a label has no row."""
+        x = self.tensor(version)
+        weights = [component["weight"] for component in self._history.documents[version]["components"]]
+        try:
+            return (x, align(x, self._rows[version], weights)) if len(x.values) else None
+        except KeyError:
+            return None
+
+    def nonzeros_are_exact(self) -> Verdicts:
+        for version in self.versions:
+            document = self._history.documents[version]
+            cells = self._entries.nonzeros(version, document.get("window_start"))
+            yield unless(document["nonzeros"] == cells, f"version {version} has {document['nonzeros']}, not {cells}")
+
+    def factors_have_the_labels_sent(self) -> Verdicts:
+        """With retention, a label's row may outlive its cells."""
+        for version, factors in self._rows.items():
+            ever = self._entries.tensor(version).labels
+            for mode, rows, live, sent in zip(MODES, factors, self.tensor(version).labels, ever, strict=True):
+                wrong = sorted((set(live) - rows.keys()) | (rows.keys() - set(sent)))
+                yield unless(not wrong, f"version {version}: {len(wrong)} {mode} rows missing or extra:", wrong[:5])
+
+    def rows_match_factors(self) -> Verdicts:
+        record = self._history.record
+        for read in record.reads:
+            if read.part.startswith("/rows/") and read.asked in self._rows and read.status in (200, 404):
+                mode, label = read.part.split("/")[2:]
+                expected = self._rows[read.asked][MODES.index(mode)].get(label)
+                found = json.loads(record.texts[read.content])["values"] if read.status == 200 else None
+                yield unless(found == expected, "the factor has", expected, "but the row is", found, read)
+
+    def reported_fit_is_true(self) -> Verdicts:
+        for version in self._rows:
+            if model := self.model(version):
+                document, fit = self._history.documents[version], Refitter(model[0]).fit(model[1])
+                tolerance = EXACT_FIT_TOLERANCE if document.get("fit_is_exact") else FIT_TOLERANCE
+                held = abs(document["fit"] - fit) <= tolerance
+                yield unless(held, f"version {version} reports {document['fit']:.5f}, but its fit is {fit:.5f}")
+
+    def refit(self, count: int, jobs: int = 1) -> list[Refit]:
+        """Refits the last kept version and others drawn from the rest."""
+        versions = sorted(self._rows)
+        picked = [*random.Random(0).sample(versions[:-1], max(0, min(count, len(versions)) - 1)), *versions[-1:]]
+        rank = self._history.record.settings.rank
+        work = [(version, *model, rank) for version in sorted(picked[:count]) if (model := self.model(version))]
+        if jobs == 1 or not work:
+            return [_refit(*arguments) for arguments in work]
+        with ProcessPoolExecutor(jobs) as pool:
+            return list(pool.map(_refit, *zip(*work, strict=True)))
+
+
+def within_two_percent(refits: list[Refit]) -> Verdicts:
+    for refit in refits:
+        yield unless(refit.promised_ratio >= PROMISED_RATIO, f"ratio {refit.promised_ratio:.4f}:", refit)
+
+
+def near_the_seeded_refit(refits: list[Refit]) -> Verdicts:
+    for refit in refits:
+        yield unless(refit.seeded_ratio >= SEEDED_WORST_RATIO, f"ratio {refit.seeded_ratio:.4f}:", refit)
+    if len(refits) >= 3:
+        median = statistics.median(refit.seeded_ratio for refit in refits)
+        yield unless(median >= SEEDED_MEDIAN_RATIO, f"median ratio {median:.4f}:", refits)

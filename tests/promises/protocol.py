@@ -1,0 +1,189 @@
+"""The promises that can be judged from ids, statuses and times alone.
+
+Each check yields one verdict per case that it examined: None if the promise held, or else what went wrong. A request
+takes effect at some instant between its start and its end, so one event precedes another only if it ended before the
+other started.
+"""
+
+import bisect
+import itertools
+import math
+from collections.abc import Iterator
+
+from .history import History, RunningMax, may_have_stored
+from .record import NO_ANSWER, Read
+
+Verdicts = Iterator[str | None]
+
+UNPINNED_SECONDS = 10
+CLOCK_RATE_ERROR = 1e-3  # Between the monotonic clocks of two machines.
+
+
+def unless(held: bool, *complaint: object) -> str | None:
+    return None if held else " ".join(map(str, complaint))
+
+
+def acknowledged_means_included(history: History) -> Verdicts:
+    """If `latest` was still u after an acknowledgement, every version above u was published after it."""
+    lowest_later = RunningMax(
+        (-read.start, -read.version) for read in history.answers if read.wants_current and read.version is not None
+    )
+    for batch, ack in history.acks.items():
+        current, lacking = -lowest_later.below(-ack.end), history.last_lacking(batch)
+        yield unless(lacking <= current, f"version {lacking} lacks a batch acknowledged by version {current}:", ack)
+
+
+def acknowledged_is_published(history: History) -> Verdicts:
+    for batch, ack in history.acks.items():
+        yield unless(history.first_covering(batch) < math.inf, "no version came to cover", ack)
+
+
+def acknowledgement_is_true(history: History) -> Verdicts:
+    """It repeats the id, counts the entries, and names the first version that covers the batch."""
+    for put in history.record.puts:
+        if put.status == 200:
+            entries = len(history.record.texts[put.body].splitlines()) - 1
+            lacking, covering = history.last_lacking(put.batch), history.first_covering(put.batch)
+            echo = [put.reply.get(name) for name in ("producer", "seq", "entries")]
+            named = put.reply.get("version", 0)
+            # A resend may name a later version: the cluster need not remember the first for ever.
+            is_resend = any(
+                other is not put and other.start < put.end and may_have_stored(other)
+                for other in history.attempts[put.batch]
+            )
+            held = echo == [*put.batch, entries] and lacking < named and (is_resend or named <= covering)
+            yield unless(held, f"{entries} entries, not in version {lacking}, in version {covering}:", put)
+
+
+def coverage_only_grows(history: History) -> Verdicts:
+    for older, newer in itertools.pairwise(history.versions):
+        before, after = history.documents[older]["covers"], history.documents[newer]["covers"]
+        lost = [
+            (producer, first, last)
+            for producer, ranges in before.items()
+            for first, last in ranges
+            if sum(max(0, min(last, b) - max(first, a) + 1) for a, b in after.get(producer, ())) != last - first + 1
+        ]
+        yield unless(not lost, f"version {newer} lacks part of what version {older} covers:", lost)
+
+
+def coverage_names_only_what_was_sent(history: History) -> Verdicts:
+    """So a batch that only ever got 400, 409 or 429 is in no version."""
+    ours = {producer for producer, _ in history.attempts}
+    last = history.documents[history.versions[-1]]["covers"] if history.versions else {}
+    for producer in ours & set(last):
+        for batch in ((producer, seq) for a, b in last[producer] for seq in range(a, b + 1)):
+            attempts = history.attempts.get(batch, [])
+            sent = any(may_have_stored(put) and put.start < history.seen_covered_at(batch) for put in attempts)
+            yield unless(sent, batch, "is covered, but its attempts were", attempts)
+
+
+def one_content_per_id(history: History) -> Verdicts:
+    """Only one content is ever acknowledged under an id, and only another gets 409."""
+    for batch, attempts in history.attempts.items():
+        for put in attempts:
+            winner = history.acks.get(batch)
+            if put.status == 200:
+                yield unless(winner is not None and put.body == winner.body, "two contents got 200:", winner, put)
+            elif put.status == 409:
+                rivals = {other.body for other in attempts if may_have_stored(other) and other.start < put.end}
+                held = bool(rivals - {put.body}) and (winner is None or winner.body != put.body)
+                yield unless(held, "409 though no other content was stored:", put)
+
+
+def malformed_batches_get_400(history: History) -> Verdicts:
+    for put in history.record.puts:
+        if put.malformed_line is not None and put.status not in (NO_ANSWER, 429, 503):
+            held = put.status == 400 and f"line {put.malformed_line}" in put.reply.get("error", "")
+            yield unless(held, "expected 400 with the line:", put)
+        elif put.malformed_line is None:
+            yield unless(put.status in (200, 409, 429, 503, NO_ANSWER), "a sound batch got", put)
+
+
+def refusals_are_explicit(history: History) -> Verdicts:
+    """A 429 has Retry-After and a cause, and never answers a batch that was already admitted."""
+    for put in history.record.puts:
+        if put.status == 429:
+            ack = history.acks.get(put.batch)
+            admitted = min(ack.end if ack else math.inf, history.seen_covered_at(put.batch))
+            if put.start > admitted and put.malformed_line is None:
+                yield f"429 for a batch admitted {put.start - admitted:.3f} s before: {put}"
+            else:
+                yield unless(put.retry_after and bool(put.reply.get("error")), "no Retry-After or no cause:", put)
+
+
+def versions_never_go_backward(history: History) -> Verdicts:
+    newest = RunningMax((read.end, read.version) for read in history.answers if read.version is not None)
+    for read in history.record.reads:
+        known = newest.below(read.start)
+        if read.status == 200:
+            floor = known if read.wants_current else read.min_version or 0
+            held = read.version is not None and read.version >= floor and read.asked in (None, read.version)
+            yield unless(held, f"expected version {read.asked or f'{floor} or later'}:", read)
+        elif read.status == 404 and read.part == "" and read.min_version is None:
+            yield unless(known < (read.asked or 0), f"404 after version {known} was seen:", read)
+
+
+def identical_bytes(history: History) -> Verdicts:
+    first: dict[tuple[int | None, str], Read] = {}
+    for read in history.answers:
+        earlier = first.setdefault((read.version, read.part), read)
+        if earlier is not read:
+            yield unless(earlier.content == read.content, "two answers differ:", earlier, read)
+
+
+def reads_answer_or_fail_cleanly(history: History) -> Verdicts:
+    for read in history.record.reads:
+        yield unless(read.status in (200, 404, 410, 503, NO_ANSWER), "a sound read got", read)
+
+
+def versions_stay_readable(history: History) -> Verdicts:
+    """No 410 during a pin, nor within 10 s of a moment when the version was still to come."""
+    pinned_until: dict[int | None, list[tuple[float, float]]] = {}
+    for pin in history.answers:
+        if pin.pin_seconds is not None:
+            pinned_until.setdefault(pin.version, []).append((pin.end, pin.start + pin.pin_seconds))
+    last_older = RunningMax(
+        (read.version, read.start) for read in history.answers if read.wants_current and read.version is not None
+    )
+    for read in history.record.reads:
+        if read.asked is not None and read.status in (200, 410):
+            pinned = any(since < read.start and read.end < until for since, until in pinned_until.get(read.asked, ()))
+            if pinned or read.end < last_older.below(read.asked) + UNPINNED_SECONDS:
+                yield unless(read.status == 200, "a pinned" if pinned else "a young", "version is gone:", read)
+
+
+def staleness_is_never_understated(history: History) -> Verdicts:
+    oldest_lacked = RunningMax((-history.last_lacking(batch), -ack.end) for batch, ack in history.acks.items())
+    for read in history.answers:
+        age = max(0, read.start + oldest_lacked.below(1 - (read.version or 0)))
+        held = read.staleness is not None and read.staleness >= age * (1 - CLOCK_RATE_ERROR)
+        yield unless(held, f"it lacks a batch acknowledged {age:.3f} s before:", read)
+
+
+def batches_behind_is_never_understated(history: History) -> Verdicts:
+    """Only for confirmed answers: a node that is cut off cannot count what it has not heard of."""
+    acks = sorted(history.acks.values(), key=lambda ack: ack.end, reverse=True)
+    lacking: list[int] = []
+    for read in sorted(history.answers, key=lambda read: read.start):
+        while acks and acks[-1].end < read.start:
+            bisect.insort(lacking, history.last_lacking(acks.pop().batch))
+        if read.wants_current and read.batches_behind is not None:
+            behind = len(lacking) - bisect.bisect_left(lacking, read.version or 0)
+            yield unless(read.batches_behind >= behind, f"it lacks {behind} acknowledged batches:", read)
+
+
+def freshness(history: History) -> list[float]:
+    """Per acknowledged batch, from when it was due until another node served a version that covers it, sorted."""
+    nodes = {read.node for read in history.answers}
+    earliest = {
+        node: RunningMax((-r.version, -r.end) for r in history.answers if r.node == node and r.version is not None)
+        for node in nodes
+    }
+    delays = []
+    for batch, ack in history.acks.items():
+        version = history.first_covering(batch)
+        if version < math.inf:
+            seen = min(-earliest[node].below(1 - version) for node in nodes - {ack.node} or nodes)
+            delays.append(seen - min(put.due for put in history.attempts[batch]))
+    return sorted(delays)

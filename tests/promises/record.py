@@ -1,0 +1,117 @@
+"""What clients sent and got, and its file: gzipped JSON, an event a line. Times are seconds on one monotonic clock."""
+
+import gzip
+import hashlib
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+FORMAT = 1
+MODES = ("src", "dst", "port", "hour")
+NO_ANSWER = 0  # In place of a status: refused connection, timeout, or a reply cut short.
+
+BatchId = tuple[str, int]
+Json = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Put:
+    """One attempt to send a batch."""
+
+    node: str
+    start: float
+    end: float
+    status: int
+    producer: str
+    seq: int
+    body: str  # A key of Record.texts.
+    due: float
+    malformed_line: int | None = None
+    reply: Json = field(default_factory=dict)
+    retry_after: bool = False
+
+    @property
+    def batch(self) -> BatchId:
+        return self.producer, self.seq
+
+
+@dataclass(frozen=True)
+class Read:
+    """One read of a version, or of a part of it."""
+
+    node: str
+    start: float
+    end: float
+    status: int
+    part: str = ""  # The path after the version: empty for its document.
+    asked: int | None = None  # None stands for `latest`.
+    min_version: int | None = None  # Set if a stale answer was allowed.
+    pin_seconds: float | None = None
+    version: int | None = None
+    staleness: float | None = None
+    batches_behind: int | None = None
+    content: str = ""  # The digest of the body without its staleness; a key of Record.texts if it was kept.
+    error: str = ""
+
+    @property
+    def wants_current(self) -> bool:
+        return self.asked is None and self.min_version is None
+
+
+@dataclass(frozen=True)
+class Settings:
+    rank: int
+    values: str = "log1p"
+    bin_seconds: int = 3600
+
+
+def digest(text: str) -> str:
+    return hashlib.blake2b(text.encode(), digest_size=10).hexdigest()
+
+
+def factor_part(mode: str) -> str:
+    return f"/factors/{mode}?format=csv"
+
+
+@dataclass
+class Record:
+    """Threads may append to a record at once, but must have ended before it is saved or checked."""
+
+    settings: Settings
+    puts: list[Put] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    texts: dict[str, str] = field(default_factory=dict)
+    notes: list[tuple[float, str]] = field(default_factory=list)
+
+    def keep(self, text: str) -> str:
+        key = digest(text)
+        self.texts[key] = text
+        return key
+
+    def save(self, path: Path) -> None:
+        events: list[tuple[str, object]] = [("format", FORMAT), ("settings", vars(self.settings))]
+        events += [("note", note) for note in self.notes]
+        events += [("put", vars(put)) for put in self.puts]
+        events += [("read", vars(read)) for read in self.reads]
+        events += [("text", text) for text in self.texts.values()]
+        with gzip.open(path, "wt", compresslevel=4) as file:
+            file.writelines(json.dumps(event, separators=(",", ":")) + "\n" for event in events)
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        with gzip.open(path, "rt") as file:
+            events = map(json.loads, file)
+            if next(events) != ["format", FORMAT]:
+                raise ValueError(f"{path} is not a record of format {FORMAT}")
+            record = Record(Settings(**next(events)[1]))
+            for kind, value in events:
+                if kind == "put":
+                    record.puts.append(Put(**value))
+                elif kind == "read":
+                    record.reads.append(Read(**value))
+                elif kind == "text":
+                    record.keep(value)
+                else:
+                    record.notes.append((value[0], value[1]))
+        return record

@@ -1,0 +1,86 @@
+"""The tensor that a version should hold, rebuilt from the client's own batches, and the model that it published."""
+
+import functools
+import ipaddress
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .record import Settings
+
+Floats = NDArray[np.float64]
+Indices = NDArray[np.intp]
+Factors = list[Floats]  # Per mode, components x labels.
+
+
+@dataclass(frozen=True)
+class Tensor:
+    labels: list[list[str]]
+    index: list[Indices]  # Per mode, each cell's place in `labels`.
+    values: Floats
+
+
+@functools.cache
+def canonical_host(text: str) -> str:
+    address = ipaddress.ip_address(text)
+    return str(getattr(address, "ipv4_mapped", None) or address)
+
+
+class Entries:
+    """Every entry of some CSV batches, each batch tagged with the first version that covers it."""
+
+    def __init__(self, batches: Iterable[tuple[float, str]], settings: Settings) -> None:
+        self._values = settings.values
+        numbers: list[dict[str, int]] = [{}, {}, {}, {}]
+        cells: dict[tuple[int, ...], int] = {}
+        rows = []
+        for version, body in batches:
+            for line in body.splitlines()[1:]:
+                src, dst, port, seconds, *count = line.split(",")
+                hour = int(float(seconds) // settings.bin_seconds) * settings.bin_seconds
+                labels = (canonical_host(src), canonical_host(dst), port, str(hour))
+                key = tuple(seen.setdefault(label, len(seen)) for seen, label in zip(numbers, labels, strict=True))
+                rows.append((cells.setdefault(key, len(cells)), version, float(count[0]) if count else 1.0))
+        cell, self._version, self._count = np.array(rows, dtype=float).reshape(-1, 3).T
+        self._cell = cell.astype(np.intp)
+        self._labels = [list(seen) for seen in numbers]
+        self._index = np.array(list(cells), dtype=np.intp).reshape(-1, 4).T
+        self._hour = np.array(self._labels[3], dtype=float)[self._index[3]]
+        self._born = np.full(len(cells), np.inf)
+        np.minimum.at(self._born, self._cell, self._version)
+
+    def nonzeros(self, version: int, window_start: int | None) -> int:
+        return int(np.count_nonzero(self._live(version, window_start)))
+
+    def tensor(self, version: int, window_start: int | None = None) -> Tensor:
+        live = self._live(version, window_start)
+        counts = np.bincount(self._cell, self._count * (self._version <= version), len(live))[live]
+        values = {"log1p": np.log1p(counts), "count": counts, "binary": np.ones(len(counts))}[self._values]
+        used = [np.unique(index[live], return_inverse=True) for index in self._index]
+        labels = [[names[i] for i in kept] for names, (kept, _) in zip(self._labels, used, strict=True)]
+        return Tensor(labels, [index for _, index in used], values)
+
+    def _live(self, version: int, window_start: int | None) -> NDArray[np.bool_]:
+        live: NDArray[np.bool_] = self._born <= version
+        return live if window_start is None else live & (self._hour >= window_start)
+
+
+def parse_factor(text: str) -> dict[str, list[float]]:
+    """A factor's rows by label. Raises ValueError if a label repeats."""
+    lines = [line.split(",") for line in text.splitlines()[1:]]
+    rows = {label: [float(value) for value in values] for label, *values in lines}
+    if len(rows) != len(lines):
+        raise ValueError("a label has two rows")
+    return rows
+
+
+def align(x: Tensor, rows: list[dict[str, list[float]]], weights: list[float]) -> Factors:
+    """The model in the tensor's label order. Rows for labels without cells come last: they count against the fit."""
+    factors = []
+    for labels, factor in zip(x.labels, rows, strict=True):
+        order = labels + sorted(factor.keys() - set(labels))
+        factors.append(np.array([factor[label] for label in order]).reshape(len(order), len(weights)).T.copy())
+    factors[0] *= np.array(weights)[:, None]
+    return factors
