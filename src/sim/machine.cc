@@ -84,9 +84,13 @@ void Machine::restart() {
 void Machine::crash() { stop(false); }
 void Machine::lose_power() { stop(true); }
 
-void Machine::stop(bool power_lost) {
+bool Machine::is_current() const {
   const Task* task = scheduler_.current();
-  if (task != nullptr && task->process == &process_) {
+  return task != nullptr && task->process == &process_;
+}
+
+void Machine::stop(bool power_lost) {
+  if (is_current()) {
     // A task cannot unwind itself in its turn. So the node freezes, and is stopped from outside.
     pause();
     scheduler_.at(scheduler_.now(), [this, power_lost] { stop(power_lost); });
@@ -94,6 +98,7 @@ void Machine::stop(bool power_lost) {
   }
   if (up_) {
     up_ = booted_ = false;
+    stops_.push_back(scheduler_.now());
     scheduler_.stop(process_);
     objects_.reset();
     fabric_.reset(self_);

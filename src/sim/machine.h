@@ -27,6 +27,9 @@ class Machine final : public Env {
   bool up() const { return up_; }
   bool booted() const { return booted_; }  // Up, and its Boot has returned.
   bool paused() const { return process_.paused; }
+  bool is_current() const;  // One of its tasks is running.
+
+  const std::vector<Time>& stops() const { return stops_; }  // In true time.
 
   // Why the node stopped itself, each time that it did: die(), or an exception out of a task.
   const std::vector<std::string>& deaths() const { return deaths_; }
@@ -83,6 +86,7 @@ class Machine final : public Env {
   bool booted_ = false;
   Duration clock_offset_;
   int64_t clock_drift_ppm_;
+  std::vector<Time> stops_;
   std::vector<std::string> deaths_;
 };
 

@@ -15,6 +15,21 @@ Machine& World::machine(NodeId node) {
   return machines_[node];
 }
 
+std::optional<NodeId> World::current_node() const {
+  for (NodeId node = 0; node < machines_.size(); ++node) {
+    if (machines_[node].is_current()) return node;
+  }
+  return std::nullopt;
+}
+
+std::vector<Time> World::stops() const {
+  std::vector<Time> all;
+  for (const Machine& machine : machines_) {
+    all.insert(all.end(), machine.stops().begin(), machine.stops().end());
+  }
+  return all;
+}
+
 bool World::call(NodeId node, absl::FunctionRef<void()> body) {
   if (const Task* task = scheduler_.current()) {
     check(task->process == &clients_, "only the test and its clients call into a node");

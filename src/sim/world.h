@@ -41,6 +41,12 @@ class World {
   // A digest of every event and message so far.
   uint64_t trace() const { return scheduler_.trace(); }
 
+  // The node whose task is running, if any.
+  std::optional<NodeId> current_node() const;
+
+  // When any node stopped, for whatever reason.
+  std::vector<Time> stops() const;
+
   // Starts a client: a task on no node, which no fault stops. What it throws reaches the test.
   void spawn(std::function<void()> client) { scheduler_.spawn(clients_, std::move(client)); }
 

@@ -1,0 +1,1 @@
+tidecp_folder(simulation USES node sim)

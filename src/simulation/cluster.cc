@@ -1,0 +1,94 @@
+#include "simulation/cluster.h"
+
+namespace tidecp::simulation {
+
+Cluster::Cluster(Plan plan) : plan_(std::move(plan)), world_(plan_.seed) {
+  world_.fabric().conditions() = plan_.network;
+  for (NodeId id = 0; id < plan_.nodes; ++id) {
+    founders_.push_back({id, fmt::format("founder{}:1", id)});
+    members_.insert(id);
+  }
+  for (const NodeId id : members_) start(id);
+}
+
+void Cluster::start(NodeId id) {
+  if (machine(id).up()) return;
+  if (!nodes_.contains(id)) {
+    machine(id).drive().conditions() = plan_.drive;
+    machine(id).conditions().compute = plan_.compute;
+  }
+  nodes_[id] = {};
+  machine(id).start([this, id](Env& env) {
+    node::Options options = plan_.options;
+    options.self = id;
+    options.founders = founders_;
+    const auto node = std::make_shared<node::Node>(env, std::move(options));
+    const auto service = front(node, env);
+    nodes_[id] = {node.get(), service.get()};
+    return service;
+  });
+}
+
+void Cluster::stop(NodeId id, bool power_lost) {
+  highest_version();
+  power_lost ? machine(id).lose_power() : machine(id).crash();
+}
+
+// Once the membership has changed, no node is told of founders: one with an empty disk would take
+// them for the whole cluster.
+void Cluster::install(NodeId id) {
+  founders_.clear();
+  members_.insert(id);
+  machine(id).drive().wipe();
+  start(id);
+}
+
+void Cluster::retire(NodeId id) {
+  founders_.clear();
+  stop(id);
+  members_.erase(id);
+}
+
+std::optional<Error> Cluster::ask(NodeId id, absl::FunctionRef<void(serve::Service&)> request) {
+  try {
+    if (world_.call(id, [&] { request(*nodes_.at(id).second); })) return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  }
+  return Error(Code::kUnavailable, "node {} is down", id);
+}
+
+ledger::Ledger* Cluster::ledger(NodeId id) {
+  return machine(id).booted() ? &nodes_.at(id).first->ledger() : nullptr;
+}
+
+const ledger::State& Cluster::newest_state() {
+  static const ledger::State kNothing;
+  const ledger::State* newest = &kNothing;
+  uint64_t applied = 0;
+  for (const NodeId id : members_) {
+    ledger::Ledger* copy = ledger(id);
+    if (copy == nullptr || copy->consensus().applied_index() <= applied) continue;
+    applied = copy->consensus().applied_index();
+    newest = &copy->state();
+  }
+  return *newest;
+}
+
+std::optional<NodeId> Cluster::leader() {
+  std::optional<NodeId> leader;
+  uint64_t term = 0;
+  for (const NodeId id : members_) {
+    ledger::Ledger* copy = ledger(id);
+    if (copy == nullptr || !copy->consensus().is_leader()) continue;
+    if (copy->consensus().term() > term) leader = id;
+    term = std::max(term, copy->consensus().term());
+  }
+  return leader;
+}
+
+Version Cluster::highest_version() {
+  return highest_version_ = std::max(highest_version_, newest_state().latest_version());
+}
+
+}  // namespace tidecp::simulation

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <set>
+
+#include "node/node.h"
+#include "simulation/plan.h"
+#include "simulation/verdict.h"
+
+namespace tidecp::simulation {
+
+// Whole nodes on simulated machines, as their operator sees them. The founders start at once.
+class Cluster {
+ public:
+  explicit Cluster(Plan plan);
+
+  const Plan& plan() const { return plan_; }
+  sim::World& world() { return world_; }
+  sim::Machine& machine(NodeId id) { return world_.machine(id); }
+  sim::Random& random() { return world_.random(); }
+  Time now() const { return world_.now(); }
+
+  void mark(const std::string& name) { ++marks_[name]; }
+  Marks& marks() { return marks_; }
+
+  // The machines in use, whether or not their nodes are running.
+  const std::set<NodeId>& members() const { return members_; }
+
+  template <class Nodes>
+  NodeId any_of(const Nodes& nodes) {
+    return *std::next(nodes.begin(), random().below(nodes.size()));
+  }
+
+  void start(NodeId id);  // Does nothing if it is running.
+  void stop(NodeId id, bool power_lost = false);
+
+  // Starts a node on a new machine, where it waits to be contacted.
+  void install(NodeId id);
+  void retire(NodeId id);
+
+  // A client's request. Returns its error, which is kUnavailable if the node stopped.
+  std::optional<Error> ask(NodeId id, absl::FunctionRef<void(serve::Service&)> request);
+
+  // What requests go through on a node. A test may put a faulty service in front of the real one.
+  std::function<std::shared_ptr<serve::Service>(std::shared_ptr<node::Node>, Env&)> front =
+      [](std::shared_ptr<node::Node> node, Env&) { return node; };
+
+  // The rest look inside the nodes, as only a checker can. References last until time passes.
+  ledger::Ledger* ledger(NodeId id);  // Null if the node is down.
+  const ledger::State& newest_state();
+  std::optional<NodeId> leader();
+  Version highest_version();  // That any node has ever applied.
+
+ private:
+  Plan plan_;
+  Marks marks_;
+  std::set<NodeId> members_;
+  std::vector<control::Member> founders_;
+  std::map<NodeId, std::pair<node::Node*, serve::Service*>> nodes_;
+  Version highest_version_ = 0;
+  sim::World world_;
+};
+
+}  // namespace tidecp::simulation

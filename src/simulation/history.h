@@ -1,0 +1,76 @@
+#pragma once
+
+// What the clients sent and what they got, with true times.
+
+#include <deque>
+
+#include "serve/service.h"
+
+namespace tidecp::simulation {
+
+struct Put {
+  size_t content = 0;  // Which of the batch's contents was sent.
+  Time began;
+  Time ended = Time::max();
+  std::optional<Code> error = Code::kUnavailable;
+  Version version = 0;            // As acknowledged,
+  Version published_by_then = 0;  // and the highest that any node had applied at that moment.
+};
+
+struct Batch {
+  std::vector<tensor::Entries> contents;  // More than one if clients disagree about it.
+  std::deque<Put> puts;
+
+  // The earliest acknowledgement, or null.
+  const Put* acknowledged() const {
+    const Put* first = nullptr;
+    for (const Put& put : puts) {
+      if (!put.error && (first == nullptr || put.ended < first->ended)) first = &put;
+    }
+    return first;
+  }
+};
+
+// A version document that was served.
+struct Read {
+  serve::Query query;
+  Time began;
+  Time ended;
+  serve::VersionInfo info;
+  double staleness_seconds = 0;
+  Duration pinned_for{};
+
+  bool is_latest() const { return !query.version && !query.allow_stale; }
+};
+
+// A whole factor that was served.
+struct FactorRead {
+  Version version = 0;
+  int mode = 0;
+  std::vector<Key> labels;
+};
+
+// A row that was served, alone or in a factor. It has no values if the label was not found.
+struct RowRead {
+  Version version = 0;
+  int mode = 0;
+  Key label;
+  std::optional<std::vector<float>> values;
+};
+
+// A version that was said to be gone.
+struct Loss {
+  Version version = 0;
+  Time at;
+  bool rows_only = false;
+};
+
+struct History {
+  std::map<ledger::BatchId, Batch> batches;
+  std::vector<Read> reads;  // In the order in which they ended.
+  std::vector<FactorRead> factors;
+  std::vector<RowRead> rows;
+  std::vector<Loss> losses;
+};
+
+}  // namespace tidecp::simulation

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "node/options.h"
+#include "sim/world.h"
+
+namespace tidecp::simulation {
+
+// What a seed decides before its run starts. A test may change any of it.
+struct Plan {
+  explicit Plan(uint64_t seed);
+
+  uint64_t seed;
+  NodeId nodes;
+  node::Options options;  // Tiny limits, so that checkpoints, splits and refusals come soon.
+  sim::Fabric::Conditions network;
+  sim::Drive::Conditions drive;
+  Duration compute;
+
+  int producers;
+  Duration pause;  // Typical, between a client's requests.
+  int fault_steps;
+};
+
+}  // namespace tidecp::simulation
