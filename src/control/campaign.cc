@@ -62,9 +62,10 @@ bool Campaign::won() const {
 }
 
 bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {
-  // A rival that hears nobody must not be able to spoil every poll, so polling outranks the id.
-  return !voting_ && std::tuple(canvass.last, canvass.polling, replica_.self) >
-                         std::tuple(replica_.log.last(), polling_since_.has_value(), rival);
+  // A rival that hears nobody must not be able to spoil every poll, so polling outranks the rest.
+  // One that does hear, and has the better log, ends the poll by its opinion.
+  return !voting_ && std::tuple(canvass.polling, canvass.last, replica_.self) >
+                         std::tuple(polling_since_.has_value(), replica_.log.last(), rival);
 }
 
 bool Campaign::has_majority() const {

@@ -83,7 +83,7 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
     // Making way keeps a thousand nodes from all asking each other.
     const auto* campaign = std::get_if<Campaign>(&role_);
     if (campaign == nullptr) {
-      postpone_election();
+      canvass.polling ? postpone_election() : make_way();
     } else if (campaign->yields_to(from, canvass)) {
       stand_back();
     }
@@ -162,7 +162,16 @@ void Raft::stand_back() {
 }
 
 void Raft::postpone_election() {
-  election_at_ = replica_.now + replica_.timing().election_timeout(replica_.random());
+  const Timing timing = replica_.timing();
+  const uint64_t random = replica_.random();
+  election_at_ = replica_.now + timing.election_timeout(random);
+  stand_by_ = election_at_ + timing.deference(random);
+}
+
+// A rival that hears nobody canvasses for ever, so a node makes way only for so long.
+void Raft::make_way() {
+  const Time postponed = replica_.now + replica_.timing().election_timeout(replica_.random());
+  election_at_ = std::max(election_at_, std::min(postponed, stand_by_));
 }
 
 void Raft::step_election() {

@@ -62,6 +62,7 @@ class Raft {
   Follower* follow(NodeId from, Term term);
   void stand_back();
   void postpone_election();
+  void make_way();
   void step_election();
 
   Replica replica_;
@@ -72,6 +73,7 @@ class Raft {
   std::optional<std::pair<Term, NodeId>> vote_;
   Time leader_heard_;
   Time election_at_;
+  Time stand_by_;         // Making way does not postpone the election past this.
   bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
 
   Term written_term_;

@@ -12,6 +12,9 @@ struct Timing {
   Duration election_timeout(uint64_t random) const;
   Duration longest_election_timeout() const { return timeout + spread; }
 
+  // How much longer a node makes way for rivals. A few of any number of nodes stand per timeout.
+  Duration deference(uint64_t random) const { return timeout * (random % 1024) * nodes / 4096; }
+
   // Shorter than any election timeout, so that the first node to stand finds the others willing.
   Duration leader_memory() const { return timeout - 2 * heartbeat; }
   Duration resend() const { return 2 * heartbeat; }
