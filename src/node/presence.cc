@@ -72,7 +72,8 @@ void Presence::register_once() {
 
 void Presence::collect_garbage() {
   const ledger::State& state = site_.ledger.state();
-  const std::pair now(state.oldest_era, state.catalog.checkpoint.through);
+  const std::vector<log::Receipt>& checkpoint = state.catalog.checkpoint.receipts;
+  const std::pair now(state.oldest_era, checkpoint.empty() ? log::ObjectId() : checkpoint[0].id);
   if (std::exchange(collected_, now) == now) return;
   std::vector<log::ObjectId> live;
   for (const log::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);

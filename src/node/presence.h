@@ -32,7 +32,7 @@ class Presence {
   const BootId boot_;
   bool damaged_ = false;
   bool memory_full_ = false;
-  std::pair<log::Era, ledger::StripeNumber> collected_;
+  std::pair<log::Era, log::ObjectId> collected_;
 };
 
 }  // namespace tidecp::node
