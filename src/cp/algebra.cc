@@ -46,20 +46,6 @@ std::vector<int> solving_order(int modes) {
   return order;
 }
 
-void sum_over(Team& team, const std::vector<Small*>& parts) {
-  if (team.size() == 1) return;
-  std::vector<double> values;
-  for (const Small* part : parts) {
-    values.insert(values.end(), part->data(), part->data() + part->size());
-  }
-  team.sum(values);
-  const double* next = values.data();
-  for (Small* part : parts) {
-    std::copy_n(next, part->size(), part->data());
-    next += part->size();
-  }
-}
-
 std::vector<std::vector<double>> flattened(const PerMode& parts) {
   std::vector<std::vector<double>> flat;
   for (const Small& part : parts) flat.emplace_back(part.data(), part.data() + part.size());

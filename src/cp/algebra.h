@@ -5,8 +5,6 @@
 #include <Eigen/Core>
 #include <vector>
 
-#include "base/team.h"
-
 namespace tidecp::cp {
 
 using Small = Eigen::MatrixXd;
@@ -30,9 +28,6 @@ std::vector<Eigen::VectorXd> balancing_scales(const PerMode& grams);
 // The modes in the order of solving. Time is first, so that a new time bin has a row before the
 // other modes are solved against it.
 std::vector<int> solving_order(int modes);
-
-// Replaces each matrix by its sum over the team, in one collective.
-void sum_over(Team& team, const std::vector<Small*>& parts);
 
 inline auto as_vector(std::vector<double>& v) { return Eigen::VectorXd::Map(v.data(), v.size()); }
 inline auto as_vector(const std::vector<double>& v) {

@@ -4,6 +4,7 @@
 
 #include "cp/gate.h"
 #include "cp/row_ops.h"
+#include "cp/sums.h"
 
 namespace tidecp::cp {
 namespace {
@@ -95,23 +96,30 @@ void Als::measure(Factors& factors) const {
   layout_.team().sum({&factors.inner, 1});
 }
 
-void Als::sweep(Factors& factors, Restraint restraint) {
+double Als::sweep(Factors& factors, Restraint restraint) {
   const std::vector<int> order = solving_order(layout_.modes());
+  const double energy_before = hadamard(factors.grams).sum();
+  Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
   for (const int mode : order) {
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
-    const Small normal = hadamard(factors.grams, mode);
     tensor::Matrix& own = factors.rows.own[mode];
     layout_.mttkrp(factors.rows, mode, mttkrp_);
+    if (mode == order.front()) inners(0) = dot(mttkrp_, own);
     tensor::multiply(mttkrp_, inverse(factors.grams, mode, restraint), own);
-    sparsify(own, normal.diagonal(), unit());
+    sparsify(own, hadamard(factors.grams, mode).diagonal(), unit());
     layout_.share(factors.rows, mode);
 
     factors.grams[mode] = tensor::gram(own);
-    Small inner = Small::Constant(1, 1, mode == order.back() ? dot(mttkrp_, own) : 0);
-    sum_over(layout_.team(), {&factors.grams[mode], &inner});
-    factors.inner = inner(0);
+    std::vector<Small*> sums{&factors.grams[mode]};
+    if (mode == order.back()) {
+      inners(1) = dot(mttkrp_, own);
+      sums.push_back(&inners);
+    }
+    sum_over(layout_.team(), sums);
   }
   ++sweeps_;
+  factors.inner = inners(1);
+  return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
 }
 
 void Als::converge(Factors& factors, int most, double tolerance) {

@@ -41,8 +41,8 @@ class Als {
   // Sets `inner`, in one pass over the cells.
   void measure(Factors& factors) const;
 
-  // Solves each mode in turn, in one pass over the cells each.
-  void sweep(Factors& factors, Restraint restraint = Restraint::kReadable);
+  // Solves each mode in turn, in one pass over the cells each. Returns the energy gained.
+  double sweep(Factors& factors, Restraint restraint = Restraint::kReadable);
 
   // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
   void converge(Factors& factors, int most, double tolerance);

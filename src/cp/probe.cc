@@ -15,11 +15,6 @@ namespace {
 // component's time bin that happened to arrive. Over the bin such finds cancel, so they count less.
 constexpr double kFamiliarCosine = 0.7;
 
-struct Suspect {
-  double energy;
-  double persistence;  // Its cosine with the most similar of the last probe's scouts.
-};
-
 // What the rounds made of the recent changes: the model now less the model before, side by side.
 // Scouts are zero outside the rows that those changes name, so no other rows matter.
 Spread difference(const Layout& layout, const Model& now, Model before) {
@@ -52,25 +47,6 @@ double familiar_weight(const Accounts::Totals& before, const Accounts::Totals& n
   return changed > 0 ? std::clamp((now.unexplained - before.unexplained) / changed, 0.1, 1.0) : 1;
 }
 
-// Stores the scouts in the watch, and returns their cosines with those that were there.
-Small replace_scouts(const Layout& layout, Scouts& scouts, Watch& watch) {
-  const size_t count = scouts.grams[0].cols();
-  model::Rows stored(layout.modes(), count);
-  PerMode cosines(layout.modes(), Small::Zero(1, count));
-  std::vector<Small*> sums;
-  for (int mode = 0; mode < layout.modes(); ++mode) {
-    tensor::Matrix& own = scouts.rows.own[mode];
-    scale_columns(own, inverse_norms(scouts.grams[mode]));
-    if (watch.scouts.modes() > 0)
-      cosines[mode] = tensor::cross(layout.read(watch.scouts, mode), own);
-    sums.push_back(&cosines[mode]);
-    stored = layout.written(stored, mode, own);
-  }
-  watch.scouts = std::move(stored);
-  sum_over(layout.team(), sums);
-  return hadamard(cosines);
-}
-
 }  // namespace
 
 double owed(const Summary& summary, const Watch& watch) {
@@ -96,23 +72,15 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
 
   const std::vector<Seed> seeds = draw_seeds(layout, seed_sample(layout, seed), explained,
                                              scout_count(context.settings.rank), seed);
-  Scouts scouts =
+  const Scouts scouts =
       send_scouts(layout, explained, seeds, unit_energy(summary.energy, summary.nonzeros));
-  if (scouts.finds.empty()) return watch;
-
-  const Small cosines = replace_scouts(layout, scouts, watch);
-  std::vector<Suspect> found;
+  std::vector<double> found;
   for (const auto [column, energy] : scouts.finds) {
-    found.push_back({energy * (familiar(summary, scouts, column) ? weight : 1),
-                     std::max(cosines.col(column).maxCoeff(), 0.0)});
+    found.push_back(energy * (familiar(summary, scouts, column) ? weight : 1));
   }
-  std::ranges::stable_sort(found, std::greater(), &Suspect::energy);
+  std::ranges::sort(found, std::greater());
   watch.suspects.resize(std::max(watch.suspects.size(), found.size()));
-  for (size_t k = 0; k < found.size(); ++k) {
-    // |a + b|^2: a pattern that keeps hitting the same cells grows faster than its parts' sum.
-    double& sum = watch.suspects[k];
-    sum += found[k].energy + 2 * found[k].persistence * std::sqrt(sum * found[k].energy);
-  }
+  for (size_t k = 0; k < found.size(); ++k) watch.suspects[k] += found[k];
   return watch;
 }
 

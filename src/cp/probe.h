@@ -18,7 +18,6 @@ struct Watch {
                      // what has compounded since.
   // The energies of the best patterns of each probe since, summed by their place.
   std::vector<double> suspects;
-  model::Rows scouts;  // The last probe's, with unit columns.
 };
 
 // The most that swapping the watched patterns for the model's weakest components could gain. It is

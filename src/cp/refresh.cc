@@ -29,6 +29,7 @@ constexpr double kLargeGrowth = 0.1;
 constexpr double kMatureBins = 12;
 
 // In shares of the gate's allowance.
+constexpr double kWorthAny = 0.02;
 constexpr double kWorthAnother = 0.25;
 constexpr double kWorthAnotherLarge = 1;
 constexpr double kMostOwed = 0.4;
@@ -73,7 +74,7 @@ void search_small(Als& als, Search& search, double sweeps) {
   als.sweep(search.incumbent());
   for (int contests = 0, idle = 0; contests < kMostContests; ++contests) {
     const double gain = search.contest() / search.allowance();
-    idle = gain > 0.02 ? 0 : idle + 1;
+    idle = gain > kWorthAny ? 0 : idle + 1;
     if (!(gain > kWorthAnother) && (idle >= kPatience || search.work() > sweeps / 3)) break;
   }
   als.accelerate(search.incumbent(), std::clamp(sweeps / 3, 2.0, 100.0), kTolerance);
@@ -86,7 +87,10 @@ void search_small(Als& als, Search& search, double sweeps) {
 void search_large(Als& als, Search& search) {
   for (int contests = 0; contests < kMostContests; ++contests) {
     const double gain = search.quick_contest();
-    if (!als.layout().team().agree(gain > kWorthAnotherLarge * search.allowance())) break;
+    // While there are unused columns, a contest is limited by its scouts and not by what is left.
+    const bool unused = hadamard(search.incumbent().grams).diagonal().minCoeff() == 0;
+    const double worth = (unused ? kWorthAny : kWorthAnotherLarge) * search.allowance();
+    if (!als.layout().team().agree(gain > worth)) break;
   }
 }
 

@@ -8,6 +8,7 @@
 #include "cp/cache.h"
 #include "cp/layout.h"
 #include "cp/row_ops.h"
+#include "cp/sums.h"
 
 namespace tidecp::cp {
 namespace {

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "cp/row_ops.h"
+#include "cp/sums.h"
 
 namespace tidecp::cp {
 namespace {

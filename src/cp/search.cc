@@ -72,8 +72,7 @@ double Search::quick_contest() {
     if (gain == 0) als_.layout().share(incumbent_.rows);
   }
   scouts = {};
-  if (gain == 0) als_.sweep(incumbent_);
-  return gain;
+  return gain > 0 ? gain : als_.sweep(incumbent_);
 }
 
 double Search::random_contest(int most_sweeps) {

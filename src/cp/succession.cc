@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cp/row_ops.h"
+#include "cp/sums.h"
 
 namespace tidecp::cp {
 namespace {
