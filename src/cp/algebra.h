@@ -25,8 +25,7 @@ Small ridge_inverse(const Small& normal, double ridge);
 // Per mode, the factor for each column that gives a component the same norm in every mode.
 std::vector<Eigen::VectorXd> balancing_scales(const PerMode& grams);
 
-// The modes in the order of solving. Time is first, so that a new time bin has a row before the
-// other modes are solved against it.
+// The modes with time first, so that a new time bin has a row before the others are solved.
 std::vector<int> solving_order(int modes);
 
 inline auto as_vector(std::vector<double>& v) { return Eigen::VectorXd::Map(v.data(), v.size()); }

@@ -17,9 +17,9 @@ constexpr double kLeastMisfit = 0.005;
 // The reported fit drifts with the change since the last sweep, so an overdue one closes the gate.
 constexpr double kOverdue = 2;
 
-double unswept(const Accounts& accounts) { return accounts.now.changed - accounts.swept.changed; }
-
 }  // namespace
+
+double unswept(const Accounts& accounts) { return accounts.now.changed - accounts.swept.changed; }
 
 double allowance(double fit, double energy) {
   return kMargin * 0.04 * std::max(fit, 0.0) * std::max(1 - fit, kLeastMisfit) * energy;

@@ -18,6 +18,9 @@ Need need(const Summary& summary);
 double allowance(double fit, double energy);
 double allowance(const Summary& summary);
 
+// The energy that has changed since all cells were last read.
+double unswept(const Accounts& accounts);
+
 // Whether so much has changed since all cells were last read that the next refresh reads them.
 bool sweep_due(const Accounts& accounts);
 

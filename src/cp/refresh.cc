@@ -31,7 +31,6 @@ constexpr double kMatureBins = 12;
 // In shares of the gate's allowance.
 constexpr double kWorthAny = 0.02;
 constexpr double kWorthAnother = 0.25;
-constexpr double kWorthAnotherLarge = 1;
 constexpr double kMostOwed = 0.4;
 constexpr double kMostSpare = 1;
 
@@ -84,12 +83,15 @@ void search_small(Als& als, Search& search, double sweeps) {
   }
 }
 
-void search_large(Als& als, Search& search) {
+// `growth` is the share of the energy that is new since the last sweep. A contest costs the same
+// however little is new, so the more is, the smaller the gain that is worth another.
+void search_large(Als& als, Search& search, double growth) {
+  const double usually = std::clamp(kLargeGrowth / growth / 2, 0.1, 1.0);
   for (int contests = 0; contests < kMostContests; ++contests) {
     const double gain = search.quick_contest();
     // While there are unused columns, a contest is limited by its scouts and not by what is left.
     const bool unused = hadamard(search.incumbent().grams).diagonal().minCoeff() == 0;
-    const double worth = (unused ? kWorthAny : kWorthAnotherLarge) * search.allowance();
+    const double worth = (unused ? kWorthAny : usually) * search.allowance();
     if (!als.layout().team().agree(gain > worth)) break;
   }
 }
@@ -106,7 +108,8 @@ Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, 
   if (sweeps >= kSmallSweeps && context.team.size() == 1) {
     search_small(als, search, sweeps);
   } else {
-    search_large(als, search);
+    const Accounts& accounts = frozen.summary.accounts;
+    search_large(als, search, accounts.trusted() ? unswept(accounts) / als.energy() : 1);
   }
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(search.incumbent().grams).front());

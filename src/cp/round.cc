@@ -1,6 +1,8 @@
 #include "cp/round.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -15,45 +17,95 @@ namespace {
 
 using tensor::Matrix;
 
+// However well a usual bin predicts the changes, this share of what is unexplained still counts.
 constexpr double kLeastUnfamiliar = 0.2;
 
-// What a member's share of the changes adds to the summary.
-enum Tally : uint8_t { kEnergy, kNonzeros, kPieces, kSquares, kInner, kUsual, kTallies };
+// Totals over the whole team's changes.
+struct Batch {
+  double pieces = 0;
+  double nonzeros = 0;
+  double energy = 0;   // What they add to |X|^2.
+  double squares = 0;  // Their own squared norm.
+  double opening = 0;  // The same, with each cell's over the model's energy in its time bin.
+};
 
-void account(const Summary& before, const Cache& cache, const Small& tallies, Summary& after) {
-  const double previous_energy = hadamard(unflattened(before.grams, before.ids.size())).sum();
-  after.grams = flattened(cache.grams());
-  after.energy = std::max(before.energy + tallies(kEnergy), 0.0);
-  after.nonzeros += static_cast<int64_t>(tallies(kNonzeros));
+Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams) {
+  const int time = layout.modes() - 1;
+  const Matrix& bins = layout.for_cells(rows)[time];
+  Matrix weighted;
+  tensor::multiply(bins, hadamard(grams, time), weighted);
+  std::vector<double> energies;
+  for (size_t i = 0; i < bins.rows(); ++i) {
+    const std::span<const float> row = bins.row(i);
+    energies.push_back(std::inner_product(row.begin(), row.end(), weighted.row(i).begin(), 0.0));
+  }
+
+  const tensor::Cells& changes = layout.cells();
+  std::vector<Batch> slots(thread_count());
+  changes.visit([&](const tensor::Block& block, int slot) {
+    Batch sum = slots[slot];
+    for (size_t i = 0; i < block.size; ++i) {
+      const double square = double{block.value[i]} * block.value[i];
+      const double bin = energies[block.index[time][i]];
+      sum.squares += square;
+      sum.opening += square < bin ? square / bin : 1;
+    }
+    slots[slot] = sum;
+  });
+  std::array<double, 5> sums{double(changes.pieces()), double(changes.nonzeros()),
+                             changes.energy()};
+  for (const Batch& slot : slots) {
+    sums[3] += slot.squares;
+    sums[4] += slot.opening;
+  }
+  layout.team().sum(sums);
+  return std::bit_cast<Batch>(sums);
+}
+
+// A batch that opens a time bin solves time first, or the other modes would not see it. Otherwise
+// time comes last: first, it would spread the batch over rows that have sent nothing yet, and the
+// cache would take that for data.
+std::vector<int> order_for(const Batch& batch, int modes) {
+  std::vector<int> order = solving_order(modes);
+  if (batch.opening < 1) std::ranges::sort(order);
+  return order;
+}
+
+// `inner` is <changes, the new model>, and `usual` is <changes, a usual time bin>.
+void account(Summary& summary, const Cache& cache, const Batch& batch, double inner, double usual) {
+  const double residual_before = residual_energy(summary);
+  const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
+  summary.grams = flattened(cache.grams());
+  summary.energy = std::max(summary.energy + batch.energy, 0.0);
+  summary.nonzeros += static_cast<int64_t>(batch.nonzeros);
   // <X, A> = <old cells, A> + <changes, A>. The old residual is taken as orthogonal to A - P.
-  after.inner += cache.inner_with_previous() - previous_energy + tallies(kInner);
-  after.exact = false;
+  summary.inner += cache.inner_with_previous() - previous_energy + inner;
+  summary.exact = false;
 
   // Early in a time bin, a known pattern has filled few of its cells and is mostly unexplained.
   // That mends itself as the bin fills, so the energy that a usual bin predicts is not unfamiliar.
-  const double unexplained = std::max(residual_energy(after) - residual_energy(before), 0.0);
-  Accounts::Totals& totals = after.accounts.now;
+  const double unexplained = std::max(residual_energy(summary) - residual_before, 0.0);
+  const double unusual = summary.usual_bin.empty() ? unexplained : batch.energy - usual;
+  Accounts::Totals& totals = summary.accounts.now;
   totals.unexplained += unexplained;
-  totals.unfamiliar += before.usual_bin.empty()
-                           ? unexplained
-                           : std::clamp(tallies(kEnergy) - tallies(kUsual),
-                                        kLeastUnfamiliar * unexplained, unexplained);
-  totals.compounded += std::max(unexplained - tallies(kSquares), 0.0);
-  totals.changed += std::abs(tallies(kEnergy));
+  totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
+  totals.compounded += std::max(unexplained - batch.squares, 0.0);
+  totals.changed += std::abs(batch.energy);
 }
 
-double squared_norm(const tensor::Cells& changes) {
-  std::vector<double> sums(thread_count());
-  changes.visit([&](const tensor::Block& block, int slot) {
-    sums[slot] += Eigen::VectorXf::Map(block.value.data(), block.size).cast<double>().squaredNorm();
-  });
-  return std::reduce(sums.begin(), sums.end());
-}
-
-// <changes, a usual bin>, from this member's rows of the changes' MTTKRP in the time mode.
-double inner_with_usual(const Summary& summary, const Matrix& mttkrp) {
-  const Eigen::VectorXd sums = totals(mttkrp);
-  return std::inner_product(summary.usual_bin.begin(), summary.usual_bin.end(), sums.begin(), 0.0);
+// A_n = P_n + (the cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
+// It is written as a step so that the ridge damps the step, and does not shrink rows every round.
+// Uses up `mttkrp`.
+Matrix solve(const Summary& summary, const Cache& cache, int mode, const Matrix& previous,
+             Matrix& mttkrp) {
+  Matrix now = previous;
+  // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
+  if (!summary.accounts.trusted()) return now;
+  const Small normal = hadamard(cache.grams(), mode);
+  cache.add_shortfall(mode, previous, mttkrp);
+  tensor::multiply_add(mttkrp, ridge_inverse(normal, kRidge), now);
+  sparsify(now, normal.diagonal(), unit_energy(summary.energy, summary.nonzeros));
+  return now;
 }
 
 }  // namespace
@@ -63,46 +115,47 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
   const Layout layout(context, changes.narrowed());
   Spread rows = layout.read(model);
   layout.share(rows);
+  Cache cache(unflattened(summary.grams, summary.ids.size()));
+  const Batch batch = weigh(layout, rows, cache.grams());
+  if (batch.pieces == 0) return model;
 
   Model next = model;
-  Cache cache(unflattened(summary.grams, summary.ids.size()));
-  Small tallies = Small::Zero(kTallies, 1);
+  double inner = 0;
   double usual = 0;
-  const std::vector<int> order = solving_order(layout.modes());
+  const std::vector<int> order = order_for(batch, layout.modes());
   for (const int mode : order) {
     const bool last = mode == order.back();
-    const Small normal = hadamard(cache.grams(), mode);
-    Matrix previous = std::move(rows.own[mode]);
+    Matrix mttkrp;
+    layout.mttkrp(rows, mode, mttkrp);
+    Small inners = Small::Zero(2, 1);
+    if (mode == layout.modes() - 1 && !summary.usual_bin.empty()) {
+      inners(0) = totals(mttkrp).dot(as_vector(summary.usual_bin));
+    }
+    const Matrix previous = std::move(rows.own[mode]);
     Matrix& now = rows.own[mode];
-
-    // A_n = P_n + (cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
-    // Written as a step, so that the ridge damps the step and does not shrink the row each round.
-    Matrix step;
-    layout.mttkrp(rows, mode, step);
-    if (mode == order.front()) usual = inner_with_usual(summary, step);
-    const Matrix of_changes = last ? step : Matrix();
-    cache.add_shortfall(mode, previous, step);
-    now = previous;
-    // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
-    if (summary.accounts.trusted()) tensor::multiply_add(step, ridge_inverse(normal, kRidge), now);
-    sparsify(now, normal.diagonal(), unit_energy(summary.energy, summary.nonzeros));
-    subtract(now, previous, step);
-
+    const Matrix of_changes = last ? mttkrp : Matrix();
+    now = solve(summary, cache, mode, previous, mttkrp);
     if (last) {
-      tallies << changes.energy(), changes.nonzeros(), changes.pieces(), squared_norm(changes),
-          dot(of_changes, now), usual;
+      inners(1) = dot(of_changes, now);
     } else {
       layout.share(rows, mode);
     }
+
+    Matrix& step = mttkrp;
+    subtract(now, previous, step);
     Cache::Move move{tensor::gram(previous), tensor::cross(previous, step), tensor::gram(step)};
     sum_over(context.team,
-             {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &tallies});
+             {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
+    usual += inners(0);
+    inner += inners(1);
     auto scales = as_vector(next.summary.scales[mode]);
     scales.array() *= cache.advance(mode, move).array();
-    tensor::multiply(now, scales.cwiseInverse().asDiagonal(), step);
-    next.rows = layout.written(next.rows, mode, step);
+
+    Matrix& stored = step;
+    tensor::multiply(now, scales.cwiseInverse().asDiagonal(), stored);
+    next.rows = layout.written(next.rows, mode, stored);
   }
-  if (tallies(kPieces) > 0) account(summary, cache, tallies, next.summary);
+  account(next.summary, cache, batch, inner, usual);
   return next;
 }
 

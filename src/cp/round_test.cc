@@ -33,9 +33,10 @@ PerMode dense(const Summary& summary, const model::Rows& rows) {
 
 // A_n = (P_n (* P_k'A_k) + MTTKRP(changes; A)) (* A_k'A_k)^-1, for the rows that are named.
 // The others get the column scales that bring them closest to it.
-PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes) {
+PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes,
+                    std::array<int, 4> order) {
   PerMode now = previous;
-  for (const int mode : {3, 0, 1, 2}) {
+  for (const int mode : order) {
     PerMode shared;
     PerMode grams;
     for (int k = 0; k < 4; ++k) {
@@ -64,11 +65,8 @@ PerMode by_the_rule(const PerMode& previous, const tensor::Entries& changes) {
 class RoundTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Members, RoundTest, testing::Values(1, 2, 7));
 
-TEST_P(RoundTest, FollowsTheRule) {
-  Replay replay = warmed_up(GetParam());
-  tensor::Entries changes = block(0, 4, 3);
-  changes.append(noise(200, 2, 400, 9));
-  const PerMode wanted = by_the_rule(dense(replay.summary(), replay.rows()), changes);
+void expect_the_rule(Replay replay, const tensor::Entries& changes, std::array<int, 4> order) {
+  const PerMode wanted = by_the_rule(dense(replay.summary(), replay.rows()), changes, order);
   replay.round(changes);
 
   const PerMode found = dense(replay.summary(), replay.rows());
@@ -80,6 +78,18 @@ TEST_P(RoundTest, FollowsTheRule) {
   for (const Replay::Member& member : replay.members()) {
     EXPECT_EQ(wire::encode(member.model.summary), wire::encode(replay.summary()));
   }
+}
+
+TEST_P(RoundTest, FollowsTheRuleWithTimeFirstForANewBin) {
+  tensor::Entries changes = block(0, 4, 3);
+  changes.append(noise(200, 2, 400, 9));
+  expect_the_rule(warmed_up(GetParam()), changes, {3, 0, 1, 2});
+}
+
+TEST_P(RoundTest, FollowsTheRuleWithTimeLastForAnOpenBin) {
+  tensor::Entries changes = block(0, 3, 0.8);
+  changes.append(noise(200, 2, 400, 9));
+  expect_the_rule(warmed_up(GetParam()), changes, {0, 1, 2, 3});
 }
 
 TEST_P(RoundTest, GivesEveryLabelARowAndLeavesTheOthers) {
@@ -139,7 +149,7 @@ TEST(Round, TrafficFollowsTheBatchAndNotTheTensor) {
   };
   const study::Traffic small = traffic(2'000);
   EXPECT_LT(traffic(40'000).bytes, 1.5 * small.bytes);
-  EXPECT_LE(small.collectives, 17);  // Nine exchanges, and four sums of two steps each.
+  EXPECT_LE(small.collectives, 19);  // Nine exchanges, and five sums of two steps each.
 }
 
 TEST(Round, ThousandsWithoutARefreshStayBounded) {
