@@ -6,7 +6,6 @@
 
 #include "tensor/adder.h"
 #include "tensor/kernels.h"
-#include "tensor/sieve.h"
 #include "tensor/stretch.h"
 
 namespace tidecp::tensor {
@@ -52,12 +51,11 @@ class alignas(64) Lane {
         out_adder_(factors, mode, out.data()),
         mail_(lanes) {}
 
-  void read(std::span<const Stretch> stretches, const Sieve& sieve) {
+  void read(std::span<const Stretch> stretches) {
     for (auto& letters : mail_) letters.clear();
     for_each_block(stretches, [&](const Run& run, size_t b) {
       Block& block = own_adder_.next();
       run.decode(b, block);
-      sieve.apply(block);
       post_later_rows(block);
       own_adder_.push();
     });
@@ -107,7 +105,7 @@ class alignas(64) Lane {
   std::vector<Buffer<Letter>> mail_;  // For each owner.
 };
 
-void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, const Sieve& sieve,
+void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count,
                   const Operands& factors, int mode, Matrix& out) {
   // The copies must cost little beside the cells.
   const size_t own_rows = std::min({out.rows(), kMostOwnFloats / out.stride(), pieces / count / 8});
@@ -120,7 +118,7 @@ void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, co
   std::vector<std::span<const Stretch>> shares(count);
   while (!left.empty()) {
     for (auto& share : shares) share = take(left, divide_up(pieces, count * waves));
-    parallel_for(count, [&](size_t lane, int /*slot*/) { lanes[lane]->read(shares[lane], sieve); });
+    parallel_for(count, [&](size_t lane, int /*slot*/) { lanes[lane]->read(shares[lane]); });
     parallel_for(count, [&](size_t lane, int /*slot*/) {
       for (const auto& from : lanes) lanes[lane]->receive(*from, lane);
     });
@@ -143,16 +141,14 @@ void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   out.reset(std::max(cells.labels(mode).size(), factors[mode].rows()),
             factors[mode == 0 ? 1 : 0].cols());
   if (out.cols() == 0) return;
-  const Sieve sieve(cells, factors, mode);
   const std::vector<Stretch> stretches = stretches_of(cells.runs());
   const size_t pieces = cells.pieces();
   const size_t lanes = std::min<size_t>(thread_count(), pieces / kLeastLanePieces);
-  if (lanes > 1) return add_in_lanes(stretches, pieces, lanes, sieve, operands, mode, out);
+  if (lanes > 1) return add_in_lanes(stretches, pieces, lanes, operands, mode, out);
 
   Adder adder(operands, mode, out.data());
   for_each_block(stretches, [&](const Run& run, size_t block) {
     run.decode(block, adder.next());
-    sieve.apply(adder.next());
     adder.push();
   });
   adder.finish();
