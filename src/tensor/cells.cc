@@ -25,11 +25,12 @@ bool is_drawn(uint64_t hash, double share) {
   return static_cast<double>(hash >> 11) < share * 0x1p53;
 }
 
-Cells concat_unrelated(std::span<const Cells> parts) {
-  const Run::Kind kind = kind_of(parts.front());
+Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
   std::vector<Dictionary> dictionaries(kind.modes);
   Runs runs;
   for (const Cells& wide : parts) {
+    if (wide.empty()) continue;
+    check(wide.modes() == kind.modes && wide.values() == kind.values, "parts are of one kind");
     const Cells part = wide.narrowed();
     std::vector<std::vector<Index>> indexes(kind.modes);
     for (int mode = 0; mode < kind.modes; ++mode) {
@@ -68,24 +69,30 @@ Cells Cells::of(const Entries& entries, Values values) {
 
 Cells Cells::concat(std::span<const Cells> parts) {
   check(!parts.empty(), "there is something to concatenate");
-  std::vector<Cells> filled;
-  std::ranges::remove_copy_if(parts, std::back_inserter(filled), &Cells::empty);
-  if (filled.empty()) return parts.back();
-
-  Cells sum = filled.front();
-  for (const Cells& part : std::span(filled).subspan(1)) {
-    check(part.modes() == sum.modes() && part.values_ == sum.values_, "parts are of one kind");
-    for (int mode = 0; mode < sum.modes(); ++mode) {
-      if (!part.labels_[mode].agrees_with(sum.labels_[mode])) return concat_unrelated(filled);
-      if (part.labels(mode).size() > sum.labels(mode).size())
-        sum.labels_[mode] = part.labels_[mode];
-    }
-    sum.runs_.insert(sum.runs_.end(), part.runs_.begin(), part.runs_.end());
+  Cells sum;
+  for (const Cells& part : parts) {
+    if (!sum.share_runs(part)) return concat_unrelated(parts, kind_of(sum));
   }
   return sum;
 }
 
-void Cells::append(const Cells& later) { *this = concat(std::array{*this, later}); }
+void Cells::append(const Cells& later) {
+  if (!share_runs(later)) *this = concat_unrelated(std::array{*this, later}, kind_of(*this));
+}
+
+bool Cells::share_runs(const Cells& later) {
+  if (empty()) {
+    *this = later;
+    return true;
+  }
+  if (later.empty()) return true;
+  if (!std::ranges::equal(labels_, later.labels_, &Labels::agrees_with)) return false;
+  for (int mode = 0; mode < modes(); ++mode) {
+    if (later.labels(mode).size() > labels(mode).size()) labels_[mode] = later.labels_[mode];
+  }
+  for (size_t i = 0, added = later.runs_.size(); i < added; ++i) runs_.push_back(later.runs_[i]);
+  return true;
+}
 
 std::vector<Index> Cells::named(int mode) const {
   return Renumbering(runs_, mode, labels(mode).size()).named();

@@ -35,7 +35,8 @@ class Cells {
   static Cells of(const Entries& entries, Values values);
 
   // The sum of `parts`, oldest first; there must be at least one. Parts from one store share their
-  // runs with the result. Any others, such as those from other nodes, are indexed anew.
+  // runs with the result. Any others, such as those from other nodes or from before the store shed
+  // its dead labels, are indexed anew, which reads them all.
   static Cells concat(std::span<const Cells> parts);
   void append(const Cells& later);
 
@@ -82,6 +83,8 @@ class Cells {
   static Cells read(wire::Reader& reader);
 
  private:
+  // Appends `later` if its indexes mean the same as these, and returns whether it did.
+  bool share_runs(const Cells& later);
   void visit_share(double share, uint64_t seed, Visitor visitor) const;
 
   Values values_;
