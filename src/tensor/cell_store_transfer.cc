@@ -47,10 +47,7 @@ struct Share {
 std::vector<Share> divide(const Cells& cells, Range keep, std::span<const Tile> tiles) {
   if (cells.empty()) return {};
   const Run& run = *cells.runs().front();
-  std::vector<Labels> labels;
-  for (int mode = 0; mode < cells.modes(); ++mode) {
-    labels.emplace_back(std::vector(cells.labels(mode).begin(), cells.labels(mode).end()));
-  }
+  const std::vector<Labels>& labels = cells.labels();
   RangeTest is_kept(keep, labels);
   std::map<size_t, RunBuilder> builders;
   RunBuilder* builder = nullptr;

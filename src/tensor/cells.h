@@ -47,6 +47,7 @@ class Cells {
 
   // Keys by index, in no particular order. Unless narrowed, it has keys that no cell names.
   std::span<const Key> labels(int mode) const { return labels_[mode].keys(); }
+  const std::vector<Labels>& labels() const { return labels_; }
 
   // The indexes that some cell names, ascending.
   std::vector<Index> named(int mode) const;

@@ -32,7 +32,8 @@ inline void add_counts(Counts& counts, const Entries& entries) {
   std::vector<Key> cell(entries.modes());
   for (size_t i = 0; i < entries.size(); ++i) {
     for (int mode = 0; mode < entries.modes(); ++mode) cell[mode] = entries.keys[mode][i];
-    if ((counts[cell] += entries.counts[i]) == 0) counts.erase(cell);
+    counts[cell] += entries.counts[i];
+    if (counts[cell] == 0) counts.erase(cell);
   }
 }
 

@@ -1,0 +1,56 @@
+# How a node stores cells
+
+## The problem
+
+A node must hold a nonzero in at most 12 bytes, where ALTO and SPLATT take 78 and plain sorted coordinates 16. Every
+entry needs its cell's old count, because a value is `log1p` of a sum. A refresh reads a frozen version for seconds
+while rounds go on, and an abandoned attempt must roll back.
+
+A hash table updated in place was not built. It needs 16 bytes for the indexes alone, gives kernels no order, and would
+need an undo log for both snapshots and rollback.
+
+## The choice: immutable runs
+
+A *run* is cells sorted by index, each with its old and new count. A round's changes are a run, a tile is the sum of
+its runs, and a snapshot copies pointers. MTTKRP is linear, so it reads unmerged runs as they are.
+
+- Blocks have 128 cells. Each column is stored as offsets from its least value, in just enough bits. A base run's old
+  counts are all zero and take no bits. A block with a fractional, negative or huge count stores doubles.
+- A lookup goes from the newest run to the oldest. It skips a run by its range of hours, then by a Bloom filter of 10
+  bits a cell, and searches the packed block without unpacking it. Groups of lookups take each step together, so that
+  their cache misses overlap.
+- A run is merged with the later ones once they are three times its size, and the base run once they are half its size.
+  Each tile scales these by its own factor, from 0.7 to 1.3, so that tiles do not all merge in one round.
+- Dictionaries only grow, so snapshots share them and a rollback leaves a few unused labels. They are rebuilt once most
+  labels are dead.
+
+## Measured
+
+`store_bench`, standard stream, one thread of an AMD EPYC (Zen 5) virtual machine with 32 cores. Other work kept the
+load average at about 40 for the first row and up to 155 for the others, so times are upper bounds.
+
+| Nonzeros | Tiles | Entries a round | Bytes a nonzero | Apply, ns an entry | Merges, ns an entry |
+|---|---|---|---|---|---|
+| 27M | 16 | 500,000 | 8.6 | 215 | 105 |
+@@BIG@@
+| 2M | 32 | 100 | 9.7 | 900 | 610 |
+
+Bytes include filters and dictionaries, but not the allocator's overhead. A tile holds 1.01 to 1.03 pieces a nonzero.
+
+| Encoded form | Bytes | Write, ns | Read, ns |
+|---|---|---|---|
+| An entry, in batches of 10,000; an eighth of outside hosts are IPv6 | 13.7 | 76 | 50 |
+| A cell, in a tile of 1.6M, with its keys | 6.1 | 75 | 234 (adopting it) |
+
+The largest cost in `apply` is the dictionary, about a quarter: a lookup misses the cache twice, for the slot and for
+the key. Keeping keys in the slots would save one miss and about triple the dictionary.
+
+## What was wrong at first
+
+- **Arriving load was read from a tile's newest runs.** After a full merge the newest run is the base, so a split would
+  have divided arrivals by stored cells. A tile now keeps 256 sampled positions, weighted like the decayed count, and they
+  travel with it (replaced in fcc344b).
+- **The digest read every cell.** Each version records it, so it is now kept per tile and changed by each round.
+- **Batches were sorted as 128-bit numbers.** Highway aborts on those where a processor has no vectors, which the test of
+  every instruction set found. Now a 64-bit word holds the leading bits of the cell and its place, and only ties are
+  compared in full.
