@@ -42,7 +42,7 @@ def acknowledgement_is_true(history: History) -> Verdicts:
     """It repeats the id, counts the entries, and names the first version that covers the batch."""
     for put in history.record.puts:
         if put.status == 200:
-            entries = len(history.record.texts[put.body].splitlines()) - 1
+            entries = history.record.texts[put.body].count("\n") - 1
             lacking, covering = history.last_lacking(put.batch), history.first_covering(put.batch)
             echo = [put.reply.get(name) for name in ("producer", "seq", "entries")]
             named = put.reply.get("version", 0)

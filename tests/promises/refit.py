@@ -119,7 +119,9 @@ class Refitter:
             key = self._pair_of_cell[1 - mode // 2] * self._sizes[mode ^ 1] + index[mode ^ 1]
             fiber = np.unique(key, return_inverse=True)[1]
             fiber_missed = np.maximum(fiber_missed, np.bincount(fiber, missed)[fiber])
-        cells = np.concatenate([rng.choice(len(p), SCOUTS // 2, p=p / p.sum()) for p in (missed, missed * fiber_missed)])
+        cells = np.concatenate(
+            [rng.choice(len(p), SCOUTS // 2, p=p / p.sum()) for p in (missed, missed * fiber_missed)]
+        )
         s = [np.zeros((SCOUTS, size)) for size in self._sizes]
         for mode in range(4):
             s[mode][np.arange(SCOUTS), index[mode][cells]] = 1

@@ -2,6 +2,7 @@
 
 import functools
 import ipaddress
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -32,35 +33,43 @@ class Entries:
     """Every entry of some CSV batches, each batch tagged with the first version that covers it."""
 
     def __init__(self, batches: Iterable[tuple[float, str]], settings: Settings) -> None:
-        self._values = settings.values
-        numbers: list[dict[str, int]] = [{}, {}, {}, {}]
-        cells: dict[tuple[int, ...], int] = {}
-        rows = []
-        for version, body in batches:
-            for line in body.splitlines()[1:]:
-                src, dst, port, seconds, *count = line.split(",")
-                hour = int(float(seconds) // settings.bin_seconds) * settings.bin_seconds
-                labels = (canonical_host(src), canonical_host(dst), port, str(hour))
-                key = tuple(seen.setdefault(label, len(seen)) for seen, label in zip(numbers, labels, strict=True))
-                rows.append((cells.setdefault(key, len(cells)), version, float(count[0]) if count else 1.0))
-        cell, self._version, self._count = np.array(rows, dtype=float).reshape(-1, 3).T
-        self._cell = cell.astype(np.intp)
-        self._labels = [list(seen) for seen in numbers]
-        self._index = np.array(list(cells), dtype=np.intp).reshape(-1, 4).T
+        self._settings = settings
+        self._numbers: list[dict[str, int]] = [{}, {}, {}, {}]
+        self._cells: dict[tuple[int, ...], int] = {}
+        parse = functools.cache(self._parse)
+        self._batches = [(version, *parse(body)) for version, body in batches]
+        self._labels = [list(seen) for seen in self._numbers]
+        self._index = np.array(list(self._cells), dtype=np.intp).reshape(-1, 4).T
         self._hour = np.array(self._labels[3], dtype=float)[self._index[3]]
-        self._born = np.full(len(cells), np.inf)
-        np.minimum.at(self._born, self._cell, self._version)
+        self._born = np.full(len(self._cells), np.inf)
+        for version, cells, _ in self._batches:
+            self._born[cells] = np.minimum(self._born[cells], version)
 
     def nonzeros(self, version: int, window_start: int | None) -> int:
         return int(np.count_nonzero(self._live(version, window_start)))
 
     def tensor(self, version: int, window_start: int | None = None) -> Tensor:
         live = self._live(version, window_start)
-        counts = np.bincount(self._cell, self._count * (self._version <= version), len(live))[live]
-        values = {"log1p": np.log1p(counts), "count": counts, "binary": np.ones(len(counts))}[self._values]
+        counts = np.zeros(len(live))
+        for first_version, cells, added in self._batches:
+            if first_version <= version:
+                counts[cells] += added
+        counts = counts[live]
+        values = {"log1p": np.log1p(counts), "count": counts, "binary": np.ones(len(counts))}[self._settings.values]
         used = [np.unique(index[live], return_inverse=True) for index in self._index]
         labels = [[names[i] for i in kept] for names, (kept, _) in zip(self._labels, used, strict=True)]
         return Tensor(labels, [index for _, index in used], values)
+
+    def _parse(self, body: str) -> tuple[Indices, Floats]:
+        """The distinct cells of a batch, and what it adds to each."""
+        width = self._settings.bin_seconds
+        added: dict[int, float] = defaultdict(float)
+        for line in body.splitlines()[1:]:
+            src, dst, port, seconds, *count = line.split(",")
+            labels = (canonical_host(src), canonical_host(dst), port, str(int(float(seconds) // width) * width))
+            key = tuple(seen.setdefault(label, len(seen)) for seen, label in zip(self._numbers, labels, strict=True))
+            added[self._cells.setdefault(key, len(self._cells))] += float(count[0]) if count else 1
+        return np.array(list(added), dtype=np.intp), np.array(list(added.values()), dtype=float)
 
     def _live(self, version: int, window_start: int | None) -> NDArray[np.bool_]:
         live: NDArray[np.bool_] = self._born <= version

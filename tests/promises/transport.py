@@ -32,9 +32,7 @@ class Transport:
         self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._timeout = timeout
 
-    def request(
-        self, method: str, url: str, body: str | bytes | None = None, content_type: str = "text/csv"
-    ) -> Reply:
+    def request(self, method: str, url: str, body: str | bytes | None = None, content_type: str = "text/csv") -> Reply:
         parts = urlsplit(url)
         connection = (
             http.client.HTTPSConnection(parts.netloc, timeout=self._timeout, context=self._tls)

@@ -85,7 +85,9 @@ class Workload:
         if rng.random() < NOISE_SHARE:
             src, dst, port = rng.randrange(1, 2000 + 20 * hour), rng.randrange(1, 2000), rng.randrange(1500)
         else:
-            campaigns = [STANDING_PATTERNS + h // 2 for h in range(hour - CAMPAIGN_HOURS + 1, hour + 1) if h % 2 and h > 0]
+            campaigns = [
+                STANDING_PATTERNS + h // 2 for h in range(hour - CAMPAIGN_HOURS + 1, hour + 1) if h % 2 and h > 0
+            ]
             number = rng.choice([*range(STANDING_PATTERNS), *campaigns])
             src, dst, port = (mode.draw(rng) for mode in _pattern(self.seed, number))
         seconds = FIRST_HOUR + 3600 * hour + rng.randrange(3600)

@@ -1,0 +1,66 @@
+"""Fixtures that start clusters of real processes. A failed test prints the end of each node's log."""
+
+import promises  # noqa: F401  # isort: skip  # First, because it limits NumPy's threads.
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("trial")
+
+from promises.nemesis import Cluster  # noqa: E402
+from promises.recorder import Load  # noqa: E402
+from promises.transport import Transport  # noqa: E402
+from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial  # noqa: E402
+
+LOG_LINES = 25
+
+
+@contextmanager
+def clusters_in(folder: Path) -> Iterator[StartCluster]:
+    started: list[Cluster] = []
+
+    def start(size: int, *flags: object, rank: int = 8, transport: Transport | None = None) -> Cluster:
+        all_flags = ("--rank", rank, "--threads", 1, *flags)
+        cluster = Cluster(TIDECP, folder / f"cluster-{len(started)}", size, all_flags, transport or Transport())
+        started.append(cluster)
+        cluster.up()
+        return cluster
+
+    try:
+        yield start
+    finally:
+        for cluster in started:
+            cluster.close()
+            for log in sorted(cluster.folder.glob("*.log")):
+                print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-LOG_LINES:], sep="\n")
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[StartCluster]:
+    """`start_cluster(5, "--values", "count")` runs `tidecp up` until the test ends."""
+    with clusters_in(tmp_path) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Three nodes at rank 8, shared by a module's tests, which must leave them running."""
+    with clusters_in(tmp_path_factory.mktemp("shared")) as start:
+        yield start(3)
+
+
+@pytest.fixture
+def start_trial(start_cluster: StartCluster) -> Iterator[StartTrial]:
+    """Puts a cluster under load, and returns once it is publishing. The load ends before the cluster does."""
+    with ExitStack() as stack:
+
+        def start(cluster: Cluster, load: Load = LIGHT_LOAD) -> Trial:
+            trial = Trial(cluster, load)
+            stack.callback(trial.recorder.stop)
+            trial.await_progress("at the start", batches=20)
+            return trial
+
+        yield start

@@ -1,0 +1,221 @@
+"""A cluster of local node processes, started with `tidecp up`, and the ways to break it."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import TypeVar
+
+from .record import Json
+from .transport import Transport
+
+T = TypeVar("T")
+
+PATIENCE = 120  # Seconds. It only tells a stuck cluster from a slow machine.
+PORTS = range(29000, 30000, 40)  # Below the ephemeral range, so no outgoing connection takes a stopped node's port.
+
+
+def eventually(what: str, attempt: Callable[[], T | None], patience: float = PATIENCE) -> T:
+    """The first true result of `attempt`."""
+    deadline = time.monotonic() + patience
+    while not (result := attempt()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {patience} s for {what}")
+        time.sleep(0.1)
+    return result
+
+
+def _reserve_ports() -> socket.socket:
+    """Holding a block's first port keeps the whole block from other tests."""
+    for first in random.sample(PORTS, len(PORTS)):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            for port in range(first + 1, first + PORTS.step):
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return socket.create_server(("127.0.0.1", first))
+    raise OSError(f"no block of ports is free in {PORTS}")
+
+
+class Node:
+    def __init__(self, url: str, folder: Path, argv: list[str], pid: int | None = None) -> None:
+        self.url = url
+        self.folder = folder
+        self.argv = argv
+        self.log = folder.with_suffix(".log")
+        self.pid = pid  # None while the node is meant to be down.
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def __repr__(self) -> str:
+        return self.folder.name
+
+    def start(self) -> None:
+        assert self.pid is None
+        with self.log.open("ab") as log:
+            self._process = subprocess.Popen(self.argv, stdout=log, stderr=log)
+        self.pid = self._process.pid
+
+    def is_running(self) -> bool:
+        """True until its last thread has ended, which is when its ports and its folder are free."""
+        if self._process:
+            return self._process.poll() is None
+        try:
+            status = Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            return False
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+    def signal(self, number: signal.Signals) -> None:
+        if self.pid is not None and self.is_running():
+            os.kill(self.pid, number)
+
+    def set_flag(self, flag: str, value: object) -> None:
+        """Takes effect at the next start."""
+        if flag not in self.argv:
+            self.argv += [flag, ""]
+        self.argv[self.argv.index(flag) + 1] = str(value)
+
+    def wipe(self) -> None:
+        shutil.rmtree(self.folder)
+
+    def back_up(self) -> None:
+        """Copies the disk as it is at one instant."""
+        self.signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        shutil.copytree(self.folder, self.folder.with_suffix(".old"))
+        self.signal(signal.SIGCONT)
+
+    def restore(self) -> None:
+        self.wipe()
+        self.folder.with_suffix(".old").rename(self.folder)
+
+    def corrupt(self, rng: random.Random) -> None:
+        """Flips a bit in every file."""
+        for path in self._files():
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                offset = rng.randrange(path.stat().st_size)
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1 << rng.randrange(8)]), offset)
+
+    def tear(self, rng: random.Random) -> None:
+        """Cuts every file short."""
+        for path in self._files():
+            os.truncate(path, rng.randrange(path.stat().st_size))
+
+    def _files(self) -> list[Path]:
+        return [path for path in sorted(self.folder.rglob("*")) if path.is_file() and path.stat().st_size]
+
+
+def kill(nodes: Iterable[Node]) -> None:
+    """SIGKILL, to all at once."""
+    victims = list(nodes)
+    for node in victims:
+        node.signal(signal.SIGKILL)
+    eventually("killed nodes to end", lambda: not any(node.is_running() for node in victims))
+    for node in victims:
+        node.pid = None
+
+
+def start(nodes: Iterable[Node]) -> None:
+    for node in nodes:
+        node.start()
+
+
+class Cluster:
+    """Owns its processes and a block of ports until `close`."""
+
+    def __init__(self, binary: Path, folder: Path, size: int, flags: Iterable[object], transport: Transport) -> None:
+        self.folder = folder
+        self.transport = transport
+        self.nodes: list[Node] = []
+        self._reservation = _reserve_ports()
+        port = self._reservation.getsockname()[1] + 1
+        self._spare_ports = iter(range(port + 2 * size, port + PORTS.step - 1))
+        self._argv = [*map(str, (binary, "up", "--nodes", size, "--dir", folder, "--port", port, *flags))]
+        self._up: subprocess.Popen[bytes] | None = None
+
+    @property
+    def urls(self) -> list[str]:
+        return [node.url for node in self.nodes]
+
+    def up(self) -> None:
+        listing = self.folder / "cluster.json"
+        self.folder.mkdir(parents=True, exist_ok=True)
+        listing.unlink(missing_ok=True)
+        with (self.folder / "up.log").open("ab") as log:
+            up = self._up = subprocess.Popen(self._argv, stdout=log, stderr=log)
+        eventually("cluster.json", lambda: listing.exists() or up.poll() is not None)
+        assert listing.exists(), (self.folder / "up.log").read_text()
+        listed = json.loads(listing.read_text())["nodes"]
+        self.nodes = [Node(node["url"], Path(node["dir"]), node["argv"], node["pid"]) for node in listed]
+
+    def down(self, number: signal.Signals = signal.SIGTERM) -> int:
+        """Signals `up`, and returns its exit status."""
+        assert self._up
+        self._up.send_signal(number)
+        return self._up.wait(PATIENCE)
+
+    def close(self) -> None:
+        kill(self.nodes)
+        if self._up:
+            self.down()
+        self._reservation.close()
+
+    def join(self, replaces: int | None = None) -> Node:
+        """Starts a new node with the flags of a running one."""
+        model = self.running()[0]
+        port, folder = next(self._spare_ports), self.folder / f"joined-{len(list(self.folder.glob('joined-*.log')))}"
+        argv = list(model.argv)
+        for flag in {"--peers", "--replace"} & set(argv):
+            del argv[argv.index(flag) : argv.index(flag) + 2]
+        node = Node(f"{model.url.rpartition(':')[0]}:{port}", folder, argv)
+        flags = {"--dir": folder, "--port": port, "--peer-port": next(self._spare_ports), "--join": model.url}
+        for flag, value in (flags | ({} if replaces is None else {"--replace": replaces})).items():
+            node.set_flag(flag, value)
+        node.start()
+        self.nodes.append(node)
+        return node
+
+    def running(self) -> list[Node]:
+        return [node for node in self.nodes if node.pid is not None]
+
+    def crashed(self) -> list[Node]:
+        """Those that ended without being killed."""
+        return [node for node in self.running() if not node.is_running()]
+
+    def describe(self, node: Node | None = None) -> Json:
+        reply = self.transport.get(f"{(node or random.choice(self.running())).url}/v1/cluster")
+        return reply.json() if reply.status == 200 else {"leader": None, "nodes": []}
+
+    def id_of(self, node: Node) -> int:
+        ids = eventually(f"{node}'s id", lambda: [n["id"] for n in self.describe()["nodes"] if n["url"] == node.url])
+        return int(ids[0])
+
+    def leader(self) -> Node:
+        def find() -> Node | None:
+            url = self.describe()["leader"]
+            return next((node for node in self.running() if node.url == url), None)
+
+        return eventually("a leader", find)
+
+    def followers(self) -> list[Node]:
+        leader = self.leader()
+        return [node for node in self.running() if node is not leader]
+
+    def largest_minority(self) -> list[Node]:
+        """With the leader in it."""
+        return [self.leader(), *self.followers()][: (len(self.nodes) - 1) // 2]
+
+    def await_repair(self) -> None:
+        """Waits until each running node says that exactly the running nodes are up."""
+
+        def agrees(node: Node) -> bool:
+            assert not self.crashed(), f"{self.crashed()} crashed"
+            up = {entry["url"] for entry in self.describe(node)["nodes"] if entry["up"]}
+            return up == {other.url for other in self.running()}
+
+        eventually("the running nodes to be up", lambda: all(map(agrees, self.running())))

@@ -1,0 +1,78 @@
+"""Nodes are added, replaced and removed under load."""
+
+from promises.nemesis import Node, eventually, kill
+from trial import StartCluster, StartTrial, Trial, tidecp
+
+
+def remove(trial: Trial, node: Node) -> None:
+    cluster = trial.cluster
+    identity = cluster.id_of(node)
+    cluster.nodes.remove(node)
+    try:
+        tidecp("members", "--url", ",".join(cluster.urls), "remove", identity)
+    finally:
+        kill([node])
+    trial.client.nodes.remove(node.url)
+    eventually(f"{node} to be unlisted", lambda: len(cluster.describe()["nodes"]) == len(cluster.nodes))
+    cluster.await_repair()
+
+
+def test_five_grow_to_nine_and_lose_the_four_oldest(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(5)
+    trial = start_trial(cluster)
+    for _ in range(4):
+        trial.join()
+    cluster.await_repair()
+    kill(cluster.nodes[:4])
+    trial.await_progress("without the four oldest")
+    trial.finish(versions_may_be_lost=True)
+
+
+def test_one_grows_to_three_and_loses_the_founder(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(1)
+    trial = start_trial(cluster)
+    for _ in range(2):
+        trial.join()
+    cluster.await_repair()
+    trial.await_progress("on three nodes")
+    kill(cluster.nodes[:1])
+    trial.await_progress("without the founder")
+    trial.finish(versions_may_be_lost=True)
+
+
+def test_a_new_node_takes_a_share_of_the_cells(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(3)
+    trial = start_trial(cluster)
+    new = trial.join()
+    cluster.await_repair()
+    eventually("cells to move", lambda: any(n["url"] == new.url and n["nonzeros"] for n in cluster.describe()["nodes"]))
+    trial.await_progress("after the move")
+    trial.finish()
+
+
+def test_a_dead_node_is_replaced_and_another_dies(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(3)
+    trial = start_trial(cluster)
+    dead = cluster.leader()
+    identity = cluster.id_of(dead)
+    kill([dead])
+    cluster.nodes.remove(dead)
+    trial.join(replaces=identity)
+    cluster.await_repair()
+    assert sorted(node["url"] for node in cluster.describe()["nodes"]) == sorted(cluster.urls)
+    kill(cluster.nodes[:1])
+    trial.await_progress("on one old node and the new one")
+    trial.finish(versions_may_be_lost=True)
+
+
+def test_five_shrink_to_three_and_lose_one(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(5)
+    trial = start_trial(cluster)
+    remove(trial, cluster.leader())
+    dead = cluster.followers()[0]
+    kill([dead])
+    remove(trial, dead)
+    trial.await_progress("on three nodes")
+    kill([cluster.leader()])
+    trial.await_progress("on two of three")
+    trial.finish(versions_may_be_lost=True)
