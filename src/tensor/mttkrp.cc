@@ -26,13 +26,19 @@ void for_each_block(std::span<const Stretch> stretches, Use use) {
   }
 }
 
-// Takes stretches off the front until they hold `pieces`.
-std::span<const Stretch> take(std::span<const Stretch>& left, size_t pieces) {
-  size_t taken = 0;
-  for (size_t held = 0; taken < left.size() && held < pieces; ++taken) held += left[taken].pieces();
-  const auto front = left.first(taken);
-  left = left.subspan(taken);
-  return front;
+// Deals stretches off the front, each to the lightest share, until all hold `pieces`. Neighbours
+// are alike in how many cold rows they name, so they must go to different lanes.
+std::vector<std::vector<Stretch>> deal(std::span<const Stretch>& left, size_t lanes,
+                                       size_t pieces) {
+  std::vector<std::vector<Stretch>> shares(lanes);
+  std::vector<size_t> held(lanes);
+  for (; !left.empty(); left = left.subspan(1)) {
+    const auto lightest = std::ranges::min_element(held);
+    if (*lightest >= pieces) break;
+    *lightest += left.front().pieces();
+    shares[lightest - held.begin()].push_back(left.front());
+  }
+  return shares;
 }
 
 // A cell on its way to the lane that owns its output row.
@@ -115,9 +121,8 @@ void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count,
   });
 
   const size_t waves = own_rows == out.rows() ? 1 : divide_up(pieces, count * kWavePiecesPerLane);
-  std::vector<std::span<const Stretch>> shares(count);
   while (!left.empty()) {
-    for (auto& share : shares) share = take(left, divide_up(pieces, count * waves));
+    const auto shares = deal(left, count, divide_up(pieces, count * waves));
     parallel_for(count, [&](size_t lane, int /*slot*/) { lanes[lane]->read(shares[lane]); });
     parallel_for(count, [&](size_t lane, int /*slot*/) {
       for (const auto& from : lanes) lanes[lane]->receive(*from, lane);
