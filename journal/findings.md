@@ -12,7 +12,7 @@ rotated, and at times degenerate: one label holds 0.98 of its column in some 25 
 |---|---|---|
 | Group each component's sources, gather a scanner's components, and check the result against the sum of all | fa0a33e | Right on every offline refit of either capture. Missed the beacon in 3 of 5 streamed runs. |
 | Rank a target's callers by the summed model, and project sources onto it | 52e36c4 | Found the beacon every time. Missed the scanner in 7 of 26 runs: in those examined, port 23 dominated its components. |
-| Project every mode at once | not kept | Found the scanner in the five saved failures, but named 7 to 13 bystanders in each: they matched the old, degenerate port column. |
+| Project every mode at once | not kept | Found the scanner in the five saved failures, but gave 7 to 13 false scans in each: bystanders matched the old, degenerate port column. |
 | Project the modes in turn, once | not kept | Clean on those five. Two degenerate models of the other capture still gave 2 and 7 false scans. |
 | The same, three times, which is rank-1 ALS against the model | adbb6c2 | None of those false scans. Beacon and scanner in 20 of 20 new runs. |
 
@@ -23,7 +23,7 @@ began to hold back cancelling components before the last 20 runs, so the saved m
 disagree, and each version would cost a read of tiles. The strongest 256 labels of each column and the time factor are enough.
 A first request took 40 to 50 ms at rank 32 on a busy machine, and a cached one under 2 ms. Cells are read only for a drill-down.
 
-**Crowds.** Every client of a service shares its component's time column, so each looks steady. The first rules took three short
+**Crowds.** Every client of a service shares its component's time column, so each looks steady. The first rules took three small
 services for beacons on a tuning stream. A crowd now has to be alike and within 1.5%, which a planted botnet is and a working day
 is not.
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+
 from browser import Browser, start_browser
 from local_cluster import local_cluster, tidecp
 

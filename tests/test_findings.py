@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+
 from local_cluster import await_publication, local_cluster, tidecp
 
 DATA = Path(os.environ.get("TIDECP_DATA", Path(__file__).resolve().parents[2] / "shared" / "data"))
