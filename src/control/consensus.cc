@@ -42,8 +42,10 @@ Index await_commit(Driver& driver, EntryId id, Time deadline) {
 
 }  // namespace
 
-Consensus::Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders)
-    : driver_(std::make_unique<Driver>(rpc, machine, in_order(std::move(founders)))),
+Consensus::Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders,
+                     size_t least_log_bytes)
+    : driver_(
+          std::make_unique<Driver>(rpc, machine, in_order(std::move(founders)), least_log_bytes)),
       forwarder_(std::make_unique<Forwarder>(rpc, *driver_)) {}
 
 Consensus::~Consensus() = default;

@@ -11,13 +11,17 @@ namespace tidecp::control {
 class Driver;
 class Forwarder;
 
+// A shorter control log is never worth a snapshot.
+inline constexpr size_t kLeastLogBytes = 1 << 20;
+
 // One node's part in the control log. Use it under the node's lock. It has tasks, so it must live
 // as long as the node, as must `rpc` and `machine`. It keeps the network's addresses current.
 class Consensus {
  public:
   // `founders` is the cluster's first configuration, and matters only while the disk holds no later
   // one. A node that joins later passes none: it waits to be contacted and never founds a cluster.
-  Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders);
+  Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders,
+            size_t least_log_bytes = kLeastLogBytes);
   ~Consensus();
 
   // Reads the disk and starts the tasks. Call it from a task, once.

@@ -5,16 +5,16 @@
 namespace tidecp::control {
 namespace {
 
-constexpr size_t kLeastLogBytes = 1 << 20;
 constexpr size_t kMaxQueuedBytes = 64 << 20;
 
 }  // namespace
 
-Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders)
+Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t least_log_bytes)
     : rpc_(rpc),
       env_(rpc.env()),
       machine_(machine),
       founders_(std::move(founders)),
+      least_log_bytes_(least_log_bytes),
       storage_(env_),
       applier_(machine),
       raft_(std::in_place, rpc.self(), 0, Write{}, Members{}, Time{}),
@@ -119,7 +119,7 @@ void Driver::announce() {
 bool Driver::wants_snapshot() const {
   const Snapshot& snapshot = *raft_->log().snapshot();
   return raft_->log().bytes_between(snapshot.last.index, applied()) >
-         std::max(kLeastLogBytes, snapshot.state.size());
+         std::max(least_log_bytes_, snapshot.state.size());
 }
 
 void Driver::write_forever() {

@@ -10,7 +10,7 @@ namespace tidecp::control {
 // lock. It has tasks, so it must live as long as the node.
 class Driver {
  public:
-  Driver(net::Rpc& rpc, StateMachine& machine, Members founders);
+  Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t least_log_bytes);
 
   void start();
 
@@ -47,6 +47,7 @@ class Driver {
   Env& env_;
   StateMachine& machine_;
   const Members founders_;
+  const size_t least_log_bytes_;
   Storage storage_;
   Applier applier_;
   std::optional<Raft> raft_;

@@ -16,8 +16,8 @@ Bytes encode(const T& value) {
 
 }  // namespace
 
-Ledger::Ledger(net::Rpc& rpc, std::vector<control::Member> founders)
-    : rpc_(rpc), env_(rpc.env()), consensus_(rpc, *this, std::move(founders)) {}
+Ledger::Ledger(net::Rpc& rpc, std::vector<control::Member> founders, size_t least_log_bytes)
+    : rpc_(rpc), env_(rpc.env()), consensus_(rpc, *this, std::move(founders), least_log_bytes) {}
 
 Time Ledger::deadline() const { return env_.now() + 3s + 10ms * state_.roster.members.size(); }
 

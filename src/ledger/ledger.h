@@ -9,7 +9,7 @@ namespace tidecp::ledger {
 // References into state() last only until the next wait.
 class Ledger : private control::StateMachine {
  public:
-  Ledger(net::Rpc& rpc, std::vector<control::Member> founders);
+  Ledger(net::Rpc& rpc, std::vector<control::Member> founders, size_t least_log_bytes);
 
   const State& state() const { return state_; }
   control::Consensus& consensus() { return consensus_; }

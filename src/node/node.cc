@@ -20,7 +20,7 @@ Node::Node(Env& env, Options options)
       boot_(env.random() | 1),
       rpc_(env, options_.self),
       teams_(rpc_, {.silence = leader::silence_limit(options_.founders.size()) + 1s}),
-      ledger_(rpc_, options_.founders),
+      ledger_(rpc_, options_.founders, options_.least_control_log_bytes),
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
       intake_(rpc_, ledger_, writer_, options_.queue_entries),

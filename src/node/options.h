@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "control/state_machine.h"
+#include "control/consensus.h"
 #include "engine/options.h"
 #include "ledger/settings.h"
 #include "log/store.h"
@@ -27,6 +27,7 @@ struct Options {
 
   uint64_t memory_limit_bytes = 0;  // 0 means none.
   uint64_t queue_entries = 1'000'000;
+  size_t least_control_log_bytes = control::kLeastLogBytes;
   engine::Options engine;
   log::Options log;
   std::function<Usage()> usage = [] { return Usage(); };
