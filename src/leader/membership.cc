@@ -15,6 +15,23 @@ struct Enrol {
   std::optional<NodeId> replaces;
 };
 
+// While a change is prepared, every write needs a majority of the voters after it too.
+bool is_feasible(const ledger::State& state, NodeId node) {
+  const ledger::Member& member = *state.roster.find(node);
+  if (!member.voter && (member.leaving || !state.is_worker(node))) return false;
+  const log::NodeSet next = state.roster.voters_after(node);
+  return 2 * next.count_in(log::NodeSet(*state.workers)) > next.size();
+}
+
+// A node that leaves stays a worker to the end, because the log is written to workers, and must be
+// safe under the membership that still includes it.
+bool is_drained(const ledger::State& state, NodeId node) {
+  if (!state.is_worker(node) || state.latest() == nullptr) return true;
+  const partition::Placement& placement = *state.latest()->placement;
+  return std::ranges::none_of(std::views::iota(size_t{0}, placement.size()),
+                              [&](size_t tile) { return placement.owner(tile) == node; });
+}
+
 }  // namespace
 
 Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
@@ -81,21 +98,30 @@ NodeId Membership::enrol(const std::string& address, std::optional<NodeId> repla
 
 void Membership::step() {
   const ledger::State& state = ledger_.state();
-  const auto is_due = [&](NodeId node, const ledger::Member& member) {
-    return member.leaving ? !state.is_worker(node) : !member.voter && state.is_worker(node);
-  };
+  if (state.roster.changing) return finish(*state.roster.changing);
+  cancelled_in_.reset();
   for (const auto& [node, member] : state.roster.members) {
-    if (!is_due(node, member)) continue;
+    if (member.leaving ? !is_drained(state, node) : member.voter) continue;
     if (member.leaving && !member.voter) return commit(node, std::nullopt);
-    if (!state.roster.changing) {
-      ledger_.propose_as_leader(ledger_.consensus().term(), ledger::Prepare{node});
-      return;
-    }
-    if (state.roster.changing == node && state.catalog.is_safe(state.roster.configurations())) {
-      spdlog::info("node {} {}", node, member.leaving ? "leaves the cluster" : "begins to vote");
-      return commit(node, member.leaving ? std::nullopt
-                                         : std::optional(control::Member{node, member.address}));
-    }
+    if (!is_feasible(state, node)) continue;
+    ledger_.propose_as_leader(ledger_.consensus().term(), ledger::Prepare{node});
+    return;
+  }
+}
+
+void Membership::finish(NodeId node) {
+  const ledger::State& state = ledger_.state();
+  const ledger::Member& member = *state.roster.find(node);
+  const uint64_t term = ledger_.consensus().term();
+  // A cancellation that timed out may yet commit, so the change must not follow it.
+  if (cancelled_in_ == term || !is_feasible(state, node)) {
+    cancelled_in_ = term;
+    spdlog::info("too few nodes are up to change the vote of node {} now", node);
+    ledger_.propose_as_leader(term, ledger::Prepare{});
+  } else if (state.catalog.is_safe(state.roster.configurations())) {
+    const bool leaves = member.voter;
+    commit(node, leaves ? std::nullopt : std::optional(control::Member{node, member.address}));
+    spdlog::info("node {} {}", node, leaves ? "has left the cluster" : "begins to vote");
   }
 }
 

@@ -18,10 +18,12 @@ class Membership {
  private:
   NodeId enrol(const std::string& address, std::optional<NodeId> replaces);
   void step();
+  void finish(NodeId node);
   void commit(NodeId node, const std::optional<control::Member>& becomes);
 
   net::Rpc& rpc_;
   ledger::Ledger& ledger_;
+  std::optional<uint64_t> cancelled_in_;  // The term in which the prepared change was given up.
 };
 
 }  // namespace tidecp::leader

@@ -119,7 +119,7 @@ struct Leave {
 
 // This node is about to gain or lose its vote, so the log must be safe both before and after.
 struct Prepare {
-  NodeId node = 0;
+  std::optional<NodeId> node;  // Unset to cancel.
 };
 
 // Keeps only this many of the newest time bins, or everything if it is 0.

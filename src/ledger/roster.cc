@@ -15,12 +15,15 @@ log::NodeSet Roster::voters() const {
   return voters;
 }
 
+log::NodeSet Roster::voters_after(NodeId changed) const {
+  log::NodeSet next = voters();
+  next.contains(changed) ? next.erase(changed) : next.insert(changed);
+  return next;
+}
+
 std::vector<log::NodeSet> Roster::configurations() const {
-  const log::NodeSet now = voters();
-  if (!changing) return {now};
-  log::NodeSet next = now;
-  now.contains(*changing) ? next.erase(*changing) : next.insert(*changing);
-  return {now, next};
+  if (!changing) return {voters()};
+  return {voters(), voters_after(*changing)};
 }
 
 log::Receipt Roster::vetted(log::Receipt receipt) const {

@@ -25,6 +25,7 @@ struct Roster {
 
   const Member* find(NodeId node) const;
   log::NodeSet voters() const;
+  log::NodeSet voters_after(NodeId changed) const;  // Once it has gained or lost its vote.
 
   // The voters, then the voters after the change if one is being prepared.
   std::vector<log::NodeSet> configurations() const;

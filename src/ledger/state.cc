@@ -144,7 +144,7 @@ void State::on(uint64_t /*index*/, const Leave& leave) {
 }
 
 void State::on(uint64_t /*index*/, const Prepare& prepare) {
-  if (roster.find(prepare.node) == nullptr) return;
+  if (prepare.node && roster.find(*prepare.node) == nullptr) return;
   roster.changing = prepare.node;
   review_catalog();
 }
