@@ -26,7 +26,8 @@ struct Report {
   // These count from its boot.
   uint64_t rounds = 0;
   uint64_t entries_applied = 0;
-  Duration busy_time{};
+  Duration busy_time{};       // In rounds.
+  Duration team_work_time{};  // See net::Teams::worked().
 };
 
 // The newest from each node.

@@ -12,6 +12,16 @@ constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
 // A node that could join waits this long at most for a refresh that publishing depends on.
 constexpr Duration kJoinPatience = 60s;
 
+// Whether the current attempt has published, or has no need to.
+bool is_fruitful(const ledger::State& state) {
+  return state.catalog.last() == 0 ||
+         (state.latest() != nullptr && state.latest()->attempt == state.attempt);
+}
+
+bool is_up_to_date(const ledger::State& state) {
+  return is_fruitful(state) && state.published_through() == state.catalog.last();
+}
+
 }  // namespace
 
 Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
@@ -44,6 +54,9 @@ std::optional<ledger::Record> Supervisor::decide() {
   const ledger::State& state = ledger_.state();
   if (!state.settings) return std::nullopt;
   suspicion_.watch_pace(reports_, *state.workers, ledger_.consensus().applied_index(), env_.now());
+  const std::pair awaited(state.attempt, state.latest_version() + 1);
+  const bool unchanged = std::exchange(awaited_, awaited) == awaited;
+  suspicion_.watch_stall(reports_, *state.workers, unchanged && !is_up_to_date(state), env_.now());
   if (auto attempt = next_attempt()) {
     spdlog::info("computing on {} of {} nodes", attempt->workers.size(),
                  state.roster.members.size());
@@ -82,27 +95,18 @@ bool Supervisor::is_available(NodeId node, const ledger::Member& member) const {
          is_heard(node, silence_limit(ledger_.state().roster.members.size()) * 2 / 3);
 }
 
-bool Supervisor::is_drained(NodeId node, const ledger::Member& member) const {
-  const ledger::State& state = ledger_.state();
-  if (!member.leaving) return false;
-  if (!state.is_worker(node) || state.latest() == nullptr) return true;
-  const partition::Placement& placement = *state.latest()->placement;
-  for (size_t tile = 0; tile < placement.size(); ++tile) {
-    if (placement.owner(tile) == node) return false;
-  }
-  return true;
-}
-
 std::vector<NodeId> Supervisor::choose_workers() const {
   const ledger::State& state = ledger_.state();
   std::vector<NodeId> workers;
   std::vector<NodeId> spare;
   for (const auto& [node, member] : state.roster.members) {
-    if (!is_available(node, member) || is_drained(node, member)) continue;
-    (suspicion_.is_barred(node, env_.now()) ? spare : workers).push_back(node);
+    if (!is_available(node, member)) continue;
+    (env_.now() < suspicion_.barred_until(node) ? spare : workers).push_back(node);
   }
   // Stripes are written to workers, so there must be a majority of them, however slow.
-  const size_t majority = largest_minority(state.roster.voters().size()) + 1;
+  const size_t majority = state.roster.voters().size() / 2 + 1;
+  std::ranges::stable_sort(spare, std::greater(),
+                           [this](NodeId node) { return suspicion_.barred_until(node); });
   for (; workers.size() < majority && !spare.empty(); spare.pop_back())
     workers.push_back(spare.back());
   std::ranges::sort(workers);
@@ -139,15 +143,14 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   });
   if (unsure && waited < silence_limit(nodes) * (state.attempt == 0 ? 3 : 1)) return std::nullopt;
 
-  const bool fruitful = state.catalog.last() == 0 ||
-                        (state.latest() != nullptr && state.latest()->attempt == state.attempt);
+  const bool fruitful = is_fruitful(state);
   if (fruitful) fruitless_attempts_ = 0;
   if (broken) {
     // More accusations may be on their way, and an attempt that keeps failing must not spin.
     const Duration pause = report_period(nodes) * (1 << std::min(fruitless_attempts_, 4));
     if (!lost && state.attempt != 0 && waited < pause) return std::nullopt;
     weigh_accusations();
-  } else {
+  } else if (std::ranges::includes(chosen, *state.workers)) {
     const auto root = reports_.find(state.workers->front());
     const bool busy = !fruitful || (root != reports_.end() && root->second.gate_closed);
     if (busy && waited < kJoinPatience) return std::nullopt;

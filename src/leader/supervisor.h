@@ -21,7 +21,6 @@ class Supervisor {
   bool is_heard(NodeId node, Duration within) const;
   bool is_lost(NodeId worker) const;
   bool is_available(NodeId node, const ledger::Member& member) const;
-  bool is_drained(NodeId node, const ledger::Member& member) const;
   std::vector<NodeId> choose_workers() const;
   bool has_stuck_worker() const;
   std::optional<ledger::Attempt> next_attempt();
@@ -36,6 +35,7 @@ class Supervisor {
   Reports reports_;
   Suspicion suspicion_;
   std::optional<Time> wanted_since_;  // When a new attempt became due.
+  std::pair<ledger::AttemptNumber, Version> awaited_;
   int fruitless_attempts_ = 0;
 };
 

@@ -8,11 +8,14 @@ namespace {
 constexpr Duration kMemory = 60s;
 constexpr Duration kFirstBar = 15s;
 constexpr int kMostDoublings = 5;
+constexpr int kSuspectBlame = 3;
+constexpr int kAccuserBlame = 2;
 
 // A slow node works this many times as long as the median on no more than twice the entries, and
 // makes rounds take long enough to matter.
 constexpr double kSlowRatio = 4;
 constexpr Duration kSlowRound = 1s;
+constexpr int kStallSilences = 6;
 
 template <class T>
 T median(std::vector<T> values) {
@@ -22,33 +25,29 @@ T median(std::vector<T> values) {
 
 }  // namespace
 
-bool Suspicion::is_barred(NodeId node, Time now) const {
+Time Suspicion::barred_until(NodeId node) const {
   const auto history = nodes_.find(node);
-  return history != nodes_.end() && now < history->second.barred_until;
+  return history == nodes_.end() ? Time() : history->second.barred_until;
 }
 
 void Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations,
                                   Time now) {
-  std::optional<NodeId> worst;
-  bool repeated = false;
-  const auto involve = [&](NodeId node, int weight) {
-    History& history = nodes_[node];
-    if (history.involvements > 0 && now - history.involved_at > kMemory) history.involvements = 0;
-    const bool before = history.involvements > 0 && history.involved_at != now;
-    history.involvements += weight;
-    history.involved_at = now;
-    if (worst == node) {
-      repeated |= before;
-    } else if (!worst || history.involvements > nodes_[*worst].involvements) {
-      worst = node;
-      repeated = before || history.involvements > 2 * weight;
-    }
-  };
+  std::map<NodeId, int> blame;
   for (const auto& [accuser, suspect] : accusations) {
-    involve(suspect, 3);
-    involve(accuser, 2);
+    blame[suspect] += kSuspectBlame;
+    blame[accuser] += kAccuserBlame;
   }
-  if (worst && repeated) bar(*worst, "cannot exchange messages with other nodes", now);
+  std::optional<NodeId> worst;
+  for (const auto& [node, added] : blame) {
+    History& history = nodes_[node];
+    if (now - std::max(history.blamed_at, history.barred_until) > kMemory) history.blame = 0;
+    history.blame += added;
+    history.blamed_at = now;
+    if (!worst || history.blame > nodes_[*worst].blame) worst = node;
+  }
+  if (worst && nodes_[*worst].blame > kSuspectBlame + kAccuserBlame) {
+    bar(*worst, "cannot exchange messages with other nodes", now);
+  }
 }
 
 void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> workers,
@@ -85,12 +84,38 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
   committed_at_window_start_ = committed;
 }
 
+// Recoveries and refreshes are uneven, so only a node that nearly alone has work counts as slow.
+void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> workers, bool stalled,
+                            Time now) {
+  if (!stalled) return stall_.reset();
+  if (!stall_) stall_ = {now, reports};
+  const Duration length = now - stall_->since;
+  if (length < kStallSilences * silence_limit(workers.size())) return;
+
+  std::vector<std::pair<Duration, NodeId>> worked;
+  for (const NodeId node : workers) {
+    const auto before = stall_->reports.find(node);
+    const auto after = reports.find(node);
+    if (before != stall_->reports.end() && after != reports.end()) {
+      worked.emplace_back(after->second.team_work_time - before->second.team_work_time, node);
+    }
+  }
+  stall_.reset();
+  if (worked.empty()) return;
+  std::ranges::sort(worked, std::greater());
+  const auto [most, node] = worked.front();
+  if (most > length / 4 &&
+      most > kSlowRatio * worked[std::min<size_t>(2, worked.size() / 2)].first) {
+    bar(node, "keeps all others waiting", now);
+  }
+}
+
 void Suspicion::bar(NodeId node, std::string_view cause, Time now) {
   History& history = nodes_[node];
   if (now - history.barred_until > 10 * kMemory) history.bars = 0;
   const Duration length = kFirstBar * (1 << std::min(history.bars++, kMostDoublings));
   history.barred_until = now + length;
-  history.involvements = history.slow_windows = 0;
+  history.slow_windows = 0;
   spdlog::warn("node {} {}, so it gets no tiles for {:.0f} s", node, cause, to_seconds(length));
 }
 

@@ -10,7 +10,7 @@ namespace tidecp::leader {
 // some peer or are much slower than the rest, and bars them from attempts for a while.
 class Suspicion {
  public:
-  bool is_barred(NodeId node, Time now) const;
+  Time barred_until(NodeId node) const;
 
   // An attempt broke with these (accuser, suspect) pairs. Either side of a bad link may be at
   // fault, so the node most often involved is barred, but only if it happens twice.
@@ -20,10 +20,18 @@ class Suspicion {
   void watch_pace(const Reports& reports, std::span<const NodeId> workers, uint64_t committed,
                   Time now);
 
+  // Call it often too. `stalled` says that one version has been awaited since the last call.
+  void watch_stall(const Reports& reports, std::span<const NodeId> workers, bool stalled, Time now);
+
  private:
+  struct Stall {
+    Time since;
+    Reports reports;
+  };
+
   struct History {
-    int involvements = 0;
-    Time involved_at;
+    int blame = 0;
+    Time blamed_at;
     int slow_windows = 0;
     Report at_window_start;
     int bars = 0;
@@ -33,6 +41,7 @@ class Suspicion {
   void bar(NodeId node, std::string_view cause, Time now);
 
   std::map<NodeId, History> nodes_;
+  std::optional<Stall> stall_;
   Time window_start_;
   uint64_t committed_at_window_start_ = 0;
 };

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kChunkBytes = (size_t{1} << 20) - 64;  // With its header, within a size class.
 constexpr size_t kWindowBytes = size_t{4} << 20;
 constexpr Duration kRoomPoll = 1ms;
+constexpr Duration kLongestWork = 2s;
 constexpr Step kNoStep = ~Step{0};
 
 // Silence is counted in pings and not in time, so a member that was itself paused blames nobody.
@@ -114,6 +115,7 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
 void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
   box_->awaited_step = step;
   Time now = env_.now();
+  office_.note_work(std::min(now - resumed_at_, kLongestWork));
   for (Time next_ping = now + ping_gap_; !ended() && !ready();) {
     if (now >= next_ping) {
       ping_awaited();
@@ -124,6 +126,7 @@ void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
     const Time before = std::exchange(now, env_.now());
     waited_ += now - before;
   }
+  resumed_at_ = now;
   box_->awaited.clear();
   throw_if_ended();
 }

@@ -62,6 +62,7 @@ class Mailbox {
   Step next_step_ = 0;
   std::optional<NodeId> suspect_;
   Duration waited_{};
+  Time resumed_at_ = env_.now();
 };
 
 }  // namespace tidecp::net

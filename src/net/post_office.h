@@ -84,6 +84,9 @@ class PostOffice {
  public:
   PostOffice(Rpc& rpc, size_t most_early_bytes);
 
+  void note_work(Duration duration) { worked_ += duration; }
+  Duration worked() const { return worked_; }
+
   Rpc& rpc() const { return rpc_; }
 
   std::shared_ptr<Box> join(TeamId team);
@@ -98,6 +101,7 @@ class PostOffice {
   Rpc& rpc_;
   const size_t most_early_bytes_;
   size_t early_bytes_ = 0;
+  Duration worked_{};
   uint64_t first_attempt_ = 0;
   std::map<TeamId, std::shared_ptr<Box>> boxes_;
   std::deque<TeamId> left_;  // Their boxes stay for a while, to answer pings.

@@ -61,4 +61,6 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
 
 void Teams::drop_before(uint64_t attempt) { office_->drop_before(attempt); }
 
+Duration Teams::worked() const { return office_->worked(); }
+
 }  // namespace tidecp::net

@@ -66,6 +66,10 @@ class Teams {
   // Abandons the teams of earlier attempts, and frees their messages.
   void drop_before(uint64_t attempt);
 
+  // The time that this node has spent between waits in all its teams. A long stretch counts only
+  // for its start, since it may be idleness or one large task.
+  Duration worked() const;
+
  private:
   const TeamOptions options_;
   std::unique_ptr<PostOffice> office_;

@@ -31,6 +31,7 @@ void Cluster::start(NodeId id) {
 
 void Cluster::stop(NodeId id, bool power_lost) {
   highest_version();
+  absentees();
   power_lost ? machine(id).lose_power() : machine(id).crash();
 }
 
@@ -89,6 +90,15 @@ std::optional<NodeId> Cluster::leader() {
 
 Version Cluster::highest_version() {
   return highest_version_ = std::max(highest_version_, newest_state().latest_version());
+}
+
+std::set<NodeId> Cluster::absentees() {
+  std::set<NodeId> absent;
+  for (const NodeId id : members_) {
+    if (ledger(id) != nullptr && ledger(id)->consensus().caught_up()) arrived_.insert(id);
+    if (!arrived_.contains(id)) absent.insert(id);
+  }
+  return arrived_.empty() ? std::set<NodeId>() : absent;
 }
 
 }  // namespace tidecp::simulation

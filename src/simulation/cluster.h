@@ -50,12 +50,17 @@ class Cluster {
   std::optional<NodeId> leader();
   Version highest_version();  // That any node has ever applied.
 
+  // The nodes that have never been seen caught up, if any other has. Their disks are as good as
+  // emptied.
+  std::set<NodeId> absentees();
+
  private:
   Plan plan_;
   Marks marks_;
   std::set<NodeId> members_;
   std::vector<control::Member> founders_;
   std::map<NodeId, std::pair<node::Node*, serve::Service*>> nodes_;
+  std::set<NodeId> arrived_;
   Version highest_version_ = 0;
   sim::World world_;
 };

@@ -127,7 +127,7 @@ void Nemesis::drop_connections() {
 }
 
 void Nemesis::black_out() {
-  if (!admin_.is_idle() && !damaged_.empty()) return;  // A replacement starts when it is ready.
+  if (admin_.replacing()) return;
   end_all();
   for (const NodeId node : cluster_.members()) cluster_.stop(node, true);
   for (const NodeId node : cluster_.members()) {

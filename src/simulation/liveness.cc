@@ -10,6 +10,7 @@ namespace {
 // A node that has often held the others up may be left out for eight minutes.
 constexpr Duration kConvergenceLimit = 600s;
 constexpr Duration kPoll = 250ms;
+constexpr size_t kSnapshotRoomBytes = 128 << 10;
 
 // Waits until `complaint()` is empty.
 void demand(Cluster& cluster, Duration limit, absl::FunctionRef<std::string()> complaint) {
@@ -58,13 +59,14 @@ std::string find_untidy_log(const ledger::State& state, const engine::Options& o
 }
 
 // A log file is named after the newest era of its fragments.
-std::string find_garbage(sim::Drive& drive, const ledger::State& state) {
+std::string find_garbage(sim::Drive& drive, const ledger::State& state, size_t most_control_bytes) {
   log::Era oldest = state.oldest_era;
   for (const log::Receipt& receipt : state.catalog.receipts()) {
     oldest = std::min(oldest, receipt.era);
   }
   for (const auto& [name, bytes] : drive.save()) {
     if (name.starts_with("log-") && std::stoull(name.substr(4)) < oldest) return name;
+    if (name.starts_with("control") && bytes.size() > most_control_bytes) return name;
   }
   return {};
 }
@@ -75,11 +77,13 @@ Duration demand_progress(Cluster& cluster, Clients& clients, const std::set<Node
                          Duration limit) {
   const Time began = cluster.now();
   const ledger::BatchId id = clients.new_batch("probe");
+  auto turn = cluster.random().below(healthy.size());
+  const auto next_node = [&] { return *std::next(healthy.begin(), ++turn % healthy.size()); };
   demand(cluster, limit, [&] {
-    return clients.put(cluster.any_of(healthy), id).error ? "a majority acknowledges nothing" : "";
+    return clients.put(next_node(), id).error ? "a majority acknowledges nothing" : "";
   });
   demand(cluster, limit, [&] {
-    const NodeId node = cluster.any_of(healthy);
+    const NodeId node = next_node();
     const auto latest = clients.read(node);
     const bool served =
         latest && covers(latest->covers, id) && clients.read_factors(node, latest->version);
@@ -136,12 +140,15 @@ void demand_tidiness(Cluster& cluster) {
       return untidy;
     }
     const Bytes agreed = wire::encode(state);
+    const size_t most_control_bytes =
+        3 * cluster.plan().options.least_control_log_bytes + kSnapshotRoomBytes;
     for (const NodeId node : cluster.members()) {
       const ledger::Ledger* ledger = cluster.ledger(node);
       if (ledger == nullptr || wire::encode(ledger->state()) != agreed) {
         return fmt::format("the ledger of node {} differs", node);
       }
-      if (const auto file = find_garbage(cluster.machine(node).drive(), state); !file.empty()) {
+      if (const auto file = find_garbage(cluster.machine(node).drive(), state, most_control_bytes);
+          !file.empty()) {
         return fmt::format("node {} still has {}", node, file);
       }
     }

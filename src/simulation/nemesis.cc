@@ -113,8 +113,10 @@ void Nemesis::inject() {
     injection = &Nemesis::replace;
   }
   const bool damages = injection == &Nemesis::damage_disk || injection == &Nemesis::replace;
-  const bool busy = std::ranges::any_of(
-      faults_, [&](const Fault& fault) { return fault.victims.contains(victim); });
+  const bool busy =
+      victim == admin_.replacing() || std::ranges::any_of(faults_, [&](const Fault& fault) {
+        return fault.victims.contains(victim);
+      });
   std::set<NodeId> after = impaired();
   after.insert(victim);
   const bool allowed = is_minority(after) || (!damages && damaged_.empty() && random_.chance(0.4));
@@ -167,7 +169,8 @@ void Nemesis::connect() {
 }
 
 void Nemesis::expect_progress() {
-  const std::set<NodeId> away = impaired();
+  std::set<NodeId> away = impaired();
+  away.merge(cluster_.absentees());
   if (!is_minority(away) || std::ranges::any_of(faults_, &Fault::may_refuse)) return;
   std::set<NodeId> healthy = cluster_.members();
   std::erase_if(healthy, [&](NodeId node) {

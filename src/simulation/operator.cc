@@ -17,10 +17,11 @@ void Operator::add() {
 }
 
 void Operator::replace(NodeId node) {
+  replacing_ = node;
   command([this, node] {
     enrol(node);
-    cluster_.stop(node);
     cluster_.install(node);
+    replacing_.reset();
     cluster_.mark("a node was replaced");
   });
 }

@@ -14,6 +14,7 @@ class Operator {
   void remove(NodeId node);   // It is stopped once it has left.
 
   bool is_idle() const { return commands_ == 0; }
+  std::optional<NodeId> replacing() const { return replacing_; }
 
   // The nodes that may or may not have a vote now.
   const std::set<NodeId>& unsettled() const { return unsettled_; }
@@ -29,6 +30,7 @@ class Operator {
 
   Cluster& cluster_;
   std::set<NodeId> unsettled_;
+  std::optional<NodeId> replacing_;
   int commands_ = 0;
   int addresses_ = 0;
 };

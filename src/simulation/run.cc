@@ -98,6 +98,7 @@ void Run::watch() {
     fewest_workers_ = std::min(fewest_workers_, state.latest()->workers->size());
   }
   mark_state(cluster, state);
+  cluster.absentees();
 }
 
 void Run::check_promises() {

@@ -18,6 +18,7 @@ class Run {
   // Ends the faults, demands convergence before and after a last blow, and checks every promise.
   // Throws Violation.
   void conclude();
+  void check_promises();
 
   Cluster cluster;
   Clients clients{cluster};
@@ -26,7 +27,6 @@ class Run {
 
  private:
   void watch();
-  void check_promises();
 
   size_t fewest_workers_ = kMaxNodes;
   std::map<NodeId, size_t> deaths_seen_;
