@@ -54,7 +54,8 @@ def local_cluster(nodes: int, *flags: object) -> Iterator[str]:
                 listing = Path(folder, "cluster.json")
                 deadline = time.monotonic() + 60
                 while not listing.exists():
-                    assert up.poll() is None and time.monotonic() < deadline, "it did not start"
+                    assert up.poll() is None, "the cluster ended"
+                    assert time.monotonic() < deadline, "the cluster did not start"
                     time.sleep(0.05)
                 yield json.loads(listing.read_text())["nodes"][0]["url"]
             finally:

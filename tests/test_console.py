@@ -63,7 +63,8 @@ def test_leads_from_a_live_finding_to_its_traffic(browser: Browser, flows: Path)
         browser.click("nav [data-page=nodes]")
         browser.wait_for("dd", "3 of 3")
         loaded = browser.run("return performance.getEntriesByType('resource').map((it) => it.name)")
-        assert loaded and all(name.startswith(url) for name in loaded)
+        assert loaded
+        assert all(name.startswith(url) for name in loaded)
     browser.wait_for("#notice", "does not answer")
     browser.wait_for("#staleness.late")
 
