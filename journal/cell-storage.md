@@ -27,15 +27,20 @@ its runs, and a snapshot copies pointers. MTTKRP is linear, so it reads unmerged
 ## Measured
 
 `store_bench`, standard stream, one thread of an AMD EPYC (Zen 5) virtual machine with 32 cores. Other work kept the
-load average at about 40 for the first row and up to 155 for the others, so times are upper bounds.
+load average at about 40 for the first row and between 17 and 155 for the others, so times are upper bounds.
 
 | Nonzeros | Tiles | Entries a round | Bytes a nonzero | Apply, ns an entry | Merges, ns an entry |
 |---|---|---|---|---|---|
 | 27M | 16 | 500,000 | 8.6 | 215 | 105 |
-@@BIG@@
+| 257M | 640 | 500,000 | 6.6 | 360 | 204 |
+| 513M | 640 | 500,000 | 6.3 | 469 | 305 |
+| 767M | 640 | 500,000 | 6.1 | 311 | 208 |
+| 1,017M | 640 | 500,000 | 6.1 | 351 | 232 |
 | 2M | 32 | 100 | 9.7 | 900 | 610 |
 
 Bytes include filters and dictionaries, but not the allocator's overhead. A tile holds 1.01 to 1.03 pieces a nonzero.
+The aim of 300 ns for `apply` at a billion cells was not shown. The longest `compact` call there took 1.4 s on its one
+thread, with a budget of ten times the entries.
 
 | Encoded form | Bytes | Write, ns | Read, ns |
 |---|---|---|---|
@@ -43,7 +48,7 @@ Bytes include filters and dictionaries, but not the allocator's overhead. A tile
 | A cell, in a tile of 1.6M, with its keys | 6.1 | 75 | 234 (adopting it) |
 
 The largest cost in `apply` is the dictionary, about a quarter: a lookup misses the cache twice, for the slot and for
-the key. Keeping keys in the slots would save one miss and about triple the dictionary.
+the key. Keeping keys in the slots would save one miss, and was not tried because it takes more memory.
 
 ## What was wrong at first
 

@@ -1,0 +1,86 @@
+# The kernels
+
+## The problem
+
+Refreshes are most of a node's work, and MTTKRP is their largest part. The target was an exact ALS sweep three times as
+fast as ALTO's float build. **It is missed: at rank 32 the ratio is 2.0 to 2.5.**
+
+Every figure here is from an AMD EPYC (Zen 5) virtual machine with 32 cores that was busy with other work. Runs
+alternated, and all are listed.
+
+## Choices
+
+**One loop over sorted, packed cells, for every mode.** SPLATT keeps an index for each mode, at 79 bytes a nonzero, and
+was the slowest here. The design had measured a plain loop over sorted coordinates at 10-13 ns a nonzero a mode, against
+ALTO's 18-22. Ours takes 6-7 ns at rank 32, of which unpacking is about 1.
+
+**Lanes, not locks or whole copies.** Each thread copies only the first 8 MB of output rows, which are the hottest
+because labels are numbered as they appear. Cells of later rows are posted to the one thread that owns the row. The order
+of every sum is fixed, so a result repeats bit for bit.
+
+**Floats, spilled into doubles at random.** Double output rows would double the traffic that already limits the loop.
+Instead, about one cell in 2,048 moves its row into a double. A row of 3.2M equal terms comes out within 5e-5.
+
+**Dense products skip zeros.** They took 40% of a refresh, on factors with about one nonzero in a row of 32. Each band of
+32 rows is now scanned, and multiplied from a list if under a sixth of it is nonzero.
+
+## What was tried
+
+Nanoseconds a cell a mode, at rank 32 on 20M nonzeros of the standard stream, on one thread:
+
+| Variant | ns | Verdict |
+|---|---|---|
+| First loop: prefetch every row, no branches | 9.5 | 60 instructions a cell, a third of them to prefetch |
+| Prefetch only cold rows, in bursts; hold a repeated output row | 7.6 | Kept |
+| The same with no prefetching | 13.6 | |
+| The same with every row forced into the cache | 4.9 | The floor for this loop |
+| Values from a float table; no prefetch list for small modes | 6.6 | Kept |
+| Multiply rows that a whole block shares only once | 7.3, beside 6.6 without | Dropped. Stalls on cold rows dominate |
+
+**Skipping cells whose rows share no component** was expected to gain a large factor, since 70-90% of host rows are
+zero. But the nonzero rows are those with the most cells: 50-60% of cells passed the masks at rank 32. On the factors of
+real refreshes (`fit_study`, over 10M nonzeros, 58 paired calls) it gave 8.12 ns against 8.11 at rank 32, and 5.6 against
+5.9 for 16 scouts. Added in 8da16c8, removed in 508cfd4.
+
+**Posting** first copied every cell of a mixed block into the owners' blocks, and took a quarter of all CPU time on 8
+threads. Splitting with vector compression and posting only the cold cells replaced it in cb0d684. Dealing neighbouring
+stretches to different lanes then gained about a tenth. Host modes still take twice as long as the others on 8 threads.
+
+Not tried: renumbering labels by frequency, and one pass that serves both the port and the hour mode.
+
+## Beside the peers
+
+`bench/peers/compare.py`, seconds a sweep in three runs, and the peer's median over ours. Both tensors have 20M nonzeros.
+*Standard* is 30M entries of the standard stream, and *Zipf* is the tensor of the design. The peers are float builds by
+gcc 12 for this processor, with OpenBLAS. ALTO is specialised for each rank, and corrected in two places: a buffer of
+doubles that garbled its Gram matrix, and its norm, which it summed in float.
+
+With a load average of 22 to 27:
+
+| Tensor | Rank | Threads | tidecp | ALTO | Ratio |
+|---|---|---|---|---|---|
+| Standard | 32 | 1 | 0.67 1.02 0.66 | 1.14 1.42 1.34 | 2.0 |
+| Standard | 32 | 8 | 0.37 0.28 0.32 | 0.74 0.84 0.47 | 2.3 |
+| Zipf | 32 | 1 | 0.75 0.82 0.77 | 2.40 1.85 1.95 | 2.5 |
+| Zipf | 32 | 8 | 0.27 0.26 0.25 | 0.73 0.65 0.48 | 2.5 |
+
+Earlier, before stretches were dealt, with the load average swinging between 20 and 155. These show little but the order:
+
+| Tensor | Rank | Threads | tidecp | ALTO | Ratio | SPLATT | Ratio |
+|---|---|---|---|---|---|---|---|
+| Standard | 16 | 1 | 0.52 1.56 0.41 | 0.80 0.97 2.38 | 1.9 | | |
+| Standard | 32 | 1 | 0.78 1.58 0.61 | 1.81 3.89 1.02 | 2.3 | 5.4 10.6 4.5 | 6.9 |
+| Standard | 32 | 8 | 0.54 0.69 0.64 | 1.24 1.21 1.56 | 1.9 | 6.5 6.6 4.0 | 10 |
+| Standard | 32 | 8 | 0.25 0.19 0.27 | 0.44 0.58 1.65 | 2.4 | | |
+| Standard | 128 | 1 | 5.96 2.55 2.79 | 8.36 3.71 4.38 | 1.6 | | |
+| Zipf | 16 | 1 | 0.56 0.45 2.03 | 1.30 1.54 2.50 | 2.8 | | |
+| Zipf | 32 | 1 | 0.79 0.89 0.63 | 3.13 3.65 1.55 | 4.0 | 18.6 6.8 5.1 | 8.6 |
+| Zipf | 32 | 8 | 0.32 0.37 0.73 | 1.08 2.42 1.87 | 5.1 | 5.4 6.6 3.8 | 15 |
+| Zipf | 32 | 8 | 0.23 0.17 0.21 | 0.46 0.46 1.35 | 2.2 | | |
+| Zipf | 128 | 1 | 7.45 3.34 3.45 | 7.45 6.34 6.72 | 1.9 | | |
+
+Fits after four sweeps at rank 32, each from its own random start, were 0.397, 0.411 and 0.445 on the standard tensor
+(tidecp, ALTO, SPLATT), and 0.082 for all three on Zipf.
+
+ALTO-stream (spCP-stream, rank 32, one thread, under the heavy load) took the standard tensor at 106,000, 84,000 and
+122,000 entries/s, with a fit of 0.388.
