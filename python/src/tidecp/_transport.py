@@ -1,0 +1,86 @@
+"""Requests that move on to another node until one answers."""
+
+import http.client
+import itertools
+import json
+import os
+import random
+import ssl
+import time
+from collections.abc import Sequence
+from contextlib import closing
+from urllib.parse import urlsplit
+
+_RETRIED = (None, 408, 429, 503)
+
+
+class Error(Exception):
+    """A request failed. `status` is the HTTP status, or None if no node answered."""
+
+    def __init__(self, status: int | None, cause: str) -> None:
+        super().__init__(status, cause)
+        self.status = status
+        self.cause = cause
+
+    def __str__(self) -> str:
+        return self.cause if self.status is None else f"{self.status}: {self.cause}"
+
+
+class Transport:
+    """Thread-safe: each request has its own connection."""
+
+    def __init__(
+        self, urls: Sequence[str], token: str | None, ca_file: str | os.PathLike[str] | None, timeout: float
+    ) -> None:
+        self._nodes = [urlsplit(url) for url in urls]
+        if not urls or any(node.scheme not in ("http", "https") or not node.netloc for node in self._nodes):
+            raise ValueError(f"expected URLs such as http://127.0.0.1:7000, not {urls!r}")
+        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        self._tls = ssl.create_default_context(cafile=ca_file)
+        self._timeout = timeout
+        self._current = random.randrange(len(urls))
+
+    def request(self, method: str, target: str, deadline: float, body: bytes | None = None) -> bytes:
+        """Returns the body of a 200. `deadline` is by time.monotonic(), and no attempt starts after it."""
+        for attempt in itertools.count():
+            node = self._current
+            pause = min(0.01 * 2 ** min(attempt, 7), 1.0)
+            try:
+                response, reply = self._exchange(node, method, target, body)
+            except ssl.SSLCertVerificationError as error:
+                raise Error(None, f"{self._nodes[node].geturl()} is not trusted: {error.verify_message}") from error
+            except (OSError, http.client.HTTPException) as error:
+                failure = Error(None, f"{self._nodes[node].geturl()} did not answer: {error!r}")
+            else:
+                if response.status == 200:
+                    break
+                failure = Error(response.status, _cause(reply))
+                if response.status == 429 and (seconds := response.getheader("Retry-After", "")).isdecimal():
+                    pause = float(seconds)
+            if failure.status not in _RETRIED or time.monotonic() + pause > deadline:
+                raise failure
+            self._current = (node + 1) % len(self._nodes)
+            # Keeps senders that were turned away together from coming back together.
+            time.sleep(pause * random.uniform(1, 1.25))
+        return reply
+
+    def _exchange(
+        self, node: int, method: str, target: str, body: bytes | None
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        url = self._nodes[node]
+        connection = (
+            http.client.HTTPSConnection(url.netloc, timeout=self._timeout, context=self._tls)
+            if url.scheme == "https"
+            else http.client.HTTPConnection(url.netloc, timeout=self._timeout)
+        )
+        with closing(connection):
+            connection.request(method, url.path.rstrip("/") + target, body, self._headers)
+            response = connection.getresponse()
+            return response, response.read()
+
+
+def _cause(reply: bytes) -> str:
+    try:
+        return str(json.loads(reply)["error"])
+    except (ValueError, KeyError, TypeError):
+        return reply[:200].decode(errors="replace")

@@ -1,0 +1,135 @@
+"""The client in python/, against real clusters."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd  # type: ignore[import]
+import pytest
+
+from promises.nemesis import Cluster, kill
+from promises.transport import Transport
+from trial import ROOT, StartCluster, tidecp
+
+sys.path.insert(0, str(ROOT / "python" / "src"))
+
+from tidecp import Client, Error, Model
+
+HOUR = 1_767_225_600
+ONE_FLOW = {"src": ["10.0.0.1"], "dst": ["10.0.0.2"], "port": [443], "ts": [HOUR]}
+
+
+def value_at(model: Model, *cell: object) -> float:
+    weights, factors = model.cp
+    rows = [f[labels == label][0] for f, labels, label in zip(factors, model.labels.values(), cell, strict=True)]
+    return float(weights @ np.prod(rows, axis=0))
+
+
+def test_a_frame_comes_back_as_a_labelled_model(start_cluster: StartCluster) -> None:
+    client = Client(start_cluster(3, "--values", "count", rank=1).urls)
+    sources = {"10.0.0.9": 1, "10.0.0.10": 2, "2001:db8::1": 5}
+    ports = {53: 3, 65535: 7}
+    frame = pd.DataFrame(
+        {"src": src, "dst": "192.0.2.1", "port": port, "ts": HOUR + 59.5, "count": a * b}
+        for src, a in sources.items()
+        for port, b in ports.items()
+    )
+    ack = client.send("sensor/1?", 7, frame)
+    model = client.read(min_version=ack.version)
+
+    assert ack.entries == 6
+    assert model.document["covers"] == {"sensor/1?": [[7, 7]]}
+    assert [factor.shape for factor in model.factors] == [(3, 1), (1, 1), (2, 1), (1, 1)]
+    for row in frame.to_dict("records"):
+        cell = row["src"], row["dst"], row["port"], np.datetime64(HOUR, "s")
+        assert value_at(model, *cell) == pytest.approx(row["count"], rel=0.02)
+
+
+def test_every_form_of_a_batch_is_the_same_batch(cluster: Cluster) -> None:
+    csv = f"src,dst,port,ts\n10.0.0.1,10.0.0.2,443,{HOUR}\n"
+    assert cluster.transport.request("PUT", f"{cluster.urls[0]}/v1/batches/forms/0", csv).status == 200
+    client = Client(cluster.urls)
+    forms: list[dict[str, Any]] = [
+        {"src": np.array([0x0A000001]), "count": [1]},
+        {"dst": ["::ffff:10.0.0.2"], "port": [443.0]},
+        {"ts": np.array(["2026-01-01T00:59:59.9"], "datetime64[ms]")},
+        {"ts": pd.Series([pd.Timestamp("2026-01-01T05:30+05:30")]), "src": pd.Series(["10.0.0.1"], dtype="category")},
+    ]
+    for form in forms:
+        assert client.send("forms", 0, ONE_FLOW | form).entries == 1
+    with pytest.raises(Error) as conflict:
+        client.send("forms", 0, ONE_FLOW | {"port": [444]})
+    assert conflict.value.status == 409
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({"port": [-1]}, "port must hold"),
+        ({"port": [80.5]}, "port must hold"),
+        ({"port": [65536]}, "400: entry 1: port 65536"),
+        ({"port": [80, 81]}, "differ in length"),
+        ({"src": ["10.0.0"]}, "src: '10.0.0'"),
+        ({"dst": [2**32]}, "dst must hold"),
+        ({"ts": [float("nan")]}, "ts must hold"),
+        ({"ts": np.array(["NaT"], "datetime64[s]")}, "ts must hold"),
+        ({"count": [float("nan")]}, "400: entry 1: count"),
+    ],
+)
+def test_a_bad_value_is_refused_with_its_cause(cluster: Cluster, change: dict[str, Any], cause: str) -> None:
+    client = Client(cluster.urls)
+    with pytest.raises((ValueError, Error), match=cause):
+        client.send("bad", 0, ONE_FLOW | change)
+    assert client.get("/v1/producers/bad")["admitted"] == []
+
+
+def test_a_generic_tensor_keeps_its_64_bit_labels(start_cluster: StartCluster) -> None:
+    client = Client(start_cluster(1, "--modes", 3, "--values", "count", rank=1).urls[0])
+    last = np.array([0, 2**64 - 1], np.uint64)
+    ack = client.send("t", 0, {"mode1": [300, 300], "mode2": last, "mode3": [70_000, 70_000], "value": [2, -4]})
+    model = client.read(min_version=ack.version)
+    assert model.labels["mode2"].tolist() == last.tolist()
+    assert value_at(model, 300, last[1], 70_000) == pytest.approx(-4, rel=0.02)
+
+
+def test_it_moves_on_from_a_dead_node_and_gives_up_without_a_majority(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3)
+    kill(cluster.nodes[:1])
+    acks = [Client(cluster.urls[:1] * 5 + cluster.urls[1:2]).send("p", seq, ONE_FLOW) for seq in range(8)]
+    assert Client(cluster.urls).read(min_version=acks[-1].version).document["covers"] == {"p": [[0, 7]]}
+
+    kill(cluster.nodes[1:2])
+    with pytest.raises(Error) as failure:
+        Client(cluster.urls[2], patience=1).send("p", 8, ONE_FLOW)
+    assert failure.value.status in (429, 503)
+
+
+def test_tokens_and_tls(start_cluster: StartCluster, tmp_path: Path) -> None:
+    keys = tmp_path / "keys"
+    tidecp("keys", "--dir", keys, "--host", "127.0.0.1")
+    tokens = {role: (keys / f"{role}.token").read_text() for role in ("read", "ingest", "admin")}
+    ca_file = keys / "ca.pem"
+    urls = start_cluster(1, "--credentials", keys, transport=Transport(tokens["admin"].strip(), ca_file)).urls
+    collector, reader = (Client(urls, token=tokens[role], ca_file=ca_file) for role in ("ingest", "read"))
+
+    assert reader.read(min_version=collector.send("p", 0, ONE_FLOW).version).labels["port"].tolist() == [443]
+    with pytest.raises(Error, match="403"):
+        reader.send("p", 1, ONE_FLOW)
+    with pytest.raises(Error, match="401"):
+        Client(urls, ca_file=ca_file).read()
+    with pytest.raises(Error, match="is not trusted"):
+        Client(urls, token=tokens["read"]).read()
+
+
+def test_it_installs_with_pip(cluster: Cluster, tmp_path: Path) -> None:
+    source, site = shutil.copytree(ROOT / "python", tmp_path / "source"), tmp_path / "site"
+    offline = ["--no-index", "--no-deps", "--no-build-isolation"]
+    subprocess.run([sys.executable, "-m", "pip", "install", *offline, "--target", site, source], check=True)
+    program = f"import tidecp; print(*tidecp.Client({cluster.urls!r}).modes)"
+    printed = subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"PYTHONPATH": str(site)})
+    assert printed.split() == [b"src", b"dst", b"port", b"hour"]
+    assert (site / "tidecp" / "py.typed").exists()
