@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/row_ops.h"
 #include "cp/search.h"
@@ -55,7 +56,7 @@ double owed(const Summary& summary, const Watch& watch) {
   for (size_t k = 1; k < std::min(weakest.size(), watch.suspects.size()); ++k) {
     total += std::max(watch.suspects[k] - weakest[k], 0.0);
   }
-  return total;
+  return std::max(total, summary.usual_bin.empty() ? 0 : -allowance(summary));
 }
 
 Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed) {
@@ -65,7 +66,8 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   watch.base.rows = model::redeal(context.team, watch.base.rows, context.placement);
   const Spread explained = difference(layout, frozen, watch.base);
   const Accounts::Totals& before = frozen.watch->base.summary.accounts.now;
-  const double weight = familiar_weight(before, summary.accounts.now);
+  const double weight =
+      summary.usual_bin.empty() ? 1 : familiar_weight(before, summary.accounts.now);
   // Small changes to cells that were already unexplained are too faint for the scouts to see.
   watch.rival += summary.accounts.now.compounded - before.compounded;
   watch.base = {summary, frozen.rows};

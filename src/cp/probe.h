@@ -20,8 +20,8 @@ struct Watch {
   std::vector<double> suspects;
 };
 
-// The most that swapping the watched patterns for the model's weakest components could gain. It is
-// negative by as much as the strongest of them falls short.
+// The most that swapping the watched patterns for the model's weakest components could gain. In a
+// mature tensor it is negative, up to the allowance, by as much as the strongest falls short.
 double owed(const Summary& summary, const Watch& watch);
 
 // The watch as of `frozen`, given all changes since the model's own watch. Collective.

@@ -22,17 +22,18 @@ constexpr double kFreeWork = 2e6;
 constexpr double kSmallSweeps = 8;
 
 // The share of the tensor's energy that may change between sweeps of all cells.
-constexpr double kSmallGrowth = 0.02;
-constexpr double kLargeGrowth = 0.1;
+// It rises with the square of the number of time bins, as the open one weighs less.
+constexpr double kLeastGrowth = 0.02;
+constexpr double kGrowthPerBin = 0.0003;
+constexpr double kMostGrowth = 0.08;
 
-// With fewer time bins than this, the open one moves the whole model, and sweeps come more often.
-constexpr double kMatureBins = 12;
+// With fewer time bins than this, a refit gains by fitting the open one, and the gate is strict.
+constexpr double kMatureBins = 10;
 
 // In shares of the gate's allowance.
 constexpr double kWorthAny = 0.02;
 constexpr double kWorthAnother = 0.25;
 constexpr double kMostOwed = 0.4;
-constexpr double kMostSpare = 1;
 
 constexpr int kMostContests = 60;
 constexpr double kTolerance = 1e-5;
@@ -86,7 +87,7 @@ void search_small(Als& als, Search& search, double sweeps) {
 // `growth` is the share of the energy that is new since the last sweep. A contest costs the same
 // however little is new, so the more is, the smaller the gain that is worth another.
 void search_large(Als& als, Search& search, double growth) {
-  const double usually = std::clamp(kLargeGrowth / growth / 2, 0.1, 1.0);
+  const double usually = std::clamp(kMostGrowth / growth / 2, 0.1, 1.0);
   for (int contests = 0; contests < kMostContests; ++contests) {
     const double gain = search.quick_contest();
     // While there are unused columns, a contest is limited by its scouts and not by what is left.
@@ -126,14 +127,13 @@ double bins_worth(const Summary& summary) {
 
 // Opens the gate on a model that was just swept.
 void settle(Summary& summary, double rival, bool small) {
-  const double maturity = small ? 0 : std::min(bins_worth(summary) / kMatureBins, 1.0);
-  if (maturity < 1) summary.usual_bin.clear();
+  const double bins = small ? 0 : bins_worth(summary);
+  if (bins < kMatureBins) summary.usual_bin.clear();
   Accounts& accounts = summary.accounts;
   accounts.checked = accounts.swept = accounts.now;
-  accounts.owed =
-      small ? 0
-            : std::clamp(owed(summary, {.rival = rival}), -kMostSpare * allowance(summary), 0.0);
-  accounts.sweep_after = std::lerp(kSmallGrowth, kLargeGrowth, maturity) * summary.energy;
+  accounts.owed = std::min(owed(summary, {.rival = rival}), 0.0);
+  accounts.sweep_after =
+      std::min(kLeastGrowth + kGrowthPerBin * bins * bins, kMostGrowth) * summary.energy;
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
@@ -170,7 +170,7 @@ Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all
     Watch watch = probe(context, frozen, recent, seed);
     const double room = allowance(frozen.summary);
     accounts.checked = accounts.now;
-    accounts.owed = team.agree(std::max(owed(frozen.summary, watch), -kMostSpare * room));
+    accounts.owed = team.agree(owed(frozen.summary, watch));
     if (team.agree(accounts.owed < kMostOwed * room)) {
       return {std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
     }

@@ -20,6 +20,9 @@ using tensor::Matrix;
 // However well a usual bin predicts the changes, this share of what is unexplained still counts.
 constexpr double kLeastUnfamiliar = 0.2;
 
+// How much of the tensor's share of noise is taken for granted in new cells.
+constexpr double kUsualNoise = 0.8;
+
 // Totals over the whole team's changes.
 struct Batch {
   double pieces = 0;
@@ -82,10 +85,13 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, double in
   summary.inner += cache.inner_with_previous() - previous_energy + inner;
   summary.exact = false;
 
-  // Early in a time bin, a known pattern has filled few of its cells and is mostly unexplained.
-  // That mends itself as the bin fills, so the energy that a usual bin predicts is not unfamiliar.
+  // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
+  // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
   const double unexplained = std::max(residual_energy(summary) - residual_before, 0.0);
-  const double unusual = summary.usual_bin.empty() ? unexplained : batch.energy - usual;
+  double unusual = unexplained;
+  if (!summary.usual_bin.empty() && summary.energy > 0) {
+    unusual = batch.energy * (1 - kUsualNoise * residual_before / summary.energy) - usual;
+  }
   Accounts::Totals& totals = summary.accounts.now;
   totals.unexplained += unexplained;
   totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);

@@ -60,10 +60,6 @@ Eigen::VectorXd leanings(const Matrix& a) {
                      [&](size_t i) { return (row_of(a, i) * row_of(a, i).abs()).cast<double>(); });
 }
 
-Eigen::VectorXd magnitudes(const Matrix& a) {
-  return column_sums(a, [&](size_t i) { return row_of(a, i).abs().cast<double>(); });
-}
-
 Eigen::VectorXd totals(const Matrix& a) {
   return column_sums(a, [&](size_t i) { return row_of(a, i).cast<double>(); });
 }

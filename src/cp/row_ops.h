@@ -19,9 +19,6 @@ double dot(const tensor::Matrix& a, const tensor::Matrix& b);
 // For each column, the sum of x |x|. Its sign is that of the column's strong entries.
 Eigen::VectorXd leanings(const tensor::Matrix& a);
 
-// For each column, the sum of |x|.
-Eigen::VectorXd magnitudes(const tensor::Matrix& a);
-
 // For each column, the sum of x.
 Eigen::VectorXd totals(const tensor::Matrix& a);
 

@@ -77,16 +77,31 @@ Plan make_plan(const Summary& previous, const PerMode& grams, const Resemblance&
   return plan;
 }
 
-// The mean of the time mode's rows, each entry weighted by its own size, so that the bins in which
-// a component is idle do not count.
-std::vector<double> usual_row(Team& team, const tensor::Matrix& bins) {
-  Small weighted = leanings(bins);
-  Small weights = magnitudes(bins);
-  sum_over(team, {&weighted, &weights});
-  std::vector<double> row;
-  for (size_t r = 0; r < bins.cols(); ++r)
-    row.push_back(weights(r) > 0 ? weighted(r) / weights(r) : 0);
-  return row;
+// The row of the stronger of the two newest time bins, since the newest may have only begun.
+// `normal` turns a row into its energy.
+std::vector<double> usual_row(const Layout& layout, const tensor::Matrix& rows,
+                              const Small& normal) {
+  using Bin = std::pair<Key, std::vector<double>>;
+  const auto keep_newest = [](std::vector<Bin>& bins) {
+    std::ranges::sort(bins, std::greater());
+    bins.resize(std::min<size_t>(bins.size(), 2));
+  };
+  const std::span<const Key> keys = layout.keys(layout.modes() - 1);
+  std::vector<Bin> bins;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (std::ranges::count(rows.row(i), 0) == rows.cols()) continue;
+    bins.push_back({keys[i], {rows.row(i).begin(), rows.row(i).end()}});
+    keep_newest(bins);
+  }
+  for (const auto& theirs : layout.team().gather(std::exchange(bins, {}))) {
+    bins.insert(bins.end(), theirs.begin(), theirs.end());
+  }
+  keep_newest(bins);
+  const auto energy = [&](const Bin& bin) {
+    return as_vector(bin.second).dot(normal * as_vector(bin.second));
+  };
+  return layout.team().agree(bins.empty() ? std::vector<double>(rows.cols())
+                                          : std::ranges::max(bins, {}, energy).second);
 }
 
 }  // namespace
@@ -103,7 +118,8 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
   for (int mode = 0; mode < layout.modes(); ++mode) {
     tensor::Matrix own = std::move(factors.rows.own[mode]);
     tensor::multiply(own, mix[mode], own);
-    if (mode == layout.modes() - 1) usual_bin = usual_row(layout.team(), own);
+    if (mode == layout.modes() - 1)
+      usual_bin = usual_row(layout, own, hadamard(factors.grams, mode));
     rows = layout.written(rows, mode, own);
     factors.grams[mode] = mix[mode].transpose() * factors.grams[mode] * mix[mode];
   }
