@@ -5,6 +5,7 @@ import signal
 import time
 
 import pytest
+
 from promises.nemesis import Cluster, eventually, kill, start
 from trial import StartCluster, StartTrial, Trial
 
@@ -104,7 +105,11 @@ def test_a_minority_returns_with_old_disks(start_cluster: StartCluster, start_tr
 
 
 def test_an_old_disk_cannot_elect_a_node_that_is_behind(start_cluster: StartCluster, start_trial: StartTrial) -> None:
-    """Batches are acknowledged by two nodes of three. One of those forgets them, and meets only the third."""
+    """Batches are acknowledged by two nodes of three. One of those forgets them, and meets only the third.
+
+    The keeper returns within the 5 s for which a restarted cluster waits. After that it would count as failed, and a
+    failed node beside an old disk is more than a minority of three.
+    """
     cluster = start_cluster(3)
     trial = start_trial(cluster)
     keeper, (forgetful, behind) = cluster.leader(), cluster.followers()
@@ -114,7 +119,7 @@ def test_an_old_disk_cannot_elect_a_node_that_is_behind(start_cluster: StartClus
     kill([keeper, forgetful])
     forgetful.restore()
     start([forgetful, behind])
-    time.sleep(8)
+    time.sleep(2)
     keeper.start()
     trial.await_progress(f"with {keeper} back")
     trial.finish(versions_may_be_lost=True)

@@ -128,9 +128,9 @@ class Trial:
 
     def finish(self, refits: int = 1, versions_may_be_lost: bool = False) -> Report:
         report = judge(self.cluster, self.recorder.finish(PATIENCE), refits, versions_may_be_lost)
-        cells = report.history.documents[report.history.versions[-1]]["nonzeros"]
-        eventually(
-            f"the nodes' nonzeros to add up to {cells}",
-            lambda: sum(node["nonzeros"] for node in self.cluster.describe()["nodes"]) == cells,
-        )
+
+        def cells_add_up() -> bool:
+            return bool(sum(node["nonzeros"] for node in self.cluster.describe()["nodes"]) == self.latest()["nonzeros"])
+
+        eventually("the nodes' nonzeros to add up to the version's", cells_add_up)
         return report

@@ -52,8 +52,8 @@ class Report:
         if self.history.has_other_producers():
             lines.append("Other producers wrote to this cluster, so the record cannot tell what its cells should be.")
         lines.append(f"batches acknowledged: {len(self.history.acks)}, versions seen: {len(self.history.versions)}")
-        for kind, events in (("PUT", record.puts), ("read", record.reads)):
-            lines.append(f"{kind} statuses (0 is no answer): {dict(sorted(Counter(e.status for e in events).items()))}")
+        for kind, statuses in (("PUT", [p.status for p in record.puts]), ("read", [r.status for r in record.reads])):
+            lines.append(f"{kind} statuses (0 is no answer): {dict(sorted(Counter(statuses).items()))}")
         if delays := self.freshness:
             p50, p99 = (delays[math.ceil(share * len(delays)) - 1] for share in (0.5, 0.99))
             lines.append(f"freshness: p50 {p50:.2f} s, p99 {p99:.2f} s, worst {delays[-1]:.2f} s")

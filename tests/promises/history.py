@@ -24,7 +24,7 @@ class RunningMax:
     def __init__(self, pairs: Iterable[tuple[float, float]]) -> None:
         ordered = sorted(pairs)
         self._keys = [key for key, _ in ordered]
-        self._maxima = [-math.inf, *itertools.accumulate((value for _, value in ordered), max)]
+        self._maxima: list[float] = list(itertools.accumulate((value for _, value in ordered), max, initial=-math.inf))
 
     def below(self, bound: float) -> float:
         return self._maxima[bisect.bisect_left(self._keys, bound)]

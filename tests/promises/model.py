@@ -60,7 +60,7 @@ class Models:
         self.versions = [] if history.has_other_producers() else [v for v in history.versions if v < unknown_from]
         self._entries = Entries(((v, body) for v, body in batches if body and v < math.inf), record.settings)
         kept = {(read.version, read.part): record.texts.get(read.content) for read in history.answers}
-        self._rows = {
+        self.rows = {
             version: [parse_factor(text) for text in texts if text]
             for version in self.versions
             if all(texts := [kept.get((version, factor_part(mode))) for mode in MODES])
@@ -74,7 +74,7 @@ class Models:
         x = self.tensor(version)
         weights = [component["weight"] for component in self._history.documents[version]["components"]]
         try:
-            return (x, align(x, self._rows[version], weights)) if len(x.values) else None
+            return (x, align(x, self.rows[version], weights)) if len(x.values) else None
         except KeyError:
             return None
 
@@ -86,7 +86,7 @@ class Models:
 
     def factors_have_the_labels_sent(self) -> Verdicts:
         """With retention, a label's row may outlive its cells."""
-        for version, factors in self._rows.items():
+        for version, factors in self.rows.items():
             ever = self._entries.tensor(version).labels
             for mode, rows, live, sent in zip(MODES, factors, self.tensor(version).labels, ever, strict=True):
                 wrong = sorted((set(live) - rows.keys()) | (rows.keys() - set(sent)))
@@ -95,14 +95,14 @@ class Models:
     def rows_match_factors(self) -> Verdicts:
         record = self._history.record
         for read in record.reads:
-            if read.part.startswith("/rows/") and read.asked in self._rows and read.status in (200, 404):
+            if read.part.startswith("/rows/") and read.asked in self.rows and read.status in (200, 404):
                 mode, label = read.part.split("/")[2:]
-                expected = self._rows[read.asked][MODES.index(mode)].get(label)
+                expected = self.rows[read.asked][MODES.index(mode)].get(label)
                 found = json.loads(record.texts[read.content])["values"] if read.status == 200 else None
                 yield unless(found == expected, "the factor has", expected, "but the row is", found, read)
 
     def reported_fit_is_true(self) -> Verdicts:
-        for version in self._rows:
+        for version in self.rows:
             if model := self.model(version):
                 document, fit = self._history.documents[version], Refitter(model[0]).fit(model[1])
                 tolerance = EXACT_FIT_TOLERANCE if document.get("fit_is_exact") else FIT_TOLERANCE
@@ -111,7 +111,7 @@ class Models:
 
     def refit(self, count: int, jobs: int = 1) -> list[Refit]:
         """Refits the last kept version and others drawn from the rest."""
-        versions = sorted(self._rows)
+        versions = sorted(self.rows)
         picked = [*random.Random(0).sample(versions[:-1], max(0, min(count, len(versions)) - 1)), *versions[-1:]]
         rank = self._history.record.settings.rank
         work = [(version, *model, rank) for version in sorted(picked[:count]) if (model := self.model(version))]

@@ -1,5 +1,7 @@
 """Reference CP fits in double precision, sharing no code with the engine."""
 
+import math
+
 import numpy as np
 
 from .tensor import Factors, Floats, Indices, Tensor
@@ -54,6 +56,14 @@ class Refitter:
         """1 - |X - M| / |X|, zeros included."""
         return self._fit(float(self._x.values @ self.predict(f)), _grams(f, f))
 
+    def fit_of_last_hour(self, f: Factors) -> float:
+        x = self._x
+        hour = max(range(self._sizes[3]), key=lambda place: int(x.labels[3][place]))
+        cells = x.index[3] == hour
+        index = [*(places[cells] for places in x.index[:3]), np.zeros(np.count_nonzero(cells), dtype=np.intp)]
+        last = Tensor([*x.labels[:3], [x.labels[3][hour]]], index, x.values[cells])
+        return Refitter(last).fit([*f[:3], f[3][:, [hour]]])
+
     def predict(self, f: Factors) -> Floats:
         total = np.zeros(len(self._x.values))
         for columns in zip(*f, strict=True):
@@ -87,7 +97,7 @@ class Refitter:
         return self.converge(best, 15)
 
     def _fit(self, inner: float, grams: list[Floats]) -> float:
-        return 1 - (max(0.0, self._energy - 2 * inner + float(_product(grams).sum())) / self._energy) ** 0.5
+        return 1 - math.sqrt(max(0.0, self._energy - 2 * inner + float(_product(grams).sum())) / self._energy)
 
     def _contract(self, f: Factors, pair: int) -> Floats:
         """The tensor times the other pair's factors: components x this pair's label combinations."""
@@ -98,7 +108,7 @@ class Refitter:
 
     def _mttkrp(self, contracted: Floats, f: Factors, mode: int) -> Floats:
         terms = contracted * f[mode ^ 1].take(self._label_of_pair[mode ^ 1], axis=1)
-        return np.array([np.bincount(self._label_of_pair[mode], row) for row in terms])
+        return np.array([np.bincount(self._label_of_pair[mode], row, self._sizes[mode]) for row in terms])
 
     def _sweep(self, f: Factors, ridge: float) -> tuple[Factors, float]:
         f, grams = list(f), _grams(f, f)

@@ -73,7 +73,8 @@ class Entries:
 
     def _live(self, version: int, window_start: int | None) -> NDArray[np.bool_]:
         live: NDArray[np.bool_] = self._born <= version
-        return live if window_start is None else live & (self._hour >= window_start)
+        live &= self._hour >= (window_start or 0)
+        return live
 
 
 def parse_factor(text: str) -> dict[str, list[float]]:

@@ -1,5 +1,6 @@
 """Plain HTTP requests that never retry and never raise, so that each one is exactly one event."""
 
+import functools
 import http.client
 import json
 import ssl
@@ -16,11 +17,15 @@ class Reply:
     start: float
     end: float
     status: int
-    text: str
+    body: bytes
     headers: dict[str, str] = field(default_factory=dict)  # Names in lower case.
 
+    @functools.cached_property
+    def text(self) -> str:
+        return self.body.decode(errors="backslashreplace")
+
     def json(self) -> Json:
-        value: Json = json.loads(self.text)
+        value: Json = json.loads(self.body)
         return value
 
 
@@ -44,11 +49,11 @@ class Transport:
         try:
             connection.request(method, parts.path + (f"?{parts.query}" if parts.query else ""), body, headers)
             response = connection.getresponse()
-            text = response.read().decode(errors="backslashreplace")
+            content = response.read()
             received = {name.lower(): value for name, value in response.getheaders()}
-            return Reply(start, time.monotonic(), response.status, text, received)
+            return Reply(start, time.monotonic(), response.status, content, received)
         except (OSError, http.client.HTTPException) as error:
-            return Reply(start, time.monotonic(), NO_ANSWER, repr(error))
+            return Reply(start, time.monotonic(), NO_ANSWER, repr(error).encode())
         finally:
             connection.close()
 

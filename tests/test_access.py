@@ -1,0 +1,89 @@
+"""TLS and tokens."""
+
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import Cluster, kill
+from promises.record import NO_ANSWER
+from promises.transport import Transport
+from promises.workload import Workload
+from trial import StartCluster, StartTrial, run, tidecp
+
+
+def make_keys(folder: Path) -> Path:
+    tidecp("keys", "--dir", folder, "--host", "127.0.0.1")
+    return folder
+
+
+def transport_for(keys: Path, role: str | None) -> Transport:
+    return Transport((keys / f"{role}.token").read_text().strip() if role else None, keys / "ca.pem")
+
+
+@pytest.fixture
+def keys(tmp_path: Path) -> Path:
+    return make_keys(tmp_path / "keys")
+
+
+@pytest.fixture
+def secured(start_cluster: StartCluster, keys: Path) -> Cluster:
+    return start_cluster(3, "--credentials", keys, transport=transport_for(keys, "admin"))
+
+
+def test_the_promises_hold_over_tls(secured: Cluster, start_trial: StartTrial) -> None:
+    assert all(url.startswith("https://") for url in secured.urls)
+    trial = start_trial(secured)
+    leader = secured.leader()
+    kill([leader])
+    trial.await_progress("without the leader")
+    leader.wipe()
+    leader.start()
+    secured.await_repair()
+    trial.finish()
+
+
+def test_each_token_may_do_only_its_own_work(secured: Cluster, keys: Path, tmp_path: Path) -> None:
+    url, body = secured.urls[0], Workload().batch(1)
+    requests: list[tuple[str, str, str | None, set[str | None]]] = [
+        ("GET", "/healthz", None, {None, "ingest", "read", "admin"}),
+        ("PUT", "/v1/batches/p/0", body, {"ingest", "admin"}),
+        ("GET", "/v1/cluster", None, {"ingest", "read", "admin"}),
+        ("GET", "/v1/versions/latest", None, {"ingest", "read", "admin"}),
+        ("GET", "/v1/versions/latest/factors/src?format=csv", None, {"read", "admin"}),
+        ("GET", "/v1/versions/latest/findings", None, {"read", "admin"}),
+        ("GET", "/metrics", None, {"read", "admin"}),
+        ("POST", "/v1/versions/latest/pin?seconds=1", None, {"read", "admin"}),
+        ("POST", "/v1/verify", None, {"admin"}),
+        ("DELETE", "/v1/cluster/nodes/77", None, {"admin"}),
+    ]
+    for method, path, content, allowed in requests:
+        for role in (None, "ingest", "read", "admin"):
+            status = transport_for(keys, role).request(method, url + path, content).status
+            if role in allowed:
+                assert status not in (NO_ANSWER, 401, 403), (role, path)
+            else:
+                assert status == (403 if role else 401), (role, path)
+    assert Transport("wrong", keys / "ca.pem").get(f"{url}/v1/cluster").status == 401
+    assert transport_for(make_keys(tmp_path / "other"), "admin").get(f"{url}/healthz").status == NO_ANSWER
+    assert Transport().get(f"{url.replace('https', 'http')}/healthz").status != 200
+
+
+def test_a_node_with_another_clusters_keys_is_kept_out(
+    secured: Cluster, start_trial: StartTrial, tmp_path: Path
+) -> None:
+    trial = start_trial(secured)
+    stranger, other_keys = secured.followers()[0], make_keys(tmp_path / "other")
+    kill([stranger])
+    stranger.set_flag("--credentials", other_keys)
+    stranger.start()
+    trial.await_progress("with a stranger in a member's place", batches=40)
+    assert transport_for(other_keys, "admin").get(f"{stranger.url}/v1/versions/latest").status == 503
+    kill([stranger])
+    trial.finish()
+
+
+def test_a_node_will_not_listen_beyond_loopback_without_credentials(tmp_path: Path) -> None:
+    """The address is reserved for documentation, so nothing would be exposed even if the guard failed."""
+    refused = run("node", "--dir", tmp_path, "--host", "192.0.2.1", "--port", 29999, "--peer-port", 29998)
+    assert refused.returncode != 0
+    assert "credentials" in refused.stderr

@@ -1,0 +1,188 @@
+"""The checker must accept a true history, and catch each way of doctoring it. No cluster runs here."""
+
+import json
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+from promises.checker import check
+from promises.record import MODES, NO_ANSWER, Put, Read, Record, Settings, digest, factor_part
+from promises.refit import Refitter
+from promises.tensor import Entries, Factors, Tensor
+from promises.workload import Workload
+
+SETTINGS = Settings(rank=6)
+BODIES = [Workload(batch_entries=1500).batch(number) for number in range(4)]
+ENTRIES = Entries([(seq + 1, body) for seq, body in enumerate(BODIES[:3])], SETTINGS)
+X = ENTRIES.tensor(3)
+GOOD_MODEL = Refitter(X).seeded(SETTINGS.rank)[0]
+
+
+def put(record: Record, start: float, status: int, seq: int, body: str | None = None, **changes: Any) -> None:
+    reply = {"producer": "p", "seq": seq, "entries": 1500, "version": seq + 1} if status == 200 else {"error": "line 2"}
+    event = Put("a", start, start + 0.1, status, "p", seq, record.keep(body or BODIES[seq]), start, None, reply, True)
+    record.puts.append(replace(event, **changes))
+
+
+def read(record: Record, start: float, version: int, content: dict[str, Any] | None = None, **changes: Any) -> None:
+    """Reads a version's true document, but for `content`."""
+    document = {"covers": {"p": [[0, min(version, 3) - 1]]}, "nonzeros": ENTRIES.nonzeros(version, None)}
+    key = record.keep(json.dumps(document | (content or {})))
+    event = Read("b", start, start + 0.1, 200, version=version, staleness=60, batches_behind=3, content=key)
+    record.reads.append(replace(event, **changes))
+
+
+def fail(record: Record, start: float, status: int, **changes: Any) -> None:
+    record.reads.append(Read("b", start, start + 0.1, status, **changes))
+
+
+def publish(record: Record, model: Factors, x: Tensor = X, fit_error: float = 0) -> None:
+    """Version 4, which has the cells of version 3, with its factors."""
+    components = [{"id": number, "weight": 1} for number in range(len(model[0]))]
+    read(record, 50, 4, {"components": components, "fit": Refitter(x).fit(model) + fit_error})
+    for mode, labels, factor in zip(MODES, x.labels, model, strict=True):
+        rows = [",".join([label, *map(str, row)]) for label, row in zip(labels, factor.T.tolist(), strict=True)]
+        read(record, 51, 4, part=factor_part(mode), asked=4)
+        record.reads[-1] = replace(record.reads[-1], content=record.keep("\n".join([mode, *rows])))
+
+
+def true_history() -> Record:
+    """Batch n is acknowledged at 10n + 0.1 s, and version n + 1 is read 5 s later. Batch 3 is refused."""
+    record = Record(SETTINGS)
+    fail(record, -1, 404)
+    for seq in range(3):
+        put(record, 10 * seq, 200, seq)
+        read(record, 10 * seq + 5, seq + 1)
+    read(record, 21, 2)
+    read(record, 26, 3, pin_seconds=20)
+    put(record, 30, 429, 3)
+    return record
+
+
+def test_a_true_history_passes_every_check(tmp_path: Path) -> None:
+    record = true_history()
+    put(record, 31, 200, 0)
+    put(record, 32, 409, 0, BODIES[1])
+    put(record, 33, 400, 3, "broken", malformed_line=2)
+    read(record, 34, 2, min_version=2)
+    read(record, 35, 3, asked=3)
+    fail(record, 47, 410, asked=3)
+    publish(record, GOOD_MODEL)
+    fail(record, 52, 404, asked=4, part="/rows/port/65535")
+    record.save(tmp_path / "record.gz")
+    report = check(Record.load(tmp_path / "record.gz"), refits=1)
+    assert report.violations == {}
+    assert all(report.cases.values())
+    assert report.freshness == pytest.approx([5.1] * 3)
+
+
+def late_inclusion(record: Record) -> None:
+    """Version 4 comes after the acknowledgement and lacks the batch, as the acknowledgement itself admits."""
+    put(record, 40, 200, 3, reply={"producer": "p", "seq": 3, "entries": 1500, "version": 5})
+    read(record, 41, 3)
+    read(record, 42, 4)
+    read(record, 43, 5, {"covers": {"p": [[0, 3]]}})
+
+
+def covered_too_early(record: Record) -> None:
+    read(record, 40, 4, {"covers": {"p": [[0, 3]]}})
+    put(record, 41, NO_ANSWER, 3)
+
+
+def model_of(bodies: list[str]) -> Callable[[Record], None]:
+    """The cluster claims the right coverage, but fits and measures other cells."""
+    x = Entries([(1, body) for body in bodies], SETTINGS).tensor(1)
+    return lambda record: publish(record, Refitter(x).seeded(SETTINGS.rank)[0], x)
+
+
+def wrong_row(status: int) -> Callable[[Record], None]:
+    def doctor(record: Record) -> None:
+        publish(record, GOOD_MODEL)
+        read(record, 52, 4, {"values": [0] * 6}, part=f"/rows/port/{X.labels[2][0]}", asked=4, status=status)
+
+    return doctor
+
+
+def other_factor_bytes(record: Record) -> None:
+    for node in "ab":
+        record.reads.append(
+            Read(node, 40, 41, 200, factor_part("src"), 3, version=3, staleness=0, content=digest(node))
+        )
+
+
+def missing_component(record: Record) -> None:
+    publish(record, [factor[1:] for factor in GOOD_MODEL])
+
+
+DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
+    ("acknowledged_means_included", late_inclusion),
+    ("acknowledged_is_published", lambda r: put(r, 40, 200, 3)),
+    ("acknowledgement_is_true", lambda r: r.puts[2].reply.update(version=2)),
+    ("acknowledgement_is_true", lambda r: r.puts[1].reply.update(version=3)),
+    ("acknowledgement_is_true", lambda r: r.puts[1].reply.update(entries=1499)),
+    ("coverage_only_grows", lambda r: read(r, 40, 4, {"covers": {"p": [[0, 0], [2, 2]]}})),
+    ("coverage_only_grows", lambda r: read(r, 40, 4, {"covers": {}})),
+    ("coverage_names_only_what_was_sent", lambda r: read(r, 40, 4, {"covers": {"p": [[0, 3]]}})),
+    ("coverage_names_only_what_was_sent", lambda r: read(r, 40, 4, {"covers": {"p": [[0, 2], [9, 9]]}})),
+    ("coverage_names_only_what_was_sent", covered_too_early),
+    ("one_content_per_id", lambda r: put(r, 40, 200, 0, BODIES[1])),
+    ("one_content_per_id", lambda r: put(r, 40, 409, 0)),
+    ("one_content_per_id", lambda r: put(r, 40, 409, 3, BODIES[0])),
+    ("malformed_batches_get_400", lambda r: put(r, 40, 500, 3, "broken", malformed_line=2)),
+    ("malformed_batches_get_400", lambda r: put(r, 40, 400, 3, "broken", malformed_line=7)),
+    ("malformed_batches_get_400", lambda r: put(r, 40, 400, 3)),
+    ("refusals_are_explicit", lambda r: put(r, 21, 429, 2)),
+    ("refusals_are_explicit", lambda r: put(r, 40, 429, 3, retry_after=False)),
+    ("versions_never_go_backward", lambda r: read(r, 40, 2)),
+    ("versions_never_go_backward", lambda r: read(r, 40, 2, min_version=3)),
+    ("versions_never_go_backward", lambda r: read(r, 40, 3, asked=2)),
+    ("versions_never_go_backward", lambda r: fail(r, 40, 404)),
+    ("identical_bytes", lambda r: read(r, 40, 3, {"fit": 0.5})),
+    ("identical_bytes", other_factor_bytes),
+    ("reads_answer_or_fail_cleanly", lambda r: fail(r, 40, 500)),
+    ("versions_stay_readable", lambda r: fail(r, 45, 410, asked=3)),
+    ("versions_stay_readable", lambda r: fail(r, 14, 410, asked=2)),
+    ("staleness_is_never_understated", lambda r: read(r, 24, 2, staleness=3.8)),
+    ("staleness_is_never_understated", lambda r: read(r, 40, 1, asked=1, staleness=25)),
+    ("staleness_is_never_understated", lambda r: read(r, 40, 3, staleness=None)),
+    ("batches_behind_is_never_understated", lambda r: read(r, 24, 2, batches_behind=0)),
+    ("nonzeros_are_exact", lambda r: read(r, 40, 4, {"nonzeros": len(X.values) - 1})),
+    ("factors_have_the_labels_sent", model_of(BODIES[:2])),
+    ("factors_have_the_labels_sent", model_of(BODIES)),
+    ("rows_match_factors", wrong_row(200)),
+    ("rows_match_factors", wrong_row(404)),
+    ("reported_fit_is_true", lambda r: publish(r, GOOD_MODEL, fit_error=0.006)),
+    ("reported_fit_is_true", model_of([*BODIES[:3], BODIES[0]])),
+    ("within_two_percent", lambda r: publish(r, [0.93 * factor for factor in GOOD_MODEL])),
+    ("within_two_percent", lambda r: publish(r, [factor[:1] for factor in GOOD_MODEL])),
+    ("near_the_seeded_refit", missing_component),
+]
+
+
+@pytest.mark.parametrize(("name", "doctor"), DOCTORED, ids=[name for name, _ in DOCTORED])
+def test_a_doctored_history_is_caught(name: str, doctor: Callable[[Record], None]) -> None:
+    record = true_history()
+    doctor(record)
+    assert name in check(record, refits=1).violations
+
+
+def test_the_sparse_fit_equals_the_dense_one() -> None:
+    rng = np.random.default_rng(1)
+    dense = rng.random((5, 4, 3, 6)) * (rng.random((5, 4, 3, 6)) < 0.4)
+    x = Tensor([[""] * size for size in dense.shape], list(np.nonzero(dense)), dense[dense != 0])
+    refitter = Refitter(x)
+    model, fit = refitter.from_random_start(3, seed=1)
+    expected = 1 - np.linalg.norm(dense - np.einsum("ri,rj,rk,rl->ijkl", *model)) / np.linalg.norm(dense)
+    assert [fit, refitter.fit(model)] == pytest.approx([expected] * 2)
+
+
+def test_refits_recover_an_exactly_low_rank_tensor() -> None:
+    rng = np.random.default_rng(1)
+    dense = np.einsum("ri,rj,rk,rl->ijkl", *(np.eye(3, 8) + (rng.random((3, 8)) < 0.3) for _ in range(4)))
+    refitter = Refitter(Tensor([[""] * 8] * 4, list(np.nonzero(dense)), dense[dense != 0]))
+    assert max(refitter.from_random_start(3, seed)[1] for seed in range(5)) > 0.999
+    assert refitter.seeded(3)[1] > 0.999

@@ -1,0 +1,112 @@
+"""The main job: streams go in, and NumPy confirms the versions that come out."""
+
+import gzip
+import json
+import signal
+from pathlib import Path
+
+import pytest
+
+from promises.client import Client
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.record import Settings
+from promises.tensor import Entries
+from promises.workload import Workload
+from trial import DATA, StartCluster, batches_of, generated_batches, judge, publish, run, tidecp
+
+ONE_HOST = DATA / "one-host-72h"
+needs_captures = pytest.mark.skipif(not ONE_HOST.is_dir(), reason=f"the capture is not in {ONE_HOST}")
+
+
+def zeek_flows(folder: Path) -> list[str]:
+    """The TCP and UDP flows of Zeek logs as CSV lines, read with none of the product's code."""
+    lines = ["src,dst,port,ts"]
+    for path in sorted(folder.rglob("*.log.gz")):
+        for line in gzip.decompress(path.read_bytes()).decode().splitlines():
+            if line.startswith("#fields"):
+                names = line.split("\t")[1:]
+            elif not line.startswith("#"):
+                flow = dict(zip(names, line.split("\t"), strict=True))
+                if flow["proto"] in ("tcp", "udp"):
+                    lines.append(",".join(flow[name] for name in ("id.orig_h", "id.resp_h", "id.resp_p", "ts")))
+    return lines
+
+
+def stream_and_lose_two(cluster: Cluster, bodies: list[str]) -> None:
+    client, half = Client(cluster.urls, cluster.transport), len(bodies) // 2
+    publish(client, "stream", bodies[:half])
+    kill(cluster.largest_minority())
+    publish(client, "stream", bodies[half:], first_seq=half)
+    history = judge(cluster, client.record, refits=2, versions_may_be_lost=True).history
+    assert history.documents[history.versions[-1]]["covers"] == {"stream": [[0, len(bodies) - 1]]}
+
+
+def test_five_nodes_take_the_generated_stream(start_cluster: StartCluster) -> None:
+    stream_and_lose_two(start_cluster(5, rank=16), generated_batches(60_000, 2000))
+
+
+@needs_captures
+def test_five_nodes_take_real_logs(start_cluster: StartCluster) -> None:
+    stream_and_lose_two(start_cluster(5), batches_of(zeek_flows(ONE_HOST), 2000))
+
+
+@needs_captures
+def test_ingest_sends_each_flow_of_real_logs_once(start_cluster: StartCluster) -> None:
+    """The digest hashes every cell's count, and the test above holds CSV batches to NumPy."""
+    flows = zeek_flows(ONE_HOST)
+    by_tool, by_hand = start_cluster(5), start_cluster(1)
+    for url in by_tool.urls[:2]:
+        tidecp("ingest", "--url", url, ONE_HOST)
+    documents = []
+    for cluster, bodies in ((by_tool, flows[:1]), (by_hand, ["\n".join(flows)])):
+        client = Client(cluster.urls, cluster.transport)
+        documents.append(json.loads(client.read(cluster.urls[0], version=publish(client, "last", bodies))[1]))
+    assert documents[0]["nonzeros"] == Entries([(1, "\n".join(flows))], Settings(8)).nonzeros(1, None)
+    assert documents[0]["cell_digest"] == documents[1]["cell_digest"]
+
+
+@pytest.mark.parametrize("first", range(4))
+def test_any_two_of_five_may_be_killed(start_cluster: StartCluster, first: int) -> None:
+    """Together the cases cover all ten pairs. Each pair dies right after an acknowledgement."""
+    cluster = start_cluster(5)
+    client, workload = Client(cluster.urls, cluster.transport), Workload(batch_entries=1000)
+    for second in range(first + 1, 5):
+        pair = [cluster.nodes[first], cluster.nodes[second]]
+        cluster.await_repair()
+        client.put(pair[0].url, ("before", second), workload.batch(second))
+        kill(pair)
+        publish(client, "after", [workload.batch(5 + second)], first_seq=second)
+        start(pair)
+    judge(cluster, client.record, versions_may_be_lost=True)
+
+
+@pytest.mark.parametrize(("size", "stop"), [(1, signal.SIGINT), (3, signal.SIGTERM)])
+def test_up_stops_on_a_signal_and_resumes(start_cluster: StartCluster, size: int, stop: signal.Signals) -> None:
+    cluster = start_cluster(size)
+    client, bodies = Client(cluster.urls, cluster.transport), [Workload(batch_entries=500).batch(n) for n in range(9)]
+    version = publish(client, "p", bodies[:6])
+    assert cluster.down(stop) == 0
+    assert not any(node.is_running() for node in cluster.nodes)
+    cluster.up()
+    assert eventually("a version", lambda: client.read(cluster.urls[0])[0].version) >= version
+    client.factors(cluster.urls[-1], version)
+    assert client.put(cluster.urls[-1], ("p", 0), bodies[1]).status == 409
+    publish(client, "p", bodies)
+    judge(cluster, client.record, refits=1, versions_may_be_lost=True)
+
+
+def test_up_refuses_to_resume_with_another_rank(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1)
+    cluster.down()
+    port = cluster.urls[0].rpartition(":")[2]
+    refused = run("up", "--nodes", 1, "--dir", cluster.folder, "--port", port, "--rank", 9)
+    assert refused.returncode != 0
+    assert "rank" in refused.stderr
+
+
+@pytest.mark.parametrize("partitioning", ["greedy-target", "naive"])
+def test_other_partitionings_and_bins(start_cluster: StartCluster, partitioning: str) -> None:
+    cluster = start_cluster(3, "--partitioning", partitioning, "--bin-seconds", 1200, rank=7)
+    client = Client(cluster.urls, cluster.transport)
+    publish(client, "p", map(Workload(batch_entries=1000).batch, range(12)))
+    judge(cluster, client.record, refits=1)

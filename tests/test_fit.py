@@ -1,0 +1,126 @@
+"""The promise of fit, against NumPy refits. Set TIDECP_FIT_SEED to try other streams."""
+
+import json
+import os
+
+import numpy as np
+import pytest
+
+from promises.client import Client
+from promises.history import History
+from promises.model import Models
+from promises.refit import Refitter
+from promises.workload import FIRST_HOUR, HEADER, Workload
+from trial import StartCluster, generated_batches, judge, publish, tidecp
+
+SEED = int(os.environ.get("TIDECP_FIT_SEED", "1"))
+
+
+def stream(client: Client, bodies: list[str], stops: int) -> None:
+    """Keeps a version at evenly spaced points of the stream."""
+    step = -(-len(bodies) // stops)
+    for first in range(0, len(bodies), step):
+        publish(client, "p", bodies[first : first + step], first)
+
+
+@pytest.mark.parametrize("values", ["log1p", "count", "binary"])
+def test_more_campaigns_than_the_rank(start_cluster: StartCluster, values: str) -> None:
+    cluster = start_cluster(3, "--values", values)
+    client = Client(cluster.urls, cluster.transport)
+    stream(client, [Workload(SEED, batch_entries=600).batch(n) for n in range(100)], stops=4)
+    judge(cluster, client.record, refits=4)
+
+
+@pytest.mark.parametrize("scenario", ["steady", "many-campaigns", "shifting-heavy-hosts", "backfill", "one-off-flood"])
+def test_generated_scenarios(start_cluster: StartCluster, scenario: str) -> None:
+    cluster = start_cluster(2)
+    client = Client(cluster.urls, cluster.transport)
+    stream(client, generated_batches(40_000, 1000, "--scenario", scenario, "--seed", SEED), stops=3)
+    judge(cluster, client.record, refits=3)
+
+
+def test_verify_agrees_with_numpy(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3)
+    client = Client(cluster.urls, cluster.transport)
+    publish(client, "p", map(Workload(SEED, batch_entries=1000).batch, range(30)))
+    verified = json.loads(tidecp("verify", "--url", cluster.urls[0], "--json"))
+    assert client.read(cluster.urls[1], version=verified["version"])[0].status == 200
+    for factor in client.factors(cluster.urls[1], verified["version"]) or ():
+        client.record.keep(factor)
+    ours = {refit.version: refit for refit in judge(cluster, client.record, refits=2).refits}[verified["version"]]
+    assert verified["exact_fit"] == pytest.approx(ours.published, abs=1e-4)
+    assert verified["continued_fit"] == pytest.approx(ours.continued, rel=0.005)
+    assert verified["seeded_fit"] == pytest.approx(ours.seeded, rel=0.03)
+    # Random starts land in different optima, so theirs need only be of the same order as ours.
+    assert 0.7 * ours.random < verified["random_fit"] < 1.02 * max(ours.seeded, ours.continued)
+
+
+def test_a_new_host_gets_a_meaningful_row_at_once(start_cluster: StartCluster) -> None:
+    """A newcomer that repeats what a member of a beacon does must get that member's row."""
+    cluster = start_cluster(3)
+    client = Client(cluster.urls, cluster.transport)
+
+    def beacon(hosts: list[str]) -> str:
+        lines = [f"{host},172.16.0.1,4444,{FIRST_HOUR + 3600 * hour},3" for host in hosts for hour in range(5)]
+        return "\n".join([HEADER, *lines, ""])
+
+    publish(client, "p", map(Workload(SEED, batch_entries=1000).batch, range(30)))
+    publish(client, "beacon", [beacon([f"172.17.0.{n}" for n in range(200)])])
+    version = publish(client, "newcomer", [beacon(["172.18.0.1"])])
+    member, newcomer = (
+        np.array(json.loads(client.read(client.any_node(), f"/rows/src/{host}", version)[1])["values"])
+        for host in ("172.17.0.1", "172.18.0.1")
+    )
+    assert np.linalg.norm(newcomer - member) < 0.1 * np.linalg.norm(member)
+
+
+def test_the_newest_hour_is_fitted_by_its_first_versions(start_cluster: StartCluster) -> None:
+    """Late in a stream one hour is too small a share to move the whole fit, so it is measured alone."""
+    cluster = start_cluster(3, rank=24)
+    client = Client(cluster.urls, cluster.transport)
+    bodies = [Workload(SEED, batch_entries=1000).batch(n) for n in range(76)]
+    publish(client, "p", bodies[:72])
+    versions = [publish(client, "p", [bodies[seq]], seq) for seq in range(72, 76)]
+    models = Models(History(client.record))
+    for version in [version for version in models.rows if version >= versions[0]][:4]:
+        x, published = models.model(version) or pytest.fail("a label has no row")
+        refitter = Refitter(x)
+        assert refitter.fit_of_last_hour(published) > refitter.fit_of_last_hour(refitter.converge(published)[0]) - 0.05
+
+
+def test_components_keep_their_ids_and_signs(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3)
+    client = Client(cluster.urls, cluster.transport)
+    stream(client, [Workload(SEED, batch_entries=600).batch(n) for n in range(60)], stops=12)
+    history = History(client.record)
+    models = Models(history)
+    last_seen: dict[int, list[dict[str, float]]] = {}
+    compared = 0
+    for version, rows in models.rows.items():
+        for column, component in enumerate(history.documents[version]["components"]):
+            now = [{label: row[column] for label, row in factor.items()} for factor in rows[:3]]
+            for before, after in zip(last_seen.get(component["id"], ()), now, strict=False):
+                assert sum(value * after[label] for label, value in before.items()) > 0, (version, component)
+                compared += 1
+            last_seen[component["id"]] = now
+    assert compared > 100
+
+
+def flows(count: int, value: float = 1) -> list[str]:
+    return [f"10.0.0.{n % 20},10.0.1.{n // 20},80,{FIRST_HOUR},{value}" for n in range(count)]
+
+
+@pytest.mark.parametrize(
+    "batches",
+    [[[], flows(1)], [flows(1)] * 30, [flows(200), flows(400)], [flows(50), flows(1, 1e15), flows(60)]],
+    ids=["empty first", "one cell", "true rank one", "one huge count"],
+)
+@pytest.mark.parametrize("values", ["log1p", "count"])
+def test_degenerate_tensors_stay_finite(start_cluster: StartCluster, batches: list[list[str]], values: str) -> None:
+    cluster = start_cluster(2, "--values", values, rank=32)
+    client = Client(cluster.urls, cluster.transport)
+    stream(client, ["\n".join([HEADER, *lines, ""]) for lines in batches], stops=3)
+    history = judge(cluster, client.record, refits=3).history
+    model = Models(history).model(history.versions[-1])
+    assert model
+    assert Refitter(model[0]).fit(model[1]) > 0.98
