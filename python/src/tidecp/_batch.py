@@ -62,14 +62,14 @@ def _unsigned(name: str, column: NDArray[Any], bits: int = 64) -> NDArray[Any]:
     exact = column.dtype.kind == "f" and np.all((column == np.floor(column)) & (np.abs(column) <= 2**53))
     if not (exact or column.dtype.kind in "iu") or np.any(column < 0) or int(column.max(initial=0)) >> bits:
         raise ValueError(f"{name} must hold whole numbers from 0 to 2^{bits} - 1")
-    narrowest: np.dtype[Any] = np.min_scalar_type(int(column.max(initial=0)))
-    return column.astype(narrowest.newbyteorder("<"))
+    width = np.min_scalar_type(int(column.max(initial=0))).itemsize
+    return column.astype(f"<u{width}")
 
 
 def _epoch_seconds(column: NDArray[Any]) -> NDArray[Any]:
     if column.dtype.kind == "M":
         return column.astype(np.int64)
-    return np.floor(column) if column.dtype.kind == "f" else column
+    return np.asarray(np.floor(column)) if column.dtype.kind == "f" else column
 
 
 def _addresses(name: str, column: NDArray[Any]) -> NDArray[Any]:

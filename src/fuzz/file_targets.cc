@@ -1,0 +1,118 @@
+// What a node finds on its disk.
+
+#include "control/applier.h"
+#include "control/storage.h"
+#include "fuzz/scene.h"
+#include "fuzz/target.h"
+#include "log/code.h"
+#include "log/shelf.h"
+
+namespace tidecp::fuzz {
+namespace {
+
+// Runs `task` on a machine that holds one file, and passes on what it throws.
+void with_file(const std::string& name, BytesView bytes, absl::FunctionRef<void(Env&)> task) {
+  sim::World world(1);
+  sim::Machine& machine = world.machine(0);
+  machine.drive().restore({{name, Bytes(bytes)}});
+  machine.start([](Env&) { return nullptr; });
+  world.run_until([&] { return machine.booted(); }, 1s);
+  check(world.call(0, [&] { task(machine); }), "reading a file does not stop the node");
+}
+
+std::vector<Bytes> recorded_files(std::string_view prefix) {
+  std::vector<Bytes> files;
+  for (const auto& [name, bytes] : recording().disk) {
+    if (name.starts_with(prefix) && !bytes.empty()) files.push_back(bytes);
+  }
+  return files;
+}
+
+control::Write load_control_file(BytesView bytes) {
+  control::Write stored;
+  with_file("control-a", bytes, [&](Env& env) { stored = control::Storage(env).load(); });
+  return stored;
+}
+
+void open_control_log(BytesView bytes) {
+  control::Log log(load_control_file(bytes), {});
+  log.take_write(1);
+}
+
+void read_fragments(BytesView bytes) {
+  std::optional<log::Shelf> shelf;  // Its tasks end with the machine.
+  with_file("log-0", bytes, [&](Env& env) {
+    shelf.emplace(env, log::Options()).start();
+    std::vector<log::ObjectId> objects;
+    shelf->drop_if([&](log::ObjectId object, log::Era) {
+      objects.push_back(object);
+      return false;
+    });
+    for (const log::ObjectId object : objects) shelf->get({object, 0});
+  });
+}
+
+// The last k fragments, so that all the decoding is done.
+std::vector<uint32_t> parity_indices(log::Shape shape) {
+  std::vector<uint32_t> indices;
+  for (uint32_t index = shape.width - shape.k; index < shape.width; ++index)
+    indices.push_back(index);
+  return indices;
+}
+
+// Full copies, and a code in each field.
+constexpr std::array<log::Shape, 3> kShapes{{{1, 3}, {3, 7}, {3, 300}}};
+
+void decode_segment(BytesView bytes) {
+  wire::Reader reader(bytes);
+  const log::Shape shape = kShapes[reader.varint() % kShapes.size()];
+  std::vector<log::Fragment> fragments;
+  for (const uint32_t index : parity_indices(shape)) {
+    fragments.push_back({index, reader.get<Bytes>()});
+  }
+  log::decode(shape, fragments);
+}
+
+std::vector<Bytes> sample_segments() {
+  std::vector<Bytes> samples;
+  for (const log::Shape shape : kShapes) {
+    Bytes& sample = samples.emplace_back(wire::encode(samples.size()));
+    for (const Bytes& fragment : log::encode(shape, Bytes(100, 'x'), parity_indices(shape))) {
+      sample += wire::encode(fragment);
+    }
+  }
+  return samples;
+}
+
+void apply_record(BytesView bytes) {
+  ledger::State state = recording().state;
+  state.apply(1'000'000, wire::decode<ledger::Record>(bytes));
+  wire::decode<ledger::State>(wire::encode(state));
+}
+
+std::vector<Bytes> recorded_records() {
+  std::vector<Bytes> records;
+  for (const Bytes& file : recorded_files("control-")) {
+    for (const control::Entry& entry : load_control_file(file).update.entries) {
+      if (const auto* record = std::get_if<Bytes>(&entry.payload)) {
+        records.push_back(control::unpack(*record).substr(wire::encode(ledger::kFormat).size()));
+      }
+    }
+  }
+  return records;
+}
+
+}  // namespace
+
+Targets file_targets() {
+  return {
+      {"control_file", open_control_log, [] { return recorded_files("control-"); }},
+      {"fragment_file", read_fragments, [] { return recorded_files("log-"); }},
+      {"segment", decode_segment, sample_segments},
+      {"record", apply_record, recorded_records},
+      {"snapshot", [](BytesView bytes) { wire::encode(wire::decode<ledger::State>(bytes)); },
+       [] { return std::vector{wire::encode(recording().state)}; }},
+  };
+}
+
+}  // namespace tidecp::fuzz

@@ -1,0 +1,63 @@
+// The entry points of libFuzzer, which leaves arguments that start with "--" to its target.
+//
+//   fuzzer                                  lists the targets
+//   fuzzer --target=NAME --seed-into=DIR    writes its seeds
+//   fuzzer --target=NAME DIR_OR_FILE...     fuzzes it, or runs it on those files
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <span>
+
+#include "fuzz/target.h"
+
+namespace tidecp::fuzz {
+namespace {
+
+Target chosen;
+
+std::string_view flag(std::span<char*> arguments, std::string_view prefix) {
+  for (const std::string_view argument : arguments) {
+    if (argument.starts_with(prefix)) return argument.substr(prefix.size());
+  }
+  return {};
+}
+
+void write_seeds(const std::filesystem::path& dir) {
+  std::filesystem::create_directories(dir);
+  for (size_t number = 0; const Bytes& seed : chosen.seeds()) {
+    std::ofstream(dir / fmt::format("seed-{}", number++), std::ios::binary) << seed;
+  }
+}
+
+void choose_target(std::span<char*> arguments) {
+  spdlog::set_level(spdlog::level::off);
+  const Targets targets = all_targets();
+  const std::string_view name = flag(arguments, "--target=");
+  const auto found = std::ranges::find(targets, name, &Target::name);
+  if (found == targets.end()) {
+    for (const Target& target : targets) fmt::print("{}\n", target.name);
+    std::exit(name.empty() ? 0 : 2);
+  }
+  chosen = *found;
+  if (const std::string_view dir = flag(arguments, "--seed-into="); !dir.empty()) {
+    write_seeds(dir);
+    std::exit(0);
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::fuzz
+
+extern "C" int LLVMFuzzerInitialize(int* argc, char*** argv) {
+  tidecp::fuzz::choose_target(std::span(*argv, *argc));
+  return 0;
+}
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  tidecp::fuzz::chosen.run({reinterpret_cast<const char*>(data), size});
+  return 0;
+}
