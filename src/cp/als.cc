@@ -103,16 +103,18 @@ double Als::sweep(Factors& factors, Restraint restraint) {
   for (const int mode : order) {
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
     tensor::Matrix& own = factors.rows.own[mode];
-    layout_.mttkrp(factors.rows, mode, mttkrp_);
-    if (mode == order.front()) inners(0) = dot(mttkrp_, own);
-    tensor::multiply(mttkrp_, inverse(factors.grams, mode, restraint), own);
+    tensor::Matrix kept;
+    tensor::Matrix& mttkrp = mode == order.front() || mode == order.back() ? kept : own;
+    layout_.mttkrp(factors.rows, mode, mttkrp);
+    if (mode == order.front()) inners(0) = dot(mttkrp, own);
+    tensor::multiply(mttkrp, inverse(factors.grams, mode, restraint), own);
     sparsify(own, hadamard(factors.grams, mode).diagonal(), unit());
     layout_.share(factors.rows, mode);
 
     factors.grams[mode] = tensor::gram(own);
     std::vector<Small*> sums{&factors.grams[mode]};
     if (mode == order.back()) {
-      inners(1) = dot(mttkrp_, own);
+      inners(1) = dot(mttkrp, own);
       sums.push_back(&inners);
     }
     sum_over(layout_.team(), sums);

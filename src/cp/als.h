@@ -62,7 +62,6 @@ class Als {
   double energy_ = 0;
   uint64_t nonzeros_ = 0;
   int sweeps_ = 0;
-  tensor::Matrix mttkrp_;
 };
 
 }  // namespace tidecp::cp

@@ -74,8 +74,8 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
 
   const std::vector<Seed> seeds = draw_seeds(layout, seed_sample(layout, seed), explained,
                                              scout_count(context.settings.rank), seed);
-  const Scouts scouts =
-      send_scouts(layout, explained, seeds, unit_energy(summary.energy, summary.nonzeros));
+  const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
+                                    unit_energy(summary.energy, summary.nonzeros));
   std::vector<double> found;
   for (const auto [column, energy] : scouts.finds) {
     found.push_back(energy * (familiar(summary, scouts, column) ? weight : 1));

@@ -25,7 +25,7 @@ constexpr double kSmallSweeps = 8;
 // It rises with the square of the number of time bins, as the open one weighs less.
 constexpr double kLeastGrowth = 0.02;
 constexpr double kGrowthPerBin = 0.0003;
-constexpr double kMostGrowth = 0.08;
+constexpr double kMostGrowth = 0.06;
 
 // With fewer time bins than this, a refit gains by fitting the open one, and the gate is strict.
 constexpr double kMatureBins = 10;

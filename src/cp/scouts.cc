@@ -46,22 +46,18 @@ std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy) {
 
 }  // namespace
 
-void Scouts::keep(size_t count) {
+PerMode Scouts::choice(size_t count) const {
   const std::vector<Eigen::VectorXd> scales = balancing_scales(grams);
-  rows.copies.clear();
-  finds.resize(count);
+  PerMode picks(grams.size(), Small::Zero(grams[0].cols(), count));
   for (size_t mode = 0; mode < grams.size(); ++mode) {
-    Small choice = Small::Zero(grams[mode].cols(), count);
-    for (size_t i = 0; i < count; ++i) choice(finds[i].column, i) = scales[mode][finds[i].column];
-    tensor::multiply(rows.own[mode], choice, rows.own[mode]);
-    grams[mode] = choice.transpose() * grams[mode] * choice;
-    shared[mode] = shared[mode] * choice;
+    for (size_t i = 0; i < count; ++i)
+      picks[mode](finds[i].column, i) = scales[mode][finds[i].column];
   }
-  for (size_t i = 0; i < count; ++i) finds[i].column = i;
+  return picks;
 }
 
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   double unit) {
+                   int passes, double unit) {
   if (seeds.empty()) return {};
   const int modes = layout.modes();
   Scouts scouts{{}, PerMode(modes, Small::Identity(seeds.size(), seeds.size()))};
@@ -76,9 +72,8 @@ Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<cons
   layout.share(scouts.rows);
   sum_over(layout.team(), sums);
 
-  // A scout starts in its seed's time bin, so time comes last. One and a half sweeps find as much
-  // as two, and the sweep of a challenger finishes the work.
-  for (int pass = 0; pass < modes + modes / 2; ++pass) {
+  // A scout starts in its seed's time bin, so time comes last.
+  for (int pass = 0; pass < passes; ++pass) {
     const int mode = pass % modes;
     // S_n = (MTTKRP_n(X; S) - M_n (* M_k'S_k)) / diag(* S_k'S_k)
     const Small normal = hadamard(scouts.grams, mode);

@@ -18,13 +18,17 @@ struct Scouts {
   PerMode shared;           // M'S, with M what is explained.
   std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
 
-  // Keeps only the columns of the first `count` finds, balanced, and drops the copies. Local.
-  void keep(size_t count);
+  // Per mode, the matrix that picks out the columns of the first `count` finds, balanced.
+  PerMode choice(size_t count) const;
 };
 
-// Starts a scout at each seed, and sweeps them over the layout's cells less `explained`, of which
-// only the owners' rows are read. `unit` is as in sparsify(). Collective.
+// A sweep and a half finds nearly all that two do.
+inline int quick_passes(int modes) { return modes + modes / 2; }
+
+// Starts a scout at each seed, and solves their modes in turn, `passes` times in all, against the
+// layout's cells less `explained`, of which only the owners' rows are read. `unit` is as in
+// sparsify(). Collective.
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   double unit);
+                   int passes, double unit);
 
 }  // namespace tidecp::cp

@@ -29,11 +29,12 @@ Search::Search(Als& als, Factors start, uint64_t seed)
       sample_(seed_sample(als.layout(), seed)) {}
 
 double Search::contest() {
-  Scouts scouts = scout();
+  Scouts scouts = scout(2 * als_.layout().modes());
   if (scouts.finds.empty()) return 0;
-  scouts.keep(scouts.finds.size());
-  for (size_t mode = 0; mode < scouts.grams.size(); ++mode) {
+  const PerMode choice = scouts.choice(scouts.finds.size());
+  for (size_t mode = 0; mode < choice.size(); ++mode) {
     tensor::Matrix& own = scouts.rows.own[mode];
+    tensor::multiply(own, choice[mode], own);
     own = side_by_side(incumbent_.rows.own[mode], own);
   }
   Factors wide = als_.factors(std::move(scouts.rows));
@@ -47,32 +48,35 @@ double Search::contest() {
 }
 
 double Search::quick_contest() {
-  Scouts scouts = scout();
+  Scouts scouts = scout(quick_passes(als_.layout().modes()));
+  scouts.rows.copies.clear();
   const double bar = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
   const size_t joining = als_.layout().team().agree(
       std::ranges::count_if(scouts.finds, [&](const auto& find) { return find.energy > bar; }));
-  double gain = 0;
-  if (joining > 0) {
-    scouts.keep(joining);
-    PerMode grams;
-    for (size_t mode = 0; mode < scouts.grams.size(); ++mode) {
-      const Eigen::Index width = incumbent_.width() + joining;
-      grams.emplace_back(width, width) << incumbent_.grams[mode], scouts.shared[mode],
-          scouts.shared[mode].transpose(), scouts.grams[mode];
-    }
-    const PerMode mix = agreed_pruning(grams);
-    for (size_t mode = 0; mode < mix.size(); ++mode) {
-      tensor::Matrix& own = scouts.rows.own[mode];
-      tensor::multiply(own, mix[mode].bottomRows(joining), own);
-      tensor::multiply_add(incumbent_.rows.own[mode], mix[mode].topRows(incumbent_.width()), own);
-    }
-    als_.measure(incumbent_);
-    incumbent_.rows.copies.clear();
-    gain = judge(swept(std::move(scouts.rows), grams, mix));
-    if (gain == 0) als_.layout().share(incumbent_.rows);
+  if (joining == 0) return als_.sweep(incumbent_);
+
+  // The wide model is never built. Its Gram matrices follow from those at hand.
+  const PerMode choice = scouts.choice(joining);
+  const Eigen::Index rank = incumbent_.width();
+  PerMode grams;
+  for (size_t mode = 0; mode < choice.size(); ++mode) {
+    const Small shared = scouts.shared[mode] * choice[mode];
+    grams.emplace_back(rank + joining, rank + joining) << incumbent_.grams[mode], shared,
+        shared.transpose(), choice[mode].transpose() * scouts.grams[mode] * choice[mode];
   }
-  scouts = {};
-  return gain > 0 ? gain : als_.sweep(incumbent_);
+  const PerMode mix = agreed_pruning(grams);
+  for (size_t mode = 0; mode < mix.size(); ++mode) {
+    tensor::Matrix& own = scouts.rows.own[mode];
+    tensor::multiply(own, choice[mode] * mix[mode].bottomRows(joining), own);
+    tensor::multiply_add(incumbent_.rows.own[mode], mix[mode].topRows(rank), own);
+  }
+
+  als_.measure(incumbent_);
+  incumbent_.rows.copies.clear();
+  const double gain = judge(swept(std::move(scouts.rows), grams, mix));
+  if (gain > 0) return gain;
+  als_.layout().share(incumbent_.rows);
+  return als_.sweep(incumbent_);
 }
 
 double Search::random_contest(int most_sweeps) {
@@ -92,11 +96,11 @@ double Search::fresh_contest() {
 
 double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
 
-Scouts Search::scout() {
+Scouts Search::scout(int passes) {
   const Layout& layout = als_.layout();
   const std::vector<Seed> seeds =
       draw_seeds(layout, sample_, incumbent_.rows, scout_count(incumbent_.width()), ++seed_);
-  Scouts scouts = send_scouts(layout, incumbent_.rows, seeds, als_.unit());
+  Scouts scouts = send_scouts(layout, incumbent_.rows, seeds, passes, als_.unit());
   other_work_ += 3;
   rival_ = scouts.finds.empty() ? 0 : scouts.finds[0].energy;
   return scouts;

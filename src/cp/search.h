@@ -40,7 +40,7 @@ class Search {
   double work() const { return als_.sweeps() + other_work_; }
 
  private:
-  Scouts scout();
+  Scouts scout(int passes);
   PerMode agreed_pruning(const PerMode& wide) const;
   // Completes and sweeps the owners' rows of a wide model times `mix`.
   Factors swept(Spread mixed, const PerMode& wide, const PerMode& mix);
