@@ -90,6 +90,7 @@ Step Rounds::await_step() {
         .checkpointing = checkpoint_.has_value(),
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
+    team_.note_idle();
     if (step) return *step;
     attempt_.site.ledger.consensus().changed().wait(env_.now() + 100ms);
     attempt_.insist_on_current();

@@ -40,7 +40,9 @@ void Worker::work_forever() {
       if (!attempt.abandoned()) spdlog::warn("stopped computing: {}", error.what());
       if (error.code() == Code::kCorrupt) progress_.staged.clear();
     }
-    stuck_ = {attempt.number, team->suspect()};
+    // If no team failed, the trouble was here: perhaps this node cannot reach the log's holders.
+    const auto failure = site_.teams.failure(attempt.number);
+    stuck_ = {attempt.number, failure ? failure->suspect : site_.rpc.self()};
     progress_.recovering = true;
     progress_.gate_closed = false;
     attempt.wake();

@@ -16,7 +16,7 @@ struct Report {
   BootId boot = 0;
   uint64_t applied_index = 0;
   ledger::AttemptNumber stuck_in = 0;  // The last attempt that it had to give up,
-  std::optional<NodeId> suspect;       // and the node whose silence was why.
+  std::optional<NodeId> suspect;       // and the node that it blames, perhaps itself.
   bool recovering = false;
   bool gate_closed = false;
   bool disk_full = false;

@@ -142,7 +142,9 @@ void Mailbox::ping_awaited() {
 }
 
 void Mailbox::throw_if_ended() const {
-  if (ended()) throw Error(Code::kUnavailable, "the team has ended: {}", *box_->ended);
+  if (!ended()) return;
+  office_.note_failure({team_.attempt, suspect_});
+  throw Error(Code::kUnavailable, "the team has ended: {}", *box_->ended);
 }
 
 }  // namespace tidecp::net

@@ -33,6 +33,7 @@ class Mailbox {
   void abandon() { box_->end("this node gave it up"); }
   bool ended() const { return box_->ended.has_value(); }
   std::optional<NodeId> suspect() const { return suspect_; }
+  void note_idle() { resumed_at_ = env_.now(); }
   Duration waited() const { return waited_; }
 
  private:

@@ -68,6 +68,12 @@ void PostOffice::drop_before(uint64_t attempt) {
   }
 }
 
+void PostOffice::note_failure(Failure failure) {
+  const bool known = failure_ && std::pair(failure_->attempt, failure_->suspect.has_value()) >=
+                                     std::pair(failure.attempt, failure.suspect.has_value());
+  if (!known) failure_ = failure;
+}
+
 Box* PostOffice::find(TeamId team) {
   const auto box = boxes_.find(team);
   return box == boxes_.end() ? nullptr : box->second.get();

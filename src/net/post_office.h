@@ -12,7 +12,7 @@
 
 #include <map>
 
-#include "net/rpc.h"
+#include "net/teams.h"
 
 namespace tidecp::net {
 
@@ -84,6 +84,8 @@ class PostOffice {
  public:
   PostOffice(Rpc& rpc, size_t most_early_bytes);
 
+  void note_failure(Failure failure);
+  const std::optional<Failure>& failure() const { return failure_; }
   void note_work(Duration duration) { worked_ += duration; }
   Duration worked() const { return worked_; }
 
@@ -101,6 +103,7 @@ class PostOffice {
   Rpc& rpc_;
   const size_t most_early_bytes_;
   size_t early_bytes_ = 0;
+  std::optional<Failure> failure_;  // Of the newest attempt that had one.
   Duration worked_{};
   uint64_t first_attempt_ = 0;
   std::map<TeamId, std::shared_ptr<Box>> boxes_;

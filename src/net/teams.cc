@@ -45,6 +45,7 @@ void PeerTeam::abandon() { mailbox_->abandon(); }
 bool PeerTeam::abandoned() const { return mailbox_->ended(); }
 std::optional<NodeId> PeerTeam::suspect() const { return mailbox_->suspect(); }
 Duration PeerTeam::waited() const { return mailbox_->waited(); }
+void PeerTeam::note_idle() { mailbox_->note_idle(); }
 
 Teams::Teams(Rpc& rpc, TeamOptions options)
     : options_(options), office_(std::make_unique<PostOffice>(rpc, options.early_bytes)) {}
@@ -60,6 +61,11 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
 }
 
 void Teams::drop_before(uint64_t attempt) { office_->drop_before(attempt); }
+
+std::optional<Failure> Teams::failure(uint64_t attempt) const {
+  const auto& newest = office_->failure();
+  return newest && newest->attempt == attempt ? newest : std::nullopt;
+}
 
 Duration Teams::worked() const { return office_->worked(); }
 

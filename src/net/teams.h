@@ -17,6 +17,11 @@ struct TeamOptions {
   size_t early_bytes = size_t{1} << 30;
 };
 
+struct Failure {
+  uint64_t attempt = 0;
+  std::optional<NodeId> suspect;
+};
+
 class Mailbox;
 class PostOffice;
 
@@ -46,6 +51,9 @@ class PeerTeam final : public Team {
   // The time that calls have spent waiting for other members. The slowest member waits least.
   Duration waited() const;
 
+  // Keeps the time since the last call out of Teams::worked().
+  void note_idle();
+
  private:
   std::unique_ptr<Mailbox> mailbox_;
   const bool uses_grid_;
@@ -65,6 +73,9 @@ class Teams {
 
   // Abandons the teams of earlier attempts, and frees their messages.
   void drop_before(uint64_t attempt);
+
+  // Whether a call of any team of this attempt has thrown here, and who was silent, if anyone.
+  std::optional<Failure> failure(uint64_t attempt) const;
 
   // The time that this node has spent between waits in all its teams. A long stretch counts only
   // for its start, since it may be idleness or one large task.
