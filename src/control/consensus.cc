@@ -94,6 +94,11 @@ void Consensus::change_members(std::vector<Member> members, Time deadline) {
   await_commit(*driver_, {term(), index}, deadline);
 }
 
+void Consensus::resign() {
+  driver_->raft().resign();
+  driver_->wake();
+}
+
 Duration Consensus::silence(NodeId node) const {
   const Leader* leader = driver_->raft().leading();
   return leader != nullptr ? leader->silence(node) : Duration{};

@@ -53,6 +53,9 @@ class Consensus {
   // learner that is caught up, and no other change may be under way (kBusy).
   void change_members(std::vector<Member> members, Time deadline);
 
+  // On the leader: steps down. It may be elected again.
+  void resign();
+
   // On the leader: the time since `node` last answered it, or since the term began.
   Duration silence(NodeId node) const;
 

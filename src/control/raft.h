@@ -42,6 +42,10 @@ class Raft {
   const Log& log() const { return replica_.log; }
   Barriers& barriers() { return barriers_; }
 
+  void resign() {
+    if (leading()) stand_back();
+  }
+
   // Null unless this node leads. Valid until the next receive() or step().
   Leader* leading() { return std::get_if<Leader>(&role_); }
 

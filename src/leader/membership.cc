@@ -6,6 +6,7 @@ namespace tidecp::leader {
 namespace {
 
 constexpr Duration kPatience = 20s;
+constexpr Duration kStepPeriod = 200ms;
 
 struct Enrol {
   static constexpr net::MessageKind kKind = 68;
@@ -41,7 +42,7 @@ Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger) : rpc_(rpc), ledge
 
 void Membership::start() {
   rpc_.env().spawn([this] {
-    for (;; rpc_.env().sleep(200ms)) {
+    for (;; rpc_.env().sleep(kStepPeriod)) {
       ledger_.wait_until(kNever, [this] { return ledger_.consensus().is_leader(); });
       try {
         step();
@@ -120,6 +121,8 @@ void Membership::finish(NodeId node) {
     ledger_.propose_as_leader(term, ledger::Prepare{});
   } else if (state.catalog.is_safe(state.roster.configurations())) {
     const bool leaves = member.voter;
+    // The change itself may need the newcomer's vote, and cannot be taken back.
+    if (!leaves && ledger_.consensus().silence(node) >= kStepPeriod / 2) return;
     commit(node, leaves ? std::nullopt : std::optional(control::Member{node, member.address}));
     spdlog::info("node {} {}", node, leaves ? "has left the cluster" : "begins to vote");
   }

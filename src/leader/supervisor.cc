@@ -119,6 +119,17 @@ bool Supervisor::has_stuck_worker() const {
   });
 }
 
+// Attempts keep failing for a node that is needed only because others seem to be away. The fault
+// may lie in this leader's own links.
+bool Supervisor::is_cornered() const {
+  const auto is_barred = [this](NodeId node) { return env_.now() < suspicion_.barred_until(node); };
+  const auto is_away = [this](const auto& entry) {
+    return !is_available(entry.first, entry.second);
+  };
+  return fruitless_attempts_ >= 3 && std::ranges::any_of(choose_workers(), is_barred) &&
+         std::ranges::any_of(ledger_.state().roster.members, is_away);
+}
+
 std::optional<ledger::Attempt> Supervisor::next_attempt() {
   const ledger::State& state = ledger_.state();
   const size_t nodes = state.roster.members.size();
@@ -150,6 +161,12 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
     const Duration pause = report_period(nodes) * (1 << std::min(fruitless_attempts_, 4));
     if (!lost && state.attempt != 0 && waited < pause) return std::nullopt;
     weigh_accusations();
+    if (is_cornered()) {
+      spdlog::warn("stepping down, in case another leader reaches more nodes");
+      fruitless_attempts_ = 0;
+      ledger_.consensus().resign();
+      return std::nullopt;
+    }
   } else if (std::ranges::includes(chosen, *state.workers)) {
     const auto root = reports_.find(state.workers->front());
     const bool busy = !fruitful || (root != reports_.end() && root->second.gate_closed);

@@ -23,6 +23,7 @@ class Supervisor {
   bool is_available(NodeId node, const ledger::Member& member) const;
   std::vector<NodeId> choose_workers() const;
   bool has_stuck_worker() const;
+  bool is_cornered() const;
   std::optional<ledger::Attempt> next_attempt();
   void weigh_accusations();
 

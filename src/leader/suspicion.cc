@@ -90,7 +90,9 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   if (!stalled) return stall_.reset();
   if (!stall_) stall_ = {now, reports};
   const Duration length = now - stall_->since;
-  if (length < kStallSilences * silence_limit(workers.size())) return;
+  // Barring starts the work again. Should that be a mistake, the next try gets twice as long.
+  const int doublings = now - stall_barred_at_ > 10 * kMemory ? 0 : stall_doublings_;
+  if (length < kStallSilences * silence_limit(workers.size()) * (1 << doublings)) return;
 
   std::vector<std::pair<Duration, NodeId>> worked;
   for (const NodeId node : workers) {
@@ -107,6 +109,8 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   if (most > length / 4 &&
       most > kSlowRatio * worked[std::min<size_t>(2, worked.size() / 2)].first) {
     bar(node, "keeps all others waiting", now);
+    stall_barred_at_ = now;
+    stall_doublings_ = doublings + 1;
   }
 }
 

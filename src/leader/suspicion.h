@@ -42,6 +42,8 @@ class Suspicion {
 
   std::map<NodeId, History> nodes_;
   std::optional<Stall> stall_;
+  Time stall_barred_at_;
+  int stall_doublings_ = 0;
   Time window_start_;
   uint64_t committed_at_window_start_ = 0;
 };
