@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kFirstHour = 499'000;  // Well before the simulated wall clock.
 constexpr Duration kHourLength = 8s;
+constexpr uint64_t kScanCells = 600;
 constexpr int kReaders = 2;
 
 }  // namespace
@@ -40,6 +41,12 @@ tensor::Entries Clients::make_entries() {
   sim::Random& random = cluster_.random();
   const uint64_t now = kFirstHour + cluster_.now().time_since_epoch() / kHourLength;
   tensor::Entries entries(flows::kFlowModes);
+  if (random.chance(cluster_.plan().scan_chance)) {
+    const Key scanner{0, 100 + random.below(2)};
+    for (uint64_t target = 0; target < kScanCells; ++target) {
+      entries.append({scanner, {0, target / 24}, {0, target % 24}, {0, now * 3600}}, 1);
+    }
+  }
   for (uint64_t left = 1 + random.below(16); left > 0; --left) {
     const uint64_t service = random.below(2);
     const uint64_t source = random.chance(0.03) ? random.next() : 8 * service + random.below(8);
@@ -64,8 +71,8 @@ const Put& Clients::put(NodeId node, const ledger::BatchId& id, size_t content) 
     batch.contents.back().append(make_entries());
   }
   Put& put = batch.puts.emplace_back(Put{content, cluster_.now()});
-  const auto error = cluster_.ask(node, [&](serve::Service& service) {
-    put.version = service.put(id.producer, id.seq, batch.contents[content]).version;
+  const auto error = cluster_.ask(node, [&](node::Node& asked) {
+    put.version = cluster_.put(asked, cluster_.machine(node), id, batch.contents[content]);
   });
   put.ended = cluster_.now();
   put.error = error ? std::optional(error->code()) : std::nullopt;

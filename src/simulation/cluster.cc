@@ -17,15 +17,14 @@ void Cluster::start(NodeId id) {
     machine(id).drive().conditions() = plan_.drive;
     machine(id).conditions().compute = plan_.compute;
   }
-  nodes_[id] = {};
+  nodes_[id] = nullptr;
   machine(id).start([this, id](Env& env) {
     node::Options options = plan_.options;
     options.self = id;
     options.founders = founders_;
-    const auto node = std::make_shared<node::Node>(env, std::move(options));
-    const auto service = front(node, env);
-    nodes_[id] = {node.get(), service.get()};
-    return service;
+    auto node = std::make_shared<node::Node>(env, std::move(options));
+    nodes_[id] = node.get();
+    return node;
   });
 }
 
@@ -50,9 +49,9 @@ void Cluster::retire(NodeId id) {
   members_.erase(id);
 }
 
-std::optional<Error> Cluster::ask(NodeId id, absl::FunctionRef<void(serve::Service&)> request) {
+std::optional<Error> Cluster::ask(NodeId id, absl::FunctionRef<void(node::Node&)> request) {
   try {
-    if (world_.call(id, [&] { request(*nodes_.at(id).second); })) return std::nullopt;
+    if (world_.call(id, [&] { request(*nodes_.at(id)); })) return std::nullopt;
   } catch (const Error& error) {
     return error;
   }
@@ -60,7 +59,7 @@ std::optional<Error> Cluster::ask(NodeId id, absl::FunctionRef<void(serve::Servi
 }
 
 ledger::Ledger* Cluster::ledger(NodeId id) {
-  return machine(id).booted() ? &nodes_.at(id).first->ledger() : nullptr;
+  return machine(id).booted() ? &nodes_.at(id)->ledger() : nullptr;
 }
 
 const ledger::State& Cluster::newest_state() {

@@ -38,11 +38,13 @@ class Cluster {
   void retire(NodeId id);
 
   // A client's request. Returns its error, which is kUnavailable if the node stopped.
-  std::optional<Error> ask(NodeId id, absl::FunctionRef<void(serve::Service&)> request);
+  std::optional<Error> ask(NodeId id, absl::FunctionRef<void(node::Node&)> request);
 
-  // What requests go through on a node. A test may put a faulty service in front of the real one.
-  std::function<std::shared_ptr<serve::Service>(std::shared_ptr<node::Node>, Env&)> front =
-      [](std::shared_ptr<node::Node> node, Env&) { return node; };
+  // How a node answers a batch. A test may plant a bug here.
+  using Put = Version(node::Node&, Env&, const ledger::BatchId&, const tensor::Entries&);
+  std::function<Put> put = [](node::Node& node, Env&, const auto& id, const auto& entries) {
+    return node.put(id.producer, id.seq, entries).version;
+  };
 
   // The rest look inside the nodes, as only a checker can. References last until time passes.
   ledger::Ledger* ledger(NodeId id);  // Null if the node is down.
@@ -59,7 +61,7 @@ class Cluster {
   Marks marks_;
   std::set<NodeId> members_;
   std::vector<control::Member> founders_;
-  std::map<NodeId, std::pair<node::Node*, serve::Service*>> nodes_;
+  std::map<NodeId, node::Node*> nodes_;
   std::set<NodeId> arrived_;
   Version highest_version_ = 0;
   sim::World world_;

@@ -18,7 +18,7 @@ struct Put {
 };
 
 struct Batch {
-  std::vector<tensor::Entries> contents;  // More than one if clients disagree about it.
+  std::deque<tensor::Entries> contents;  // More than one if clients disagree about it.
   std::deque<Put> puts;
 
   // The earliest acknowledgement, or null.

@@ -9,6 +9,7 @@ namespace {
 
 // A node that has often held the others up may be left out for eight minutes.
 constexpr Duration kConvergenceLimit = 600s;
+constexpr size_t kMostNodesCompared = 50;  // A factor takes a message to every node.
 constexpr Duration kPoll = 250ms;
 constexpr size_t kSnapshotRoomBytes = 128 << 10;
 
@@ -124,7 +125,7 @@ void demand_convergence(Cluster& cluster, Clients& clients) {
   demand_progress(cluster, clients, cluster.members());
   demand(cluster, 60s, [&]() -> std::string {
     const auto latest = clients.read(*cluster.members().begin());
-    for (const NodeId node : cluster.members()) {
+    for (const NodeId node : cluster.members() | std::views::take(kMostNodesCompared)) {
       if (!latest || !clients.read_factors(node, latest->version)) {
         return fmt::format("node {} does not serve the latest version", node);
       }

@@ -36,6 +36,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
 
   producers = one_of(random, {1, 2, 3});
   pause = one_of<Duration>(random, {300ms, 600ms, 1200ms}) * producers;
+  scan_chance = random.chance(0.2) ? 0.08 : 0;
   fault_steps = one_of(random, {4, 8, 16});
 }
 

@@ -17,7 +17,8 @@ struct Plan {
   Duration compute;
 
   int producers;
-  Duration pause;  // Typical, between a client's requests.
+  Duration pause;      // Typical, between a client's requests.
+  double scan_chance;  // That a batch is a scan, large enough to split a tile.
   int fault_steps;
 };
 

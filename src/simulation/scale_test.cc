@@ -1,48 +1,31 @@
-#include <gtest/gtest.h>
-
-#include "simulation/liveness.h"
-#include "simulation/run.h"
+#include "simulation/scenario_test.h"
 
 namespace tidecp::simulation {
 namespace {
 
-// TIDECP_NODES=1001 runs it at full size, which takes minutes.
-TEST(Scale, PublishingResumesWithoutTheLeaderAndALargestMinority) {
+using Scale = Scenario;
+
+// TIDECP_NODES=1001 runs it at full size, which takes many minutes.
+TEST_F(Scale, PublishingResumesWithoutTheLeaderAndALargestMinority) {
   const char* wanted = std::getenv("TIDECP_NODES");
-  Plan plan(1);
-  plan.nodes = wanted != nullptr ? std::stoul(wanted) : 65;
-  plan.options = {.settings = {.rank = 2}, .engine = {.refresh_effort = 0.002}};
-  plan.network = {};
-  plan.drive = {};
-  plan.compute = 200us;
-  plan.producers = 2;
-  plan.pause = 1s;
-  simulation::Run run(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
-  Cluster& cluster = run.cluster;
-  const auto report = [&](std::string_view what, Duration took) {
-    fmt::print("{} after {:.1f} s; {} messages so far\n", what, to_seconds(took),
-               cluster.world().fabric().sent_messages());
-    std::fflush(stdout);
-  };
-  report("the first version", demand_progress(cluster, run.clients, cluster.members()));
-  run.clients.start();
-  cluster.world().run_for(5s);
-  report("a later version", demand_progress(cluster, run.clients, cluster.members()));
+  const NodeId nodes = wanted != nullptr ? std::stoul(wanted) : 41;
+  Plan plan = calm_plan(nodes);
+  plan.options.engine.first_tiles_per_node = engine::Options().first_tiles_per_node;
+  found(plan);
 
-  std::set<NodeId> rest = cluster.members();
-  std::vector<NodeId> lost = {rest.extract(cluster.leader().value()).value()};
-  while (lost.size() < largest_minority(plan.nodes)) {
-    lost.push_back(rest.extract(cluster.any_of(rest)).value());
+  std::set<NodeId> rest = cluster().members();
+  std::vector<NodeId> lost = {rest.extract(cluster().leader().value()).value()};
+  while (lost.size() < largest_minority(nodes)) {
+    lost.push_back(rest.extract(cluster().any_of(rest)).value());
   }
-  cluster.world().fabric().partition(lost);
-  report("a version without them", demand_progress(cluster, run.clients, rest, 300s));
-
-  cluster.world().fabric().heal();
-  const Time healed_at = cluster.now();
-  ASSERT_TRUE(run.clients.finish(300s));
-  demand_convergence(cluster, run.clients);
-  report("convergence", cluster.now() - healed_at);
-  run.check_promises();
+  clients().flood(10);
+  world().run_for(50ms);
+  world().fabric().partition(lost);
+  const Duration took = demand_progress(cluster(), clients(), rest, 300s);
+  fmt::print("{} of {} nodes published again after {:.1f} s\n", rest.size(), nodes,
+             to_seconds(took));
+  std::fflush(stdout);
+  world().fabric().heal();
 }
 
 }  // namespace

@@ -8,7 +8,7 @@
 #include <atomic>
 #include <thread>
 
-#include "simulation/run.h"
+#include "simulation/trial.h"
 
 namespace tidecp::simulation {
 namespace {
@@ -37,17 +37,17 @@ struct Board {
 void play(const Settings& settings, uint64_t seed, Board& board, Marks& seeds_by_mark) {
   Plan plan(seed);
   plan.nodes = settings.nodes.value_or(plan.nodes);
-  Run run(plan, settings.seeds == 1);
+  Trial trial(plan, settings.seeds == 1);
   try {
-    run.play();
+    trial.play();
     ++board.passed;
   } catch (const std::exception& violation) {
     fmt::print("seed {} ({} nodes) at {:.1f} s: {}\n", seed, plan.nodes,
-               to_seconds(run.cluster.now().time_since_epoch()), violation.what());
+               to_seconds(trial.cluster.now().time_since_epoch()), violation.what());
     ++board.failed;
   }
-  board.simulated_seconds += run.cluster.now().time_since_epoch() / 1s;
-  for (const auto& [mark, count] : run.cluster.marks()) ++seeds_by_mark[mark];
+  board.simulated_seconds += trial.cluster.now().time_since_epoch() / 1s;
+  for (const auto& [mark, count] : trial.cluster.marks()) ++seeds_by_mark[mark];
 }
 
 void work(const Settings& settings, size_t job, Board& board, Time deadline) {

@@ -11,7 +11,7 @@ namespace tidecp::simulation {
 // How often each rare thing happened, by name. They show that a run which passed tested something.
 using Marks = std::map<std::string, uint64_t>;
 
-// A broken promise. It ends the run.
+// A broken promise. It ends the trial.
 struct Violation : std::runtime_error {
   using std::runtime_error::runtime_error;
 };

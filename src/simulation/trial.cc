@@ -1,4 +1,4 @@
-#include "simulation/run.h"
+#include "simulation/trial.h"
 
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -53,12 +53,18 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   mark_if(state.needs_repair && state.roster.changing, "a new membership waited for a checkpoint");
   mark_if(!catalog.stripes.empty() && !catalog.stripes.back().repeats.empty(),
           "a stripe held a batch that was already admitted");
-  mark_if(state.latest() && state.latest()->figures.window_start, "a window was set");
+  if (state.latest() == nullptr) return;
+  const ledger::Published& latest = *state.latest();
+  const ledger::Published& oldest = *state.versions.begin()->second.published;
+  mark_if(latest.figures.window_start.has_value(), "a window was set");
+  if (oldest.attempt != latest.attempt) return;
+  mark_if(latest.placement->size() > oldest.placement->size(), "tiles were split");
+  mark_if(latest.placement->owner(0) != oldest.placement->owner(0), "tiles were moved");
 }
 
 }  // namespace
 
-Run::Run(const Plan& plan, bool verbose) : cluster(plan) {
+Trial::Trial(const Plan& plan, bool verbose) : cluster(plan) {
   spdlog::default_logger()->sinks() = {std::make_shared<MarkingSink>(cluster, verbose)};
   spdlog::set_level(verbose ? spdlog::level::trace : spdlog::level::debug);
   cluster.world().spawn([this] {
@@ -66,16 +72,16 @@ Run::Run(const Plan& plan, bool verbose) : cluster(plan) {
   });
 }
 
-Run::~Run() { spdlog::default_logger()->sinks().clear(); }
+Trial::~Trial() { spdlog::default_logger()->sinks().clear(); }
 
-void Run::play() {
+void Trial::play() {
   clients.start();
   if (cluster.random().chance(0.8)) cluster.world().run_for(4s);
   for (int step = 0; step < cluster.plan().fault_steps; ++step) nemesis.step();
   conclude();
 }
 
-void Run::conclude() {
+void Trial::conclude() {
   nemesis.heal();
   require(clients.finish(300s), "a client of the healed cluster never got its answer");
   nemesis.strike_all();
@@ -85,7 +91,7 @@ void Run::conclude() {
   check_promises();
 }
 
-void Run::watch() {
+void Trial::watch() {
   for (const NodeId node : cluster.members()) {
     const std::vector<std::string>& deaths = cluster.machine(node).deaths();
     for (size_t& seen = deaths_seen_[node]; seen < deaths.size(); ++seen) {
@@ -101,7 +107,7 @@ void Run::watch() {
   cluster.absentees();
 }
 
-void Run::check_promises() {
+void Trial::check_promises() {
   const History& history = clients.history();
   check_acknowledged_means_included(history);
   check_exact_coverage(history);

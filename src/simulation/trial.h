@@ -6,11 +6,11 @@ namespace tidecp::simulation {
 
 // One simulated cluster with its clients, from start to verdict. While it lives, it takes over the
 // process's log, and counts each kind of message there as a mark.
-class Run {
+class Trial {
  public:
-  explicit Run(const Plan& plan, bool verbose = false);
-  Run(const Run&) = delete;
-  ~Run();
+  explicit Trial(const Plan& plan, bool verbose = false);
+  Trial(const Trial&) = delete;
+  ~Trial();
 
   // The whole of a seed: load and faults, then conclude().
   void play();

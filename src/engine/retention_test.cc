@@ -1,0 +1,38 @@
+#include "engine/retention.h"
+
+#include <gtest/gtest.h>
+
+namespace tidecp::engine {
+namespace {
+
+constexpr uint64_t kHour = 3600;
+
+// The first hour of a window of three, at hour 100 by the wall clock.
+std::optional<uint64_t> window(const std::map<uint64_t, int64_t>& nonzeros_by_hour) {
+  std::map<Key, int64_t> by_time;
+  for (const auto& [hour, nonzeros] : nonzeros_by_hour) by_time[{0, hour * kHour}] = nonzeros;
+  const auto start = choose_window(by_time, 3, flows::Schema::flows(), 100 * kHour);
+  return start ? std::optional(start->low / kHour) : std::nullopt;
+}
+
+TEST(Retention, TheWindowEndsAtTheNewestHourWithTraffic) {
+  EXPECT_EQ(window({{40, 500}, {50, 500}}), 48);
+}
+
+TEST(Retention, TheFutureExpiresNothing) {
+  EXPECT_EQ(window({{99, 500}, {100, 500}, {5000, 100'000}}), 98);
+}
+
+TEST(Retention, StrayCellsExpireNothing) {
+  EXPECT_EQ(window({{50, 500}, {90, 3}}), 48);
+  EXPECT_EQ(window({{50, 1'000'000}, {90, 50}}), 48);
+}
+
+TEST(Retention, TooLittleDataHasNoWindow) {
+  EXPECT_EQ(window({}), std::nullopt);
+  EXPECT_EQ(window({{50, 2}}), std::nullopt);
+  EXPECT_EQ(window({{1, 500}}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidecp::engine

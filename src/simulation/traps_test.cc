@@ -1,0 +1,191 @@
+// The traps that the design names, and those that random runs have found.
+
+#include "ledger/messages.h"
+#include "simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+using Traps = Scenario;
+
+TEST_F(Traps, AnOldDiskDoesNotElectALeaderThatLacksABatch) {
+  found(3);
+  const NodeId leader = cluster().leader().value();
+  const NodeId forgetful = (leader + 1) % 3;
+  const NodeId behind = (leader + 2) % 3;
+  const sim::Drive::Image old = drive(forgetful).save();
+  world().fabric().partition({behind});
+  demand_progress(cluster(), clients(), {leader, forgetful});
+
+  // Only the leader now knows of that batch. The others make a majority, and must wait for it.
+  world().fabric().heal();
+  world().fabric().partition({leader});
+  cluster().stop(forgetful);
+  drive(forgetful).restore(old);
+  cluster().start(forgetful);
+  EXPECT_FALSE(
+      world().run_until([&] { return cluster().leader().value_or(leader) != leader; }, 4s));
+  world().fabric().heal();
+}
+
+TEST_F(Traps, GrowingFromFiveToNineSurvivesLosingFourOfTheFive) {
+  found(5);
+  for (int i = 0; i < 4; ++i) trial_->admin.add();
+  const auto grown = [&] {
+    EXPECT_TRUE(state().catalog.is_safe(std::array{state().roster.voters()}));
+    return state().roster.voters().size() == 9;
+  };
+  ASSERT_TRUE(world().run_until(grown, 60s));
+  const std::vector<NodeId> lost = {0, 1, 2, 3};
+  for (const NodeId node : lost) {
+    cluster().stop(node);
+    drive(node).wipe();
+  }
+  demand_progress(cluster(), clients(), all_but(lost));
+  for (const NodeId node : lost) cluster().start(node);
+}
+
+TEST_F(Traps, ARoundThatWasThoughtDeadDoesNotPublishWithoutLaterBatches) {
+  found(5);
+  const NodeId root = 0;
+  Bytes held;
+  world().fabric().set_filter([&](NodeId from, NodeId, Lane, BytesView message) {
+    const auto kind = wire::Reader(message).get<net::MessageKind>();
+    if (from != root || kind != ledger::PleasePublish::kKind) return true;
+    held = message;
+    return false;
+  });
+  ASSERT_FALSE(clients().put(1, clients().new_batch("p")).error);
+  ASSERT_TRUE(world().run_until([&] { return !held.empty(); }, 5s));
+
+  // The next attempt is kept from publishing while it admits a batch, and the old request arrives.
+  const Version before = state().latest_version();
+  const ledger::AttemptNumber attempt = state().attempt;
+  for (const NodeId node : {1, 2, 3, 4}) cluster().machine(node).conditions().compute = 50ms;
+  cluster().machine(root).pause();
+  ASSERT_TRUE(world().run_until([&] { return state().attempt != attempt; }, 10s));
+  world().fabric().set_filter(nullptr);
+  ASSERT_FALSE(clients().put(2, clients().new_batch("p")).error);
+  ASSERT_EQ(state().latest_version(), before);
+  cluster().machine(root).network().send(cluster().leader().value(), Lane::kControl, held);
+  for (const NodeId node : {1, 2, 3, 4}) cluster().machine(node).conditions().compute = 200us;
+
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() > before; }, 30s));
+  EXPECT_NE(state().latest()->attempt, attempt);
+  EXPECT_TRUE(ledger::covers(clients().read(3).value().covers, {"p", 1}));
+  cluster().machine(root).resume();
+}
+
+TEST_F(Traps, AReceiptFromAnEarlierBootIsVoid) {
+  found(3);
+  const NodeId writer = cluster().leader().value();
+  const NodeId holder = (writer + 1) % 3;
+  const NodeId other = (writer + 2) % 3;
+  // Only two nodes store the stripe, and one of them loses it before it is admitted.
+  std::optional<ledger::Offer> first;
+  world().fabric().set_filter([&](NodeId, NodeId to, Lane lane, BytesView message) {
+    wire::Reader reader(message);
+    if (reader.get<net::MessageKind>() != ledger::PleaseAdmit::kKind) {
+      return first || to != other || lane == Lane::kControl;
+    }
+    if (!first) first = reader.get<ledger::PleaseAdmit>().offer;
+    return false;
+  });
+  world().spawn([this, writer] { clients().put(writer, clients().new_batch("p")); });
+  ASSERT_TRUE(world().run_until([&] { return first.has_value(); }, 5s));
+  ASSERT_EQ(first->receipt.holders, (log::NodeSet{writer, holder}));
+  cluster().stop(holder);
+  drive(holder).wipe();
+  cluster().start(holder);
+  const auto rebooted = [&] { return state().roster.find(holder)->booted_at > first->receipt.era; };
+  ASSERT_TRUE(world().run_until(rebooted, 5s));
+  EXPECT_FALSE(state().accepts(first->receipt));
+
+  world().fabric().set_filter(nullptr);
+  ASSERT_TRUE(world().run_until([&] { return state().book.find({"p", 0}).has_value(); }, 10s));
+  EXPECT_NE(state().catalog.stripes.back().receipt.id, first->receipt.id);
+}
+
+TEST_F(Traps, NodesThatCannotHearDoNotKeepTheRestFromElecting) {
+  found(9);
+  const NodeId leader = cluster().leader().value();
+  const std::vector<NodeId> deaf = {leader, (leader + 1) % 9, (leader + 2) % 9, (leader + 3) % 9};
+  world().fabric().partition(deaf, sim::Fabric::Direction::kIncoming);
+  demand_progress(cluster(), clients(), all_but(deaf), 20s);
+  world().fabric().heal();
+}
+
+TEST_F(Traps, ANewcomerThatFailsBeforeItVotesBlocksNothing) {
+  found(1);
+  trial_->admin.add();
+  ASSERT_TRUE(world().run_until([&] { return state().roster.changing.has_value(); }, 30s, 100us));
+  cluster().stop(1);
+  demand_progress(cluster(), clients(), {0});
+  cluster().start(1);
+}
+
+TEST_F(Traps, AClusterShrinksToOneNode) {
+  found(3);
+  clients().start();
+  trial_->admin.remove(0);
+  trial_->admin.remove(1);
+  EXPECT_TRUE(world().run_until([&] { return cluster().members().size() == 1; }, 60s));
+}
+
+TEST_F(Traps, TwoNodesThatAccuseEachOtherAreParted) {
+  found(5);
+  const NodeId leader = cluster().leader().value();
+  world().fabric().cut((leader + 1) % 5, (leader + 2) % 5);
+  world().fabric().cut((leader + 2) % 5, (leader + 1) % 5);
+  demand_progress(cluster(), clients(), {leader}, 20s);
+  world().fabric().heal();
+}
+
+TEST_F(Traps, OneSlowNodeDoesNotSetThePace) {
+  found(5);
+  clients().start();
+  const NodeId slow = (cluster().leader().value() + 1) % 5;
+  cluster().machine(slow).set_slowness(1000);
+  ASSERT_TRUE(world().run_until([&] { return !state().is_worker(slow); }, 40s));
+  EXPECT_LT(demand_progress(cluster(), clients(), all_but({slow})), 2s);
+  cluster().machine(slow).set_slowness(1);
+}
+
+TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
+  Plan plan = calm_plan(3);
+  plan.options.queue_entries = 40;
+  plan.options.engine.round_entries = 10;
+  found(plan);
+  clients().flood(400);
+  uint64_t backlog = 0;
+  for (const Time end = world().now() + 10s; world().now() < end; world().run_for(1ms)) {
+    backlog = std::max(backlog, state().pending_entries);
+  }
+  EXPECT_GT(cluster().marks()["a batch was refused"], 200);
+  EXPECT_LE(backlog, 3 * plan.options.engine.round_entries + plan.options.queue_entries);
+}
+
+TEST_F(Traps, FullDisksRefuseAndRecover) {
+  found(3);
+  for (const NodeId node : {0, 1, 2})
+    drive(node).conditions().capacity_bytes = drive(node).used_bytes();
+  demand_refusal(cluster(), clients());
+  for (const NodeId node : {0, 1, 2}) drive(node).conditions() = {};
+}
+
+TEST_F(Traps, WithoutAMajorityNothingIsAcknowledgedOrCalledCurrent) {
+  found(5);
+  const NodeId leader = cluster().leader().value();
+  world().fabric().partition({leader, (leader + 1) % 5});
+  const ledger::BatchId id = clients().new_batch("p");
+  EXPECT_EQ(clients().put(leader, id).error, Code::kUnavailable);
+  EXPECT_FALSE(clients().read(leader));
+  demand_progress(cluster(), clients(), all_but({leader, (leader + 1) % 5}));
+  world().run_for(5s);
+  EXPECT_TRUE(clients().read(leader, {.allow_stale = true}));
+  world().fabric().heal();
+  clients().send_in_background(id);
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
