@@ -13,13 +13,6 @@ namespace {
 
 constexpr uint64_t kRoundEntriesPerThread = 250'000;
 
-const std::map<std::string, tensor::Values>& value_names() {
-  using enum tensor::Values;
-  static const std::map<std::string, tensor::Values> names{
-      {"log1p", kLog1p}, {"count", kCount}, {"binary", kBinary}};
-  return names;
-}
-
 const std::map<std::string, partition::Strategy>& strategy_names() {
   using enum partition::Strategy;
   static const std::map<std::string, partition::Strategy> names{
@@ -55,7 +48,7 @@ void NodeFlags::add_to(CLI::App& command) {
   settings_->option_defaults()->always_capture_default();
   settings_->add_option("--rank", rank_, "Components in the model")->check(CLI::Range(1, kMaxRank));
   settings_->add_option("--values", values_, "How a cell's count becomes its value")
-      ->check(CLI::IsMember(value_names()));
+      ->check(CLI::IsMember(tensor::kValuesNames));
   auto* bins = settings_->add_option("--bin-seconds", bin_seconds_, "The width of a time bin");
   settings_->add_option("--modes", modes_, "Hold a generic tensor with this many modes, not flows")
       ->check(CLI::Range(kMinModes, kMaxModes))
@@ -110,7 +103,7 @@ node::Options NodeFlags::options() const {
     throw Error(Code::kInvalid, "--retain-hours needs flows: a generic tensor has no hours");
   }
   const uint64_t round_entries = kRoundEntriesPerThread * threads();
-  return {.settings = {schema, value_names().at(values_), rank_},
+  return {.settings = {schema, tensor::values_named(values_), rank_},
           .insist_on_settings = settings_->count_all() > 0,
           .retain_seconds = static_cast<uint64_t>(std::ceil(retain_hours_ * 3600)),
           .memory_limit_bytes = (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb())

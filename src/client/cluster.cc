@@ -16,12 +16,9 @@ constexpr Duration kShunAfterAnswer = 2s;
 constexpr Duration kShunAfterSilence = 20s;
 
 Settings settings_of(const json::value& document) {
-  const std::map<std::string, tensor::Values> values = {{"log1p", tensor::Values::kLog1p},
-                                                        {"count", tensor::Values::kCount},
-                                                        {"binary", tensor::Values::kBinary}};
   try {
     return {document.at("rank").to_number<int>(),
-            values.at(json::value_to<std::string>(document.at("values"))),
+            tensor::values_named(json::value_to<std::string>(document.at("values"))),
             flows::Schema::described(json::value_to<std::vector<std::string>>(document.at("modes")),
                                      document.at("bin_seconds").to_number<uint64_t>())};
   } catch (const std::exception&) {

@@ -7,15 +7,13 @@
 namespace tidecp::serve {
 namespace {
 
-constexpr std::string_view kValuesNames[] = {"log1p", "count", "binary"};
-
 void get_cluster(Service& service, Call& call) {
   const ClusterStatus status = service.cluster();
   const Settings& settings = status.settings;
   json::object document{{"leader", nullptr},
                         {"version", status.version},
                         {"rank", settings.rank},
-                        {"values", kValuesNames[static_cast<size_t>(settings.values)]},
+                        {"values", tensor::name_of(settings.values)},
                         {"modes", json::value_from(settings.schema.mode_names())},
                         {"bin_seconds", settings.schema.bin_seconds()},
                         {"refusing", !status.refusing.empty()},

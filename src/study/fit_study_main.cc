@@ -4,7 +4,6 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
-#include <map>
 #include <sstream>
 
 #include "base/parallel.h"
@@ -50,9 +49,6 @@ Input read_csv(const std::string& path, tensor::Values values, size_t batch_entr
 }
 
 int run(int argc, char** argv) {
-  const std::map<std::string, tensor::Values> scalings{{"log1p", tensor::Values::kLog1p},
-                                                       {"count", tensor::Values::kCount},
-                                                       {"binary", tensor::Values::kBinary}};
   generator::Spec spec{.entries = 2'000'000};
   Setup setup;
   cp::VerifyEffort effort;
@@ -73,7 +69,7 @@ int run(int argc, char** argv) {
   app.add_option("--hours", spec.hours);
   app.add_option("--batch-entries", spec.batch_entries)->check(CLI::PositiveNumber);
   app.add_option("--rank", setup.settings.rank)->check(CLI::Range(1, kMaxRank));
-  app.add_option("--values", values)->check(CLI::IsMember(scalings));
+  app.add_option("--values", values)->check(CLI::IsMember(tensor::kValuesNames));
   app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(1, 1000));
   app.add_option("--threads", threads, "For the kernels")->check(CLI::PositiveNumber);
   app.add_option("--lag-rounds", setup.lag_rounds, "Rounds that pass during a refresh");
@@ -89,7 +85,7 @@ int run(int argc, char** argv) {
   if (verbose) spdlog::set_level(spdlog::level::debug);
   set_thread_count(threads);
   spec.scenario = generator::scenario_named(scenario);
-  setup.values = scalings.at(values);
+  setup.values = tensor::values_named(values);
   setup.seed = spec.seed;
   const Input input =
       csv.empty() ? Input::generated(spec) : read_csv(csv, setup.values, spec.batch_entries);
