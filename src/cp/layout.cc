@@ -63,9 +63,7 @@ std::vector<Bytes> exchange(Team& team, Write write) {
 }  // namespace
 
 Layout::Layout(Context context, tensor::Cells cells)
-    : team_(context.team),
-      broadcast_rows_(context.settings.broadcast_rows),
-      cells_(std::move(cells)) {
+    : team_(context.team), cells_(std::move(cells)) {
   if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
   for (int mode = 0; mode < modes(); ++mode) named_.push_back(cells_.named(mode));
@@ -147,10 +145,6 @@ void Layout::share(Spread& rows) const { share(rows, 0, modes()); }
 
 void Layout::share(Spread& rows, int first_mode, int end_mode) const {
   if (alone()) return;
-  if (broadcast_rows_) {
-    for (int mode = first_mode; mode < end_mode; ++mode) broadcast(rows, mode);
-    return;
-  }
   const std::vector<Bytes> incoming = exchange(team_, [&](wire::Writer& writer, size_t seat) {
     for (int mode = first_mode; mode < end_mode; ++mode) {
       write_nonzero(writer, rows.own[mode], links_[mode][seat].owned);
@@ -166,22 +160,6 @@ void Layout::share(Spread& rows, int first_mode, int end_mode) const {
       add_nonzero(reader, rows.copies[mode], links_[mode][seat].named);
     }
   });
-}
-
-void Layout::broadcast(Spread& rows, int mode) const {
-  const Bytes mine = wire::encode(std::pair(owned_[mode], rows.own[mode]));
-  absl::flat_hash_map<Key, Index> named;
-  for (const Index i : named_[mode]) named.emplace(cells_.labels(mode)[i], i);
-  rows.copies.resize(modes());
-  rows.copies[mode].reset(cells_.labels(mode).size(), rows.own[mode].cols());
-  for (const Bytes& theirs : team_.exchange(std::vector<Bytes>(team_.size(), mine))) {
-    const auto [keys, values] = wire::decode<std::pair<std::vector<Key>, Matrix>>(theirs);
-    for (size_t i = 0; i < keys.size(); ++i) {
-      const auto found = named.find(keys[i]);
-      if (found != named.end())
-        std::ranges::copy(values.row(i), rows.copies[mode].row(found->second).begin());
-    }
-  }
 }
 
 void Layout::mttkrp(Spread& rows, int mode, Matrix& out) const {

@@ -57,10 +57,7 @@ class Layout {
   void link(const partition::Placement& placement);
   void share(Spread& rows, int first_mode, int end_mode) const;
 
-  void broadcast(Spread& rows, int mode) const;
-
   Team& team_;
-  bool broadcast_rows_;
   tensor::Cells cells_;
   std::vector<Indexes> named_;
   std::vector<std::vector<Key>> owned_;

@@ -18,9 +18,6 @@ struct Settings {
   // Scales the work that a refresh may spend on a small tensor beyond what its new cells pay for.
   // At 1 that is about a tenth of a second at most. The fit promise on tiny tensors rests on it.
   double effort = 1;
-  bool explicit_cache =
-      false;  // Keep each row's true MTTKRP, as its excess over the factored form.
-  bool broadcast_rows = false;  // Send every solved row to every member.
 };
 
 // Borrows the team and the placement. Every owner in the placement is a member.
@@ -78,7 +75,6 @@ struct Model {
   model::Rows rows;  // Those that this member owns, `rank` wide.
   // What the last refresh left for the next. It is only a shortcut, and need not be stored.
   std::shared_ptr<const Watch> watch;
-  model::Rows excess;  // Of the explicit cache.
 };
 
 Model empty_model(Settings settings);

@@ -114,20 +114,7 @@ Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, 
   }
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(search.incumbent().grams).front());
-  Model model = succeed(frozen, als, std::move(search.incumbent()));
-  if (context.settings.explicit_cache) {
-    const Layout& layout = als.layout();
-    Factors factors = als.factors(layout.read(model));
-    model.excess = empty_model(context.settings).rows;
-    for (int mode = 0; mode < layout.modes(); ++mode) {
-      tensor::Matrix excess;
-      layout.mttkrp(factors.rows, mode, excess);
-      layout.share(factors.rows, mode);
-      tensor::multiply_add(factors.rows.own[mode], -hadamard(factors.grams, mode), excess);
-      model.excess = layout.written(model.excess, mode, excess);
-    }
-  }
-  return {std::move(model), rival};
+  return {succeed(frozen, als, std::move(search.incumbent())), rival};
 }
 
 // The model's energy over that of a usual time bin.

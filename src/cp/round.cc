@@ -140,13 +140,6 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
     const Matrix previous = std::move(rows.own[mode]);
     Matrix& now = rows.own[mode];
     const Matrix of_changes = last ? mttkrp : Matrix();
-    Matrix excess(previous.rows(), previous.cols());
-    if (model.excess.modes() > 0) {
-      // Solving a row uses up its excess.
-      next.excess = layout.written(next.excess, mode, excess);
-      excess = layout.read(model.excess, mode);
-      tensor::multiply_add(excess, Small::Identity(excess.cols(), excess.cols()), mttkrp);
-    }
     now = solve(summary, cache, mode, previous, mttkrp);
     if (last) {
       inners(1) = dot(of_changes, now);
@@ -156,7 +149,6 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
 
     Matrix& step = mttkrp;
     subtract(now, previous, step);
-    if (model.excess.modes() > 0) inners(1) += dot(excess, step);
     Cache::Move move{tensor::gram(previous), tensor::cross(previous, step), tensor::gram(step)};
     sum_over(context.team,
              {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});

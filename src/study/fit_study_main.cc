@@ -79,8 +79,6 @@ int run(int argc, char** argv) {
   app.add_option("--random-starts", effort.random_starts);
   app.add_option("--most-sweeps", effort.most_sweeps);
   app.add_option("--contests", effort.contests, "Of the seeded refit");
-  app.add_flag("--explicit-cache", setup.settings.explicit_cache);
-  app.add_flag("--broadcast-rows", setup.settings.broadcast_rows);
   app.add_flag("--verbose", verbose, "Print each check");
   CLI11_PARSE(app, argc, argv);
 
