@@ -1,18 +1,20 @@
 """The main job: streams go in, and NumPy confirms the versions that come out."""
 
+import functools
 import gzip
 import json
 import signal
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from promises.client import Client
 from promises.nemesis import Cluster, eventually, kill, start
-from promises.record import Settings
-from promises.tensor import Entries
+from promises.record import Settings, factor_part
+from promises.tensor import Entries, parse_factor
 from promises.workload import Workload
-from trial import DATA, StartCluster, batches_of, generated_batches, judge, publish, run, tidecp
+from trial import DATA, StartCluster, batches_of, deliver, generated_batches, judge, publish, run, tidecp
 
 ONE_HOST = DATA / "one-host-72h"
 needs_captures = pytest.mark.skipif(not ONE_HOST.is_dir(), reason=f"the capture is not in {ONE_HOST}")
@@ -78,6 +80,41 @@ def test_any_two_of_five_may_be_killed(start_cluster: StartCluster, first: int) 
         publish(client, "after", [workload.batch(5 + second)], first_seq=second)
         start(pair)
     judge(cluster, client.record, versions_may_be_lost=True)
+
+
+@pytest.mark.parametrize("victim", range(3))
+def test_a_pinned_version_survives_any_one_node(start_cluster: StartCluster, victim: int) -> None:
+    cluster = start_cluster(3)
+    client, workload = Client(cluster.urls, cluster.transport), Workload(batch_entries=2000)
+    publish(client, "p", map(workload.batch, range(3)))
+    pinned = eventually("a pin", lambda: client.read(client.any_node(), pin_seconds=600)[0].version)
+    factors = client.factors(client.any_node(), pinned)
+    kill([cluster.nodes[victim]])
+    publish(client, "q", map(workload.batch, range(3, 6)))
+    for node in cluster.running():
+        assert eventually("the pinned factors", functools.partial(client.factors, node.url, pinned)) == factors
+    judge(cluster, client.record)
+
+
+@pytest.mark.parametrize("modes", [3, 5])
+def test_a_generic_tensor(start_cluster: StartCluster, modes: int) -> None:
+    """Sent twice under two ids, since duplicates add. Index 0 is a label like any other."""
+    rng = np.random.default_rng(modes)
+    dense = rng.integers(1, 9, [5] * modes) * (rng.random([5] * modes) < 0.5)
+    names = [f"mode{mode + 1}" for mode in range(modes)]
+    lines = [",".join(map(str, [*cell, dense[tuple(cell)]])) for cell in np.argwhere(dense)]
+    cluster = start_cluster(3, "--modes", modes, "--values", "count", rank=4)
+    client = Client(cluster.urls, cluster.transport)
+    body = "\n".join([",".join([*names, "value"]), *lines])
+    version = max(deliver(client, ("p", seq), body).reply["version"] for seq in range(2))
+    document = json.loads(eventually("the version", lambda: client.read(client.any_node(), version=version)[1]))
+    model = np.array([component["weight"] for component in document["components"]])
+    for name in names:
+        rows = parse_factor(client.read(client.any_node(), factor_part(name), version)[1])
+        model = model[..., None, :] * np.array([rows[str(index)] for index in range(5)])
+    fit = 1 - np.linalg.norm(2 * dense - model.sum(axis=-1)) / np.linalg.norm(2 * dense)
+    assert document["nonzeros"] == len(lines)
+    assert document["fit"] == pytest.approx(fit, abs=0.005)
 
 
 @pytest.mark.parametrize(("size", "stop"), [(1, signal.SIGINT), (3, signal.SIGTERM)])
