@@ -37,6 +37,20 @@ Two cases lie outside this, and no protocol that resumes with f nodes silent can
   rejoins on its next start, or once wiped if it has taken a snapshot. Start a replacement as a
   joining node, which never founds anything.
 
+## Old disks that show
+
+The fault suite reached the first of those cases with three nodes. A and B acknowledged batches while
+C was down. Then A was down for 8 s, while C restarted and B came back from a backup. After the
+poll's wait B and C went ahead, and 24 acknowledged batches were lost. That is two faults of three,
+but restoring a backup during an outage is just what an operator would do.
+
+Waiting for every node would close the case, and would also keep a cluster down after any power loss
+that one machine does not survive. So we made more old disks show. A node *seals* its folder once it
+is caught up, by naming a file after another's inode and change time. No copy keeps those. A node
+with a broken seal counts against f like one with an empty disk, so the poll above now waits for A.
+A snapshot restored below the file system keeps its seal, and remains outside the assumption. The
+simulated disks never show, so the simulations go on testing the harder case.
+
 ## Ending an abstention
 
 Every started node abstains: it takes part in everything, but no majority counts it.

@@ -28,7 +28,7 @@ Campaign::Campaign(Replica& replica)
 void Campaign::receive(NodeId from, const Opinion& opinion) {
   if (voting_ || opinion.campaign != id_ || !is_voter(replica_.log.members(), from)) return;
   highest_term_ = std::max(highest_term_, opinion.term);
-  answers_[from] = {opinion.granted, opinion.abstaining, opinion.empty};
+  answers_[from] = {opinion.granted, opinion.abstaining, opinion.damaged};
 }
 
 void Campaign::receive(NodeId from, const Vote& vote) {
@@ -83,10 +83,10 @@ bool Campaign::poll_is_complete() const {
   const size_t silent = voters_ - answers_.size();
   if (silent == 0) return true;
   if (replica_.now < *polling_since_ + timing_.patience) return false;
-  // An empty disk in a cluster with a history is the one kind of damage that shows.
-  const size_t wiped =
-      std::ranges::count_if(answers_, [](const auto& answer) { return answer.second.empty; });
-  return silent + wiped <= largest_minority(voters_) || !replica_.log.has_records();
+  // Damage that shows counts against f too, unless there is no history to lose.
+  const size_t damaged =
+      std::ranges::count_if(answers_, [](const auto& answer) { return answer.second.damaged; });
+  return silent + damaged <= largest_minority(voters_) || !replica_.log.has_records();
 }
 
 void Campaign::start_vote() {

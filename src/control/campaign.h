@@ -34,7 +34,7 @@ class Campaign {
   struct Answer {
     bool granted;
     bool abstaining;
-    bool empty;
+    bool damaged;
   };
 
   size_t majority() const { return voters_ / 2 + 1; }

@@ -30,12 +30,26 @@ void Driver::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
 }
 
 void Driver::start() {
+  const bool sealed = env_.disk().is_sealed();
   Write stored = storage_.load();
   clock_read_at_ = env_.now();
   raft_.emplace(rpc_.self(), env_.random(), std::move(stored), founders_, clock_);
+  if (!sealed) {
+    raft_->note_copied_disk();
+    env_.spawn([this] { seal_once_caught_up(); });
+  }
   listen(std::type_identity<Message>());
   env_.spawn([this] { run(); });
   env_.spawn([this] { write_forever(); });
+}
+
+void Driver::seal_once_caught_up() {
+  changed_->wait_until(kNever, [this] { return caught_up_; });
+  try {
+    env_.disk().seal();
+  } catch (const Error& error) {
+    spdlog::warn("the next start will take this disk for a copy: {}", error.what());
+  }
 }
 
 void Driver::wake() {

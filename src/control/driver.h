@@ -39,6 +39,7 @@ class Driver {
   void send(const Envelope& envelope);
   void update_addresses();
   void announce();
+  void seal_once_caught_up();
   void write_forever();
   bool try_write(const Write& write);
   bool wants_snapshot() const;

@@ -25,7 +25,7 @@ struct Opinion {
   Term term = 0;
   bool granted = false;
   bool abstaining = false;
-  bool empty = false;  // The sender has no log at all.
+  bool damaged = false;  // The sender's disk is empty, or is known to be a copy.
 };
 
 struct VoteRequest {

@@ -89,8 +89,9 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
     }
   }
   // A node that cannot write stays silent, or a poll would wait for its vote for ever.
-  replica_.send_when_durable(from, Opinion{canvass.campaign, replica_.term, granted,
-                                           replica_.abstaining, last.index == 0});
+  const bool damaged = last.index == 0 || (replica_.copied_disk && replica_.abstaining);
+  replica_.send_when_durable(
+      from, Opinion{canvass.campaign, replica_.term, granted, replica_.abstaining, damaged});
 }
 
 void Raft::handle(NodeId from, const Opinion& opinion) {

@@ -18,6 +18,9 @@ class Raft {
   Raft(NodeId self, BootId boot, Write stored, Members founders, Time now);
   Raft(const Raft&) = delete;
 
+  // Says that `stored` comes from a copy of the disk, which may be old.
+  void note_copied_disk() { replica_.copied_disk = true; }
+
   void set_time(Time now) { replica_.now = now; }
 
   // Throws kConflict if this node's history has parted from the leader's.

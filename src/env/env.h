@@ -94,6 +94,11 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
   virtual void sync_names() = 0;
   virtual uint64_t free_bytes() = 0;
+
+  // A seal shows that the files were not copied or restored since it was set. It can prove that
+  // they were, but never that they are current: a disk may also go back below the file system.
+  virtual bool is_sealed() { return true; }
+  virtual void seal() {}
 };
 
 enum class Priority : uint8_t { kNormal, kBackground };

@@ -11,6 +11,8 @@
 namespace tidecp::os {
 namespace {
 
+constexpr const char* kSeal = "seal";
+
 namespace fs = std::filesystem;
 
 constexpr uint64_t kCachedTailBytes = uint64_t{1} << 20;
@@ -178,6 +180,26 @@ uint64_t Folder::free_bytes() {
   const std::lock_guard lock(quota_mutex_);
   return std::min(status.f_bavail * status.f_frsize,
                   quota_bytes_ - std::min(quota_bytes_, used_bytes_));
+}
+
+// No copy keeps a file's inode and the time at which that changed. So a seal is an empty file, and
+// a second one named after those two facts.
+std::string Folder::seal_name() const {
+  struct stat status{};
+  if (fstatat(descriptor_.get(), kSeal, &status, 0) != 0) return {};
+  return fmt::format("{}-{}-{}.{}", kSeal, status.st_ino, status.st_ctim.tv_sec,
+                     status.st_ctim.tv_nsec);
+}
+
+bool Folder::is_sealed() { return std::ranges::binary_search(list(), seal_name()); }
+
+void Folder::seal() {
+  for (const std::string& name : list()) {
+    if (name.starts_with(kSeal)) remove(name);
+  }
+  open(kSeal)->sync();
+  open(seal_name());
+  sync_names();
 }
 
 void Folder::charge_at_least(Charge& charge, uint64_t bytes) {

@@ -21,6 +21,8 @@ class Folder final : public Disk {
   void remove(const std::string& name) override;
   void sync_names() override;
   uint64_t free_bytes() override;
+  bool is_sealed() override;
+  void seal() override;
 
  private:
   class PosixFile;
@@ -31,6 +33,7 @@ class Folder final : public Disk {
     bool removed = false;
   };
 
+  std::string seal_name() const;
   void charge_at_least(Charge& charge, uint64_t bytes);
   void charge_at_most(Charge& charge, uint64_t bytes);
   void forget(const std::string& name);

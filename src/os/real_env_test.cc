@@ -24,6 +24,19 @@ class RealEnvTest : public testing::Test {
   std::optional<RealEnv> env_{options_};
 };
 
+TEST_F(RealEnvTest, ASealOutlivesARestartButNotACopy) {
+  EXPECT_FALSE(env_->disk().is_sealed());
+  env_->disk().seal();
+  env_.emplace(options_);
+  EXPECT_TRUE(env_->disk().is_sealed());
+
+  std::filesystem::copy(options_.dir, scratch_ / "copy");
+  env_.emplace(Options{.dir = scratch_ / "copy"});
+  EXPECT_FALSE(env_->disk().is_sealed());
+  env_->disk().seal();
+  EXPECT_TRUE(env_->disk().is_sealed());
+}
+
 TEST_F(RealEnvTest, TasksTakeTurnsOnTheLockAndMissNoSignal) {
   constexpr int kTasks = 16;
   constexpr int kTurns = 200 * kTasks;
