@@ -69,8 +69,9 @@ void NodeFlags::add_to(CLI::App& command) {
       ->check(CLI::Range(1, 1024));
   tuning_->add_option("--memory-limit-mb", memory_limit_mb_,
                       "Refuse batches near this [its share of the memory]");
-  tuning_->add_option("--disk-limit-mb", disk_limit_mb_,
-                      "Bound the node's folder [the whole disk]");
+  tuning_->add_option(
+      "--disk-limit-mb", disk_limit_mb_,
+      "Bound the node's folder; half, and 64 MB more, stay free for checkpoints [the whole disk]");
   tuning_->add_option("--partitioning", partitioning_, "How tiles are assigned to nodes")
       ->check(CLI::IsMember(strategy_names()))
       ->capture_default_str();

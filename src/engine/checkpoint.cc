@@ -99,7 +99,9 @@ bool checkpoint_is_due(const Attempt& attempt) {
   }
   if (state.latest()->figures.window_start != catalog.checkpoint.window_start) return true;
   const uint64_t log_bytes = catalog.stripe_bytes + catalog.stripes.size() * kStripeOverheadBytes;
-  return state.published_through() > catalog.checkpoint.through &&
+  if (state.published_through() == catalog.checkpoint.through) return false;
+  // Cells take less room than the log that made them, so a checkpoint may end a refusal.
+  return !state.refusing.empty() ||
          log_bytes > std::max<double>(attempt.site.options.least_log_bytes,
                                       kLogShare * catalog.checkpoint_bytes());
 }

@@ -89,18 +89,23 @@ Version Intake::write_here(Batch batch) {
 
   auto ticket = writer_.find(stub.id);
   if (!ticket && !known()) {
-    if (const std::string cause = refusal(stub.entries); !cause.empty()) {
-      ledger_.confirm();  // A refusal must never answer a batch that another node has admitted.
-      if (const auto version = outcome(stub)) return *version;
-      ++refused_;
-      throw Error(Code::kBusy, "{}", cause);
-    }
+    if (const std::string cause = refusal(stub.entries); !cause.empty()) return refuse(stub, cause);
     ticket = writer_.submit(std::move(batch));
   }
 
   ledger_.wait_until(rpc_.env().now() + kPatience, [&] { return known() || ticket->failure; });
   if (const auto version = outcome(stub)) return *version;
-  throw Error(Code::kUnavailable, "{}", ticket->failure.value_or("the batch is not admitted yet"));
+  if (!ticket->failure) throw Error(Code::kUnavailable, "the batch is not admitted yet");
+  if (ticket->failure->code() == Code::kBusy) return refuse(stub, ticket->failure->what());
+  throw Error(*ticket->failure);
+}
+
+// A refusal must never answer a batch that another node has admitted.
+Version Intake::refuse(const ledger::BatchStub& stub, const std::string& cause) {
+  ledger_.confirm();
+  if (const auto version = outcome(stub)) return *version;
+  ++refused_;
+  throw Error(Code::kBusy, "{}", cause);
 }
 
 }  // namespace tidecp::intake

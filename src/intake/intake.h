@@ -24,6 +24,7 @@ class Intake {
   NodeId choose_writer(const Batch& batch) const;
   Version forward(Batch batch);
   Version write_here(Batch batch);
+  Version refuse(const ledger::BatchStub& stub, const std::string& cause);
 
   net::Rpc& rpc_;
   ledger::Ledger& ledger_;

@@ -47,7 +47,8 @@ void StripeWriter::pack_forever() {
         kNever, [this] { return !unpacked_.empty() && writes_under_way_ < kConcurrentWrites; });
     const double expansion = store_.expansion(ledger_.targets(), log::Patience::kQuick);
     Tickets tickets;
-    for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion < kCodedStripeBytes; unpacked_.pop_front()) {
+    for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion < kCodedStripeBytes;
+         unpacked_.pop_front()) {
       bytes += unpacked_.front()->batch.entries.size();
       tickets.push_back(unpacked_.front());
     }
@@ -90,7 +91,10 @@ void StripeWriter::carry(const Tickets& tickets) {
       ledger_.petition(request, [&] { return admitted() || !ledger_.state().accepts(receipt); });
     }
   } catch (const Error& error) {
-    for (const auto& ticket : tickets) ticket->failure = error.what();
+    const bool never_offered = receipt.segments == 0;
+    const Code code =
+        never_offered && error.code() == Code::kFull ? Code::kBusy : Code::kUnavailable;
+    for (const auto& ticket : tickets) ticket->failure = Error(code, "{}", error.what());
     ledger_.consensus().changed().notify();
   }
   settle(tickets);

@@ -21,7 +21,7 @@ class StripeWriter {
   // The ledger's signal is notified when `failure` is set. Success shows in the ledger itself.
   struct Ticket {
     Batch batch;
-    std::optional<std::string> failure;
+    std::optional<Error> failure;  // kBusy if the batch can never be admitted from this ticket.
   };
 
   StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, log::Store& store);

@@ -98,7 +98,11 @@ void Shelf::put(std::vector<Record> records, Patience patience) {
 }
 
 void Shelf::commit(Appender& appender, const Group& group, Patience patience) {
-  if (!has_room(group.bytes, patience)) throw Error(Code::kFull, "the disk is full");
+  if (!has_room(group.bytes, patience)) {
+    refused_bytes_ = group.bytes;
+    refusal_expires_at_ = env_.now() + 10s;
+    throw Error(Code::kFull, "the disk is full");
+  }
   const Era era = std::ranges::max_element(group.records, {}, &Record::era)->era;
   if (!appender.volume || appender.volume->bytes >= options_.file_bytes ||
       appender.volume->era < era) {
@@ -133,6 +137,10 @@ bool Shelf::has_room(uint64_t bytes, Patience patience) {
   const uint64_t headroom =
       patience == Patience::kQuick ? used_bytes_ + bytes + options_.reserve_bytes : 0;
   return free >= bytes + headroom + options_.reserve_bytes;
+}
+
+bool Shelf::has_room() {
+  return has_room(env_.now() < refusal_expires_at_ ? refused_bytes_ : 0, Patience::kQuick);
 }
 
 std::optional<Bytes> Shelf::get(FragmentId id) {

@@ -32,6 +32,9 @@ class Shelf {
   uint64_t used_bytes() const { return used_bytes_; }
   bool has_room(uint64_t bytes, Patience patience);
 
+  // Whether it would take a stripe like the last one that it refused, if that was lately.
+  bool has_room();
+
  private:
   // A file is deleted when only `volumes_` still points to it.
   struct Volume {
@@ -77,6 +80,8 @@ class Shelf {
   std::vector<std::shared_ptr<Volume>> volumes_;
   std::array<Appender, 2> appenders_;  // By Patience.
   uint64_t used_bytes_ = 0;
+  uint64_t refused_bytes_ = 0;
+  Time refusal_expires_at_;
   std::unique_ptr<Signal> dropped_;
   std::function<void(ObjectId)> on_damage_;
 };

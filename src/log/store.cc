@@ -107,6 +107,6 @@ void Store::keep_only(std::span<const ObjectId> live, Era unknown_before) {
 
 uint64_t Store::used_bytes() const { return parts_->shelf.used_bytes(); }
 
-bool Store::has_room() { return parts_->shelf.has_room(0, Patience::kQuick); }
+bool Store::has_room() { return parts_->shelf.has_room(); }
 
 }  // namespace tidecp::log
