@@ -70,6 +70,21 @@ def test_a_minority_with_the_leader_pauses(start_cluster: StartCluster, start_tr
     trial.finish(versions_may_be_lost=len(sleepers) > 1)
 
 
+def test_the_leader_stutters(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    """Pauses on either side of every timeout, with barely time to act between them."""
+    cluster = start_cluster(3)
+    trial = start_trial(cluster)
+    node = cluster.leader()
+    for seconds in (0.3, 0.6, 0.9, 1.2, 1.6, 2.2):
+        node.signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        node.signal(signal.SIGCONT)
+        time.sleep(0.05)
+    cluster.await_repair()
+    trial.await_progress("after the last pause")
+    trial.finish()
+
+
 @pytest.mark.parametrize("size", [4, 5, 9])
 def test_a_minority_loses_its_disks_and_then_another(
     start_cluster: StartCluster, start_trial: StartTrial, size: int

@@ -70,6 +70,24 @@ def test_overload_is_refused_and_passes(start_cluster: StartCluster, start_trial
     assert trial.finish(refits=0).cases["refusals_are_explicit"] > 0
 
 
+def test_a_minority_fails_under_a_flood(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    """Queues are long and checkpoints frequent. With raw counts, a batch that is lost or doubled moves the fit."""
+    cluster = start_cluster(5, "--values", "count")
+    trial = start_trial(cluster)
+    with flood(trial, generated_batches(200_000, 20_000), connections=8):
+        trial.await_progress("under the flood")
+        victims = cluster.largest_minority()
+        kill(victims)
+        trial.await_progress(f"without {victims}")
+        for node in victims:
+            node.wipe()
+            node.start()
+        cluster.await_repair()
+        kill([node for node in cluster.nodes if node not in victims][:2])
+        trial.await_progress("without two others")
+    trial.finish(refits=0, versions_may_be_lost=True)
+
+
 def test_a_full_disk_refuses_and_says_so(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     """A node keeps 64 MB free for itself, and as much again as it holds."""
     cluster = start_cluster(3, "--disk-limit-mb", 76)
