@@ -59,6 +59,7 @@ void read_log(BytesView bytes) {
 }
 
 std::vector<Bytes> sample_logs() {
+  // NOLINTBEGIN(bugprone-suspicious-missing-comma): a log has several lines.
   return {
       "fsrc,dst,port,ts,count\n10.0.0.1,2001:db8::1,80,1700000000,2\n",
       "fsep=;\r\nTime;Dst Port;\"Dst IP\";SRC_IP;note\r\n"
@@ -72,6 +73,7 @@ std::vector<Bytes> sample_logs() {
       "2023-11-14 22:13:20,2023-11-14 22:13:21,1,10.0.0.2,10.0.0.1,443,50000,TCP,.A..S.,3\n",
       "t# A comment\n1 0 3 4 2.5\n",
   };
+  // NOLINTEND(bugprone-suspicious-missing-comma)
 }
 
 }  // namespace
