@@ -16,7 +16,7 @@ struct Settings {
   int modes = 4;  // The last is time.
   int rank = 32;
   // Scales the work that a refresh may spend on a small tensor beyond what its new cells pay for.
-  // At 1 that is about a tenth of a second at most. The fit promise on tiny tensors rests on it.
+  // At 1 that is about 0.1 s, or a few seconds if the tensor is all new. The fit promise needs it.
   double effort = 1;
 };
 

@@ -3,23 +3,17 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cp/effort.h"
 #include "cp/gate.h"
 #include "cp/gather.h"
 #include "cp/probe.h"
 #include "cp/prune.h"
 #include "cp/round.h"
-#include "cp/search.h"
 #include "cp/succession.h"
 #include "model/redeal.h"
 
 namespace tidecp::cp {
 namespace {
-
-// Work is counted in cells swept at rank 32, some 30 ns each.
-constexpr double kFreeWork = 2e6;
-
-// A tensor is small if the free work pays for this many sweeps.
-constexpr double kSmallSweeps = 8;
 
 // The share of the tensor's energy that may change between sweeps of all cells.
 // It rises with the square of the number of time bins, as the open one weighs less.
@@ -30,16 +24,8 @@ constexpr double kMostGrowth = 0.06;
 // With fewer time bins than this, a refit gains by fitting the open one, and the gate is strict.
 constexpr double kMatureBins = 10;
 
-// In shares of the gate's allowance.
-constexpr double kWorthAny = 0.02;
-constexpr double kWorthAnother = 0.25;
+// Once probes find this share of the gate's allowance owed, all cells are read to collect it.
 constexpr double kMostOwed = 0.4;
-
-constexpr int kMostContests = 60;
-constexpr double kTolerance = 1e-5;
-constexpr int kPatience = 4;
-constexpr int kFreshSweeps = 30;
-constexpr int kRandomSweeps = 60;
 
 // What the members must know of each other to choose the kind of refresh.
 struct Census {
@@ -61,57 +47,16 @@ Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
   return {sums[0], std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
 }
 
-// How many sweeps the free work pays for.
-double free_sweeps(Settings settings, double pieces) {
-  const double rank = settings.rank;
-  const double sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;
-  return settings.effort * kFreeWork / sweep;
-}
-
-// Contests go on while they gain much. After that, free work goes to more of them, and to random
-// starts, until several in a row have gained nothing.
-void search_small(Als& als, Search& search, double sweeps) {
-  als.sweep(search.incumbent());
-  for (int contests = 0, idle = 0; contests < kMostContests; ++contests) {
-    const double gain = search.contest() / search.allowance();
-    idle = gain > kWorthAny ? 0 : idle + 1;
-    if (!(gain > kWorthAnother) && (idle >= kPatience || search.work() > sweeps / 3)) break;
-  }
-  als.accelerate(search.incumbent(), std::clamp(sweeps / 3, 2.0, 100.0), kTolerance);
-  if (search.work() + kFreshSweeps < sweeps) search.fresh_contest();
-  for (int starts = 0; starts < 12 && search.work() + kRandomSweeps < sweeps; ++starts) {
-    if (search.random_contest(std::min(sweeps - search.work(), 100.0)) > 0) search.contest();
-  }
-}
-
-// `growth` is the share of the energy that is new since the last sweep. A contest costs the same
-// however little is new, so the more is, the smaller the gain that is worth another.
-void search_large(Als& als, Search& search, double growth) {
-  const double usually = std::clamp(kMostGrowth / growth / 2, 0.1, 1.0);
-  for (int contests = 0; contests < kMostContests; ++contests) {
-    const double gain = search.quick_contest();
-    // While there are unused columns, a contest is limited by its scouts and not by what is left.
-    const bool unused = hadamard(search.incumbent().grams).diagonal().minCoeff() == 0;
-    const double worth = (unused ? kWorthAny : usually) * search.allowance();
-    if (!als.layout().team().agree(gain > worth)) break;
-  }
-}
-
 struct Swept {
   Model model;
   double rival = 0;
 };
 
-Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, double sweeps,
+Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, Effort effort,
                 uint64_t seed) {
   Als als(context, all);
   Search search(als, als.factors(als.layout().read(frozen)), seed);
-  if (sweeps >= kSmallSweeps && context.team.size() == 1) {
-    search_small(als, search, sweeps);
-  } else {
-    const Accounts& accounts = frozen.summary.accounts;
-    search_large(als, search, accounts.trusted() ? unswept(accounts) / als.energy() : 1);
-  }
+  improve(als, search, effort);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(search.incumbent().grams).front());
   return {succeed(frozen, als, std::move(search.incumbent())), rival};
@@ -139,22 +84,21 @@ void settle(Summary& summary, double rival, bool small) {
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        double pieces, uint64_t seed) {
   Team& team = context.team;
-  const double sweeps = free_sweeps(context.settings, pieces);
+  const Effort effort = effort_for(context.settings, frozen.summary, pieces);
   Swept swept{empty_model(context.settings)};
   if (worth_gathering(team, pieces)) {
     on_root(context, frozen, all, [&](Context solo, const Model& model, const auto& cells) {
-      swept = sweep_all(solo, model, cells, sweeps, seed);
+      swept = sweep_all(solo, model, cells, effort, seed);
     });
     swept.model.rows = model::redeal(team, swept.model.rows, context.placement);
   } else {
-    swept = sweep_all(context, frozen, all, sweeps, seed);
+    swept = sweep_all(context, frozen, all, effort, seed);
   }
 
   Summary& summary = swept.model.summary;
-  const bool small = sweeps >= kSmallSweeps;
-  if (team.is_root()) settle(summary, swept.rival, small);
+  if (team.is_root()) settle(summary, swept.rival, effort.small());
   std::tie(summary, swept.rival) = team.agree(std::pair(summary, swept.rival));
-  if (small) return {swept.model, summary.accounts};
+  if (effort.small()) return {swept.model, summary.accounts};
   return {swept.model, summary.accounts,
           std::make_shared<Watch>(Watch{team.members(), swept.model, swept.rival})};
 }

@@ -83,7 +83,9 @@ double Search::random_contest(int most_sweeps) {
   Factors challenger = als_.random(incumbent_.width(), ++seed_);
   als_.sweep(challenger);
   als_.accelerate(challenger, most_sweeps, 2e-5);
-  return judge(std::move(challenger), kClearWin * allowance());
+  const double reached = als_.fit(challenger);
+  judge(std::move(challenger), kClearWin * allowance());
+  return reached;
 }
 
 double Search::fresh_contest() {

@@ -25,7 +25,8 @@ class Search {
   double quick_contest();
 
   // The challenger is ALS from a random start. It must win clearly: where the best model is not
-  // unique, its components are arbitrary blends of patterns that scouts keep apart.
+  // unique, its components are arbitrary blends of patterns that scouts keep apart. Returns its
+  // fit.
   double random_contest(int most_sweeps);
 
   // The challenger is built from nothing by contests, so it shares none of the incumbent's habits.
