@@ -11,9 +11,6 @@ constexpr double kMargin = 0.7;
 // A refresh starts once this share of the room is used, so that it ends before the gate closes.
 constexpr double kSoon = 0.35;
 
-// Near a fit of 1 the formula's allowance vanishes, although no refit could gain 2% there.
-constexpr double kLeastMisfit = 0.005;
-
 // The reported fit drifts with the change since the last sweep, so an overdue one closes the gate.
 constexpr double kOverdue = 2;
 
@@ -22,7 +19,10 @@ constexpr double kOverdue = 2;
 double unswept(const Accounts& accounts) { return accounts.now.changed - accounts.swept.changed; }
 
 double allowance(double fit, double energy) {
-  return kMargin * 0.04 * std::max(fit, 0.0) * std::max(1 - fit, kLeastMisfit) * energy;
+  // A refit may be better by `lead`, which takes misfit^2 - (misfit - lead)^2 of the energy: about
+  // 0.04 fit (1 - fit). Above a fit of 0.98 no refit can lead by that much.
+  const double lead = std::max(fit, 0.0) * (1 / 0.98 - 1);
+  return kMargin * lead * std::max(2 * (1 - fit) - lead, lead) * energy;
 }
 
 double allowance(const Summary& summary) { return allowance(fit(summary), summary.energy); }

@@ -5,7 +5,7 @@
 namespace tidecp::cp {
 namespace {
 
-// A fit of 0.5 on an energy of 1,000, so the allowance is 7.
+// A fit of 0.5 on an energy of 1,000, so the allowance is about 7.
 Summary just_swept() {
   Summary summary = empty_model({.modes = 3, .rank = 1}).summary;
   summary.grams = {{750}, {1}, {1}};
@@ -30,7 +30,7 @@ TEST(Gate, ARefitThatGainsTheWholeAllowanceKeepsThePromise) {
 }
 
 TEST(Gate, AsksForARefreshWellBeforeItCloses) {
-  EXPECT_DOUBLE_EQ(allowance(just_swept()), 7);
+  EXPECT_NEAR(allowance(just_swept()), 7, 0.1);
   EXPECT_EQ(after({.unexplained = 2, .unfamiliar = 2}), Need::kNothing);
   EXPECT_EQ(after({.unexplained = 3, .unfamiliar = 3}), Need::kRefreshSoon);
   EXPECT_EQ(after({.unexplained = 8, .unfamiliar = 8}), Need::kRefreshNow);

@@ -77,8 +77,10 @@ void settle(Summary& summary, double rival, bool small) {
   Accounts& accounts = summary.accounts;
   accounts.checked = accounts.swept = accounts.now;
   accounts.owed = std::min(owed(summary, {.rival = rival}), 0.0);
+  // The better the fit, the more a given error in the residual's energy moves it.
+  const double leeway = std::clamp(2 * (1 - fit(summary)), 0.2, 1.0);
   accounts.sweep_after =
-      std::min(kLeastGrowth + kGrowthPerBin * bins * bins, kMostGrowth) * summary.energy;
+      leeway * std::min(kLeastGrowth + kGrowthPerBin * bins * bins, kMostGrowth) * summary.energy;
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
