@@ -1,6 +1,7 @@
 #include "control/campaign.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace tidecp::control {
@@ -45,11 +46,17 @@ void Campaign::step() {
       deadline_ = now + timing_.patience + timing_.election_timeout(replica_.random());
     }
     if (poll_is_complete()) {
-      for (const auto& [id, answer] : answers_) polled_.push_back(id);
+      polled_ = answered();
+      damaged_ = count_damaged();
       return start_vote();
     }
   } else if (std::exchange(polling_since_, std::nullopt)) {
     deadline_ = now + timing_.election_timeout(replica_.random());
+  }
+  // A node with a slow disk may answer every canvass, and never vote in time. The vote is a poll as
+  // well, and goes on without it on the same terms.
+  if (!polled_.empty() && now >= voting_since_ + timing_.patience && may_leave_out(damaged_)) {
+    polled_ = answered();
   }
   if ((voting_ || polling_since_) && now >= asked_at_ + timing_.resend()) ask();
 }
@@ -79,34 +86,47 @@ bool Campaign::unopposed() const {
   return std::ranges::all_of(answers_, [](const auto& answer) { return answer.second.granted; });
 }
 
+std::vector<NodeId> Campaign::answered() const {
+  const auto ids = std::views::keys(answers_);
+  return {ids.begin(), ids.end()};
+}
+
+// Damage that shows counts against f too, unless there is no history to lose.
+size_t Campaign::count_damaged() const {
+  if (!replica_.log.has_records()) return 0;
+  return std::ranges::count_if(answers_, [](const auto& answer) { return answer.second.damaged; });
+}
+
+bool Campaign::may_leave_out(size_t damaged) const {
+  return voters_ - answers_.size() + damaged <= largest_minority(voters_);
+}
+
 bool Campaign::poll_is_complete() const {
-  const size_t silent = voters_ - answers_.size();
-  if (silent == 0) return true;
-  if (replica_.now < *polling_since_ + timing_.patience) return false;
-  // Damage that shows counts against f too, unless there is no history to lose.
-  const size_t damaged =
-      std::ranges::count_if(answers_, [](const auto& answer) { return answer.second.damaged; });
-  return silent + damaged <= largest_minority(voters_) || !replica_.log.has_records();
+  if (answers_.size() == voters_) return true;
+  return replica_.now >= *polling_since_ + timing_.patience && may_leave_out(count_damaged());
 }
 
 void Campaign::start_vote() {
   voting_ = true;
+  voting_since_ = replica_.now;
   polling_since_.reset();
   answers_.clear();
   replica_.term = term_after(highest_term_, replica_.random());
   deadline_ = replica_.now + timing_.election_timeout(replica_.random());
+  if (!polled_.empty()) deadline_ += timing_.patience;
   ask();
 }
 
 void Campaign::ask() {
   asked_at_ = replica_.now;
   const EntryId last = replica_.log.last();
+  const bool unopposed_now = unopposed();
   for (const Member& member : replica_.log.members()) {
     if (!member.voter) continue;
+    // In a poll, those who have answered are asked again, which keeps them from standing too.
     if (!voting_) {
-      // Those who have answered are asked again, which keeps them from standing too.
       replica_.send(member.id, Canvass{id_, last, polling_since_.has_value()});
-    } else if (!answers_.contains(member.id)) {
+    } else if (!answers_.contains(member.id) || (!polled_.empty() && unopposed_now)) {
       replica_.send(member.id, VoteRequest{replica_.term, last});
     }
   }

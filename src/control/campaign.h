@@ -41,6 +41,9 @@ class Campaign {
   bool has_majority() const;
   bool unopposed() const;
   bool polling() const { return !voting_ && answers_.size() >= majority() && unopposed(); }
+  std::vector<NodeId> answered() const;
+  size_t count_damaged() const;
+  bool may_leave_out(size_t damaged) const;  // Those who have not answered.
   bool poll_is_complete() const;
   void start_vote();
   void ask();
@@ -53,6 +56,8 @@ class Campaign {
   Time asked_at_;
   std::optional<Time> polling_since_;
   bool voting_ = false;
+  Time voting_since_;
+  size_t damaged_ = 0;  // Among the polled.
   Term highest_term_;
   std::map<NodeId, Answer> answers_;
   std::vector<NodeId> polled_;

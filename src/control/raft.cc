@@ -106,6 +106,7 @@ void Raft::handle(NodeId from, const VoteRequest& request) {
   observe(request.term);
   if (fresh && request.last >= replica_.log.last()) vote_ = {request.term, from};
   const bool granted = vote_ == std::pair(replica_.term, from) && request.term == replica_.term;
+  if (granted && !own) postpone_election();
   replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.abstaining});
 }
 
