@@ -24,6 +24,9 @@ class Asker {
 
   Env& env() const { return rpc_.env(); }
 
+  // Has the backup of `node` asked first, until `node` is heard from.
+  void doubt(NodeId node) { overtaken_[node] = env().now(); }
+
   // One reply for each request, in order. Throws a share's error if all its holders gave one, and
   // kUnavailable at the limit.
   template <class Request>
@@ -66,7 +69,7 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
     if (!answer) {
       if (env().now() >= limit) break;
       for (auto& [request, holders] : open) {
-        if (holders.asked == 1) overtaken_[holders.nodes[0]] = env().now();
+        if (holders.asked == 1) doubt(holders.nodes[0]);
         // A node that is alone is asked again only when its answer may have been lost.
         if (holders.nodes.size() > 1 || holders.asked > 1) ask_next(request, holders);
         holders.asked = std::max<size_t>(holders.asked, 2);

@@ -78,6 +78,7 @@ std::vector<Top> Reader::tops(const Location& location, size_t k) {
 
 model::Rows Reader::fetch(const Location& location, NodeId owner, std::span<const Range> ranges) {
   std::vector<ReadRange> request{{location.share_of(owner), {ranges.begin(), ranges.end()}}};
+  parts_->asker.doubt(owner);  // Rows are fetched because their owner is lost.
   model::Rows rows;
   while (true) {
     const ReadRange::Reply reply = std::move(parts_->asker.ask(location, request, kBulk)[0]);
