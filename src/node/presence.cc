@@ -9,6 +9,8 @@ namespace {
 constexpr double kMemoryFullShare = 0.85;
 constexpr double kMemoryFreeShare = 0.80;
 
+constexpr Duration kCollectionInterval = 60s;
+
 }  // namespace
 
 Presence::Presence(const engine::Site& site, const engine::Worker& worker, const Options& options,
@@ -74,7 +76,9 @@ void Presence::collect_garbage() {
   const ledger::State& state = site_.ledger.state();
   const std::vector<log::Receipt>& checkpoint = state.catalog.checkpoint.receipts;
   const std::pair now(state.oldest_era, checkpoint.empty() ? log::ObjectId() : checkpoint[0].id);
-  if (std::exchange(collected_, now) == now) return;
+  // A fragment may arrive after its era was collected, hence the interval.
+  if (std::exchange(collected_, now) == now && env_.now() < next_collection_) return;
+  next_collection_ = env_.now() + kCollectionInterval;
   std::vector<log::ObjectId> live;
   for (const log::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);
   site_.log.keep_only(live, state.oldest_era);

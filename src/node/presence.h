@@ -33,6 +33,7 @@ class Presence {
   bool damaged_ = false;
   bool memory_full_ = false;
   std::pair<log::Era, log::ObjectId> collected_;
+  Time next_collection_;
 };
 
 }  // namespace tidecp::node
