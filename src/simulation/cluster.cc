@@ -16,6 +16,8 @@ void Cluster::start(NodeId id) {
   if (!nodes_.contains(id)) {
     machine(id).drive().conditions() = plan_.drive;
     machine(id).conditions().compute = plan_.compute;
+    machine(id).conditions().wall_skew_seconds =
+        static_cast<int64_t>(random().below(200'000)) - 100'000;
   }
   nodes_[id] = nullptr;
   machine(id).start([this, id](Env& env) {

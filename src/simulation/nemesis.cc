@@ -60,6 +60,7 @@ void Nemesis::strike_all() {
 
 std::set<NodeId> Nemesis::impaired() const {
   std::set<NodeId> nodes = damaged_;
+  nodes.merge(cluster_.absentees());
   for (const Fault& fault : faults_) nodes.insert(fault.victims.begin(), fault.victims.end());
   return nodes;
 }
@@ -169,8 +170,7 @@ void Nemesis::connect() {
 }
 
 void Nemesis::expect_progress() {
-  std::set<NodeId> away = impaired();
-  away.merge(cluster_.absentees());
+  const std::set<NodeId> away = impaired();
   if (!is_minority(away) || std::ranges::any_of(faults_, &Fault::may_refuse)) return;
   std::set<NodeId> healthy = cluster_.members();
   std::erase_if(healthy, [&](NodeId node) {

@@ -115,6 +115,18 @@ TEST_F(Traps, NodesThatCannotHearDoNotKeepTheRestFromElecting) {
   world().fabric().heal();
 }
 
+TEST_F(Traps, OneSlowDiskDoesNotKeepAClusterFromRestarting) {
+  found(5);
+  for (const Duration sync_latency : {2s, 4s, 8s}) {
+    for (const NodeId node : cluster().members()) cluster().stop(node, true);
+    for (const NodeId node : cluster().members()) cluster().start(node);
+    world().run_for(500ms);
+    drive(0).conditions().sync_latency = sync_latency;
+    demand_progress(cluster(), clients(), all_but({0}), 40s);
+    drive(0).conditions() = {};
+  }
+}
+
 TEST_F(Traps, ANewcomerThatFailsBeforeItVotesBlocksNothing) {
   found(1);
   trial_->admin.add();
