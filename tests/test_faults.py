@@ -122,8 +122,7 @@ def test_a_minority_returns_with_old_disks(start_cluster: StartCluster, start_tr
 def test_an_old_disk_cannot_elect_a_node_that_is_behind(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     """Batches are acknowledged by two nodes of three. One of those forgets them, and meets only the third.
 
-    The keeper returns within the 5 s for which a restarted cluster waits. After that it would count as failed, and a
-    failed node beside an old disk is more than a minority of three.
+    The keeper stays away for longer than a restarted cluster waits for silent nodes.
     """
     cluster = start_cluster(3)
     trial = start_trial(cluster)
@@ -134,7 +133,7 @@ def test_an_old_disk_cannot_elect_a_node_that_is_behind(start_cluster: StartClus
     kill([keeper, forgetful])
     forgetful.restore()
     start([forgetful, behind])
-    time.sleep(2)
+    time.sleep(8)
     keeper.start()
     trial.await_progress(f"with {keeper} back")
     trial.finish(versions_may_be_lost=True)
