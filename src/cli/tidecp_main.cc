@@ -15,7 +15,8 @@ namespace tidecp::cli {
 // idle.
 extern "C" const char* const malloc_conf;
 const char* const malloc_conf =
-    "thp:always,narenas:4,oversize_threshold:0,background_thread:true,dirty_decay_ms:5000";
+    "thp:always,narenas:4,oversize_threshold:0,background_thread:true,max_background_threads:1,"
+    "dirty_decay_ms:5000";
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);

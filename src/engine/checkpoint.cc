@@ -98,12 +98,17 @@ bool checkpoint_is_due(const Attempt& attempt) {
     return true;
   }
   if (state.latest()->figures.window_start != catalog.checkpoint.window_start) return true;
-  const uint64_t log_bytes = catalog.stripe_bytes + catalog.stripes.size() * kStripeOverheadBytes;
+  // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
+  // more.
+  const size_t nodes = state.workers->size();
+  const uint64_t least_bytes =
+      attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
+  const uint64_t log_bytes =
+      catalog.stripe_bytes + catalog.stripes.size() * (kStripeOverheadBytes + 64 * nodes);
   if (state.published_through() == catalog.checkpoint.through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
   return !state.refusing.empty() ||
-         log_bytes > std::max<double>(attempt.site.options.least_log_bytes,
-                                      kLogShare * catalog.checkpoint_bytes());
+         log_bytes > std::max<double>(least_bytes, kLogShare * catalog.checkpoint_bytes());
 }
 
 bool write_checkpoint(const Attempt& attempt, Team& team, const Share& share) {

@@ -12,6 +12,7 @@ constexpr size_t kQueueBatches = 4096;
 // In a large cluster only a few nodes write stripes, so that fragments stay large. A batch that
 // makes large fragments by itself, as in a bulk load, is written where it arrives.
 constexpr size_t kWriters = 16;
+constexpr size_t kMostDeposits = 256;  // At a writer, each waiting for its admission.
 constexpr size_t kLargeFragmentBytes = 1024;
 
 struct Deposit {
@@ -26,7 +27,8 @@ struct Deposit {
 Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries)
     : rpc_(rpc), ledger_(ledger), writer_(writer), queue_entries_(queue_entries) {
   rpc.serve<Deposit>(
-      [this](NodeId, Deposit deposit) { return write_here(std::move(deposit.batch)); });
+      [this](NodeId, Deposit deposit) { return write_here(std::move(deposit.batch)); },
+      kMostDeposits);
 }
 
 Version Intake::put(Batch batch) {

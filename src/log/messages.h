@@ -15,7 +15,7 @@ template <Patience kPatience>
 struct Put {
   static constexpr net::MessageKind kKind = 32 + static_cast<net::MessageKind>(kPatience);
   static constexpr Lane kLane = lane_of(kPatience);
-  using Reply = bool;
+  using Reply = bool;  // False if the node has booted again.
 
   BootId boot;
   std::vector<Record> records;

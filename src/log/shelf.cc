@@ -11,7 +11,6 @@ namespace tidecp::log {
 namespace {
 
 constexpr std::string_view kFilePrefix = "log-";
-constexpr uint64_t kMaxGroupBytes = uint64_t{256} << 20;
 constexpr Duration kDeleteInterval = 5s;
 constexpr Duration kScrubPause = 60s;
 constexpr uint64_t kLeastReadBytes = 16 << 10;  // What a small read costs the disk.
@@ -19,9 +18,7 @@ constexpr uint64_t kLeastReadBytes = 16 << 10;  // What a small read costs the d
 }  // namespace
 
 Shelf::Shelf(Env& env, Options options)
-    : env_(env), options_(options), dropped_(env.make_signal()) {
-  for (Appender& appender : appenders_) appender.committed = env.make_signal();
-}
+    : env_(env), options_(options), dropped_(env.make_signal()) {}
 
 void Shelf::start() {
   for (const std::string& name : env_.disk().list()) {
@@ -70,53 +67,29 @@ void Shelf::add_to_index(const std::shared_ptr<Volume>& volume, const BlockIndex
   }
 }
 
-void Shelf::put(std::vector<Record> records, Patience patience) {
+void Shelf::put(const std::vector<Record>& records, Patience patience) {
   if (records.empty()) return;
-  Appender& appender = appenders_.at(static_cast<size_t>(patience));
-  const std::shared_ptr<Group> group = appender.next;
-  if (group->bytes > kMaxGroupBytes) throw Error(Code::kBusy, "the disk has fallen behind");
-  for (Record& record : records) {
-    group->bytes += record.fragment.size() + sizeof(BlockEntry);
-    group->records.push_back(std::move(record));
-  }
-
-  // Whoever first finds the file idle commits for the whole group.
-  appender.committed->wait_until(kNever, [&] { return group->done || !appender.committing; });
-  if (!group->done) {
-    appender.committing = true;
-    appender.next = std::make_shared<Group>();
-    try {
-      commit(appender, *group, patience);
-    } catch (const Error& error) {
-      group->error = error;
-    }
-    group->done = true;
-    appender.committing = false;
-    appender.committed->notify();
-  }
-  if (group->error) throw Error(*group->error);
-}
-
-void Shelf::commit(Appender& appender, const Group& group, Patience patience) {
-  if (!has_room(group.bytes, patience)) {
-    refused_bytes_ = group.bytes;
+  std::shared_ptr<Volume>& open = open_volumes_.at(static_cast<size_t>(patience));
+  uint64_t bytes = 0;
+  for (const Record& record : records) bytes += record.fragment.size() + sizeof(BlockEntry);
+  if (!has_room(bytes, patience)) {
+    refused_bytes_ = bytes;
     refusal_expires_at_ = env_.now() + 10s;
     throw Error(Code::kFull, "the disk is full");
   }
-  const Era era = std::ranges::max_element(group.records, {}, &Record::era)->era;
-  if (!appender.volume || appender.volume->bytes >= options_.file_bytes ||
-      appender.volume->era < era) {
-    appender.volume = create_volume(era);
+  const Era era = std::ranges::max_element(records, {}, &Record::era)->era;
+  if (!open || open->bytes >= options_.file_bytes || open->era < era) {
+    open = create_volume(era);
   }
-  const std::shared_ptr<Volume> volume = appender.volume;
+  const std::shared_ptr<Volume> volume = open;
   const uint64_t offset = volume->bytes;
-  const auto [block, index] = unlocked(env_, [&] { return make_block(group.records, offset); });
+  const auto [block, index] = unlocked(env_, [&] { return make_block(records, offset); });
   volume->bytes += block.size();
   used_bytes_ += block.size();
   try {
     volume->file->write(offset, block);
   } catch (const Error&) {
-    appender.volume.reset();  // A restart would not read past the torn block.
+    open.reset();  // A restart would not read past the torn block.
     throw;
   }
   volume->file->sync();
@@ -171,7 +144,7 @@ void Shelf::drop_if(absl::FunctionRef<bool(ObjectId, Era)> is_dead) {
                  [&](const auto& entry) { return is_dead(entry.first.object, entry.second.era); });
   if (index_.size() == before) return;
   // New fragments must not keep the dead ones' files alive.
-  for (Appender& appender : appenders_) appender.volume.reset();
+  open_volumes_ = {};
   dropped_->notify();
 }
 

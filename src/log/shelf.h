@@ -19,8 +19,8 @@ class Shelf {
   // Loads the index, and starts the tasks that delete files and scrub.
   void start();
 
-  // Returns once the records are synced. Throws kFull, kBusy or kIo.
-  void put(std::vector<Record> records, Patience patience);
+  // Returns once the records are synced. One call at a time for each patience. Throws kFull or kIo.
+  void put(const std::vector<Record>& records, Patience patience);
 
   // Nothing if the fragment is absent or damaged. A damaged one is absent from then on.
   std::optional<Bytes> get(FragmentId id);
@@ -52,24 +52,8 @@ class Shelf {
     Era era;
   };
 
-  // The puts that share one sync.
-  struct Group {
-    std::vector<Record> records;
-    uint64_t bytes = 0;
-    bool done = false;
-    std::optional<Error> error;
-  };
-
-  struct Appender {
-    std::shared_ptr<Volume> volume;
-    std::shared_ptr<Group> next = std::make_shared<Group>();
-    bool committing = false;
-    std::unique_ptr<Signal> committed;
-  };
-
   void load(const std::string& name);
   void add_to_index(const std::shared_ptr<Volume>& volume, const BlockIndex& block);
-  void commit(Appender& appender, const Group& group, Patience patience);
   std::shared_ptr<Volume> create_volume(Era era);
   void delete_unused_volumes();
   void scrub();
@@ -78,7 +62,7 @@ class Shelf {
   const Options options_;
   absl::btree_map<FragmentId, Location> index_;
   std::vector<std::shared_ptr<Volume>> volumes_;
-  std::array<Appender, 2> appenders_;  // By Patience.
+  std::array<std::shared_ptr<Volume>, 2> open_volumes_;  // By Patience.
   uint64_t used_bytes_ = 0;
   uint64_t refused_bytes_ = 0;
   Time refusal_expires_at_;

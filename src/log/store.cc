@@ -12,10 +12,15 @@ namespace {
 
 template <Patience kPatience>
 void serve_puts(net::Rpc& rpc, BootId boot, Shelf& shelf) {
-  rpc.serve<Put<kPatience>>([boot, &shelf](NodeId /*from*/, Put<kPatience> put) {
-    if (put.boot != boot) throw Error(Code::kConflict, "this node has restarted");
-    shelf.put(std::move(put.records), kPatience);
-    return true;
+  rpc.serve_together<Put<kPatience>>([boot, &shelf](std::vector<Put<kPatience>> puts) {
+    std::vector<bool> stored;
+    std::vector<Record> records;
+    for (Put<kPatience>& put : puts) {
+      stored.push_back(put.boot == boot);
+      if (stored.back()) std::ranges::move(put.records, std::back_inserter(records));
+    }
+    shelf.put(records, kPatience);
+    return stored;
   });
 }
 

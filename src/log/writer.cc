@@ -161,8 +161,10 @@ NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, const Targets& target
   bool done = false;
   while (const auto answer = calls.next(deadline)) {
     awaited.erase(answer->from);
-    if (answer->reply || answer->error->code() == Code::kFull) synced_or_full.insert(answer->from);
-    if (answer->reply) {
+    const bool stored = answer->reply.value_or(false);
+    if (stored || (answer->error && answer->error->code() == Code::kFull))
+      synced_or_full.insert(answer->from);
+    if (stored) {
       synced.holders.insert(answer->from);
       laggards_.remove(answer->from);
     } else {

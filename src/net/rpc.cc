@@ -8,10 +8,21 @@ namespace {
 constexpr MessageKind kReply = 0;
 constexpr MessageKind kFailure = 1;
 
-// Each is a thread on a real machine. This lets every node have two requests here at once.
-constexpr size_t kMostServing = 2 * kMaxNodes;
+// Of each kind. This lets every node have two requests here at once.
+constexpr size_t kMostRequests = 2 * kMaxNodes;
+constexpr size_t kMostBytes = size_t{512} << 20;
+constexpr size_t kMostBytesAtOnce = size_t{32} << 20;
 
 }  // namespace
+
+struct Rpc::Service {
+  RawService run;
+  size_t idle_tasks;
+  size_t at_once;
+  std::deque<Incoming> queue;
+  size_t requests = 0;  // Queued or being served.
+  size_t bytes = 0;
+};
 
 // Call ids start at random, so that a reply meant for an earlier boot matches nothing.
 Rpc::Rpc(Env& env, NodeId self) : env_(env), self_(self), next_call_(env.random() >> 8) {
@@ -35,34 +46,52 @@ void Rpc::add_handler(MessageKind kind, RawHandler handler) {
   check(handlers_.emplace(kind, std::move(handler)).second, "each message kind has one handler");
 }
 
-void Rpc::add_service(MessageKind kind, RawService service) {
-  const auto shared = std::make_shared<RawService>(std::move(service));
-  add_handler(kind, [this, shared](NodeId from, Lane lane, Payload body) {
+void Rpc::add_service(MessageKind kind, size_t tasks, size_t at_once, RawService run) {
+  const auto service = std::make_shared<Service>(Service{std::move(run), tasks, at_once});
+  add_handler(kind, [this, service](NodeId from, Lane lane, Payload body) {
     const auto call = body.take<uint64_t>();
-    if (serving_ >= kMostServing) {
-      return fail(from, lane, call, Error(Code::kBusy, "node {} has too many requests", self_));
+    Incoming incoming{from, lane, call, std::move(body)};
+    if (service->requests >= kMostRequests || service->bytes > kMostBytes) {
+      return fail(incoming, Error(Code::kBusy, "node {} has too many requests", self_));
     }
-    ++serving_;
-    env_.spawn([this, shared, from, lane, call, request = std::move(body)] {
-      answer(from, lane, call, *shared, request.view());
-      --serving_;
-    });
+    ++service->requests;
+    service->bytes += incoming.request.view().size();
+    service->queue.push_back(std::move(incoming));
+    if (service->idle_tasks == 0) return;
+    --service->idle_tasks;
+    env_.spawn([this, service] { drain(*service); });
   });
 }
 
-void Rpc::answer(NodeId to, Lane lane, uint64_t call, const RawService& service,
-                 BytesView request) {
-  try {
-    env_.network().send(to, lane, wire::encode(std::pair(kReply, call)) + service(to, request));
-  } catch (const Error& error) {
-    fail(to, lane, call, error);
+void Rpc::drain(Service& service) {
+  while (!service.queue.empty()) {
+    std::vector<Incoming> taken;
+    size_t bytes = 0;
+    while (!service.queue.empty() && taken.size() < service.at_once && bytes < kMostBytesAtOnce) {
+      bytes += service.queue.front().request.view().size();
+      taken.push_back(std::move(service.queue.front()));
+      service.queue.pop_front();
+    }
+    try {
+      service.run(taken);
+    } catch (const Error& error) {
+      for (const Incoming& incoming : taken) fail(incoming, error);
+    }
+    service.requests -= taken.size();
+    service.bytes -= bytes;
   }
+  ++service.idle_tasks;
 }
 
-void Rpc::fail(NodeId to, Lane lane, uint64_t call, const Error& error) {
+void Rpc::answer(const Incoming& incoming, const Bytes& reply) {
+  env_.network().send(incoming.from, incoming.lane,
+                      wire::encode(std::pair(kReply, incoming.call)) + reply);
+}
+
+void Rpc::fail(const Incoming& incoming, const Error& error) {
   env_.network().send(
-      to, lane,
-      wire::encode(std::pair(kFailure, call)) + wire::encode(error.code()) + error.what());
+      incoming.from, incoming.lane,
+      wire::encode(std::pair(kFailure, incoming.call)) + wire::encode(error.code()) + error.what());
 }
 
 void Rpc::receive(NodeId from, Lane lane, Bytes message) {

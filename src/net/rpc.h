@@ -74,12 +74,30 @@ class Rpc {
     });
   }
 
-  // `handler(from, request)` returns the reply. It runs as its own task, so it may wait, and an
-  // Error that it throws reaches the caller. Past a bound on such tasks, callers get kBusy.
+  // `handler(from, request)` returns the reply. It runs in a task, so it may wait, and an Error
+  // that it throws reaches the caller. At most `tasks` run at once, since each is a thread on a
+  // real machine. Other requests queue, and past a bound their callers get kBusy.
   template <class Request, class Handler>
-  void serve(Handler handler) {
-    add_service(Request::kKind, [handler](NodeId from, BytesView request) {
-      return wire::encode<typename Request::Reply>(handler(from, wire::decode<Request>(request)));
+  void serve(Handler handler, size_t tasks = 4) {
+    add_service(Request::kKind, tasks, 1, [this, handler](std::span<const Incoming> one) {
+      const auto reply = handler(one[0].from, wire::decode<Request>(one[0].request.view()));
+      answer(one[0], wire::encode<typename Request::Reply>(reply));
+    });
+  }
+
+  // For work that is cheaper in bulk, such as a sync. One task gives `handler` all the requests
+  // that have queued, and it returns their replies in order. An Error that it throws reaches them
+  // all.
+  template <class Request, class Handler>
+  void serve_together(Handler handler) {
+    add_service(Request::kKind, 1, kMaxNodes, [this, handler](std::span<const Incoming> all) {
+      std::vector<Request> requests;
+      requests.reserve(all.size());
+      for (const Incoming& one : all) requests.push_back(wire::decode<Request>(one.request.view()));
+      const std::vector<typename Request::Reply> replies = handler(std::move(requests));
+      for (size_t i = 0; i < all.size(); ++i) {
+        answer(all[i], wire::encode<typename Request::Reply>(replies[i]));
+      }
     });
   }
 
@@ -100,19 +118,27 @@ class Rpc {
   friend class Calls;
 
   using RawHandler = std::function<void(NodeId from, Lane lane, Payload body)>;
-  using RawService = std::function<Bytes(NodeId from, BytesView request)>;
   using Outcome = std::variant<Payload, Error>;
 
+  struct Incoming {
+    NodeId from;
+    Lane lane;
+    uint64_t call;
+    Payload request;
+  };
+  using RawService = std::function<void(std::span<const Incoming>)>;
+  struct Service;
+
   void add_handler(MessageKind kind, RawHandler handler);
-  void add_service(MessageKind kind, RawService service);
-  void answer(NodeId to, Lane lane, uint64_t call, const RawService& service, BytesView request);
-  void fail(NodeId to, Lane lane, uint64_t call, const Error& error);
+  void add_service(MessageKind kind, size_t tasks, size_t at_once, RawService run);
+  void drain(Service& service);
+  void answer(const Incoming& incoming, const Bytes& reply);
+  void fail(const Incoming& incoming, const Error& error);
   void receive(NodeId from, Lane lane, Bytes message);
 
   Env& env_;
   const NodeId self_;
   uint64_t next_call_;
-  size_t serving_ = 0;
   std::vector<Time> heard_;
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;

@@ -57,17 +57,20 @@ bool may_have_more(const std::vector<Top>& share, size_t asked, const std::vecto
 }  // namespace
 
 TopCache::TopCache(net::Rpc& rpc, Asker& asker) : asker_(asker) {
-  rpc.serve<MergeTop>([this](NodeId, MergeTop request) {
-    const auto out_of_range = [](NodeId node) { return node >= kMaxNodes; };
-    if (request.workers.empty() || !std::ranges::is_sorted(request.workers) ||
-        request.workers.size() > kMaxNodes || std::ranges::any_of(request.workers, out_of_range)) {
-      throw Error(Code::kCorrupt, "the list of workers is malformed");
-    }
-    const Location location{request.share.version, request.share.attempt, nullptr,
-                            std::make_shared<std::vector<NodeId>>(std::move(request.workers))};
-    const Tops tops = once(location, request.query, false);
-    return unlocked(asker_.env(), [&] { return wire::encode(*tops); });
-  });
+  rpc.serve<MergeTop>(
+      [this](NodeId, MergeTop request) {
+        const auto out_of_range = [](NodeId node) { return node >= kMaxNodes; };
+        if (request.workers.empty() || !std::ranges::is_sorted(request.workers) ||
+            request.workers.size() > kMaxNodes ||
+            std::ranges::any_of(request.workers, out_of_range)) {
+          throw Error(Code::kCorrupt, "the list of workers is malformed");
+        }
+        const Location location{request.share.version, request.share.attempt, nullptr,
+                                std::make_shared<std::vector<NodeId>>(std::move(request.workers))};
+        const Tops tops = once(location, request.query, false);
+        return unlocked(asker_.env(), [&] { return wire::encode(*tops); });
+      },
+      /*tasks=*/16);
 }
 
 TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
