@@ -74,6 +74,9 @@ Version Intake::forward(Batch batch) {
   call.add(writer, deposit);
   while (rpc_.env().now() < deadline && ledger_.state().is_worker(writer)) {
     const auto answer = call.next(rpc_.env().now() + 250ms);
+    if (answer && answer->error && answer->error->code() == Code::kBusy) {
+      return refuse(deposit.batch.stub, answer->error->what());
+    }
     if (answer && answer->error) throw Error(*answer->error);
     if (answer) return *answer->reply;
     if (const auto version = outcome(deposit.batch.stub)) return *version;

@@ -73,8 +73,10 @@ void Shelf::put(const std::vector<Record>& records, Patience patience) {
   uint64_t bytes = 0;
   for (const Record& record : records) bytes += record.fragment.size() + sizeof(BlockEntry);
   if (!has_room(bytes, patience)) {
-    refused_bytes_ = bytes;
-    refusal_expires_at_ = env_.now() + 10s;
+    if (patience == Patience::kQuick) {
+      refused_bytes_ = bytes;
+      refusal_expires_at_ = env_.now() + 10s;
+    }
     throw Error(Code::kFull, "the disk is full");
   }
   const Era era = std::ranges::max_element(records, {}, &Record::era)->era;
