@@ -75,25 +75,23 @@ double sweep(const Cells& cells, std::vector<Matrix>& factors, std::vector<Eigen
   const auto rank = grams[0].rows();
   double model_energy = 0;
   double inner = 0;
-  for (int mode = 0; mode < cells.modes(); ++mode) {
+  Sweep products_of;
+  for (int mode = cells.modes(); mode-- > 0;) {
     Eigen::MatrixXd others = Eigen::MatrixXd::Ones(rank, rank);
     for (int k = 0; k < cells.modes(); ++k) {
       if (k != mode) others = others.cwiseProduct(grams[k]);
     }
     const Time start = std::chrono::steady_clock::now();
-    mttkrp(cells, factors, mode, factors[mode]);
+    products_of.mttkrp(cells, factors, mode, factors[mode]);
     mttkrp_seconds[mode] = seconds_since(start);
 
-    const bool last = mode == cells.modes() - 1;
-    const Matrix products = last ? factors[mode] : Matrix();
     Eigen::MatrixXd ridged = others;
     ridged.diagonal() *= 1 + 1e-7;
     multiply(factors[mode], ridged.ldlt().solve(Eigen::MatrixXd::Identity(rank, rank)),
              factors[mode]);
     grams[mode] = gram(factors[mode]);
-    if (!last) continue;
-    inner = cross(products, factors[mode]).trace();
     model_energy = others.cwiseProduct(grams[mode]).sum();
+    inner = ridged.cwiseProduct(grams[mode]).sum();  // A'MTTKRP is A'A times the normal matrix.
   }
   return 1 - std::sqrt(std::max(0.0, 1 + (model_energy - 2 * inner) / cells.energy()));
 }

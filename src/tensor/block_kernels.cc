@@ -20,27 +20,41 @@ constexpr size_t kCachedFloats = size_t{1} << 14;
 // Cells between two bursts of prefetches.
 constexpr size_t kBurstCells = 8;
 
+// Which lanes of the vector that starts at `first` come before `end`.
+template <class D>
+HWY_INLINE auto before(D d, size_t first, size_t end) {
+  return hn::Lt(hn::Add(hn::Iota(d, 0), hn::Set(d, first)), hn::Set(d, end));
+}
+
 // The rows that a block is about to need, less those that are surely in the cache.
 struct Wanted {
-  std::array<const float*, kMaxModes * kBlockCells> rows;
+  std::array<uint64_t, kMaxModes * kBlockCells + 16> addresses;
   size_t size = 0;
 
-  void add(const float* matrix, size_t stride, const Index* indexes, size_t cells) {
+  HWY_INLINE void add(const float* matrix, size_t stride, const Index* indexes, size_t cells) {
     const hn::CappedTag<Index, 16> d;
     const auto cached = hn::Set(d, kCachedFloats / stride);
     std::array<Index, kBlockCells + 16> cold;
     size_t found = 0;
-    for (size_t i = 0; i < cells; i += hn::Lanes(d)) {
+    const auto note = [&](size_t i, auto valid) HWY_ATTR {
       // The last index is compared with what follows the column, which at worst loses a prefetch.
       const auto index = hn::LoadU(d, indexes + i);
-      const auto is_cold =
-          hn::AndNot(hn::Eq(index, hn::LoadU(d, indexes + i + 1)), hn::Gt(index, cached));
-      const auto kept = hn::And(is_cold, hn::FirstN(d, cells - i));
-      hn::StoreU(hn::Compress(index, kept), d, cold.data() + found);
-      found += hn::CountTrue(d, kept);
+      const auto is_cold = hn::AndNot(hn::Eq(index, hn::LoadU(d, indexes + i + 1)),
+                                      hn::And(valid, hn::Gt(index, cached)));
+      hn::StoreU(hn::Compress(index, is_cold), d, cold.data() + found);
+      found += hn::CountTrue(d, is_cold);
+    };
+    for (size_t i = 0; i < cells; i += hn::Lanes(d)) note(i, before(d, i, cells));
+
+    const hn::CappedTag<uint64_t, 8> wide;
+    const hn::Rebind<Index, decltype(wide)> narrow;
+    const auto base = hn::Set(wide, reinterpret_cast<uintptr_t>(matrix));
+    for (size_t k = 0; k < found; k += hn::Lanes(wide)) {
+      const auto lines =
+          hn::Mul(hn::LoadU(narrow, &cold[k]), hn::Set(narrow, stride / kLineFloats));
+      hn::StoreU(hn::Add(base, hn::ShiftLeft<6>(hn::PromoteTo(wide, lines))), wide,
+                 &addresses[size + k]);
     }
-    const float** to = rows.data() + size;
-    for (size_t k = 0; k < found; ++k) to[k] = matrix + cold[k] * stride;
     size += found;
   }
 };
@@ -56,47 +70,52 @@ struct Terms {
   size_t size;
 };
 
-// Works on a panel of columns two vectors wide. With kHold, the sum stays in registers while cells
-// share their output row, which pays only if that seldom changes.
-template <bool kHold, int kInputs, class D>
-void add_panel(D d, const Terms<kInputs>& terms, const Wanted& wanted, size_t column) {
+// Works on a panel of columns one or two vectors wide. With kHold, the sum stays in registers while
+// cells share their output row, which pays only if that seldom changes.
+template <int kVectors, bool kHold, int kInputs>
+void add_panel(const Terms<kInputs>& terms, const Wanted& wanted, size_t column) {
+  const hn::CappedTag<float, kLineFloats> d;
   const size_t lanes = hn::Lanes(d);
+  const size_t second =
+      (kVectors - 1) * lanes;  // With one vector, `high` is never stored, and compiles to nothing.
   std::array<const float*, kInputs> inputs;
   for (int k = 0; k < kInputs; ++k) inputs[k] = terms.inputs[k] + column;
   float* const out = terms.out + column;
   const float* const values = terms.values;
   const size_t size = terms.size;
-  const size_t burst = divide_up(wanted.size, divide_up(size, kBurstCells));
+  const uint32_t bursts = std::max<size_t>(size / kBurstCells, 1);
+  const size_t burst = (static_cast<uint32_t>(wanted.size) + bursts - 1) / bursts;
 
   float* target = out + size_t{2} * terms.offsets[kInputs][0];
   auto low = hn::Load(d, target);
-  auto high = hn::Load(d, target + lanes);
+  auto high = hn::Load(d, target + second);
   const auto add_cell = [&](size_t i) HWY_ATTR {
     float* const row_out = out + size_t{2} * terms.offsets[kInputs][i];
     if (!kHold || row_out != target) {
       target = row_out;
       low = hn::Load(d, target);
-      high = hn::Load(d, target + lanes);
+      high = hn::Load(d, target + second);
     }
     auto term_low = hn::Set(d, values[i]);
     auto term_high = term_low;
     for (int k = 1; k < kInputs; ++k) {
       const float* row = inputs[k] + size_t{2} * terms.offsets[k][i];
       term_low = hn::Mul(term_low, hn::Load(d, row));
-      term_high = hn::Mul(term_high, hn::Load(d, row + lanes));
+      term_high = hn::Mul(term_high, hn::Load(d, row + second));
     }
     const float* row = inputs[0] + size_t{2} * terms.offsets[0][i];
     low = hn::MulAdd(term_low, hn::Load(d, row), low);
-    high = hn::MulAdd(term_high, hn::Load(d, row + lanes), high);
+    high = hn::MulAdd(term_high, hn::Load(d, row + second), high);
     hn::Store(low, d, target);
-    hn::Store(high, d, target + lanes);
+    if (kVectors == 2) hn::Store(high, d, target + second);
   };
 
   size_t i = 0;
   for (size_t fetched = 0; i + kBurstCells <= size; i += kBurstCells) {
     for (const size_t last = std::min(fetched + burst, wanted.size); fetched < last; ++fetched) {
-      for (size_t at = 0; at < 2 * lanes; at += kLineFloats) {
-        __builtin_prefetch(wanted.rows[fetched] + column + at, 0, 2);
+      for (size_t at = 0; at < kVectors * lanes; at += kLineFloats) {
+        __builtin_prefetch(reinterpret_cast<const float*>(wanted.addresses[fetched]) + column + at,
+                           0, 2);
       }
     }
     HWY_UNROLL(8) for (size_t k = 0; k < kBurstCells; ++k) add_cell(i + k);
@@ -107,6 +126,7 @@ void add_panel(D d, const Terms<kInputs>& terms, const Wanted& wanted, size_t co
 template <int kInputs>
 void add_panels(const Block& block, const Block& next, const Operands& factors, int mode,
                 float* out) {
+  const hn::CappedTag<Index, 16> d;
   const size_t stride = factors.stride;
   Terms<kInputs> terms;
   terms.out = out;
@@ -116,23 +136,27 @@ void add_panels(const Block& block, const Block& next, const Operands& factors, 
   for (int k = 0; k <= kInputs; ++k) {
     const int from = k == kInputs ? mode : k + (k >= mode);
     const float* rows = k == kInputs ? out : terms.inputs[k] = factors.rows[from];
-    for (size_t i = 0; i < block.size; ++i)
-      terms.offsets[k][i] = block.index[from][i] * static_cast<uint32_t>(stride / 2);
+    for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
+      hn::Store(hn::Mul(hn::Load(d, &block.index[from][i]), hn::Set(d, stride / 2)), d,
+                &terms.offsets[k][i]);
+    }
     if (factors.sizes[from] * stride > kCachedFloats)
       wanted.add(rows, stride, next.index[from].data(), next.size);
   }
-  uint32_t changes = 0;
-  for (size_t i = 1; i < block.size; ++i)
-    changes += block.index[mode][i] != block.index[mode][i - 1];
+  size_t changes = 0;
+  for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
+    const Index* index = &block.index[mode][i];
+    changes += hn::CountTrue(d, hn::AndNot(hn::Eq(hn::Load(d, index), hn::LoadU(d, index + 1)),
+                                           before(d, i, block.size)));
+  }
 
-  const auto add = [&](auto d, size_t column) HWY_ATTR {
-    if (changes * 4 < block.size) return add_panel<true>(d, terms, wanted, column);
-    add_panel<false>(d, terms, wanted, column);
-  };
-  const hn::CappedTag<float, kLineFloats> wide;
+  const bool hold = changes * 4 < block.size;
   size_t column = 0;
-  for (; column + 2 * hn::Lanes(wide) <= stride; column += 2 * hn::Lanes(wide)) add(wide, column);
-  if (column < stride) add(hn::CappedTag<float, kLineFloats / 2>(), column);
+  for (; column + 2 * hn::Lanes(d) <= stride; column += 2 * hn::Lanes(d)) {
+    (hold ? add_panel<2, true, kInputs> : add_panel<2, false, kInputs>)(terms, wanted, column);
+  }
+  if (column == stride) return;
+  (hold ? add_panel<1, true, kInputs> : add_panel<1, false, kInputs>)(terms, wanted, column);
 }
 
 void add_products(const Block& block, const Block& next, const Operands& factors, int mode,
@@ -142,29 +166,75 @@ void add_products(const Block& block, const Block& next, const Operands& factors
   add_panels<4>(block, next, factors, mode, out);
 }
 
-void split_block(Block& block, int modes, int mode, Index limit, Block& rest) {
+// Sets `to`, which may be `from`, to the cells that chosen(i) picks from each vector.
+template <class Chosen>
+HWY_INLINE void select(const Block& from, int modes, Chosen chosen, Block& to) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToFloat<decltype(d)> df;
-  Index most = 0;
-  for (size_t i = 0; i < block.size; ++i) most = std::max(most, block.index[mode][i]);
-  rest.size = 0;
-  if (most < limit) return;
-  const size_t size = std::exchange(block.size, 0);
+  const size_t size = from.size;
+  size_t kept = 0;
   for (size_t i = 0; i < size; i += hn::Lanes(d)) {
-    const auto valid = hn::FirstN(d, size - i);
-    const auto stays =
-        hn::And(valid, hn::Lt(hn::Load(d, &block.index[mode][i]), hn::Set(d, limit)));
-    const auto append = [&](auto chosen, Block& to) HWY_ATTR {
-      for (int k = 0; k < modes; ++k) {
-        hn::StoreU(hn::Compress(hn::Load(d, &block.index[k][i]), chosen), d, &to.index[k][to.size]);
-      }
-      hn::StoreU(hn::Compress(hn::Load(df, &block.value[i]), hn::RebindMask(df, chosen)), df,
-                 &to.value[to.size]);
-      to.size += hn::CountTrue(d, chosen);
-    };
-    append(hn::AndNot(stays, valid), rest);
-    append(stays, block);
+    const auto mask = hn::And(before(d, i, size), chosen(i));
+    for (int k = 0; k < kMaxModes; ++k) {
+      if (k >= modes) break;
+      hn::StoreU(hn::Compress(hn::Load(d, &from.index[k][i]), mask), d, &to.index[k][kept]);
+    }
+    hn::StoreU(hn::Compress(hn::Load(df, &from.value[i]), hn::RebindMask(df, mask)), df,
+               &to.value[kept]);
+    kept += hn::CountTrue(d, mask);
   }
+  to.size = kept;
+}
+
+template <bool kBelow>
+void select_by_index(const Block& from, int modes, int mode, Index limit, Block& to) {
+  const hn::CappedTag<Index, 16> d;
+  const auto chosen = [&](size_t i) HWY_ATTR {
+    const auto below = hn::Lt(hn::Load(d, &from.index[mode][i]), hn::Set(d, limit));
+    return kBelow ? below : hn::Not(below);
+  };
+  select(from, modes, chosen, to);
+}
+
+void copy_later(const Block& block, int modes, int mode, Index limit, Block& rest) {
+  select_by_index<false>(block, modes, mode, limit, rest);
+}
+
+void split_block(Block& block, int modes, int mode, Index limit, Block& rest) {
+  select_by_index<false>(block, modes, mode, limit, rest);
+  if (rest.size > 0) select_by_index<true>(block, modes, mode, limit, block);
+}
+
+void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
+  const hn::CappedTag<Index, 16> d;
+  const hn::RebindToSigned<decltype(d)> di;
+  const auto chosen = [&](size_t i) HWY_ATTR {
+    const auto index =
+        hn::IfThenElseZero(before(d, i, block.size), hn::Load(d, &block.index[mode][i]));
+    const auto words = hn::GatherIndex(d, bits, hn::BitCast(di, hn::ShiftRight<5>(index)));
+    return hn::TestBit(words >> hn::And(index, hn::Set(d, 31)), hn::Set(d, 1));
+  };
+  select(block, modes, chosen, block);
+}
+
+void pair_indexes(Block& block, int mode, Index limit, Index count) {
+  const hn::CappedTag<Index, 16> d;
+  for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
+    const auto first = hn::Min(hn::Load(d, &block.index[mode][i]), hn::Set(d, limit));
+    Index* second = &block.index[mode + 1][i];
+    hn::Store(hn::Add(hn::Mul(first, hn::Set(d, count)), hn::Load(d, second)), d, second);
+  }
+}
+
+uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {
+  const hn::CappedTag<float, kLineFloats> d;
+  uint32_t bits = 0;
+  for (size_t i = 0; i < count; ++i, rows += stride) {
+    auto any = hn::Zero(d);
+    for (size_t j = 0; j < stride; j += hn::Lanes(d)) any = hn::Or(any, hn::Load(d, rows + j));
+    bits |= uint32_t{!hn::AllTrue(d, hn::Eq(any, hn::Zero(d)))} << i;
+  }
+  return bits;
 }
 
 void predict_block(const Block& block, const Operands& factors, float* predicted) {
@@ -193,6 +263,10 @@ namespace tidecp::tensor {
 HWY_EXPORT(add_products);
 HWY_EXPORT(predict_block);
 HWY_EXPORT(split_block);
+HWY_EXPORT(copy_later);
+HWY_EXPORT(sift_block);
+HWY_EXPORT(pair_indexes);
+HWY_EXPORT(nonzero_rows);
 
 Operands operands_of(const Cells& cells, Factors factors, int unread) {
   check(factors.size() == cells.modes(), "there is a factor for each mode");
@@ -211,6 +285,22 @@ Operands operands_of(const Cells& cells, Factors factors, int unread) {
 
 void split_block(Block& block, int modes, int mode, Index limit, Block& rest) {
   HWY_DYNAMIC_DISPATCH(split_block)(block, modes, mode, limit, rest);
+}
+
+void copy_later(const Block& block, int modes, int mode, Index limit, Block& rest) {
+  HWY_DYNAMIC_DISPATCH(copy_later)(block, modes, mode, limit, rest);
+}
+
+void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
+  HWY_DYNAMIC_DISPATCH(sift_block)(block, modes, mode, bits);
+}
+
+void pair_indexes(Block& block, int mode, Index limit, Index count) {
+  HWY_DYNAMIC_DISPATCH(pair_indexes)(block, mode, limit, count);
+}
+
+uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {
+  return HWY_DYNAMIC_DISPATCH(nonzero_rows)(rows, stride, count);
 }
 
 void add_products(const Block& block, const Block& next, const Operands& factors, int mode,

@@ -21,6 +21,19 @@ Operands operands_of(const Cells& cells, Factors factors, int unread = -1);
 // Moves to `rest` the cells whose index in `mode` is `limit` or more.
 void split_block(Block& block, int modes, int mode, Index limit, Block& rest);
 
+// The same, but `block` keeps them too.
+void copy_later(const Block& block, int modes, int mode, Index limit, Block& rest);
+
+// Keeps the cells whose index in `mode` has its bit set.
+void sift_block(Block& block, int modes, int mode, const uint32_t* bits);
+
+// Makes each index in the mode after `mode`, of which there are `count`, stand for a pair of
+// indexes. Those in `mode` count as `limit` at most.
+void pair_indexes(Block& block, int mode, Index limit, Index count);
+
+// A bit for each of at most 32 rows, set unless it is all zeros.
+uint32_t nonzero_rows(const float* rows, size_t stride, size_t count);
+
 // Adds to each cell's row of `out` its value times its rows in the modes other than `mode`. It
 // fetches the rows of `next` meanwhile.
 void add_products(const Block& block, const Block& next, const Operands& factors, int mode,

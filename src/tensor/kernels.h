@@ -23,6 +23,22 @@ using Factors = std::span<const Matrix>;
 // `out`.
 void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out);
 
+// The MTTKRPs of one sweep: the cells stay the same, and between two calls only the factor of the
+// first call's mode changes. If the last mode is followed by the one before it, as it should be,
+// the two cost little more than one. For one thread.
+class Sweep {
+ public:
+  Sweep();
+  ~Sweep();
+
+  void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out);
+
+ private:
+  struct Pairs;
+
+  std::unique_ptr<Pairs> pairs_;
+};
+
 // Calls visitor(block, predicted, slot) for every block, inside a parallel_for. predicted[i] is the
 // model's value at cell i, so in merged cells the residual is block.value[i] - predicted[i].
 using PredictionVisitor =

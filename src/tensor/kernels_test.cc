@@ -37,12 +37,16 @@ void expect_close(const Eigen::MatrixXd& actual, const Eigen::MatrixXd& expected
 
 // A tensor in several runs, the same as a plain list, and factors with some spare rows.
 struct Problem {
-  Problem(int modes, size_t entries, size_t rank) {
+  Problem(int modes, size_t entries, size_t rank)
+      : Problem(modes, entries, rank, [](Entries&) {}) {}
+
+  Problem(int modes, size_t entries, size_t rank, absl::FunctionRef<void(Entries&)> shape) {
     std::mt19937_64 random(entries + rank);
     CellStore store(modes, Values::kLog1p);
     Counts counts;
     for (int batch = 0; batch < 3; ++batch) {
       Entries added = random_entries(random, modes, entries / 3, entries);
+      shape(added);
       if (batch == 2) added.counts[0] = 0.5;
       add_counts(counts, added);
       store.apply(added);
@@ -109,6 +113,45 @@ TEST_P(Kernels, MttkrpMatchesTheNaiveSum) {
       }
     }
   }
+}
+
+// Large enough to sift cells, and to give threads ranges of mode 0. One cell in `rare_one_in` keeps
+// its port, the mode before the last: with few such cells a sweep sets them aside, with many it
+// cannot.
+Problem flow_like_problem(int modes, size_t rare_one_in) {
+  Problem problem(modes, 240'000, 5, [&](Entries& entries) {
+    for (size_t i = 0; i < entries.size(); ++i) {
+      entries.keys[0][i] = {0, mix(i) % 5000};
+      entries.keys[modes - 1][i] = {0, mix(i + 1) % 7};
+      entries.keys[modes - 2][i] = {0, i < 50 || i % rare_one_in > 0 ? i % 11 : mix(i) >> 52};
+    }
+  });
+  Matrix& sparse = problem.factors[0];
+  for (size_t i = 0; i < sparse.rows(); i += 2) std::ranges::fill(sparse.row(i), 0.0F);
+  return problem;
+}
+
+TEST(Mttkrp, ASweepMatchesTheNaiveSumsWhileFactorsChange) {
+  for (const auto [modes, rare_one_in] : {std::array{3, 20}, {4, 20}, {4, 2}, {5, 20}}) {
+    Problem problem = flow_like_problem(modes, rare_one_in);
+    std::mt19937_64 random(1);
+    Sweep sweep;
+    for (int mode = modes; mode-- > 0;) {
+      SCOPED_TRACE(fmt::format("mode {} of {}, one port in {} rare", mode, modes, rare_one_in));
+      const Eigen::MatrixXd expected = problem.naive_mttkrp(mode);
+      Matrix& factor = problem.factors[mode];
+      sweep.mttkrp(problem.cells, problem.factors, mode, factor);
+      expect_close(widened(factor), expected, 1e-5);
+      factor = random_matrix(random, factor.rows(), factor.cols());
+    }
+  }
+}
+
+TEST_P(Kernels, SiftedMttkrpMatchesTheNaiveSum) {
+  static const Problem problem = flow_like_problem(4, 20);
+  Matrix out;
+  Sweep().mttkrp(problem.cells, problem.factors, 3, out);
+  expect_close(widened(out), problem.naive_mttkrp(3), 1e-5);
 }
 
 TEST_P(Kernels, PredictionsMatchTheNaiveSum) {

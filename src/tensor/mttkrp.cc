@@ -1,162 +1,129 @@
-// An MTTKRP scatters into rows that any cell may name. It is split into *lanes*, one a thread. Each
-// lane has its own copy of the first rows, which are the hottest, since labels are numbered as they
-// first appear. Every later row has one owning lane. Work goes in waves: lanes read their cells and
-// post those for later rows to the owners, and then the owners add them. So there are no locks, and
-// the order of every sum is fixed.
+#include <atomic>
 
-#include "tensor/adder.h"
 #include "tensor/kernels.h"
-#include "tensor/stretch.h"
+#include "tensor/loops.h"
+#include "tensor/post.h"
+#include "tensor/scatter.h"
+#include "tensor/sieve.h"
 
 namespace tidecp::tensor {
 namespace {
 
-constexpr uint32_t kGroupRows = 16;
-constexpr size_t kLeastLanePieces = 8192;
-constexpr size_t kWavePiecesPerLane = size_t{1} << 19;
-constexpr size_t kMostOwnFloats = size_t{1} << 21;
+// The sums by pair must stay in the cache, and cost little beside the cells.
+constexpr size_t kMostPairs = 8192;
+constexpr size_t kLeastPiecesPerPair = 64;
 
-template <class Use>
-void for_each_block(std::span<const Stretch> stretches, Use use) {
-  for (const auto [run, first, last] : stretches) {
-    for (size_t block = first; block < last; ++block) {
-      if (block + 1 < run->blocks()) run->prefetch(block + 1);
-      use(*run, block);
-    }
-  }
+// The cells that are set aside take 24 bytes each, so they may be one in this many at most.
+constexpr size_t kSetAsideOneIn = 8;
+
+void reshape(const Cells& cells, Factors factors, int mode, Matrix& out) {
+  out.reset(std::max(cells.labels(mode).size(), factors[mode].rows()),
+            factors[mode == 0 ? 1 : 0].cols());
 }
 
-// Deals stretches off the front, each to the lightest share, until all hold `pieces`. Neighbours
-// are alike in how many cold rows they name, so they must go to different lanes.
-std::vector<std::vector<Stretch>> deal(std::span<const Stretch>& left, size_t lanes,
-                                       size_t pieces) {
-  std::vector<std::vector<Stretch>> shares(lanes);
-  std::vector<size_t> held(lanes);
-  for (; !left.empty(); left = left.subspan(1)) {
-    const auto lightest = std::ranges::min_element(held);
-    if (*lightest >= pieces) break;
-    *lightest += left.front().pieces();
-    shares[lightest - held.begin()].push_back(left.front());
+// Adds to `out` the sum over k below `count` of pair(k) times row k of `factor`.
+template <class Pair>
+void contract(Pair pair, const Matrix& factor, size_t count, std::span<float> out) {
+  std::array<double, Matrix::kMaxColumns> sums;
+  std::copy_n(out.begin(), out.size(), sums.begin());
+  for (size_t k = 0; k < count; ++k) {
+    const std::span<const float> sum = pair(k);
+    for (size_t r = 0; r < out.size(); ++r) sums[r] += sum[r] * factor(k, r);
   }
-  return shares;
-}
-
-// A cell on its way to the lane that owns its output row.
-struct Letter {
-  Tuple cell;
-  float value;
-};
-
-class alignas(64) Lane {
- public:
-  Lane(const Operands& factors, int mode, size_t lanes, size_t own_rows, Matrix& out)
-      : modes_(factors.modes),
-        mode_(mode),
-        own_(own_rows, out.cols()),
-        own_adder_(factors, mode, own_.data()),
-        out_adder_(factors, mode, out.data()),
-        mail_(lanes) {}
-
-  void read(std::span<const Stretch> stretches) {
-    for (auto& letters : mail_) letters.clear();
-    for_each_block(stretches, [&](const Run& run, size_t b) {
-      Block& block = own_adder_.next();
-      run.decode(b, block);
-      post_later_rows(block);
-      own_adder_.push();
-    });
-  }
-
-  void receive(const Lane& from, size_t self) {
-    const std::span<const Letter> letters = from.mail_[self];
-    for (size_t first = 0; first < letters.size(); first += kBlockCells) {
-      Block& block = out_adder_.next();
-      block.size = std::min(kBlockCells, letters.size() - first);
-      for (size_t i = 0; const Letter& letter : letters.subspan(first, block.size)) {
-        __builtin_prefetch(&letter + kBlockCells);
-        for (int mode = 0; mode < kMaxModes; ++mode) block.index[mode][i] = letter.cell[mode];
-        block.value[i++] = letter.value;
-      }
-      out_adder_.push();
-    }
-  }
-
-  void finish() {
-    own_adder_.finish();
-    out_adder_.finish();
-  }
-
-  const Matrix& own() const { return own_; }
-
- private:
-  void post_later_rows(Block& block) {
-    split_block(block, modes_, mode_, own_.rows(), later_);
-    const size_t lanes = mail_.size();
-    for (size_t i = 0; i < later_.size; ++i) {
-      // Rows are dealt in groups, so that a processor fetching ahead takes no other lane's rows.
-      const uint32_t group = later_.index[mode_][i] / kGroupRows;
-      Letter& letter = mail_[uint64_t{group * 0x9e3779b9U} * lanes >> 32].emplace_back();
-      __builtin_prefetch(&letter + 16, 1);
-      for (int mode = 0; mode < kMaxModes; ++mode) letter.cell[mode] = later_.index[mode][i];
-      letter.value = later_.value[i];
-    }
-  }
-
-  int modes_;
-  int mode_;
-  Matrix own_;
-  Adder own_adder_;
-  Adder out_adder_;
-  Block later_{};
-  std::vector<Buffer<Letter>> mail_;  // For each owner.
-};
-
-void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count,
-                  const Operands& factors, int mode, Matrix& out) {
-  // The copies must cost little beside the cells.
-  const size_t own_rows = std::min({out.rows(), kMostOwnFloats / out.stride(), pieces / count / 8});
-  std::vector<std::unique_ptr<Lane>> lanes(count);
-  parallel_for(count, [&](size_t lane, int /*slot*/) {
-    lanes[lane] = std::make_unique<Lane>(factors, mode, count, own_rows, out);
-  });
-
-  const size_t waves = own_rows == out.rows() ? 1 : divide_up(pieces, count * kWavePiecesPerLane);
-  while (!left.empty()) {
-    const auto shares = deal(left, count, divide_up(pieces, count * waves));
-    parallel_for(count, [&](size_t lane, int /*slot*/) { lanes[lane]->read(shares[lane]); });
-    parallel_for(count, [&](size_t lane, int /*slot*/) {
-      for (const auto& from : lanes) lanes[lane]->receive(*from, lane);
-    });
-  }
-
-  parallel_for(count, [&](size_t lane, int /*slot*/) { lanes[lane]->finish(); });
-  parallel_for(count, [&](size_t part, int /*slot*/) {
-    const size_t first = own_rows * part / count * out.stride();
-    const size_t last = own_rows * (part + 1) / count * out.stride();
-    for (const auto& lane : lanes) {
-      for (size_t i = first; i < last; ++i) out.data()[i] += lane->own().data()[i];
-    }
-  });
+  std::copy_n(sums.begin(), out.size(), out.begin());
 }
 
 }  // namespace
 
 void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   const Operands operands = operands_of(cells, factors, mode);
-  out.reset(std::max(cells.labels(mode).size(), factors[mode].rows()),
-            factors[mode == 0 ? 1 : 0].cols());
+  reshape(cells, factors, mode, out);
   if (out.cols() == 0) return;
-  const std::vector<Stretch> stretches = stretches_of(cells.runs());
-  const size_t pieces = cells.pieces();
-  const size_t lanes = std::min<size_t>(thread_count(), pieces / kLeastLanePieces);
-  if (lanes > 1) return add_in_lanes(stretches, pieces, lanes, operands, mode, out);
+  const Sieve sieve(cells, operands, cells.modes(), mode);
+  scatter(cells, [&](Block& block, size_t /*lane*/) { sieve.sift(block); }, operands, mode, out);
+}
 
-  Adder adder(operands, mode, out.data());
-  for_each_block(stretches, [&](const Run& run, size_t block) {
-    run.decode(block, adder.next());
-    adder.push();
-  });
-  adder.finish();
+// Call the last two modes port and time. A few ports have most cells, and for those one pass sums
+// the other modes' products by (port, time). Either MTTKRP then follows from the sums. The cells of
+// the other ports are set aside, so that only they are read twice.
+struct Sweep::Pairs {
+  size_t ports;
+  size_t times;
+  Matrix sums;  // By port and then time. All other ports come last as one, already multiplied.
+  Post aside;
+
+  std::span<const float> at(size_t port, size_t time) const {
+    return sums.row(port * times + time);
+  }
+
+  // Returns false if there were too many cells to set aside. The sums are right even so.
+  bool read(const Cells& cells, Factors factors);
+};
+
+bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
+  const int time = cells.modes() - 1;
+  const int port = time - 1;
+  Operands operands = operands_of(cells, factors, time);
+  const Sieve sieve(cells, operands, port, time);
+  Matrix later_ports = factors[port];
+  for (size_t i = 0; i < ports; ++i) std::ranges::fill(later_ports.row(i), 1.0F);
+  operands.rows[port] = later_ports.data();
+  operands.sizes[time] = sums.rows();
+
+  const size_t most_aside = cells.pieces() / aside.lanes() / kSetAsideOneIn;
+  std::atomic<bool> fits = true;
+  std::vector<Block> later(aside.lanes());
+  const auto edit = [&](Block& block, size_t lane) {
+    sieve.sift(block);
+    if (aside.sent(lane) <= most_aside) {
+      copy_later(block, cells.modes(), port, ports, later[lane]);
+      aside.send(lane, later[lane]);
+    } else {
+      fits.store(false, std::memory_order_relaxed);
+    }
+    pair_indexes(block, port, ports, times);
+  };
+  scatter(cells, edit, operands, time, sums);
+  return fits;
+}
+
+Sweep::Sweep() = default;
+Sweep::~Sweep() = default;
+
+void Sweep::mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
+  const int time = cells.modes() - 1;
+  const std::unique_ptr<Pairs> earlier = std::move(pairs_);
+  if (mode == time - 1 && earlier) {
+    const Operands operands = operands_of(cells, factors, mode);
+    reshape(cells, factors, mode, out);
+    parallel_for(earlier->aside.lanes(), [&](size_t lane, int /*slot*/) {
+      Adder adder(operands, mode, out.data());
+      earlier->aside.deliver(lane, adder);
+      adder.finish();
+    });
+    for (size_t i = 0; i < earlier->ports; ++i) {
+      contract([&](size_t k) { return earlier->at(i, k); }, factors[time], earlier->times,
+               out.row(i));
+    }
+    return;
+  }
+
+  const size_t times = cells.labels(time).size();
+  const size_t lanes = lanes_for(cells);
+  const size_t most = std::min(kMostPairs, cells.pieces() / lanes / kLeastPiecesPerPair);
+  const size_t rank = factors[0].cols();
+  if (mode != time || times == 0 || most < times || rank == 0)
+    return tensor::mttkrp(cells, factors, mode, out);
+  const size_t ports = std::min(most / times, cells.labels(time - 1).size());
+  auto pairs = std::make_unique<Pairs>(
+      Pairs{ports, times, Matrix((ports + 1) * times, rank), Post(lanes, time - 1)});
+  const bool fits = pairs->read(cells, factors);
+  reshape(cells, factors, mode, out);
+  for (size_t i = 0; i < times; ++i) {
+    std::ranges::copy(pairs->at(ports, i), out.row(i).begin());
+    contract([&](size_t k) { return pairs->at(k, i); }, factors[time - 1], ports, out.row(i));
+  }
+  if (fits) pairs_ = std::move(pairs);
 }
 
 }  // namespace tidecp::tensor

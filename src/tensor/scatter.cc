@@ -1,0 +1,175 @@
+// An MTTKRP scatters into rows that any cell may name. Threads share it without locks, and the
+// order of every sum is fixed.
+//
+// Runs are sorted by mode 0, so there each thread takes a range of rows. Otherwise the work is
+// split into *lanes*, one a thread. Each lane has its own copy of the first rows, which are the
+// hottest, since labels are numbered as they first appear. Every later row has one owning lane.
+// Work goes in waves: lanes read their cells and post those for later rows, and then the owners add
+// them.
+
+#include "tensor/scatter.h"
+
+#include "tensor/post.h"
+#include "tensor/stretch.h"
+
+namespace tidecp::tensor {
+namespace {
+
+constexpr size_t kLeastLanePieces = 8192;
+constexpr size_t kWavePiecesPerLane = size_t{1} << 19;
+constexpr size_t kUsualOwnFloats = size_t{1} << 21;
+constexpr size_t kRangesPerLane = 8;
+
+template <class Edit>
+void add_stretch(Stretch stretch, Adder& adder, Edit edit) {
+  const auto [run, first, last] = stretch;
+  for (size_t block = first; block < last; ++block) {
+    if (block + 1 < run->blocks()) run->prefetch(block + 1);
+    run->decode(block, adder.next());
+    edit(adder.next(), block);
+    adder.push();
+  }
+}
+
+// The first index of each range of mode 0, and then the end. Empty if ranges would not pay: when
+// one slice is too heavy, or runs are so short that many blocks would be read twice.
+std::vector<Index> range_bounds(const Cells& cells, std::span<const Stretch> stretches,
+                                size_t lanes) {
+  const size_t ranges = kRangesPerLane * lanes;
+  const size_t pieces = cells.pieces();
+  if (cells.runs().size() * ranges * kBlockCells > pieces / 4) return {};
+  std::vector<std::pair<Index, size_t>> starts;
+  const size_t step = stretches.size() / (64 * ranges) + 1;
+  for (size_t i = 0; i < stretches.size(); i += step) {
+    const auto [run, first, last] = stretches[i];
+    starts.emplace_back(run->at(first * kBlockCells).cell[0], step * stretches[i].pieces());
+  }
+  std::ranges::sort(starts);
+  std::vector<Index> bounds{0};
+  size_t held = 0;
+  for (size_t i = 0; i < starts.size(); ++i) {
+    if (held >= pieces / ranges && starts[i].first != starts[i - 1].first) {
+      bounds.push_back(starts[i].first);
+      held = 0;
+    }
+    held += starts[i].second;
+    if (held > pieces / lanes) return {};
+  }
+  bounds.push_back(cells.labels(0).size());
+  return bounds;
+}
+
+void add_range(const Cells& cells, Index from, Index end, BlockEdit edit, Adder& adder) {
+  Block outside;
+  for (const RunPointer& run : cells.runs()) {
+    const Stretch stretch{run.get(), run->block_of({from}), run->block_of({end}) + 1};
+    add_stretch(stretch, adder, [&](Block& block, size_t number) {
+      if (number + 1 == stretch.last) split_block(block, cells.modes(), 0, end, outside);
+      if (number == stretch.first) {
+        outside = block;
+        split_block(outside, cells.modes(), 0, from, block);
+      }
+      edit(block, 0);
+    });
+  }
+  adder.finish();
+}
+
+// Deals stretches off the front, each to the lightest share, until all hold `pieces`. Neighbours
+// are alike in how many cold rows they name, so they must go to different lanes.
+std::vector<std::vector<Stretch>> deal(std::span<const Stretch>& left, size_t lanes,
+                                       size_t pieces) {
+  std::vector<std::vector<Stretch>> shares(lanes);
+  std::vector<size_t> held(lanes);
+  for (; !left.empty(); left = left.subspan(1)) {
+    const auto lightest = std::ranges::min_element(held);
+    if (*lightest >= pieces) break;
+    *lightest += left.front().pieces();
+    shares[lightest - held.begin()].push_back(left.front());
+  }
+  return shares;
+}
+
+struct alignas(64) Lane {
+  Lane(const Operands& factors, int mode, size_t own_rows, Matrix& out)
+      : own(own_rows, out.cols()),
+        own_adder(factors, mode, own.data()),
+        out_adder(factors, mode, out.data()) {}
+
+  Matrix own;
+  Adder own_adder;
+  Adder out_adder;
+  Block later{};
+};
+
+void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, BlockEdit edit,
+                  const Operands& factors, int mode, Matrix& out) {
+  // The copies must cost little beside the cells: in time, and beyond the usual size in memory.
+  const size_t own_floats = std::max(kUsualOwnFloats, pieces / count / sizeof(float));
+  const size_t own_rows = std::min({out.rows(), own_floats / out.stride(), pieces / count / 8});
+  std::vector<std::unique_ptr<Lane>> lanes(count);
+  parallel_for(count, [&](size_t lane, int /*slot*/) {
+    lanes[lane] = std::make_unique<Lane>(factors, mode, own_rows, out);
+  });
+
+  Post post(count, mode);
+  const bool posts = own_rows < out.rows();
+  const size_t waves = posts ? divide_up(pieces, count * kWavePiecesPerLane) : 1;
+  while (!left.empty()) {
+    const auto shares = deal(left, count, divide_up(pieces, count * waves));
+    parallel_for(count, [&](size_t lane, int /*slot*/) {
+      post.forget(lane);
+      for (const Stretch& stretch : shares[lane]) {
+        add_stretch(stretch, lanes[lane]->own_adder, [&](Block& block, size_t /*number*/) {
+          edit(block, lane);
+          if (!posts) return;
+          split_block(block, factors.modes, mode, own_rows, lanes[lane]->later);
+          post.send(lane, lanes[lane]->later);
+        });
+      }
+    });
+    parallel_for(count, [&](size_t lane, int /*slot*/) {
+      post.deliver(lane, lanes[lane]->out_adder);
+      if (!left.empty()) return;
+      lanes[lane]->own_adder.finish();
+      lanes[lane]->out_adder.finish();
+    });
+  }
+
+  constexpr size_t kChunkFloats = 8192;
+  const std::span<float> sums(out.data(), own_rows * out.stride());
+  parallel_for(divide_up(sums.size(), kChunkFloats), [&](size_t chunk, int /*slot*/) {
+    const std::span<float> part = slice(sums, chunk * kChunkFloats, kChunkFloats);
+    for (const auto& lane : lanes) {
+      const float* own = lane->own.data() + chunk * kChunkFloats;
+      for (size_t i = 0; i < part.size(); ++i) part[i] += own[i];
+    }
+  });
+}
+
+}  // namespace
+
+size_t lanes_for(const Cells& cells) {
+  return std::clamp<size_t>(cells.pieces() / kLeastLanePieces, 1, thread_count());
+}
+
+void scatter(const Cells& cells, BlockEdit edit, const Operands& factors, int mode, Matrix& out) {
+  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  const size_t lanes = lanes_for(cells);
+  if (lanes == 1) {
+    Adder adder(factors, mode, out.data());
+    for (const Stretch& stretch : stretches) {
+      add_stretch(stretch, adder, [&](Block& block, size_t /*number*/) { edit(block, 0); });
+    }
+    return adder.finish();
+  }
+  const auto bounds = mode == 0 ? range_bounds(cells, stretches, lanes) : std::vector<Index>();
+  if (bounds.empty())
+    return add_in_lanes(stretches, cells.pieces(), lanes, edit, factors, mode, out);
+  parallel_for(bounds.size() - 1, [&](size_t range, int /*slot*/) {
+    Adder adder(factors, mode, out.data());
+    add_range(cells, bounds[range], bounds[range + 1], edit, adder);
+  });
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "tensor/block_kernels.h"
+
+namespace tidecp::tensor {
+
+// How many lanes, each on a thread, share these cells.
+size_t lanes_for(const Cells& cells);
+
+// Changes a block before its terms are added. A lane's blocks come in a fixed order, one at a time.
+using BlockEdit = absl::FunctionRef<void(Block& block, size_t lane)>;
+
+// Adds each cell's MTTKRP term to its row of `out`. For mode 0, `edit` may only drop cells, and is
+// told no lane.
+void scatter(const Cells& cells, BlockEdit edit, const Operands& factors, int mode, Matrix& out);
+
+}  // namespace tidecp::tensor
