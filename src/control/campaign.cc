@@ -68,6 +68,12 @@ bool Campaign::won() const {
          (!polled_.empty() && unopposed() && std::ranges::all_of(polled_, answered));
 }
 
+// A vote is sent once it is on the disk. Standing again would only give a slow disk more to write.
+bool Campaign::expired() const {
+  if (replica_.now < deadline_) return false;
+  return !voting_ || !unopposed() || replica_.now >= deadline_ + timing_.patience;
+}
+
 bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {
   // A rival that hears nobody must not be able to spoil every poll, so polling outranks the rest.
   // One that does hear, and has the better log, ends the poll by its opinion.
@@ -113,7 +119,6 @@ void Campaign::start_vote() {
   answers_.clear();
   replica_.term = term_after(highest_term_, replica_.random());
   deadline_ = replica_.now + timing_.election_timeout(replica_.random());
-  if (!polled_.empty()) deadline_ += timing_.patience;
   ask();
 }
 
@@ -123,10 +128,10 @@ void Campaign::ask() {
   const bool unopposed_now = unopposed();
   for (const Member& member : replica_.log.members()) {
     if (!member.voter) continue;
-    // In a poll, those who have answered are asked again, which keeps them from standing too.
+    // Those who have answered are asked again, which keeps them from standing too.
     if (!voting_) {
       replica_.send(member.id, Canvass{id_, last, polling_since_.has_value()});
-    } else if (!answers_.contains(member.id) || (!polled_.empty() && unopposed_now)) {
+    } else if (!answers_.contains(member.id) || unopposed_now) {
       replica_.send(member.id, VoteRequest{replica_.term, last});
     }
   }

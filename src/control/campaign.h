@@ -24,7 +24,7 @@ class Campaign {
 
   bool voting() const { return voting_; }
   bool won() const;
-  bool expired() const { return replica_.now >= deadline_; }
+  bool expired() const;
   bool yields_to(NodeId rival, const Canvass& canvass) const;
 
   // The voters that a poll heard from, in order of id. Empty in an ordinary election.
