@@ -28,8 +28,9 @@ class Node final : public serve::Service {
   NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
   void remove_node(NodeId id) override;
 
-  // For tests. Needs the lock.
+  // For tests. They need the lock.
   ledger::Ledger& ledger() { return ledger_; }
+  const log::Store& log() const { return log_; }
 
  private:
   void start();

@@ -60,8 +60,10 @@ std::optional<Error> Cluster::ask(NodeId id, absl::FunctionRef<void(node::Node&)
   return Error(Code::kUnavailable, "node {} is down", id);
 }
 
+node::Node* Cluster::node(NodeId id) { return machine(id).booted() ? nodes_.at(id) : nullptr; }
+
 ledger::Ledger* Cluster::ledger(NodeId id) {
-  return machine(id).booted() ? &nodes_.at(id)->ledger() : nullptr;
+  return node(id) != nullptr ? &node(id)->ledger() : nullptr;
 }
 
 const ledger::State& Cluster::newest_state() {

@@ -47,7 +47,8 @@ class Cluster {
   };
 
   // The rest look inside the nodes, as only a checker can. References last until time passes.
-  ledger::Ledger* ledger(NodeId id);  // Null if the node is down.
+  node::Node* node(NodeId id);  // These two are null if the node is down.
+  ledger::Ledger* ledger(NodeId id);
   const ledger::State& newest_state();
   std::optional<NodeId> leader();
   Version highest_version();  // That any node has ever applied.

@@ -139,13 +139,45 @@ void Nemesis::black_out() {
   }
 }
 
+bool Nemesis::is_calm() {
+  return cluster_.members().size() >= 3 && faults_.empty() && damaged_.empty() &&
+         admin_.is_idle() && nodes_up(cluster_) == cluster_.members();
+}
+
+// A bare majority takes a batch. Then one of them forgets it, and meets the nodes that never knew,
+// while those that do are away for less than a poll waits.
+void Nemesis::forget() {
+  if (!is_calm()) return;
+  std::vector<NodeId> nodes(cluster_.members().begin(), cluster_.members().end());
+  random_.shuffle(nodes);
+  const auto middle = nodes.begin() + largest_minority(nodes.size());
+  const NodeId victim = *middle;
+  sim::Drive& drive = cluster_.machine(victim).drive();
+  const sim::Drive::Image old = drive.save();
+  sim::Fabric& fabric = cluster_.world().fabric();
+  fabric.partition({nodes.begin(), middle});
+  demand_progress(cluster_, clients_, {middle, nodes.end()});
+
+  fabric.heal();
+  fabric.partition({middle + 1, nodes.end()});
+  cluster_.stop(victim, true);
+  damaged_.insert(victim);
+  drive.restore(old);
+  cluster_.start(victim);
+  cluster_.world().run_for(random_.between(1s, 4s));
+  fabric.heal();
+  cluster_.mark("an old disk met the nodes that lagged");
+  cluster_.world().run_until([this] { return nodes_up(cluster_) == cluster_.members(); }, 20s,
+                             250ms);
+}
+
 // One failure leaves the latest version readable.
 void Nemesis::fail_alone() {
+  if (!is_calm()) return;
   const std::set<NodeId> nodes = cluster_.members();
-  if (nodes.size() < 3 || !faults_.empty() || !damaged_.empty() || !admin_.is_idle() ||
-      nodes_up(cluster_) != nodes) {
-    return;
-  }
+  // A node that has left and was stopped may have held one of the copies.
+  const ledger::Published* latest = cluster_.newest_state().latest();
+  if (latest == nullptr || !std::ranges::includes(nodes, *latest->workers)) return;
   const auto pinned = clients_.pin(cluster_.any_of(nodes), 30s);
   if (!pinned) return;
   std::set<NodeId> others = nodes;

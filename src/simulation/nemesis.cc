@@ -90,7 +90,7 @@ void Nemesis::inject() {
       &Nemesis::pause,       &Nemesis::slow_down,  &Nemesis::isolate,     &Nemesis::isolate,
       &Nemesis::cut_links,   &Nemesis::fill_disk,  &Nemesis::fill_memory, &Nemesis::damage_disk,
       &Nemesis::damage_disk, &Nemesis::damage_disk};
-  switch (random_.below(24)) {
+  switch (random_.below(25)) {
     case 0:
       return split();
     case 1:
@@ -102,6 +102,8 @@ void Nemesis::inject() {
       return fail_alone();
     case 5:
       return clients_.flood(20);
+    case 6:
+      return forget();
     default:
       break;
   }

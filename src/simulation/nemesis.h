@@ -23,6 +23,8 @@ class Nemesis {
   // Empties the disks of a largest minority, and cuts the power of all nodes.
   void strike_all();
 
+  bool is_rotten(NodeId node) const { return rotten_.contains(node); }
+
  private:
   struct Fault {
     std::string name;
@@ -60,6 +62,8 @@ class Nemesis {
   void split();
   void drop_connections();
   void black_out();
+  bool is_calm();
+  void forget();
   void fail_alone();
 
   Cluster& cluster_;

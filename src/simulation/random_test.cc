@@ -44,6 +44,7 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a majority made progress during faults",
            "a majority was impaired",
            "a disk was repaired",
+           "an old disk met the nodes that lagged",
            "a node was added",
            "a node was removed",
            "a node was replaced",

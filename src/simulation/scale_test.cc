@@ -9,9 +9,7 @@ using Scale = Scenario;
 TEST_F(Scale, PublishingResumesWithoutTheLeaderAndALargestMinority) {
   const char* wanted = std::getenv("TIDECP_NODES");
   const NodeId nodes = wanted != nullptr ? std::stoul(wanted) : 41;
-  Plan plan = calm_plan(nodes);
-  plan.options.engine.first_tiles_per_node = engine::Options().first_tiles_per_node;
-  found(plan);
+  found(nodes);
 
   std::set<NodeId> rest = cluster().members();
   std::vector<NodeId> lost = {rest.extract(cluster().leader().value()).value()};

@@ -177,6 +177,25 @@ TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
   EXPECT_LE(backlog, 3 * plan.options.engine.round_entries + plan.options.queue_entries);
 }
 
+TEST_F(Traps, ANodeThatLagsDoesNotRefuseAnAdmittedBatch) {
+  Plan plan = calm_plan(3);
+  plan.options.memory_limit_bytes = 1000;
+  found(plan);
+  const NodeId leader = cluster().leader().value();
+  const NodeId lagging = (leader + 1) % 3;
+  cluster().machine(leader).conditions().memory_bytes = 1000;
+  demand_refusal(cluster(), clients());
+  world().run_for(1s);
+
+  world().fabric().cut(leader, lagging);
+  cluster().machine(leader).conditions().memory_bytes = 0;
+  ASSERT_TRUE(world().run_until([&] { return state().refusing.empty(); }, 400ms));
+  const ledger::BatchId id = clients().new_batch("p");
+  ASSERT_FALSE(clients().put(leader, id).error);
+  EXPECT_EQ(clients().put(lagging, id).error, Code::kUnavailable);
+  world().fabric().heal();
+}
+
 TEST_F(Traps, FullDisksRefuseAndRecover) {
   found(3);
   for (const NodeId node : {0, 1, 2})

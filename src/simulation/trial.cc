@@ -103,8 +103,20 @@ void Trial::watch() {
   if (state.latest() != nullptr) {
     fewest_workers_ = std::min(fewest_workers_, state.latest()->workers->size());
   }
+  require(state.catalog.is_damaged() || state.catalog.is_safe(std::array{state.roster.voters()}),
+          "the log would not survive a minority of the voters");
+  check_fragments(*std::next(cluster.members().begin(), ++watches_ % cluster.members().size()));
   mark_state(cluster, state);
   cluster.absentees();
+}
+
+// Once a node has been audited, it has every fragment that the ledger counts on it for.
+void Trial::check_fragments(NodeId id) {
+  node::Node* node = cluster.node(id);
+  if (node == nullptr || nemesis.is_rotten(id) || !node->is_ready()) return;
+  const ledger::State& state = node->ledger().state();
+  require(!state.roster.find(id)->audited || node->log().audit(state.catalog.receipts()).empty(),
+          "node {} lacks a fragment that the ledger counts on", id);
 }
 
 void Trial::check_promises() {

@@ -27,7 +27,9 @@ class Trial {
 
  private:
   void watch();
+  void check_fragments(NodeId id);
 
+  size_t watches_ = 0;
   size_t fewest_workers_ = kMaxNodes;
   std::map<NodeId, size_t> deaths_seen_;
 };
