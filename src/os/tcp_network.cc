@@ -77,8 +77,8 @@ void TcpNetwork::redirect(Peer& peer, const std::string& address) {
 
 void TcpNetwork::send(NodeId to, Lane lane, Bytes message) {
   check(message.size() <= kMaxMessageBytes, "a message is within the limit");
-  sent_[size_t(lane)] += message.size();
   if (to != identity_.self) {
+    sent_[size_t(lane)] += message.size();
     if (Link* link = this->link(to, lane)) link->send(std::move(message));
     return;
   }
@@ -116,7 +116,7 @@ void TcpNetwork::deliver(NodeId from, Lane lane, std::vector<Bytes> messages) {
   try {
     env_.locked([&] {
       for (Bytes& message : messages) {
-        received_[size_t(lane)] += message.size();
+        if (from != identity_.self) received_[size_t(lane)] += message.size();
         if (receiver_) receiver_(from, lane, std::move(message));
       }
     });
