@@ -39,18 +39,23 @@ std::optional<Step> Conductor::decide(const Situation& now) {
                             checkpoint_is_due(attempt_);
     step.start_verify = now.verify_seed;
   }
-  step.finish_refresh = now.refresh_done;
+  step.replay_refresh = now.refresh_has_model && !closed && wants_replay();
+  step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  if (step.replay_refresh) {
+    last_replay_ = entries_since_refresh_ - entries_replayed_;
+    entries_replayed_ = entries_since_refresh_;
+  }
   // A refresh that began before cells expired would bring them back.
-  if (!closed && (!now.refreshing || now.refresh_done) && wants_window_check()) {
+  if (!closed && (!now.refreshing || step.finish_refresh) && wants_window_check()) {
     step.retain_bins = checked_bins_ = state.retained_bins;
     next_window_check_ = attempt_.env().now() + 2s;
     newest_time_ = {};
   } else if (!now.refreshing && (closed || wants_refresh(now.share))) {
     step.start_refresh = attempt_.env().random();
-    entries_since_refresh_ = 0;
+    entries_since_refresh_ = entries_replayed_ = last_replay_ = 0;
   }
   // Rounds stop behind a closed gate, so that the refresh is sure to open it.
-  if (!closed || now.refresh_done) {
+  if (!closed || step.finish_refresh) {
     step.through = round_end(attempt_, now.share.through, state.catalog.last());
     for (auto stripe = now.share.through + 1; stripe <= step.through; ++stripe) {
       entries_since_refresh_ += state.catalog.stripe(stripe).entries;
@@ -58,9 +63,10 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   }
   step.rebalance = wants_rebalance();
 
-  const bool busy = step.start_checkpoint || step.start_verify || step.finish_refresh ||
-                    step.retain_bins || step.start_refresh || step.through > now.share.through ||
-                    step.rebalance || (now.unpublished && !closed);
+  const bool busy = step.start_checkpoint || step.start_verify || step.replay_refresh ||
+                    step.finish_refresh || step.retain_bins || step.start_refresh ||
+                    step.through > now.share.through || step.rebalance ||
+                    (now.unpublished && !closed);
   return busy ? std::optional(step) : std::nullopt;
 }
 
@@ -69,6 +75,14 @@ bool Conductor::wants_refresh(const Share& share) const {
   const cp::Summary& summary = share.model.summary;
   return entries_since_refresh_ > 100'000 + summary.nonzeros / 4 ||
          (entries_since_refresh_ > 0 && cp::need(summary) == cp::Need::kRefreshSoon);
+}
+
+// Finishing a refresh holds up the rounds while it replays what it missed. So more than a round's
+// worth is replayed in the background first, for as long as that gains on the stream.
+bool Conductor::wants_replay() const {
+  const uint64_t missed = entries_since_refresh_ - entries_replayed_;
+  return missed > attempt_.site.options.round_entries * attempt_.workers->size() &&
+         (last_replay_ == 0 || 2 * missed < last_replay_);
 }
 
 bool Conductor::wants_window_check() const {

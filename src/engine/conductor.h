@@ -12,6 +12,7 @@ struct Situation {
   bool unpublished = false;  // The share differs from the latest version.
   bool refreshing = false;
   bool refresh_done = false;
+  bool refresh_has_model = false;
   bool checkpointing = false;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
 };
@@ -38,12 +39,15 @@ class Conductor {
 
  private:
   bool wants_refresh(const Share& share) const;
+  bool wants_replay() const;
   bool wants_window_check() const;
   std::optional<partition::Limits> wants_rebalance() const;
 
   const Attempt& attempt_;
   std::vector<Tally> tallies_;
   uint64_t entries_since_refresh_ = 0;
+  uint64_t entries_replayed_ = 0;  // Of those, by the refresh in the background,
+  uint64_t last_replay_ = 0;       // and by its last replay alone.
   Time next_checkpoint_;
 
   Time next_rebalance_;

@@ -34,6 +34,7 @@ class Job {
   }
 
   bool done() const { return outcome_->result || outcome_->error; }
+  const std::optional<Result>& result() const { return outcome_->result; }
   Duration took() const { return outcome_->took; }
 
   // Waits for the result, or throws what the body threw.

@@ -46,6 +46,7 @@ void Rounds::run() {
 
     bool changed = first || step.finish_refresh || step.through > share_.through;
     Tally tally;
+    if (step.replay_refresh) replay_refresh();
     if (step.finish_refresh) finish_refresh();
     if (step.retain_bins) changed |= move_window(attempt_, team_, *step.retain_bins, share_);
     if (step.start_refresh) start_refresh(*step.start_refresh);
@@ -87,6 +88,7 @@ Step Rounds::await_step() {
         .unpublished = unpublished_,
         .refreshing = refresh_.has_value(),
         .refresh_done = refresh_ && refresh_->done(),
+        .refresh_has_model = refresh_ && refresh_->result() && refresh_->result()->model,
         .checkpointing = checkpoint_.has_value(),
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
@@ -143,16 +145,30 @@ void Rounds::start_refresh(uint64_t seed) {
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
 }
 
+void Rounds::replay_refresh() {
+  auto replay = [refreshed = take_refresh(), placement = share_.placement, live = share_.model,
+                 missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) {
+    cp::Refreshed replayed = refreshed;
+    replayed.model = cp::catch_up(attempt.context(team, *placement), refreshed, live,
+                                  missed.sum(attempt.settings));
+    return replayed;
+  };
+  env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(replay)); });
+}
+
 void Rounds::finish_refresh() {
-  const cp::Refreshed refreshed = locked(env_, [&] {
+  share_.model = cp::catch_up(attempt_.context(team_, *share_.placement), take_refresh(),
+                              share_.model, std::exchange(missed_, {}).sum(attempt_.settings));
+  share_.settling = {};
+  env_.locked([&] { ++progress_.refreshes; });
+}
+
+cp::Refreshed Rounds::take_refresh() {
+  return locked(env_, [&] {
     cp::Refreshed result = refresh_->take(attempt_);
-    ++progress_.refreshes;
     progress_.refresh_time += std::exchange(refresh_, {})->took();
     return result;
   });
-  share_.model = cp::catch_up(attempt_.context(team_, *share_.placement), refreshed, share_.model,
-                              share_.recent.sum(attempt_.settings));
-  share_.settling = {};
 }
 
 // A round: entries go to their tiles and become changes, and the changes update the model.
@@ -174,6 +190,7 @@ size_t Rounds::absorb(ledger::StripeNumber through, Tally& tally) {
   share_.through = through;
 
   const size_t pieces = changes.pieces();
+  if (refresh_) missed_.push(changes);
   share_.recent.push(std::move(changes));
   env_.locked([&] {
     ++progress_.rounds;

@@ -20,7 +20,9 @@ class Rounds {
   void collect_jobs();
   void start_jobs(const Step& step);
   void start_refresh(uint64_t seed);
+  void replay_refresh();
   void finish_refresh();
+  cp::Refreshed take_refresh();
   size_t absorb(ledger::StripeNumber through, Tally& tally);
   void stage(Version version);
   void keep(Version version);
@@ -35,6 +37,7 @@ class Rounds {
 
   uint32_t jobs_started_ = 0;
   std::optional<Job<cp::Refreshed>> refresh_;
+  ChangeList missed_;  // Since that job was started.
   std::optional<Job<bool>> checkpoint_;
   std::optional<Job<cp::Verification>> verify_;
 };

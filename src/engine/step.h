@@ -10,6 +10,7 @@ struct Step {
   Version version = 0;  // The one being computed.
   bool start_checkpoint = false;
   std::optional<uint64_t> start_verify;  // With this seed.
+  bool replay_refresh = false;           // Bring its model up to date, still in the background.
   bool finish_refresh = false;
   std::optional<uint64_t> retain_bins;    // Move the retention window, if the data says so.
   std::optional<uint64_t> start_refresh;  // With this seed.
