@@ -1,5 +1,7 @@
 #include "cp/als.h"
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "cp/gate.h"
@@ -39,6 +41,8 @@ double Als::residual_energy(const Factors& factors) const {
 }
 
 double Als::most_charge(const Small& overlap) const {
+  // Raw counts leave no room for it within the promise.
+  if (layout_.cells().values() == tensor::Values::kCount) return 0;
   // Near a least-squares solution, the residual is what the model's energy leaves.
   return kMostCharge * allowance(cp::fit(energy_ - overlap.sum(), energy_), energy_);
 }
@@ -97,7 +101,10 @@ void Als::measure(Factors& factors) const {
 }
 
 double Als::sweep(Factors& factors, Restraint restraint) {
-  const std::vector<int> order = solving_order(layout_.modes());
+  // The mode before time comes right after it, which lets the kernels share most of a pass.
+  std::vector<int> order = solving_order(layout_.modes());
+  std::rotate(order.begin() + 1, order.end() - 1, order.end());
+  tensor::Sweep passes;
   const double energy_before = hadamard(factors.grams).sum();
   Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
   for (const int mode : order) {
@@ -105,7 +112,7 @@ double Als::sweep(Factors& factors, Restraint restraint) {
     tensor::Matrix& own = factors.rows.own[mode];
     tensor::Matrix kept;
     tensor::Matrix& mttkrp = mode == order.front() || mode == order.back() ? kept : own;
-    layout_.mttkrp(factors.rows, mode, mttkrp);
+    layout_.mttkrp(factors.rows, mode, mttkrp, &passes);
     if (mode == order.front()) inners(0) = dot(mttkrp, own);
     tensor::multiply(mttkrp, inverse(factors.grams, mode, restraint), own);
     sparsify(own, hadamard(factors.grams, mode).diagonal(), unit());

@@ -17,17 +17,21 @@ constexpr double kSmallSweeps = 8;
 constexpr double kTinyPieces = 100'000;
 constexpr double kNewTensorBonus = 25;
 constexpr double kPoorFit = 0.45;
+constexpr int kHighRank = 64;  // Above it they differ at any fit.
 
 // Gains, in shares of the gate's allowance.
 constexpr double kSomeGain = 0.02;
+constexpr double kUnsettled = 0.01;
 constexpr double kLargeGain = 0.25;
 
 constexpr int kMostContests = 60;
+constexpr int kMostSweeps = 8;
 constexpr int kMostIdleContests = 4;
 
 // About what a challenger of each kind takes.
 constexpr int kFreshSweeps = 30;
 constexpr int kRandomSweeps = 60;
+constexpr int kLuckySweeps = 100;
 
 // On most tensors random starts are hopeless, and two that end below this share of the fit show it.
 constexpr int kMostRandomStarts = 10;
@@ -51,28 +55,40 @@ void improve_small(Als& als, Search& search, Effort effort) {
     idle = gain > kSomeGain ? 0 : idle + 1;
     if (!(gain > kLargeGain) && (idle >= kMostIdleContests || search.work() > sweeps / 3)) break;
   }
-  if (effort.tiny && als.fit(search.incumbent()) < kPoorFit)
-    sweeps *= 1 + kNewTensorBonus * effort.growth;
+  const bool rugged =
+      als.fit(search.incumbent()) < kPoorFit || search.incumbent().width() > kHighRank;
+  if (effort.tiny && rugged) sweeps *= 1 + kNewTensorBonus * effort.growth;
   als.accelerate(search.incumbent(), std::clamp(sweeps / 3, 2.0, 100.0), 1e-5);
   if (search.work() + kFreshSweeps < sweeps) search.fresh_contest();
+  // If no refresh can afford a random start, one in several takes the work that the others saved.
+  if (effort.tiny && effort.luck * kLuckySweeps < sweeps / 2)
+    sweeps = std::max(sweeps, search.work() + kLuckySweeps);
   try_random_starts(als, search, sweeps);
 }
 
 void improve_large(Als& als, Search& search, double growth) {
   // A contest costs the same however little is new. So the more is, the less another must gain.
   const double usually = std::clamp(0.03 / growth, 0.1, 1.0);
+  const auto worth_more = [&](double gain, double share) {
+    return als.layout().team().agree(gain > share * search.allowance());
+  };
+  double gain = 0;
   for (int contests = 0; contests < kMostContests; ++contests) {
-    const double gain = search.quick_contest();
+    gain = search.quick_contest();
     // While there are unused columns, a contest is limited by its scouts and not by what is left.
     const bool unused = hadamard(search.incumbent().grams).diagonal().minCoeff() == 0;
-    const double worth = (unused ? kSomeGain : usually) * search.allowance();
-    if (!als.layout().team().agree(gain > worth)) break;
+    if (!worth_more(gain, unused ? kSomeGain : usually)) break;
+  }
+  // On raw counts ALS converges slowly, and one sweep leaves most of 2% for a refit to gain.
+  if (als.layout().cells().values() != tensor::Values::kCount) return;
+  for (int sweeps = 0; sweeps < kMostSweeps && worth_more(gain, kUnsettled); ++sweeps) {
+    gain = als.sweep(search.incumbent());
   }
 }
 
 }  // namespace
 
-Effort effort_for(Settings settings, const Summary& summary, double pieces) {
+Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed) {
   const bool known = summary.accounts.trusted() && summary.energy > 0;
   const double growth = known ? std::min(unswept(summary.accounts) / summary.energy, 1.0) : 1;
   const double rank = settings.rank;
@@ -81,7 +97,7 @@ Effort effort_for(Settings settings, const Summary& summary, double pieces) {
   const bool tiny = pieces < kTinyPieces;
   if (tiny) sweeps = std::max(sweeps, 2 * kSmallSweeps);
   sweeps *= settings.effort;
-  return {growth, sweeps < kSmallSweeps ? 0 : sweeps, tiny};
+  return {growth, sweeps < kSmallSweeps ? 0 : sweeps, tiny, (mix(seed) >> 11) * 0x1p-53};
 }
 
 void improve(Als& als, Search& search, Effort effort) {

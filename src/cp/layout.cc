@@ -162,10 +162,14 @@ void Layout::share(Spread& rows, int first_mode, int end_mode) const {
   });
 }
 
-void Layout::mttkrp(Spread& rows, int mode, Matrix& out) const {
-  if (alone()) return tensor::mttkrp(cells_, rows.own, mode, out);
-  Matrix& partial = rows.copies[mode];
-  tensor::mttkrp(cells_, rows.copies, mode, partial);
+void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep) const {
+  Matrix& partial = alone() ? out : rows.copies[mode];
+  if (sweep != nullptr) {
+    sweep->mttkrp(cells_, for_cells(rows), mode, partial);
+  } else {
+    tensor::mttkrp(cells_, for_cells(rows), mode, partial);
+  }
+  if (alone()) return;
   const std::vector<Bytes> incoming = exchange(team_, [&](wire::Writer& writer, size_t seat) {
     write_nonzero(writer, partial, links_[mode][seat].named);
   });

@@ -42,8 +42,9 @@ class Layout {
   void share(Spread& rows) const;
 
   // The MTTKRP of all the team's cells, for this member's own rows. It reads the other modes'
-  // copies, and spoils those of `mode`.
-  void mttkrp(Spread& rows, int mode, tensor::Matrix& out) const;
+  // copies, and spoils those of `mode`. Calls that share a `sweep` follow its rules, and may share
+  // work.
+  void mttkrp(Spread& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr) const;
 
  private:
   using Indexes = std::vector<tensor::Index>;

@@ -16,6 +16,10 @@ namespace {
 // component's time bin that happened to arrive. Over the bin such finds cancel, so they count less.
 constexpr double kFamiliarCosine = 0.7;
 
+// Raw counts have heavy tails, and a sweep absorbs much of them into components that already exist.
+// No scout shows that, so this share of what they leave unexplained is owed regardless.
+constexpr double kAbsorbedCounts = 0.25;
+
 // What the rounds made of the recent changes: the model now less the model before, side by side.
 // Scouts are zero outside the rows that those changes name, so no other rows matter.
 Spread difference(const Layout& layout, const Model& now, Model before) {
@@ -70,10 +74,14 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
       summary.usual_bin.empty() ? 1 : familiar_weight(before, summary.accounts.now);
   // Small changes to cells that were already unexplained are too faint for the scouts to see.
   watch.rival += summary.accounts.now.compounded - before.compounded;
+  if (recent.values() == tensor::Values::kCount) {
+    watch.rival += kAbsorbedCounts * (summary.accounts.now.unexplained - before.unexplained);
+  }
   watch.base = {summary, frozen.rows};
 
-  const std::vector<Seed> seeds = draw_seeds(layout, seed_sample(layout, seed), explained,
-                                             scout_count(context.settings.rank), seed);
+  const std::vector<Seed> seeds =
+      draw_seeds(layout, seed_sample(layout, seed), explained,
+                 scout_count(context.settings.rank, recent.values()), seed);
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                                     unit_energy(summary.energy, summary.nonzeros));
   std::vector<double> found;

@@ -86,7 +86,7 @@ void settle(Summary& summary, double rival, bool small) {
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        double pieces, uint64_t seed) {
   Team& team = context.team;
-  const Effort effort = effort_for(context.settings, frozen.summary, pieces);
+  const Effort effort = effort_for(context.settings, frozen.summary, pieces, seed);
   Swept swept{empty_model(context.settings)};
   if (worth_gathering(team, pieces)) {
     on_root(context, frozen, all, [&](Context solo, const Model& model, const auto& cells) {

@@ -136,48 +136,45 @@ TEST(Refresh, DoubtsRaisedWhileItRunsKeepTheGateClosed) {
 // With no free effort, every tensor is treated as a large one.
 class ProbeTest : public RefreshTest {
  protected:
-  ProbeTest() : replay_(thrifty()) {
-    for (int hour = 0; hour < 30; ++hour) replay_.round(ordinary_hour(hour));
-    refresh_now(replay_);
+  static Replay mature(tensor::Values values) {
+    Replay replay({.settings = {.rank = 4, .effort = 0}, .values = values, .members = GetParam()});
+    for (int hour = 0; hour < 30; ++hour) replay.round(ordinary_hour(hour));
+    refresh_now(replay);
+    return replay;
   }
-
-  static study::Setup thrifty() {
-    study::Setup result = setup(4, GetParam());
-    result.settings.effort = 0;
-    return result;
-  }
-
-  Replay replay_;
 };
 INSTANTIATE_TEST_SUITE_P(Members, ProbeTest, testing::Values(1, 3));
 
 TEST_P(ProbeTest, ClearsDiffuseNoiseWithoutOldCells) {
-  replay_.round(noise(2000, 30, 100'000, 1));
-  ASSERT_EQ(need(replay_.summary()), Need::kRefreshNow);
-  for (Replay::Member& member : replay_.members()) member.store.drop_before(key(99));
-  refresh_now(replay_);
-  EXPECT_EQ(replay_.costs().probes.calls, 1);
-  EXPECT_EQ(need(replay_.summary()), Need::kNothing);
+  Replay replay = mature(tensor::Values::kLog1p);
+  replay.round(noise(700, 30, 100'000, 1));
+  ASSERT_EQ(need(replay.summary()), Need::kRefreshNow);
+  for (Replay::Member& member : replay.members()) member.store.drop_before(key(99));
+  refresh_now(replay);
+  EXPECT_EQ(replay.costs().probes.calls, 1);
+  EXPECT_EQ(need(replay.summary()), Need::kNothing);
 }
 
 TEST_P(ProbeTest, ACampaignThatCreepsInStillGetsAComponent) {
+  Replay replay = mature(tensor::Values::kCount);
   for (int i = 0; i < 40; ++i) {
     tensor::Entries batch = noise(150, 30, 100'000, i);
     batch.append(block(7, 30, 0.05));
-    replay_.ingest(batch);
-    const Verification found = replay_.verify({.random_starts = 0, .contests = 2});
+    replay.ingest(batch);
+    const Verification found = replay.verify({.random_starts = 0, .contests = 2});
     ASSERT_GT(found.fit, 0.98 * found.seeded) << i;
   }
-  EXPECT_GT(replay_.costs().probes.calls, 0);
-  EXPECT_NEAR(predicted(replay_, {key(700), key(700), key(1), key(30)}), 2, 0.2);
+  EXPECT_GT(replay.costs().probes.calls, 0);
+  EXPECT_NEAR(predicted(replay, {key(700), key(700), key(1), key(30)}), 2, 0.2);
 }
 
 TEST_P(ProbeTest, ReadsAllCellsIfRecentOnesAreMissing) {
-  replay_.round(noise(2000, 30, 100'000, 1));
-  replay_.members().back().recent.clear();
-  refresh_now(replay_);
-  EXPECT_EQ(replay_.costs().probes.calls, 0);
-  EXPECT_TRUE(replay_.summary().exact);
+  Replay replay = mature(tensor::Values::kLog1p);
+  replay.round(noise(700, 30, 100'000, 1));
+  replay.members().back().recent.clear();
+  refresh_now(replay);
+  EXPECT_EQ(replay.costs().probes.calls, 0);
+  EXPECT_TRUE(replay.summary().exact);
 }
 
 TEST(Refresh, WorksWithThreeModesAndWithFive) {

@@ -20,7 +20,10 @@ constexpr double kClearWin = 0.1;
 
 }  // namespace
 
-size_t scout_count(int rank) { return rank <= 4 ? 8 : rank <= 32 ? 16 : 32; }
+size_t scout_count(int rank, tensor::Values values) {
+  // Among raw counts, many seeds fall on single large cells that lead nowhere.
+  return rank <= 4 ? 8 : rank <= 32 && values != tensor::Values::kCount ? 16 : 32;
+}
 
 Search::Search(Als& als, Factors start, uint64_t seed)
     : als_(als),
@@ -100,8 +103,8 @@ double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), al
 
 Scouts Search::scout(int passes) {
   const Layout& layout = als_.layout();
-  const std::vector<Seed> seeds =
-      draw_seeds(layout, sample_, incumbent_.rows, scout_count(incumbent_.width()), ++seed_);
+  const std::vector<Seed> seeds = draw_seeds(
+      layout, sample_, incumbent_.rows, scout_count(incumbent_.width(), sample_.values()), ++seed_);
   Scouts scouts = send_scouts(layout, incumbent_.rows, seeds, passes, als_.unit());
   other_work_ += 3;
   rival_ = scouts.finds.empty() ? 0 : scouts.finds[0].energy;

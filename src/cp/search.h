@@ -6,7 +6,7 @@
 namespace tidecp::cp {
 
 // How many scouts go out together.
-size_t scout_count(int rank);
+size_t scout_count(int rank, tensor::Values values);
 
 // The search for a better model of all cells. An incumbent meets challengers, and is replaced only
 // by one whose exact fit is better. Methods are collective, and return the energy gained.

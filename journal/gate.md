@@ -1,0 +1,50 @@
+# The gate
+
+## The problem
+
+A missed share d of the squared norm costs about d / (2 fit (1 - fit)) of the fit: in a Python study,
+one new scan with 1.9% left 0.967. So publishing stops once about 1% is unexplained. But a third of the
+standard stream is noise that no refit explains, and early in each hour nearly all of it is unexplained,
+since every pattern has filled few of its cells. Clearing that by reading all cells would mean a full
+refresh at every 1-2% of growth.
+
+A unit test later showed that the linear formula allows too much near a fit of 0.97. The gate uses the
+exact one.
+
+## Probes
+
+A probe sends scouts over the recent changes, less what the rounds made of them. What they do not find
+is diffuse, and is cleared. What they find is a *suspect*, and is owed to the extent that it beats the
+model's weakest component. The question was how suspects from successive probes add up.
+
+| Rule | Result |
+|---|---|
+| Add their norms, which bounds any pattern | A full refresh at every 2-3% of growth, nearly all in vain |
+| Add their energies | A campaign that creeps up on the same cells is missed |
+| Weigh by the overlap with the last probe's scouts, which are kept | The same miss, since each step is too faint to seed a scout, and more rows to keep (3f7102c, removed in 0f5f315) |
+| **Add energies, and what rounds see compound on repeated cells** | Catches it; a full refresh at every 5-6% |
+
+Most suspects were the part of a service's hour that happened to arrive. Discounting those to a tenth
+was wrong: with spare rank a refit really gains 1-2% from them while the tensor holds few hours. They
+count in full below ten bins, and after that by the share of new energy that the rounds left unexplained.
+
+## The gate closed on every sweep
+
+Nothing probes while a full refresh runs. With a lag like that of 1.5 million entries a second on five
+spare cores, a refresh of 50 million cells spanned 3.5% of growth, and the gate closed during almost
+every one. At a billion cells that would be ten seconds or more without a version.
+
+Slicing the refresh, or probing beside it, would add state to the engine. Instead the round measures
+how much of a batch is *unfamiliar*: beyond what the last complete bin predicts, and beyond the tensor's
+usual share of noise. All unexplained energy still calls for a probe, but only unfamiliar energy closes
+the gate, and a new campaign is all unfamiliar. On 12 million entries with a like lag, one of the last
+twelve sweeps made publishing wait, and briefly, where eight had before (82c0a11).
+
+The first "usual bin" was each component's mean over time. Finished scans inflated it threefold, so it
+is now a real bin.
+
+## How often to read everything
+
+The reported fit drifts with growth, faster in a young tensor and at a high fit. Sweeping at 10% gave
+errors of 0.007 under lag, and ratios down to 0.977 in the first hours. The interval now starts at 2%
+and rises with the square of the number of bins, to 6%.

@@ -1,0 +1,62 @@
+# Refreshes
+
+Figures come from `fit_study`, as worst / median ratios of fit, on a busy 32-core AMD EPYC virtual
+machine. Today's results are in [the model](../docs/model.md).
+
+## The problem
+
+Rounds cannot start a component. In a Python study they fell to 0.24-0.63 of a good refit, and warm
+ALS sweeps only raised that to 0.31-0.85. Scouts, rank-1 fits to the residual that widen the model
+before it is pruned, brought the median near 1. But the worst checks were 0.91-0.99, and rereading the
+cells at every 2% of growth cost some 13 us an entry, against a budget of 2.
+
+## Blends trapped the search
+
+The first version pruned by the energy lost when the others' *weights* are solved again. On a planted
+stream it sat at 0.90 of the seeded refit for dozens of refreshes. The first guess was that scouts
+missed something. Traces showed that they found patterns of 1.5% of the energy, and that the weakest
+component seemed to hold 1.9%, where the refit's held 1%. Several components were blends of a strong
+pattern and a faint one, so each looked strong. Dropping one and solving a whole *mode* again exposes
+the faint one, and still needs only Gram matrices (3f7102c). With that, and a challenger built from
+nothing while the tensor is small, the stream went to 0.990 / 1.000.
+
+## Components that cancel
+
+ALS can fit an extra pattern with large components that nearly cancel. They are useless to a reader.
+A ridge on just the cancelling components removes them. *Inflation* is the sum of the components'
+energies over the model's:
+
+| Price of cancelled energy | Generator: against ALS | Inflation | Real logs, rank 32: against ALS | Inflation |
+|---|---|---|---|---|
+| 0 | 0.992 / 0.999 | 1.3 | 0.987 / 0.989 | 13 |
+| 0.01 | 0.992 / 0.999 | 1.0 | 0.971 / 0.979 | 2.2 |
+| 0.1 | | | 0.931 / 0.963 | 1.0 |
+
+On real logs at rank 32, random-start ALS gains up to 7% by cancelling, so a clean model breaks the
+promise. The charge is therefore capped at a quarter of the gate's allowance. Models are clean where
+that is nearly free, and cancel where a refit would.
+
+## Small tensors
+
+A small tensor gets a fixed amount of free work: more contests, ALS with momentum, a challenger from
+nothing, and random starts. Momentum took the median on real logs from 0.989 to 0.998. A random start
+must win clearly, because within one hour the best model is often not unique, and random starts blend
+patterns that scouts keep apart.
+
+Streaming in small batches hid a weakness: the search accumulated over many refreshes. The same logs in
+five batches gave 0.92. Giving every new tensor 25 times the work mended that (0.996), but held up
+the generator's first versions by up to 4.6 s. Only tensors that fit poorly, or have a high rank, get it.
+
+## Large tensors
+
+Kernels turned out to be cheap, and rows dear: passes over dense rows and their page faults were most
+of a refresh. So a large tensor's contest never builds the wide model, sweeps once and in place, and
+has no challenger unless a scout rivals the weakest component. One sweep of scouts saved little
+and missed more than a sweep and a half (0.977 against 0.989 at worst).
+
+Keeping spare components between refreshes was considered and not built. The Python study fell to 0.66
+with them, and they need a second set of rows to store and move. Probes ([the gate](gate.md)) keep a
+few numbers instead, and the model only changes when all cells have confirmed it.
+
+Raw counts were the hardest case. Their heavy tails draw seeds to single cells, and ALS converges
+slowly on them, so one sweep left up to 2.5% to gain. They get twice the scouts and extra sweeps.

@@ -1,0 +1,58 @@
+# Rounds and the cache
+
+Figures come from `fit_study` on a busy 32-core AMD EPYC virtual machine, so times vary by a third.
+A ratio is the exact fit over that of ALS continued from the same version.
+
+## The starting point
+
+A round solves only the rows that its batch names, against a cache of the old cells' MTTKRP. A
+Python study had shown that this fits as well as solving all rows, over 1,440 batches with a refresh
+at every 2% of growth. It had not checked the fit that a round *reports*, which must be within 0.005.
+
+## The reported fit was off by 0.02
+
+On the generator's streams, checking every version showed errors that grew through each hour and were
+always too high. They reached 0.02 while the tensor held under ten hours. The estimate assumes that
+the old residual is orthogonal to the round's change in the model, and two things broke that.
+
+**Touched rows only ever grew.** As an hour's row grows, a source that has not yet sent anything in
+that hour should shrink, and then recover when it sends. A round that touches only named rows makes
+the recovery and skips the shrinking. Solving all rows would make every version as large as the model.
+But the diagonal of that update is free: a round now finds the best scale for each column of the
+untouched rows, from R x R products, and keeps it in `Summary::scales` (9171d33). This was not enough.
+The guess was that it would cut the error to a quarter, and dense checks still found 0.02.
+
+**Time first spread the batch over the wrong rows.** With spare rank, a refresh in mid-hour gives a
+component to "the sources that have sent so far". The next round solved time first, which spread the
+batch over all of the service's sources. The cache then held that spread as if it were data, and when
+those sources did send, they were counted twice. Options, on 1.5 million entries and 200 checks:
+
+| Round | `steady`: worst error | Worst ratio | `backfill`: worst error | Worst ratio |
+|---|---|---|---|---|
+| Time first | 0.0199 | 0.983 | 0.0139 | 0.986 |
+| Time first, estimate corrected by the old residual at the changed cells | 0.0081 | 0.982 | 0.0043 | 0.989 |
+| **Time last, unless the batch opens a bin** | 0.0034 | 0.992 | 0.0021 | 0.995 |
+| Time last, with half that correction | 0.0058 | 0.993 | 0.0033 | 0.995 |
+
+Time last improves the model, where the correction only improves the report. A new bin still needs
+time first, or its row is zero and no other mode sees the batch. So a round first weighs its changes
+against the model's energy in their bins, which costs one small sum (88e4149).
+
+## Factored or explicit
+
+The factored cache is the previous rows and R x R products: it costs no memory, and moves with the
+rows. After a converged refresh it matches a direct MTTKRP within 3e-4 (`cache_test.cc`). An explicit
+cache also keeps each row's true MTTKRP, so it is exact after a single sweep. It was built as each
+row's excess over the factored form, used up when the row is next solved (79ac2db, removed in c9478dd).
+Three million entries in batches of 5,000, 40 checks:
+
+| Stream | Cache | Ratio, worst / median | Worst error | Rounds, us an entry | Full refreshes |
+|---|---|---|---|---|---|
+| `standard` | factored | 0.990 / 0.999 | 0.0043 | 0.70 | 4.65 |
+| | explicit | 0.990 / 0.998 | 0.0051 | 1.10 | 6.05 |
+| `many-campaigns` | factored | 0.993 / 1.000 | 0.0006 | 0.74 | 5.16 |
+| | explicit | 0.988 / 1.000 | 0.0009 | 1.13 | 6.99 |
+
+The explicit cache is no more accurate. The excess left by the last sweep is small beside what builds
+up during an open bin, which neither form sees. It costs 55% more a round, four more passes a refresh
+and a second set of rows, so the factored form stays.
