@@ -103,12 +103,14 @@ std::vector<NodeId> Supervisor::choose_workers() const {
     if (!is_available(node, member)) continue;
     (env_.now() < suspicion_.barred_until(node) ? spare : workers).push_back(node);
   }
-  // Stripes are written to workers, so there must be a majority of them, however slow.
-  const size_t majority = state.roster.voters().size() / 2 + 1;
-  std::ranges::stable_sort(spare, std::greater(),
+  // Stripes are written to workers, so a majority of the voters must be among them, however slow.
+  const log::NodeSet voters = state.roster.voters();
+  std::erase_if(spare, [&](NodeId node) { return !voters.contains(node); });
+  std::ranges::stable_sort(spare, {},
                            [this](NodeId node) { return suspicion_.barred_until(node); });
-  for (; workers.size() < majority && !spare.empty(); spare.pop_back())
-    workers.push_back(spare.back());
+  for (const NodeId node : spare) {
+    if (2 * voters.count_in(log::NodeSet(workers)) <= voters.size()) workers.push_back(node);
+  }
   std::ranges::sort(workers);
   return workers;
 }

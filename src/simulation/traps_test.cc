@@ -29,7 +29,10 @@ TEST_F(Traps, AnOldDiskDoesNotElectALeaderThatLacksABatch) {
 }
 
 TEST_F(Traps, GrowingFromFiveToNineSurvivesLosingFourOfTheFive) {
-  found(5);
+  Plan plan = calm_plan(5);
+  plan.scan_chance = 1;  // A small stripe is copied whole, and would be safe as it is.
+  found(plan);
+  for (const NodeId node : cluster().members()) cluster().machine(node).conditions().compute = 20ms;
   for (int i = 0; i < 4; ++i) trial_->admin.add();
   const auto grown = [&] {
     EXPECT_TRUE(state().catalog.is_safe(std::array{state().roster.voters()}));
