@@ -6,17 +6,10 @@
 
 namespace tidecp::cli {
 #define TIDECP_COMMAND(add) void add(CLI::App& app);
+#include "base/malloc_conf.h"
 #include "commands.inc"
 #undef TIDECP_COMMAND
 }  // namespace tidecp::cli
-
-// A page fault costs more than filling the page, so large pages speed up every bulk path. Few
-// arenas keep them from inflating a small node, and freed memory goes back even while the node is
-// idle.
-extern "C" const char* const malloc_conf;
-const char* const malloc_conf =
-    "thp:always,narenas:4,oversize_threshold:0,background_thread:true,max_background_threads:1,"
-    "dirty_decay_ms:5000";
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);

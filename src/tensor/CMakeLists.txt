@@ -1,5 +1,6 @@
 find_package(Eigen3 REQUIRED NO_MODULE)
 pkg_check_modules(highway REQUIRED IMPORTED_TARGET libhwy libhwy-contrib)
 tidecp_folder(tensor USES base Eigen3::Eigen PkgConfig::highway)
-target_link_libraries(als_bench PRIVATE partition)
-target_link_libraries(store_bench PRIVATE generator)
+pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+target_link_libraries(als_bench PRIVATE partition PkgConfig::jemalloc)
+target_link_libraries(store_bench PRIVATE generator PkgConfig::jemalloc)

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "base/malloc_conf.h"
 #include "base/parallel.h"
 #include "partition/placement.h"
 #include "tensor/cell_store.h"

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/malloc_conf.h"
 #include "base/parallel.h"
 #include "generator/stream.h"
 #include "tensor/cell_store.h"
