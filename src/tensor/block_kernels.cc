@@ -226,6 +226,23 @@ void pair_indexes(Block& block, int mode, Index limit, Index count) {
   }
 }
 
+size_t draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below, uint32_t* drawn) {
+  const hn::CappedTag<Index, 16> d;
+  const auto stir = [&](auto x) HWY_ATTR {
+    x = hn::Mul(x, hn::Set(d, 0x9e3779b1));
+    return hn::Xor(x, hn::ShiftRight<15>(x));
+  };
+  size_t size = 0;
+  for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
+    auto hash = hn::Set(d, salt);
+    for (int k = 0; k < modes; ++k) hash = stir(hn::Xor(hash, hn::Load(d, &block.index[k][i])));
+    const auto mask = hn::And(before(d, i, block.size), hn::Lt(stir(hash), hn::Set(d, below)));
+    hn::StoreU(hn::Compress(hn::Add(hn::Iota(d, 0), hn::Set(d, i)), mask), d, drawn + size);
+    size += hn::CountTrue(d, mask);
+  }
+  return size;
+}
+
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {
   const hn::CappedTag<float, kLineFloats> d;
   uint32_t bits = 0;
@@ -267,6 +284,7 @@ HWY_EXPORT(copy_later);
 HWY_EXPORT(sift_block);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
+HWY_EXPORT(draw_cells);
 
 Operands operands_of(const Cells& cells, Factors factors, int unread) {
   check(factors.size() == cells.modes(), "there is a factor for each mode");
@@ -297,6 +315,10 @@ void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
 
 void pair_indexes(Block& block, int mode, Index limit, Index count) {
   HWY_DYNAMIC_DISPATCH(pair_indexes)(block, mode, limit, count);
+}
+
+size_t draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below, uint32_t* drawn) {
+  return HWY_DYNAMIC_DISPATCH(draw_cells)(block, modes, salt, below, drawn);
 }
 
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {

@@ -31,6 +31,10 @@ void sift_block(Block& block, int modes, int mode, const uint32_t* bits);
 // indexes. Those in `mode` count as `limit` at most.
 void pair_indexes(Block& block, int mode, Index limit, Index count);
 
+// Lists the cells whose salted hash is less than `below`, and returns how many they are. `drawn`
+// has room for 16 more than a block.
+size_t draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below, uint32_t* drawn);
+
 // A bit for each of at most 32 rows, set unless it is all zeros.
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count);
 

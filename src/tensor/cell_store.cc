@@ -86,6 +86,7 @@ void CellStore::drop_before(Key first_kept) {
     for (RunPointer& run : tiles_[i].runs) {
       if (std::ranges::all_of(run->nonzeros_by_time(), [&](auto at) { return is_kept(at.first); }))
         continue;
+      tiles_[i].merges.clear();
       run = rewrite(*run, run->kind(), [&](const Piece& piece) {
         if (is_kept(piece.cell[time])) return true;
         tiles_[i].digest -= digest_of({&piece, 1}, labels);
@@ -120,6 +121,7 @@ void CellStore::shed_dead_labels(size_t pieces_before) {
     dictionaries_[mode]->add(renumberings[mode].keys(old[mode].keys()));
   });
   parallel_for(tiles_.size(), [&](size_t i, int /*slot*/) {
+    tiles_[i].merges.clear();
     for (RunPointer& run : tiles_[i].runs) run = renumber(*run, run->kind(), renumberings);
   });
 }

@@ -40,8 +40,9 @@ class CellStore {
   Cells apply(std::span<const Entries> batches);
   Cells apply(const Entries& batch) { return apply({&batch, 1}); }
 
-  // Merges the runs that most need it, and stops once it has rewritten about `budget_cells`.
-  // Returns how many it rewrote. Call it after each apply(), with some ten times the entries.
+  // Merges the runs that most need it, and stops once it has rewritten about `budget_cells`: a
+  // large merge goes on in later calls. Returns how many it rewrote. Call it after each apply(),
+  // with some ten times the entries.
   size_t compact(size_t budget_cells);
 
   // Holds exactly these tiles from now on, and forgets the cells outside them. The ranges are

@@ -1,8 +1,7 @@
-// The hot path of a store: entries become changes, and runs are merged.
+// The hot path of a store: entries become changes.
 
 #include "tensor/cell_store.h"
 #include "tensor/loops.h"
-#include "tensor/merge.h"
 #include "tensor/run_builder.h"
 
 namespace tidecp::tensor {
@@ -105,35 +104,6 @@ Cells CellStore::apply(std::span<const Entries> batches) {
     changes[i] = tile.add({modes(), values_, true}, pieces, labels);
   });
   return {values_, std::move(labels), std::move(changes)};
-}
-
-size_t CellStore::compact(size_t budget_cells) {
-  struct Merge {
-    Tile* tile;
-    size_t runs;
-    size_t pieces;
-  };
-  std::vector<Merge> merges;
-  for (Tile& tile : tiles_) {
-    const size_t runs = tile.runs_to_merge();
-    if (runs > 0) merges.push_back({&tile, runs, count_pieces(std::span(tile.runs).last(runs))});
-  }
-  // A tile that is passed over gains runs, and so moves up.
-  std::ranges::sort(merges, std::greater(),
-                    [](const Merge& merge) { return std::pair(merge.runs, merge.tile); });
-  size_t chosen = 0;
-  size_t rewritten = 0;
-  while (chosen < merges.size() && rewritten < budget_cells) rewritten += merges[chosen++].pieces;
-  merges.resize(chosen);
-
-  std::ranges::sort(merges, std::greater(), &Merge::pieces);
-  parallel_if_large(rewritten / 4, merges.size(), [&](size_t i, int /*slot*/) {
-    Runs& runs = merges[i].tile->runs;
-    RunPointer merged = merge(std::span(runs).last(merges[i].runs), {modes(), values_, true});
-    runs.resize(runs.size() - merges[i].runs);
-    if (merged) runs.push_back(std::move(merged));
-  });
-  return rewritten;
 }
 
 }  // namespace tidecp::tensor

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 #include <thread>
 
@@ -273,6 +274,38 @@ TEST(CellStore, StaysSmallAndFreesWhatExpires) {
   EXPECT_EQ(store.cells().labels(3).size(), 10);
   last.append(store.apply(last.entries()));
   EXPECT_EQ(last.merged().pieces() * 2, last.pieces());
+}
+
+TEST(CellStore, SpreadsALargeMergeOverCallsWhileCellsChange) {
+  constexpr size_t kBudget = 100'000;
+  std::mt19937_64 random(1);
+  CellStore store(3, Values::kCount);
+  std::vector<double> counts(1 << 22);
+  uint64_t digest = 0;
+  const auto add = [&](size_t size) {
+    Entries entries;
+    for (size_t i = 0; i < size; ++i) {
+      const uint64_t cell = random() % counts.size();
+      entries.append({{0, cell >> 12}, {0, cell >> 2 & 1023}, {0, cell & 3}}, 1);
+      ++counts[cell];
+    }
+    digest += entries.digest();
+    store.apply(entries);
+  };
+  for (int i = 0; i < 4; ++i) add(500'000);
+
+  int unfinished_calls = 0;
+  for (int round = 0; round < 60; ++round) {
+    EXPECT_LT(store.compact(kBudget), kBudget + (1 << 19));
+    unfinished_calls += !store.tiles()[0].merges.empty();
+    add(round < 10 ? 20'000 : 10);
+  }
+  EXPECT_GE(unfinished_calls, 3);
+  EXPECT_TRUE(store.tiles()[0].merges.empty());
+  EXPECT_LT(store.cells().pieces(), 1.1 * store.nonzeros());
+  EXPECT_EQ(store.nonzeros(), std::ssize(counts) - std::ranges::count(counts, 0));
+  EXPECT_EQ(store.energy(), std::inner_product(counts.begin(), counts.end(), counts.begin(), 0.0));
+  EXPECT_EQ(store.cells().digest(), digest);
 }
 
 TEST(CellStore, ASnapshotCanBeReadWhileTheStoreGrows) {

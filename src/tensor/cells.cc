@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "tensor/block_kernels.h"
 #include "tensor/digest.h"
 #include "tensor/merge.h"
 #include "tensor/renumbering.h"
@@ -133,7 +134,7 @@ Cells Cells::narrowed() const {
 
 Cells Cells::merged() const {
   if (runs_.size() < 2) return *this;
-  return {values_, labels_, {merge(runs_, kind_of(*this))}};
+  return {values_, labels_, {merge(runs_, kind_of(*this), pieces())}};
 }
 
 Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) const {
@@ -151,12 +152,24 @@ Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) 
 }
 
 Cells Cells::sample(double share, uint64_t seed) const {
-  const auto keep = [&, salt = mix(seed + 1)](const Block& block, size_t i) {
-    Tuple cell{};
-    for (int mode = 0; mode < modes(); ++mode) cell[mode] = block.index[mode][i];
-    return is_drawn(hash_cell(cell, salt), share);
+  if (share >= 1) return merged();
+  const auto salt = static_cast<uint32_t>(mix(seed + 1));
+  const auto below = static_cast<uint32_t>(share * 0x1p32);
+  const auto draw = [&](const Run& run) {
+    RunBuilder builder(kind_of(*this), 0);
+    Block block{};
+    std::array<uint32_t, kBlockCells + 16> drawn;
+    for (size_t b = 0; b < run.blocks(); ++b) {
+      run.read_ahead(b);
+      run.decode_indexes(b, block);
+      for (const uint32_t i :
+           slice(drawn, 0, draw_cells(block, modes(), salt, below, drawn.data()))) {
+        builder.add(run.at(b * kBlockCells + i));
+      }
+    }
+    return builder.finish();
   };
-  return (share >= 1 ? *this : filter(keep)).merged();
+  return Cells(values_, labels_, map_runs(*this, draw)).merged();
 }
 
 void Cells::visit(Visitor visitor) const { visit_share(1, 0, visitor); }

@@ -1,6 +1,7 @@
 // Products of tall matrices. Factors are mostly zeros, so each band of rows is multiplied either
 // densely or from a list of its nonzeros.
 
+#include "tensor/block_kernels.h"
 #include "tensor/kernels.h"
 #include "tensor/loops.h"
 
@@ -52,9 +53,11 @@ class Band {
     const hn::RebindToUnsigned<decltype(d)> du;
     const size_t stride = matrix_.stride();
     const size_t most = rows * stride / kSparseOneIn;
-    const float* row = matrix_.row(first).data();
+    nonzero_ = tensor::nonzero_rows(matrix_.row(first).data(), stride, rows);
     size_t size = 0;
-    for (size_t i = 0; i < rows && size <= most; ++i, row += stride) {
+    for (uint32_t left = nonzero_; left != 0 && size <= most; left &= left - 1) {
+      const size_t i = std::countr_zero(left);
+      const float* row = matrix_.row(first + i).data();
       for (size_t j = 0; j < stride; j += hn::Lanes(d)) {
         const auto values = hn::Load(d, row + j);
         const auto kept = hn::Not(hn::Eq(values, hn::Zero(d)));
@@ -68,6 +71,7 @@ class Band {
     return size <= most;
   }
 
+  uint32_t nonzero_rows() const { return nonzero_; }  // A bit for each.
   size_t size() const { return size_; }
   size_t row(size_t k) const { return places_[k] / Matrix::kMaxColumns; }
   size_t column(size_t k) const { return places_[k] % Matrix::kMaxColumns; }
@@ -78,6 +82,7 @@ class Band {
   Buffer<uint32_t> places_;
   Buffer<float> values_;
   size_t size_ = 0;
+  uint32_t nonzero_ = 0;
 };
 
 // Adds A'B over some rows to `sums`, which is a.stride() by b.stride(). If `a` is `b`, only the
@@ -130,7 +135,14 @@ void multiply_rows(const Matrix& a, const Matrix& b, size_t first, size_t last, 
     float* target = out.row(first).data();
     const bool is_sparse = band.scan(first, rows);
     if (!is_sparse) std::copy_n(a.row(first).data(), rows * a.stride(), left.data());
-    if (!add && !(&out == &a && band.size() == 0)) std::fill_n(target, rows * stride, 0.0F);
+    if (!add) {
+      uint32_t stale =
+          &out == &a ? band.nonzero_rows() : tensor::nonzero_rows(target, stride, rows);
+      for (; stale != 0; stale &= stale - 1) {
+        float* row = target + std::countr_zero(stale) * stride;
+        for (size_t j = 0; j < stride; j += hn::Lanes(d)) hn::Store(hn::Zero(d), d, row + j);
+      }
+    }
     if (is_sparse) {
       for (size_t k = 0; k < band.size(); ++k) {
         const auto value = hn::Set(d, band.value(k));

@@ -30,10 +30,24 @@ size_t count_pieces(std::span<const RunPointer> runs) {
   return pieces;
 }
 
-RunPointer merge(std::span<const RunPointer> runs, Run::Kind kind) {
-  RunBuilder builder(kind, count_pieces(runs));
-  Merger merger(runs);
-  for (Piece piece; merger.next(piece);) builder.add(piece);
+std::vector<Piece> sample_evenly(std::span<const RunPointer> runs, size_t step) {
+  std::vector<Piece> sample;
+  size_t i = step / 2;
+  for (const RunPointer& run : runs) {
+    for (; i < run->size(); i += step) sample.push_back(run->at(i));
+    i -= run->size();
+  }
+  return sample;
+}
+
+RunPointer merge(std::span<const RunPointer> runs, Run::Kind kind, size_t pieces, const Tuple& from,
+                 const Tuple& end) {
+  std::vector<RunPointer> inside;
+  std::ranges::copy_if(runs, std::back_inserter(inside),
+                       [&](const RunPointer& run) { return run->overlaps(from, end); });
+  RunBuilder builder(kind, pieces);
+  Merger merger(inside, from);
+  for (Piece piece; merger.next(piece) && precedes(piece.cell, end);) builder.add(piece);
   return builder.finish();
 }
 

@@ -63,7 +63,12 @@ class Merger {
 
 size_t count_pieces(std::span<const RunPointer> runs);
 
-// One run in place of these. Null if nothing is left.
-RunPointer merge(std::span<const RunPointer> runs, Run::Kind kind);
+// Every `step`th piece.
+std::vector<Piece> sample_evenly(std::span<const RunPointer> runs, size_t step);
+
+// One run in place of these, or of their cells from `from` to before `end`, which have about
+// `pieces` pieces. Null if nothing is left.
+RunPointer merge(std::span<const RunPointer> runs, Run::Kind kind, size_t pieces,
+                 const Tuple& from = {}, const Tuple& end = kAfterAllCells);
 
 }  // namespace tidecp::tensor

@@ -71,6 +71,7 @@ bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
   operands.sizes[time] = sums.rows();
 
   const size_t most_aside = cells.pieces() / aside.lanes() / kSetAsideOneIn;
+  aside.reserve(most_aside);
   std::atomic<bool> fits = true;
   std::vector<Block> later(aside.lanes());
   const auto edit = [&](Block& block, size_t lane) {

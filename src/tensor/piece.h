@@ -12,6 +12,9 @@ namespace tidecp::tensor {
 // A cell's index in each mode. Modes that the tensor lacks hold zero.
 using Tuple = std::array<Index, kMaxModes>;
 
+// No index is this large.
+inline constexpr Tuple kAfterAllCells{~Index{0}};
+
 // The first two indexes, which decide most comparisons.
 inline uint64_t head(const Tuple& cell) { return uint64_t{cell[0]} << 32 | cell[1]; }
 

@@ -7,6 +7,10 @@ namespace tidecp::tensor {
 // Rows are dealt in groups, so that a processor fetching ahead takes no other lane's rows.
 constexpr uint32_t kGroupRows = 16;
 
+void Post::reserve(size_t cells) {
+  for (Box& box : boxes_) box.letters.reserve(cells / lanes_ + kBlockCells);
+}
+
 void Post::send(size_t from, const Block& block) {
   Box* const boxes = &boxes_[from * lanes_];
   for (size_t i = 0; i < block.size; ++i) {

@@ -15,6 +15,9 @@ class Post {
 
   size_t lanes() const { return lanes_; }
 
+  // Room for about this many cells from each lane.
+  void reserve(size_t cells);
+
   void send(size_t from, const Block& block);
   size_t sent(size_t from) const;
   void forget(size_t from);

@@ -1,15 +1,18 @@
 #include "tensor/renumbering.h"
 
-#include <atomic>
-
 #include "tensor/merge.h"
 #include "tensor/run_builder.h"
 #include "tensor/stretch.h"
 
 namespace tidecp::tensor {
 
-// A word of marks costs about a quarter of what it costs to sort and search for one piece.
-constexpr size_t kMostWordsPerPiece = 4;
+// A word of marks costs about half of what it costs to sort and search for one piece.
+constexpr size_t kMostWordsPerPiece = 2;
+
+constexpr size_t kLeastPartPieces = 32768;
+
+// Multiplying by this puts the low bit of each of eight bytes in the top byte.
+constexpr uint64_t kGatherLowBits = 0x0102040810204080;
 
 Renumbering::Renumbering(std::span<const RunPointer> runs, int mode, size_t labels) {
   const size_t words = divide_up(labels, 64);
@@ -34,19 +37,32 @@ void Renumbering::list(std::span<const RunPointer> runs, int mode) {
 }
 
 void Renumbering::mark(std::span<const RunPointer> runs, int mode) {
+  // Each part marks bytes of its own, which takes no branch and no lock.
   const std::vector<Stretch> stretches = stretches_of(runs);
-  parallel_if_large(count_pieces(runs) / 16, stretches.size(), [&](size_t item, int /*slot*/) {
-    const auto [run, first, last] = stretches[item];
+  const size_t labels = 64 * marks_.size();
+  const size_t parts =
+      std::clamp<size_t>(count_pieces(runs) / (labels + kLeastPartPieces), 1, thread_count());
+  std::vector<std::vector<uint8_t>> seen(parts);
+  parallel_for(parts, [&](size_t part, int /*slot*/) {
+    seen[part].resize(labels);
+    uint8_t* const bytes = seen[part].data();
     std::array<Index, kBlockCells> column;
-    for (size_t block = first; block < last; ++block) {
-      run->decode(block, mode, column);
-      for (const Index index : slice(column, 0, run->block_size(block))) {
-        const std::atomic_ref word(marks_[index / 64]);
-        const uint64_t bit = uint64_t{1} << index % 64;
-        if ((word.load(std::memory_order_relaxed) & bit) == 0) word.fetch_or(bit);
+    for (size_t i = part; i < stretches.size(); i += parts) {
+      const auto [run, first, last] = stretches[i];
+      for (size_t block = first; block < last; ++block) {
+        run->read_ahead(block);
+        run->decode(block, mode, column);
+        for (const Index index : slice(column, 0, run->block_size(block))) bytes[index] = 1;
       }
     }
   });
+  for (const std::vector<uint8_t>& bytes : seen) {
+    for (size_t i = 0; i < labels; i += 8) {
+      uint64_t eight = 0;
+      std::memcpy(&eight, &bytes[i], sizeof eight);
+      marks_[i / 64] |= (eight * kGatherLowBits >> 56) << i % 64;
+    }
+  }
   earlier_.reserve(marks_.size());
   for (size_t word = 0; word < marks_.size(); ++word) {
     earlier_.push_back(named_.size());

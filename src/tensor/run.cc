@@ -59,12 +59,18 @@ const std::map<Index, int64_t>& Run::nonzeros_by_time() const {
   return nonzeros_by_time_;
 }
 
-void Run::decode(size_t block, Block& out) const {
+void Run::decode_indexes(size_t block, Block& out) const {
   const auto column = columns(block);
-  const size_t size = out.size = block_size(block);
+  out.size = block_size(block);
   for (int mode = 0; mode < kind_.modes; ++mode) {
-    unpack(column[mode].packed, column[mode].frame, size, out.index[mode].data());
+    unpack(column[mode].packed, column[mode].frame, out.size, out.index[mode].data());
   }
+}
+
+void Run::decode(size_t block, Block& out) const {
+  decode_indexes(block, out);
+  const auto column = columns(block);
+  const size_t size = out.size;
   const Column& before = column[kBefore];
   const Column& after = column[kAfter];
   if (!before.is_tabulated() || !after.is_tabulated()) {
@@ -154,9 +160,12 @@ void Run::look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
   constexpr size_t kAhead = 4;
   std::array<uint32_t*, kGroup> likely;
   std::array<size_t, kGroup> block;
-  for (size_t first = 0; first < pending.size(); first += kGroup) {
+  const auto cell = [&](uint32_t i) -> const Tuple& { return pieces[i].cell; };
+  const std::span inside(std::ranges::lower_bound(pending, first_cell_, precedes, cell),
+                         std::ranges::upper_bound(pending, last_cell_, precedes, cell));
+  for (size_t first = 0; first < inside.size(); first += kGroup) {
     size_t timely = 0;
-    for (uint32_t& i : slice(pending, first, kGroup)) {
+    for (uint32_t& i : slice(inside, first, kGroup)) {
       likely[timely] = &i;
       timely += pieces[i].cell[kind_.modes - 1] - first_time_ <= last_time_ - first_time_;
     }
@@ -179,7 +188,14 @@ void Run::look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
       if (search(block[k - kAhead], pieces[i])) i = kFound;
     }
   }
-  std::erase(pending, kFound);
+  const auto from = pending.begin() + (inside.data() - pending.data());
+  pending.erase(std::remove(from, from + inside.size(), kFound), from + inside.size());
+}
+
+void Run::read_ahead(size_t block) const {
+  constexpr size_t kHeadersAhead = 8;
+  if (block + kHeadersAhead < blocks()) __builtin_prefetch(&headers_[block + kHeadersAhead]);
+  if (block + 1 < blocks()) prefetch(block + 1);
 }
 
 void Run::prefetch(size_t block) const {

@@ -38,15 +38,26 @@ class Run {
   double energy() const { return energy_; }
   size_t bytes() const;
 
+  const Tuple& first_cell() const { return first_cell_; }
+  const Tuple& last_cell() const { return last_cell_; }
+
+  // Whether it may have a cell from `from` to before `end`.
+  bool overlaps(const Tuple& from, const Tuple& end) const {
+    return !precedes(last_cell_, from) && precedes(first_cell_, end);
+  }
+
   // What the run adds to the nonzeros of each index in the last mode that it names. The first call
   // reads every piece.
   const std::map<Index, int64_t>& nonzeros_by_time() const;
 
   void decode(size_t block, Block& out) const;
+  void decode_indexes(size_t block, Block& out) const;
   void decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const;
   std::span<Piece> decode(size_t block, Pieces& out) const;
   Piece at(size_t i) const;
-  void prefetch(size_t block) const;
+
+  // For a scan that has come to `block`: fetches what it will need next.
+  void read_ahead(size_t block) const;
 
   template <class Visitor>
   void for_each(Visitor visitor) const {
@@ -60,7 +71,8 @@ class Run {
   size_t block_of(const Tuple& cell) const;
 
   // For each i in `pending` whose cell is here, sets pieces[i].before to its count here, and takes
-  // i out of `pending`. hashes[i] is hash_cell() of that cell. The run must be a stored one.
+  // i out of `pending`. hashes[i] is hash_cell() of that cell. The pieces are sorted, and the run
+  // is a stored one.
   void look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
                std::vector<uint32_t>& pending) const;
 
@@ -94,6 +106,7 @@ class Run {
   };
 
   std::array<Column, kColumns> columns(size_t block) const;
+  void prefetch(size_t block) const;
   bool search(size_t block, Piece& piece) const;
 
   // A Bloom filter in which a cell's bits share one word.
@@ -108,6 +121,8 @@ class Run {
   size_t size_ = 0;
   int64_t nonzeros_ = 0;
   double energy_ = 0;
+  Tuple first_cell_{};
+  Tuple last_cell_{};
   Index first_time_ = ~Index{0};  // Bounds on the indexes in the last mode.
   Index last_time_ = 0;
   std::vector<Header> headers_;

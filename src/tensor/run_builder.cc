@@ -89,6 +89,8 @@ RunPointer RunBuilder::finish() {
   run.packed_.reserve(packed_.size() + kPackingSlack);
   run.packed_.assign(packed_.begin(), packed_.end());
   run.packed_.resize(packed_.size() + kPackingSlack);
+  run.first_cell_ = run.headers_.front().first;
+  run.last_cell_ = run.at(run.size_ - 1).cell;
   run.headers_.shrink_to_fit();
   run.heads_.reserve(run.blocks());
   for (const Run::Header& header : run.headers_) run.heads_.push_back(head(header.first));

@@ -9,6 +9,7 @@
 
 #include "tensor/scatter.h"
 
+#include "tensor/merge.h"
 #include "tensor/post.h"
 #include "tensor/stretch.h"
 
@@ -24,7 +25,7 @@ template <class Edit>
 void add_stretch(Stretch stretch, Adder& adder, Edit edit) {
   const auto [run, first, last] = stretch;
   for (size_t block = first; block < last; ++block) {
-    if (block + 1 < run->blocks()) run->prefetch(block + 1);
+    run->read_ahead(block);
     run->decode(block, adder.next());
     edit(adder.next(), block);
     adder.push();
@@ -33,27 +34,20 @@ void add_stretch(Stretch stretch, Adder& adder, Edit edit) {
 
 // The first index of each range of mode 0, and then the end. Empty if ranges would not pay: when
 // one slice is too heavy, or runs are so short that many blocks would be read twice.
-std::vector<Index> range_bounds(const Cells& cells, std::span<const Stretch> stretches,
-                                size_t lanes) {
+std::vector<Index> range_bounds(const Cells& cells, size_t lanes) {
+  constexpr size_t kSamplesPerRange = 16;
   const size_t ranges = kRangesPerLane * lanes;
   const size_t pieces = cells.pieces();
   if (cells.runs().size() * ranges * kBlockCells > pieces / 4) return {};
-  std::vector<std::pair<Index, size_t>> starts;
-  const size_t step = stretches.size() / (64 * ranges) + 1;
-  for (size_t i = 0; i < stretches.size(); i += step) {
-    const auto [run, first, last] = stretches[i];
-    starts.emplace_back(run->at(first * kBlockCells).cell[0], step * stretches[i].pieces());
-  }
-  std::ranges::sort(starts);
+  std::vector<Piece> sample = sample_evenly(cells.runs(), pieces / ranges / kSamplesPerRange);
+  std::ranges::sort(sample, precedes, &Piece::cell);
   std::vector<Index> bounds{0};
-  size_t held = 0;
-  for (size_t i = 0; i < starts.size(); ++i) {
-    if (held >= pieces / ranges && starts[i].first != starts[i - 1].first) {
-      bounds.push_back(starts[i].first);
+  for (size_t i = 0, held = 0; i < sample.size(); ++i) {
+    if (held >= kSamplesPerRange && sample[i].cell[0] != sample[i - 1].cell[0]) {
+      bounds.push_back(sample[i].cell[0]);
       held = 0;
     }
-    held += starts[i].second;
-    if (held > pieces / lanes) return {};
+    if (++held > sample.size() / lanes) return {};
   }
   bounds.push_back(cells.labels(0).size());
   return bounds;
@@ -62,6 +56,7 @@ std::vector<Index> range_bounds(const Cells& cells, std::span<const Stretch> str
 void add_range(const Cells& cells, Index from, Index end, BlockEdit edit, Adder& adder) {
   Block outside;
   for (const RunPointer& run : cells.runs()) {
+    if (!run->overlaps({from}, {end})) continue;
     const Stretch stretch{run.get(), run->block_of({from}), run->block_of({end}) + 1};
     add_stretch(stretch, adder, [&](Block& block, size_t number) {
       if (number + 1 == stretch.last) split_block(block, cells.modes(), 0, end, outside);
@@ -163,7 +158,7 @@ void scatter(const Cells& cells, BlockEdit edit, const Operands& factors, int mo
     }
     return adder.finish();
   }
-  const auto bounds = mode == 0 ? range_bounds(cells, stretches, lanes) : std::vector<Index>();
+  const auto bounds = mode == 0 ? range_bounds(cells, lanes) : std::vector<Index>();
   if (bounds.empty())
     return add_in_lanes(stretches, cells.pieces(), lanes, edit, factors, mode, out);
   parallel_for(bounds.size() - 1, [&](size_t range, int /*slot*/) {

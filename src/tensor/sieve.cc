@@ -1,6 +1,7 @@
 #include "tensor/sieve.h"
 
-#include "tensor/stretch.h"
+#include "tensor/loops.h"
+#include "tensor/merge.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -12,17 +13,6 @@ constexpr size_t kChunkWords = 256;
 // Sifting costs what this share of the cells would, and marking a row about what one cell does.
 constexpr double kSiftingShare = 0.15;
 
-std::vector<Tuple> sample_of(const Cells& cells) {
-  const size_t step = cells.pieces() / kSampledCells;
-  std::vector<Tuple> sample;
-  size_t i = step / 2;
-  for (const RunPointer& run : cells.runs()) {
-    for (; i < run->size(); i += step) sample.push_back(run->at(i).cell);
-    i -= run->size();
-  }
-  return sample;
-}
-
 }  // namespace
 
 Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread)
@@ -32,12 +22,12 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
   const auto bits_from = [&](int mode, size_t first, size_t rows) {
     return nonzero_rows(factors.rows[mode] + first * factors.stride, factors.stride, rows);
   };
-  const std::vector<Tuple> sample = sample_of(cells);
+  const std::vector<Piece> sample = sample_evenly(cells.runs(), pieces / kSampledCells);
   double best = kSiftingShare;
   for (int mode = 0; mode < end_mode; ++mode) {
     if (mode == unread) continue;
     double zeros = 0;
-    for (const Tuple& cell : sample) zeros += bits_from(mode, cell[mode], 1) == 0;
+    for (const Piece& piece : sample) zeros += bits_from(mode, piece.cell[mode], 1) == 0;
     const double saved = zeros / sample.size() - static_cast<double>(factors.sizes[mode]) / pieces;
     if (saved > best) std::tie(best, mode_) = std::pair(saved, mode);
   }

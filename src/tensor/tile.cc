@@ -17,15 +17,9 @@ constexpr double kCutTolerance = 0.1;
 
 // A cell is stored once, so only its first piece counts.
 std::vector<Position> sample_stored(const Runs& runs, std::span<const Labels> labels) {
-  const size_t step = count_pieces(runs) / kSampledCells + 1;
   std::vector<Position> positions;
-  size_t i = 0;
-  for (const RunPointer& run : runs) {
-    for (; i < run->size(); i += step) {
-      const Piece piece = run->at(i);
-      if (piece.before == 0) positions.push_back(position_of(piece.cell, labels));
-    }
-    i -= run->size();
+  for (const Piece& piece : sample_evenly(runs, count_pieces(runs) / kSampledCells + 1)) {
+    if (piece.before == 0) positions.push_back(position_of(piece.cell, labels));
   }
   return positions;
 }
@@ -82,6 +76,9 @@ int64_t Tile::nonzeros() const {
 size_t Tile::bytes() const {
   size_t sum = 0;
   for (const RunPointer& run : runs) sum += run->bytes();
+  for (const Merge& merge : merges) {
+    for (const RunPointer& run : merge.made) sum += run ? run->bytes() : 0;
+  }
   return sum;
 }
 
@@ -98,22 +95,6 @@ RunPointer Tile::add(Run::Kind kind, std::span<Piece> pieces, std::span<const La
   RunPointer run = build_run(kind, pieces);
   if (run) runs.push_back(run);
   return run;
-}
-
-// A run is merged with all that follow it once they are some three times its size. The first is
-// merged much sooner, because a cell that is also in a later run takes memory and time twice.
-// Tiles fill at the same rate, so each has its own thresholds, or they would all merge at once.
-size_t Tile::runs_to_merge() const {
-  constexpr size_t kLeastSize = 64;  // A run costs about this much, however small.
-  const double stagger = 0.7 + 0.6 * static_cast<double>(mix(range.first + 1) >> 11) * 0x1p-53;
-  size_t chosen = 0;
-  double later = 0;
-  for (size_t i = runs.size(); i-- > 0;) {
-    const double size = std::max(runs[i]->size(), kLeastSize);
-    if (later >= stagger * (i == 0 ? 0.5 : 3) * size) chosen = runs.size() - i;
-    later += size;
-  }
-  return chosen;
 }
 
 void Tile::note_arrivals(double entries, absl::FunctionRef<Position(uint64_t)> draw) {
@@ -146,6 +127,7 @@ void Tile::inherit_arrivals(double entries, std::span<const Position> sample, Ra
 void Tile::inherit(const Tile& other, std::span<const Labels> labels) {
   inherit_arrivals(other.arriving, other.recent, range);
   if (range.first <= other.range.first && other.range.last <= range.last) {
+    if (runs.empty()) merges = other.merges;
     runs.insert(runs.end(), other.runs.begin(), other.runs.end());
     digest += other.digest;
     return;

@@ -13,11 +13,23 @@ enum class Load : uint8_t { kStored, kArriving };
 // The cells of one range of positions. A value, whose copies share their runs. Where a method takes
 // labels, they are those of each mode of the tile's store.
 struct Tile {
+  // A merge of the runs from `first` to before `end` that is under way. See compaction.cc.
+  struct Merge {
+    size_t first;
+    size_t end;
+    size_t segment_pieces;
+    std::vector<Tuple> bounds;  // Where each segment starts, and where the last ends.
+    Runs made;                  // The segments so far. One that came out empty is null.
+
+    size_t segments_left() const { return bounds.size() - 1 - made.size(); }
+  };
+
   Range range;
   Runs runs;            // Oldest first.
   double arriving = 0;  // Entries applied, each weighing less with every later CellStore::apply.
   std::vector<Position> recent;  // A sample of their positions, drawn by that weight.
   uint64_t digest = 0;           // The sum of cell_digest() over the cells.
+  std::vector<Merge> merges;     // In the order of their runs. Whoever rewrites runs must clear it.
 
   int64_t nonzeros() const;
   size_t bytes() const;
@@ -31,9 +43,6 @@ struct Tile {
 
   // Adds those of another tile's arrivals that fell both in this tile and in `part`.
   void inherit_arrivals(double entries, std::span<const Position> sample, Range part);
-
-  // How many of the newest runs should become one: none, or at least two.
-  size_t runs_to_merge() const;
 
   // Takes on the cells and arrivals of `other` that lie in this range. It has none of those cells
   // yet.
