@@ -1,7 +1,5 @@
 // Bytes from a peer, at a whole node's receiver.
 
-#include <absl/strings/match.h>
-
 #include <set>
 
 #include "fuzz/scene.h"
@@ -21,8 +19,9 @@ void deliver(BytesView message) {
   world.machine(1).network().send(0, Lane::kControl, Bytes(message));
   world.run_for(100ms);
   for (const std::string& cause : world.machine(0).deaths()) {
-    // A node stops on purpose if its leader commits a record that it cannot read.
-    check(absl::StrContains(cause, "control") || absl::StrContains(cause, "zstd"), cause);
+    // A node stops on purpose if its leader contradicts it, or commits what it cannot read.
+    const auto mentions = [&](std::string_view word) { return cause.find(word) != cause.npos; };
+    check(mentions("leader") || mentions("control") || mentions("zstd"), cause);
   }
 }
 
