@@ -63,11 +63,18 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
     ask_next(i, open[i] = holders_of(location, requests[i].share.owner));
   }
 
-  const Time limit = env().now() + patience.limit;
+  const Time start = env().now();
+  const Time limit = start + patience.limit;
+  // The long limit is for holders that are busy. Those that say nothing at all get the short one.
+  const auto is_deserted = [&](const auto& request) {
+    return env().now() >= start + kInteractive.limit &&
+           std::ranges::all_of(request.second.nodes,
+                               [&](NodeId node) { return rpc_.last_heard(node) < start; });
+  };
   for (Time wake = env().now() + patience.hedge; !open.empty();) {
     auto answer = calls.next(std::min(wake, limit));
     if (!answer) {
-      if (env().now() >= limit) break;
+      if (env().now() >= limit || std::ranges::any_of(open, is_deserted)) break;
       for (auto& [request, holders] : open) {
         if (holders.asked == 1) doubt(holders.nodes[0]);
         // A node that is alone is asked again only when its answer may have been lost.
