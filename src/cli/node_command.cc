@@ -24,7 +24,7 @@ struct Flags {
   uint16_t peer_port = 0;
   std::vector<std::string> peers;
   bool moved = false;
-  std::string join;
+  std::vector<std::string> join;
   std::optional<NodeId> replace;
   std::string cluster = "tidecp";
   NodeFlags node;
@@ -52,12 +52,20 @@ NodeId ask_to_join(const Flags& flags, const std::string& address,
   if (credentials) as_admin = {credentials->tokens().admin, flags.node.credentials() + "/ca.pem"};
   std::string target = "/v1/cluster/nodes?address=" + client::percent_encode(address);
   if (flags.replace) target += fmt::format("&replaces={}", *flags.replace);
-  client::Connection connection(flags.join, as_admin);
-  for (int tries_left = 30;; --tries_left, sleep(1)) {
-    const client::Response response = connection.post(target);
-    if (tries_left > 0 && (response.status == 503 || response.status == 429)) continue;
-    response.require_success();
-    return response.json().at("id").to_number<NodeId>();
+  // The cluster may be starting too, or may not have noticed yet that the replaced node is gone.
+  const auto give_up_at = std::chrono::steady_clock::now() + 60s;
+  for (size_t turn = 0;; ++turn, sleep(1)) {
+    try {
+      const client::Response response =
+          client::Connection(flags.join[turn % flags.join.size()], as_admin).post(target);
+      response.require_success();
+      return response.json().at("id").to_number<NodeId>();
+    } catch (const Error& error) {
+      const bool passing = error.code() == Code::kUnavailable || error.code() == Code::kBusy ||
+                           (error.code() == Code::kConflict && turn < 8);
+      if (!passing || std::chrono::steady_clock::now() > give_up_at) throw;
+      spdlog::info("waiting to join: {}", error.what());
+    }
   }
 }
 
@@ -97,6 +105,7 @@ std::vector<control::Member> founders(const Flags& flags, const std::string& add
     throw Error(Code::kInvalid, "--peers must list at most {} nodes, each once", kMaxNodes);
   }
   std::vector<control::Member> members;
+  members.reserve(flags.peers.size());
   for (const std::string& peer : flags.peers)
     members.push_back({static_cast<NodeId>(members.size()), peer});
   return members;
@@ -171,7 +180,8 @@ void add_node_command(CLI::App& app) {
       ->add_flag("--moved", flags->moved,
                  "Trust --peers over the addresses that the cluster has stored")
       ->needs(peers);
-  auto* join = command->add_option("--join", flags->join, "Join the running cluster at this URL")
+  auto* join = command->add_option("--join", flags->join, "Join the running cluster at these URLs")
+                   ->delimiter(',')
                    ->excludes(peers);
   command->add_option("--replace", flags->replace, "Join in place of this stopped node")
       ->needs(join);

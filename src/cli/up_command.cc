@@ -54,10 +54,12 @@ class Children {
 
   void start(Child child) {
     std::vector<char*> argv;
+    argv.reserve(child.argv.size() + 1);
     for (std::string& argument : child.argv) argv.push_back(argument.data());
     argv.push_back(nullptr);
     const int log = open(child.log().c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
-    if (log < 0 || (child.pid = fork()) < 0) {
+    child.pid = log < 0 ? -1 : fork();
+    if (child.pid < 0) {
       throw Error(Code::kIo, "cannot start a node in {}: {}", child.dir.string(), strerror(errno));
     }
     if (child.pid == 0) {
@@ -112,6 +114,7 @@ bool claim_folder(const Flags& flags) {
 
 Child describe_node(const Flags& flags, int node, bool moved) {
   std::vector<std::string> peers;
+  peers.reserve(flags.nodes);
   for (int peer = 0; peer < flags.nodes; ++peer) {
     peers.push_back(fmt::format("127.0.0.1:{}", flags.port + flags.nodes + peer));
   }

@@ -122,7 +122,7 @@ std::vector<Entries> deliver(const Attempt& attempt, Team& team, StripeNumber af
 
   std::vector<Bytes> outgoing(team.size());
   for (std::vector<Bytes>& parts : theirs) {
-    for (size_t seat = 0; seat < team.size(); ++seat) outgoing[seat] += std::move(parts[seat]);
+    for (size_t seat = 0; seat < team.size(); ++seat) outgoing[seat] += parts[seat];
     parts.clear();
   }
   std::ranges::move(decode_all(team.exchange(std::move(outgoing))), std::back_inserter(mine));

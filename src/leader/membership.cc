@@ -56,7 +56,8 @@ void Membership::start() {
 NodeId Membership::add(const std::string& address, std::optional<NodeId> replaces) {
   const std::optional<NodeId> leader = ledger_.consensus().leader();
   if (!leader) throw Error(Code::kUnavailable, "the cluster has no leader");
-  return rpc_.call(*leader, Enrol{address, replaces}, kPatience);
+  return rpc_.call(*leader, Enrol{address, replaces}, kPatience,
+                   [&] { return ledger_.consensus().leader() != leader; });
 }
 
 void Membership::remove(NodeId node) {

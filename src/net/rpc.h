@@ -106,9 +106,11 @@ class Rpc {
     env_.network().send(to, Message::kLane, pack(message));
   }
 
-  // Throws what the handler threw, or kUnavailable after `timeout`.
+  // Throws what the handler threw, or kUnavailable after `timeout` or soon after `hopeless()`
+  // holds.
   template <class Request>
-  typename Request::Reply call(NodeId to, const Request& request, Duration timeout);
+  typename Request::Reply call(NodeId to, const Request& request, Duration timeout,
+                               const std::function<bool()>& hopeless = {});
 
   // When the last message from `peer` arrived, or the zero time if none has.
   Time last_heard(NodeId peer) const { return peer < heard_.size() ? heard_[peer] : Time(); }
@@ -202,10 +204,15 @@ class Calls {
 };
 
 template <class Request>
-typename Request::Reply Rpc::call(NodeId to, const Request& request, Duration timeout) {
+typename Request::Reply Rpc::call(NodeId to, const Request& request, Duration timeout,
+                                  const std::function<bool()>& hopeless) {
   Calls<Request> calls(*this);
   calls.add(to, request);
-  auto answer = calls.next(env_.now() + timeout);
+  const Time deadline = env_.now() + timeout;
+  std::optional<typename Calls<Request>::Answer> answer;
+  do {
+    answer = calls.next(hopeless ? std::min(deadline, env_.now() + 250ms) : deadline);
+  } while (!answer && env_.now() < deadline && hopeless && !hopeless());
   if (!answer) throw Error(Code::kUnavailable, "node {} did not answer", to);
   if (answer->error) throw Error(*answer->error);
   return *std::move(answer->reply);

@@ -116,14 +116,8 @@ serve::Verification Node::verify(uint64_t seed) {
   return locked(env_, [&] {
     reads_.view({});
     const ledger::AttemptNumber attempt = ledger_.state().attempt;
-    net::Calls<AskVerify> call(rpc_);
-    call.add(ledger_.state().workers->front(), {seed});
-    while (ledger_.state().attempt == attempt) {
-      const auto answer = call.next(env_.now() + 1s);
-      if (answer && answer->error) throw Error(*answer->error);
-      if (answer) return *answer->reply;
-    }
-    throw Error(Code::kUnavailable, "a node failed during the verification");
+    return rpc_.call(ledger_.state().workers->front(), AskVerify{seed}, 24h,
+                     [&] { return ledger_.state().attempt != attempt; });
   });
 }
 
