@@ -24,7 +24,12 @@ VersionView::VersionView(const Reads& reads, ledger::Shared<ledger::Published> p
       published_(std::move(published)),
       info_(std::move(info)),
       learnt_at_(learnt_at),
-      confirmed_(confirmed) {}
+      confirmed_(confirmed),
+      location_(published_->location()) {
+  location_.is_away = [&ledger = reads.site().ledger](NodeId node) {
+    return !ledger.state().is_worker(node);
+  };
+}
 
 serve::Staleness VersionView::staleness() const {
   return locked(env_, [&] { return reads_.staleness(*published_, learnt_at_, confirmed_); });
@@ -38,7 +43,7 @@ void VersionView::scale(int mode, const float* stored, std::vector<float>& out) 
 }
 
 std::optional<std::vector<float>> VersionView::row(int mode, Key key) const {
-  const auto stored = locked(env_, [&] { return reader_.row(published_->location(), mode, key); });
+  const auto stored = locked(env_, [&] { return reader_.row(location_, mode, key); });
   if (!stored) return std::nullopt;
   std::vector<float> values;
   scale(mode, stored->data(), values);
@@ -47,7 +52,7 @@ std::optional<std::vector<float>> VersionView::row(int mode, Key key) const {
 
 void VersionView::factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
                          absl::FunctionRef<void(Key, std::span<const float>)> visit) const {
-  const auto factor = locked(env_, [&] { return reader_.factor(published_->location(), mode); });
+  const auto factor = locked(env_, [&] { return reader_.factor(location_, mode); });
   begin(factor->size());
   std::vector<float> values;
   for (;;) {
@@ -62,12 +67,11 @@ void VersionView::factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
 
 serve::Profile VersionView::top(size_t column, size_t k) const {
   const ledger::Column& chosen = published_->figures.columns.at(column);
-  return scaled(locked(env_, [&] { return reader_.top(published_->location(), chosen.place, k); }),
-                chosen);
+  return scaled(locked(env_, [&] { return reader_.top(location_, chosen.place, k); }), chosen);
 }
 
 std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
-  const auto tops = locked(env_, [&] { return reader_.tops(published_->location(), k); });
+  const auto tops = locked(env_, [&] { return reader_.tops(location_, k); });
   std::vector<serve::Profile> profiles;
   for (const ledger::Column& column : published_->figures.columns) {
     profiles.push_back(scaled(tops.at(column.place), column));

@@ -32,6 +32,7 @@ class VersionView final : public serve::View {
   const std::shared_ptr<const serve::VersionInfo> info_;
   const Time learnt_at_;
   const bool confirmed_;
+  versions::Location location_;
 };
 
 }  // namespace tidecp::node

@@ -65,11 +65,11 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
 
   const Time start = env().now();
   const Time limit = start + patience.limit;
-  // The long limit is for holders that are busy. Those that say nothing at all get the short one.
+  const auto is_away = [&](NodeId node) {
+    return location.is_away && location.is_away(node) && rpc_.last_heard(node) < start;
+  };
   const auto is_deserted = [&](const auto& request) {
-    return env().now() >= start + kInteractive.limit &&
-           std::ranges::all_of(request.second.nodes,
-                               [&](NodeId node) { return rpc_.last_heard(node) < start; });
+    return request.second.asked > 1 && std::ranges::all_of(request.second.nodes, is_away);
   };
   for (Time wake = env().now() + patience.hedge; !open.empty();) {
     auto answer = calls.next(std::min(wake, limit));

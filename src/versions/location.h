@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,6 +26,9 @@ struct Location {
   uint64_t attempt = 0;
   std::shared_ptr<const partition::Placement> placement;
   std::shared_ptr<const std::vector<NodeId>> workers;  // Ascending. Each staged its rows.
+
+  // Optional: whether the cluster has found a node to be down, so that a read need not wait long.
+  std::function<bool(NodeId)> is_away;
 
   Share share_of(NodeId owner) const { return {version, attempt, owner}; }
 
