@@ -85,7 +85,7 @@ void read_pieces(const Attempt& attempt, std::span<const Piece> pieces,
 
 }  // namespace
 
-bool checkpoint_is_due(const Attempt& attempt) {
+bool checkpoint_is_due(const Attempt& attempt, bool idle) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
   if (state.needs_repair) return true;
@@ -102,7 +102,7 @@ bool checkpoint_is_due(const Attempt& attempt) {
   // more.
   const size_t nodes = state.workers->size();
   const uint64_t least_bytes =
-      attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
+      idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
   const uint64_t log_bytes =
       catalog.stripe_bytes + catalog.stripes.size() * (kStripeOverheadBytes + 64 * nodes);
   if (state.published_through() == catalog.checkpoint.through) return false;

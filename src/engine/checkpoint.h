@@ -9,7 +9,8 @@
 namespace tidecp::engine {
 
 // Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
-bool checkpoint_is_due(const Attempt& attempt);
+// An `idle` cluster also saves a short log, so that its model outlives a restart of every node.
+bool checkpoint_is_due(const Attempt& attempt, bool idle);
 
 // Collective. Saves a published share, and has the root record it. Returns false on every member if
 // some member could not write.

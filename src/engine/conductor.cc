@@ -8,6 +8,8 @@
 namespace tidecp::engine {
 namespace {
 
+constexpr Duration kIdle = 1s;
+
 ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
   const cp::Description description = cp::describe(share.model.summary);
   ledger::Figures figures{.next_component_id = share.model.summary.next_id,
@@ -36,7 +38,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 
   if (!now.unpublished) {
     step.start_checkpoint = !now.checkpointing && attempt_.env().now() >= next_checkpoint_ &&
-                            checkpoint_is_due(attempt_);
+                            checkpoint_is_due(attempt_, is_idle());
     step.start_verify = now.verify_seed;
   }
   step.replay_refresh = now.refresh_has_model && !closed && wants_replay();
@@ -61,6 +63,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
       entries_since_refresh_ += state.catalog.stripe(stripe).entries;
     }
   }
+  if (step.through > now.share.through) last_round_at_ = attempt_.env().now();
   step.rebalance = wants_rebalance();
 
   const bool busy = step.start_checkpoint || step.start_verify || step.replay_refresh ||
@@ -68,6 +71,11 @@ std::optional<Step> Conductor::decide(const Situation& now) {
                     step.through > now.share.through || step.rebalance ||
                     (now.unpublished && !closed);
   return busy ? std::optional(step) : std::nullopt;
+}
+
+bool Conductor::is_idle() const {
+  return attempt_.state().pending_entries == 0 &&
+         attempt_.env().now() > last_round_at_ + kIdle + 50ms * attempt_.workers->size();
 }
 
 // Even a model that explains everything is refreshed now and then, to free the recent changes.

@@ -38,6 +38,7 @@ class Conductor {
   bool publish(const Share& share);
 
  private:
+  bool is_idle() const;
   bool wants_refresh(const Share& share) const;
   bool wants_replay() const;
   bool wants_window_check() const;
@@ -48,6 +49,7 @@ class Conductor {
   uint64_t entries_since_refresh_ = 0;
   uint64_t entries_replayed_ = 0;  // Of those, by the refresh in the background,
   uint64_t last_replay_ = 0;       // and by its last replay alone.
+  Time last_round_at_ = attempt_.env().now();
   Time next_checkpoint_;
 
   Time next_rebalance_;
