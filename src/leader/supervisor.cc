@@ -55,6 +55,7 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (!state.settings) return std::nullopt;
   suspicion_.watch_pace(reports_, *state.workers, ledger_.consensus().applied_index(), env_.now());
   const std::pair awaited(state.attempt, state.latest_version() + 1);
+  if (awaited.second != awaited_.second || is_up_to_date(state)) flowed_at_ = env_.now();
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(reports_, *state.workers, unchanged && !is_up_to_date(state), env_.now());
   if (auto attempt = next_attempt()) {
@@ -95,13 +96,16 @@ bool Supervisor::is_available(NodeId node, const ledger::Member& member) const {
          is_heard(node, silence_limit(ledger_.state().roster.members.size()) * 2 / 3);
 }
 
+// A bar ends only while versions flow, or two slow nodes could take turns to hold them up.
+bool Supervisor::is_barred(NodeId node) const { return flowed_at_ < suspicion_.barred_until(node); }
+
 std::vector<NodeId> Supervisor::choose_workers() const {
   const ledger::State& state = ledger_.state();
   std::vector<NodeId> workers;
   std::vector<NodeId> spare;
   for (const auto& [node, member] : state.roster.members) {
     if (!is_available(node, member)) continue;
-    (env_.now() < suspicion_.barred_until(node) ? spare : workers).push_back(node);
+    (is_barred(node) ? spare : workers).push_back(node);
   }
   // Stripes are written to workers, so a majority of the voters must be among them, however slow.
   const log::NodeSet voters = state.roster.voters();
@@ -124,11 +128,11 @@ bool Supervisor::has_stuck_worker() const {
 // Attempts keep failing for a node that is needed only because others seem to be away. The fault
 // may lie in this leader's own links.
 bool Supervisor::is_cornered() const {
-  const auto is_barred = [this](NodeId node) { return env_.now() < suspicion_.barred_until(node); };
+  const auto barred = [this](NodeId node) { return is_barred(node); };
   const auto is_away = [this](const auto& entry) {
     return !is_available(entry.first, entry.second);
   };
-  return fruitless_attempts_ >= 3 && std::ranges::any_of(choose_workers(), is_barred) &&
+  return fruitless_attempts_ >= 3 && std::ranges::any_of(choose_workers(), barred) &&
          std::ranges::any_of(ledger_.state().roster.members, is_away);
 }
 

@@ -21,6 +21,7 @@ class Supervisor {
   bool is_heard(NodeId node, Duration within) const;
   bool is_lost(NodeId worker) const;
   bool is_available(NodeId node, const ledger::Member& member) const;
+  bool is_barred(NodeId node) const;
   std::vector<NodeId> choose_workers() const;
   bool has_stuck_worker() const;
   bool is_cornered() const;
@@ -37,6 +38,7 @@ class Supervisor {
   Suspicion suspicion_;
   std::optional<Time> wanted_since_;  // When a new attempt became due.
   std::pair<ledger::AttemptNumber, Version> awaited_;
+  Time flowed_at_;  // When a version last appeared, or none was awaited.
   int fruitless_attempts_ = 0;
 };
 

@@ -37,13 +37,17 @@ void Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> acc
     blame[suspect] += kSuspectBlame;
     blame[accuser] += kAccuserBlame;
   }
+  // A node that takes part although it is barred is needed, so another must go first.
+  const auto rank = [&](NodeId node) {
+    return std::pair(barred_until(node) <= now, nodes_[node].blame);
+  };
   std::optional<NodeId> worst;
   for (const auto& [node, added] : blame) {
     History& history = nodes_[node];
     if (now - std::max(history.blamed_at, history.barred_until) > kMemory) history.blame = 0;
     history.blame += added;
     history.blamed_at = now;
-    if (!worst || history.blame > nodes_[*worst].blame) worst = node;
+    if (!worst || rank(node) > rank(*worst)) worst = node;
   }
   if (worst && nodes_[*worst].blame > kSuspectBlame + kAccuserBlame) {
     bar(*worst, "cannot exchange messages with other nodes", now);

@@ -45,6 +45,11 @@ TEST_F(SuspicionTest, TheNodeThatBadLinksShareIsBarred) {
   EXPECT_EQ(barred(), std::vector<NodeId>{3});
 }
 
+TEST_F(SuspicionTest, IfABarredNodeIsNeededTheOtherEndOfItsLinkGoes) {
+  for (int i = 0; i < 3; ++i) accuse({{1, 2}, {2, 1}});
+  EXPECT_EQ(barred(), (std::vector<NodeId>{1, 2}));
+}
+
 TEST_F(SuspicionTest, BlameFades) {
   accuse({{1, 2}, {2, 1}});
   now_ += 2min;
