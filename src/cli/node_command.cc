@@ -4,12 +4,12 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
-#include <fstream>
 
 #include "base/parallel.h"
 #include "cli/node_flags.h"
 #include "client/cluster.h"
 #include "node/node.h"
+#include "os/durable.h"
 #include "os/real_env.h"
 #include "serve/server.h"
 
@@ -74,7 +74,7 @@ NodeId ask_to_join(const Flags& flags, const std::string& address,
 NodeId identify(const Flags& flags, const std::string& address,
                 const std::optional<os::Credentials>& credentials) {
   constexpr std::string_view kPrefix = "node-id-";
-  std::filesystem::create_directories(flags.dir);
+  os::make_folder(flags.dir);
   std::optional<NodeId> stored;
   for (const auto& file : std::filesystem::directory_iterator(flags.dir)) {
     const std::string name = file.path().filename();
@@ -93,7 +93,7 @@ NodeId identify(const Flags& flags, const std::string& address,
     throw Error(Code::kConflict, "{} belongs to node {}, and this is node {}", flags.dir.string(),
                 *stored, id);
   }
-  std::ofstream(flags.dir / fmt::format("{}{}", kPrefix, id)).flush();
+  if (!stored) os::write_new_file(flags.dir / fmt::format("{}{}", kPrefix, id), "");
   return id;
 }
 

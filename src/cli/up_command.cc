@@ -11,6 +11,7 @@
 #include "cli/node_flags.h"
 #include "client/connection.h"
 #include "os/credentials.h"
+#include "os/durable.h"
 
 namespace tidecp::cli {
 namespace {
@@ -98,11 +99,11 @@ class Children {
 bool claim_folder(const Flags& flags) {
   if (flags.port + 2 * flags.nodes - 1 > 65535)
     throw Error(Code::kInvalid, "the ports would pass 65535");
-  fs::create_directories(flags.dir);
+  os::make_folder(flags.dir);
   int nodes = flags.nodes;
   int port = flags.port;
   if (!fs::exists(flags.dir / "founded-with")) {
-    std::ofstream(flags.dir / "founded-with") << nodes << ' ' << port << '\n';
+    os::write_new_file(flags.dir / "founded-with", fmt::format("{} {}\n", nodes, port));
   }
   std::ifstream(flags.dir / "founded-with") >> nodes >> port;
   if (nodes != flags.nodes) {

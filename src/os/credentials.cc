@@ -1,12 +1,12 @@
 #include "os/credentials.h"
 
-#include <fcntl.h>
 #include <openssl/rand.h>
 
 #include <fstream>
 
+#include "base/error.h"
 #include "os/certificates.h"
-#include "os/descriptor.h"
+#include "os/durable.h"
 
 namespace tidecp::os {
 namespace {
@@ -30,32 +30,9 @@ std::string new_token() {
   return fmt::format("{:02x}\n", fmt::join(secret, ""));
 }
 
-void write_new_file(const fs::path& path, std::string_view text) {
-  const mode_t mode = path.extension() == ".pem" ? 0644 : 0600;
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode),
-                        path.native());
-  while (!text.empty()) {
-    text.remove_prefix(
-        checked(write(file.get(), text.data(), text.size()), "write", path.native()));
-  }
-  checked(fsync(file.get()), "sync", path.native());
-}
-
-ssl::context new_context() {
-  ssl::context context(ssl::context::tls);
-  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  return context;
-}
-
 void require(int succeeded, const fs::path& path) {
   if (succeeded != 1)
     throw Error(Code::kInvalid, "cannot use {}: {}", path.native(), openssl_error());
-}
-
-void trust(ssl::context& context, const fs::path& dir) {
-  const fs::path authority = dir / "ca.pem";
-  require(SSL_CTX_load_verify_file(context.native_handle(), authority.c_str()), authority);
-  context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
 }
 
 }  // namespace
@@ -73,8 +50,9 @@ Credentials Credentials::load(const fs::path& dir) {
 }
 
 ssl::context Credentials::server_context() const {
-  ssl::context context = new_context();
+  ssl::context context(ssl::context::tls);
   SSL_CTX* native = context.native_handle();
+  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);
   const fs::path certificate = dir_ / "node.pem";
   const fs::path key = dir_ / "node.key";
   require(SSL_CTX_use_certificate_chain_file(native, certificate.c_str()), certificate);
@@ -83,16 +61,12 @@ ssl::context Credentials::server_context() const {
   return context;
 }
 
-ssl::context Credentials::client_context() const {
-  ssl::context context = new_context();
-  trust(context, dir_);
-  return context;
-}
-
 ssl::context Credentials::peer_context() const {
   ssl::context context = server_context();
-  trust(context, dir_);
   SSL_CTX* native = context.native_handle();
+  const fs::path authority = dir_ / "ca.pem";
+  require(SSL_CTX_load_verify_file(native, authority.c_str()), authority);
+  context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   SSL_CTX_set_min_proto_version(native, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(native, 0);  // Peers never resume a session.
@@ -104,16 +78,17 @@ void create_credentials(const fs::path& dir, const std::vector<std::string>& hos
   const std::vector<std::pair<std::string, std::string>> files = {
       {"node.key", made.node_key},   {"node.pem", made.node},      {"read.token", new_token()},
       {"ingest.token", new_token()}, {"admin.token", new_token()}, {"ca.pem", made.authority}};
-  std::error_code error;
-  fs::create_directories(dir, error);
-  if (error) throw Error(Code::kIo, "cannot make {}: {}", dir.native(), error.message());
+  make_folder(dir);
+  std::error_code ignored;
   for (const auto& [name, text] : files) {
-    if (fs::exists(fs::symlink_status(dir / name, error))) {
+    if (fs::exists(fs::symlink_status(dir / name, ignored))) {
       throw Error(Code::kConflict, "{} exists, and keys are never overwritten",
                   (dir / name).native());
     }
   }
-  for (const auto& [name, text] : files) write_new_file(dir / name, text);
+  for (const auto& [name, text] : files) {
+    write_new_file(dir / name, text, name.ends_with(".pem") ? 0644 : 0600);
+  }
 }
 
 }  // namespace tidecp::os

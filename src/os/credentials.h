@@ -28,9 +28,6 @@ class Credentials {
   // For HTTPS: presents node.pem, and asks for no certificate.
   boost::asio::ssl::context server_context() const;
 
-  // For HTTPS: trusts only ca.pem. The caller checks the host name.
-  boost::asio::ssl::context client_context() const;
-
   // For both ends of a link between nodes: presents node.pem, and demands one signed by ca.pem.
   boost::asio::ssl::context peer_context() const;
 

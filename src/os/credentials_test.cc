@@ -41,14 +41,13 @@ TEST(Credentials, SecretsArePrivateDistinctAndNeverOverwritten) {
   EXPECT_EQ(Credentials::load(dir).tokens().admin, tokens.admin);
 }
 
-TEST(Credentials, AClientNeedsOnlyTheAuthority) {
+TEST(Credentials, AFolderWithOnlyTheAuthorityLoadsButServesNoPeer) {
   const ScratchFolder scratch;
   EXPECT_THROW(Credentials::load(scratch / ""), Error);
   create_credentials(scratch / "keys", {});
   fs::copy_file(scratch / "keys/ca.pem", scratch / "ca.pem");
   const Credentials credentials = Credentials::load(scratch / "");
   EXPECT_EQ(credentials.tokens().admin, "");
-  EXPECT_NO_THROW(credentials.client_context());
   EXPECT_THROW(credentials.peer_context(), Error);
 }
 

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/durable.h"
+
 namespace tidecp::os {
 namespace {
 
@@ -16,22 +18,6 @@ constexpr const char* kSeal = "seal";
 namespace fs = std::filesystem;
 
 constexpr uint64_t kCachedTailBytes = uint64_t{1} << 20;
-
-int open_folder(const fs::path& path) {
-  return ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-}
-
-// Each new folder's name is synced, or a power loss could take it with all its synced files.
-fs::path make_folder(const fs::path& path) {
-  fs::path made;
-  for (const fs::path& part : fs::absolute(path)) {
-    const fs::path parent = std::exchange(made, made / part);
-    if (::access(made.c_str(), F_OK) == 0) continue;
-    if (mkdir(made.c_str(), 0755) != 0 && errno != EEXIST) checked(-1, "make", made.native());
-    checked(fsync(Descriptor(open_folder(parent), parent.native()).get()), "sync", parent.native());
-  }
-  return made;
-}
 
 }  // namespace
 
@@ -110,7 +96,7 @@ class Folder::PosixFile final : public File {
 Folder::Folder(Env& env, const fs::path& path, uint64_t quota_bytes)
     : env_(env),
       path_(make_folder(path)),
-      descriptor_(open_folder(path_), path_.native()),
+      descriptor_(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path_.native()),
       quota_bytes_(quota_bytes == 0 ? ~uint64_t{0} : quota_bytes) {
   if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) checked(-1, "lock", path_.native());
