@@ -2,11 +2,9 @@
 
 #include <sched.h>
 #include <sys/resource.h>
-#include <unistd.h>
-
-#include <fstream>
 
 #include "base/parallel.h"
+#include "os/memory_limit.h"
 
 namespace tidecp::cli {
 namespace {
@@ -25,13 +23,7 @@ int machine_cores() {
   return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
 }
 
-uint64_t machine_memory_mb() {
-  uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGE_SIZE);
-  if (uint64_t limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) {
-    bytes = std::min(bytes, limit);
-  }
-  return bytes >> 20;
-}
+uint64_t machine_memory_mb() { return os::memory_limit_bytes() >> 20; }
 
 node::Usage process_usage() {
   rusage usage{};
