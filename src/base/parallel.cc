@@ -98,7 +98,8 @@ int thread_count() { return threads; }
 void enter_background() {
   if (std::exchange(in_background, true)) return;
   thread_local const BackgroundClock clock;
-  setpriority(PRIO_PROCESS, gettid(), kBackgroundNice);
+  // From the main thread's value, since a pool's thread inherits one that is raised already.
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBackgroundNice);
 }
 
 double background_cpu_seconds() { return BackgroundClock::total_seconds(); }
