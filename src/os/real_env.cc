@@ -1,13 +1,13 @@
 #include "os/real_env.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include <random>
 #include <sstream>
 
 #include "base/key.h"
 #include "os/credentials.h"
+#include "os/die.h"
 #include "os/folder.h"
 #include "os/node_lock.h"
 #include "os/tcp_network.h"
@@ -89,11 +89,7 @@ std::unique_ptr<Signal> RealEnv::make_signal() { return parts_->lock.make_signal
 void RealEnv::unlocked(absl::FunctionRef<void()> body) { parts_->lock.unlocked(body); }
 void RealEnv::locked(absl::FunctionRef<void()> body) { parts_->lock.locked(body); }
 
-void RealEnv::die(std::string_view cause) {
-  spdlog::critical("stopping: {}", cause);
-  spdlog::default_logger()->flush();
-  std::_Exit(EXIT_FAILURE);
-}
+void RealEnv::die(std::string_view cause) { os::die(cause); }
 
 Network& RealEnv::network() { return parts_->network; }
 Disk& RealEnv::disk() { return parts_->folder; }

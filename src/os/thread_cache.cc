@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "base/error.h"
 #include "base/parallel.h"
+#include "os/die.h"
 
 namespace tidecp::os {
 namespace {
@@ -45,7 +47,12 @@ void ThreadCache::start_threads() {
     starts_.pop_front();
     ++threads_;
     lock.unlock();
-    std::thread(&ThreadCache::work, this, std::move(start)).detach();
+    try {
+      std::thread(&ThreadCache::work, this, std::move(start)).detach();
+    } catch (const std::system_error& error) {
+      die(fmt::format("cannot start a thread: {}; raise the limit on processes or on memory",
+                      error.code().message()));
+    }
     lock.lock();
   }
 }
