@@ -61,8 +61,11 @@ class Connection::Impl {
     const boost::urls::url_view parsed(url);
     host_ = parsed.host_address();
     authority_ = parsed.encoded_host_and_port();
-    port_ = parsed.has_port() ? parsed.port() : parsed.scheme();
     if (parsed.scheme() == "https") tls_context_ = &tls_context(credentials.ca_file);
+    // A number, since a minimal system has no /etc/services to look a name up in.
+    port_ = parsed.port();
+    if (port_.empty()) port_ = tls_context_ != nullptr ? "443" : "80";
+    host_is_name_ = parsed.host_type() == boost::urls::host_type::name;
   }
 
   Response call(std::string_view method, std::string_view target, std::string_view content_type,
@@ -118,6 +121,8 @@ class Connection::Impl {
     if (tls_context_ == nullptr) return;
 
     tls_.emplace(*tcp_, *tls_context_);
+    // A proxy picks its certificate by this name. An address is not allowed there.
+    if (host_is_name_) SSL_set_tlsext_host_name(tls_->native_handle(), host_.c_str());
     tls_->set_verify_callback(asio::ssl::host_name_verification(host_));
     const auto error = await(
         timeout_, [&](auto done) { tls_->async_handshake(asio::ssl::stream_base::client, done); });
@@ -163,6 +168,7 @@ class Connection::Impl {
   const std::string token_;
   const Duration timeout_;
   std::string host_;
+  bool host_is_name_ = false;
   std::string port_;
   std::string authority_;
   asio::ssl::context* tls_context_ = nullptr;
