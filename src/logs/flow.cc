@@ -27,8 +27,9 @@ std::optional<T> parse_whole(std::string_view text) {
 }
 
 // The protocol's number if it has ports, and nothing if it is known to have none. Other names,
-// such as "dns", are taken to stand for something that has.
-std::optional<uint8_t> protocol_with_ports(std::string_view text) {
+// such as "dns", are taken to stand for something that has, except in nfdump's logs. Those name
+// only IP protocols, by over a hundred abbreviations of their own.
+std::optional<uint8_t> protocol_with_ports(std::string_view text, bool nfdump) {
   if (text.empty()) return kUnnamed;
   const std::string name = lowered(text);
   if (name == "tcp") return 6;
@@ -37,6 +38,7 @@ std::optional<uint8_t> protocol_with_ports(std::string_view text) {
     constexpr uint8_t kWithPorts[] = {6, 17, 33, 132, 136};  // TCP, UDP, DCCP, SCTP and UDP-Lite.
     return std::ranges::count(kWithPorts, *number) > 0 ? number : std::nullopt;
   }
+  if (nfdump && name != "dccp" && name != "sctp" && name != "udp-l") return {};
   constexpr std::string_view kPortless[] = {"igmp", "gre",  "esp",   "ah",
                                             "arp",  "ospf", "pim",   "vrrp",
                                             "ipip", "ipv6", "eigrp", "unknown_transport"};
@@ -105,7 +107,7 @@ Row parse_flow(std::span<const std::string_view> fields, const Columns& columns,
     return columns.index[role] ? fields[*columns.index[role]] : std::string_view();
   };
   Row row{.kind = Row::Kind::kEntry};
-  const auto protocol = protocol_with_ports(field(kProto));
+  const auto protocol = protocol_with_ports(field(kProto), columns.one_way);
   if (!protocol && !options.portless) return {.kind = Row::Kind::kPortless};
 
   for (const Role role : {kSrc, kDst}) {

@@ -89,6 +89,18 @@ TEST_F(FormatTest, RepliesAreLeftOutOfOneWayFlows) {
   EXPECT_EQ(messages_, "");
 }
 
+TEST_F(FormatTest, NfdumpsOwnProtocolNamesAndItsNewerHeaderAreRead) {
+  EXPECT_EQ(read("ts,sa,da,sp,dp,pr\n0,::1,::2,0,0,Frag6\n0,::1,::2,0,0,RSVP\n0,::1,::2,0,0,L2TP\n"
+                 "0,::1,::2,40000,2905,SCTP\n"
+                 "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes,flows\n"
+                 "1970-01-01 01:00:00.250,0.000,6,::1,50000,::2,443,1,60,1\n"
+                 "1970-01-01 01:00:00.251,0.000,6,::2,443,::1,50000,1,60,1\n"
+                 "1970-01-01 01:00:00.300,0.000,1,::1,0,::2,3.3,1,60,1\n"),
+            "::1,::2,2905,0,1\n::1,::2,443,3600,1\n");
+  EXPECT_EQ(totals_.tally.portless, 4);
+  EXPECT_EQ(messages_, "");
+}
+
 TEST_F(FormatTest, BrokenRowsAreReportedWithTheirLines) {
   EXPECT_EQ(
       read("Flows of Tuesday\nsrc,dst,port,ts\nhost,::2,1,0\n\"::1,::2,1,0\n"
