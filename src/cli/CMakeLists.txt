@@ -4,10 +4,8 @@ list(TRANSFORM commands REPLACE "(.*)\\.cc" "TIDECP_COMMAND(add_\\1)")
 list(JOIN commands "\n" commands)
 file(CONFIGURE OUTPUT commands.inc CONTENT "${commands}\n")
 
-tidecp_folder(cli USES base $<TARGET_NAME_IF_EXISTS:node> $<TARGET_NAME_IF_EXISTS:serve>
-              $<TARGET_NAME_IF_EXISTS:flows> $<TARGET_NAME_IF_EXISTS:client>
-              $<TARGET_NAME_IF_EXISTS:generator> $<TARGET_NAME_IF_EXISTS:bench>
-              $<TARGET_NAME_IF_EXISTS:logs> $<TARGET_NAME_IF_EXISTS:os>)
+find_package(simdjson REQUIRED)
+tidecp_folder(cli USES node serve client generator bench logs simdjson::simdjson)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 target_link_libraries(tidecp PRIVATE PkgConfig::jemalloc)
 target_include_directories(tidecp PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

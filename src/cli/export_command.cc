@@ -1,17 +1,17 @@
+#include <simdjson.h>
+
 #include <filesystem>
 #include <fstream>
 
 #include "base/error.h"
 #include "cli/client_options.h"
 #include "cli/table.h"
-#include "serve/json.h"
 #include "serve/npy.h"
 
 namespace tidecp::cli {
 namespace {
 
 namespace fs = std::filesystem;
-namespace json = boost::json;
 
 struct ExportOptions {
   ClientOptions client;
@@ -63,21 +63,32 @@ class Output {
   std::vector<std::string> names_;
 };
 
-Bytes weights_npy(const json::array& components) {
+struct Component {
+  uint64_t id = 0;
+  double weight = 0;
+};
+
+// Boost.JSON 1.81 may miss a number's last bits, and simdjson rounds correctly.
+std::vector<Component> components_of(const std::string& version_document) {
+  simdjson::dom::parser parser;
+  std::vector<Component> components;
+  for (const auto component : parser.parse(version_document)["components"].get_array()) {
+    components.push_back({component["id"].get_uint64(), component["weight"].get_double()});
+  }
+  return components;
+}
+
+Bytes weights_npy(const std::vector<Component>& components) {
   Bytes bytes = serve::npy_header("<f8", {{components.size()}});
-  for (const json::value& component : components) {
-    const auto weight = component.at("weight").to_number<double>();
+  for (const auto& [id, weight] : components) {
     bytes.append(reinterpret_cast<const char*>(&weight), sizeof weight);
   }
   return bytes;
 }
 
-Bytes weights_csv(const json::array& components) {
+Bytes weights_csv(const std::vector<Component>& components) {
   Bytes text = "component,weight\n";
-  for (const json::value& component : components) {
-    text += fmt::format("{},{}\n", plain(component.at("id")),
-                        component.at("weight").to_number<double>());
-  }
+  for (const auto& [id, weight] : components) text += fmt::format("{},{}\n", id, weight);
   return text;
 }
 
@@ -88,9 +99,8 @@ void run(const ExportOptions& options) {
   const client::Response pinned =
       node.post(fmt::format("/v1/versions/latest/pin?seconds={}", options.pin_seconds));
   pinned.require_success();
-  const json::value document = pinned.json();
-  const json::array& components = document.at("components").as_array();
-  const std::string version = plain(document.at("version"));
+  const std::string version = plain(pinned.json().at("version"));
+  const std::vector<Component> components = components_of(pinned.body);
 
   Output output(options.dir);
   const auto download = [&](const std::string& mode, const char* format, const char* suffix) {
