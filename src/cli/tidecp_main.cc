@@ -4,9 +4,10 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/malloc_conf.h"
+
 namespace tidecp::cli {
 #define TIDECP_COMMAND(add) void add(CLI::App& app);
-#include "base/malloc_conf.h"
 #include "commands.inc"
 #undef TIDECP_COMMAND
 }  // namespace tidecp::cli
