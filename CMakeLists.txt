@@ -22,7 +22,7 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 enable_testing()
 include(cmake/folder.cmake)
 
-# Each folder under src/ names the folders it may import in its own CMakeLists.txt.
+# Each folder under src/ names the libraries that it links in its own CMakeLists.txt.
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 foreach(list IN LISTS folders)
   get_filename_component(folder ${list} DIRECTORY)
