@@ -45,7 +45,8 @@ patterns that scouts keep apart.
 
 Streaming in small batches hid a weakness: the search accumulated over many refreshes. The same logs in
 five batches gave 0.92. Giving every new tensor 25 times the work mended that (0.996), but held up
-the generator's first versions by up to 4.6 s. Only tensors that fit poorly, or have a high rank, get it.
+the generator's first versions by up to 4.6 s. Only tensors that fit poorly, or have few cells for a
+high rank, get it.
 
 ## Large tensors
 

@@ -17,7 +17,10 @@ constexpr double kSmallSweeps = 8;
 constexpr double kTinyPieces = 100'000;
 constexpr double kNewTensorBonus = 25;
 constexpr double kPoorFit = 0.45;
-constexpr int kHighRank = 64;  // Above it they differ at any fit.
+
+// They also differ at any fit when the rank is high and the cells are few.
+constexpr int kHighRank = 64;
+constexpr uint64_t kFewCells = 10'000;
 
 // Gains, in shares of the gate's allowance.
 constexpr double kSomeGain = 0.02;
@@ -55,8 +58,8 @@ void improve_small(Als& als, Search& search, Effort effort) {
     idle = gain > kSomeGain ? 0 : idle + 1;
     if (!(gain > kLargeGain) && (idle >= kMostIdleContests || search.work() > sweeps / 3)) break;
   }
-  const bool rugged =
-      als.fit(search.incumbent()) < kPoorFit || search.incumbent().width() > kHighRank;
+  const bool rugged = als.fit(search.incumbent()) < kPoorFit ||
+                      (search.incumbent().width() > kHighRank && als.nonzeros() < kFewCells);
   if (effort.tiny && rugged) sweeps *= 1 + kNewTensorBonus * effort.growth;
   als.accelerate(search.incumbent(), std::clamp(sweeps / 3, 2.0, 100.0), 1e-5);
   if (search.work() + kFreshSweeps < sweeps) search.fresh_contest();

@@ -36,7 +36,7 @@ struct Accounts {
   struct Totals {
     double unexplained = 0;  // What rounds have added to the residual.
     double unfamiliar = 0;   // The same, less what a usual time bin would bring.
-    double compounded = 0;   // The part of it beyond the changes' own energy, from repeated cells.
+    double compounded = 0;   // The same, less the changes' own energy: it comes of repeated cells.
     double changed = 0;      // What they have added to the tensor, or taken from it.
     uint64_t doubts = 0;     // Calls of distrust().
   };

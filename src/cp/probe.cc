@@ -46,7 +46,8 @@ bool familiar(const Summary& summary, const Scouts& scouts, size_t scout) {
   return false;
 }
 
-// Early in a bin they add to the residual and later they take from it, as the rounds' books show.
+// Early in a bin familiar finds add to the residual and later they take from it, as the rounds'
+// books show.
 double familiar_weight(const Accounts::Totals& before, const Accounts::Totals& now) {
   const double changed = now.changed - before.changed;
   return changed > 0 ? std::clamp((now.unexplained - before.unexplained) / changed, 0.1, 1.0) : 1;
@@ -85,6 +86,7 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                                     unit_energy(summary.energy, summary.nonzeros));
   std::vector<double> found;
+  found.reserve(scouts.finds.size());
   for (const auto [column, energy] : scouts.finds) {
     found.push_back(energy * (familiar(summary, scouts, column) ? weight : 1));
   }

@@ -13,9 +13,10 @@ namespace tidecp::cp {
 // What one refresh leaves for the next. All but the rows is the same on every member.
 struct Watch {
   std::vector<NodeId> members;
-  Model base;        // As of that refresh's frozen version, with no watch of its own.
-  double rival = 0;  // The energy of the best pattern left out when all cells were last read, plus
-                     // what has compounded since.
+  Model base;  // As of that refresh's frozen version, with no watch of its own.
+  // The energy of the best pattern left out when all cells were last read, plus what has come since
+  // that scouts cannot see.
+  double rival = 0;
   // The energies of the best patterns of each probe since, summed by their place.
   std::vector<double> suspects;
 };

@@ -103,8 +103,8 @@ TEST(Refresh, CatchesUpWithRoundsAndMovesThatCameMeanwhile) {
   EXPECT_TRUE(replay.members()[1].model.rows.empty());
 }
 
-TEST_P(RefreshTest, RebuildsADistrustedModelFromItsCells) {
-  Replay replay(setup(3, GetParam()));
+void expect_a_rebuild(const study::Setup& given) {
+  Replay replay(given);
   replay.ingest(block(9, 0));
   for (int hour = 1; hour < 5; ++hour) replay.ingest(ordinary_hour(hour));
   replay.members().back().model.rows = empty_model({.rank = 3}).rows;
@@ -122,6 +122,13 @@ TEST_P(RefreshTest, RebuildsADistrustedModelFromItsCells) {
   EXPECT_GE(std::ranges::max(replay.summary().ids), 100);
   EXPECT_EQ(replay.rows().count(kTime), 5);
   EXPECT_FALSE(replay.rows().find(0, key(900)));
+}
+
+TEST_P(RefreshTest, RebuildsADistrustedModelFromItsCells) {
+  study::Setup given = setup(3, GetParam());
+  expect_a_rebuild(given);
+  given.settings.effort = 0;
+  expect_a_rebuild(given);
 }
 
 TEST(Refresh, DoubtsRaisedWhileItRunsKeepTheGateClosed) {

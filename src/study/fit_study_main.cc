@@ -69,6 +69,7 @@ int run(int argc, char** argv) {
   app.add_option("--hours", spec.hours);
   app.add_option("--batch-entries", spec.batch_entries)->check(CLI::PositiveNumber);
   app.add_option("--rank", setup.settings.rank)->check(CLI::Range(1, kMaxRank));
+  app.add_option("--effort", setup.settings.effort, "Scales the free work on a small tensor");
   app.add_option("--values", values)->check(CLI::IsMember(tensor::kValuesNames));
   app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(1, 1000));
   app.add_option("--threads", threads, "For the kernels")->check(CLI::PositiveNumber);

@@ -69,6 +69,7 @@ Traffic run_team(size_t size, absl::FunctionRef<void(Team& team)> member) {
   }
   Table table(size);
   std::vector<std::thread> threads;
+  threads.reserve(size);
   for (size_t seat = 0; seat < size; ++seat) {
     threads.emplace_back([&, seat] {
       ThreadTeam team(table, seat);
