@@ -1,7 +1,5 @@
 #include "bench/feeder.h"
 
-#include <sys/resource.h>
-
 #include <thread>
 
 #include "base/bytes.h"
@@ -96,14 +94,6 @@ class Feeder {
   Fed fed_;
 };
 
-// Each connection takes four descriptors, and the usual soft limit is 1,024.
-void allow_many_connections() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 std::string producer_for(const generator::Spec& spec, uint64_t copy, uint64_t copies) {
@@ -113,7 +103,6 @@ std::string producer_for(const generator::Spec& spec, uint64_t copy, uint64_t co
 
 Fed feed(client::Cluster& cluster, const generator::Stream& stream, const Feed& feed,
          absl::FunctionRef<void(const Delivery&)> delivered, std::stop_token stop) {
-  allow_many_connections();
   return Feeder(stream, feed, delivered).run(cluster, stop);
 }
 

@@ -4,7 +4,7 @@
 #include <sys/resource.h>
 
 #include "base/parallel.h"
-#include "os/memory_limit.h"
+#include "os/limits.h"
 
 namespace tidecp::cli {
 namespace {

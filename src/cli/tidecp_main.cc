@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/malloc_conf.h"
+#include "os/limits.h"
 
 namespace tidecp::cli {
 #define TIDECP_COMMAND(add) void add(CLI::App& app);
@@ -14,6 +15,7 @@ namespace tidecp::cli {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  tidecp::os::raise_file_limit();
   spdlog::set_default_logger(spdlog::stderr_color_mt("tidecp"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
 

@@ -1,23 +1,11 @@
 #include "os/tcp_network.h"
 
-#include <sys/resource.h>
-
 #include <boost/asio/executor_work_guard.hpp>
 
 #include "base/error.h"
+#include "os/limits.h"
 
 namespace tidecp::os {
-namespace {
-
-// A node of 1,000 may hold 6,000 sockets.
-void raise_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-}  // namespace
 
 TcpNetwork::TcpNetwork(Env& env, Identity identity, const std::string& listen)
     : env_(env), identity_(std::move(identity)), listener_(contexts_, identity_, listen) {

@@ -1,4 +1,4 @@
-#include "os/memory_limit.h"
+#include "os/limits.h"
 
 #include <gtest/gtest.h>
 

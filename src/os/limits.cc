@@ -1,5 +1,6 @@
-#include "os/memory_limit.h"
+#include "os/limits.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,6 +20,13 @@ uint64_t memory_limit_bytes(const std::filesystem::path& root) {
     if (uint64_t limit = 0; file >> limit) bytes = std::min(bytes, limit);
     if (!group.has_relative_path()) return bytes;
   }
+}
+
+void raise_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace tidecp::os
