@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <set>
 
+#include "logs/text.h"
+
 namespace tidecp::logs {
 namespace {
 
@@ -65,26 +67,18 @@ std::vector<Found> find_files(std::span<const std::string> paths) {
 }
 
 bool is_other_zeek_log(std::string_view path) {
-  static const std::set<std::string_view> kOthers = {
-      "analyzer",    "broker",       "capture_loss",
-      "cluster",     "conn-summary", "dce_rpc",
-      "dhcp",        "dns",          "dpd",
-      "files",       "ftp",          "http",
-      "intel",       "irc",          "kerberos",
-      "known_certs", "known_hosts",  "known_services",
-      "ldap",        "ldap_search",  "loaded_scripts",
-      "mysql",       "notice",       "ntlm",
-      "ntp",         "ocsp",         "packet_filter",
-      "pe",          "quic",         "radius",
-      "rdp",         "reporter",     "sip",
-      "smb_files",   "smb_mapping",  "smtp",
-      "snmp",        "socks",        "software",
-      "ssh",         "ssl",          "stats",
-      "stderr",      "stdout",       "syslog",
-      "telemetry",   "traceroute",   "tunnel",
-      "websocket",   "weird",        "x509"};
+  constexpr std::string_view kOthers =
+      " analyzer analyzer_debug broker capture_loss cluster config conn-summary dce_rpc dhcp "
+      "dnp3 dns dpd files ftp http intel irc kerberos known_certs known_hosts known_modbus "
+      "known_services ldap ldap_search loaded_scripts modbus modbus_register_change mysql "
+      "netcontrol netcontrol_catch_release netcontrol_drop netcontrol_shunt notice notice_alarm "
+      "ntlm ntp ocsp openflow packet_filter pe postgresql print prof quic radius rdp redis "
+      "reporter rfb signatures sip smb_cmd smb_files smb_mapping smtp snmp socks software ssh "
+      "ssl stats stderr stdout syslog telemetry traceroute tunnel unknown_protocols websocket "
+      "weird weird_stats x509 ";
   const std::string name = fs::path(path).filename();
-  return name.find(".log") != name.npos && kOthers.contains(name.substr(0, name.find('.')));
+  const std::string stem = name.substr(0, name.find('.'));
+  return contains(name, ".log") && !contains(stem, " ") && contains(kOthers, ' ' + stem + ' ');
 }
 
 }  // namespace tidecp::logs

@@ -134,9 +134,11 @@ TEST_F(FormatTest, OtherFilesAreRefusedWithTheCause) {
 }
 
 TEST_F(FormatTest, OtherZeekLogsInAFolderArePassedOver) {
-  write("dns.log", R"({"ts":1,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":53})");
+  for (const char* name : {"dns.log", "modbus.00:00:00-01:00:00.log"}) {
+    write(name, R"({"ts":1,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":53})");
+  }
   EXPECT_EQ(read("#path\thttp\n#fields\tts\tsrc\tdst\tport\n1\t::1\t::2\t80\n"), "");
-  EXPECT_EQ(totals_.other_logs, 2);
+  EXPECT_EQ(totals_.other_logs, 3);
   EXPECT_EQ(totals_.failed_files, 0);
 }
 
