@@ -1,18 +1,13 @@
 #include "serve/json.h"
 
-#include <array>
 #include <boost/json/serialize.hpp>
 #include <charconv>
 #include <cmath>
 
+#include "flows/number.h"
+
 namespace tidecp::serve {
 namespace {
-
-template <class Number>
-void append_shortest(std::string& out, Number value) {
-  std::array<char, 32> text;
-  out.append(text.data(), std::to_chars(text.begin(), text.end(), value).ptr);
-}
 
 void append_json(std::string& out, const json::value& value) {
   const char* separator = "";
@@ -32,7 +27,7 @@ void append_json(std::string& out, const json::value& value) {
   } else if (!value.is_double()) {
     out += json::serialize(value);
   } else if (std::isfinite(value.get_double())) {
-    append_shortest(out, value.get_double());
+    flows::append_number(out, value.get_double());
   } else {
     out += "null";
   }
@@ -49,9 +44,9 @@ std::string to_text(const json::value& value) {
 void append_float(std::string& out, float value) {
   // Of all floats, only this one has a shortest text that rounds to another by way of a double.
   if (std::abs(value) == 7.038531e-26F) {
-    append_shortest(out, double{value});
+    flows::append_number(out, double{value});
   } else {
-    append_shortest(out, value);
+    flows::append_number(out, value);
   }
 }
 
