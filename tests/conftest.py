@@ -13,9 +13,13 @@ pytest.register_assert_rewrite("trial")
 from promises.nemesis import Cluster  # noqa: E402
 from promises.recorder import Load  # noqa: E402
 from promises.transport import Transport  # noqa: E402
-from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial  # noqa: E402
+from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, print_logs  # noqa: E402
 
-LOG_LINES = 25
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--soak-seconds", type=float, default=0, help="how long to run the soak in test_partitions.py")
+    parser.addoption("--soak-seed", type=int, default=1, help="the seed of its faults and its stream")
+    parser.addoption("--soak-episodes", help="only these, with commas")
 
 
 @contextmanager
@@ -34,8 +38,7 @@ def clusters_in(folder: Path) -> Iterator[StartCluster]:
     finally:
         for cluster in started:
             cluster.close()
-            for log in sorted(cluster.folder.glob("*.log")):
-                print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-LOG_LINES:], sep="\n")
+            print_logs(cluster.folder)
 
 
 @pytest.fixture
@@ -59,7 +62,7 @@ def start_trial(start_cluster: StartCluster) -> Iterator[StartTrial]:
 
         def start(cluster: Cluster, load: Load = LIGHT_LOAD) -> Trial:
             trial = Trial(cluster, load)
-            stack.callback(trial.recorder.stop)
+            stack.callback(trial.stop)
             trial.await_progress("at the start", batches=20)
             return trial
 

@@ -1,5 +1,6 @@
 """TLS and tokens."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -8,7 +9,7 @@ from promises.nemesis import Cluster, kill
 from promises.record import NO_ANSWER
 from promises.transport import Transport
 from promises.workload import Workload
-from trial import StartCluster, StartTrial, run, tidecp
+from trial import TIDECP, StartCluster, StartTrial, tidecp
 
 
 def make_keys(folder: Path) -> Path:
@@ -83,7 +84,11 @@ def test_a_node_with_another_clusters_keys_is_kept_out(
 
 
 def test_a_node_will_not_listen_beyond_loopback_without_credentials(tmp_path: Path) -> None:
-    """The address is reserved for documentation, so nothing would be exposed even if the guard failed."""
-    refused = run("node", "--dir", tmp_path, "--host", "192.0.2.1", "--port", 29999, "--peer-port", 29998)
+    """It runs in a network namespace of its own, so nothing would be exposed even if the guard failed."""
+    alone = ["unshare", "--map-root-user", "--net"]
+    if subprocess.run([*alone, "true"], check=False).returncode:
+        pytest.skip("this machine refuses network namespaces")
+    node = [str(TIDECP), "node", "--dir", str(tmp_path), "--host", "0.0.0.0"]
+    refused = subprocess.run([*alone, *node], capture_output=True, text=True, timeout=60, check=False)
     assert refused.returncode != 0
     assert "credentials" in refused.stderr

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from promises.checker import check
-from promises.record import MODES, NO_ANSWER, Put, Read, Record, Settings, digest, factor_part
+from promises.record import MODES, NO_ANSWER, Fault, Put, Read, Record, Settings, digest, factor_part
 from promises.refit import Refitter
 from promises.tensor import Entries, Factors, Tensor
 from promises.workload import Workload
@@ -31,6 +31,7 @@ def put(record: Record, start: float, status: int, seq: int, body: str | None = 
 def read(record: Record, start: float, version: int, content: dict[str, Any] | None = None, **changes: Any) -> None:
     """Reads a version's true document, but for `content`."""
     document = {"covers": {"p": [[0, min(version, 3) - 1]]}, "nonzeros": ENTRIES.nonzeros(version, None)}
+    document["cell_digest"] = f"{ENTRIES.digests({version: 0})[version]:016x}"
     key = record.keep(json.dumps(document | (content or {})))
     event = Read("b", start, start + 0.1, 200, version=version, staleness=60, batches_behind=3, content=key)
     record.reads.append(replace(event, **changes))
@@ -118,12 +119,18 @@ def missing_component(record: Record) -> None:
     publish(record, [factor[1:] for factor in GOOD_MODEL])
 
 
+def counted_twice(record: Record) -> None:
+    doubled = Entries([(1, body) for body in [*BODIES[:3], BODIES[0]]], SETTINGS)
+    read(record, 40, 4, {"cell_digest": f"{doubled.digests({1: 0})[1]:016x}"})
+
+
 DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("acknowledged_means_included", late_inclusion),
     ("acknowledged_is_published", lambda r: put(r, 40, 200, 3)),
     ("acknowledgement_is_true", lambda r: r.puts[2].reply.update(version=2)),
     ("acknowledgement_is_true", lambda r: r.puts[1].reply.update(version=3)),
     ("acknowledgement_is_true", lambda r: r.puts[1].reply.update(entries=1499)),
+    ("acknowledgement_is_true", lambda r: put(r, 40, 200, 0, reply=r.puts[0].reply | {"version": 3})),
     ("coverage_only_grows", lambda r: read(r, 40, 4, {"covers": {"p": [[0, 0], [2, 2]]}})),
     ("coverage_only_grows", lambda r: read(r, 40, 4, {"covers": {}})),
     ("coverage_names_only_what_was_sent", lambda r: read(r, 40, 4, {"covers": {"p": [[0, 3]]}})),
@@ -141,16 +148,20 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("versions_never_go_backward", lambda r: read(r, 40, 2, min_version=3)),
     ("versions_never_go_backward", lambda r: read(r, 40, 3, asked=2)),
     ("versions_never_go_backward", lambda r: fail(r, 40, 404)),
+    ("versions_never_go_backward", lambda r: fail(r, 40, 404, asked=3, part=factor_part("src"))),
     ("identical_bytes", lambda r: read(r, 40, 3, {"fit": 0.5})),
     ("identical_bytes", other_factor_bytes),
     ("reads_answer_or_fail_cleanly", lambda r: fail(r, 40, 500)),
     ("versions_stay_readable", lambda r: fail(r, 45, 410, asked=3)),
     ("versions_stay_readable", lambda r: fail(r, 14, 410, asked=2)),
+    ("versions_stay_readable", lambda r: fail(r, 40, 410)),
     ("staleness_is_never_understated", lambda r: read(r, 24, 2, staleness=3.8)),
     ("staleness_is_never_understated", lambda r: read(r, 40, 1, asked=1, staleness=25)),
     ("staleness_is_never_understated", lambda r: read(r, 40, 3, staleness=None)),
     ("batches_behind_is_never_understated", lambda r: read(r, 24, 2, batches_behind=0)),
     ("nonzeros_are_exact", lambda r: read(r, 40, 4, {"nonzeros": len(X.values) - 1})),
+    ("counts_are_exact", counted_twice),
+    ("only_old_hours_expire", lambda r: read(r, 40, 4, {"window_start": 2_000_000_000, "nonzeros": 0})),
     ("factors_have_the_labels_sent", model_of(BODIES[:2])),
     ("factors_have_the_labels_sent", model_of(BODIES)),
     ("rows_match_factors", wrong_row(200)),
@@ -168,6 +179,24 @@ def test_a_doctored_history_is_caught(name: str, doctor: Callable[[Record], None
     record = true_history()
     doctor(record)
     assert name in check(record, refits=1).violations
+
+
+@pytest.mark.parametrize(
+    ("part", "failures", "is_excused"),
+    [
+        (factor_part("src"), {"a": 30, "b": 40}, True),
+        ("", {"a": 30, "b": 40}, False),
+        (factor_part("src"), {"a": 30}, False),
+        (factor_part("src"), {"a": 10, "b": 40}, False),
+        (factor_part("src"), {"a": 30, "b": 50}, False),
+    ],
+)
+def test_a_pins_rows_may_be_lost_only_to_two_failures(part: str, failures: dict[str, float], is_excused: bool) -> None:
+    record = true_history()
+    read(record, 27, 3, node="a")
+    record.faults = [Fault(node, moment, moment) for node, moment in failures.items()]
+    fail(record, 45, 410, asked=3, part=part)
+    assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
 
 
 def test_the_sparse_fit_equals_the_dense_one() -> None:

@@ -133,7 +133,7 @@ def test_retention_follows_the_stream_and_not_a_stray_row(start_cluster: StartCl
     eventually("two hours to expire", lambda: (trial.latest()["window_start"] or 0) >= FIRST_HOUR + 2 * 3600)
     kill([cluster.leader()])
     trial.await_progress("without the leader", batches=20)
-    history = trial.finish(refits=2).history
+    history = trial.finish(retain_hours=hours).history
     starts = [history.documents[version]["window_start"] or 0 for version in history.versions]
     assert starts == sorted(starts)
     for version, start in zip(history.versions, starts, strict=True):

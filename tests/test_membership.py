@@ -1,20 +1,7 @@
 """Nodes are added, replaced and removed under load."""
 
-from promises.nemesis import Node, eventually, kill
-from trial import StartCluster, StartTrial, Trial, tidecp
-
-
-def remove(trial: Trial, node: Node) -> None:
-    cluster = trial.cluster
-    identity = cluster.id_of(node)
-    cluster.nodes.remove(node)
-    try:
-        tidecp("members", "--url", ",".join(cluster.urls), "remove", identity)
-    finally:
-        kill([node])
-    trial.client.nodes.remove(node.url)
-    eventually(f"{node} to be unlisted", lambda: len(cluster.describe()["nodes"]) == len(cluster.nodes))
-    cluster.await_repair()
+from promises.nemesis import eventually, kill
+from trial import StartCluster, StartTrial
 
 
 def test_five_grow_to_nine_and_lose_the_four_oldest(start_cluster: StartCluster, start_trial: StartTrial) -> None:
@@ -56,7 +43,7 @@ def test_a_dead_node_is_replaced_and_another_dies(start_cluster: StartCluster, s
     dead = cluster.leader()
     identity = cluster.id_of(dead)
     kill([dead])
-    cluster.nodes.remove(dead)
+    cluster.disown(dead)
     trial.join(replaces=identity)
     cluster.await_repair()
     assert sorted(node["url"] for node in cluster.describe()["nodes"]) == sorted(cluster.urls)
@@ -68,10 +55,10 @@ def test_a_dead_node_is_replaced_and_another_dies(start_cluster: StartCluster, s
 def test_five_shrink_to_three_and_lose_one(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     cluster = start_cluster(5)
     trial = start_trial(cluster)
-    remove(trial, cluster.leader())
+    trial.remove(cluster.leader())
     dead = cluster.followers()[0]
     kill([dead])
-    remove(trial, dead)
+    trial.remove(dead)
     trial.await_progress("on three nodes")
     kill([cluster.leader()])
     trial.await_progress("on two of three")

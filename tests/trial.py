@@ -9,14 +9,16 @@ from typing import Protocol
 
 from promises.checker import Report, check
 from promises.client import Client
-from promises.nemesis import PATIENCE, Cluster, Node, eventually
-from promises.record import BatchId, Json, Put, Record
+from promises.nemesis import PATIENCE, Cluster, Node, eventually, kill
+from promises.record import BatchId, Fault, Json, Put, Record
 from promises.recorder import Load, Recorder, keep_latest
 from promises.transport import Transport
 
 ROOT = Path(__file__).resolve().parents[1]
 TIDECP = Path(os.environ.get("TIDECP", ROOT / "build" / "tidecp"))
 DATA = Path(os.environ.get("TIDECP_DATA", ROOT.parent / "shared" / "data"))
+
+LOG_LINES = 25
 
 # Light enough for several clusters on two cores.
 LIGHT_LOAD = Load(batches_per_second=10, connections=8, poll_seconds=0.1, audit_seconds=1.5, factor_bytes=3_000_000)
@@ -71,11 +73,28 @@ def publish(client: Client, producer: str, bodies: Iterable[str], first_seq: int
     return version
 
 
-def judge(cluster: Cluster, record: Record, refits: int = 0, versions_may_be_lost: bool = False) -> Report:
-    """Fails unless every promise held, and the last version's cells and factors were among what was checked."""
+def print_logs(folder: Path) -> None:
+    for log in sorted(folder.glob("*.log")):
+        print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-LOG_LINES:], sep="\n")
+
+
+def save(cluster: Cluster, record: Record) -> None:
+    nodes = cluster.nodes + cluster.former_nodes
+    record.faults = [Fault(node.url, start, end) for node in nodes for start, end in node.faults]
     record.save(cluster.folder / "record.gz")
+
+
+def judge(
+    cluster: Cluster,
+    record: Record,
+    refits: int = 0,
+    versions_may_be_lost: bool = False,
+    retain_hours: int | None = None,
+) -> Report:
+    """Fails unless every promise held, and the last version's cells and factors were among what was checked."""
+    save(cluster, record)
     assert not cluster.crashed(), f"{cluster.crashed()} crashed"
-    report = check(record, refits, versions_may_be_lost=versions_may_be_lost)
+    report = check(record, refits, versions_may_be_lost=versions_may_be_lost, retain_hours=retain_hours)
     print(report)
     assert not report.violations, sorted(report.violations)
     assert report.cases["nonzeros_are_exact"] == len(report.history.versions) > 0
@@ -126,8 +145,27 @@ class Trial:
         self.recorder.add_node(node.url)
         return node
 
-    def finish(self, refits: int = 1, versions_may_be_lost: bool = False) -> Report:
-        report = judge(self.cluster, self.recorder.finish(PATIENCE), refits, versions_may_be_lost)
+    def remove(self, node: Node, *flags: object) -> None:
+        cluster = self.cluster
+        identity = cluster.id_of(node)
+        cluster.disown(node)
+        try:
+            tidecp("members", "--url", ",".join(cluster.urls), *flags, "remove", identity)
+        finally:
+            kill([node])
+        self.client.nodes.remove(node.url)
+        eventually(f"{node} to be unlisted", lambda: len(cluster.describe()["nodes"]) == len(cluster.nodes))
+        cluster.await_repair()
+
+    def stop(self) -> None:
+        """Ends the load. A trial that failed before it was judged still leaves its record."""
+        self.recorder.stop()
+        if not (self.cluster.folder / "record.gz").exists():
+            save(self.cluster, self.client.record)
+
+    def finish(self, refits: int = 2, versions_may_be_lost: bool = False, retain_hours: int | None = None) -> Report:
+        """The first refit is of the last version, and the others of versions from among the faults."""
+        report = judge(self.cluster, self.recorder.finish(PATIENCE), refits, versions_may_be_lost, retain_hours)
 
         def cells_add_up() -> bool:
             return bool(sum(node["nonzeros"] for node in self.cluster.describe()["nodes"]) == self.latest()["nonzeros"])

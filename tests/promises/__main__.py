@@ -30,7 +30,8 @@ def record(options: argparse.Namespace) -> int:
 def check(options: argparse.Namespace) -> int:
     from . import checker  # Imported late, so that recording needs no NumPy.
 
-    report = checker.check(Record.load(options.record), options.refits, options.jobs, options.versions_may_be_lost)
+    record = Record.load(options.record)
+    report = checker.check(record, options.refits, options.jobs, options.versions_may_be_lost, options.retain_hours)
     print(report)
     return 1 if report.violations or not report.history.acks else 0
 
@@ -59,7 +60,8 @@ def main() -> int:
     add("record", type=Path)
     add("--refits", type=int, default=4, help="how many versions to refit")
     add("--jobs", type=int, default=4, help="processes that refit")
-    add("--versions-may-be-lost", action="store_true", help="several nodes failed at once: allow 410 during a pin")
+    add("--versions-may-be-lost", action="store_true", help="several nodes failed: allow 410 for rows during a pin")
+    add("--retain-hours", type=int, help="what the nodes were started with")
 
     options = parser.parse_args()
     status: int = options.run(options)

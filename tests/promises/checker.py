@@ -1,5 +1,6 @@
 """Judges a record against every promise."""
 
+import itertools
 import math
 import statistics
 from collections import Counter
@@ -21,12 +22,12 @@ PROTOCOL_CHECKS = (
     protocol.versions_never_go_backward,
     protocol.identical_bytes,
     protocol.reads_answer_or_fail_cleanly,
-    protocol.versions_stay_readable,
     protocol.staleness_is_never_understated,
     protocol.batches_behind_is_never_understated,
 )
 MODEL_CHECKS = (
     model.Models.nonzeros_are_exact,
+    model.Models.counts_are_exact,
     model.Models.factors_have_the_labels_sent,
     model.Models.rows_match_factors,
     model.Models.reported_fit_is_true,
@@ -40,7 +41,11 @@ class Report:
     cases: dict[str, int]  # How many cases each check examined. One that examined none proves nothing.
     violations: dict[str, list[str]]  # Only of the checks that failed.
     refits: list[model.Refit]
-    freshness: list[float]
+    delays: list[tuple[float, float]]  # Per batch, when it was due and its freshness.
+
+    @property
+    def freshness(self) -> list[float]:
+        return sorted(delay for _, delay in self.delays)
 
     def __str__(self) -> str:
         record, lines = self.history.record, []
@@ -63,19 +68,26 @@ class Report:
                 ("seeded refit", [refit.seeded_ratio for refit in self.refits]),
             ):
                 lines.append(f"fit over the {name}: worst {min(ratios):.4f}, median {statistics.median(ratios):.4f}")
-        return "\n".join(lines + [f"{moment:.3f} {note}" for moment, note in record.notes])
+        if record.notes:
+            lines.append("time, worst freshness of the batches due until the next note, note")
+        for (moment, note), (until, _) in itertools.pairwise([*record.notes, (math.inf, "")]):
+            worst = max((delay for due, delay in self.delays if moment <= due < until), default=0)
+            lines.append(f"{moment:.3f} {worst:6.2f} s  {note}")
+        return "\n".join(lines)
 
 
-def check(record: Record, refits: int = 0, jobs: int = 1, versions_may_be_lost: bool = False) -> Report:
-    """`versions_may_be_lost` says that several nodes failed at once, after which a version's rows may be gone."""
+def check(
+    record: Record, refits: int = 0, jobs: int = 1, versions_may_be_lost: bool = False, retain_hours: int | None = None
+) -> Report:
+    """`versions_may_be_lost` says that several nodes failed, after which a version's rows may be gone."""
     history = History(record)
     models = model.Models(history)
     refitted = models.refit(refits, jobs)
     verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS}
+    verdicts["versions_stay_readable"] = list(protocol.versions_stay_readable(history, versions_may_be_lost))
+    verdicts["only_old_hours_expire"] = list(models.only_old_hours_expire(retain_hours))
     verdicts |= {check.__name__: list(check(models)) for check in MODEL_CHECKS}
     verdicts |= {check.__name__: list(check(refitted)) for check in FIT_CHECKS}
-    if versions_may_be_lost:
-        verdicts[protocol.versions_stay_readable.__name__] = []
     violations = {name: found for name, cases in verdicts.items() if (found := [case for case in cases if case])}
     cases = {name: len(cases) for name, cases in verdicts.items()}
     return Report(history, cases, violations, refitted, protocol.freshness(history))

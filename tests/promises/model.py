@@ -84,6 +84,23 @@ class Models:
             cells = self._entries.nonzeros(version, document.get("window_start"))
             yield unless(document["nonzeros"] == cells, f"version {version} has {document['nonzeros']}, not {cells}")
 
+    def counts_are_exact(self) -> Verdicts:
+        """A batch that counts twice adds no cell and barely moves the fit, but it changes the digest."""
+        for version, digest in self._entries.digests(self._windows()).items():
+            found = self._history.documents[version].get("cell_digest")
+            yield unless(found == f"{digest:016x}", f"version {version} has the digest {found}, not {digest:016x}")
+
+    def only_old_hours_expire(self, retain_hours: int | None) -> Verdicts:
+        """The other checks take each version's window from the cluster, so it must not excuse a loss."""
+        previous, width = 0, self._history.record.settings.bin_seconds
+        for version, start in self._windows().items():
+            limit = max(0, self._entries.newest_bin(version) + width - 3600 * retain_hours) if retain_hours else 0
+            yield unless(previous <= start <= limit, f"version {version} starts at {start}, not in {previous}..{limit}")
+            previous = start
+
+    def _windows(self) -> dict[int, int]:
+        return {version: self._history.documents[version].get("window_start") or 0 for version in self.versions}
+
     def factors_have_the_labels_sent(self) -> Verdicts:
         """With retention, a label's row may outlive its cells."""
         for version, factors in self.rows.items():

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import random
 import shutil
@@ -49,6 +50,7 @@ class Node:
         self.argv = argv
         self.log = folder.with_suffix(".log")
         self.pid = pid  # None while the node is meant to be down.
+        self.faults: list[list[float]] = []  # When each began and ended. A kill takes an instant.
         self._process: subprocess.Popen[bytes] | None = None
 
     def __repr__(self) -> str:
@@ -70,9 +72,28 @@ class Node:
             return False
         return "State:\tZ" not in status or "Threads:\t1\n" not in status
 
+    def is_stopped(self) -> bool:
+        """True once no thread is left in a system call."""
+        try:
+            return all("State:\tT" in path.read_text() for path in Path(f"/proc/{self.pid}/task").glob("*/status"))
+        except OSError:
+            return False
+
+    def begin_fault(self) -> None:
+        self.end_fault()
+        self.faults.append([time.monotonic(), math.inf])
+
+    def end_fault(self) -> None:
+        if self.faults:
+            self.faults[-1][1] = min(self.faults[-1][1], time.monotonic())
+
     def signal(self, number: signal.Signals) -> None:
         if self.pid is not None and self.is_running():
+            if number != signal.SIGCONT:
+                self.begin_fault()
             os.kill(self.pid, number)
+            if number != signal.SIGSTOP:
+                self.end_fault()
 
     def set_flag(self, flag: str, value: object) -> None:
         """Takes effect at the next start."""
@@ -86,7 +107,7 @@ class Node:
     def back_up(self) -> None:
         """Copies the disk as it is at one instant."""
         self.signal(signal.SIGSTOP)
-        time.sleep(0.2)
+        eventually(f"{self} to stop", self.is_stopped)
         shutil.copytree(self.folder, self.folder.with_suffix(".old"))
         self.signal(signal.SIGCONT)
 
@@ -132,6 +153,7 @@ class Cluster:
         self.folder = folder
         self.transport = transport
         self.nodes: list[Node] = []
+        self.former_nodes: list[Node] = []
         self._reservation = _reserve_ports()
         port = self._reservation.getsockname()[1] + 1
         self._spare_ports = iter(range(port + 2 * size, port + PORTS.step - 1))
@@ -180,6 +202,11 @@ class Cluster:
         self.nodes.append(node)
         return node
 
+    def disown(self, node: Node) -> None:
+        """For a node that is leaving for good. The caller ends it."""
+        self.nodes.remove(node)
+        self.former_nodes.append(node)
+
     def running(self) -> list[Node]:
         return [node for node in self.nodes if node.pid is not None]
 
@@ -191,9 +218,14 @@ class Cluster:
         reply = self.transport.get(f"{(node or random.choice(self.running())).url}/v1/cluster")
         return reply.json() if reply.status == 200 else {"leader": None, "nodes": []}
 
+    def entry_of(self, node: Node) -> Json:
+        def find() -> Json | None:
+            return next((entry for entry in self.describe()["nodes"] if entry["url"] == node.url), None)
+
+        return eventually(f"{node}'s entry", find)
+
     def id_of(self, node: Node) -> int:
-        ids = eventually(f"{node}'s id", lambda: [n["id"] for n in self.describe()["nodes"] if n["url"] == node.url])
-        return int(ids[0])
+        return int(self.entry_of(node)["id"])
 
     def leader(self) -> Node:
         def find() -> Node | None:

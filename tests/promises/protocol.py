@@ -16,6 +16,8 @@ from .record import NO_ANSWER, Read
 Verdicts = Iterator[str | None]
 
 UNPINNED_SECONDS = 10
+REMEMBERED_BATCHES = 1_000_000
+FAILOVER_SECONDS = 5  # A version that was complete when its holders failed may be published this much later.
 CLOCK_RATE_ERROR = 1e-3  # Between the monotonic clocks of two machines.
 
 
@@ -39,19 +41,23 @@ def acknowledged_is_published(history: History) -> Verdicts:
 
 
 def acknowledgement_is_true(history: History) -> Verdicts:
-    """It repeats the id, counts the entries, and names the first version that covers the batch."""
+    """It repeats the id, counts the entries, and names the first version that covers the batch.
+
+    A resend may name a later version only once the cluster has more batches than it remembers.
+    """
+    last = history.documents[history.versions[-1]]["covers"] if history.versions else {}
+    may_forget = sum(b - a + 1 for ranges in last.values() for a, b in ranges) > REMEMBERED_BATCHES
     for put in history.record.puts:
         if put.status == 200:
             entries = history.record.texts[put.body].count("\n") - 1
             lacking, covering = history.last_lacking(put.batch), history.first_covering(put.batch)
             echo = [put.reply.get(name) for name in ("producer", "seq", "entries")]
             named = put.reply.get("version", 0)
-            # A resend may name a later version: the cluster need not remember the first for ever.
-            is_resend = any(
+            is_forgotten = may_forget and any(
                 other is not put and other.start < put.end and may_have_stored(other)
                 for other in history.attempts[put.batch]
             )
-            held = echo == [*put.batch, entries] and lacking < named and (is_resend or named <= covering)
+            held = echo == [*put.batch, entries] and lacking < named and (is_forgotten or named <= covering)
             yield unless(held, f"{entries} entries, not in version {lacking}, in version {covering}:", put)
 
 
@@ -120,7 +126,7 @@ def versions_never_go_backward(history: History) -> Verdicts:
             floor = known if read.wants_current else read.min_version or 0
             held = read.version is not None and read.version >= floor and read.asked in (None, read.version)
             yield unless(held, f"expected version {read.asked or f'{floor} or later'}:", read)
-        elif read.status == 404 and read.part == "" and read.min_version is None:
+        elif read.status == 404 and not read.part.startswith("/rows/") and read.min_version is None:
             yield unless(known < (read.asked or 0), f"404 after version {known} was seen:", read)
 
 
@@ -137,20 +143,35 @@ def reads_answer_or_fail_cleanly(history: History) -> Verdicts:
         yield unless(read.status in (200, 404, 410, 503, NO_ANSWER), "a sound read got", read)
 
 
-def versions_stay_readable(history: History) -> Verdicts:
-    """No 410 during a pin, nor within 10 s of a moment when the version was still to come."""
+def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdicts:
+    """No 410 for `latest`, during a pin, or within 10 s of a moment when the version was still to come.
+
+    `may_be_lost` excuses rows, never a document, once two nodes have failed since the version was published. If the
+    record does not list its faults, that is taken on trust.
+    """
+    faults = history.record.faults
+    holders = min(2, len({read.node for read in history.answers}))
     pinned_until: dict[int | None, list[tuple[float, float]]] = {}
     for pin in history.answers:
         if pin.pin_seconds is not None:
             pinned_until.setdefault(pin.version, []).append((pin.end, pin.start + pin.pin_seconds))
-    last_older = RunningMax(
-        (read.version, read.start) for read in history.answers if read.wants_current and read.version is not None
-    )
+    current = [(read.version, read) for read in history.answers if read.wants_current and read.version is not None]
+    last_older = RunningMax((version, read.start) for version, read in current)
+    newest = RunningMax((read.end, version) for version, read in current)
     for read in history.record.reads:
-        if read.asked is not None and read.status in (200, 410):
-            pinned = any(since < read.start and read.end < until for since, until in pinned_until.get(read.asked, ()))
-            if pinned or read.end < last_older.below(read.asked) + UNPINNED_SECONDS:
-                yield unless(read.status == 200, "a pinned" if pinned else "a young", "version is gone:", read)
+        if read.status not in (200, 410) or read.min_version is not None:
+            continue
+        unpublished_at = last_older.below(read.asked or newest.below(read.start))
+        if read.status == 410 and read.part and may_be_lost:
+            since = unpublished_at - FAILOVER_SECONDS
+            if not faults or len({f.node for f in faults if f.start < read.end and f.end > since}) >= holders:
+                continue
+        if read.asked is None:
+            yield unless(read.status == 200, "the latest version is gone:", read)
+            continue
+        pinned = any(since < read.start and read.end < until for since, until in pinned_until.get(read.asked, ()))
+        if pinned or read.end < unpublished_at + UNPINNED_SECONDS:
+            yield unless(read.status == 200, "a pinned" if pinned else "a young", "version is gone:", read)
 
 
 def staleness_is_never_understated(history: History) -> Verdicts:
@@ -173,8 +194,8 @@ def batches_behind_is_never_understated(history: History) -> Verdicts:
             yield unless(read.batches_behind >= behind, f"it lacks {behind} acknowledged batches:", read)
 
 
-def freshness(history: History) -> list[float]:
-    """Per acknowledged batch, from when it was due until another node served a version that covers it, sorted."""
+def freshness(history: History) -> list[tuple[float, float]]:
+    """Per acknowledged batch, when it was due, and the time from then until another node served a version with it."""
     nodes = {read.node for read in history.answers}
     earliest = {
         node: RunningMax((-r.version, -r.end) for r in history.answers if r.node == node and r.version is not None)
@@ -185,5 +206,6 @@ def freshness(history: History) -> list[float]:
         version = history.first_covering(batch)
         if version < math.inf:
             seen = min(-earliest[node].below(1 - version) for node in nodes - {ack.node} or nodes)
-            delays.append(seen - min(put.due for put in history.attempts[batch]))
-    return sorted(delays)
+            due = min(put.due for put in history.attempts[batch])
+            delays.append((due, seen - due))
+    return delays

@@ -60,6 +60,15 @@ class Read:
 
 
 @dataclass(frozen=True)
+class Fault:
+    """A spell in which a node may have lost what it held in memory, or been out of reach."""
+
+    node: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
 class Settings:
     rank: int
     values: str = "log1p"
@@ -83,6 +92,7 @@ class Record:
     reads: list[Read] = field(default_factory=list)
     texts: dict[str, str] = field(default_factory=dict)
     notes: list[tuple[float, str]] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)  # Empty if the recorder was not told of them.
 
     def keep(self, text: str) -> str:
         key = digest(text)
@@ -92,6 +102,7 @@ class Record:
     def save(self, path: Path) -> None:
         events: list[tuple[str, object]] = [("format", FORMAT), ("settings", vars(self.settings))]
         events += [("note", note) for note in self.notes]
+        events += [("fault", vars(fault)) for fault in self.faults]
         events += [("put", vars(put)) for put in self.puts]
         events += [("read", vars(read)) for read in self.reads]
         events += [("text", text) for text in self.texts.values()]
@@ -110,6 +121,8 @@ class Record:
                     record.puts.append(Put(**value))
                 elif kind == "read":
                     record.reads.append(Read(**value))
+                elif kind == "fault":
+                    record.faults.append(Fault(**value))
                 elif kind == "text":
                     record.keep(value)
                 else:

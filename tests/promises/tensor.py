@@ -13,6 +13,7 @@ from .record import Settings
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]
+Words = NDArray[np.uint64]
 Factors = list[Floats]  # Per mode, components x labels.
 
 
@@ -27,6 +28,19 @@ class Tensor:
 def canonical_host(text: str) -> str:
     address = ipaddress.ip_address(text)
     return str(getattr(address, "ipv4_mapped", None) or address)
+
+
+def _mix(x: Words) -> Words:
+    x = (x ^ (x >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    x = (x ^ (x >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return x ^ (x >> np.uint64(31))
+
+
+def _hashes(mode: int, labels: list[str]) -> Words:
+    """Each label's term in the `cell_digest` of a version. An IPv4 host is hashed as ::ffff:a.b.c.d."""
+    keys = [int(x) if mode > 1 else int(ipaddress.IPv6Address(x if ":" in x else f"::ffff:{x}")) for x in labels]
+    high = np.array([((key >> 64) + 0x9E3779B97F4A7C15 * (mode + 1)) % 2**64 for key in keys], dtype=np.uint64)
+    return _mix(np.array([key % 2**64 for key in keys], dtype=np.uint64) ^ _mix(high))
 
 
 class Entries:
@@ -47,6 +61,25 @@ class Entries:
 
     def nonzeros(self, version: int, window_start: int | None) -> int:
         return int(np.count_nonzero(self._live(version, window_start)))
+
+    def newest_bin(self, version: int) -> int:
+        return int(self._hour[self._born <= version].max(initial=0))
+
+    def digests(self, windows: dict[int, int]) -> dict[int, int]:
+        """Per version, the sum over its cells of count x an odd hash of the labels. Empty unless counts are whole."""
+        if any(np.any(added % 1) for _, _, added in self._batches):
+            return {}
+        names = np.zeros(len(self._cells), dtype=np.uint64)
+        for mode, labels in enumerate(self._labels):
+            names += _hashes(mode, labels)[self._index[mode]]
+        weights, counts = _mix(names) | np.uint64(1), np.zeros_like(names)
+        waiting, digests = sorted(self._batches, key=lambda batch: -batch[0]), {}
+        for version, start in sorted(windows.items()):
+            while waiting and waiting[-1][0] <= version:
+                _, cells, added = waiting.pop()
+                counts[cells] += added.astype(np.uint64)
+            digests[version] = int(np.sum(weights * counts, where=self._hour >= start))
+        return digests
 
     def tensor(self, version: int, window_start: int | None = None) -> Tensor:
         live = self._live(version, window_start)
