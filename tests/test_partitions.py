@@ -1,0 +1,278 @@
+"""Nine nodes on test hosts, with TLS, tokens and retention, while the network and the power fail under load.
+
+`--soak-seconds 240 --soak-seed 7` also runs every episode, in random order, for that long.
+"""
+
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+
+from promises.hosts import PEER_PORT, Host, HostCluster, cut, cut_power, private_network, why_no_disks, why_no_hosts
+from promises.nemesis import eventually, kill, start
+from promises.recorder import Load
+from promises.workload import Workload
+from trial import TIDECP, Trial, print_logs
+
+RETAIN_HOURS = 6
+CUTS = {
+    "dropped": "drop",
+    "reset": "meta l4proto tcp reject with tcp reset",
+    "undialable": f"tcp dport {PEER_PORT} drop",  # Connections made in the other direction still work.
+}
+
+
+class Storm:
+    """Each episode breaks the cluster, expects what is promised meanwhile, and is then healed by `run`."""
+
+    def __init__(self, cluster: HostCluster, trial: Trial, seed: int) -> None:
+        self.cluster = cluster
+        self.trial = trial
+        self.rng = random.Random(seed)
+        self.has_disks = all(host.disk for host in cluster.hosts)
+
+    def run(self, episode: Callable[["Storm"], None]) -> None:
+        self.trial.recorder.note(episode.__name__)
+        episode(self)
+        self.trial.recorder.note("  healing")
+        self.cluster.heal()
+        for host in self.cluster.hosts:
+            host.signal(signal.SIGCONT)
+        start(host for host in self.cluster.hosts if host.pid is None)
+        self.cluster.await_repair()
+        self.trial.await_progress("  healed", batches=5)
+
+    def sides(self, size: int | None = None, with_leader: bool = True) -> tuple[list[Host], list[Host]]:
+        """A minority, by default a largest one, and the rest."""
+        hosts, leader = self.cluster.hosts, self.cluster.leader()
+        self.rng.shuffle(hosts)
+        hosts.sort(key=lambda host: (host is leader) != with_leader)
+        size = size or (len(hosts) - 1) // 2
+        return hosts[:size], hosts[size:]
+
+    def expect_progress(self, fault: str) -> None:
+        self.trial.await_progress(f"  with {fault}", batches=40)
+
+    def expect_silence(self, hosts: list[Host]) -> None:
+        """They reach no majority, so they may neither acknowledge nor claim to be current."""
+        client, since = self.trial.client, time.monotonic()
+        host = self.rng.choice(hosts)
+        eventually(f"503 from {host}", lambda: client.read(host.url)[0].status == 503)
+        assert client.read(host.url, min_version=1)[0].status == 200
+        assert self.cluster.transport.get(f"{host.url}/healthz").status == 200
+        eventually(f"{host} to be unready", lambda: self.cluster.transport.get(f"{host.url}/readyz").status == 503)
+        earlier = {put.batch for put in client.record.puts if put.status == 200 and put.start <= since}
+        urls = {host.url for host in hosts}
+        acks = [put for put in self.trial.puts_since(since) if put.status == 200 and put.due > since]
+        assert not [ack for ack in acks if ack.node in urls and ack.batch not in earlier]
+
+    def minority_cut_off(self) -> None:
+        few, rest = self.sides()
+        cut(few, rest)
+        self.expect_progress(f"{few} cut off")
+        self.expect_silence(few)
+
+    def leader_cut_off(self) -> None:
+        """One failure must leave a pinned version readable."""
+        few, rest = self.sides(1)
+        client = self.trial.client
+        pinned = eventually("a pin", lambda: client.read(rest[0].url, pin_seconds=300)[0].version)
+        cut(few, rest)
+        self.expect_progress(f"{few} cut off")
+        eventually("the pinned factors", lambda: client.factors(self.rng.choice(rest).url, pinned))
+
+    def one_way(self) -> None:
+        few, rest = self.sides(self.rng.choice((1, None)))
+        kind, (senders, receivers) = self.rng.choice(sorted(CUTS)), self.rng.sample((few, rest), 2)
+        cut(senders, receivers, CUTS[kind], both_ways=False)
+        self.expect_progress(f"what goes {'from' if senders is few else 'to'} {few} {kind}")
+
+    def single_link(self) -> None:
+        few, rest = self.sides(1, with_leader=self.rng.random() < 0.5)
+        cut(few, rest[-1:])
+        self.expect_progress(f"{few} cut from {rest[-1]}")
+
+    def many_links(self) -> None:
+        """The majority stays fully linked."""
+        few, _ = self.sides()
+        for host in few:
+            cut([host], self.rng.sample(self.cluster.hosts, 3), both_ways=self.rng.random() < 0.5)
+        self.expect_progress(f"some links of {few} cut")
+
+    def two_majorities(self) -> None:
+        """Two sides share one host, and each is a majority with it."""
+        few, rest = self.sides()
+        cut(few, rest[1:])
+        self.expect_progress(f"{few} linked to the rest only by {rest[0]}")
+
+    def no_majority(self) -> None:
+        few, rest = self.sides(3)
+        cut(few, rest)
+        cut(rest[::2], rest[1::2])
+        self.expect_silence(self.cluster.hosts)
+
+    def lossy_minority(self) -> None:
+        few, rest = self.sides()
+        percent = self.rng.choice((10, 25, 50))
+        cut(few, rest, f"numgen random mod 100 < {percent} drop")
+        self.expect_progress(f"{percent}% loss at {few}")
+
+    def lossy_network(self) -> None:
+        cut(self.cluster.hosts, self.cluster.hosts, "numgen random mod 100 < 3 drop", both_ways=False)
+        self.expect_progress("3% loss everywhere")
+
+    def flapping(self) -> None:
+        """Each new cut falls while the cluster is dealing with the last."""
+        for _ in range(4):
+            few = self.rng.sample(self.cluster.hosts, 4)
+            cut(few, [host for host in self.cluster.hosts if host not in few], self.rng.choice(list(CUTS.values())))
+            time.sleep(2.5 * self.rng.random())
+            self.cluster.heal()
+
+    def mixed_minority(self) -> None:
+        few, rest = self.sides()
+        choices = ["cut off", "paused", "killed", "wiped", "restored"] + ["unpowered", "rolled back"] * self.has_disks
+        faults = dict(zip(few, self.rng.sample(choices, len(few)), strict=True))
+        for host, fault in faults.items():
+            if fault == "restored":
+                host.back_up()
+            elif fault == "rolled back":
+                host.snapshot("past")
+                host.signal(signal.SIGCONT)
+        self.trial.await_progress("  before the faults")
+        for host, fault in faults.items():
+            self._break(host, fault, rest)
+            time.sleep(self.rng.random())
+        self.expect_progress(str(faults))
+
+    def _break(self, host: Host, fault: str, rest: list[Host]) -> None:
+        if fault == "cut off":
+            cut([host], rest)
+        elif fault == "paused":
+            host.signal(signal.SIGSTOP)
+        elif fault == "unpowered":
+            cut_power([host])
+        else:
+            kill([host])
+        if fault == "wiped":
+            host.wipe()
+        elif fault == "restored":
+            host.restore()
+        elif fault == "rolled back":
+            host.revert("past")
+
+    def wiped_behind_a_cut(self) -> None:
+        """A minority acknowledges with a bare majority, forgets it, and then meets only those that never knew."""
+        unaware, rest = self.sides(with_leader=False)
+        cut(unaware, rest)
+        self.expect_progress(f"{unaware} cut off")
+        forgetful, keepers = rest[:2], rest[2:]
+        kill(forgetful)
+        self.cluster.heal()
+        cut(keepers, unaware + forgetful)
+        for host in forgetful:
+            host.wipe()
+            host.start()
+        self.trial.recorder.note(f"  with {forgetful} wiped and {keepers} cut off")
+        time.sleep(8)
+
+    def blackout(self) -> None:
+        """Only a bare majority comes back at first."""
+        _, rest = self.sides()
+        cut_power(self.cluster.hosts)
+        start(rest)
+        self.expect_progress(f"only {rest} back")
+
+    def blackout_while_degraded(self) -> None:
+        """Batches that a bare majority acknowledged must survive the power, and the loss of a minority's disks."""
+        few, rest = self.sides()
+        cut(few, rest)
+        self.expect_progress(f"{few} cut off")
+        cut_power(self.cluster.hosts)
+        for host in rest[: len(few)]:
+            host.wipe()
+
+    def join_and_remove(self) -> None:
+        """A node joins while another is cut off, takes cells, and then a third leaves."""
+        absent = self.cluster.hosts[-1:]
+        new = self.trial.join()
+        cut(absent, self.cluster.hosts)
+        self.expect_progress(f"{new} joining and {absent} cut off")
+        self.cluster.heal()
+        self.cluster.await_repair()
+        eventually("cells to move", lambda: self.cluster.entry_of(new).get("nonzeros"))
+        leaver = self.rng.choice(self.cluster.hosts[1:-1])
+        self.trial.recorder.note(f"  removing {leaver}")
+        keys = self.cluster.keys
+        self.trial.remove(leaver, "--token-file", keys / "admin.token", "--ca-file", keys / "ca.pem")
+
+
+NETWORK_EPISODES = [
+    Storm.minority_cut_off,
+    Storm.leader_cut_off,
+    Storm.one_way,
+    Storm.single_link,
+    Storm.many_links,
+    Storm.two_majorities,
+    Storm.no_majority,
+    Storm.lossy_minority,
+    Storm.lossy_network,
+    Storm.flapping,
+    Storm.mixed_minority,
+    Storm.wiped_behind_a_cut,
+    Storm.join_and_remove,
+]
+POWER_EPISODES = [Storm.blackout, Storm.blackout_while_degraded]
+
+
+@pytest.fixture
+def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
+    if reason := why_no_hosts():
+        pytest.skip(reason)
+    seed = pytestconfig.getoption("soak_seed")
+    flags = ("--rank", 8, "--threads", 1, "--retain-hours", RETAIN_HOURS)
+    with ExitStack() as stack:
+        stack.enter_context(private_network())
+        stack.callback(print_logs, tmp_path)
+        cluster = stack.enter_context(closing(HostCluster(TIDECP, tmp_path, 9, flags, not why_no_disks(tmp_path))))
+        cluster.up()
+        trial = Trial(cluster, Load(Workload(seed), connections=128, poll_seconds=0.15, factor_bytes=20_000_000))
+        stack.callback(trial.stop)
+        trial.await_progress("at the start", batches=20)
+        yield Storm(cluster, trial, seed)
+
+
+def finish(storm: Storm, refits: int) -> None:
+    storm.trial.finish(refits, versions_may_be_lost=True, retain_hours=RETAIN_HOURS)
+
+
+def test_the_network_fails(storm: Storm) -> None:
+    for episode in (Storm.minority_cut_off, Storm.one_way, Storm.single_link, Storm.no_majority):
+        storm.run(episode)
+    finish(storm, refits=2)
+
+
+def test_the_power_fails(storm: Storm) -> None:
+    if not storm.has_disks:
+        pytest.skip("power loss needs loop devices and mkfs.ext4")
+    storm.run(Storm.blackout)
+    finish(storm, refits=1)
+
+
+def test_soak(pytestconfig: pytest.Config, request: pytest.FixtureRequest) -> None:
+    if not (seconds := pytestconfig.getoption("soak_seconds")):
+        pytest.skip("give --soak-seconds")
+    storm: Storm = request.getfixturevalue("storm")
+    episodes = NETWORK_EPISODES + POWER_EPISODES * storm.has_disks
+    if names := pytestconfig.getoption("soak_episodes"):
+        episodes = [getattr(Storm, name) for name in names.split(",")]
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        for episode in storm.rng.sample(episodes, len(episodes)):
+            if time.monotonic() < deadline:
+                storm.run(episode)
+    finish(storm, refits=8)
