@@ -2,12 +2,12 @@
 
 ## The problem
 
-Promise 1 is strict: a version that is published after an acknowledgement covers the batch, even if
+"Acknowledged means included" is strict: a version that is published after an acknowledgement covers the batch, even if
 it was already being computed. So an admission makes the version under way stale.
 
 ## The rule
 
-As the design decided, the record that publishes v also admits the stripes for v+1. An
+The record that publishes v also admits the stripes for v+1. An
 acknowledgement therefore waits for the round in progress. That costs no freshness, since the batch
 could not have joined that round anyway.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A round is a dozen collective steps on every node, and any minority may fail in any of them. The
-design also wants a refresh on a frozen version, pins on old versions, checkpoints and tile moves,
+product also needs a refresh on a frozen version, pins on old versions, checkpoints and tile moves,
 all while rounds go on. Each of those needs a consistent view of state that keeps changing.
 
 ## Options

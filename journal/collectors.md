@@ -27,7 +27,7 @@ The id works as a compare-and-swap. Stale receipts, a batch in flight and a seco
 a 200 for equal content or a 409, after which the upload reads the receipts again. The digests also
 tell apart logs that begin alike. The price is one batch in flight for each log.
 
-## What the design had to add
+## What this had to add
 
 - **A cut line can parse.** `...,12` may become `...,123`. Holding back every unended line would lose
   the last row of many finished files. So it is sent, and a later run whose digest differs tries the

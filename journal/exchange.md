@@ -5,7 +5,7 @@
 In a round every worker has a small part for most others: entries for tile owners, requests for rows,
 and the rows. At 1,000 nodes and 1.5 million entries a second, a part of a one-second round holds one
 or two entries, so the cost is in messages and not in bytes. A refresh uses the same call to move
-hundreds of MB. The design left open whether parts go directly or in two hops on a grid.
+hundreds of MB. Parts can go directly, or in two hops on a grid.
 
 ## The comparison
 
@@ -39,7 +39,7 @@ The grid sends nearly every byte twice, which a refresh cannot afford. So a part
 goes directly at any team size, and only a notice of it takes the grid. That limit is an estimate
 from the 4,000 B runs, and was not tuned.
 
-The design also suggests summing hot rows at the relay. That was not built: parts are opaque here.
+Hot rows could also be summed at the relay. That was not built: parts are opaque here.
 
 Sums and broadcasts use a tree of fan-out 8 whose subtrees are runs of seats, so values merge in seat
 order. A sum of 8 KiB among 1,000 processes took 27 ms, and 0.16 ms of CPU a node.

@@ -11,7 +11,7 @@ alternated, and all are listed.
 ## Choices
 
 **One loop over sorted, packed cells, for every mode.** SPLATT keeps an index for each mode, at 79 bytes a nonzero, and
-was the slowest here. The design had measured a plain loop over sorted coordinates at 10-13 ns a nonzero a mode, against
+was the slowest here. An earlier study had measured a plain loop over sorted coordinates at 10-13 ns a nonzero a mode, against
 ALTO's 18-22. Ours takes 6-7 ns at rank 32, of which unpacking is about 1.
 
 **Lanes, not locks or whole copies.** Each thread copies only the first 8 MB of output rows, which are the hottest
@@ -51,7 +51,7 @@ Not tried: renumbering labels by frequency, and one pass that serves both the po
 ## Beside the peers
 
 `bench/peers/compare.py`, seconds a sweep in three runs, and the peer's median over ours. Both tensors have 20M nonzeros.
-*Standard* is 30M entries of the standard stream, and *Zipf* is the tensor of the design. The peers are float builds by
+*Standard* is 30M entries of the standard stream, and *Zipf* is from `bench/peers/zipf_tensor.py`. The peers are float builds by
 gcc 12 for this processor, with OpenBLAS. ALTO is specialised for each rank, and corrected in two places: a buffer of
 doubles that garbled its Gram matrix, and its norm, which it summed in float.
 

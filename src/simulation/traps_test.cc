@@ -1,4 +1,4 @@
-// The traps that the design names, and those that random runs have found.
+// Known traps of such protocols, and those that random runs have found.
 
 #include "ledger/messages.h"
 #include "simulation/scenario_test.h"
