@@ -164,7 +164,8 @@ TEST_F(FormatTest, DamagedLogsGiveOnlyEntriesThatAClusterTakes) {
 }
 
 TEST_F(FormatTest, RealLogsGiveTheirKnownCounts) {
-  const std::filesystem::path data = TIDECP_SAMPLES;
+  const char* const named = std::getenv("TIDECP_DATA");
+  const std::filesystem::path data = named != nullptr ? named : TIDECP_SAMPLES;
   if (!std::filesystem::exists(data)) GTEST_SKIP() << data << " is absent";
   FakeCluster cluster;
   plan_.paths = {data / "formats/nfdump.csv.gz"};
