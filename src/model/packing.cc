@@ -72,13 +72,4 @@ void read_row(wire::Reader& reader, float* row, size_t width) {
   unpack_row(packed.data(), width, row);
 }
 
-void write_rows(wire::Writer& writer, const tensor::Matrix& matrix,
-                std::span<const uint32_t> rows) {
-  for (const uint32_t row : rows) write_row(writer, matrix.row(row).data(), matrix.cols());
-}
-
-void read_rows(wire::Reader& reader, tensor::Matrix& matrix, std::span<const uint32_t> rows) {
-  for (const uint32_t row : rows) read_row(reader, matrix.row(row).data(), matrix.cols());
-}
-
 }  // namespace tidecp::model

@@ -42,8 +42,4 @@ size_t read_width(wire::Reader& reader);
 void write_row(wire::Writer& writer, const float* row, size_t width);
 void read_row(wire::Reader& reader, float* row, size_t width);
 
-// The named rows of a matrix, in that order. Neither their number nor the width is sent.
-void write_rows(wire::Writer& writer, const tensor::Matrix& matrix, std::span<const uint32_t> rows);
-void read_rows(wire::Reader& reader, tensor::Matrix& matrix, std::span<const uint32_t> rows);
-
 }  // namespace tidecp::model

@@ -20,11 +20,6 @@ void Matrix::reset(size_t rows, size_t cols) {
   });
 }
 
-void Matrix::resize_rows(size_t rows) {
-  rows_ = rows;
-  data_.resize(rows * stride_, 0.0F);
-}
-
 void Matrix::write(wire::Writer& writer) const {
   writer.put(cols_);
   writer.put(rows_);

@@ -20,9 +20,6 @@ class Matrix {
   // All zeros in the given shape, reusing the memory if it can.
   void reset(size_t rows, size_t cols);
 
-  // Keeps the first rows. New ones are zero.
-  void resize_rows(size_t rows);
-
   size_t rows() const { return rows_; }
   size_t cols() const { return cols_; }
   size_t stride() const { return stride_; }  // In floats.
