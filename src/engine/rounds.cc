@@ -82,6 +82,7 @@ void Rounds::run() {
 Step Rounds::await_step() {
   for (;;) {
     collect_jobs();
+    attempt_.insist_on_current();  // A newer attempt may have dropped the stripes after the share.
     const bool verify = progress_.verifying && progress_.verifying->version == 0 && !verify_;
     const std::optional<Step> step = conductor_.decide({
         .share = share_,
@@ -95,7 +96,6 @@ Step Rounds::await_step() {
     team_.note_idle();
     if (step) return *step;
     attempt_.site.ledger.consensus().changed().wait(env_.now() + 100ms);
-    attempt_.insist_on_current();
   }
 }
 
