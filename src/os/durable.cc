@@ -1,6 +1,7 @@
 #include "os/durable.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "os/descriptor.h"
 
@@ -19,6 +20,12 @@ void sync_names_in(const fs::path& folder) {
   }
 }
 
+dev_t device_of(const fs::path& path) {
+  struct stat status{};
+  checked(stat(path.c_str(), &status), "look at", path.native());
+  return status.st_dev;
+}
+
 }  // namespace
 
 // Folders that exist are synced too. Whoever made one a moment ago, such as mkdir or systemd, did
@@ -32,6 +39,7 @@ fs::path make_folder(const fs::path& path) {
   }
   const fs::path made = fs::canonical(path);
   for (fs::path folder = made; folder.has_relative_path(); folder = folder.parent_path()) {
+    if (device_of(folder) != device_of(folder.parent_path())) break;
     sync_names_in(folder.parent_path());
   }
   return made;
