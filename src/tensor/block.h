@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -18,6 +19,21 @@ struct alignas(64) Block {
   std::array<std::array<Index, kBlockCells>, kMaxModes> index;  // index[mode][i]
   std::array<float, kBlockCells> value;                         // f(new count) - f(old count)
   size_t size = 0;
+};
+
+// A set of a block's cells.
+struct Marks {
+  std::array<uint64_t, kBlockCells / 64> words{};
+
+  bool empty() const { return words == Marks().words; }
+
+  template <class Visitor>
+  void for_each(Visitor visitor) const {
+    for (size_t word = 0; word < words.size(); ++word) {
+      for (uint64_t left = words[word]; left != 0; left &= left - 1)
+        visitor(64 * word + std::countr_zero(left));
+    }
+  }
 };
 
 }  // namespace tidecp::tensor

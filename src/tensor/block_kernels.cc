@@ -26,6 +26,23 @@ HWY_INLINE auto before(D d, size_t first, size_t end) {
   return hn::Lt(hn::Add(hn::Iota(d, 0), hn::Set(d, first)), hn::Set(d, end));
 }
 
+// The cells, among the first `size`, that chosen(i) picks from each vector.
+template <class Chosen>
+HWY_INLINE Marks mark(size_t size, Chosen chosen) {
+  const hn::CappedTag<Index, 16> d;
+  Marks marks;
+  for (size_t word = 0, first = 0; first < size; ++word, first += 64) {
+    uint64_t all = 0;
+    for (size_t i = 0; i < 64; i += hn::Lanes(d)) {
+      uint64_t bits = 0;
+      hn::StoreMaskBits(d, chosen(first + i), reinterpret_cast<uint8_t*>(&bits));
+      all |= bits << i;
+    }
+    marks.words[word] = size - first < 64 ? all & ~(~uint64_t{0} << (size - first)) : all;
+  }
+  return marks;
+}
+
 // The rows that a block is about to need, less those that are surely in the cache.
 struct Wanted {
   std::array<uint64_t, kMaxModes * kBlockCells + 16> addresses;
@@ -166,43 +183,39 @@ void add_products(const Block& block, const Block& next, const Operands& factors
   add_panels<4>(block, next, factors, mode, out);
 }
 
-// Sets `to`, which may be `from`, to the cells that chosen(i) picks from each vector.
+// Keeps the cells that chosen(i) picks from each vector.
 template <class Chosen>
-HWY_INLINE void select(const Block& from, int modes, Chosen chosen, Block& to) {
+HWY_INLINE void keep(Block& block, int modes, Chosen chosen) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToFloat<decltype(d)> df;
-  const size_t size = from.size;
+  const size_t size = block.size;
   size_t kept = 0;
   for (size_t i = 0; i < size; i += hn::Lanes(d)) {
     const auto mask = hn::And(before(d, i, size), chosen(i));
     for (int k = 0; k < kMaxModes; ++k) {
       if (k >= modes) break;
-      hn::StoreU(hn::Compress(hn::Load(d, &from.index[k][i]), mask), d, &to.index[k][kept]);
+      hn::StoreU(hn::Compress(hn::Load(d, &block.index[k][i]), mask), d, &block.index[k][kept]);
     }
-    hn::StoreU(hn::Compress(hn::Load(df, &from.value[i]), hn::RebindMask(df, mask)), df,
-               &to.value[kept]);
+    hn::StoreU(hn::Compress(hn::Load(df, &block.value[i]), hn::RebindMask(df, mask)), df,
+               &block.value[kept]);
     kept += hn::CountTrue(d, mask);
   }
-  to.size = kept;
+  block.size = kept;
 }
 
-template <bool kBelow>
-void select_by_index(const Block& from, int modes, int mode, Index limit, Block& to) {
+Marks cells_from(const Block& block, int mode, Index limit) {
   const hn::CappedTag<Index, 16> d;
-  const auto chosen = [&](size_t i) HWY_ATTR {
-    const auto below = hn::Lt(hn::Load(d, &from.index[mode][i]), hn::Set(d, limit));
-    return kBelow ? below : hn::Not(below);
-  };
-  select(from, modes, chosen, to);
+  return mark(block.size, [&](size_t i) HWY_ATTR {
+    return hn::Not(hn::Lt(hn::Load(d, &block.index[mode][i]), hn::Set(d, limit)));
+  });
 }
 
-void copy_later(const Block& block, int modes, int mode, Index limit, Block& rest) {
-  select_by_index<false>(block, modes, mode, limit, rest);
-}
-
-void split_block(Block& block, int modes, int mode, Index limit, Block& rest) {
-  select_by_index<false>(block, modes, mode, limit, rest);
-  if (rest.size > 0) select_by_index<true>(block, modes, mode, limit, block);
+void trim_block(Block& block, int modes, int mode, Index first, Index end) {
+  const hn::CappedTag<Index, 16> d;
+  keep(block, modes, [&](size_t i) HWY_ATTR {
+    return hn::Lt(hn::Sub(hn::Load(d, &block.index[mode][i]), hn::Set(d, first)),
+                  hn::Set(d, end - first));
+  });
 }
 
 void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
@@ -214,7 +227,7 @@ void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
     const auto words = hn::GatherIndex(d, bits, hn::BitCast(di, hn::ShiftRight<5>(index)));
     return hn::TestBit(words >> hn::And(index, hn::Set(d, 31)), hn::Set(d, 1));
   };
-  select(block, modes, chosen, block);
+  keep(block, modes, chosen);
 }
 
 void pair_indexes(Block& block, int mode, Index limit, Index count) {
@@ -226,21 +239,17 @@ void pair_indexes(Block& block, int mode, Index limit, Index count) {
   }
 }
 
-size_t draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below, uint32_t* drawn) {
+Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below) {
   const hn::CappedTag<Index, 16> d;
   const auto stir = [&](auto x) HWY_ATTR {
     x = hn::Mul(x, hn::Set(d, 0x9e3779b1));
     return hn::Xor(x, hn::ShiftRight<15>(x));
   };
-  size_t size = 0;
-  for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
+  return mark(block.size, [&](size_t i) HWY_ATTR {
     auto hash = hn::Set(d, salt);
     for (int k = 0; k < modes; ++k) hash = stir(hn::Xor(hash, hn::Load(d, &block.index[k][i])));
-    const auto mask = hn::And(before(d, i, block.size), hn::Lt(stir(hash), hn::Set(d, below)));
-    hn::StoreU(hn::Compress(hn::Add(hn::Iota(d, 0), hn::Set(d, i)), mask), d, drawn + size);
-    size += hn::CountTrue(d, mask);
-  }
-  return size;
+    return hn::Lt(stir(hash), hn::Set(d, below));
+  });
 }
 
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {
@@ -279,8 +288,8 @@ namespace tidecp::tensor {
 
 HWY_EXPORT(add_products);
 HWY_EXPORT(predict_block);
-HWY_EXPORT(split_block);
-HWY_EXPORT(copy_later);
+HWY_EXPORT(trim_block);
+HWY_EXPORT(cells_from);
 HWY_EXPORT(sift_block);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
@@ -301,12 +310,12 @@ Operands operands_of(const Cells& cells, Factors factors, int unread) {
   return operands;
 }
 
-void split_block(Block& block, int modes, int mode, Index limit, Block& rest) {
-  HWY_DYNAMIC_DISPATCH(split_block)(block, modes, mode, limit, rest);
+Marks cells_from(const Block& block, int mode, Index limit) {
+  return HWY_DYNAMIC_DISPATCH(cells_from)(block, mode, limit);
 }
 
-void copy_later(const Block& block, int modes, int mode, Index limit, Block& rest) {
-  HWY_DYNAMIC_DISPATCH(copy_later)(block, modes, mode, limit, rest);
+void trim_block(Block& block, int modes, int mode, Index first, Index end) {
+  HWY_DYNAMIC_DISPATCH(trim_block)(block, modes, mode, first, end);
 }
 
 void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
@@ -317,8 +326,8 @@ void pair_indexes(Block& block, int mode, Index limit, Index count) {
   HWY_DYNAMIC_DISPATCH(pair_indexes)(block, mode, limit, count);
 }
 
-size_t draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below, uint32_t* drawn) {
-  return HWY_DYNAMIC_DISPATCH(draw_cells)(block, modes, salt, below, drawn);
+Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below) {
+  return HWY_DYNAMIC_DISPATCH(draw_cells)(block, modes, salt, below);
 }
 
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {

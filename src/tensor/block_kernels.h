@@ -18,11 +18,14 @@ struct Operands {
 // Borrows the factors. That of the mode `unread` may have any shape.
 Operands operands_of(const Cells& cells, Factors factors, int unread = -1);
 
-// Moves to `rest` the cells whose index in `mode` is `limit` or more.
-void split_block(Block& block, int modes, int mode, Index limit, Block& rest);
+// The cells whose index in `mode` is `limit` or more.
+Marks cells_from(const Block& block, int mode, Index limit);
 
-// The same, but `block` keeps them too.
-void copy_later(const Block& block, int modes, int mode, Index limit, Block& rest);
+// The cells whose salted hash is less than `below`.
+Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below);
+
+// Keeps the cells whose index in `mode` is from `first` to before `end`.
+void trim_block(Block& block, int modes, int mode, Index first, Index end);
 
 // Keeps the cells whose index in `mode` has its bit set.
 void sift_block(Block& block, int modes, int mode, const uint32_t* bits);
@@ -30,10 +33,6 @@ void sift_block(Block& block, int modes, int mode, const uint32_t* bits);
 // Makes each index in the mode after `mode`, of which there are `count`, stand for a pair of
 // indexes. Those in `mode` count as `limit` at most.
 void pair_indexes(Block& block, int mode, Index limit, Index count);
-
-// Lists the cells whose salted hash is less than `below`, and returns how many they are. `drawn`
-// has room for 16 more than a block.
-size_t draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below, uint32_t* drawn);
 
 // A bit for each of at most 32 rows, set unless it is all zeros.
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count);

@@ -158,14 +158,12 @@ Cells Cells::sample(double share, uint64_t seed) const {
   const auto draw = [&](const Run& run) {
     RunBuilder builder(kind_of(*this), 0);
     Block block{};
-    std::array<uint32_t, kBlockCells + 16> drawn;
     for (size_t b = 0; b < run.blocks(); ++b) {
       run.read_ahead(b);
       run.decode_indexes(b, block);
-      for (const uint32_t i :
-           slice(drawn, 0, draw_cells(block, modes(), salt, below, drawn.data()))) {
+      draw_cells(block, modes(), salt, below).for_each([&](size_t i) {
         builder.add(run.at(b * kBlockCells + i));
-      }
+      });
     }
     return builder.finish();
   };

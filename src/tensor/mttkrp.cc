@@ -73,12 +73,10 @@ bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
   const size_t most_aside = cells.pieces() / aside.lanes() / kSetAsideOneIn;
   aside.reserve(most_aside);
   std::atomic<bool> fits = true;
-  std::vector<Block> later(aside.lanes());
   const auto edit = [&](Block& block, size_t lane) {
     sieve.sift(block);
     if (aside.sent(lane) <= most_aside) {
-      copy_later(block, cells.modes(), port, ports, later[lane]);
-      aside.send(lane, later[lane]);
+      aside.send(lane, block, cells_from(block, port, ports));
     } else {
       fits.store(false, std::memory_order_relaxed);
     }

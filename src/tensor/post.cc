@@ -11,15 +11,15 @@ void Post::reserve(size_t cells) {
   for (Box& box : boxes_) box.letters.reserve(cells / lanes_ + kBlockCells);
 }
 
-void Post::send(size_t from, const Block& block) {
+void Post::send(size_t from, const Block& block, const Marks& cells) {
   Box* const boxes = &boxes_[from * lanes_];
-  for (size_t i = 0; i < block.size; ++i) {
+  cells.for_each([&](size_t i) {
     const uint32_t group = block.index[mode_][i] / kGroupRows;
     Letter& letter = boxes[uint64_t{group * 0x9e3779b9U} * lanes_ >> 32].letters.emplace_back();
     __builtin_prefetch(&letter + 16, 1);
     for (int mode = 0; mode < kMaxModes; ++mode) letter.cell[mode] = block.index[mode][i];
     letter.value = block.value[i];
-  }
+  });
 }
 
 size_t Post::sent(size_t from) const {

@@ -18,7 +18,7 @@ class Post {
   // Room for about this many cells from each lane.
   void reserve(size_t cells);
 
-  void send(size_t from, const Block& block);
+  void send(size_t from, const Block& block, const Marks& cells);
   size_t sent(size_t from) const;
   void forget(size_t from);
 

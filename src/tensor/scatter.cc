@@ -54,16 +54,12 @@ std::vector<Index> range_bounds(const Cells& cells, size_t lanes) {
 }
 
 void add_range(const Cells& cells, Index from, Index end, BlockEdit edit, Adder& adder) {
-  Block outside;
   for (const RunPointer& run : cells.runs()) {
     if (!run->overlaps({from}, {end})) continue;
     const Stretch stretch{run.get(), run->block_of({from}), run->block_of({end}) + 1};
     add_stretch(stretch, adder, [&](Block& block, size_t number) {
-      if (number + 1 == stretch.last) split_block(block, cells.modes(), 0, end, outside);
-      if (number == stretch.first) {
-        outside = block;
-        split_block(outside, cells.modes(), 0, from, block);
-      }
+      if (number == stretch.first || number + 1 == stretch.last)
+        trim_block(block, cells.modes(), 0, from, end);
       edit(block, 0);
     });
   }
@@ -94,7 +90,6 @@ struct alignas(64) Lane {
   Matrix own;
   Adder own_adder;
   Adder out_adder;
-  Block later{};
 };
 
 void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, BlockEdit edit,
@@ -117,9 +112,10 @@ void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, Bl
       for (const Stretch& stretch : shares[lane]) {
         add_stretch(stretch, lanes[lane]->own_adder, [&](Block& block, size_t /*number*/) {
           edit(block, lane);
-          if (!posts) return;
-          split_block(block, factors.modes, mode, own_rows, lanes[lane]->later);
-          post.send(lane, lanes[lane]->later);
+          const Marks later = posts ? cells_from(block, mode, own_rows) : Marks();
+          if (later.empty()) return;
+          post.send(lane, block, later);
+          trim_block(block, factors.modes, mode, 0, own_rows);
         });
       }
     });
