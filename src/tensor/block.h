@@ -26,6 +26,7 @@ struct Marks {
   std::array<uint64_t, kBlockCells / 64> words{};
 
   bool empty() const { return words == Marks().words; }
+  size_t count() const { return std::popcount(words[0]) + std::popcount(words[1]); }
 
   template <class Visitor>
   void for_each(Visitor visitor) const {

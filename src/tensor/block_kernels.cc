@@ -1,7 +1,5 @@
 #include "tensor/block_kernels.h"
 
-#include "tensor/loops.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "tensor/block_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -12,13 +10,6 @@ namespace tidecp::tensor::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kLineFloats = 16;
-
-// Labels are numbered as they first appear, so the first rows are the hottest and stay in the
-// cache.
-constexpr size_t kCachedFloats = size_t{1} << 14;
-
-// Cells between two bursts of prefetches.
-constexpr size_t kBurstCells = 8;
 
 // Which lanes of the vector that starts at `first` come before `end`.
 template <class D>
@@ -43,70 +34,51 @@ HWY_INLINE Marks mark(size_t size, Chosen chosen) {
   return marks;
 }
 
-// The rows that a block is about to need, less those that are surely in the cache.
-struct Wanted {
-  std::array<uint64_t, kMaxModes * kBlockCells + 16> addresses;
-  size_t size = 0;
-
-  HWY_INLINE void add(const float* matrix, size_t stride, const Index* indexes, size_t cells) {
-    const hn::CappedTag<Index, 16> d;
-    const auto cached = hn::Set(d, kCachedFloats / stride);
-    std::array<Index, kBlockCells + 16> cold;
-    size_t found = 0;
-    const auto note = [&](size_t i, auto valid) HWY_ATTR {
-      // The last index is compared with what follows the column, which at worst loses a prefetch.
-      const auto index = hn::LoadU(d, indexes + i);
-      const auto is_cold = hn::AndNot(hn::Eq(index, hn::LoadU(d, indexes + i + 1)),
-                                      hn::And(valid, hn::Gt(index, cached)));
-      hn::StoreU(hn::Compress(index, is_cold), d, cold.data() + found);
-      found += hn::CountTrue(d, is_cold);
-    };
-    for (size_t i = 0; i < cells; i += hn::Lanes(d)) note(i, before(d, i, cells));
-
-    const hn::CappedTag<uint64_t, 8> wide;
-    const hn::Rebind<Index, decltype(wide)> narrow;
-    const auto base = hn::Set(wide, reinterpret_cast<uintptr_t>(matrix));
-    for (size_t k = 0; k < found; k += hn::Lanes(wide)) {
-      const auto lines =
-          hn::Mul(hn::LoadU(narrow, &cold[k]), hn::Set(narrow, stride / kLineFloats));
-      hn::StoreU(hn::Add(base, hn::ShiftLeft<6>(hn::PromoteTo(wide, lines))), wide,
-                 &addresses[size + k]);
-    }
-    size += found;
-  }
-};
-
-// A block laid out for the inner loop: the inputs, then the output. Offsets count pairs of floats,
-// which an address can scale for free.
-template <int kInputs>
+// Two blocks laid out for the inner loop. Offsets count pairs of floats, which an address can scale
+// for free.
+template <int kModes>
 struct Terms {
-  alignas(64) std::array<std::array<uint32_t, kBlockCells>, kInputs + 1> offsets;
-  std::array<const float*, kInputs> inputs;
+  using Column = std::array<uint32_t, kBlockCells>;
+
+  alignas(64) std::array<Column, kModes> offsets;    // Of the inputs, and then of the output.
+  alignas(64) std::array<Column, kModes - 1> ahead;  // Of the next block. The last mode is small.
+  std::array<const float*, kModes - 1> inputs;
+  std::array<const float*, kModes - 1> ahead_rows;
   float* out;
   const float* values;
   size_t size;
+  size_t ahead_size;
 };
 
 // Works on a panel of columns one or two vectors wide. With kHold, the sum stays in registers while
 // cells share their output row, which pays only if that seldom changes.
-template <int kVectors, bool kHold, int kInputs>
-void add_panel(const Terms<kInputs>& terms, const Wanted& wanted, size_t column) {
+template <int kVectors, bool kHold, int kModes>
+void add_panel(const Terms<kModes>& terms, size_t column) {
+  constexpr int kInputs = kModes - 1;
   const hn::CappedTag<float, kLineFloats> d;
-  const size_t lanes = hn::Lanes(d);
-  const size_t second =
-      (kVectors - 1) * lanes;  // With one vector, `high` is never stored, and compiles to nothing.
+  // With one vector, `high` is never stored, and compiles to nothing.
+  const size_t second = (kVectors - 1) * hn::Lanes(d);
   std::array<const float*, kInputs> inputs;
-  for (int k = 0; k < kInputs; ++k) inputs[k] = terms.inputs[k] + column;
+  std::array<const float*, kInputs> ahead_rows;
+  for (int k = 0; k < kInputs; ++k) {
+    inputs[k] = terms.inputs[k] + column;
+    ahead_rows[k] = terms.ahead_rows[k] + column;
+  }
   float* const out = terms.out + column;
   const float* const values = terms.values;
   const size_t size = terms.size;
-  const uint32_t bursts = std::max<size_t>(size / kBurstCells, 1);
-  const size_t burst = (static_cast<uint32_t>(wanted.size) + bursts - 1) / bursts;
 
+  const auto fetch = [&](size_t i) HWY_ATTR {
+    for (int k = 0; k < kInputs; ++k) {
+      const float* row = ahead_rows[k] + size_t{2} * terms.ahead[k][i];
+      for (size_t at = 0; at <= second; at += kLineFloats) __builtin_prefetch(row + at, 0, 2);
+    }
+  };
   float* target = out + size_t{2} * terms.offsets[kInputs][0];
   auto low = hn::Load(d, target);
   auto high = hn::Load(d, target + second);
-  const auto add_cell = [&](size_t i) HWY_ATTR {
+  HWY_UNROLL(4) for (size_t i = 0; i < size; ++i) {
+    fetch(i);
     float* const row_out = out + size_t{2} * terms.offsets[kInputs][i];
     if (!kHold || row_out != target) {
       target = row_out;
@@ -125,62 +97,53 @@ void add_panel(const Terms<kInputs>& terms, const Wanted& wanted, size_t column)
     high = hn::MulAdd(term_high, hn::Load(d, row + second), high);
     hn::Store(low, d, target);
     if (kVectors == 2) hn::Store(high, d, target + second);
-  };
-
-  size_t i = 0;
-  for (size_t fetched = 0; i + kBurstCells <= size; i += kBurstCells) {
-    for (const size_t last = std::min(fetched + burst, wanted.size); fetched < last; ++fetched) {
-      for (size_t at = 0; at < kVectors * lanes; at += kLineFloats) {
-        __builtin_prefetch(reinterpret_cast<const float*>(wanted.addresses[fetched]) + column + at,
-                           0, 2);
-      }
-    }
-    HWY_UNROLL(8) for (size_t k = 0; k < kBurstCells; ++k) add_cell(i + k);
   }
-  for (; i < size; ++i) add_cell(i);
+  for (size_t i = size; i < terms.ahead_size; ++i) fetch(i);
 }
 
-template <int kInputs>
+template <int kModes>
 void add_panels(const Block& block, const Block& next, const Operands& factors, int mode,
                 float* out) {
   const hn::CappedTag<Index, 16> d;
   const size_t stride = factors.stride;
-  Terms<kInputs> terms;
+  const auto scale = [&](const auto& indexes, auto& offsets) HWY_ATTR {
+    for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
+      hn::Store(hn::Mul(hn::Load(d, &indexes[i]), hn::Set(d, stride / 2)), d, &offsets[i]);
+    }
+  };
+  Terms<kModes> terms;
   terms.out = out;
   terms.values = block.value.data();
   terms.size = block.size;
-  Wanted wanted;
-  for (int k = 0; k <= kInputs; ++k) {
-    const int from = k == kInputs ? mode : k + (k >= mode);
-    const float* rows = k == kInputs ? out : terms.inputs[k] = factors.rows[from];
-    for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
-      hn::Store(hn::Mul(hn::Load(d, &block.index[from][i]), hn::Set(d, stride / 2)), d,
-                &terms.offsets[k][i]);
-    }
-    if (factors.sizes[from] * stride > kCachedFloats)
-      wanted.add(rows, stride, next.index[from].data(), next.size);
+  terms.ahead_size = next.size;
+  scale(block.index[mode], terms.offsets[kModes - 1]);
+  for (int k = 0; k < kModes - 1; ++k) {
+    const int input = k + (k >= mode);
+    terms.inputs[k] = factors.rows[input];
+    scale(block.index[input], terms.offsets[k]);
+    terms.ahead_rows[k] = k == mode ? out : factors.rows[k];
+    scale(next.index[k], terms.ahead[k]);
   }
-  size_t changes = 0;
-  for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
-    const Index* index = &block.index[mode][i];
-    changes += hn::CountTrue(d, hn::AndNot(hn::Eq(hn::Load(d, index), hn::LoadU(d, index + 1)),
-                                           before(d, i, block.size)));
-  }
+  // The last index is compared with what follows the column, which does not matter.
+  const Index* outputs = block.index[mode].data();
+  const Marks repeats = mark(block.size, [&](size_t i) HWY_ATTR {
+    return hn::Eq(hn::Load(d, outputs + i), hn::LoadU(d, outputs + i + 1));
+  });
 
-  const bool hold = changes * 4 < block.size;
+  const bool hold = 4 * repeats.count() > 3 * block.size;
   size_t column = 0;
   for (; column + 2 * hn::Lanes(d) <= stride; column += 2 * hn::Lanes(d)) {
-    (hold ? add_panel<2, true, kInputs> : add_panel<2, false, kInputs>)(terms, wanted, column);
+    (hold ? add_panel<2, true, kModes> : add_panel<2, false, kModes>)(terms, column);
   }
   if (column == stride) return;
-  (hold ? add_panel<1, true, kInputs> : add_panel<1, false, kInputs>)(terms, wanted, column);
+  (hold ? add_panel<1, true, kModes> : add_panel<1, false, kModes>)(terms, column);
 }
 
 void add_products(const Block& block, const Block& next, const Operands& factors, int mode,
                   float* out) {
-  if (factors.modes == 3) return add_panels<2>(block, next, factors, mode, out);
-  if (factors.modes == 4) return add_panels<3>(block, next, factors, mode, out);
-  add_panels<4>(block, next, factors, mode, out);
+  if (factors.modes == 3) return add_panels<3>(block, next, factors, mode, out);
+  if (factors.modes == 4) return add_panels<4>(block, next, factors, mode, out);
+  add_panels<5>(block, next, factors, mode, out);
 }
 
 // Keeps the cells that chosen(i) picks from each vector.
@@ -254,10 +217,14 @@ Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below) {
 
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {
   const hn::CappedTag<float, kLineFloats> d;
+  constexpr size_t kAheadFloats = 1024;
   uint32_t bits = 0;
   for (size_t i = 0; i < count; ++i, rows += stride) {
     auto any = hn::Zero(d);
-    for (size_t j = 0; j < stride; j += hn::Lanes(d)) any = hn::Or(any, hn::Load(d, rows + j));
+    for (size_t j = 0; j < stride; j += hn::Lanes(d)) {
+      __builtin_prefetch(rows + j + kAheadFloats, 0, 2);
+      any = hn::Or(any, hn::Load(d, rows + j));
+    }
     bits |= uint32_t{!hn::AllTrue(d, hn::Eq(any, hn::Zero(d)))} << i;
   }
   return bits;

@@ -68,7 +68,6 @@ bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
   Matrix later_ports = factors[port];
   for (size_t i = 0; i < ports; ++i) std::ranges::fill(later_ports.row(i), 1.0F);
   operands.rows[port] = later_ports.data();
-  operands.sizes[time] = sums.rows();
 
   const size_t most_aside = cells.pieces() / aside.lanes() / kSetAsideOneIn;
   aside.reserve(most_aside);
