@@ -1,51 +1,52 @@
 #include "tensor/post.h"
 
-#include "tensor/loops.h"
-
 namespace tidecp::tensor {
 
 // Rows are dealt in groups, so that a processor fetching ahead takes no other lane's rows.
 constexpr uint32_t kGroupRows = 16;
 
+Post::Post(size_t lanes, int mode) : mode_(mode), senders_(lanes) {
+  for (Sender& sender : senders_) sender.boxes.resize(lanes);
+}
+
 void Post::reserve(size_t cells) {
-  for (Box& box : boxes_) box.letters.reserve(cells / lanes_ + kBlockCells);
+  for (Sender& sender : senders_) {
+    for (Box& box : sender.boxes) box.full.reserve(cells / lanes() / kBlockCells);
+  }
 }
 
 void Post::send(size_t from, const Block& block, const Marks& cells) {
-  Box* const boxes = &boxes_[from * lanes_];
+  Box* const boxes = senders_[from].boxes.data();
+  const uint64_t owners = lanes();
+  const Index* const rows = block.index[mode_].data();
   cells.for_each([&](size_t i) {
-    const uint32_t group = block.index[mode_][i] / kGroupRows;
-    Letter& letter = boxes[uint64_t{group * 0x9e3779b9U} * lanes_ >> 32].letters.emplace_back();
-    __builtin_prefetch(&letter + 16, 1);
-    for (int mode = 0; mode < kMaxModes; ++mode) letter.cell[mode] = block.index[mode][i];
-    letter.value = block.value[i];
+    Box& box = boxes[uint64_t{rows[i] / kGroupRows * 0x9e3779b9U} * owners >> 32];
+    const size_t at = box.open.size++;
+    for (int mode = 0; mode < kMaxModes; ++mode) box.open.index[mode][at] = block.index[mode][i];
+    box.open.value[at] = block.value[i];
+    if (at + 1 < kBlockCells) return;
+    box.full.push_back(box.open);
+    box.open.size = 0;
   });
-}
-
-size_t Post::sent(size_t from) const {
-  size_t letters = 0;
-  for (const Box& box : slice(boxes_, from * lanes_, lanes_)) letters += box.letters.size();
-  return letters;
+  senders_[from].sent += cells.count();
 }
 
 void Post::forget(size_t from) {
-  for (Box& box : slice(boxes_, from * lanes_, lanes_)) box.letters.clear();
+  senders_[from].sent = 0;
+  for (Box& box : senders_[from].boxes) {
+    box.open.size = 0;
+    box.full.clear();
+  }
 }
 
 void Post::deliver(size_t to, Adder& adder) const {
-  for (size_t from = 0; from < lanes_; ++from) {
-    const Buffer<Letter>& letters = boxes_[from * lanes_ + to].letters;
-    for (size_t first = 0; first < letters.size(); first += kBlockCells) {
-      Block& block = adder.next();
-      size_t size = 0;
-      for (const Letter& letter : slice(letters, first, kBlockCells)) {
-        __builtin_prefetch(&letter + kBlockCells);
-        for (int mode = 0; mode < kMaxModes; ++mode) block.index[mode][size] = letter.cell[mode];
-        block.value[size++] = letter.value;
-      }
-      block.size = size;
-      adder.push();
-    }
+  const auto add = [&](const Block& block) {
+    adder.next() = block;
+    adder.push();
+  };
+  for (const Sender& sender : senders_) {
+    std::ranges::for_each(sender.boxes[to].full, add);
+    add(sender.boxes[to].open);
   }
 }
 

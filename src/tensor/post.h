@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "tensor/adder.h"
-#include "tensor/piece.h"
 
 namespace tidecp::tensor {
 
@@ -11,33 +10,34 @@ namespace tidecp::tensor {
 // all may take delivery at once.
 class Post {
  public:
-  Post(size_t lanes, int mode) : lanes_(lanes), mode_(mode), boxes_(lanes * lanes) {}
+  Post(size_t lanes, int mode);
 
-  size_t lanes() const { return lanes_; }
+  size_t lanes() const { return senders_.size(); }
 
   // Room for about this many cells from each lane.
   void reserve(size_t cells);
 
   void send(size_t from, const Block& block, const Marks& cells);
-  size_t sent(size_t from) const;
+  size_t sent(size_t from) const { return senders_[from].sent; }
   void forget(size_t from);
 
   // In an order that does not depend on timing.
   void deliver(size_t to, Adder& adder) const;
 
  private:
-  struct Letter {
-    Tuple cell;
-    float value;
+  // Cells gather in the sender's cache, and cross to the owner's a block at a time.
+  struct Box {
+    Block open;
+    Buffer<Block> full;
   };
 
-  struct alignas(64) Box {
-    Buffer<Letter> letters;
+  struct alignas(64) Sender {
+    Buffer<Box> boxes;  // By owner.
+    size_t sent = 0;
   };
 
-  size_t lanes_;
   int mode_;
-  std::vector<Box> boxes_;  // By sender, and then by owner.
+  std::vector<Sender> senders_;
 };
 
 }  // namespace tidecp::tensor
