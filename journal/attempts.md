@@ -51,4 +51,5 @@ The leader hears every node, but a link between two workers may still be down. A
 pings whom it waits for, and reports a silent one. One report cannot tell which end is bad, and a
 starved machine makes false ones, so the first only restarts the attempt, which costs a round. A
 node that is involved again within a minute gets no tiles for a while. So does one that works four
-times as long as the median on no more entries.
+times as long as the median on no more entries. `simulation.md` tells how these rules fell short, and
+what was added.

@@ -1,0 +1,99 @@
+# Simulating whole nodes
+
+## The problem
+
+The control log, the coded log and the teams each had a random fault test. The code that joins them
+had none: the ledger, admission, attempts, recovery and membership. A promise is about what a client
+sees, so it can only be checked on the whole.
+
+## Choices
+
+**Judge the clients' record, and look inside only for what they cannot see.** The checkers in
+`promises.cc` know nothing of stripes or attempts, so they survive a redesign. They take one fact
+from inside: the highest version that any node had applied when a batch was acknowledged. Without it
+"published after" could only be bounded by reads, which are sparse.
+
+**Keep faults within the stated assumption, and no narrower.** A node counts against f from when its
+disk is damaged until the cluster itself calls it `up`, so that word is tested too. With no disk
+damaged, anything goes. Twice the nemesis was wrong and the system right. A founder that never joined
+looks wiped, and the poll rightly waits for more nodes. And a removed node that is stopped is a
+failure for the versions whose rows it held. Both are now limits in `docs/guarantees.md`.
+
+**Demand progress during faults, not only after them.** Nearly every bug below ends when the fault
+does, so a check of the healed cluster alone would have passed it.
+
+**Marks cost the product nothing.** Each kind of log message counts as one, and a watcher derives the
+rest from the ledger. They showed at once that no seed ever split a tile, so some now send scans. The
+control log's snapshot threshold became an option for the same reason.
+
+## What it found
+
+We expected lost or doubled batches in recovery. There were none: immutable shares and the digest
+check left little room for them. Every bug was one of progress or of space, and most were in telling
+who is at fault.
+
+| Symptom | Cause | Remedy |
+|---|---|---|
+| No leader, for ever | Nodes that send but do not hear canvass without end, and the rest kept making way | A node makes way only for so long, and a poll outranks a longer log |
+| No leader, for ever | A slow disk answered each canvass and missed each vote, which gave it another term to write | An unopposed vote waits, and a poll's vote goes on without the silent |
+| Two nodes could not become one | A drained node was no longer written to, but still counted for safety | It stays a worker until its vote is gone |
+| A removal stopped all writes | The prepared membership had no majority at work, and could not be cancelled | Prepare only what is feasible, and cancel |
+| The same attempt failed for ever | Two nodes that accused each other were never barred | Blame adds up, and a repeat offender keeps it |
+| The same | A silent member of a background team, or a failed read of the log, blamed nobody | Every failure names a suspect, if only the worker itself |
+| The same | A leader with bad links saw too few nodes to do without a barred one | It steps down |
+| The same | Newcomers stood in for voters in the majority that must work, and a barred voter that was needed took all blame | Count voters, and bar the link's other end |
+| A slow node set the pace | Its bar ran out before the next attempt began | An eviction does not wait |
+| The same | Two slow nodes took turns | A bar ends only while versions flow |
+| The same | Only rounds were timed, and none run behind a closed gate | See below |
+| Disk never freed | A checkpoint replaced one of the same era and end, or a fragment came late | Collect on each checkpoint, and each minute |
+
+**The slow node** had three candidate cures. Timing a fixed piece of work on each node would catch the
+simulated fault, but a throttled process finishes such work within its time slice. Comparing all busy
+time with the median would bar the few nodes that adopt tiles in a recovery. We built the third: while
+no version appears, bar a node that works four times as long as the *third* busiest. Its first form
+counted the root's idle time as work, and at 25 nodes barred one root after another, each time
+restarting the refresh. So idleness is left out, and each such bar doubles the patience.
+
+## Planted bugs
+
+Each was a temporary patch. The tests keep four more, planted through the disk and the clients' door.
+
+| Bug | Seeds that fail, of 200 | Named traps that fail, of 14 | Ledger tests that fail |
+|---|---|---|---|
+| An acknowledgement before admission | 200 | 14 | |
+| A fragment is not synced | 198 | 14 | |
+| The control log is not synced | 188 | 14 | |
+| A forgotten vote: a restarted node counts at once | 8 | 1 | |
+| A publication need not cover the last admission | 16 | 0 | 1 |
+| A publication may come from an abandoned attempt | 2 | 0 | 1 |
+| Both of those | 17 | 1 | 2 |
+| A receipt outlives its holder's boot | 0 | 1 | 1 |
+| A new member votes before the log is safe | 11 | 1 | |
+| A read is not confirmed by a majority | 18 | 1 | |
+| A refusal is not confirmed by a majority | 0 | 1 | |
+| A batch in two stripes counts twice | 20 | 0 | |
+| A pin is ignored | 2 | 0 | |
+| Staleness is that of the newest version | 200 | 14 | |
+| Rows have no second copy | 76 | 2 | |
+
+The first version of the random runs missed the forgotten vote and the new member's early vote
+in 200 seeds. Each needs a second fault within a moment of the first. So the nemesis gained a
+fault that lines up the old-disk trap, and a watcher checks throughout that the log is safe and that
+its holders have their fragments. Windows of a few milliseconds are still left to the named tests.
+
+## A thousand nodes
+
+With 1,001 nodes of 32 tiles each, cutting off the leader and 499 others left no new version for 22 s:
+about 4 s to elect, 10 s for the new leader to give up on the silent, and 8 s to recover. Six of those
+were a hedge of 300 ms for each lost owner's rows, paid in turn. The backup is now asked first.
+
+What grows faster than the cluster, from a count of that run's messages:
+
+- The leader sends each record to every node. The first publication names every tile, 117 KB, and so
+  does each checkpoint. With 2,000 records for boots and audits, the start took 428,000 messages and
+  182 MB from the leader.
+- A first version, with its refresh, took a million team messages, since an exchange on the grid
+  sends some 62 a node even when it is empty.
+- A checkpoint is 65 segments from each node on each node, 65 million fragments in all. That is
+  65,000 a node, but in one process the run passed 36 GB after its last blow, and we stopped it. The
+  test now uses two tiles a node.
