@@ -127,7 +127,6 @@ Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits
   share.placement = ledger::Shared(share.placement->edited(moves));
   const uint64_t sent_bytes = move_tiles(team, attempt.self(), *share.placement, share.store);
   share.model.rows = model::redeal(team, share.model.rows, *share.placement);
-  if (std::getenv("TIDECP_DROP_CACHE") != nullptr) share.model = cp::distrust(share.model);
   return {true, sent_bytes};
 }
 
