@@ -1,10 +1,11 @@
-"""Times tidecp's kernels beside other CP programs, whose binaries you supply.
+"""Times tidecp beside other CP programs, whose binaries you supply.
 
-`sweep` times exact ALS sweeps. `stream` reports ALTO-stream's entries a second and fit.
+`sweep` times exact ALS sweeps. `stream` sets a whole node beside ALTO-stream.
 Runs alternate between programs, and all are printed. See README.md.
 """
 
 import argparse
+import itertools
 import os
 import re
 import statistics
@@ -80,38 +81,55 @@ def compare_sweeps(arguments: argparse.Namespace, rank: int, threads: int) -> No
             timings[program.name].append(time_sweeps(program, threads))
 
     medians = {name: statistics.median(run.seconds for run in runs) for name, runs in timings.items()}
+    load = os.getloadavg()[0]
     best_fit = max(runs[-1].fit for runs in timings.values())
     for name, runs in timings.items():
         trusted = all(run.fit >= (1 - FIT_TOLERANCE) * best_fit for run in runs)
         ratio = f"{medians[name] / medians['tidecp']:.2f}" if trusted else "bad fit"
         seconds = " ".join(f"{run.seconds:.3f}" for run in runs)
-        print(f"| {rank} | {threads} | {name} | {seconds} | {runs[-1].fit:.4f} | {ratio} |", flush=True)
+        print(f"| {rank} | {threads} | {name} | {seconds} | {runs[-1].fit:.4f} | {ratio} | {load:.0f} |", flush=True)
 
 
 def sweep(arguments: argparse.Namespace) -> None:
-    print("| Rank | Threads | Program | Seconds a sweep | Fit | Median over tidecp's |")
-    print("|---" * 6 + "|")
+    print("| Rank | Threads | Program | Seconds a sweep | Fit | Median over tidecp's | Load average |")
+    print("|---" * 7 + "|")
     for rank in arguments.ranks:
         for threads in arguments.threads:
             compare_sweeps(arguments, rank, threads)
 
 
-def stream(arguments: argparse.Namespace) -> None:
+def stream_alto(arguments: argparse.Namespace, rank: int, cpus: list[int]) -> Timing:
     """ALTO-stream takes one slice of the last mode at a time, with its repeats already summed."""
-    with arguments.tensor.open() as lines:
-        last_mode = len(next(lines).split()) - 2
-        cells = 1 + sum(1 for _ in lines)
-    entries = arguments.entries or cells
-    print("| Rank | Threads | Seconds | Entries/s | Fit |")
-    print("|---" * 5 + "|")
-    for rank in arguments.ranks:
-        flags = f"-r {rank} -l {arguments.model} -a {last_mode} -x 1".split()
-        for threads in arguments.threads * arguments.repeats:
-            text = output_of([arguments.alto_stream, "-i", str(arguments.tensor), *flags], threads)
-            seconds = last_number(rf"CPSTREAM \(ALTO\): ({NUMBER}) s", text)
-            # What it calls the fit error is the square of the relative error.
-            fit = 1 - last_number(rf"final fit error: ({NUMBER})", text) ** 0.5
-            print(f"| {rank} | {threads} | {seconds:.1f} | {entries / seconds:.0f} | {fit:.4f} |", flush=True)
+    flags = f"-i {arguments.tensor} -r {rank} -l {arguments.model} -a 3 -x 1"
+    text = output_of(["taskset", "-c", listed(cpus), arguments.alto_stream, *flags.split()], len(cpus))
+    # What it calls the fit error is the square of the relative error.
+    fit = 1 - last_number(rf"final fit error: ({NUMBER})", text) ** 0.5
+    return Timing(last_number(rf"CPSTREAM \(ALTO\): ({NUMBER}) s", text), fit)
+
+
+def stream_ours(arguments: argparse.Namespace, rank: int, cpus: list[int]) -> Timing:
+    flags = (
+        f"bench --nodes 1 --rank {rank} --threads {len(cpus)} --server-cpus {listed(cpus)} --preload 0"
+        f" --entries {arguments.entries} --rate 0 --readers 0 --seconds 3600"
+    )
+    text = output_of([arguments.ours, *flags.split()], len(cpus))
+    seconds = last_number(rf"{arguments.entries} entries published in ({NUMBER}) s", text)
+    return Timing(seconds, last_number(rf"({NUMBER}) recomputed", text))
+
+
+def listed(cpus: list[int]) -> str:
+    return ",".join(map(str, cpus))
+
+
+def stream(arguments: argparse.Namespace) -> None:
+    print("| Rank | Threads | Program | Seconds | Entries/s | Fit | Load average |")
+    print("|---" * 7 + "|")
+    for rank, threads in itertools.product(arguments.ranks, arguments.threads):
+        cpus = list(range(arguments.first_cpu, arguments.first_cpu + threads))
+        for name, time_stream in [("tidecp", stream_ours), ("ALTO-stream", stream_alto)] * arguments.repeats:
+            run = time_stream(arguments, rank, cpus)
+            figures = f"{run.seconds:.1f} | {arguments.entries / run.seconds:.0f} | {run.fit:.4f}"
+            print(f"| {rank} | {threads} | {name} | {figures} | {os.getloadavg()[0]:.0f} |", flush=True)
 
 
 def main() -> None:
@@ -134,7 +152,9 @@ def main() -> None:
     command = commands.add_parser("stream", parents=[shared])
     command.add_argument("--alto-stream", required=True, help="ALTO-stream's cpd128")
     command.add_argument("--model", default="spcpstream_alto", choices=["spcpstream_alto", "cpstream_alto"])
-    command.add_argument("--entries", type=int, help="how many were summed into the file's cells")
+    command.add_argument("--ours", default="build/tidecp")
+    command.add_argument("--entries", type=int, required=True, help="of the standard stream in the file")
+    command.add_argument("--first-cpu", type=int, default=0, help="both run on the cores from this one on")
     command.set_defaults(run=stream)
 
     arguments = parser.parse_args()
