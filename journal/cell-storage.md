@@ -21,6 +21,9 @@ its runs, and a snapshot copies pointers. MTTKRP is linear, so it reads unmerged
   their cache misses overlap.
 - A run is merged with the later ones once they are three times its size, and the base run once they are half its size.
   Each tile scales these by its own factor, from 0.7 to 1.3, so that tiles do not all merge in one round.
+- A large merge is cut by cell into *segments* of about 500,000 pieces, each of which becomes a run. Threads make them side
+  by side, over as many rounds as the budget needs, and the tile swaps them in at the end. Runs that are large and follow
+  each other in order count as one, so nothing marks a segment.
 - Dictionaries only grow, so snapshots share them and a rollback leaves a few unused labels. They are rebuilt once most
   labels are dead.
 
@@ -39,8 +42,22 @@ load average at about 40 for the first row and between 17 and 155 for the others
 | 2M | 32 | 100 | 9.7 | 900 | 610 |
 
 Bytes include filters and dictionaries, but not the allocator's overhead. A tile holds 1.01 to 1.03 pieces a nonzero.
-The aim of 300 ns for `apply` at a billion cells was not shown. The longest `compact` call there took 1.4 s on its one
-thread, with a budget of ten times the entries.
+Those rows are from before merges were cut into segments.
+
+**Merges held up rounds.** `compact` runs between rounds, and its unit was a whole merge on one thread: 1.4 to 4.2 s at a
+billion cells. Threads alone would have divided that by their number, but a round waits for the slowest node, and among
+hundreds some node is always in a large merge. So merges also stop at the budget (411ca66). With a budget of ten times
+the entries, and a load average of 20 to 60:
+
+| Merges | Nonzeros | Tiles | Threads | Entries a round | Longest call | Apply, ns an entry | Merges, ns an entry |
+|---|---|---|---|---|---|---|---|
+| Whole | 68M | 4 | 2 | 100,000 | 1,418 ms | 204 | 270 |
+| In segments | 68M | 4 | 2 | 100,000 | 83 ms | 190 | 141 |
+| In segments | 1,017M | 24 | 4 | 750,000 | 251 ms, and 150 ms in the last quarter | 111 | 67 |
+
+These times are by the clock, not of each thread. An entry causes 4 to 5 rewrites, so the budget has room to spare. The
+price is that a merge under way holds its cells twice: 6.3 bytes a nonzero at the end of the largest run, against 6.0 a
+quarter earlier.
 
 | Encoded form | Bytes | Write, ns | Read, ns |
 |---|---|---|---|

@@ -70,7 +70,8 @@ CellStore load(const std::string& path, bool log1p) {
 
 double seconds_since(Time start) { return to_seconds(std::chrono::steady_clock::now() - start); }
 
-// Solves each mode in turn, A = MTTKRP (* of the others' Grams)^-1, and returns the fit.
+// Solves each mode from the last to the first, A = MTTKRP (* of the others' Grams)^-1, and returns
+// the fit.
 double sweep(const Cells& cells, std::vector<Matrix>& factors, std::vector<Eigen::MatrixXd>& grams,
              std::vector<double>& mttkrp_seconds) {
   const auto rank = grams[0].rows();

@@ -58,6 +58,10 @@ struct Sweep::Pairs {
 
   // Returns false if there were too many cells to set aside. The sums are right even so.
   bool read(const Cells& cells, Factors factors);
+
+  // The two MTTKRPs. `out` starts as zeros.
+  void add_by_time(const Matrix& port_factor, Matrix& out) const;
+  void add_by_port(const Operands& operands, const Matrix& time_factor, Matrix& out) const;
 };
 
 bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
@@ -85,43 +89,50 @@ bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
   return fits;
 }
 
+void Sweep::Pairs::add_by_time(const Matrix& port_factor, Matrix& out) const {
+  for (size_t time = 0; time < times; ++time) {
+    std::ranges::copy(at(ports, time), out.row(time).begin());
+    contract([&](size_t port) { return at(port, time); }, port_factor, ports, out.row(time));
+  }
+}
+
+void Sweep::Pairs::add_by_port(const Operands& operands, const Matrix& time_factor,
+                               Matrix& out) const {
+  parallel_for(aside.lanes(), [&](size_t lane, int /*slot*/) {
+    Adder adder(operands, operands.modes - 2, out.data());
+    aside.deliver(lane, adder);
+    adder.finish();
+  });
+  for (size_t port = 0; port < ports; ++port) {
+    contract([&](size_t time) { return at(port, time); }, time_factor, times, out.row(port));
+  }
+}
+
 Sweep::Sweep() = default;
 Sweep::~Sweep() = default;
 
 void Sweep::mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   const int time = cells.modes() - 1;
-  const std::unique_ptr<Pairs> earlier = std::move(pairs_);
-  if (mode == time - 1 && earlier) {
+  const int port = time - 1;
+  if (const std::unique_ptr<Pairs> pairs = std::move(pairs_); pairs && mode == port) {
     const Operands operands = operands_of(cells, factors, mode);
     reshape(cells, factors, mode, out);
-    parallel_for(earlier->aside.lanes(), [&](size_t lane, int /*slot*/) {
-      Adder adder(operands, mode, out.data());
-      earlier->aside.deliver(lane, adder);
-      adder.finish();
-    });
-    for (size_t i = 0; i < earlier->ports; ++i) {
-      contract([&](size_t k) { return earlier->at(i, k); }, factors[time], earlier->times,
-               out.row(i));
-    }
-    return;
+    return pairs->add_by_port(operands, factors[time], out);
   }
 
   const size_t times = cells.labels(time).size();
   const size_t lanes = lanes_for(cells);
   const size_t most = std::min(kMostPairs, cells.pieces() / lanes / kLeastPiecesPerPair);
   const size_t rank = factors[0].cols();
-  if (mode != time || times == 0 || most < times || rank == 0)
+  if (mode != time || times == 0 || most < times || rank == 0) {
     return tensor::mttkrp(cells, factors, mode, out);
-  const size_t ports = std::min(most / times, cells.labels(time - 1).size());
-  auto pairs = std::make_unique<Pairs>(
-      Pairs{ports, times, Matrix((ports + 1) * times, rank), Post(lanes, time - 1)});
-  const bool fits = pairs->read(cells, factors);
-  reshape(cells, factors, mode, out);
-  for (size_t i = 0; i < times; ++i) {
-    std::ranges::copy(pairs->at(ports, i), out.row(i).begin());
-    contract([&](size_t k) { return pairs->at(k, i); }, factors[time - 1], ports, out.row(i));
   }
-  if (fits) pairs_ = std::move(pairs);
+  const size_t ports = std::min(most / times, cells.labels(port).size());
+  Pairs pairs{ports, times, Matrix((ports + 1) * times, rank), Post(lanes, port)};
+  const bool fits = pairs.read(cells, factors);
+  reshape(cells, factors, mode, out);
+  pairs.add_by_time(factors[port], out);
+  if (fits) pairs_ = std::make_unique<Pairs>(std::move(pairs));
 }
 
 }  // namespace tidecp::tensor
