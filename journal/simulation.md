@@ -97,3 +97,8 @@ What grows faster than the cluster, from a count of that run's messages:
 - A checkpoint is 65 segments from each node on each node, 65 million fragments in all. That is
   65,000 a node, but in one process the run passed 36 GB after its last blow, and we stopped it. The
   test now uses two tiles a node.
+- An emptied node's audit listed all 1,002 objects that it lacked, some 9 KB, and 500 of them did so
+  at once. The leader's control file outgrew the test's bound. An audit now says "all" in one bit.
+
+With two tiles a node, and the backup asked first, the outage was 15.8 s. That run converged after the
+cut, and again after all nodes lost power and 500 their disks. It ended on the control file's bound.

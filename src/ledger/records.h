@@ -13,7 +13,7 @@
 namespace tidecp::ledger {
 
 // Starts every record and every snapshot.
-inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kFormat = 2;
 
 using StripeNumber = uint64_t;  // In order of admission, from 1.
 using AttemptNumber = uint64_t;
@@ -35,6 +35,7 @@ struct Audit {
   NodeId node = 0;
   BootId boot = 0;
   std::vector<log::ObjectId> missing;
+  bool emptied = false;  // All from earlier boots are missing, and no others. Spares a long list.
 };
 
 // Abandons all unpublished work, and names the nodes that start again from the latest version.

@@ -43,6 +43,15 @@ Coverage State::coverage(Version version) const {
 
 bool State::is_worker(NodeId node) const { return std::ranges::binary_search(*workers, node); }
 
+std::vector<log::ObjectId> State::inherited(NodeId node) const {
+  const uint64_t booted_at = roster.members.at(node).booted_at;
+  std::vector<log::ObjectId> objects;
+  for (const log::Receipt& receipt : catalog.receipts()) {
+    if (receipt.era < booted_at && receipt.holders.contains(node)) objects.push_back(receipt.id);
+  }
+  return objects;
+}
+
 bool State::is_degraded() const {
   const log::NodeSet voters = roster.voters();
   const size_t away = voters.size() - voters.count_in(log::NodeSet(*workers));
@@ -86,7 +95,7 @@ void State::on(uint64_t /*index*/, const Audit& audit) {
   const auto found = roster.members.find(audit.node);
   if (found == roster.members.end() || found->second.boot != audit.boot) return;
   found->second.audited = true;
-  if (catalog.mark_lost(audit.node, audit.missing)) {
+  if (catalog.mark_lost(audit.node, audit.emptied ? inherited(audit.node) : audit.missing)) {
     found->second.repairing = true;
     review_catalog();
   }

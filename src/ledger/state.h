@@ -44,6 +44,9 @@ struct State {
 
   bool is_worker(NodeId node) const;
 
+  // The objects that a member is counted on for from before its latest boot, in catalog order.
+  std::vector<log::ObjectId> inherited(NodeId node) const;
+
   // Whether so many nodes are away that coding is much more wasteful than usual.
   bool is_degraded() const;
 

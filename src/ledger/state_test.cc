@@ -120,6 +120,15 @@ TEST_F(StateTest, ALostFragmentNeedsRepairUntilACheckpointReplacesIt) {
   EXPECT_EQ(state_.catalog.last(), 1);
 }
 
+TEST_F(StateTest, AnEmptiedNodeLosesOnlyWhatItHeldBeforeItsBoot) {
+  admit(offer({0}));
+  apply(Boot{1, 999});
+  admit(offer({1}));
+  apply(Audit{.node = 1, .boot = 999, .emptied = true});
+  EXPECT_TRUE(state_.catalog.stripe(1).damaged);
+  EXPECT_FALSE(state_.catalog.stripe(2).damaged);
+}
+
 TEST_F(StateTest, ExpiryLeavesTheCoverageOfOtherVersionsAndTheLatest) {
   for (const uint64_t seq : {0, 1, 2}) {
     admit(offer({seq}));

@@ -62,13 +62,15 @@ void Presence::register_once() {
   if (!has_arrived()) ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
   if (!has_arrived() || (state.roster.find(options_.self)->audited && !damaged_)) return;
 
-  const ledger::Audit audit{options_.self, boot_, site_.log.audit(state.catalog.receipts())};
+  ledger::Audit audit{options_.self, boot_, site_.log.audit(state.catalog.receipts())};
   if (!audit.missing.empty()) {
     spdlog::warn("{} stored objects are missing or damaged here, and will be rewritten",
                  audit.missing.size());
   }
   // Stays set until an audit finds nothing more, in case this record is lost.
   damaged_ = !audit.missing.empty();
+  audit.emptied = damaged_ && audit.missing == state.inherited(options_.self);
+  if (audit.emptied) audit.missing.clear();
   ledger.propose(audit);
 }
 

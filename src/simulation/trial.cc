@@ -86,9 +86,10 @@ void Trial::conclude() {
   require(clients.finish(300s), "a client of the healed cluster never got its answer");
   nemesis.strike_all();
   demand_convergence(cluster, clients);
+  check_promises();
+  spdlog::info("every promise was kept");
   demand_tidiness(cluster);
   watch();
-  check_promises();
 }
 
 void Trial::watch() {
