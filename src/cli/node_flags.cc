@@ -104,7 +104,7 @@ node::Options NodeFlags::options() const {
           .queue_entries = std::max<uint64_t>(1'000'000, 2 * round_entries),
           .engine = {.strategy = strategy_names().at(partitioning_),
                      .round_entries = round_entries,
-                     .rebalance_cells = 6 * round_entries},
+                     .rebalance_cells = 2 * round_entries},
           .usage = process_usage};
 }
 
