@@ -1,0 +1,66 @@
+# What bounds one machine
+
+The figures and their commands are in [the manual](../docs/performance-one-machine.md). These runs also logged the
+time of each part of each step.
+
+## A refresh's replay left the round thread
+
+A full refresh works on a frozen copy, and then replays the changes that it missed. That was one round, in the
+foreground. At a billion nonzeros a refresh takes over 30 s and misses 50 million entries, some 25 rounds' worth.
+
+Now the replay is a background job too, repeated while each pass at least halves what is missed. Only the rest holds
+up a round. At a billion, the passes took 3.2 s and 0.6 s, and all the foreground replays of a 100 s run took 0.6 s.
+When the gate is already closed nothing is being published, so the replay stays in the foreground.
+
+## The gate against the processor
+
+At 1.5M entries/s the foreground takes 2.1 us an entry, or three cores. Its time went 55% to the model's round, 20%
+to applying entries, 18% to merging runs and 6% to decoding. A profile is flat: the largest item is the kernel
+clearing pages, at under a tenth.
+
+A full refresh was due after about 41 s of growth, and the gate closes at twice that. So a refresh has one such
+interval, and five cores that it shares with checkpoints and exports. Two runs began from the same folder:
+
+| | Full refresh | Background processor time | p99 freshness |
+|---|---|---|---|
+| No readers | 33 s | 370 s | 2.08 s |
+| 400 readers and an exporter | 73 s | 556 s | 40.7 s |
+
+The exporter is one thread, so it explains at most 130 s of the difference. The refresh has a random seed, and
+probably did more work too. Two cures were rejected without a trial:
+
+- **Start earlier.** A refresh settles the books only as of its start, so even back to back, each must take under
+  half of the gate's limit.
+- **Close the gate later.** The reported fit was already seen to drift past its tolerance at 10% growth
+  ([the gate](gate.md)).
+
+What is left is a cheaper sweep, or more cores.
+
+## Moving the cache, or dropping it
+
+A tile's rows are its cache, and move with it. The alternative drops the cache on a move, and has a refresh solve it
+again from the cells (05e4ef4, removed in 445a91d). On nine nodes, one after the other on one growing tensor:
+
+| p99 freshness | Nonzeros | A node joins | It is removed |
+|---|---|---|---|
+| Moved | 77 to 93 million | 1.6 s | 3.3 s |
+| Dropped | 93 to 109 million | 10.0 s | 13.6 s |
+
+Dropping closes the gate for a full refresh after each step of a move, and that cost grows with the tensor.
+
+Normal p99 was 0.63 s, so moving missed its target too, for two reasons. One step moved up to six rounds' worth of
+cells and took 0.9 s; the bound is now two. And no step of the removal took over 0.5 s, but requests timed out on the
+removed node, which hears nothing once it has left. A leaving node now turns batches away at once.
+
+## Readers after a minority is lost
+
+Their p99 was as long as the gap in publishing. When a row's owner and its backup are both lost, the row cannot be
+read until a refresh has made a new version. Each of the benchmark's readers retries a request until it is answered,
+and its later requests queue behind that one. So the figure measures that gap, even for requests that could have
+been served.
+
+## Memory
+
+Cells take 5.9 bytes. Under load the process grew from 7.4 to 11.4 bytes a nonzero. Snapshots for a checkpoint and a
+refresh keep merged runs alive, versions keep 12 s of row layers, and freed pages are kept for 5 s; their shares were
+not measured. Some gigabytes of this follow the rate and not the tensor, so small tensors show 40 bytes or more.
