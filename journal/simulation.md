@@ -29,7 +29,7 @@ control log's snapshot threshold became an option for the same reason.
 ## What it found
 
 We expected lost or doubled batches in recovery. There were none: immutable shares and the digest
-check left little room for them. Every bug was one of progress or of space, and most were in telling
+check left little room for them. Every bug but one crash was of progress or of space, and most were in telling
 who is at fault.
 
 | Symptom | Cause | Remedy |
@@ -45,6 +45,7 @@ who is at fault.
 | A slow node set the pace | Its bar ran out before the next attempt began | An eviction does not wait |
 | The same | Two slow nodes took turns | A bar ends only while versions flow |
 | The same | Only rounds were timed, and none run behind a closed gate | See below |
+| A node died | A paused root woke to a log that a newer attempt had checkpointed past its share | It checks its attempt before it decides |
 | Disk never freed | A checkpoint replaced one of the same era and end, or a fragment came late | Collect on each checkpoint, and each minute |
 
 **The slow node** had three candidate cures. Timing a fixed piece of work on each node would catch the
@@ -53,6 +54,18 @@ time with the median would bar the few nodes that adopt tiles in a recovery. We 
 no version appears, bar a node that works four times as long as the *third* busiest. Its first form
 counted the root's idle time as work, and at 25 nodes barred one root after another, each time
 restarting the refresh. So idleness is left out, and each such bar doubles the patience.
+
+## The longest run
+
+At commit eacdf1f, `simulate` ran seeds 1 to 50,156, or 622 simulated hours. No promise was broken. One
+seed missed the demand for progress, and so did seed 51,599 after it. Both are open:
+
+- 44,824: a node stayed unable to commit after its slowness had ended. We suspect the simulator,
+  where a sync that began slow stays slow, but have not shown it.
+- 51,599: a leader with cut links kept its majority only through a very slow node, and did not step
+  down. That is a gap in the product, listed in `docs/guarantees.md`.
+
+Shortly after that commit, 170 seeds also passed under the address and undefined-behaviour sanitizers.
 
 ## Planted bugs
 
