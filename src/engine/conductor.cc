@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kIdle = 1s;
 
+// A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
+constexpr size_t kMostIdleSavers = 32;
+
 ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
   const cp::Description description = cp::describe(share.model.summary);
   ledger::Figures figures{.next_component_id = share.model.summary.next_id,
@@ -74,8 +77,8 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 }
 
 bool Conductor::is_idle() const {
-  return attempt_.state().pending_entries == 0 &&
-         attempt_.env().now() > last_round_at_ + kIdle + 50ms * attempt_.workers->size();
+  return attempt_.workers->size() <= kMostIdleSavers && attempt_.state().pending_entries == 0 &&
+         attempt_.env().now() > last_round_at_ + kIdle;
 }
 
 // Even a model that explains everything is refreshed now and then, to free the recent changes.
