@@ -20,6 +20,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--soak-seconds", type=float, default=0, help="how long to run the soak in test_partitions.py")
     parser.addoption("--soak-seed", type=int, default=1, help="the seed of its faults and its stream")
     parser.addoption("--soak-episodes", help="only these, with commas")
+    parser.addoption("--soak-hold", type=float, default=0, help="seconds that a fault stays after publishing resumes")
+    parser.addoption("--soak-heavy", action="store_true", help="rank 32, and enough cells that refreshes only scout")
 
 
 @contextmanager

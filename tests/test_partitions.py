@@ -8,6 +8,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
+from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
@@ -18,7 +19,17 @@ from promises.recorder import Load
 from promises.workload import Workload
 from trial import TIDECP, Trial, print_logs
 
-RETAIN_HOURS = 6
+
+@dataclass(frozen=True)
+class Scale:
+    rank: int
+    batch_entries: int
+    retain_hours: int
+    refits: int
+
+
+LIGHT = Scale(rank=8, batch_entries=100, retain_hours=6, refits=8)
+HEAVY = Scale(rank=32, batch_entries=300, retain_hours=120, refits=2)
 CUTS = {
     "dropped": "drop",
     "reset": "meta l4proto tcp reject with tcp reset",
@@ -29,15 +40,19 @@ CUTS = {
 class Storm:
     """Each episode breaks the cluster, expects what is promised meanwhile, and is then healed by `run`."""
 
-    def __init__(self, cluster: HostCluster, trial: Trial, seed: int) -> None:
+    def __init__(self, cluster: HostCluster, trial: Trial, scale: Scale, seed: int) -> None:
         self.cluster = cluster
         self.trial = trial
+        self.scale = scale
         self.rng = random.Random(seed)
         self.has_disks = all(host.disk for host in cluster.hosts)
 
-    def run(self, episode: Callable[["Storm"], None]) -> None:
+    def run(self, episode: Callable[["Storm"], None], hold_seconds: float = 0) -> None:
         self.trial.recorder.note(episode.__name__)
         episode(self)
+        if hold_seconds:
+            self.trial.recorder.note("  holding")
+            time.sleep(hold_seconds)
         self.trial.recorder.note("  healing")
         self.cluster.heal()
         for host in self.cluster.hosts:
@@ -234,20 +249,22 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
     if reason := why_no_hosts():
         pytest.skip(reason)
     seed = pytestconfig.getoption("soak_seed")
-    flags = ("--rank", 8, "--threads", 1, "--retain-hours", RETAIN_HOURS)
+    scale = HEAVY if pytestconfig.getoption("soak_heavy") else LIGHT
+    flags = ("--rank", scale.rank, "--threads", 1, "--retain-hours", scale.retain_hours)
+    load = Load(Workload(seed, scale.batch_entries), connections=128, poll_seconds=0.15, factor_bytes=20_000_000)
     with ExitStack() as stack:
         stack.enter_context(private_network())
         stack.callback(print_logs, tmp_path)
         cluster = stack.enter_context(closing(HostCluster(TIDECP, tmp_path, 9, flags, not why_no_disks(tmp_path))))
         cluster.up()
-        trial = Trial(cluster, Load(Workload(seed), connections=128, poll_seconds=0.15, factor_bytes=20_000_000))
+        trial = Trial(cluster, load)
         stack.callback(trial.stop)
         trial.await_progress("at the start", batches=20)
-        yield Storm(cluster, trial, seed)
+        yield Storm(cluster, trial, scale, seed)
 
 
 def finish(storm: Storm, refits: int) -> None:
-    storm.trial.finish(refits, versions_may_be_lost=True, retain_hours=RETAIN_HOURS)
+    storm.trial.finish(refits, versions_may_be_lost=True, retain_hours=storm.scale.retain_hours)
 
 
 def test_the_network_fails(storm: Storm) -> None:
@@ -274,5 +291,5 @@ def test_soak(pytestconfig: pytest.Config, request: pytest.FixtureRequest) -> No
     while time.monotonic() < deadline:
         for episode in storm.rng.sample(episodes, len(episodes)):
             if time.monotonic() < deadline:
-                storm.run(episode)
-    finish(storm, refits=8)
+                storm.run(episode, pytestconfig.getoption("soak_hold"))
+    finish(storm, storm.scale.refits)

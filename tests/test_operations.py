@@ -1,0 +1,99 @@
+"""What docs/operations.md and docs/api.md promise an operator, beyond the fault tests."""
+
+import json
+import time
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+
+from promises.client import Client
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.record import MODES, factor_part
+from promises.tensor import Entries, parse_factor
+from promises.workload import Workload
+from trial import StartCluster, StartTrial, judge, publish
+
+WORKLOAD = Workload(batch_entries=2000)
+
+
+@pytest.fixture(scope="module")
+def client(cluster: Cluster) -> Iterator[Client]:
+    client = Client(cluster.urls, cluster.transport)
+    for seq in range(6):
+        publish(client, "p", [WORKLOAD.batch(5 * seq)], first_seq=2 * seq)
+    yield client
+    judge(cluster, client.record)
+
+
+def test_receipts_name_what_was_acknowledged(cluster: Cluster, client: Client) -> None:
+    for url in cluster.urls:
+        producer = cluster.transport.get(f"{url}/v1/producers/p").json()
+        assert producer["admitted"] == [[seq, seq] for seq in range(0, 12, 2)]
+        assert [receipt["entries"] for receipt in producer["receipts"]] == [WORKLOAD.batch_entries] * 6
+
+
+def test_columns_have_unit_norm_and_changes_add_up(cluster: Cluster, client: Client) -> None:
+    documents = [json.loads(client.record.texts[r.content]) for r in client.record.reads if r.pin_seconds and r.version]
+    first, last = documents[0], documents[-1]
+    for mode in MODES:
+        rows = parse_factor(client.read(client.any_node(), factor_part(mode), last["version"])[1])
+        assert np.linalg.norm(list(rows.values()), axis=0) == pytest.approx(1, abs=1e-3)
+    before, after = ({component["id"] for component in document["components"]} for document in (first, last))
+    url = f"{cluster.urls[0]}/v1/versions/{last['version']}/changes?since={first['version']}"
+    changes = cluster.transport.get(url).json()
+    assert {component["id"] for component in changes["born"]} == after - before != set()
+    assert {component["id"] for component in changes["retired"]} == before - after
+
+
+def test_a_drill_down_gives_the_counts_that_were_sent(cluster: Cluster, client: Client) -> None:
+    x = Entries([(1, WORKLOAD.batch(5 * seq)) for seq in range(6)], client.record.settings).tensor(1)
+    cells = zip(*(np.array(labels)[index] for labels, index in zip(x.labels, x.index, strict=True)), strict=True)
+    sent = dict(zip(cells, x.values, strict=True))
+    latest = f"{cluster.urls[0]}/v1/versions/latest"
+    for component in cluster.transport.get(latest).json()["components"]:
+        found = cluster.transport.get(f"{latest}/components/{component['id']}/cells?top=100").json()["cells"]
+        assert found
+        for cell in found:
+            value = sent[tuple(str(cell[mode]) for mode in MODES)]
+            assert [np.log1p(cell["count"]), cell["value"]] == pytest.approx([value] * 2)
+
+
+def test_the_metrics_to_watch_exist(cluster: Cluster, client: Client) -> None:
+    text = cluster.transport.get(f"{cluster.urls[0]}/metrics").text
+    for name in (
+        *("staleness_seconds", "gate_closed", "recovering", "ready", "refusing", "batches_refused_total"),
+        *("memory_bytes", "disk_bytes", "http_requests_total"),
+    ):
+        assert f"# HELP tidecp_{name} " in text
+
+
+def test_nothing_expires_until_every_node_agrees(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3)
+    client = Client(cluster.urls, cluster.transport)
+    for number, node in enumerate(cluster.nodes):
+        publish(client, f"before-{number}", map(WORKLOAD.batch, range(12)))
+        assert json.loads(client.read(node.url)[1])["window_start"] is None
+        kill([node])
+        node.set_flag("--retain-hours", 1)
+        node.start()
+        cluster.await_repair()
+    publish(client, "after", [WORKLOAD.batch(12)])
+    eventually("a window", lambda: json.loads(client.read(client.any_node())[1] or "{}").get("window_start"))
+    publish(client, "last", [WORKLOAD.batch(13)])
+    judge(cluster, client.record, versions_may_be_lost=True, retain_hours=1)
+
+
+def test_a_wiped_joiner_waits_for_the_node_that_it_joins(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(3)
+    trial = start_trial(cluster)
+    joiner = trial.join()
+    cluster.await_repair()
+    kill(cluster.nodes)
+    joiner.wipe()
+    joiner.start()
+    time.sleep(3)
+    start(cluster.nodes[:3])
+    cluster.await_repair()
+    trial.await_progress("with the joiner back")
+    trial.finish(versions_may_be_lost=True)
