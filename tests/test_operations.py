@@ -79,7 +79,7 @@ def test_nothing_expires_until_every_node_agrees(start_cluster: StartCluster) ->
         node.start()
         cluster.await_repair()
     publish(client, "after", [WORKLOAD.batch(12)])
-    eventually("a window", lambda: json.loads(client.read(client.any_node())[1] or "{}").get("window_start"))
+    eventually("a window", lambda: bool(json.loads(client.read(client.any_node())[1] or "{}").get("window_start")))
     publish(client, "last", [WORKLOAD.batch(13)])
     judge(cluster, client.record, versions_may_be_lost=True, retain_hours=1)
 

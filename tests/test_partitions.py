@@ -211,6 +211,28 @@ class Storm:
         for host in rest[: len(few)]:
             host.wipe()
 
+    def failed_disks(self) -> None:
+        """Their nodes must stop by themselves. They return with the disks as they were before."""
+        few, _ = self.sides(2)
+        for host in few:
+            assert host.disk
+            host.snapshot("past")
+            host.disk.fail()
+            host.signal(signal.SIGCONT)
+        eventually(f"{few} to stop", lambda: not any(host.is_running() for host in few))
+        kill(few)
+        self.expect_progress(f"the disks of {few} failed")
+        for host in few:
+            host.revert("past")
+
+    def full_disks(self) -> None:
+        with ExitStack() as stack:
+            for host in self.cluster.hosts:
+                assert host.disk
+                stack.enter_context(host.disk.filled())
+            assert "disk" in self.trial.await_refusal().reply["error"]
+            eventually("staleness to name the disk", lambda: "disk" in self.trial.latest()["staleness"]["refusal"])
+
     def join_and_remove(self) -> None:
         """A node joins while another is cut off, takes cells, and then a third leaves."""
         absent = self.cluster.hosts[-1:]
@@ -241,7 +263,7 @@ NETWORK_EPISODES = [
     Storm.wiped_behind_a_cut,
     Storm.join_and_remove,
 ]
-POWER_EPISODES = [Storm.blackout, Storm.blackout_while_degraded]
+DISK_EPISODES = [Storm.blackout, Storm.blackout_while_degraded, Storm.failed_disks, Storm.full_disks]
 
 
 @pytest.fixture
@@ -273,10 +295,11 @@ def test_the_network_fails(storm: Storm) -> None:
     finish(storm, refits=2)
 
 
-def test_the_power_fails(storm: Storm) -> None:
+def test_the_power_and_disks_fail(storm: Storm) -> None:
     if not storm.has_disks:
         pytest.skip("power loss needs loop devices and mkfs.ext4")
     storm.run(Storm.blackout)
+    storm.run(Storm.failed_disks)
     finish(storm, refits=1)
 
 
@@ -284,7 +307,7 @@ def test_soak(pytestconfig: pytest.Config, request: pytest.FixtureRequest) -> No
     if not (seconds := pytestconfig.getoption("soak_seconds")):
         pytest.skip("give --soak-seconds")
     storm: Storm = request.getfixturevalue("storm")
-    episodes = NETWORK_EPISODES + POWER_EPISODES * storm.has_disks
+    episodes = NETWORK_EPISODES + DISK_EPISODES * storm.has_disks
     if names := pytestconfig.getoption("soak_episodes"):
         episodes = [getattr(Storm, name) for name in names.split(",")]
     deadline = time.monotonic() + seconds

@@ -98,6 +98,22 @@ class Disk:
         self._image.with_suffix(f".{name}").replace(self._image)
         self._mount()
 
+    @contextmanager
+    def filled(self) -> Iterator[None]:
+        """Another program takes all but 1 MiB."""
+        ballast = self._folder / "ballast"
+        _run("fallocate", "--length", shutil.disk_usage(self._folder).free - (1 << 20), ballast)
+        try:
+            yield
+        finally:
+            ballast.unlink()
+
+    def fail(self) -> None:
+        """From now on every write and sync that reaches the device fails."""
+        device = subprocess.check_output(["losetup", "-nO", "NAME", "--associated", self._image], text=True).strip()
+        os.truncate(self._image, 0)
+        _run("losetup", "--set-capacity", device)
+
     def close(self) -> None:
         if self._folder.is_mount():
             _run("umount", "--lazy", self._folder)

@@ -144,7 +144,7 @@ def reads_answer_or_fail_cleanly(history: History) -> Verdicts:
 
 
 def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdicts:
-    """No 410 for `latest`, during a pin, or within 10 s of a moment when the version was still to come.
+    """No 410 for `latest`, during a pin, or within 10 s of a moment when no newer version was out.
 
     `may_be_lost` excuses rows, never a document, once two nodes have failed since the version was published. If the
     record does not list its faults, that is taken on trust.
@@ -170,7 +170,7 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
             yield unless(read.status == 200, "the latest version is gone:", read)
             continue
         pinned = any(since < read.start and read.end < until for since, until in pinned_until.get(read.asked, ()))
-        if pinned or read.end < unpublished_at + UNPINNED_SECONDS:
+        if pinned or read.end < last_older.below(read.asked + 1) + UNPINNED_SECONDS:
             yield unless(read.status == 200, "a pinned" if pinned else "a young", "version is gone:", read)
 
 
