@@ -80,6 +80,13 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
 
 }  // namespace
 
+double exact_fit(Context context, const Model& model, const tensor::Cells& all) {
+  const Als als(context, all);
+  Factors factors = als.factors(als.layout().read(model));
+  als.measure(factors);
+  return context.team.agree(als.fit(factors));
+}
+
 Verification verify(Context context, const Model& model, const tensor::Cells& all,
                     VerifyEffort effort, uint64_t seed) {
   double pieces = all.pieces();

@@ -24,6 +24,9 @@ struct Verification {
   double newest_refit = 0;
 };
 
+// The model's fit, from one pass over the cells.
+double exact_fit(Context context, const Model& model, const tensor::Cells& all);
+
 Verification verify(Context context, const Model& model, const tensor::Cells& all,
                     VerifyEffort effort, uint64_t seed);
 

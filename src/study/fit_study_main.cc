@@ -77,6 +77,7 @@ int run(int argc, char** argv) {
   app.add_option("--lag-rate", setup.entries_per_refresh_second,
                  "Entries that arrive in each second of a refresh's CPU time");
   app.add_option("--checks", checks, "Versions to compare with refits");
+  app.add_flag("--measure-all", setup.measure_all, "Check the reported fit of every version");
   app.add_option("--random-starts", effort.random_starts);
   app.add_option("--most-sweeps", effort.most_sweeps);
   app.add_option("--contests", effort.contests, "Of the seeded refit");

@@ -94,6 +94,15 @@ cp::Verification Replay::verify(cp::VerifyEffort effort) {
   return result;
 }
 
+double Replay::exact_fit() {
+  double result = 0;
+  run([&](cp::Context context, Member& member) {
+    const double mine = cp::exact_fit(context, member.model, member.store.cells());
+    if (context.team.is_root()) result = mine;
+  });
+  return result;
+}
+
 model::Rows Replay::rows() const {
   model::Rows all;
   for (const Member& member : members_) all = all.with(member.model.rows);

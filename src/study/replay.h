@@ -18,6 +18,7 @@ struct Setup {
   int lag_rounds = 2;
   double entries_per_refresh_second = 0;
   uint64_t seed = 1;
+  bool measure_all = false;  // Compare every version's reported fit with the exact one.
 };
 
 struct Cost {
@@ -57,6 +58,7 @@ class Replay {
   void place(const partition::Placement& placement);
 
   cp::Verification verify(cp::VerifyEffort effort);
+  double exact_fit();
 
   const cp::Summary& summary() const { return members_[0].model.summary; }
   model::Rows rows() const;  // Of all members.

@@ -41,11 +41,9 @@ void note_detections(const Replay& replay, uint64_t batch, std::vector<Input::Pl
 
 void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   const cp::Verification found = replay.verify(effort);
-  const double reported = cp::fit(replay.summary());
   outcome.fits.push_back(found.fit);
   outcome.to_promised.push_back(found.fit / std::max(found.continued, found.random));
   if (effort.contests > 0) outcome.to_seeded.push_back(found.fit / found.seeded);
-  outcome.fit_errors.push_back(std::abs(reported - found.fit));
   outcome.newest_gaps.push_back(found.newest_refit - found.newest_fit);
   const cp::Small overlap =
       cp::hadamard(cp::unflattened(replay.summary().grams, replay.summary().ids.size()));
@@ -53,7 +51,7 @@ void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   spdlog::debug(
       "{} cells: reported {:.4f} exact {:.4f} continued {:.4f} random {:.4f} seeded {:.4f}, "
       "newest hour {:.3f} of {:.3f}",
-      found.nonzeros, reported, found.fit, found.continued, found.random, found.seeded,
+      found.nonzeros, cp::fit(replay.summary()), found.fit, found.continued, found.random, found.seeded,
       found.newest_fit, found.newest_refit);
 }
 
@@ -99,6 +97,9 @@ Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::Ver
     replay.ingest(input.batch(batch));
     if (!waiting.empty() && replay.summary().next_id != next_id) {
       note_detections(replay, batch, waiting, outcome);
+    }
+    if (checked.contains(batch) || (setup.measure_all && !replay.summary().exact)) {
+      outcome.fit_errors.push_back(std::abs(cp::fit(replay.summary()) - replay.exact_fit()));
     }
     if (checked.contains(batch)) check_version(replay, effort, outcome);
   }
