@@ -11,8 +11,12 @@ constexpr double kMargin = 0.7;
 // A refresh starts once this share of the room is used, so that it ends before the gate closes.
 constexpr double kSoon = 0.35;
 
-// The reported fit drifts with the change since the last sweep, so an overdue one closes the gate.
+// Probes miss thin patterns, so an overdue sweep closes the gate.
 constexpr double kOverdue = 2;
+
+// The uncertainty of the reported fit that calls for a sweep, and that which closes the gate.
+constexpr double kUncertain = 0.002;
+constexpr double kTooUncertain = 0.003;
 
 }  // namespace
 
@@ -27,17 +31,25 @@ double allowance(double fit, double energy) {
 
 double allowance(const Summary& summary) { return allowance(fit(summary), summary.energy); }
 
-bool sweep_due(const Accounts& accounts) { return unswept(accounts) > accounts.sweep_after; }
+double uncertainty(const Summary& summary) {
+  const double drift = summary.accounts.now.drift - summary.accounts.swept.drift;
+  return fit(residual_energy(summary) - 2 * drift, summary.energy) - fit(summary);
+}
+
+bool sweep_due(const Summary& summary) {
+  return unswept(summary.accounts) > summary.accounts.sweep_after ||
+         uncertainty(summary) > kUncertain;
+}
 
 Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double room = std::max(allowance(summary) - accounts.owed, 0.0);
   if (!accounts.trusted() || accounts.now.unfamiliar - accounts.checked.unfamiliar > room ||
-      unswept(accounts) > kOverdue * accounts.sweep_after) {
+      unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }
   const bool soon = accounts.now.unexplained - accounts.checked.unexplained > kSoon * room;
-  return soon || sweep_due(accounts) ? Need::kRefreshSoon : Need::kNothing;
+  return soon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
 }
 
 }  // namespace tidecp::cp

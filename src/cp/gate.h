@@ -1,6 +1,7 @@
 #pragma once
 
-// The gate keeps a model from being published once a refit could beat its fit by 2%.
+// The gate keeps a model from being published once a refit could beat its fit by 2%, or once
+// its reported fit could be off by 0.005.
 
 #include "cp/model.h"
 
@@ -21,7 +22,10 @@ double allowance(const Summary& summary);
 // The energy that has changed since all cells were last read.
 double unswept(const Accounts& accounts);
 
+// How far the reported fit may be from the exact one: as far as rounds have corrected it.
+double uncertainty(const Summary& summary);
+
 // Whether so much has changed since all cells were last read that the next refresh reads them.
-bool sweep_due(const Accounts& accounts);
+bool sweep_due(const Summary& summary);
 
 }  // namespace tidecp::cp

@@ -51,5 +51,12 @@ TEST(Gate, EvenExplainedGrowthCallsForASweep) {
   EXPECT_EQ(after({.changed = 110}), Need::kRefreshNow);
 }
 
+TEST(Gate, AnUncertainFitCallsForASweep) {
+  // Here a drift of 0.5 moves the fit by 0.001.
+  EXPECT_EQ(after({.drift = 0.5}), Need::kNothing);
+  EXPECT_EQ(after({.drift = 1.25}), Need::kRefreshSoon);
+  EXPECT_EQ(after({.drift = 1.75}), Need::kRefreshNow);
+}
+
 }  // namespace
 }  // namespace tidecp::cp

@@ -112,7 +112,7 @@ Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all
   Team& team = context.team;
   Accounts accounts = frozen.summary.accounts;
   const Census census = take_census(team, frozen, all, recent);
-  if (team.agree(census.can_probe && accounts.trusted() && !sweep_due(accounts))) {
+  if (team.agree(census.can_probe && accounts.trusted() && !sweep_due(frozen.summary))) {
     Watch watch = probe(context, frozen, recent, seed);
     const double room = allowance(frozen.summary);
     accounts.checked = accounts.now;

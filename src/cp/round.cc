@@ -23,6 +23,15 @@ constexpr double kLeastUnfamiliar = 0.2;
 // How much of the tensor's share of noise is taken for granted in new cells.
 constexpr double kUsualNoise = 0.8;
 
+// A round overstates <X, M> by up to twice these shares of its step's energy and of what it seems
+// to take off the residual. A step from an exact model counts less, since no stale rows mislead it.
+constexpr double kStepDrift = 0.07;
+constexpr double kFirstStepDrift = 0.02;
+constexpr double kReliefDrift = 0.22;
+
+// The most that the old residual is taken to correlate with a step.
+constexpr double kMostCorrelation = 0.25;
+
 // Totals over the whole team's changes.
 struct Batch {
   double pieces = 0;
@@ -74,6 +83,14 @@ std::vector<int> order_for(const Batch& batch, int modes) {
   return order;
 }
 
+// The cache takes the old residual E to be orthogonal to the step A - P. But E is negative where
+// the model awaits cells, and the step is positive where they came. This estimates -<E, A - P>.
+double drift(bool exact, double step_energy, double residual_before, double residual_now) {
+  const double usual = (exact ? kFirstStepDrift : kStepDrift) * step_energy +
+                       kReliefDrift * std::max(residual_before - residual_now, 0.0);
+  return std::min(usual, kMostCorrelation * std::sqrt(residual_before * step_energy));
+}
+
 // `inner` is <changes, the new model>, and `usual` is <changes, a usual time bin>.
 void account(Summary& summary, const Cache& cache, const Batch& batch, double inner, double usual) {
   const double residual_before = residual_energy(summary);
@@ -81,13 +98,18 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, double in
   summary.grams = flattened(cache.grams());
   summary.energy = std::max(summary.energy + batch.energy, 0.0);
   summary.nonzeros += static_cast<int64_t>(batch.nonzeros);
-  // <X, A> = <old cells, A> + <changes, A>. The old residual is taken as orthogonal to A - P.
+  // <X, A> = <old cells, A> + <changes, A>.
   summary.inner += cache.inner_with_previous() - previous_energy + inner;
+  const double residual = residual_energy(summary);
+  const double step_energy = std::max(
+      hadamard(cache.grams()).sum() - 2 * cache.inner_with_previous() + previous_energy, 0.0);
+  const double optimism = drift(summary.exact, step_energy, residual_before, residual);
+  summary.inner -= optimism;
   summary.exact = false;
 
   // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
   // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
-  const double unexplained = std::max(residual_energy(summary) - residual_before, 0.0);
+  const double unexplained = std::max(residual - residual_before, 0.0);
   double unusual = unexplained;
   if (!summary.usual_bin.empty() && summary.energy > 0) {
     unusual = batch.energy * (1 - kUsualNoise * residual_before / summary.energy) - usual;
@@ -97,6 +119,7 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, double in
   totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
   totals.compounded += std::max(unexplained - batch.squares, 0.0);
   totals.changed += std::abs(batch.energy);
+  totals.drift += optimism;
 }
 
 // A_n = P_n + (the cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.

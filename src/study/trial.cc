@@ -51,8 +51,8 @@ void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   spdlog::debug(
       "{} cells: reported {:.4f} exact {:.4f} continued {:.4f} random {:.4f} seeded {:.4f}, "
       "newest hour {:.3f} of {:.3f}",
-      found.nonzeros, cp::fit(replay.summary()), found.fit, found.continued, found.random, found.seeded,
-      found.newest_fit, found.newest_refit);
+      found.nonzeros, cp::fit(replay.summary()), found.fit, found.continued, found.random,
+      found.seeded, found.newest_fit, found.newest_refit);
 }
 
 }  // namespace
