@@ -14,9 +14,8 @@ constexpr double kSoon = 0.35;
 // Probes miss thin patterns, so an overdue sweep closes the gate.
 constexpr double kOverdue = 2;
 
-// The uncertainty of the reported fit that calls for a sweep, and that which closes the gate.
+// The uncertainty of the reported fit that calls for a sweep.
 constexpr double kUncertain = 0.002;
-constexpr double kTooUncertain = 0.003;
 
 }  // namespace
 

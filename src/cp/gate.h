@@ -24,6 +24,7 @@ double unswept(const Accounts& accounts);
 
 // How far the reported fit may be from the exact one: as far as rounds have corrected it.
 double uncertainty(const Summary& summary);
+inline constexpr double kTooUncertain = 0.003;  // The gate closes.
 
 // Whether so much has changed since all cells were last read that the next refresh reads them.
 bool sweep_due(const Summary& summary);

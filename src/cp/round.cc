@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "cp/cache.h"
+#include "cp/gate.h"
 #include "cp/layout.h"
 #include "cp/row_ops.h"
 #include "cp/sums.h"
@@ -104,7 +105,8 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, double in
   const double step_energy = std::max(
       hadamard(cache.grams()).sum() - 2 * cache.inner_with_previous() + previous_energy, 0.0);
   const double optimism = drift(summary.exact, step_energy, residual_before, residual);
-  summary.inner -= optimism;
+  // Behind a closed gate the estimate is a poor one, and would only pile up.
+  if (uncertainty(summary) <= kTooUncertain) summary.inner -= optimism;
   summary.exact = false;
 
   // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time

@@ -74,6 +74,7 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
     Search search(als, als.zeros(rank), seed);
     for (int left = effort.contests * std::max(rank / 32, 1); left > 0; --left) search.contest();
     result.seeded = converged_fit(search.incumbent());
+    result.newest_seeded = newest.fit(std::move(search.incumbent().rows));
   }
   return result;
 }

@@ -19,9 +19,11 @@ struct Verification {
   double random = 0;     // The best of the random-start refits.
   double seeded = 0;     // Of a refit from scratch with scouts.
   uint64_t nonzeros = 0;
-  // On the newest time bin alone: the model's fit, and that of the better of the first two refits.
+  // On the newest time bin alone: the fit of the model, of the better of the first two refits, and
+  // of the seeded one.
   double newest_fit = 0;
   double newest_refit = 0;
+  double newest_seeded = 0;
 };
 
 // The model's fit, from one pass over the cells.

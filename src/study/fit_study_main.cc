@@ -19,6 +19,8 @@ void print_quality(const Outcome& o) {
              quantile(o.to_promised, 0.5), quantile(o.to_seeded, 0), quantile(o.to_seeded, 0.5));
   fmt::print("fit error {:.4f} | newest hour {:.3f} / {:.3f} | ", quantile(o.fit_errors, 1),
              quantile(o.newest_gaps, 1), quantile(o.newest_gaps, 0.5));
+  fmt::print("between refits {:.3f} / {:.3f} | ", quantile(o.refit_gaps, 1),
+             quantile(o.refit_gaps, 0.5));
   fmt::print("inflation {:.1f} / {:.1f} | ", quantile(o.inflations, 1),
              quantile(o.inflations, 0.5));
   fmt::print("campaigns {} of {} after {} / {} batches | waits {} of {}\n", o.delays.size(),

@@ -43,7 +43,10 @@ void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   const cp::Verification found = replay.verify(effort);
   outcome.fits.push_back(found.fit);
   outcome.to_promised.push_back(found.fit / std::max(found.continued, found.random));
-  if (effort.contests > 0) outcome.to_seeded.push_back(found.fit / found.seeded);
+  if (effort.contests > 0) {
+    outcome.to_seeded.push_back(found.fit / found.seeded);
+    outcome.refit_gaps.push_back(std::abs(found.newest_refit - found.newest_seeded));
+  }
   outcome.newest_gaps.push_back(found.newest_refit - found.newest_fit);
   const cp::Small overlap =
       cp::hadamard(cp::unflattened(replay.summary().grams, replay.summary().ids.size()));

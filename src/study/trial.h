@@ -34,6 +34,7 @@ struct Outcome {
   std::vector<double> to_seeded;
   std::vector<double> fit_errors;   // Reported less exact, in absolute value.
   std::vector<double> newest_gaps;  // How far the newest hour's fit is below the refit's.
+  std::vector<double> refit_gaps;   // How far apart two refits are on the newest hour.
   std::vector<double>
       inflations;              // The components' energies over the model's: above 1, they cancel.
   std::vector<double> delays;  // For each late campaign that got a component, in batches.

@@ -54,5 +54,18 @@ TEST(Spread, HoldsThePromiseOnATensorThatStaysSpread) {
                      {.random_starts = 0, .most_sweeps = 3, .contests = 3});
 }
 
+// Small batches, spare rank and slow refreshes are where a round's estimate drifts most.
+TEST(ReportedFit, IsCloseInEveryVersion) {
+  const generator::Spec spec{.seed = 3,
+                             .entries = 150'000,
+                             .batch_entries = 400,
+                             .scenario = generator::scenario_named("backfill")};
+  const study::Setup setup{
+      .settings = {.rank = 48, .effort = 0}, .lag_rounds = 100, .measure_all = true};
+  const Outcome outcome = run_trial(Input::generated(spec), setup, 0, {});
+  EXPECT_GT(outcome.fit_errors.size(), 100);
+  EXPECT_LT(quantile(outcome.fit_errors, 1), 0.004);
+}
+
 }  // namespace
 }  // namespace tidecp::study
