@@ -170,19 +170,12 @@ Cells Cells::sample(double share, uint64_t seed) const {
   return Cells(values_, labels_, map_runs(*this, draw)).merged();
 }
 
-void Cells::visit(Visitor visitor) const { visit_share(1, 0, visitor); }
-
-void Cells::visit_some(size_t pieces, uint64_t seed, Visitor visitor) const {
-  if (!empty()) visit_share(static_cast<double>(pieces) / this->pieces(), seed, visitor);
-}
-
-void Cells::visit_share(double share, uint64_t seed, Visitor visitor) const {
+void Cells::visit(Visitor visitor) const {
   const std::vector<Stretch> stretches = stretches_of(runs_);
   parallel_if_large(pieces(), stretches.size(), [&](size_t item, int slot) {
     const auto [run, first, last] = stretches[item];
     Block block;
     for (size_t b = first; b < last; ++b) {
-      if (!is_drawn(hash({item, b}, seed), share)) continue;
       run->decode(b, block);
       visitor(block, slot);
     }

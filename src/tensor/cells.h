@@ -73,9 +73,6 @@ class Cells {
   // Calls visitor(block, slot) for every block, inside a parallel_for.
   void visit(Visitor visitor) const;
 
-  // The same for blocks drawn at random, with about `pieces` in all. It reads no others.
-  void visit_some(size_t pieces, uint64_t seed, Visitor visitor) const;
-
   // Each piece with its keys, and its new count less its old.
   Entries entries() const;
 
@@ -86,7 +83,6 @@ class Cells {
  private:
   // Appends `later` if its indexes mean the same as these, and returns whether it did.
   bool share_runs(const Cells& later);
-  void visit_share(double share, uint64_t seed, Visitor visitor) const;
 
   Values values_;
   std::vector<Labels> labels_;

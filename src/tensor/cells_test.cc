@@ -70,14 +70,12 @@ TEST_F(CellsTest, ASampleHoldsWholeCells) {
   for (const auto& [cell, count] : counts_of(sample.entries())) EXPECT_EQ(counts_.at(cell), count);
 }
 
-TEST_F(CellsTest, VisitsAllBlocksOrSome) {
+TEST_F(CellsTest, VisitsAllBlocks) {
   const Cells cells = store_.cells();
   std::atomic<size_t> seen = 0;
   const auto count = [&](const Block& block, int /*slot*/) { seen += block.size; };
   cells.visit(count);
-  EXPECT_EQ(seen.exchange(0), cells.pieces());
-  cells.visit_some(6000, 1, count);
-  EXPECT_NEAR(seen, 6000, 2000);
+  EXPECT_EQ(seen, cells.pieces());
 }
 
 TEST_F(CellsTest, RefusesDamagedBytes) {
