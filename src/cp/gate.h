@@ -22,7 +22,7 @@ double allowance(const Summary& summary);
 // The energy that has changed since all cells were last read.
 double unswept(const Accounts& accounts);
 
-// How far the reported fit may be from the exact one: as far as rounds have corrected it.
+// How far the reported fit may be from the exact one.
 double uncertainty(const Summary& summary);
 inline constexpr double kTooUncertain = 0.003;  // The gate closes.
 

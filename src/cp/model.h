@@ -38,7 +38,7 @@ struct Accounts {
     double unfamiliar = 0;   // The same, less what a usual time bin would bring.
     double compounded = 0;   // The same, less the changes' own energy: it comes of repeated cells.
     double changed = 0;      // What they have added to the tensor, or taken from it.
-    double drift = 0;        // By how much they are estimated to have overstated `inner`.
+    double drift = 0;        // How far they may have led `inner` from its exact value.
     uint64_t doubts = 0;     // Calls of distrust().
   };
 

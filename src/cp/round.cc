@@ -33,6 +33,10 @@ constexpr double kReliefDrift = 0.22;
 // The most that the old residual is taken to correlate with a step.
 constexpr double kMostCorrelation = 0.25;
 
+// What is left after that correction is no larger than it, but on raw counts may be half as large
+// again: their heavy tails make a round err either way.
+constexpr double kCountsDoubt = 1.5;
+
 // Totals over the whole team's changes.
 struct Batch {
   double pieces = 0;
@@ -93,7 +97,8 @@ double drift(bool exact, double step_energy, double residual_before, double resi
 }
 
 // `inner` is <changes, the new model>, and `usual` is <changes, a usual time bin>.
-void account(Summary& summary, const Cache& cache, const Batch& batch, double inner, double usual) {
+void account(Summary& summary, const Cache& cache, const Batch& batch, tensor::Values values,
+             double inner, double usual) {
   const double residual_before = residual_energy(summary);
   const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
   summary.grams = flattened(cache.grams());
@@ -121,7 +126,7 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, double in
   totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
   totals.compounded += std::max(unexplained - batch.squares, 0.0);
   totals.changed += std::abs(batch.energy);
-  totals.drift += optimism;
+  totals.drift += optimism * (values == tensor::Values::kCount ? kCountsDoubt : 1);
 }
 
 // A_n = P_n + (the cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
@@ -186,7 +191,7 @@ Model round(Context context, const Model& model, const tensor::Cells& changes) {
     tensor::multiply(now, scales.cwiseInverse().asDiagonal(), stored);
     next.rows = layout.written(next.rows, mode, stored);
   }
-  account(next.summary, cache, batch, inner, usual);
+  account(next.summary, cache, batch, changes.values(), inner, usual);
   return next;
 }
 
