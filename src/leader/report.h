@@ -17,6 +17,7 @@ struct Report {
   uint64_t applied_index = 0;
   ledger::AttemptNumber stuck_in = 0;  // The last attempt that it had to give up,
   std::optional<NodeId> suspect;       // and the node that it blames, perhaps itself.
+  std::vector<NodeId> unreachable;     // See Prober.
   bool recovering = false;
   bool gate_closed = false;
   bool disk_full = false;

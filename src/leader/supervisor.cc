@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "leader/links.h"
+
 namespace tidecp::leader {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
 
 // A node that could join waits this long at most for a refresh that publishing depends on.
 constexpr Duration kJoinPatience = 60s;
+
+// The nodes notice a silent peer at slightly different times.
+constexpr Duration kLinkPatience = 2s;
 
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
@@ -41,6 +46,7 @@ void Supervisor::supervise_forever() {
       wanted_since_.reset();
       ledger_.wait_until(kNever, [&] { return consensus.is_leader(); });
       spdlog::info("leading in term {}", consensus.term());
+      unhindered_at_ = env_.now();
     }
     try {
       if (const auto record = decide()) ledger_.propose_as_leader(consensus.term(), *record);
@@ -58,6 +64,11 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (awaited.second != awaited_.second || is_up_to_date(state)) flowed_at_ = env_.now();
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(reports_, *state.workers, unchanged && !is_up_to_date(state), env_.now());
+  if (!is_held_back_by_own_links()) unhindered_at_ = env_.now();
+  if (env_.now() - unhindered_at_ > kLinkPatience) {
+    step_down();
+    return std::nullopt;
+  }
   if (auto attempt = next_attempt()) {
     spdlog::info("computing on {} of {} nodes", attempt->workers.size(),
                  state.roster.members.size());
@@ -99,12 +110,29 @@ bool Supervisor::is_available(NodeId node, const ledger::Member& member) const {
 // A bar ends only while versions flow, or two slow nodes could take turns to hold them up.
 bool Supervisor::is_barred(NodeId node) const { return flowed_at_ < suspicion_.barred_until(node); }
 
+// Whom to leave out so that a majority remains, all linked. No number of newcomers displaces a
+// worker, and no number of barred nodes a newcomer, so the choice is stable.
+std::optional<std::vector<NodeId>> Supervisor::badly_linked() const {
+  constexpr int kNewcomerWorth = kMostProbedNodes;
+  constexpr int kWorkerWorth = kNewcomerWorth * kMostProbedNodes;
+  const ledger::State& state = ledger_.state();
+  const log::NodeSet voters = state.roster.voters();
+  std::vector<Candidate> candidates;
+  for (const auto& [node, member] : state.roster.members) {
+    if (!is_available(node, member)) continue;
+    const int worth = state.is_worker(node) ? kWorkerWorth : kNewcomerWorth;
+    candidates.push_back({node, voters.contains(node), is_barred(node) ? 1 : worth});
+  }
+  return cover_bad_links(candidates, reports_, voters.size() / 2 + 1);
+}
+
 std::vector<NodeId> Supervisor::choose_workers() const {
   const ledger::State& state = ledger_.state();
+  const log::NodeSet left_out(badly_linked().value_or(std::vector<NodeId>()));
   std::vector<NodeId> workers;
   std::vector<NodeId> spare;
   for (const auto& [node, member] : state.roster.members) {
-    if (!is_available(node, member)) continue;
+    if (!is_available(node, member) || left_out.contains(node)) continue;
     (is_barred(node) ? spare : workers).push_back(node);
   }
   // Stripes are written to workers, so a majority of the voters must be among them, however slow.
@@ -134,6 +162,28 @@ bool Supervisor::is_cornered() const {
   };
   return fruitless_attempts_ >= 3 && std::ranges::any_of(choose_workers(), barred) &&
          std::ranges::any_of(ledger_.state().roster.members, is_away);
+}
+
+// This leader has no sound majority to choose, and others reach a node that it does not.
+bool Supervisor::is_held_back_by_own_links() const {
+  const auto own = reports_.find(self_);
+  if (own == reports_.end()) return false;
+  const auto is_reached_by_others = [this](NodeId peer) {
+    return std::ranges::any_of(ledger_.state().roster.members, [&](const auto& entry) {
+      const auto& [node, member] = entry;
+      return node != peer && is_available(node, member) &&
+             !std::ranges::binary_search(reports_.at(node).unreachable, peer);
+    });
+  };
+  const auto barred = [this](NodeId node) { return is_barred(node); };
+  return std::ranges::any_of(own->second.unreachable, is_reached_by_others) &&
+         (!badly_linked() || std::ranges::any_of(choose_workers(), barred));
+}
+
+void Supervisor::step_down() {
+  spdlog::warn("stepping down, in case another leader reaches more nodes");
+  fruitless_attempts_ = 0;
+  ledger_.consensus().resign();
 }
 
 std::optional<ledger::Attempt> Supervisor::next_attempt() {
@@ -168,9 +218,7 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
     if (!lost && state.attempt != 0 && waited < pause) return std::nullopt;
     weigh_accusations();
     if (is_cornered()) {
-      spdlog::warn("stepping down, in case another leader reaches more nodes");
-      fruitless_attempts_ = 0;
-      ledger_.consensus().resign();
+      step_down();
       return std::nullopt;
     }
   } else if (std::ranges::includes(chosen, *state.workers)) {
@@ -178,6 +226,7 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
     const bool busy = !fruitful || (root != reports_.end() && root->second.gate_closed);
     if (busy && waited < kJoinPatience) return std::nullopt;
   }
+  bar_badly_linked_workers();
   ++fruitless_attempts_;
   wanted_since_.reset();
   return ledger::Attempt{choose_workers()};
@@ -192,6 +241,15 @@ void Supervisor::weigh_accusations() {
     }
   }
   suspicion_.weigh_accusations(accusations, env_.now());
+}
+
+// Without a bar, a link that comes and goes would end an attempt each time.
+void Supervisor::bar_badly_linked_workers() {
+  for (const NodeId node : badly_linked().value_or(std::vector<NodeId>())) {
+    if (ledger_.state().is_worker(node) && !is_lost(node) && !is_barred(node)) {
+      suspicion_.bar(node, "does not reach all other workers", env_.now());
+    }
+  }
 }
 
 std::string Supervisor::refusal() const {

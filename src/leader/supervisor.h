@@ -22,11 +22,15 @@ class Supervisor {
   bool is_lost(NodeId worker) const;
   bool is_available(NodeId node, const ledger::Member& member) const;
   bool is_barred(NodeId node) const;
+  std::optional<std::vector<NodeId>> badly_linked() const;
   std::vector<NodeId> choose_workers() const;
   bool has_stuck_worker() const;
   bool is_cornered() const;
+  bool is_held_back_by_own_links() const;
+  void step_down();
   std::optional<ledger::Attempt> next_attempt();
   void weigh_accusations();
+  void bar_badly_linked_workers();
 
   std::string refusal() const;
   std::optional<uint64_t> agreed_retention() const;
@@ -38,7 +42,8 @@ class Supervisor {
   Suspicion suspicion_;
   std::optional<Time> wanted_since_;  // When a new attempt became due.
   std::pair<ledger::AttemptNumber, Version> awaited_;
-  Time flowed_at_;  // When a version last appeared, or none was awaited.
+  Time flowed_at_;      // When a version last appeared, or none was awaited.
+  Time unhindered_at_;  // When its own links last did not hold this leader back.
   int fruitless_attempts_ = 0;
 };
 

@@ -23,6 +23,9 @@ class Suspicion {
   // Call it often too. `stalled` says that one version has been awaited since the last call.
   void watch_stall(const Reports& reports, std::span<const NodeId> workers, bool stalled, Time now);
 
+  // Each bar of a node lasts twice as long as its last.
+  void bar(NodeId node, std::string_view cause, Time now);
+
  private:
   struct Stall {
     Time since;
@@ -37,8 +40,6 @@ class Suspicion {
     int bars = 0;
     Time barred_until;
   };
-
-  void bar(NodeId node, std::string_view cause, Time now);
 
   std::map<NodeId, History> nodes_;
   std::optional<Stall> stall_;

@@ -15,11 +15,17 @@ constexpr Duration kCollectionInterval = 60s;
 
 Presence::Presence(const engine::Site& site, const engine::Worker& worker, const Options& options,
                    BootId boot)
-    : site_(site), env_(site.rpc.env()), worker_(worker), options_(options), boot_(boot) {
+    : site_(site),
+      env_(site.rpc.env()),
+      worker_(worker),
+      options_(options),
+      boot_(boot),
+      prober_(site.rpc, site.ledger) {
   site.log.on_damage([this](log::ObjectId) { damaged_ = true; });
 }
 
 void Presence::start() {
+  prober_.start();
   env_.spawn([this] { register_forever(); });
   env_.spawn([this] { report_forever(); });
 }
@@ -113,6 +119,7 @@ leader::Report Presence::compose_report() {
           .applied_index = site_.ledger.consensus().applied_index(),
           .stuck_in = stuck.attempt,
           .suspect = stuck.suspect,
+          .unreachable = prober_.unreachable(),
           .recovering = progress.recovering,
           .gate_closed = progress.gate_closed,
           .disk_full = disk_full,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/worker.h"
+#include "leader/prober.h"
 #include "leader/report.h"
 #include "node/options.h"
 
@@ -30,6 +31,7 @@ class Presence {
   const engine::Worker& worker_;
   const Options& options_;
   const BootId boot_;
+  leader::Prober prober_;
   bool damaged_ = false;
   bool memory_full_ = false;
   std::pair<log::Era, log::ObjectId> collected_;
