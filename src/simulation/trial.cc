@@ -59,7 +59,11 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   mark_if(latest.figures.window_start.has_value(), "a window was set");
   if (oldest.attempt != latest.attempt) return;
   mark_if(latest.placement->size() > oldest.placement->size(), "tiles were split");
-  mark_if(latest.placement->owner(0) != oldest.placement->owner(0), "tiles were moved");
+  const auto moved = [&](const partition::Placement::Edit& edit) {
+    return edit.owner && *edit.owner != oldest.placement->owner_at(edit.first);
+  };
+  mark_if(std::ranges::any_of(oldest.placement->edits_to(*latest.placement), moved),
+          "tiles were moved");
 }
 
 }  // namespace
