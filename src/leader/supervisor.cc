@@ -123,7 +123,12 @@ std::optional<std::vector<NodeId>> Supervisor::badly_linked() const {
     const int worth = state.is_worker(node) ? kWorkerWorth : kNewcomerWorth;
     candidates.push_back({node, voters.contains(node), is_barred(node) ? 1 : worth});
   }
-  return cover_bad_links(candidates, reports_, voters.size() / 2 + 1);
+  const size_t majority = voters.size() / 2 + 1;
+  // A majority that needs no barred node is worth any change of workers.
+  std::vector<Candidate> unbarred = candidates;
+  std::erase_if(unbarred, [this](const Candidate& one) { return is_barred(one.node); });
+  if (auto cover = cover_bad_links(unbarred, reports_, majority)) return cover;
+  return cover_bad_links(candidates, reports_, majority);
 }
 
 std::vector<NodeId> Supervisor::choose_workers() const {

@@ -166,6 +166,33 @@ TEST_F(Traps, OneSlowNodeDoesNotSetThePace) {
   cluster().machine(slow).set_slowness(1);
 }
 
+TEST_F(Traps, ManyCutLinksDoNotStallALinkedMajority) {
+  found(9);
+  clients().start();
+  const NodeId leader = cluster().leader().value();
+  const auto node = [&](NodeId offset) { return (leader + offset) % 9; };
+  for (NodeId bad = 0; bad < 4; ++bad) {
+    for (const NodeId sound : {4U, 5 + bad, 5 + (bad + 1) % 4}) {
+      world().fabric().cut(node(bad), node(sound));
+    }
+  }
+  demand_progress(cluster(), clients(), all_but({node(0), node(1), node(2), node(3)}), 30s);
+  world().fabric().heal();
+}
+
+TEST_F(Traps, ALeaderThatNeedsASlowNodeForWantOfLinksStepsDown) {
+  found(5);
+  clients().start();
+  const NodeId leader = cluster().leader().value();
+  const NodeId slow = (leader + 1) % 5;
+  cluster().machine(slow).set_slowness(1000);
+  for (const NodeId offset : {2, 3}) world().fabric().cut(leader, (leader + offset) % 5);
+  EXPECT_TRUE(world().run_until([&] { return !state().is_worker(slow); }, 60s));
+  EXPECT_LT(demand_progress(cluster(), clients(), all_but({leader, slow})), 10s);
+  cluster().machine(slow).set_slowness(1);
+  world().fabric().heal();
+}
+
 TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
   Plan plan = calm_plan(3);
   plan.options.queue_entries = 40;
