@@ -47,4 +47,5 @@ is now a real bin.
 
 The reported fit drifts with growth, faster in a young tensor and at a high fit. Sweeping at 10% gave
 errors of 0.007 under lag, and ratios down to 0.977 in the first hours. The interval now starts at 2%
-and rises with the square of the number of bins, to 6%.
+and rises with the square of the number of bins, to 6%. That alone did not hold the reported fit within 0.005,
+so the gate also watches [its uncertainty](rounds-and-cache.md#measuring-every-version-found-0010).

@@ -61,3 +61,28 @@ few numbers instead, and the model only changes when all cells have confirmed it
 
 Raw counts were the hardest case. Their heavy tails draw seeds to single cells, and ALS converges
 slowly on them, so one sweep left up to 2.5% to gain. They get twice the scouts and extra sweeps.
+
+## The newest hour
+
+The newest hour's own fit should be within 0.05 of a refit's, and is up to 0.23 below. Through the last hour of
+a standard stream (`--entries 1000000 --batch-entries 4000 --seed 431`), against ALS continued from each version:
+
+| Batches of the hour | 1 | 3 | 5 | 7 | 9 | All 11 |
+|---|---|---|---|---|---|---|
+| The version's fit of that hour | 0.02 | 0.11 | 0.20 | 0.30 | 0.40 | 0.56 |
+| The refit's | 0.02 | 0.30 | 0.41 | 0.46 | 0.51 | 0.56 |
+
+So it is not noise from a handful of cells: the gap is least when there are fewest. Nor is the time row behind: in
+40 checks, solving it exactly gained at most 0.008. The refit's lead takes it 9 to 34 sweeps, and is gone when the
+hour is complete, which points to components spent on the cells that happen to have come. It is worth at most
+about 1% of the whole fit, and refits disagree about it: the seeded and the promised one are up to 0.14 apart
+on generated streams, and 0.42 on real logs.
+
+| Refreshes | Gap in 24 checks, worst / median | Full refreshes, us an entry |
+|---|---|---|
+| **As they are** | 0.205 / 0.013 | 9.1 |
+| Four more sweeps each | 0.208 / 0.013 | 11.2 |
+| Due at a third of the growth | 0.204 / 0.011 | 11.7 |
+
+Neither helps. Keeping up would take ALS run to convergence several times an hour, for components that are
+useless once the hour ends, so the gap stays.

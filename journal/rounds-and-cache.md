@@ -38,6 +38,40 @@ Time last improves the model, where the correction only improves the report. A n
 time first, or its row is zero and no other mode sees the batch. So a round first weighs its changes
 against the model's energy in their bins, which costs one small sum (88e4149).
 
+## Measuring every version found 0.010
+
+Sampled checks had shown errors up to 0.0068. They missed the peaks, which come just before a refresh lands.
+Measuring every version (`--measure-all`) with slow refreshes gave 0.0088 on `backfill`, 0.0103 at rank 64,
+and 0.0057 on the standard stream. Small batches were worst, and the error was nearly always too high.
+
+Splitting it by mode and component put most of it in the source mode, in components that live largely in the
+open hour. The cache forgets which of that hour's cells have come. Where the model awaits a cell the residual
+is negative, and the step is positive just there, so the two are not orthogonal.
+
+| Option | Result on the tuning streams |
+|---|---|
+| Carry the untouched rows' shortfall forward, as R x R products | Explains one bad case. Worst error still 0.0087 |
+| The same, supposing that touched rows had sent nothing, and likewise for time | 0.0045, with several more matrices in the summary |
+| Only close the gate, on growth | The error is 0.01-0.12 of the growth, so a safe limit would hold up ordinary streams (not built) |
+| Measure exactly between refreshes | Errors peak during a refresh, so it needs a second background job or a stall of a whole pass (not built) |
+| **Take off 0.07 of each step's energy and 0.22 of what it seems to take off the residual, and gate on the sum** | 0.0027 |
+
+The two shares are a minimax fit over 19 streams. They put the estimate in the middle of its range, so the
+correction is also about the largest error that can remain, and the gate can watch it. A first step from an exact
+model counts less, or catching up after a refresh would close the gate by itself. On other seeds:
+
+| Stream, in batches of 1,500-2,000 with slow refreshes | Worst error before | After | Full refreshes before | After |
+|---|---|---|---|---|
+| `standard` | 0.0048 | 0.0023 | 151 | 152 |
+| `steady` | 0.0058 | 0.0027 | 148 | 151 |
+| `shifting-heavy-hosts` | 0.0054 | 0.0031 | 133 | 134 |
+| `backfill` | 0.0058 | 0.0025 | 174 | 177 |
+| `backfill`, rank 64 | 0.0067 | 0.0029 | 113 | 114 |
+
+Of 24 more short streams at ranks 32 to 128, all were within 0.0031 but one of raw counts, at 0.0043 too *low*.
+There a round errs either way, so counts get 1.5 times the uncertainty; eight such streams then stayed within
+0.0029. Three nodes loaded 185 million entries of the standard stream at 1.11 million a second before, and 1.10 after.
+
 ## Factored or explicit
 
 The factored cache is the previous rows and R x R products: it costs no memory, and moves with the
