@@ -3,7 +3,8 @@
 ## The problem
 
 Refreshes are most of a node's work, and MTTKRP is their largest part. The target was an exact ALS sweep three times as
-fast as ALTO's float build. **It is missed: at rank 32 the ratio is 2.0 to 2.5.**
+fast as ALTO's float build. **It is not firmly met.** At rank 32 the medians give 3.2 on one core and 3.6 on eight, but
+the fastest runs give 2.6 and 3.0 ([docs/peers.md](../docs/peers.md)). The first kernel gave 2.0 to 2.5.
 
 Every figure here is from an AMD EPYC (Zen 5) virtual machine with 32 cores that was busy with other work. Runs
 alternated, and all are listed.
@@ -12,11 +13,22 @@ alternated, and all are listed.
 
 **One loop over sorted, packed cells, for every mode.** SPLATT keeps an index for each mode, at 79 bytes a nonzero, and
 was the slowest here. An earlier study had measured a plain loop over sorted coordinates at 10-13 ns a nonzero a mode, against
-ALTO's 18-22. Ours takes 6-7 ns at rank 32, of which unpacking is about 1.
+ALTO's 18-22. Our first took 6-7 ns at rank 32, of which unpacking is about 1.
 
 **Lanes, not locks or whole copies.** Each thread copies only the first 8 MB of output rows, which are the hottest
 because labels are numbered as they appear. Cells of later rows are posted to the one thread that owns the row. The order
 of every sum is fixed, so a result repeats bit for bit.
+
+**Mode 0 by ranges.** Runs are sorted by source, so there each thread takes ranges of rows, and nothing is copied or
+posted. That pass became 3.5 times as fast on 8 threads. Lanes remain for when one slice is too heavy for a range.
+
+**One pass for port and time.** The first few hundred ports have nine cells in ten. For those, the time mode's pass sums
+by (port, time), and both MTTKRPs follow from the sums. Other ports' cells are set aside in memory, up to an eighth of all,
+because 75-95% of blocks hold some and reading them again would cost a whole decode. A sweep reads the cells three times,
+not four.
+
+**A sieve on one mode.** A bit for each row of the mode with most zero rows, chosen from a sample, drops 27-50% of the
+cells of real refreshes. They are the ones that miss the cache. Dense factors pay only for the sample.
 
 **Floats, spilled into doubles at random.** Double output rows would double the traffic that already limits the loop.
 Instead, about one cell in 2,048 moves its row into a double. A row of 3.2M equal terms comes out within 5e-5.
@@ -31,24 +43,54 @@ Nanoseconds a cell a mode, at rank 32 on 20M nonzeros of the standard stream, on
 | Variant | ns | Verdict |
 |---|---|---|
 | First loop: prefetch every row, no branches | 9.5 | 60 instructions a cell, a third of them to prefetch |
-| Prefetch only cold rows, in bursts; hold a repeated output row | 7.6 | Kept |
+| Prefetch only cold rows, in bursts; hold a repeated output row | 7.6 | The holding was kept |
 | The same with no prefetching | 13.6 | |
 | The same with every row forced into the cache | 4.9 | The floor for this loop |
-| Values from a float table; no prefetch list for small modes | 6.6 | Kept |
+| Values from a float table; no prefetch list for small modes | 6.6 | The table was kept |
 | Multiply rows that a whole block shares only once | 7.3, beside 6.6 without | Dropped. Stalls on cold rows dominate |
 
 **Skipping cells whose rows share no component** was expected to gain a large factor, since 70-90% of host rows are
 zero. But the nonzero rows are those with the most cells: 50-60% of cells passed the masks at rank 32. On the factors of
 real refreshes (`fit_study`, over 10M nonzeros, 58 paired calls) it gave 8.12 ns against 8.11 at rank 32, and 5.6 against
-5.9 for 16 scouts. Added in 8da16c8, removed in 508cfd4.
+5.9 for 16 scouts. Added in 8da16c8, removed in 508cfd4. Counting the causes later showed that the destination alone
+rejects nearly all that the masks did, which led to the one-bit sieve.
 
 **Posting** first copied every cell of a mixed block into the owners' blocks, and took a quarter of all CPU time on 8
 threads. Splitting with vector compression and posting only the cold cells replaced it in cb0d684. Dealing neighbouring
-stretches to different lanes then gained about a tenth. Host modes still take twice as long as the others on 8 threads.
+stretches to different lanes then gained about a tenth. On 8 threads the destination mode still takes twice the
+CPU time of the source mode.
 
-Not tried: renumbering labels by frequency, and one pass that serves both the port and the hour mode.
+## The second round
 
-## Beside the peers
+The kernel of 927c06b and the new one were linked into one program, and called in turn on the same arguments. CPU
+nanoseconds a cell on one thread, old and new, at a load average of 30 to 40:
+
+| Factors | Width | Source | Destination | Port | Time |
+|---|---|---|---|---|---|
+| Dense, from a random start; 20M nonzeros | 32 | 7.1, 6.3 | 7.3, 6.5 | 7.6, 1.1 | 7.3, 9.4 |
+| Of real sweeps (`fit_study`); 5-10M nonzeros | 32 | 8.5, 6.7 | 9.2, 8.2 | 8.9, 0.3 | 8.6, 7.1 |
+| Of real scouts | 16 | 7.5, 4.0 | 7.4, 5.3 | 7.7, 4.8 | 7.1, 4.3 |
+
+That is 1.26 times as fast for a dense sweep, and 1.6 times for the product's sweeps and scouts.
+
+What limits it is cold rows. About 0.45 a cell are fetched, a bare loop of random prefetches takes 2.8 ns a row, and that
+time adds to the arithmetic's 3 ns instead of hiding under it. The likely cause is page walks, but the machine gives no
+counters. So these changed nothing that could be told from noise, or lost:
+
+- Holding the source's row in registers, a loop by (source, destination, port) fiber, and a table of port rows times time
+  rows. All were tried on unpacked blocks in a scratch program, and none beat the plain loop in every mode.
+- Bursts of prefetches every 16 or 32 cells, and lists of cold rows built from bit masks.
+- Prefetching every row from the inner loop. It ties with the lists and is much shorter, so it replaced them in 1374dde.
+- Plain loads in place of the sieve's gather.
+
+One unpinned pair of runs of the new kernel, at a load average of 41, gave ratios to ALTO of only 2.3 on one thread and 1.9
+on eight. Rank 128 on one thread is the weakest case, at 1.8.
+
+Not tried, and the likeliest ways to the target: sorting cells in blocks of destinations, as ALTO's order does in effect;
+solving each source within the pass of another mode; and numbering labels by frequency, which by a count of the standard
+tensor would spare a third of the cold fetches. Each changes how cells are stored or how a sweep is shared among nodes.
+
+## The first kernel beside the peers
 
 `bench/peers/compare.py`, seconds a sweep in three runs, and the peer's median over ours. Both tensors have 20M nonzeros.
 *Standard* is 30M entries of the standard stream, and *Zipf* is from `bench/peers/zipf_tensor.py`. The peers are float builds by
