@@ -169,15 +169,17 @@ TEST_F(Traps, OneSlowNodeDoesNotSetThePace) {
 TEST_F(Traps, ManyCutLinksDoNotStallALinkedMajority) {
   found(9);
   clients().start();
-  const NodeId leader = cluster().leader().value();
-  const auto node = [&](NodeId offset) { return (leader + offset) % 9; };
-  for (NodeId bad = 0; bad < 4; ++bad) {
-    for (const NodeId sound : {4U, 5 + bad, 5 + (bad + 1) % 4}) {
-      world().fabric().cut(node(bad), node(sound));
+  sim::Random random(1);
+  for (int episode = 0; episode < 8; ++episode) {
+    const NodeId leader = cluster().leader().value();
+    const std::vector<NodeId> bad = {leader, (leader + 2) % 9, (leader + 4) % 9, (leader + 6) % 9};
+    for (const NodeId node : bad) {
+      for (int i = 0; i < 3; ++i) world().fabric().cut(node, (node + 1 + random.below(8)) % 9);
     }
+    demand_progress(cluster(), clients(), all_but(bad), 20s);
+    world().fabric().heal();
+    ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 9; }, 10min));
   }
-  demand_progress(cluster(), clients(), all_but({node(0), node(1), node(2), node(3)}), 30s);
-  world().fabric().heal();
 }
 
 TEST_F(Traps, ALeaderThatNeedsASlowNodeForWantOfLinksStepsDown) {
