@@ -53,3 +53,33 @@ starved machine makes false ones, so the first only restarts the attempt, which 
 node that is involved again within a minute gets no tiles for a while. So does one that works four
 times as long as the median on no more entries. `simulation.md` tells how these rules fell short, and
 what was added.
+
+## Many cut links
+
+Accusations were too slow when 4 of 9 nodes each lost 3 links, although the other 5 were fully linked.
+An attempt takes 4 to 5 s to fail and bars one node, often a sound one, and a new leader forgets all
+blame. Publishing stalled for 40 to 99 s in the first soak runs, against a target of 30 s.
+
+Now each node probes every other twice a second, and reports those that left four probes unanswered.
+The leader chooses workers that all reach each other, and a new leader has the same evidence at once.
+Above 64 nodes the probes rest, since they cover every pair, and only accusations remain.
+
+- **Probing only after a failure** was rejected on paper. It saves a few tiny messages, but the
+  evidence would come seconds after the attempt fails, and not before.
+- **Dropping the node with the most bad links** is not enough. A sound node that all four bad ones
+  cannot reach has the most, and the majority needs it. So a bounded search tries both sides.
+- **Keeping the most workers** was our first rule, and a trap showed that it kept a very slow one. A
+  majority without barred nodes now comes first.
+- **The leader may be the one with bad links.** It steps down if for 2 s it has no sound majority to
+  choose, while others reach a node that it does not.
+
+The worst freshness in each episode, on real processes and a busy machine, from
+`pytest tests/test_partitions.py -k soak -s --soak-seconds 120 --soak-episodes many_links`:
+
+| Choice of workers | Seconds |
+|---|---|
+| Accusations alone | 10.6, 30.7, 50.4 |
+| Probes, keeping the most workers | 5.7, 11.5, 14.4, 8.4, 8.7 |
+| Probes, as they are now | 8.4, 8.1, 6.3 |
+
+The links that are cut depend on who leads, so the rows do not hold the same episodes.

@@ -57,15 +57,20 @@ restarting the refresh. So idleness is left out, and each such bar doubles the p
 
 ## The longest run
 
-At commit eacdf1f, `simulate` ran seeds 1 to 50,156, or 622 simulated hours. No promise was broken. One
-seed missed the demand for progress, and so did seed 51,599 after it. Both are open:
+At commit eacdf1f, `simulate` ran 100,000 seeds, or 1,243 simulated hours. No promise was broken. Three
+seeds missed the demand for progress within 90 s:
 
-- 44,824: a node stayed unable to commit after its slowness had ended. We suspect the simulator,
+- 44,824, open: a node stayed unable to commit after its slowness had ended. We suspect the simulator,
   where a sync that began slow stays slow, but have not shown it.
 - 51,599: a leader with cut links kept its majority only through a very slow node, and did not step
-  down. That is a gap in the product, listed in `docs/guarantees.md`.
+  down. It now does, in clusters of up to 64 nodes (`attempts.md`), and a named trap holds the case.
+- 56,586, open: no leader was elected after a blackout of eight nodes, with one still down, one
+  emptied and one with cut links. We have not found the cause.
 
-Shortly after that commit, 170 seeds also passed under the address and undefined-behaviour sanitizers.
+Any change to the messages gives a seed another course, so replay these at that commit. That they pass
+on a later one shows nothing.
+
+Shortly after eacdf1f, 170 seeds also passed under the address and undefined-behaviour sanitizers.
 
 ## Planted bugs
 
@@ -115,3 +120,5 @@ What grows faster than the cluster, from a count of that run's messages:
 
 With two tiles a node, and the backup asked first, the outage was 15.8 s. That run converged after the
 cut, and again after all nodes lost power and 500 their disks. It ended on the control file's bound.
+With the shorter audit the same test passed whole, in 351 s of real time. The outage was 15.3 s, and
+every promise was kept.
