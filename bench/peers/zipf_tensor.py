@@ -33,7 +33,7 @@ def write(path: Path, nonzeros: int, seed: int) -> None:
             chosen = order[start : start + LINES_AT_ONCE]
             fields = [(index + 1).tolist() for index in np.unravel_index(distinct[chosen], SHAPE)]
             values = np.log1p(counts[chosen]).tolist()
-            out.writelines("%d %d %d %d %.6g\n" % line for line in zip(*fields, values))
+            out.writelines(f"{i} {j} {k} {t} {x:.6g}\n" for i, j, k, t, x in zip(*fields, values, strict=True))
 
 
 def main() -> None:

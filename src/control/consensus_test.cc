@@ -241,7 +241,8 @@ TEST(Consensus, AcknowledgedRecordsCountOnceThroughFaults) {
     sim::World& world = cluster.world();
     world.fabric().conditions().break_chance = 0.01;
     world.spawn([&] {
-      for (int i = 0; !done; ++i) {
+      for (int i = 0;; ++i) {
+        if (done) return;
         const Bytes record = i % 8 == 0 ? cluster.large_record(i) : std::to_string(i);
         if (cluster.propose(i % kSize, record)) acknowledged.push_back(record.substr(0, 8));
         world.run_for(20ms);

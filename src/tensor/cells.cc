@@ -21,11 +21,6 @@ Runs map_runs(const Cells& cells, absl::FunctionRef<RunPointer(const Run&)> make
   return made;
 }
 
-// Whether a hash falls in the given share of all hashes.
-bool is_drawn(uint64_t hash, double share) {
-  return static_cast<double>(hash >> 11) < share * 0x1p53;
-}
-
 Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
   std::vector<Dictionary> dictionaries(kind.modes);
   Runs runs;
