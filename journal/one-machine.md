@@ -51,6 +51,7 @@ Dropping closes the gate for a full refresh after each step of a move, and that 
 Normal p99 was 0.63 s, so moving missed its target too, for two reasons. One step moved up to six rounds' worth of
 cells and took 0.9 s; the bound is now two. And no step of the removal took over 0.5 s, but requests timed out on the
 removed node, which hears nothing once it has left. A leaving node now turns batches away at once.
+After both changes, on two more cores, a join took p99 from 0.33 s to 0.57 s, and a removal to 0.44 s.
 
 ## Readers after a minority is lost
 

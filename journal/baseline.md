@@ -1,0 +1,22 @@
+# The baseline
+
+The tag `baseline` is 78933f4. Later speed is measured against it.
+
+Three runs of `tidecp bench` with its defaults: three nodes, 10M entries preloaded, then 500k entries/s for 30 s, with
+20 readers. The nodes and the load shared 8 cores of a 32-core AMD EPYC virtual machine (`taskset -c 10-17`), while
+other benchmarks ran on the rest. All checks passed.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Preload, entries/s | 589,000 | 691,000 | 694,000 |
+| Freshness: p50, s | 0.42 | 0.22 | 0.28 |
+| p99, s | 6.19 | 6.76 | 8.86 |
+| worst, s | 6.49 | 7.06 | 9.28 |
+| Refusals | 42 | 60 | 97 |
+| Entries a second for each busy core | 81,400 | 90,800 | 76,100 |
+| Share of processor time in the background | 64% | 62% | 64% |
+| Bytes a nonzero: cells | 11.4 | 11.5 | 11.5 |
+| disk | 15.2 | 17.7 | 15.7 |
+| Readers' p99, ms | 24 | 24 | 22 |
+
+[Performance on one machine](../docs/performance-one-machine.md) has the ratios to these.
