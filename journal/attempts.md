@@ -83,3 +83,11 @@ The worst freshness in each episode, on real processes and a busy machine, from
 | Probes, as they are now | 8.4, 8.1, 6.3 |
 
 The links that are cut depend on who leads, so the rows do not hold the same episodes.
+
+## Packet loss is not solved
+
+With 10-50% loss at 4 of 9 nodes, 2 of 7 episodes took over 30 s, and the worst 42 s. Four episodes
+before the link probes took 9-19 s, so the probes may have made it worse; the episodes differ, and we
+have not compared like with like. No promise was broken. The logs show leaders changing workers and
+stepping down again and again. A node that falls silent is dropped but not barred, so it comes back
+with its next answer. The next thing to try is barring a node that is lost twice in one boot.
