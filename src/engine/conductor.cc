@@ -40,34 +40,19 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   Step step{.version = state.latest_version() + 1, .through = now.share.through};
 
   if (!now.unpublished) {
-    step.start_checkpoint = !now.checkpointing && attempt_.env().now() >= next_checkpoint_ &&
-                            checkpoint_is_due(attempt_, is_idle());
+    step.start_checkpoint = !now.checkpointing && wants_checkpoint();
     step.start_verify = now.verify_seed;
   }
-  step.replay_refresh = now.refresh_has_model && !closed && wants_replay();
+  step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  if (step.replay_refresh) {
-    last_replay_ = entries_since_refresh_ - entries_replayed_;
-    entries_replayed_ = entries_since_refresh_;
-  }
   // A refresh that began before cells expired would bring them back.
-  if (!closed && (!now.refreshing || step.finish_refresh) && wants_window_check()) {
-    step.retain_bins = checked_bins_ = state.retained_bins;
-    next_window_check_ = attempt_.env().now() + 2s;
-    newest_time_ = {};
-  } else if (!now.refreshing && (closed || wants_refresh(now.share))) {
-    step.start_refresh = attempt_.env().random();
-    entries_since_refresh_ = entries_replayed_ = last_replay_ = 0;
+  if (!closed && (!now.refreshing || step.finish_refresh)) step.retain_bins = window_.take_check();
+  if (!now.refreshing && !step.retain_bins) {
+    step.start_refresh = refreshes_.take_start(now.share.model.summary);
   }
   // Rounds stop behind a closed gate, so that the refresh is sure to open it.
-  if (!closed || step.finish_refresh) {
-    step.through = round_end(attempt_, now.share.through, state.catalog.last());
-    for (auto stripe = now.share.through + 1; stripe <= step.through; ++stripe) {
-      entries_since_refresh_ += state.catalog.stripe(stripe).entries;
-    }
-  }
-  if (step.through > now.share.through) last_round_at_ = attempt_.env().now();
-  step.rebalance = wants_rebalance();
+  if (!closed || step.finish_refresh) step.through = take_round(now.share.through);
+  step.rebalance = rebalances_.wanted(tallies_);
 
   const bool busy = step.start_checkpoint || step.start_verify || step.replay_refresh ||
                     step.finish_refresh || step.retain_bins || step.start_refresh ||
@@ -76,89 +61,37 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   return busy ? std::optional(step) : std::nullopt;
 }
 
+ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
+  const auto& catalog = attempt_.state().catalog;
+  const ledger::StripeNumber through = round_end(attempt_, after, catalog.last());
+  for (auto stripe = after + 1; stripe <= through; ++stripe) {
+    refreshes_.note_entries(catalog.stripe(stripe).entries);
+  }
+  if (through > after) last_round_at_ = attempt_.env().now();
+  return through;
+}
+
+bool Conductor::wants_checkpoint() const {
+  return attempt_.env().now() >= next_checkpoint_ && checkpoint_is_due(attempt_, is_idle());
+}
+
 bool Conductor::is_idle() const {
   return attempt_.workers->size() <= kMostIdleSavers && attempt_.state().pending_entries == 0 &&
          attempt_.env().now() > last_round_at_ + kIdle;
 }
 
-// Even a model that explains everything is refreshed now and then, to free the recent changes.
-bool Conductor::wants_refresh(const Share& share) const {
-  const cp::Summary& summary = share.model.summary;
-  return entries_since_refresh_ > 100'000 + summary.nonzeros / 4 ||
-         (entries_since_refresh_ > 0 && cp::need(summary) == cp::Need::kRefreshSoon);
-}
-
-// Finishing a refresh holds up the rounds while it replays what it missed. So more than a round's
-// worth is replayed in the background first, for as long as that gains on the stream.
-bool Conductor::wants_replay() const {
-  const uint64_t missed = entries_since_refresh_ - entries_replayed_;
-  return missed > attempt_.site.options.round_entries * attempt_.workers->size() &&
-         (last_replay_ == 0 || 2 * missed < last_replay_);
-}
-
-bool Conductor::wants_window_check() const {
-  const ledger::State& state = attempt_.state();
-  if (state.retained_bins == 0 || state.latest() == nullptr ||
-      attempt_.env().now() < next_window_check_) {
-    return false;
-  }
-  const uint64_t width = std::max<uint64_t>(attempt_.settings.schema.bin_seconds(), 1);
-  const Key start = state.latest()->figures.window_start.value_or(Key());
-  return state.retained_bins != checked_bins_ ||
-         (newest_time_ > start && (newest_time_.low - start.low) / width >= state.retained_bins);
-}
-
-std::optional<partition::Limits> Conductor::wants_rebalance() const {
-  if (tallies_.empty() || attempt_.env().now() < next_rebalance_) return std::nullopt;
-  const std::vector<NodeId> wanted = hosts();
-  if (settled_ && wanted.size() == settled_hosts_) return std::nullopt;
-
-  partition::Load total;
-  partition::TileLoad largest;
-  std::vector<partition::Load> totals;
-  bool draining = false;
-  for (size_t seat = 0; seat < tallies_.size(); ++seat) {
-    const Tally& tally = tallies_[seat];
-    total.stored += tally.load.stored;
-    total.arriving += tally.load.arriving;
-    largest.stored = std::max<uint64_t>(largest.stored, tally.largest_tile.stored);
-    largest.arriving = std::max(largest.arriving, tally.largest_tile.arriving);
-    if (std::ranges::binary_search(wanted, (*attempt_.workers)[seat])) {
-      totals.push_back(tally.load);
-    } else {
-      draining |= tally.tiles > 0;
-    }
-  }
-  const auto limits = partition::limits(total, wanted.size(), attempt_.site.options.strategy);
-  const bool needed = draining || wants_split(largest, limits) || !partition::is_balanced(totals);
-  return needed || continuing_ ? std::optional(limits) : std::nullopt;
-}
-
 void Conductor::note(const Step& step, std::vector<Tally> tallies, bool rebalanced,
                      Duration rebalancing) {
   for (size_t seat = 0; seat < tallies.size(); ++seat) {
-    newest_time_ = std::max(newest_time_, tallies[seat].newest_time);
-    if (tallies_.empty() || tallies[seat].digest != tallies_[seat].digest) settled_ = false;
+    window_.note_time(tallies[seat].newest_time);
+    if (tallies_.empty() || tallies[seat].digest != tallies_[seat].digest)
+      rebalances_.note_change();
   }
   tallies_ = std::move(tallies);
-  if (!step.rebalance) return;
-  // Rebalancing delays a round, so it gets at most a third of the time.
-  next_rebalance_ = attempt_.env().now() + (rebalanced ? 2 * rebalancing : 1s + 20 * rebalancing);
-  continuing_ = rebalanced;
-  settled_ = !rebalanced;
-  settled_hosts_ = hosts().size();
+  if (step.rebalance) rebalances_.note_rebalance(rebalanced, rebalancing);
 }
 
 void Conductor::note_failed_checkpoint() { next_checkpoint_ = attempt_.env().now() + 5s; }
-
-std::vector<NodeId> Conductor::hosts() const {
-  std::vector<NodeId> staying;
-  std::ranges::copy_if(*attempt_.workers, std::back_inserter(staying), [&](NodeId node) {
-    const ledger::Member* member = attempt_.state().roster.find(node);
-    return member != nullptr && !member->leaving;
-  });
-  return staying.empty() ? *attempt_.workers : staying;
-}
 
 bool Conductor::publish(const Share& share) {
   const ledger::State& state = attempt_.state();

@@ -2,6 +2,9 @@
 
 #include "cp/verify.h"
 #include "engine/job.h"
+#include "engine/rebalance_schedule.h"
+#include "engine/refresh_schedule.h"
+#include "engine/retention.h"
 #include "engine/step.h"
 
 namespace tidecp::engine {
@@ -31,35 +34,25 @@ class Conductor {
   void note_failed_checkpoint();
 
   // The workers that should own tiles.
-  std::vector<NodeId> hosts() const;
+  std::vector<NodeId> hosts() const { return rebalances_.hosts(); }
 
   // Publishes the staged share if the gate is open and it covers the last admission. Returns only
   // once the outcome is known, because rows must never be staged again under a published name.
   bool publish(const Share& share);
 
  private:
+  // The last stripe of the next round.
+  ledger::StripeNumber take_round(ledger::StripeNumber after);
+  bool wants_checkpoint() const;
   bool is_idle() const;
-  bool wants_refresh(const Share& share) const;
-  bool wants_replay() const;
-  bool wants_window_check() const;
-  std::optional<partition::Limits> wants_rebalance() const;
 
   const Attempt& attempt_;
+  RefreshSchedule refreshes_{attempt_};
+  WindowSchedule window_{attempt_};
+  RebalanceSchedule rebalances_{attempt_};
   std::vector<Tally> tallies_;
-  uint64_t entries_since_refresh_ = 0;
-  uint64_t entries_replayed_ = 0;  // Of those, by the refresh in the background,
-  uint64_t last_replay_ = 0;       // and by its last replay alone.
   Time last_round_at_ = attempt_.env().now();
   Time next_checkpoint_;
-
-  Time next_rebalance_;
-  bool continuing_ = false;  // The last rebalance ran out of budget, or may have.
-  bool settled_ = false;  // The last rebalance found nothing to do, and nothing has changed since.
-  size_t settled_hosts_ = 0;
-
-  Time next_window_check_;
-  uint64_t checked_bins_ = 0;
-  Key newest_time_;
 };
 
 }  // namespace tidecp::engine

@@ -47,4 +47,17 @@ bool move_window(const Attempt& attempt, Team& team, uint64_t bins, Share& share
   return true;
 }
 
+std::optional<uint64_t> WindowSchedule::take_check() {
+  const ledger::State& state = attempt_.state();
+  const uint64_t bins = state.retained_bins;
+  if (bins == 0 || state.latest() == nullptr || attempt_.env().now() < next_) return std::nullopt;
+  const uint64_t width = std::max<uint64_t>(attempt_.settings.schema.bin_seconds(), 1);
+  const Key start = state.latest()->figures.window_start.value_or(Key());
+  const bool passed = newest_time_ > start && (newest_time_.low - start.low) / width >= bins;
+  if (bins == checked_bins_ && !passed) return std::nullopt;
+  next_ = attempt_.env().now() + 2s;
+  newest_time_ = {};
+  return checked_bins_ = bins;
+}
+
 }  // namespace tidecp::engine

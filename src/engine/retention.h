@@ -15,4 +15,21 @@ std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
 // Collective. Moves the window forward if the data has moved on, and returns whether it did.
 bool move_window(const Attempt& attempt, Team& team, uint64_t bins, Share& share);
 
+// When the root has the workers see whether the window should move. Use it under the node's lock.
+class WindowSchedule {
+ public:
+  explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
+
+  // The bins to retain, if it is time for move_window(), which must then be called.
+  std::optional<uint64_t> take_check();
+
+  void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
+
+ private:
+  const Attempt& attempt_;
+  Time next_;
+  uint64_t checked_bins_ = 0;
+  Key newest_time_;  // Among the entries since the last check.
+};
+
 }  // namespace tidecp::engine

@@ -1,0 +1,48 @@
+#include "engine/rebalance_schedule.h"
+
+namespace tidecp::engine {
+
+std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {
+  if (tallies.empty() || attempt_.env().now() < next_) return std::nullopt;
+  const std::vector<NodeId> staying = hosts();
+  if (settled_ && staying.size() == settled_hosts_) return std::nullopt;
+
+  partition::Load total;
+  partition::TileLoad largest;
+  std::vector<partition::Load> totals;
+  bool draining = false;
+  for (size_t seat = 0; seat < tallies.size(); ++seat) {
+    const Tally& tally = tallies[seat];
+    total.stored += tally.load.stored;
+    total.arriving += tally.load.arriving;
+    largest.stored = std::max<uint64_t>(largest.stored, tally.largest_tile.stored);
+    largest.arriving = std::max(largest.arriving, tally.largest_tile.arriving);
+    if (std::ranges::binary_search(staying, (*attempt_.workers)[seat])) {
+      totals.push_back(tally.load);
+    } else {
+      draining |= tally.tiles > 0;
+    }
+  }
+  const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
+  const bool needed = draining || wants_split(largest, limits) || !partition::is_balanced(totals);
+  return needed || continuing_ ? std::optional(limits) : std::nullopt;
+}
+
+void RebalanceSchedule::note_rebalance(bool changed, Duration took) {
+  // Rebalancing delays a round, so it gets at most a third of the time.
+  next_ = attempt_.env().now() + (changed ? 2 * took : 1s + 20 * took);
+  continuing_ = changed;
+  settled_ = !changed;
+  settled_hosts_ = hosts().size();
+}
+
+std::vector<NodeId> RebalanceSchedule::hosts() const {
+  std::vector<NodeId> staying;
+  std::ranges::copy_if(*attempt_.workers, std::back_inserter(staying), [&](NodeId node) {
+    const ledger::Member* member = attempt_.state().roster.find(node);
+    return member != nullptr && !member->leaving;
+  });
+  return staying.empty() ? *attempt_.workers : staying;
+}
+
+}  // namespace tidecp::engine
