@@ -108,6 +108,15 @@ class Reader {
     return taken;
   }
 
+  // The number that starts a stored format. `oldest` stays at the first one that was released.
+  uint32_t format(std::string_view what, uint32_t oldest, uint32_t newest,
+                  Code code = Code::kCorrupt) {
+    const auto found = get<uint32_t>();
+    if (oldest <= found && found <= newest) return found;
+    throw Error(code, "{} has format {}, and the {} that this release reads is {}", what, found,
+                found < oldest ? "oldest" : "newest", found < oldest ? oldest : newest);
+  }
+
   // A container's size, which cannot exceed what the remaining bytes could hold.
   size_t count(size_t least_item_bytes = 1) {
     const uint64_t size = varint();

@@ -40,6 +40,21 @@ TEST(Wire, RefusesEveryTruncationAndTrailingBytes) {
   EXPECT_THROW(wire::decode<Sample>(bytes + "x"), Error);
 }
 
+TEST(Wire, ReadsARangeOfFormatsAndNamesAnyOther) {
+  const auto read = [](uint32_t stored) -> std::string {
+    try {
+      return std::to_string(wire::Reader(wire::encode(stored)).format("it", 2, 3, Code::kInvalid));
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Code::kInvalid);
+      return error.what();
+    }
+  };
+  EXPECT_EQ(read(1), "it has format 1, and the oldest that this release reads is 2");
+  EXPECT_EQ(read(2), "2");
+  EXPECT_EQ(read(3), "3");
+  EXPECT_EQ(read(4), "it has format 4, and the newest that this release reads is 3");
+}
+
 TEST(Wire, RefusesAHugeSizeBeforeAllocating) {
   EXPECT_THROW(wire::decode<std::vector<double>>(wire::encode(uint64_t{1} << 60)), Error);
 }

@@ -44,9 +44,7 @@ Contents parse(BytesView bytes) {
   uint64_t chain = 1;
   try {
     wire::Reader first(get_frame(in, chain));
-    if (const auto format = first.get<uint32_t>(); format != kFormat) {
-      throw Error(Code::kInvalid, "the control log has format {}, not {}", format, kFormat);
-    }
+    first.format("the control log", 1, kFormat, Code::kInvalid);
     const auto header = first.get<Header>();
     const auto snapshot = std::make_shared<Snapshot>(wire::decode<Snapshot>(get_frame(in, chain)));
     Write write{snapshot, {.first = snapshot->last.index + 1}};

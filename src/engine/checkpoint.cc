@@ -26,10 +26,7 @@ Bytes stamped(const T& value) {
 template <class T>
 T unstamped(BytesView bytes) {
   wire::Reader reader(bytes);
-  if (const auto format = reader.get<uint32_t>(); format != kFormat) {
-    throw Error(Code::kCorrupt, "a checkpoint has format {}, and this release reads {}", format,
-                kFormat);
-  }
+  reader.format("a checkpoint", 1, kFormat);
   return wire::decode<T>(decompress(reader.rest()));
 }
 

@@ -18,10 +18,7 @@ Bytes pack_stripe(std::span<const BytesView> batches) {
 
 std::vector<BytesView> unpack_stripe(BytesView bytes, const ledger::Stripe& stripe) {
   wire::Reader reader(bytes);
-  if (const auto format = reader.get<uint32_t>(); format != kFormat) {
-    throw Error(Code::kCorrupt, "a stripe has format {}, and this release reads {}", format,
-                kFormat);
-  }
+  reader.format("a stripe", 1, kFormat);
   std::vector<BytesView> batches;
   for (uint32_t place = 0; !reader.rest().empty(); ++place) {
     const BytesView batch = reader.raw(reader.count());

@@ -73,16 +73,13 @@ void Ledger::note_complete(StripeNumber through, Time at) {
 
 template <class T>
 T Ledger::decode(BytesView bytes) {
-  std::string cause;
   try {
     wire::Reader reader(bytes);
-    const auto format = reader.get<uint32_t>();
-    if (format == kFormat) return wire::decode<T>(reader.rest());
-    cause = fmt::format("it has format {}, and this release reads format {}", format, kFormat);
+    reader.format("a record", 2, kFormat);
+    return wire::decode<T>(reader.rest());
   } catch (const Error& error) {
-    cause = error.what();
+    env_.die(fmt::format("cannot read the control log: {}", error.what()));
   }
-  env_.die("cannot read the control log: " + cause);
 }
 
 void Ledger::apply(uint64_t index, BytesView bytes) {

@@ -49,10 +49,7 @@ std::optional<BlockIndex> read_block_index(File& file, uint64_t offset, uint64_t
   const Bytes listing = file.read(offset + sizeof prefix, prefix.index_bytes);
   if (checksum(listing, offset) != prefix.index_checksum) return std::nullopt;
   wire::Reader reader(listing);
-  if (const auto version = reader.get<uint32_t>(); version != kFormatVersion) {
-    throw Error(Code::kInvalid, "a log file has format {}, and this build reads only format {}",
-                version, kFormatVersion);
-  }
+  reader.format("a log file", 1, kFormatVersion, Code::kInvalid);
   BlockIndex index = locate(wire::decode<std::vector<BlockEntry>>(reader.rest()), begin);
   if (index.end > file_bytes) return std::nullopt;
   return index;

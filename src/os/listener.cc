@@ -79,7 +79,8 @@ awaitable<void> Listener::pass_to_lane(std::shared_ptr<Connection> connection) {
   if (preamble.magic != Preamble().magic || preamble.lane >= kLanes) {
     complain("the caller is not a tidecp node");
   } else if (preamble.version != kProtocolVersion) {
-    complain(fmt::format("the caller speaks protocol {}", preamble.version));
+    complain(fmt::format("the caller speaks protocol {} and this node {}: run one release on all",
+                         preamble.version, kProtocolVersion));
   } else if ((preamble.uses_tls != 0) != (identity_.tls != nullptr)) {
     complain("only one of the two nodes has credentials");
   } else {

@@ -27,8 +27,7 @@ struct Encoded {
   }
 
   static Encoded read(wire::Reader& reader) {
-    const auto format = reader.get<uint8_t>();
-    if (format != kFormat) throw Error(Code::kCorrupt, "a tile has unknown format {}", format);
+    reader.format("a tile", 1, kFormat);
     Encoded tile{reader.get<double>(), reader.get<std::vector<Position>>(), reader.get<Cells>()};
     if (!(0 <= tile.arriving && tile.arriving < 0x1p64) || tile.cells.runs().size() > 1) {
       throw Error(Code::kCorrupt, "a tile is malformed");

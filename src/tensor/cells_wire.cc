@@ -76,8 +76,7 @@ void Cells::write(wire::Writer& writer) const {
 }
 
 Cells Cells::read(wire::Reader& reader) {
-  const auto format = reader.get<uint8_t>();
-  if (format != kFormat) throw Error(Code::kCorrupt, "cells have unknown format {}", format);
+  reader.format("a set of cells", 1, kFormat);
   const auto values = reader.get<Values>();
   if (values > Values::kBinary) throw Error(Code::kCorrupt, "cells have an unknown scaling");
   const auto modes = reader.get<size_t>();

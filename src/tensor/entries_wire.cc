@@ -109,8 +109,7 @@ void Entries::write(wire::Writer& writer) const {
 }
 
 Entries Entries::read(wire::Reader& reader) {
-  const auto format = reader.get<uint8_t>();
-  if (format != kFormat) throw Error(Code::kCorrupt, "entries have unknown format {}", format);
+  reader.format("a batch", 1, kFormat);
   const auto modes = reader.get<size_t>();
   const size_t size = read_size(reader);
   if (modes > kMaxModes || (modes < kMinModes && size > 0)) {
