@@ -4,10 +4,9 @@
 
 namespace tidecp {
 
-size_t Team::seat_of(NodeId member) const {
-  const auto found = std::ranges::lower_bound(members(), member);
-  check(found != members().end() && *found == member, "the node is on the team");
-  return found - members().begin();
+Team::Team(std::vector<NodeId> members, size_t seat)
+    : members_(std::move(members)), seats_(members_.back() + 1, size()), seat_(seat) {
+  for (uint32_t place = 0; place < size(); ++place) seats_[members_[place]] = place;
 }
 
 void Team::sum(std::span<double> values) {

@@ -16,11 +16,12 @@ class Team {
  public:
   using Merge = absl::FunctionRef<Bytes(Bytes earlier, Bytes later)>;
 
+  Team(std::vector<NodeId> members, size_t seat);
   virtual ~Team() = default;
 
   // In ascending order. A member's place in this list is its seat, and seat 0 is the root.
-  virtual const std::vector<NodeId>& members() const = 0;
-  virtual size_t seat() const = 0;
+  const std::vector<NodeId>& members() const { return members_; }
+  size_t seat() const { return seat_; }
 
   // Sends outgoing[s] to seat s, and returns what each seat sent here. Empty parts cost nothing.
   virtual std::vector<Bytes> exchange(std::vector<Bytes> outgoing) = 0;
@@ -33,7 +34,10 @@ class Team {
 
   size_t size() const { return members().size(); }
   bool is_root() const { return seat() == 0; }
-  size_t seat_of(NodeId member) const;
+  size_t seat_of(NodeId member) const {
+    check(member < seats_.size() && seats_[member] < size(), "the node is on the team");
+    return seats_[member];
+  }
 
   // Replaces `values` by their sums over all members: the same bits on each.
   void sum(std::span<double> values);
@@ -58,21 +62,21 @@ class Team {
     }
     return values;
   }
+
+ private:
+  std::vector<NodeId> members_;
+  std::vector<uint32_t> seats_;  // By node.
+  size_t seat_;
 };
 
 // A team of one.
 class SoloTeam final : public Team {
  public:
-  explicit SoloTeam(NodeId self = 0) : members_{self} {}
+  explicit SoloTeam(NodeId self = 0) : Team({self}, 0) {}
 
-  const std::vector<NodeId>& members() const override { return members_; }
-  size_t seat() const override { return 0; }
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override { return outgoing; }
   Bytes reduce(Bytes mine, Merge /*merge*/) override { return mine; }
   Bytes broadcast(Bytes value) override { return value; }
-
- private:
-  std::vector<NodeId> members_;
 };
 
 }  // namespace tidecp

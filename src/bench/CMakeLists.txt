@@ -1,1 +1,1 @@
-tidecp_folder(bench USES client generator)
+tidecp_folder(bench USES partition client generator)

@@ -8,6 +8,8 @@
 #include <map>
 #include <numeric>
 
+#include "partition/evenness.h"
+
 namespace tidecp::bench {
 namespace {
 
@@ -34,6 +36,41 @@ double sum_of(const json::value& node, std::initializer_list<std::string_view> n
   double sum = 0;
   for (const std::string_view name : names) sum += node.at(name).to_number<double>();
   return sum;
+}
+
+// What all nodes' histograms of this name gained. One that has restarted began again from nothing.
+partition::Evenness::Histogram gain_of(std::string_view name, const json::value& before,
+                                       const json::value& after) {
+  using Histogram = partition::Evenness::Histogram;
+  const auto by_node = [&](const json::value& status) {
+    std::map<uint64_t, Histogram> histograms;
+    for (const json::value& node : status.at("nodes").as_array()) {
+      if (!node.as_object().contains(name)) continue;
+      for (const json::value& pair : node.at(name).as_array()) {
+        histograms[node.at("id").to_number<uint64_t>()][pair.at(0).to_number<uint32_t>()] =
+            pair.at(1).to_number<uint64_t>();
+      }
+    }
+    return histograms;
+  };
+  std::map<uint64_t, Histogram> earlier = by_node(before);
+  Histogram gain;
+  for (const auto& [id, histogram] : by_node(after)) {
+    for (const auto& [percent, entries] : histogram) {
+      const uint64_t from = earlier[id][percent];
+      if (entries != from) gain[percent] += entries > from ? entries - from : entries;
+    }
+  }
+  return gain;
+}
+
+json::value round_balance(const json::value& before, const json::value& after) {
+  const auto measured = gain_of("round_balance", before, after);
+  if (measured.empty()) return nullptr;
+  return {
+      {"mean", partition::mean_of(measured)},
+      {"p99", partition::quantile_of(measured, 0.99)},
+      {"mean_by_chance", partition::mean_of(gain_of("round_balance_by_chance", before, after))}};
 }
 
 // Formats the figures of a report, found by their JSON pointers.
@@ -121,6 +158,8 @@ json::object server_figures(const json::value& before, const json::value& after,
           {"round_seconds", ratio(growth({"round_seconds"}).most(), growth({"rounds"}).most())},
           {"stored_balance", balance(gauge("nonzeros"))},
           {"arriving_balance", balance(growth({"entries_applied"}, false))},
+          {"round_balance", round_balance(before, after)},
+          {"tiles", gauge("tiles").sum()},
           {"bytes_per_round", ratio(growth({"round_bytes_sent"}).sum(), growth({"rounds"}).most())},
           {"busiest_round_bytes_per_second",
            ratio(growth({"round_bytes_sent", "round_bytes_received"}).most(), seconds)},
@@ -163,8 +202,10 @@ std::string as_text(const json::object& report) {
        at("/server/busiest_round_bytes_per_second", 2, 1e-6));
   line("traffic", "{} bytes an entry between nodes; {} MB of tiles moved",
        at("/server/peer_bytes_per_entry"), at("/server/moved_bytes", 1, 1e-6));
-  line("balance", "max/mean {} stored, {} arriving", at("/server/stored_balance", 3),
-       at("/server/arriving_balance", 3));
+  line("balance", "max/mean {} stored, {} arriving; in a round {} (p99 {}, by chance {}); {} tiles",
+       at("/server/stored_balance", 3), at("/server/arriving_balance", 3),
+       at("/server/round_balance/mean", 2), at("/server/round_balance/p99", 2),
+       at("/server/round_balance/mean_by_chance", 2), at("/server/tiles"));
   line("a nonzero", "{} bytes of cells, {} of rows, {} of memory (peak {}), {} of disk",
        at("/server/cell_bytes_per_nonzero", 1), at("/server/row_bytes_per_nonzero", 1),
        at("/server/memory_bytes_per_nonzero", 1), at("/server/peak_memory_bytes_per_nonzero", 1),

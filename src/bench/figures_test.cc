@@ -15,10 +15,11 @@ namespace json = boost::json;
 // A node all of whose figures are `amount`.
 json::object node(int id, double amount, std::string_view state = "up") {
   json::object object{{"id", id}, {"state", state}};
-  for (const char* name : {"nonzeros", "cpu_seconds", "background_cpu_seconds", "refreshes",
-                           "round_seconds", "rounds", "entries_applied", "round_bytes_sent",
-                           "round_bytes_received", "peer_bytes_sent", "moved_bytes", "cell_bytes",
-                           "row_bytes", "memory_bytes", "peak_memory_bytes", "disk_bytes"}) {
+  for (const char* name :
+       {"nonzeros", "tiles", "cpu_seconds", "background_cpu_seconds", "refreshes", "round_seconds",
+        "rounds", "entries_applied", "round_bytes_sent", "round_bytes_received", "peer_bytes_sent",
+        "moved_bytes", "cell_bytes", "row_bytes", "memory_bytes", "peak_memory_bytes",
+        "disk_bytes"}) {
     object[name] = amount;
   }
   return object;
@@ -39,6 +40,18 @@ TEST(Figures, CountADeadNodesWorkAndNotItsCells) {
   EXPECT_EQ(figures.at("stored_balance"), 40 / 30.0);
   EXPECT_EQ(figures.at("arriving_balance"), 1.5);
   EXPECT_EQ(figures.at("busiest_round_bytes_per_second"), 6.0);
+}
+
+TEST(Figures, RoundBalanceIsOfTheTimedRoundsAlone) {
+  json::object earlier = node(0, 10);
+  json::object later = node(0, 20);
+  earlier["round_balance"] = json::parse("[[110, 50], [900, 1000]]");
+  later["round_balance"] = json::parse("[[110, 350], [150, 100], [900, 1000]]");
+  const json::object figures =
+      server_figures(json::object{{"nodes", json::array{earlier}}},
+                     json::object{{"nodes", json::array{later}}}, 400, 1, 2);
+  EXPECT_DOUBLE_EQ(figures.at("round_balance").at("mean").as_double(), 1.2);
+  EXPECT_EQ(figures.at("round_balance").at("p99"), 1.5);
 }
 
 TEST(Figures, TextOfAFailedRunClaimsNothing) {

@@ -71,15 +71,12 @@ Layout::Layout(Context context, tensor::Cells cells)
 }
 
 void Layout::link(const partition::Placement& placement) {
-  std::vector<size_t> seats(team_.members().back() + 1, team_.size());
-  for (size_t seat = 0; seat < team_.size(); ++seat) seats[team_.members()[seat]] = seat;
   links_.assign(modes(), std::vector<Link>(team_.size()));
   parallel_for(modes(), [&](size_t mode, int /*slot*/) {
     const std::span<const Key> labels = cells_.labels(mode);
     for (const Index i : named_[mode]) {
       const NodeId owner = placement.owner_at(row_position(mode, labels[i]));
-      check(owner < seats.size() && seats[owner] < team_.size(), "every owner is a member");
-      links_[mode][seats[owner]].named.push_back(i);
+      links_[mode][team_.seat_of(owner)].named.push_back(i);
     }
   });
 

@@ -4,6 +4,7 @@
 
 #include "cp/verify.h"
 #include "engine/share.h"
+#include "partition/evenness.h"
 
 namespace tidecp::engine {
 
@@ -29,6 +30,7 @@ struct Progress {
   uint64_t refreshes = 0;
   uint64_t checkpoints = 0;
   uint64_t moved_bytes = 0;
+  partition::Evenness evenness;  // Of the rounds in which this node was the root.
   Duration round_time{};
   Duration busy_time{};  // The part of round_time that was not spent waiting for others.
   Duration refresh_time{};

@@ -24,6 +24,12 @@ void tally_store(const tensor::CellStore& store, Tally& tally) {
   }
 }
 
+void note_evenness(std::span<const Tally> tallies, partition::Evenness& evenness) {
+  std::vector<uint64_t> arrived(tallies.size());
+  std::ranges::transform(tallies, arrived.begin(), &Tally::arrived);
+  evenness.add_round(arrived);
+}
+
 }  // namespace
 
 Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, Share share)
@@ -71,6 +77,7 @@ void Rounds::run() {
       progress_.moved_bytes += rebalanced.sent_bytes;
       progress_.gate_closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
       if (!team_.is_root()) return;
+      note_evenness(tallies, progress_.evenness);
       conductor_.note(step, std::move(tallies), rebalanced.changed, rebalancing);
       if (changed || unpublished_) unpublished_ = !conductor_.publish(share_);
     });
@@ -174,15 +181,12 @@ cp::Refreshed Rounds::take_refresh() {
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(ledger::StripeNumber through, Tally& tally) {
   const partition::Placement& placement = *share_.placement;
-  std::vector<size_t> seats(team_.members().back() + 1);
-  for (size_t seat = 0; seat < team_.size(); ++seat) seats[team_.members()[seat]] = seat;
   std::vector<tensor::Entries> entries =
       deliver(attempt_, team_, share_.through, through, share_.window_start,
-              [&](Position position) { return seats[placement.owner_at(position)]; });
+              [&](Position position) { return team_.seat_of(placement.owner_at(position)); });
 
-  size_t arrived = 0;
   for (const tensor::Entries& part : entries) {
-    arrived += part.size();
+    tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
   tensor::Cells changes = share_.store.apply(std::exchange(entries, {}));
@@ -194,7 +198,7 @@ size_t Rounds::absorb(ledger::StripeNumber through, Tally& tally) {
   share_.recent.push(std::move(changes));
   env_.locked([&] {
     ++progress_.rounds;
-    progress_.entries_applied += arrived;
+    progress_.entries_applied += tally.arrived;
   });
   return pieces;
 }

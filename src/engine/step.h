@@ -24,7 +24,8 @@ struct Tally {
   partition::Load largest_tile;
   uint64_t tiles = 0;
   uint64_t digest = 0;
-  Key newest_time;  // Among the entries of this step.
+  uint64_t arrived = 0;  // The entries of this step,
+  Key newest_time;       // and the latest time among them.
 };
 
 }  // namespace tidecp::engine

@@ -10,21 +10,17 @@ class PostalTeam final : public Team {
  public:
   using Mail = std::array<std::array<Bytes, 3>, 3>;  // By receiver and sender.
 
-  PostalTeam(size_t seat, Mail& mail) : seat_(seat), mail_(mail) {}
+  PostalTeam(size_t seat, Mail& mail) : Team({2, 5, 9}, seat), mail_(mail) {}
 
-  const std::vector<NodeId>& members() const override { return members_; }
-  size_t seat() const override { return seat_; }
   Bytes reduce(Bytes /*mine*/, Merge /*merge*/) override { crash("redeal only exchanges"); }
   Bytes broadcast(Bytes /*value*/) override { crash("redeal only exchanges"); }
 
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override {
-    for (size_t to = 0; to < size(); ++to) mail_[to][seat_] = outgoing[to];
-    return {mail_[seat_].begin(), mail_[seat_].end()};
+    for (size_t to = 0; to < size(); ++to) mail_[to][seat()] = outgoing[to];
+    return {mail_[seat()].begin(), mail_[seat()].end()};
   }
 
  private:
-  const std::vector<NodeId> members_ = {2, 5, 9};
-  size_t seat_;
   Mail& mail_;
 };
 

@@ -15,12 +15,12 @@ std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesVi
 }  // namespace
 
 PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, size_t grid_members)
-    : mailbox_(std::move(mailbox)), uses_grid_(size() >= grid_members), tree_(seat(), size()) {}
+    : Team(mailbox->members(), mailbox->seat()),
+      mailbox_(std::move(mailbox)),
+      uses_grid_(size() >= grid_members),
+      tree_(seat(), size()) {}
 
 PeerTeam::~PeerTeam() = default;
-
-const std::vector<NodeId>& PeerTeam::members() const { return mailbox_->members(); }
-size_t PeerTeam::seat() const { return mailbox_->seat(); }
 
 std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
   check(outgoing.size() == size(), "an exchange has a part for each seat");

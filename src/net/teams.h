@@ -33,8 +33,6 @@ class PeerTeam final : public Team {
   PeerTeam(std::unique_ptr<Mailbox> mailbox, size_t grid_members);
   ~PeerTeam() override;
 
-  const std::vector<NodeId>& members() const override;
-  size_t seat() const override;
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override;
   Bytes reduce(Bytes mine, Merge merge) override;
   Bytes broadcast(Bytes value) override;

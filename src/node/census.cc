@@ -46,6 +46,8 @@ serve::NodeMetrics Census::metrics() const {
                              .background_cpu_seconds = usage.background_cpu_seconds,
                              .round_seconds = to_seconds(progress.round_time),
                              .refresh_seconds = to_seconds(progress.refresh_time)};
+  metrics.round_balance = progress.evenness.measured;
+  metrics.round_balance_by_chance = progress.evenness.by_chance;
   if (const auto share = worker_.published_share()) {
     metrics.nonzeros = share->store.nonzeros();
     metrics.tiles = share->store.tiles().size();

@@ -74,6 +74,12 @@ void add_version(Families& families, const View& view) {
   add(families, "refusing", kGauge, "1 while ingest is refused", !staleness.refusing.empty());
 }
 
+json::array pairs_of(const std::map<uint32_t, uint64_t>& histogram) {
+  json::array pairs;
+  for (const auto& [percent, entries] : histogram) pairs.push_back(json::array{percent, entries});
+  return pairs;
+}
+
 }  // namespace
 
 void add_metrics(json::object& node, const NodeMetrics& metrics) {
@@ -82,6 +88,8 @@ void add_metrics(json::object& node, const NodeMetrics& metrics) {
   for (const Figure& figure : kFigures) {
     std::visit([&](auto member) { node[figure.name] = metrics.*member; }, figure.member);
   }
+  node["round_balance"] = pairs_of(metrics.round_balance);
+  node["round_balance_by_chance"] = pairs_of(metrics.round_balance_by_chance);
 }
 
 Metrics::Metrics()

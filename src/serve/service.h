@@ -124,6 +124,9 @@ struct NodeMetrics {
   double background_cpu_seconds = 0;  // Refreshes, checkpoints and exports.
   double round_seconds = 0;
   double refresh_seconds = 0;
+  // The entries of the rounds that it was the root of, by the round's max over mean in percent.
+  std::map<uint32_t, uint64_t> round_balance;
+  std::map<uint32_t, uint64_t> round_balance_by_chance;
 };
 
 struct NodeStatus {

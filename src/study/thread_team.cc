@@ -22,18 +22,15 @@ struct Table {
 
 class ThreadTeam final : public Team {
  public:
-  ThreadTeam(Table& table, size_t seat) : table_(table), seat_(seat) {}
-
-  const std::vector<NodeId>& members() const override { return table_.members; }
-  size_t seat() const override { return seat_; }
+  ThreadTeam(Table& table, size_t seat) : Team(table.members, seat), table_(table) {}
 
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override {
-    table_.posted[seat_] = std::move(outgoing);
+    table_.posted[seat()] = std::move(outgoing);
     table_.barrier.arrive_and_wait();
     std::vector<Bytes> incoming;
     for (size_t from = 0; from < size(); ++from) {
-      incoming.push_back(std::move(table_.posted[from][seat_]));
-      if (from != seat_) table_.bytes += incoming.back().size();
+      incoming.push_back(std::move(table_.posted[from][seat()]));
+      if (from != seat()) table_.bytes += incoming.back().size();
     }
     if (is_root()) ++table_.collectives;
     table_.barrier.arrive_and_wait();
@@ -56,7 +53,6 @@ class ThreadTeam final : public Team {
 
  private:
   Table& table_;
-  size_t seat_;
 };
 
 }  // namespace
