@@ -6,6 +6,7 @@ namespace tidecp::sim {
 namespace {
 
 constexpr Duration kWakeUp = 20us;
+constexpr Duration kLongestSlice = 1s;
 
 Duration slowed(Duration duration, const Process& process) {
   return std::chrono::duration_cast<Duration>(duration * process.slowness);
@@ -109,8 +110,16 @@ void Scheduler::wait() {
 void Scheduler::spend(Duration typical) {
   // A destructor may pass through here while Stopped unwinds its task.
   if (current_ == nullptr || std::uncaught_exceptions() > 0) return;
-  wake(*current_, now_ + slowed(random_.around(typical), *current_->process));
-  wait();
+  // In slices, so that work which began on a slow machine speeds up when the slowness ends.
+  Duration left = random_.around(typical);
+  do {
+    const Process& process = *current_->process;
+    const Duration slice =
+        std::min(left, from_seconds(to_seconds(kLongestSlice) / process.slowness));
+    left -= slice;
+    wake(*current_, now_ + slowed(slice, process));
+    wait();
+  } while (left > 0s);
 }
 
 void Scheduler::enter(Task& task) {

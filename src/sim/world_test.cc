@@ -144,5 +144,21 @@ TEST(World, APausedNodeRunsNothing) {
   EXPECT_EQ(ticks, 4);
 }
 
+TEST(Slowness, WorkThatBeganSlowSpeedsUpWhenItEnds) {
+  bool done = false;
+  World world(1);
+  Machine& machine = world.machine(0);
+  machine.conditions().compute = 100ms;
+  machine.set_slowness(10'000);
+  machine.start([&](Env& env) {
+    env.unlocked([&] { done = true; });
+    return nullptr;
+  });
+  world.run_for(10s);
+  EXPECT_FALSE(done);
+  machine.set_slowness(1);
+  EXPECT_TRUE(world.run_until([&] { return done; }, 5s));
+}
+
 }  // namespace
 }  // namespace tidecp::sim
