@@ -47,6 +47,12 @@ enum class Lane : uint8_t { kControl, kRound, kBulk };
 inline constexpr size_t kLanes = 3;
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 
+// Packets of data, and how many of them were repeats of one that the peer had not acknowledged.
+struct Transmissions {
+  uint32_t sent = 0;
+  uint32_t resent = 0;
+};
+
 // Messages arrive whole and at most once, and in order within a lane, but any may be lost.
 class Network {
  public:
@@ -65,6 +71,10 @@ class Network {
 
   // Bytes that were handed to send() and have not left yet. Bulk senders pace themselves by it.
   virtual size_t queued_bytes(NodeId to, Lane lane) const = 0;
+
+  // On all lanes since the last call. A peer that is merely busy causes no repeats, since its
+  // kernel acknowledges for it.
+  virtual Transmissions take_transmissions(NodeId to) = 0;
 
   virtual uint64_t sent_bytes(Lane lane) const = 0;
   virtual uint64_t received_bytes(Lane lane) const = 0;

@@ -10,6 +10,7 @@
 #include <boost/asio/write.hpp>
 
 #include "base/wire.h"
+#include "os/transmissions.h"
 
 namespace tidecp::os {
 namespace {
@@ -62,6 +63,14 @@ void Link::hang_up() {
   });
 }
 
+void Link::take_transmissions(Transmissions& total) {
+  const std::lock_guard lock(mutex_);
+  if (socket_ < 0) return;
+  const Transmissions before = std::exchange(taken_, transmissions_of(socket_));
+  total.sent += taken_.sent - before.sent;
+  total.resent += taken_.resent - before.resent;
+}
+
 void Link::enqueue(BytesView bytes) {
   if (queue_.empty() || queue_.back().size() >= kSegmentBytes) queue_.emplace_back();
   queue_.back() += bytes;
@@ -71,10 +80,9 @@ void Link::enqueue(BytesView bytes) {
 // The queue holds one small frame. Returns true if it all left. This saves waking the lane's thread
 // but makes a system call under the node's lock, which pays only in a round's dependent hops.
 bool Link::write_at_once() {
-  if (lane_ != Lane::kRound || plain_socket_ < 0) return false;
+  if (lane_ != Lane::kRound || identity_.tls || socket_ < 0) return false;
   Bytes& frame = queue_.front();
-  const ssize_t sent =
-      ::send(plain_socket_, frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t sent = ::send(socket_, frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   if (sent <= 0) return false;
   queued_bytes_ -= sent;
   if (frame.erase(0, sent).empty()) queue_.pop_front();
@@ -84,7 +92,7 @@ bool Link::write_at_once() {
 bool Link::stop_if_idle() {
   const std::lock_guard lock(mutex_);
   pumping_ = !queue_.empty();
-  plain_socket_ = connection_ && !identity_.tls ? connection_->socket().native_handle() : -1;
+  socket_ = connection_ ? connection_->socket().native_handle() : -1;
   return !pumping_;
 }
 
@@ -192,7 +200,8 @@ awaitable<void> Link::watch(std::shared_ptr<Connection> connection) {
 void Link::disconnect() {
   const std::lock_guard lock(mutex_);
   for (const Bytes& segment : std::exchange(queue_, {})) queued_bytes_ -= segment.size();
-  plain_socket_ = -1;
+  socket_ = -1;
+  taken_ = {};
   if (connection_) std::exchange(connection_, nullptr)->close();
 }
 

@@ -24,6 +24,9 @@ class Link {
 
   void hang_up();
 
+  // Adds those since the last call to `total`.
+  void take_transmissions(Transmissions& total);
+
  private:
   void enqueue(BytesView bytes);
   bool write_at_once();
@@ -48,7 +51,8 @@ class Link {
   std::deque<Bytes> queue_;  // Small frames share a segment. A large message is its own.
   std::atomic<size_t> queued_bytes_ = 0;
   bool pumping_ = false;
-  int plain_socket_ = -1;  // The connection's, if it is up and has no TLS.
+  int socket_ = -1;      // The connection's, if it is up.
+  Transmissions taken_;  // Of that connection.
 
   std::shared_ptr<Connection> connection_;
   asio::steady_timer pause_;

@@ -87,6 +87,17 @@ size_t TcpNetwork::queued_bytes(NodeId to, Lane lane) const {
   return link == nullptr ? 0 : link->queued_bytes();
 }
 
+Transmissions TcpNetwork::take_transmissions(NodeId to) {
+  const std::lock_guard lock(mutex_);
+  Transmissions total;
+  const auto peer = peers_.find(to);
+  if (peer == peers_.end()) return total;
+  for (const auto& link : peer->second.links) {
+    if (link) link->take_transmissions(total);
+  }
+  return total;
+}
+
 // Null if the peer's address is unknown.
 Link* TcpNetwork::link(NodeId to, Lane lane) {
   const std::lock_guard lock(mutex_);

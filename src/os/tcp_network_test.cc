@@ -198,5 +198,18 @@ TEST(HostPort, ParsesNamesAndBothKindsOfAddress) {
   }
 }
 
+TEST_F(TcpNetworkTest, CountsEachPacketOnce) {
+  Peer sender(options(0));
+  Peer receiver(options(1));
+  Network& network = sender.env.network();
+  network.set_address(1, receiver.env.address());
+  for (size_t sent = 1; sent <= 3; ++sent) {
+    sender.flush(1, "a");
+    ASSERT_EQ(receiver.await(sent).size(), sent);
+  }
+  EXPECT_GE(network.take_transmissions(1).sent, 3);
+  EXPECT_EQ(network.take_transmissions(1).sent, 0);
+}
+
 }  // namespace
 }  // namespace tidecp::os

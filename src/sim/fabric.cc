@@ -4,6 +4,15 @@
 #include "base/error.h"
 
 namespace tidecp::sim {
+namespace {
+
+// As on Linux, with the settings in os/connection.cc.
+constexpr Duration kFirstResend = 200ms;
+constexpr Duration kUnacknowledgedLimit = 5s;
+constexpr Duration kFailedDial = 1s;
+constexpr int kMostFailedDials = 8;
+
+}  // namespace
 
 void Port::send(NodeId to, Lane lane, Bytes message) {
   check(message.size() <= kMaxMessageBytes, "a message is within the limit");
@@ -14,6 +23,18 @@ void Port::send(NodeId to, Lane lane, Bytes message) {
 size_t Port::queued_bytes(NodeId to, Lane lane) const {
   const auto link = fabric_.links_.find(Fabric::link_key(self_, to, lane));
   return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
+}
+
+Transmissions Port::take_transmissions(NodeId to) {
+  Transmissions total;
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    const auto link = fabric_.links_.find(Fabric::link_key(self_, to, Lane(lane)));
+    if (link == fabric_.links_.end()) continue;
+    const Transmissions taken = std::exchange(link->second.transmissions, {});
+    total.sent += taken.sent;
+    total.resent += taken.resent;
+  }
+  return total;
 }
 
 Port& Fabric::port(NodeId node) {
@@ -35,7 +56,12 @@ void Fabric::partition(const std::vector<NodeId>& side, Direction direction) {
   }
 }
 
+void Fabric::lose_packets(NodeId one, NodeId other, double chance) {
+  packet_loss_[{one, other}] = packet_loss_[{other, one}] = chance;
+}
+
 void Fabric::heal() {
+  packet_loss_.clear();
   for (Port& port : ports_) port.cut_to_.reset();
 }
 
@@ -73,7 +99,8 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
                from_seconds(message.size() / conditions_.bytes_per_second);
   const Duration flight =
       scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
-  link.last_arrival = std::max(link.last_arrival, busy_until + flight);
+  link.last_arrival =
+      std::max(link.last_arrival, std::max(busy_until, link.stalled_until) + flight);
   link.queued_bytes += message.size();
 
   if (free_packets_.empty()) {
@@ -98,7 +125,35 @@ bool Fabric::loses(const Port& sender, NodeId to, Link& link) {
   if (conditions_.break_chance > 0 && random.chance(conditions_.break_chance)) {
     link.broken_until = scheduler_.now() + random.around(conditions_.redial) + 1ns;
   }
-  return sender.cut_to_[to] || scheduler_.now() < link.broken_until;
+  ++link.transmissions.sent;
+  if (sender.cut_to_[to]) {
+    ++link.transmissions.resent;
+    return true;
+  }
+  if (const auto loss = packet_loss_.find({sender.self_, to}); loss != packet_loss_.end()) {
+    transmit(link, loss->second);
+  }
+  return scheduler_.now() < link.broken_until;
+}
+
+// A message leaves with any that is being resent. It is resent if it or its acknowledgement is
+// lost.
+void Fabric::transmit(Link& link, double loss) {
+  const Time now = scheduler_.now();
+  if (now < std::max(link.stalled_until, link.broken_until)) return;
+  const auto lost = [&] { return scheduler_.random().chance(loss); };
+  bool arrived = false;
+  for (Duration waited{}; waited < kUnacknowledgedLimit; waited += waited + kFirstResend) {
+    if (!lost()) {
+      if (!std::exchange(arrived, true)) link.stalled_until = now + waited;
+      if (!lost()) return;
+    }
+    ++link.transmissions.resent;
+  }
+  link.broken_until = now + kUnacknowledgedLimit;
+  for (int dial = 0; dial < kMostFailedDials && (lost() || lost()); ++dial) {
+    link.broken_until += kFailedDial;
+  }
 }
 
 void Fabric::arrive(size_t slot) {

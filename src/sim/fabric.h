@@ -22,6 +22,7 @@ class Port final : public Network {
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
   void send(NodeId to, Lane lane, Bytes message) override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
+  Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
   uint64_t received_bytes(Lane lane) const override { return received_[size_t(lane)]; }
 
@@ -66,6 +67,10 @@ class Fabric {
   enum class Direction : uint8_t { kBoth, kOutgoing, kIncoming };
   void partition(const std::vector<NodeId>& side, Direction direction = Direction::kBoth);
 
+  // Loses this share of the packets between two nodes, either way. As with TCP, that delays
+  // messages, and loses them only once a connection has timed out.
+  void lose_packets(NodeId one, NodeId other, double chance);
+
   void heal();
 
   uint64_t sent_messages() const { return sent_messages_; }
@@ -82,7 +87,9 @@ class Fabric {
   struct Link {
     Time last_arrival;
     Time broken_until;
+    Time stalled_until;
     size_t queued_bytes = 0;
+    Transmissions transmissions;
   };
 
   struct Packet {
@@ -101,6 +108,7 @@ class Fabric {
 
   void send(Port& sender, NodeId to, Lane lane, Bytes message);
   bool loses(const Port& sender, NodeId to, Link& link);
+  void transmit(Link& link, double loss);
   void arrive(size_t slot);
   void deliver(size_t slot);
 
@@ -109,6 +117,7 @@ class Fabric {
   Filter filter_;
   std::deque<Port> ports_;
   absl::flat_hash_map<uint64_t, Link> links_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, double> packet_loss_;
   std::vector<Packet> packets_;
   std::vector<size_t> free_packets_;
   uint64_t sent_messages_ = 0;

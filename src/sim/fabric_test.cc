@@ -74,5 +74,20 @@ TEST_F(FabricTest, AMessageDoesNotOutliveTheBootThatItWasSentTo) {
   EXPECT_TRUE(numbers_.empty());
 }
 
+TEST_F(FabricTest, PacketLossDelaysMessagesAndIsCounted) {
+  world_.fabric().lose_packets(0, 1, 0.1);
+  Network& network = world_.machine(0).network();
+  for (int number = 0; number < 200; ++number) {
+    for (const NodeId to : {1, 2}) network.send(to, Lane::kControl, std::to_string(number));
+    world_.run_for(10ms);
+  }
+  EXPECT_FALSE(std::ranges::is_sorted(numbers_));  // Node 1 fell behind node 2.
+  world_.run_for(5s);
+  EXPECT_EQ(std::ranges::count(links_, 1), 200);
+  EXPECT_GT(network.take_transmissions(1).resent, 0);
+  EXPECT_EQ(network.take_transmissions(1).sent, 0);
+  EXPECT_EQ(network.take_transmissions(2).resent, 0);
+}
+
 }  // namespace
 }  // namespace tidecp::sim

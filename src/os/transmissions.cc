@@ -1,0 +1,17 @@
+// Apart from the other socket code, since the kernel's header clashes with the C library's.
+
+#include "os/transmissions.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+
+namespace tidecp::os {
+
+Transmissions transmissions_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return {.sent = info.tcpi_data_segs_out, .resent = info.tcpi_total_retrans};
+}
+
+}  // namespace tidecp::os
