@@ -99,6 +99,8 @@ void Consensus::resign() {
   driver_->wake();
 }
 
+void Consensus::set_reluctant(bool reluctant) { driver_->raft().set_reluctant(reluctant); }
+
 Duration Consensus::silence(NodeId node) const {
   const Leader* leader = driver_->raft().leading();
   return leader != nullptr ? leader->silence(node) : Duration{};

@@ -56,6 +56,9 @@ class Consensus {
   // On the leader: steps down. It may be elected again.
   void resign();
 
+  // A reluctant node stands for election only once the others have had time to.
+  void set_reluctant(bool reluctant);
+
   // On the leader: the time since `node` last answered it, or since the term began.
   Duration silence(NodeId node) const;
 

@@ -187,7 +187,9 @@ void Raft::step_election() {
       return;
     }
   }
-  if (campaign != nullptr ? !campaign->expired() : replica_.now < election_at_) return;
+  const Time stand_at = election_at_ + (reluctant_ ? 2 : 0) * replica_.timing().timeout;
+  if (campaign != nullptr ? !campaign->expired() : replica_.now < stand_at) return;
+  if (campaign != nullptr && reluctant_) return stand_back();
   // A node that is no voter in its own log may be one in another's, and block it unless it stands.
   const Members& members = replica_.log.members();
   const bool drafted = std::exchange(drafted_, false) && count_voters(members) > 0;

@@ -49,6 +49,8 @@ class Raft {
     if (leading()) stand_back();
   }
 
+  void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
+
   // Null unless this node leads. Valid until the next receive() or step().
   Leader* leading() { return std::get_if<Leader>(&role_); }
 
@@ -82,6 +84,7 @@ class Raft {
   Time election_at_;
   Time stand_by_;         // Making way does not postpone the election past this.
   bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
+  bool reluctant_ = false;
 
   Term written_term_;
   bool writing_ = false;
