@@ -75,7 +75,8 @@ void run_node(NodeId self, const Settings& settings, const os::ScratchFolder& sc
   std::iota(members.begin(), members.end(), 0);
 
   Rpc rpc(env, self);
-  Teams teams(rpc, {.silence = 60s, .grid_members = settings.call == "grid" ? 0 : kMaxNodes});
+  Teams teams(rpc, {.silence = [] { return 60s; },
+                    .grid_members = settings.call == "grid" ? 0 : kMaxNodes});
   const auto team = locked(env, [&] { return teams.join(1, 0, members, Lane::kRound); });
   meet(board.listening, settings.nodes);
   for (const NodeId peer : members) env.network().set_address(peer, board.addresses[peer].data());

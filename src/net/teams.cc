@@ -56,7 +56,7 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
                                       Lane lane) {
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
-                                options_.silence),
+                                options_.silence()),
       options_.grid_members);
 }
 

@@ -9,8 +9,8 @@
 namespace tidecp::net {
 
 struct TeamOptions {
-  // A member that is waited for, and answers no ping for this long, is suspected.
-  Duration silence = 3s;
+  // A member that is waited for, and answers no ping for this long, is suspected. Each join asks.
+  std::function<Duration()> silence = [] { return 3s; };
   // Teams of this size or more exchange small parts in two hops on a grid.
   size_t grid_members = 16;
   // A bound on what is kept for teams that this node has not joined yet.

@@ -19,7 +19,7 @@ Node::Node(Env& env, Options options)
       options_(std::move(options)),
       boot_(env.random() | 1),
       rpc_(env, options_.self),
-      teams_(rpc_, {.silence = leader::silence_limit(options_.founders.size()) + 1s}),
+      teams_(rpc_, {.silence = [this] { return team_silence(); }}),
       ledger_(rpc_, options_.founders, options_.least_control_log_bytes),
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
@@ -52,6 +52,11 @@ void Node::start() {
   admitter_.start();
   membership_.start();
   presence_.start();
+}
+
+// The leader gives up on a silent node first, so that its loss blames nobody else.
+Duration Node::team_silence() const {
+  return leader::silence_limit(ledger_.state().roster.members.size()) + 1s;
 }
 
 void Node::await_arrival() {

@@ -34,6 +34,7 @@ class Node final : public serve::Service {
 
  private:
   void start();
+  Duration team_silence() const;
   void await_arrival();
 
   Env& env_;
