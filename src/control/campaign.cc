@@ -78,7 +78,7 @@ bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {
   // A rival that hears nobody must not be able to spoil every poll, so polling outranks the rest.
   // One that does hear, and has the better log, ends the poll by its opinion.
   return !voting_ && std::tuple(canvass.polling, canvass.last, replica_.self) >
-                         std::tuple(polling_since_.has_value(), replica_.log.last(), rival);
+                         std::tuple(has_hopeful_poll(), replica_.log.last(), rival);
 }
 
 bool Campaign::has_majority() const {
@@ -107,6 +107,9 @@ bool Campaign::may_leave_out(size_t damaged) const {
   return voters_ - answers_.size() + damaged <= largest_minority(voters_);
 }
 
+// A poll that needs more answers may never get them, where a rival with better links would.
+bool Campaign::has_hopeful_poll() const { return polling_since_ && may_leave_out(count_damaged()); }
+
 bool Campaign::poll_is_complete() const {
   if (answers_.size() == voters_) return true;
   return replica_.now >= *polling_since_ + timing_.patience && may_leave_out(count_damaged());
@@ -126,11 +129,12 @@ void Campaign::ask() {
   asked_at_ = replica_.now;
   const EntryId last = replica_.log.last();
   const bool unopposed_now = unopposed();
+  const bool hopeful = has_hopeful_poll();
   for (const Member& member : replica_.log.members()) {
     if (!member.voter) continue;
     // Those who have answered are asked again, which keeps them from standing too.
     if (!voting_) {
-      replica_.send(member.id, Canvass{id_, last, polling_since_.has_value()});
+      replica_.send(member.id, Canvass{id_, last, hopeful});
     } else if (!answers_.contains(member.id) || unopposed_now) {
       replica_.send(member.id, VoteRequest{replica_.term, last});
     }

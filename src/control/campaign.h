@@ -44,6 +44,7 @@ class Campaign {
   std::vector<NodeId> answered() const;
   size_t count_damaged() const;
   bool may_leave_out(size_t damaged) const;  // Those who have not answered.
+  bool has_hopeful_poll() const;
   bool poll_is_complete() const;
   void start_vote();
   void ask();

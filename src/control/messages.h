@@ -14,7 +14,7 @@ struct Canvass {
 
   uint64_t campaign = 0;
   EntryId last;
-  bool polling = false;  // A majority has answered, and the sender is waiting for the rest.
+  bool polling = false;  // Enough have answered, and the sender only waits out the rest.
 };
 
 struct Opinion {

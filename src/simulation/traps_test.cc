@@ -1,6 +1,7 @@
 // Known traps of such protocols, and those that random runs have found.
 
 #include "ledger/messages.h"
+#include "net/post_office.h"
 #include "simulation/scenario_test.h"
 
 namespace tidecp::simulation {
@@ -128,6 +129,45 @@ TEST_F(Traps, OneSlowDiskDoesNotKeepAClusterFromRestarting) {
     demand_progress(cluster(), clients(), all_but({0}), 40s);
     drive(0).conditions() = {};
   }
+}
+
+TEST_F(Traps, APollThatCannotEndDoesNotSilenceOneThatCan) {
+  found(7);
+  for (const NodeId node : cluster().members()) cluster().stop(node, true);
+  // Node 0 polls first. With 1, 2 and 6 silent and 5 emptied, it must wait for ever.
+  drive(5).wipe();
+  const auto cut = [this](std::vector<NodeId> senders, std::vector<NodeId> receivers) {
+    for (const NodeId from : senders) {
+      for (const NodeId to : receivers) world().fabric().cut(from, to);
+    }
+  };
+  cut({3, 4, 5}, {3, 4, 5});
+  for (const NodeId node : {0, 3, 4, 5}) cluster().start(node);
+  world().run_for(10s);
+  world().fabric().heal();
+  cut({1, 2}, {0});
+  for (const NodeId node : {1, 2}) cluster().start(node);
+  demand_progress(cluster(), clients(), {1, 2, 3, 4}, 30s);
+  world().fabric().heal();
+  cluster().start(6);
+}
+
+TEST_F(Traps, ANodeThatJoinedIsAsPatientAsAFounder) {
+  found(24);
+  trial_->admin.add();
+  ASSERT_TRUE(world().run_until([&] { return trial_->admin.is_idle(); }, 60s));
+  demand_convergence(cluster(), clients());
+  world().run_for(10s);
+  // An idle worker pings a fixed number of times within its silence limit.
+  std::map<NodeId, int> pings;
+  world().fabric().set_filter([&](NodeId from, NodeId, Lane, BytesView message) {
+    if (wire::Reader(message).get<net::MessageKind>() == net::Ping::kKind) ++pings[from];
+    return true;
+  });
+  world().run_for(60s);
+  world().fabric().set_filter(nullptr);
+  EXPECT_GT(pings[23], 100);
+  EXPECT_NEAR(pings[24], pings[23], 2);
 }
 
 TEST_F(Traps, ANewcomerThatFailsBeforeItVotesBlocksNothing) {
