@@ -106,9 +106,4 @@ Duration Consensus::silence(NodeId node) const {
   return leader != nullptr ? leader->silence(node) : Duration{};
 }
 
-bool Consensus::is_caught_up(NodeId node) const {
-  const Leader* leader = driver_->raft().leading();
-  return leader != nullptr && leader->is_caught_up(node);
-}
-
 }  // namespace tidecp::control

@@ -62,9 +62,6 @@ class Consensus {
   // On the leader: the time since `node` last answered it, or since the term began.
   Duration silence(NodeId node) const;
 
-  // On the leader: whether the latest boot of `node` that it knows of has stopped abstaining.
-  bool is_caught_up(NodeId node) const;
-
   // Notified when the leader, the term, caught_up() or applied_index() may have changed.
   Signal& changed();
 

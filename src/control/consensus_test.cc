@@ -121,6 +121,46 @@ TEST(Consensus, AnyNodeProposesAndReadsAtAnySize) {
   }
 }
 
+TEST(Consensus, ALargeClustersLeaderSendsARecordOnceForEachRow) {
+  Cluster cluster(1, 100);
+  const NodeId leader = cluster.leader();
+  cluster.world().run_for(2s);
+  for (NodeId id = 0; id < 100; ++id) {
+    cluster.world().spawn([&cluster, id] { cluster.read(id); });
+  }
+  cluster.world().run_for(500ms);
+  const Network& network = cluster.world().machine(leader).network();
+  const uint64_t before = network.sent_bytes(Lane::kControl);
+  ASSERT_TRUE(cluster.propose(leader, cluster.large_record(1)));
+  cluster.world().run_for(200ms);
+  for (NodeId id = 0; id < 100; ++id) EXPECT_EQ(cluster[id].ledger.names.size(), 1) << id;
+  EXPECT_LT(network.sent_bytes(Lane::kControl) - before, 11 * 100'000);
+}
+
+TEST(Consensus, FollowersOutliveTheirRelaysAndTheLinksToThem) {
+  Cluster cluster(2, 100);
+  const NodeId leader = cluster.leader();
+  const uint64_t term = cluster[leader].consensus.term();
+  cluster.world().run_for(2s);
+  // The relays are at the ends of the rows. Half of them stop, and the others reach only the
+  // leader.
+  const auto is_stopped = [&](NodeId id) { return id % 20 == 9 && id != leader; };
+  for (NodeId id = 0; id < 100; ++id) {
+    if (is_stopped(id)) cluster.world().machine(id).lose_power();
+  }
+  cluster.world().fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView) {
+    return from == to || from == leader || to == leader || from % 20 != 19;
+  });
+  for (size_t records = 1; records <= 15; ++records) {
+    ASSERT_TRUE(cluster.propose(leader, "record"));
+    cluster.world().run_for(2s);
+    for (NodeId id = 0; id < 100; ++id) {
+      if (!is_stopped(id)) ASSERT_EQ(cluster[id].ledger.names.size(), records) << id;
+    }
+  }
+  EXPECT_EQ(cluster[leader].consensus.term(), term);
+}
+
 TEST(Consensus, AMinorityRefuses) {
   Cluster cluster(1, 3);
   const NodeId leader = cluster.leader();
@@ -149,7 +189,7 @@ TEST(Consensus, SnapshotsBoundTheDiskAndBringANewVoterUp) {
     members.push_back({3, "host:2", false});
     node.consensus.change_members(members, node.soon());
     node.rpc.env().sleep(1s);
-    EXPECT_TRUE(node.consensus.is_caught_up(3));
+    EXPECT_TRUE(cluster[3].consensus.caught_up());
     members.back().voter = true;
     node.consensus.change_members(members, node.soon());
   }));

@@ -3,11 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace tidecp::control {
-namespace {
-
-constexpr size_t kMaxQueuedBytes = 64 << 20;
-
-}  // namespace
 
 Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t least_log_bytes)
     : rpc_(rpc),
@@ -15,6 +10,7 @@ Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t le
       machine_(machine),
       founders_(std::move(founders)),
       least_log_bytes_(least_log_bytes),
+      relay_(rpc),
       storage_(env_),
       applier_(machine),
       raft_(std::in_place, rpc.self(), 0, Write{}, Members{}, Time{}),
@@ -22,12 +18,6 @@ Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t le
       write_due_(env_.make_signal()),
       changed_(env_.make_signal()),
       barrier_passed_(env_.make_signal()) {}
-
-template <class... Messages>
-void Driver::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
-  (rpc_.on<Messages>([this](NodeId from, Messages message) { receive(from, std::move(message)); }),
-   ...);
-}
 
 void Driver::start() {
   const bool sealed = env_.disk().is_sealed();
@@ -38,7 +28,7 @@ void Driver::start() {
     raft_->note_copied_disk();
     env_.spawn([this] { seal_once_caught_up(); });
   }
-  listen(std::type_identity<Message>());
+  relay_.start(std::bind_front(&Driver::receive, this), [this] { wake(); });
   env_.spawn([this] { run(); });
   env_.spawn([this] { write_forever(); });
 }
@@ -83,21 +73,15 @@ void Driver::run() {
     woken_ = false;
     advance_clock();
     update_addresses();
-    for (const Envelope& envelope : raft_->step()) send(envelope);
+    relay_.send(*raft_, raft_->step());
     applier_.apply(raft_->log(), raft_->commit());
     if (raft_->has_write() || wants_snapshot()) write_due_->notify();
     announce();
-    wake_->wait_until(clock_read_at_ + (raft_->wake_at() - clock_), [this] { return woken_; });
+    const Duration rest = Timing(raft_->log().members().size()).step_gap;
+    if (raft_->leading() != nullptr && rest > 0s) env_.sleep(rest);
+    const Time due = std::min(clock_read_at_ + (raft_->wake_at() - clock_), relay_.wake_at());
+    wake_->wait_until(due, [this] { return woken_; });
   }
-}
-
-void Driver::send(const Envelope& envelope) {
-  std::visit(
-      [&](const auto& message) {
-        if (env_.network().queued_bytes(envelope.to, message.kLane) > kMaxQueuedBytes) return;
-        rpc_.send(envelope.to, message);
-      },
-      envelope.message);
 }
 
 void Driver::update_addresses() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/applier.h"
-#include "control/raft.h"
+#include "control/relay.h"
 #include "control/storage.h"
 
 namespace tidecp::control {
@@ -31,12 +31,9 @@ class Driver {
   Signal& barrier_passed() { return *barrier_passed_; }
 
  private:
-  template <class... Messages>
-  void listen(std::type_identity<std::variant<Messages...>>);
   void receive(NodeId from, Message message);
   void advance_clock();
   void run();
-  void send(const Envelope& envelope);
   void update_addresses();
   void announce();
   void seal_once_caught_up();
@@ -49,6 +46,7 @@ class Driver {
   StateMachine& machine_;
   const Members founders_;
   const size_t least_log_bytes_;
+  Relay relay_;
   Storage storage_;
   Applier applier_;
   std::optional<Raft> raft_;

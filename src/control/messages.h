@@ -49,6 +49,8 @@ struct Vote {
 struct Welcome {
   BootId boot = 0;
   Index index = 0;
+
+  friend bool operator==(const Welcome&, const Welcome&) = default;
 };
 
 struct Append {
@@ -62,6 +64,8 @@ struct Append {
   uint64_t beat = 0;  // The leader's latest heartbeat. An echo proves that it still led then.
   bool wants_ack = false;
   std::optional<Welcome> welcome;
+
+  friend bool operator==(const Append&, const Append&) = default;
 };
 
 struct Install {

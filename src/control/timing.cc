@@ -18,6 +18,7 @@ Timing::Timing(size_t nodes) : nodes(nodes) {
   spread = seconds(0.5, 2);
   patience = seconds(5, 20);
   read_gap = 250us * static_cast<int64_t>(extra);
+  step_gap = 4us * static_cast<int64_t>(extra);
 }
 
 Duration Timing::election_timeout(uint64_t random) const {

@@ -25,6 +25,7 @@ struct Timing {
   Duration spread;
   Duration patience;  // How long a poll waits for the silent once a majority has answered.
   Duration read_gap;  // The least time between heartbeats sent for the sake of barriers.
+  Duration step_gap;  // The least time between a leader's steps, each of which visits every peer.
 };
 
 }  // namespace tidecp::control

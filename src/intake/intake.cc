@@ -1,6 +1,7 @@
 #include "intake/intake.h"
 
 #include "base/bytes.h"
+#include "net/topology.h"
 
 namespace tidecp::intake {
 namespace {
@@ -10,8 +11,9 @@ constexpr Duration kLeaderlessPatience = 5s;
 constexpr size_t kQueueBatches = 4096;
 
 // In a large cluster only a few nodes write stripes, so that fragments stay large. A batch that
-// makes large fragments by itself, as in a bulk load, is written where it arrives.
-constexpr size_t kWriters = 16;
+// makes large fragments by itself, as in a bulk load, is written where it arrives, unless the
+// cluster is too large for all nodes to be connected.
+constexpr size_t kLeastWriters = 16;
 constexpr size_t kMostDeposits = 256;  // At a writer, each waiting for its admission.
 constexpr size_t kLargeFragmentBytes = 1024;
 
@@ -56,54 +58,55 @@ std::optional<Version> Intake::outcome(const ledger::BatchStub& stub) const {
 std::string Intake::refusal(uint64_t entries) const {
   if (!ledger_.state().refusing.empty()) return ledger_.state().refusing;
   const bool full = writer_.waiting_batches() >= kQueueBatches ||
-                    writer_.waiting_entries() + entries > queue_entries_;
+                    (writer_.waiting_entries() + entries) * writer_.surcharge() > queue_entries_;
   if (writer_.waiting_batches() > 0 && full) return "batches arrive faster than they are published";
   return {};
 }
 
 NodeId Intake::choose_writer(const Batch& batch) const {
   const std::vector<NodeId>& workers = *ledger_.state().workers;
-  if (workers.size() <= kWriters || batch.entries.size() >= workers.size() * kLargeFragmentBytes) {
+  const size_t writers = std::max(kLeastWriters, net::Grid(workers.size()).columns());
+  const bool large = batch.entries.size() >= workers.size() * kLargeFragmentBytes;
+  if (workers.size() <= writers || (large && workers.size() <= net::kMostFullyConnected)) {
     return rpc_.self();
   }
   // The nodes at the end of the list are leaves of the teams' trees, so they have time to spare.
-  const size_t turn = checksum(batch.stub.id.producer, batch.stub.id.seq) % kWriters;
-  return workers[workers.size() - 1 - turn * (workers.size() / 2 / kWriters + 1) % workers.size()];
+  const size_t turn = checksum(batch.stub.id.producer, batch.stub.id.seq) % writers;
+  return workers[workers.size() - 1 - turn * (workers.size() / 2 / writers + 1) % workers.size()];
 }
 
 Version Intake::forward(Batch batch) {
-  const Deposit deposit{std::move(batch)};
-  const Time deadline = rpc_.env().now() + kPatience;
-  const NodeId writer = choose_writer(deposit.batch);
-  net::Calls<Deposit> call(rpc_);
-  call.add(writer, deposit);
-  while (rpc_.env().now() < deadline && ledger_.state().is_worker(writer)) {
-    const auto answer = call.next(rpc_.env().now() + 250ms);
-    if (answer && answer->error && answer->error->code() == Code::kBusy) {
-      return refuse(deposit.batch.stub, answer->error->what());
-    }
-    if (answer && answer->error) throw Error(*answer->error);
-    if (answer) return *answer->reply;
-    if (const auto version = outcome(deposit.batch.stub)) return *version;
+  const NodeId writer = choose_writer(batch);
+  const ledger::BatchStub stub = batch.stub;
+  const auto pointless = [&] { return is_admitted(stub) || !ledger_.state().is_worker(writer); };
+  try {
+    return rpc_.call(writer, Deposit{std::move(batch)}, kPatience, pointless);
+  } catch (const Error& error) {
+    if (error.code() == Code::kBusy) return refuse(stub, error.what());
+    if (const auto version = outcome(stub)) return *version;
+    throw;
   }
-  throw Error(Code::kUnavailable, "node {}, which was to store the batch, did not answer", writer);
+}
+
+bool Intake::is_admitted(const ledger::BatchStub& stub) const {
+  return covers(ledger_.state().book.admitted, stub.id);
 }
 
 Version Intake::write_here(Batch batch) {
   const ledger::BatchStub stub = batch.stub;
-  const auto known = [&] { return covers(ledger_.state().book.admitted, stub.id); };
   const auto led = [&] { return ledger_.consensus().leader() && ledger_.state().attempt != 0; };
   if (!ledger_.wait_until(rpc_.env().now() + kLeaderlessPatience, led)) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
 
   auto ticket = writer_.find(stub.id);
-  if (!ticket && !known()) {
+  if (!ticket && !is_admitted(stub)) {
     if (const std::string cause = refusal(stub.entries); !cause.empty()) return refuse(stub, cause);
     ticket = writer_.submit(std::move(batch));
   }
 
-  ledger_.wait_until(rpc_.env().now() + kPatience, [&] { return known() || ticket->failure; });
+  ledger_.wait_until(rpc_.env().now() + kPatience,
+                     [&] { return is_admitted(stub) || ticket->failure; });
   if (const auto version = outcome(stub)) return *version;
   if (!ticket->failure) throw Error(Code::kUnavailable, "the batch is not admitted yet");
   if (ticket->failure->code() == Code::kBusy) return refuse(stub, ticket->failure->what());

@@ -19,6 +19,7 @@ class Intake {
   uint64_t refused() const { return refused_; }
 
  private:
+  bool is_admitted(const ledger::BatchStub& stub) const;
   std::optional<Version> outcome(const ledger::BatchStub& stub) const;
   std::string refusal(uint64_t entries) const;
   NodeId choose_writer(const Batch& batch) const;

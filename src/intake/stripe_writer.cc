@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kCodedStripeBytes = size_t{12} << 20;
 constexpr int kConcurrentWrites = 3;
+constexpr double kMostUsualExpansion = 9;
 
 }  // namespace
 
@@ -46,6 +47,7 @@ void StripeWriter::pack_forever() {
     wake_->wait_until(
         kNever, [this] { return !unpacked_.empty() && writes_under_way_ < kConcurrentWrites; });
     const double expansion = store_.expansion(ledger_.targets(), log::Patience::kQuick);
+    surcharge_ = std::max(1.0, expansion / kMostUsualExpansion);
     Tickets tickets;
     for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion < kCodedStripeBytes;
          unpacked_.pop_front()) {

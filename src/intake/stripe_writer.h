@@ -34,6 +34,10 @@ class StripeWriter {
   size_t waiting_batches() const { return waiting_.size(); }
   uint64_t waiting_entries() const { return waiting_entries_; }
 
+  // At least 1. Near a bare majority a byte is sent to hundreds of nodes, and counts this many
+  // times against the queue.
+  double surcharge() const { return surcharge_; }
+
   // A stripe written here stays in memory until it is published, to save its round a decoding.
   std::shared_ptr<const Bytes> cached(log::ObjectId stripe) const;
 
@@ -54,6 +58,7 @@ class StripeWriter {
   std::map<ledger::BatchId, std::shared_ptr<Ticket>> waiting_;
   uint64_t waiting_entries_ = 0;
   int writes_under_way_ = 0;
+  double surcharge_ = 1;
   std::map<log::ObjectId, std::shared_ptr<const Bytes>> cache_;
 };
 

@@ -15,6 +15,7 @@ template <Patience kPatience>
 struct Put {
   static constexpr net::MessageKind kKind = 32 + static_cast<net::MessageKind>(kPatience);
   static constexpr Lane kLane = lane_of(kPatience);
+  static constexpr bool kRelayed = kPatience == Patience::kThorough;
   using Reply = bool;  // False if the node has booted again.
 
   BootId boot;
@@ -24,6 +25,7 @@ struct Put {
 struct Get {
   static constexpr net::MessageKind kKind = 34;
   static constexpr Lane kLane = Lane::kBulk;
+  static constexpr bool kRelayed = true;
   using Reply = std::vector<std::optional<Bytes>>;
 
   std::vector<FragmentId> fragments;

@@ -15,9 +15,10 @@ constexpr uint64_t kRequestBytes = uint64_t{8} << 20;
 constexpr uint64_t kLeastFragmentBytes = 4096;  // What a small fragment costs its holder.
 
 // How long all holders may be silent before others are asked, and before the read gives up. The
-// time to send the largest reply is added.
+// time to serve the requests and to send the largest reply is added.
 constexpr Duration kHedgeAfter = 150ms;
 constexpr Duration kGiveUpAfter = 5s;
+constexpr Duration kTimePerRequest = 2ms;
 constexpr double kSlowBytesPerSecond = 20e6;
 
 struct Segment {
@@ -26,6 +27,7 @@ struct Segment {
   NodeSet unasked;
   std::vector<Fragment> fragments;
   size_t expected = 0;  // Asked for, and not yet late.
+  size_t pending = 0;   // Asked for on the grid, late or not.
   size_t absent = 0;    // Holders that said they lack it.
 
   size_t needed() const { return receipt.k - fragments.size(); }
@@ -36,6 +38,7 @@ struct Request {
   std::vector<Segment*> segments;
   uint64_t bytes = 0;
   bool expected = true;
+  bool on_grid = true;
 };
 
 class Fetch {
@@ -54,7 +57,8 @@ class Fetch {
     while (incomplete_ > 0 && calls_.outstanding() > 0) {
       const bool hedging = std::ranges::any_of(requests_, &Request::expected);
       const Duration transfer =
-          from_seconds(static_cast<double>(largest_reply_bytes_) / kSlowBytesPerSecond);
+          from_seconds(static_cast<double>(largest_reply_bytes_) / kSlowBytesPerSecond) +
+          kTimePerRequest * requests_.size();
       const Duration silence = hedging ? kHedgeAfter + transfer : kGiveUpAfter + 10 * transfer;
       if (auto answer = calls_.next(rpc_.env().now() + silence)) {
         if (!take(*answer)) ask(surplus);
@@ -69,7 +73,8 @@ class Fetch {
   }
 
  private:
-  // This node comes first and laggards last. Low ids are systematic, and need no decoding.
+  // This node comes first, and laggards and then nodes off the grid last. Low ids are systematic,
+  // and need no decoding.
   std::vector<NodeId> by_preference(const NodeSet& holders) const {
     std::vector<NodeId> nodes;
     std::vector<NodeId> late;
@@ -78,6 +83,7 @@ class Fetch {
       group.insert(node == rpc_.self() ? group.begin() : group.end(), node);
     }
     nodes.insert(nodes.end(), late.begin(), late.end());
+    std::ranges::stable_partition(nodes, [this](NodeId node) { return !rpc_.is_off_grid(node); });
     return nodes;
   }
 
@@ -89,10 +95,15 @@ class Fetch {
       const Receipt& receipt = segment.receipt;
       for (const NodeId holder : by_preference(segment.unasked)) {
         if (segment.expected >= segment.needed() * surplus) break;
+        // Hundreds of them may be down, and each would cost a connection.
+        const bool on_grid = !rpc_.is_off_grid(holder);
+        if (!on_grid && segment.pending >= segment.needed()) break;
         segment.unasked.erase(holder);
+        segment.pending += on_grid;
         ++segment.expected;
         Request& request = by_holder[holder];
         request.holder = holder;
+        request.on_grid = on_grid;
         request.segments.push_back(&segment);
         request.bytes +=
             std::max(kLeastFragmentBytes, receipt.bytes / receipt.segments / receipt.k);
@@ -114,6 +125,7 @@ class Fetch {
   bool take(net::Calls<Get>::Answer& answer) {
     Request& request = requests_[answer.call];
     stop_expecting(request);
+    for (Segment* segment : request.segments) segment->pending -= request.on_grid;
     if (!answer.reply || answer.reply->size() != request.segments.size()) return false;
     bool whole = true;
     for (size_t i = 0; i < request.segments.size(); ++i) {

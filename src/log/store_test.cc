@@ -1,5 +1,7 @@
 // Writing and reading while nodes fail. All times here are simulated.
 
+#include <set>
+
 #include "log/test_cluster.h"
 
 namespace tidecp::log {
@@ -82,6 +84,32 @@ TEST(Store, ReadsHedgeOnceAroundASilentHolder) {
   cluster.machine(1).pause();
   EXPECT_LT(cluster.time([&] { EXPECT_TRUE(cluster.reads_back(8, {object})); }), 300ms);
   EXPECT_LT(cluster.time([&] { EXPECT_TRUE(cluster.reads_back(8, {object})); }), 50ms);
+}
+
+TEST(Store, RelaysKeepCheckpointsAndReadsToAFewConnections) {
+  TestCluster cluster(1, 101);
+  std::set<NodeId> called;
+  cluster.world().fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView) {
+    if (from == 0 || to == 0) called.insert(from + to);
+    return true;
+  });
+  std::vector<NodeId> workers(101);
+  std::iota(workers.begin(), workers.end(), 0);
+  cluster.rpc(0).relay_through(workers);
+  const TestObject object = cluster.write(0, {100'000, 50'000}, Patience::kThorough);
+  EXPECT_EQ(object.receipt.holders.size(), 101);
+  EXPECT_LE(called.size(), 21);
+
+  for (NodeId id = 1; id < 101; id += 2) cluster.machine(id).lose_power();
+  std::erase_if(workers, [](NodeId id) { return id % 2 == 1; });
+  cluster.rpc(0).relay_through(workers);
+  called.clear();
+  EXPECT_TRUE(cluster.reads_back(0, {object}));
+  EXPECT_LE(called.size(), 15);
+
+  // Too few are on the grid, so others must help.
+  cluster.rpc(0).relay_through({0, 2, 4, 6});
+  EXPECT_TRUE(cluster.reads_back(0, {object}));
 }
 
 TEST(Store, ReadsTellUnreachableFromGone) {

@@ -36,6 +36,7 @@ class TestCluster {
   sim::World& world() { return world_; }
   sim::Machine& machine(NodeId id) { return world_.machine(id); }
   Store& store(NodeId id) { return nodes_[id]->store; }
+  net::Rpc& rpc(NodeId id) { return nodes_[id]->rpc; }
   Targets& targets() { return targets_; }
 
   std::vector<NodeId> shuffled_nodes() {

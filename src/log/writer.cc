@@ -10,15 +10,17 @@ namespace {
 constexpr uint64_t kLeastPartBytes = uint64_t{4} << 20;
 constexpr uint64_t kPartBytesPerNode = uint64_t{16} << 10;
 constexpr uint64_t kMaxCodedPartBytes = uint64_t{1} << 30;
-constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+constexpr size_t kMaxQueuedBytes = size_t{64} << 20;              // For one node.
+constexpr size_t kMaxQueuedBytesForLaggards = size_t{256} << 20;  // If all nodes were.
 
 // A smaller fragment is mostly headers, and only makes readers ask more nodes.
 constexpr uint64_t kLeastFragmentBytes = 128;
 
 constexpr double kSlowestBytesPerSecond = 4e6;
 
-constexpr Duration majority_timeout(Patience patience) {
-  return patience == Patience::kQuick ? 3s : 15s;
+// All nodes write their checkpoints at once, so each has a part from every other to store.
+constexpr Duration majority_timeout(Patience patience, size_t nodes) {
+  return patience == Patience::kQuick ? 3s + nodes * 5ms : 15s + nodes * 50ms;
 }
 
 // How much longer the rest may take once a majority has answered. It grows with the majority's own
@@ -105,12 +107,13 @@ Receipt Writer::plan(const Targets& targets, Patience patience) const {
   Receipt receipt{.era = targets.era};
   NodeSet prompt;
   for (const Target& target : targets.nodes) {
-    if (!target.up) continue;
-    if (rpc_.env().network().queued_bytes(target.node, lane_of(patience)) > kMaxQueuedBytes)
-      continue;
+    const bool lags = laggards_.contains(target.node);
+    const size_t queued = rpc_.env().network().queued_bytes(target.node, lane_of(patience));
+    if (!target.up || queued > kMaxQueuedBytes) continue;
+    if (lags && queued > kMaxQueuedBytesForLaggards / targets.nodes.size()) continue;
     receipt.holders.insert(target.node);
     receipt.width = std::max(receipt.width, target.node + 1);
-    if (!laggards_.contains(target.node)) prompt.insert(target.node);
+    if (!lags) prompt.insert(target.node);
   }
   receipt.k = choose_k(prompt, targets.configurations, patience);
   return receipt;
@@ -141,7 +144,8 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
     calls.add(target.node, {target.boot, std::move(records[target.node])});
   }
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
-  receipt.holders = collect(calls, targets, receipt, majority_timeout(kPatience) + transfer);
+  receipt.holders =
+      collect(calls, targets, receipt, majority_timeout(kPatience, nodes.size()) + transfer);
 }
 
 template <Patience kPatience>

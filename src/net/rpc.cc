@@ -2,11 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "net/topology.h"
+
 namespace tidecp::net {
 namespace {
 
 constexpr MessageKind kReply = 0;
 constexpr MessageKind kFailure = 1;
+constexpr MessageKind kToRelay = 2;    // Then its receiver, and a message.
+constexpr MessageKind kFromRelay = 3;  // Then its sender, and the message.
 
 // Of each kind. This lets every node have two requests here at once.
 constexpr size_t kMostRequests = 2 * kMaxNodes;
@@ -14,6 +20,11 @@ constexpr size_t kMostBytes = size_t{512} << 20;
 constexpr size_t kMostBytesAtOnce = size_t{32} << 20;
 
 }  // namespace
+
+NodeId checked_id(NodeId node) {
+  if (node >= kMaxNodes) throw Error(Code::kCorrupt, "there is no node {}", node);
+  return node;
+}
 
 struct Rpc::Service {
   RawService run;
@@ -29,14 +40,19 @@ Rpc::Rpc(Env& env, NodeId self) : env_(env), self_(self), next_call_(env.random(
   const auto finish = [this](uint64_t call, Outcome outcome) {
     if (auto waiter = waiting_.extract(call)) waiter.mapped()(std::move(outcome));
   };
-  add_handler(kReply, [finish](NodeId, Lane, Payload body) {
+  add_handler(kReply, [finish](NodeId, Path, Payload body) {
     const auto call = body.take<uint64_t>();
     finish(call, std::move(body));
   });
-  add_handler(kFailure, [finish](NodeId, Lane, Payload body) {
+  add_handler(kFailure, [finish](NodeId, Path, Payload body) {
     const auto call = body.take<uint64_t>();
     const auto code = body.take<Code>();
     finish(call, Error(code, "{}", body.view()));
+  });
+  add_handler(kToRelay, [this](NodeId from, Path path, Payload body) {
+    const NodeId to = checked_id(body.take<NodeId>());
+    env_.network().send(to, path.lane,
+                        wire::encode(std::pair(kFromRelay, from)).append(body.view()));
   });
   env.network().set_receiver(
       [this](NodeId from, Lane lane, Bytes message) { receive(from, lane, std::move(message)); });
@@ -48,9 +64,9 @@ void Rpc::add_handler(MessageKind kind, RawHandler handler) {
 
 void Rpc::add_service(MessageKind kind, size_t tasks, size_t at_once, RawService run) {
   const auto service = std::make_shared<Service>(Service{std::move(run), tasks, at_once});
-  add_handler(kind, [this, service](NodeId from, Lane lane, Payload body) {
+  add_handler(kind, [this, service](NodeId from, Path path, Payload body) {
     const auto call = body.take<uint64_t>();
-    Incoming incoming{from, lane, call, std::move(body)};
+    Incoming incoming{from, path, call, std::move(body)};
     if (service->requests >= kMostRequests || service->bytes > kMostBytes) {
       return fail(incoming, Error(Code::kBusy, "node {} has too many requests", self_));
     }
@@ -84,24 +100,53 @@ void Rpc::drain(Service& service) {
 }
 
 void Rpc::answer(const Incoming& incoming, const Bytes& reply) {
-  env_.network().send(incoming.from, incoming.lane,
-                      wire::encode(std::pair(kReply, incoming.call)) + reply);
+  transmit(incoming.from, incoming.path, wire::encode(std::pair(kReply, incoming.call)) + reply);
 }
 
 void Rpc::fail(const Incoming& incoming, const Error& error) {
-  env_.network().send(
-      incoming.from, incoming.lane,
+  transmit(
+      incoming.from, incoming.path,
       wire::encode(std::pair(kFailure, incoming.call)) + wire::encode(error.code()) + error.what());
+}
+
+void Rpc::relay_through(std::vector<NodeId> ascending) {
+  relays_ = std::move(ascending);
+  check(!is_off_grid(self_), "a node is on its own grid");
+}
+
+bool Rpc::is_off_grid(NodeId peer) const {
+  return !relays_.empty() && !std::ranges::binary_search(relays_, peer);
+}
+
+std::optional<NodeId> Rpc::relay_to(NodeId peer) const {
+  if (relays_.empty() || is_off_grid(peer)) return std::nullopt;
+  const auto seat = [this](NodeId node) {
+    return std::ranges::lower_bound(relays_, node) - relays_.begin();
+  };
+  const Grid grid(relays_.size());
+  const NodeId relay = relays_[grid.relay(seat(self_), grid.column_of(seat(peer)))];
+  return relay == self_ || relay == peer ? std::nullopt : std::optional(relay);
+}
+
+void Rpc::transmit(NodeId to, Path path, Bytes message) {
+  if (path.relay) message.insert(0, wire::encode(std::pair(kToRelay, to)));
+  env_.network().send(path.relay.value_or(to), path.lane, std::move(message));
 }
 
 void Rpc::receive(NodeId from, Lane lane, Bytes message) {
   if (from >= kMaxNodes) return;
-  if (from >= heard_.size()) heard_.resize(from + 1);
   heard_[from] = env_.now();
   try {
     Payload body(std::move(message));
-    const auto handler = handlers_.find(body.take<MessageKind>());
-    if (handler != handlers_.end()) handler->second(from, lane, std::move(body));
+    Path path{lane};
+    auto kind = body.take<MessageKind>();
+    if (kind == kFromRelay) {
+      path.relay = std::exchange(from, checked_id(body.take<NodeId>()));
+      heard_[from] = env_.now();
+      kind = body.take<MessageKind>();
+    }
+    const auto handler = handlers_.find(kind);
+    if (handler != handlers_.end()) handler->second(from, path, std::move(body));
   } catch (const Error& error) {
     spdlog::warn("dropped a message from node {}: {}", from, error.what());
   }

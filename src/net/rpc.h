@@ -3,7 +3,8 @@
 // Typed messages and calls between nodes. Use everything here under the node's lock.
 //
 // A message is an aggregate with `static constexpr MessageKind kKind` and `static constexpr Lane
-// kLane`. A request also names its `Reply` type, which comes back on the same lane.
+// kLane`. A request also names its `Reply` type, which comes back on the same lane. One that all
+// workers send to all nodes says `static constexpr bool kRelayed = true`: see Rpc::relay_through().
 
 #include <absl/container/flat_hash_map.h>
 
@@ -14,9 +15,15 @@
 
 namespace tidecp::net {
 
-// 0 and 1 are replies. Each folder numbers its own from its base: net 8, control 16, log 32,
-// versions 48, node 64.
+// 0 to 3 are replies and relayed messages. Each folder numbers its own from its base: net 8,
+// control 16, log 32, versions 48, node 64.
 using MessageKind = uint32_t;
+
+template <class Request>
+concept Relayed = Request::kRelayed;
+
+// For an id inside a message. Throws kCorrupt if no node can have it.
+NodeId checked_id(NodeId node);
 
 // The unread end of a message, which it owns.
 class Payload {
@@ -59,7 +66,7 @@ class Rpc {
   // `handler(from, message)` must not wait.
   template <class Message, class Handler>
   void on(Handler handler) {
-    add_handler(Message::kKind, [handler](NodeId from, Lane, Payload body) mutable {
+    add_handler(Message::kKind, [handler](NodeId from, Path, Payload body) mutable {
       handler(from, wire::decode<Message>(body.view()));
     });
   }
@@ -68,7 +75,7 @@ class Rpc {
   // keep without a copy. The sender makes it with pack(), and gives it to the network itself.
   template <class Header, class Handler>
   void on_packed(Handler handler) {
-    add_handler(Header::kKind, [handler](NodeId from, Lane, Payload body) mutable {
+    add_handler(Header::kKind, [handler](NodeId from, Path, Payload body) mutable {
       const auto header = body.take<Header>();
       handler(from, header, std::move(body));
     });
@@ -112,6 +119,14 @@ class Rpc {
   typename Request::Reply call(NodeId to, const Request& request, Duration timeout,
                                const std::function<bool()>& hopeless = {});
 
+  // From now on, relayed requests to these nodes take two hops on their
+  // grid, so that each needs connections to 2 sqrt(N) peers and not to N. A relay that is down
+  // loses them, so name only nodes that the caller cannot do without anyway. Empty turns it off.
+  void relay_through(std::vector<NodeId> ascending);
+
+  // Whether there are relays, and none leads to `peer`.
+  bool is_off_grid(NodeId peer) const;
+
   // When the last message from `peer` arrived, or the zero time if none has.
   Time last_heard(NodeId peer) const { return peer < heard_.size() ? heard_[peer] : Time(); }
 
@@ -119,12 +134,16 @@ class Rpc {
   template <class Request>
   friend class Calls;
 
-  using RawHandler = std::function<void(NodeId from, Lane lane, Payload body)>;
+  struct Path {
+    Lane lane;
+    std::optional<NodeId> relay;
+  };
+  using RawHandler = std::function<void(NodeId from, Path path, Payload body)>;
   using Outcome = std::variant<Payload, Error>;
 
   struct Incoming {
     NodeId from;
-    Lane lane;
+    Path path;  // The reply retraces it.
     uint64_t call;
     Payload request;
   };
@@ -136,12 +155,15 @@ class Rpc {
   void drain(Service& service);
   void answer(const Incoming& incoming, const Bytes& reply);
   void fail(const Incoming& incoming, const Error& error);
+  std::optional<NodeId> relay_to(NodeId peer) const;
+  void transmit(NodeId to, Path path, Bytes message);
   void receive(NodeId from, Lane lane, Bytes message);
 
   Env& env_;
   const NodeId self_;
   uint64_t next_call_;
-  std::vector<Time> heard_;
+  std::vector<Time> heard_ = std::vector<Time>(kMaxNodes);
+  std::vector<NodeId> relays_;
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
 };
@@ -180,7 +202,8 @@ class Calls {
     writer.put(Request::kKind);
     writer.put(id);
     writer.put(request);
-    rpc_.env().network().send(to, Request::kLane, writer.take());
+    const auto relay = Relayed<Request> ? rpc_.relay_to(to) : std::nullopt;
+    rpc_.transmit(to, {Request::kLane, relay}, writer.take());
   }
 
   size_t outstanding() const { return ids_.size() - taken_; }

@@ -54,6 +54,11 @@ Teams::~Teams() = default;
 
 std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vector<NodeId> members,
                                       Lane lane) {
+  if (attempt >= newest_attempt_) {
+    newest_attempt_ = attempt;
+    const bool large = members.size() >= options_.relay_members;
+    office_->rpc().relay_through(large ? members : std::vector<NodeId>());
+  }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
                                 options_.silence()),

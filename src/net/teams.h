@@ -13,6 +13,8 @@ struct TeamOptions {
   std::function<Duration()> silence = [] { return 3s; };
   // Teams of this size or more exchange small parts in two hops on a grid.
   size_t grid_members = 16;
+  // Teams of this size or more also relay calls between all members: see Rpc::relay_through().
+  size_t relay_members = kMostFullyConnected + 1;
   // A bound on what is kept for teams that this node has not joined yet.
   size_t early_bytes = size_t{1} << 30;
 };
@@ -82,6 +84,7 @@ class Teams {
  private:
   const TeamOptions options_;
   std::unique_ptr<PostOffice> office_;
+  uint64_t newest_attempt_ = 0;
 };
 
 }  // namespace tidecp::net

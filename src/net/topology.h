@@ -7,6 +7,9 @@
 
 namespace tidecp::net {
 
+// In a larger cluster no work may need a connection between every two nodes.
+inline constexpr size_t kMostFullyConnected = 256;
+
 // A seat's place in the tree of reduce and broadcast. Each subtree is a run of seats that starts at
 // its root, so merging a seat's value with its children's, in order, keeps the order of seats.
 struct TreePlace {
