@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kCodedStripeBytes = size_t{12} << 20;
 constexpr int kConcurrentWrites = 3;
 constexpr double kMostUsualExpansion = 9;
+constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
 }  // namespace
 
@@ -54,6 +55,7 @@ void StripeWriter::pack_forever() {
       bytes += unpacked_.front()->batch.entries.size();
       tickets.push_back(unpacked_.front());
     }
+    if (surcharge_ > 1) shed(expansion);
     ++writes_under_way_;
     env_.spawn([this, tickets = std::move(tickets)] { carry(tickets); });
 
@@ -64,6 +66,20 @@ void StripeWriter::pack_forever() {
       if (!waiting_.empty()) env_.sleep(linger);
     }
   }
+}
+
+// What queued up while nodes were failing could now take minutes to write.
+void StripeWriter::shed(double expansion) {
+  auto end = unpacked_.begin();
+  for (size_t bytes = 0; end != unpacked_.end() && bytes * expansion < kMostSurchargedBytes;
+       ++end) {
+    bytes += (*end)->batch.entries.size();
+  }
+  if (end == unpacked_.end()) return;
+  const Tickets refused(end, unpacked_.end());
+  unpacked_.erase(end, unpacked_.end());
+  fail(refused, Error(Code::kBusy, "so many nodes are down that batches are slow to store"));
+  settle(refused);
 }
 
 void StripeWriter::carry(const Tickets& tickets) {
@@ -87,7 +103,10 @@ void StripeWriter::carry(const Tickets& tickets) {
     // A receipt is voided if holders restart before it is admitted, and must then be earned again.
     for (bool first = true; first || !admitted(); first = false) {
       cache_.erase(receipt.id);
-      if (!first) ++writes_under_way_;
+      if (!first) {
+        wake_->wait_until(kNever, [this] { return writes_under_way_ < kConcurrentWrites; });
+        ++writes_under_way_;
+      }
       receipt = write(*bytes);
       cache_[receipt.id] = bytes;
       ledger_.petition(request, [&] { return admitted() || !ledger_.state().accepts(receipt); });
@@ -96,8 +115,7 @@ void StripeWriter::carry(const Tickets& tickets) {
     const bool never_offered = receipt.segments == 0;
     const Code code =
         never_offered && error.code() == Code::kFull ? Code::kBusy : Code::kUnavailable;
-    for (const auto& ticket : tickets) ticket->failure = Error(code, "{}", error.what());
-    ledger_.consensus().changed().notify();
+    fail(tickets, Error(code, "{}", error.what()));
   }
   settle(tickets);
 
@@ -114,6 +132,11 @@ log::Receipt StripeWriter::write(const Bytes& bytes) {
     wake_->notify();
   };
   return store_.write(ledger_.targets(), 1, [&](size_t) { return bytes; }, log::Patience::kQuick);
+}
+
+void StripeWriter::fail(const Tickets& tickets, const Error& error) {
+  for (const auto& ticket : tickets) ticket->failure = error;
+  ledger_.consensus().changed().notify();
 }
 
 void StripeWriter::settle(const Tickets& tickets) {

@@ -45,8 +45,10 @@ class StripeWriter {
   using Tickets = std::vector<std::shared_ptr<Ticket>>;
 
   void pack_forever();
+  void shed(double expansion);
   void carry(const Tickets& tickets);
   log::Receipt write(const Bytes& bytes);
+  void fail(const Tickets& tickets, const Error& error);
   void settle(const Tickets& tickets);
 
   net::Rpc& rpc_;

@@ -138,11 +138,13 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
     }
   });
 
-  net::Calls<Put<kPatience>> calls(rpc_);
+  std::vector<std::pair<NodeId, Put<kPatience>>> puts;
   for (const Target& target : targets.nodes) {
     if (!receipt.holders.contains(target.node)) continue;
-    calls.add(target.node, {target.boot, std::move(records[target.node])});
+    puts.push_back({target.node, {target.boot, std::move(records[target.node])}});
   }
+  net::Calls<Put<kPatience>> calls(rpc_);
+  calls.add_all(std::move(puts));
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
   receipt.holders =
       collect(calls, targets, receipt, majority_timeout(kPatience, nodes.size()) + transfer);

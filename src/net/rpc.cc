@@ -100,13 +100,19 @@ void Rpc::drain(Service& service) {
 }
 
 void Rpc::answer(const Incoming& incoming, const Bytes& reply) {
-  transmit(incoming.from, incoming.path, wire::encode(std::pair(kReply, incoming.call)) + reply);
+  send_back(incoming, kReply, reply);
 }
 
 void Rpc::fail(const Incoming& incoming, const Error& error) {
-  transmit(
-      incoming.from, incoming.path,
-      wire::encode(std::pair(kFailure, incoming.call)) + wire::encode(error.code()) + error.what());
+  send_back(incoming, kFailure, wire::encode(error.code()) + error.what());
+}
+
+void Rpc::send_back(const Incoming& incoming, MessageKind kind, BytesView body) {
+  const auto [lane, relay] = incoming.path;
+  wire::Writer writer = address(incoming.from, relay);
+  writer.put(std::pair(kind, incoming.call));
+  writer.raw(body.data(), body.size());
+  env_.network().send(relay.value_or(incoming.from), lane, writer.take());
 }
 
 void Rpc::relay_through(std::vector<NodeId> ascending) {
@@ -128,9 +134,10 @@ std::optional<NodeId> Rpc::relay_to(NodeId peer) const {
   return relay == self_ || relay == peer ? std::nullopt : std::optional(relay);
 }
 
-void Rpc::transmit(NodeId to, Path path, Bytes message) {
-  if (path.relay) message.insert(0, wire::encode(std::pair(kToRelay, to)));
-  env_.network().send(path.relay.value_or(to), path.lane, std::move(message));
+wire::Writer Rpc::address(NodeId to, std::optional<NodeId> relay) {
+  wire::Writer writer;
+  if (relay) writer.put(std::pair(kToRelay, to));
+  return writer;
 }
 
 void Rpc::receive(NodeId from, Lane lane, Bytes message) {

@@ -100,7 +100,10 @@ class Rpc {
     add_service(Request::kKind, 1, kMaxNodes, [this, handler](std::span<const Incoming> all) {
       std::vector<Request> requests;
       requests.reserve(all.size());
-      for (const Incoming& one : all) requests.push_back(wire::decode<Request>(one.request.view()));
+      env_.unlocked([&] {
+        for (const Incoming& one : all)
+          requests.push_back(wire::decode<Request>(one.request.view()));
+      });
       const std::vector<typename Request::Reply> replies = handler(std::move(requests));
       for (size_t i = 0; i < all.size(); ++i) {
         answer(all[i], wire::encode<typename Request::Reply>(replies[i]));
@@ -156,7 +159,8 @@ class Rpc {
   void answer(const Incoming& incoming, const Bytes& reply);
   void fail(const Incoming& incoming, const Error& error);
   std::optional<NodeId> relay_to(NodeId peer) const;
-  void transmit(NodeId to, Path path, Bytes message);
+  static wire::Writer address(NodeId to, std::optional<NodeId> relay);
+  void send_back(const Incoming& incoming, MessageKind kind, BytesView body);
   void receive(NodeId from, Lane lane, Bytes message);
 
   Env& env_;
@@ -188,22 +192,22 @@ class Calls {
   }
 
   void add(NodeId to, const Request& request) {
-    const uint64_t id = rpc_.next_call_++;
-    rpc_.waiting_[id] = [this, to, call = ids_.size()](Rpc::Outcome outcome) {
-      if (const auto* error = std::get_if<Error>(&outcome)) {
-        answers_.push_back({to, call, std::nullopt, *error});
-      } else {
-        answers_.push_back({to, call, wire::decode<Reply>(std::get<Payload>(outcome).view())});
+    Draft draft = begin(to);
+    draft.writer.put(request);
+    send(std::move(draft));
+  }
+
+  // For large requests, which it encodes and frees without the lock.
+  void add_all(std::vector<std::pair<NodeId, Request>> requests) {
+    std::vector<Draft> drafts;
+    drafts.reserve(requests.size());
+    for (const auto& [to, request] : requests) drafts.push_back(begin(to));
+    rpc_.env().unlocked([&] {
+      for (size_t i = 0; i < drafts.size(); ++i) {
+        drafts[i].writer.put(std::exchange(requests[i].second, {}));
       }
-      arrived_->notify();
-    };
-    ids_.push_back(id);
-    wire::Writer writer;
-    writer.put(Request::kKind);
-    writer.put(id);
-    writer.put(request);
-    const auto relay = Relayed<Request> ? rpc_.relay_to(to) : std::nullopt;
-    rpc_.transmit(to, {Request::kLane, relay}, writer.take());
+    });
+    for (Draft& draft : drafts) send(std::move(draft));
   }
 
   size_t outstanding() const { return ids_.size() - taken_; }
@@ -219,6 +223,32 @@ class Calls {
   }
 
  private:
+  struct Draft {
+    NodeId first_hop;
+    wire::Writer writer;
+  };
+
+  Draft begin(NodeId to) {
+    const uint64_t id = rpc_.next_call_++;
+    rpc_.waiting_[id] = [this, to, call = ids_.size()](Rpc::Outcome outcome) {
+      if (const auto* error = std::get_if<Error>(&outcome)) {
+        answers_.push_back({to, call, std::nullopt, *error});
+      } else {
+        answers_.push_back({to, call, wire::decode<Reply>(std::get<Payload>(outcome).view())});
+      }
+      arrived_->notify();
+    };
+    ids_.push_back(id);
+    const auto relay = Relayed<Request> ? rpc_.relay_to(to) : std::nullopt;
+    Draft draft{relay.value_or(to), Rpc::address(to, relay)};
+    draft.writer.put(std::pair(Request::kKind, id));
+    return draft;
+  }
+
+  void send(Draft draft) {
+    rpc_.env().network().send(draft.first_hop, Request::kLane, draft.writer.take());
+  }
+
   Rpc& rpc_;
   std::unique_ptr<Signal> arrived_;
   std::vector<uint64_t> ids_;

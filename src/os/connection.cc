@@ -19,9 +19,9 @@ constexpr size_t kLeastBufferBytes = 2048;
 constexpr size_t kMostBufferBytes = 32 << 10;
 constexpr size_t kTrustedBytes = 2 << 20;
 
-// Left alone, TCP retransmits for 15 minutes, at longer and longer gaps.
-constexpr int kUnacknowledgedMs = 5000;
-constexpr int kKeepAliveSeconds = 60;
+// Tunnels, firewalls and neighbour caches may forget a peer after half a minute, and are slow to
+// find it again.
+constexpr int kKeepAliveSeconds = 20;
 
 }  // namespace
 
@@ -62,12 +62,12 @@ void Connection::close_after(Duration timeout) {
   });
 }
 
-void Connection::tune() {
+void Connection::tune(Duration unacknowledged) {
   const auto set = [fd = socket_.native_handle()](int level, int option, int value) {
     setsockopt(fd, level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedMs);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(unacknowledged / 1ms));
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 5);

@@ -77,8 +77,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close_after(Duration timeout);
   void keep_open() { deadline_.cancel(); }
 
-  // Sets a connected socket up for small messages, and to notice a dead peer.
-  void tune();
+  // Sets a connected socket up for small messages, and to fail if data stays unacknowledged.
+  void tune(Duration unacknowledged);
 
   awaitable<void> start_tls(asio::ssl::context& context,
                             asio::ssl::stream_base::handshake_type role);

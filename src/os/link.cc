@@ -23,13 +23,23 @@ constexpr size_t kBatchBytes = 1 << 20;
 
 // Long enough for one resent SYN. A fresh dial then beats the kernel's growing gaps.
 constexpr Duration kConnectTimeout = 1800ms;
+
+// Left alone, TCP retransmits for 15 minutes, at longer and longer gaps.
+constexpr Duration kUnacknowledged = 5s;
+
 constexpr Duration kLeastBackoff = 10ms;
 constexpr Duration kMostBackoff = 500ms;
 
 }  // namespace
 
-Link::Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane)
-    : context_(context), identity_(identity), peer_(peer), lane_(lane), pause_(context) {}
+Link::Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane,
+           Duration grace)
+    : context_(context),
+      identity_(identity),
+      peer_(peer),
+      lane_(lane),
+      grace_(grace),
+      pause_(context) {}
 
 void Link::send(Bytes message) {
   const FrameHeader header = frame_header(message.size());
@@ -162,18 +172,22 @@ awaitable<void> Link::connect(Connection& connection) {
         co_await resolver.async_resolve(target.host, std::to_string(target.port), use_awaitable);
     endpoints.assign(found.begin(), found.end());
   }
-  connection.close_after(kConnectTimeout);
-  co_await asio::async_connect(connection.socket(), endpoints,
-                               asio::redirect_error(use_awaitable, error));
+  const Time give_up_at = std::chrono::steady_clock::now() + grace_;
+  do {
+    connection.close_after(kConnectTimeout);
+    co_await asio::async_connect(connection.socket(), endpoints,
+                                 asio::redirect_error(use_awaitable, error));
+  } while (error == asio::error::operation_aborted &&
+           std::chrono::steady_clock::now() < give_up_at);
   if (error) {
     connection.close();
     throw Error(Code::kUnavailable, "{}", error.message());
   }
-  connection.tune();
+  connection.tune(kUnacknowledged + grace_);
 }
 
 awaitable<void> Link::greet(Connection& connection) {
-  connection.close_after(kHandshakeTimeout);
+  connection.close_after(kHandshakeTimeout + grace_);
   const Preamble preamble{.uses_tls = identity_.tls != nullptr, .lane = uint8_t(lane_)};
   co_await asio::async_write(connection.socket(), asio::buffer(&preamble, sizeof preamble),
                              use_awaitable);

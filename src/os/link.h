@@ -13,7 +13,8 @@ namespace tidecp::os {
 // `context` has stopped.
 class Link {
  public:
-  Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane);
+  // A peer that answers nothing gets `grace` more than usual before messages are dropped.
+  Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane, Duration grace);
 
   // Drops the message if too much is queued.
   void send(Bytes message);
@@ -45,6 +46,7 @@ class Link {
   const Identity& identity_;
   const NodeId peer_;
   const Lane lane_;
+  const Duration grace_;
 
   std::mutex mutex_;  // Guards this group.
   std::string address_;

@@ -16,6 +16,9 @@ using asio::use_awaitable;
 
 constexpr int kBacklog = kMaxNodes * kLanes;
 
+// It is for the caller to give up early, since it knows what it has sent.
+constexpr Duration kCallerSilence = 60s;
+
 // Why this node will not talk to the caller, or nothing.
 std::string refusal(const Hello& hello, const Identity& identity) {
   if (hello.cluster != identity.cluster) return "its address belongs to another cluster";
@@ -114,8 +117,8 @@ awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lan
 }
 
 awaitable<NodeId> Listener::greet(Connection& connection) {
-  connection.tune();
-  connection.close_after(kHandshakeTimeout);
+  connection.tune(kCallerSilence);
+  connection.close_after(2 * kHandshakeTimeout);
   if (identity_.tls) co_await connection.start_tls(*identity_.tls, asio::ssl::stream_base::server);
   const auto hello = wire::decode<Hello>(co_await connection.read_greeting());
   if (const std::string cause = refusal(hello, identity_); !cause.empty()) {

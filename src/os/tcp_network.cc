@@ -6,6 +6,13 @@
 #include "os/limits.h"
 
 namespace tidecp::os {
+namespace {
+
+// When a large cluster dials all at once, first packets can take seconds. One lost message would
+// end the attempt, whose successor dials again.
+constexpr Duration kGracePerPeer = 10ms;
+
+}  // namespace
 
 TcpNetwork::TcpNetwork(Env& env, Identity identity, const std::string& listen)
     : env_(env), identity_(std::move(identity)), listener_(contexts_, identity_, listen) {
@@ -105,7 +112,8 @@ Link* TcpNetwork::link(NodeId to, Lane lane) {
   if (peer == peers_.end()) return nullptr;
   std::unique_ptr<Link>& link = peer->second.links[size_t(lane)];
   if (!link) {
-    link = std::make_unique<Link>(contexts_[size_t(lane)], identity_, to, lane);
+    link = std::make_unique<Link>(contexts_[size_t(lane)], identity_, to, lane,
+                                  kGracePerPeer * peers_.size());
     link->set_address(peer->second.address);
   }
   return link.get();

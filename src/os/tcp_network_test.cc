@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
 #include "base/wire.h"
@@ -144,6 +145,26 @@ TEST_F(TcpNetworkTest, APeerThatReturnsIsReached) {
   receiver.emplace(receiving);
   sender.flush(1, "after");
   EXPECT_EQ(receiver->await(1), std::vector<Bytes>{"after"});
+}
+
+TEST_F(TcpNetworkTest, ALargeClusterKeepsMessagesForAPeerThatIsSlowToConnect) {
+  // The kernel ignores callers while a backlog is full.
+  tcp::acceptor acceptor(context_, {asio::ip::address_v4::loopback(), 0});
+  acceptor.listen(0);
+  tcp::socket(context_).connect(acceptor.local_endpoint());
+  Peer sender(options(0));
+  for (NodeId peer = 1; peer < 1000; ++peer) {
+    sender.env.network().set_address(peer, to_address(acceptor.local_endpoint()));
+  }
+  sender.env.network().send(1, Lane::kControl, "kept");
+  std::this_thread::sleep_for(2200ms);  // Past the first dial.
+  ASSERT_GT(sender.env.network().queued_bytes(1, Lane::kControl), 0);
+
+  acceptor.accept();
+  tcp::socket socket = acceptor.accept();
+  asio::write(socket, asio::buffer(frame("")));
+  Bytes received;
+  asio::read_until(socket, asio::dynamic_buffer(received), frame("kept"));
 }
 
 TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {
