@@ -1,0 +1,43 @@
+"""Folders that a release wrote open whole. released/make.py says how each archive was made."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from promises.client import Client
+from promises.nemesis import eventually, kill
+from promises.workload import Workload
+from trial import StartCluster, deliver, judge, publish
+
+ARCHIVES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
+assert ARCHIVES
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_the_folders_of_a_release_open_whole(archive: Path, start_cluster: StartCluster, tmp_path: Path) -> None:
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path / "cluster-0")
+    held = json.loads((tmp_path / "cluster-0" / "held.json").read_text())
+    cluster = start_cluster(3)
+
+    # A later version is published only from cells that were read back from the disks.
+    latest = cluster.transport.get(f"{cluster.urls[0]}/v1/versions/latest").json()
+    assert latest["version"] > held["latest"]["version"]
+    for field in ("covers", "nonzeros", "cell_digest"):
+        assert latest[field] == held["latest"][field]
+
+    client = Client(cluster.urls, cluster.transport)
+    for reply, body in held["acknowledged"]:
+        batch = reply["producer"], reply["seq"]
+        assert cluster.transport.request("PUT", f"{cluster.urls[1]}/v1/batches/{batch[0]}/{batch[1]}", body).json() == reply
+        deliver(client, batch, body)
+        assert client.put(client.good_node(), batch, Workload().batch(0)).status == 409
+
+    publish(client, "new", map(Workload(batch_entries=400).batch, range(30, 36)))
+    kill(cluster.nodes)
+    cluster.down()
+    cluster.up()
+    publish(client, "newer", [Workload().batch(200)])
+    judge(cluster, client.record, versions_may_be_lost=True)
