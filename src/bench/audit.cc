@@ -1,7 +1,9 @@
 #include "bench/audit.h"
 
 #include <boost/json.hpp>
+#include <future>
 
+#include "bench/clock.h"
 #include "bench/factors.h"
 #include "flows/address.h"
 
@@ -10,18 +12,17 @@ namespace {
 
 namespace json = boost::json;
 
-// Past this, host factors take gigabytes, and making the stream again takes many minutes.
-constexpr uint64_t kMostEntriesRecomputed = 3'000'000'000;
 constexpr double kFitTolerance = 0.005;
 constexpr double kSamplingTolerance = 0.002;
 constexpr size_t kSampledRows = 200;
+constexpr size_t kRowReaders = 50;  // A large cluster confirms reads only a few times a second.
 constexpr Duration kTimeout = 2min;
 
-// Connections to two nodes that are up, or twice to the only one.
-std::vector<client::Connection> two_nodes(client::Cluster& cluster) {
+// Connections to nodes that are up. Each differs from the one before, unless there is only one.
+std::vector<client::Connection> three_nodes(client::Cluster& cluster) {
   std::vector<client::Connection> nodes;
   std::string last;
-  for (size_t failures_left = cluster.urls().size(); nodes.size() < 2;) {
+  for (size_t failures_left = cluster.urls().size(); nodes.size() < 3;) {
     const std::string url = cluster.pick(last);
     try {
       client::Connection(url, cluster.credentials(), 5s)
@@ -51,43 +52,46 @@ void check_contents(const VersionDocument& version, const Expected& expected, Re
   }
 }
 
-void compare_bytes(std::vector<client::Connection>& nodes, const VersionDocument& version,
-                   const Expected& expected, bool whole, Record& record) {
-  const std::string base = fmt::format("/v1/versions/{}", version.version);
-  for (int mode = whole ? 0 : flows::kPort; mode < flows::kFlowModes; ++mode) {
-    const std::string target =
-        fmt::format("{}/factors/{}?format=npy", base, flows::Schema().mode_name(mode));
-    if (download_checksum(nodes[0], target) != download_checksum(nodes[1], target)) {
-      record.note_fault(
-          fmt::format("{} differs between {} and {}", target, nodes[0].url(), nodes[1].url()));
-    }
-  }
-  const tensor::Entries batch = expected.stream.batch(expected.end_batch - 1);
-  for (size_t i = 0; i < std::min(kSampledRows, batch.size()); ++i) {
-    const int mode = i % 2;
-    const std::string target =
-        fmt::format("{}/rows/{}/{}", base, flows::Schema().mode_name(mode),
-                    client::percent_encode(flows::format_address(batch.keys[mode][i])));
-    const auto row = [&](client::Connection& node) {
-      const client::Response response = node.get(target);
-      response.require_success();
-      return response.json().at("values");
-    };
-    if (row(nodes[0]) != row(nodes[1])) record.note_fault(target + " differs between two nodes");
+// A row that is read by itself must be the one that was exported.
+void compare_row(client::Connection& node, Version version, int mode, const Factor& factor,
+                 size_t row, Record& record) {
+  const std::string target =
+      fmt::format("/v1/versions/{}/rows/{}/{}", version, flows::Schema().mode_name(mode),
+                  client::percent_encode(flows::format_address(factor.labels[row])));
+  const client::Response response = node.get(target);
+  response.require_success();
+  const size_t rank = factor.rows.size() / factor.labels.size();
+  if (!std::ranges::equal(json::value_to<std::vector<float>>(response.json().at("values")),
+                          std::span(factor.rows).subspan(row * rank, rank))) {
+    record.note_fault(fmt::format("{}{} differs from the exported row", node.url(), target));
   }
 }
 
-void check_fit(client::Connection& node, const VersionDocument& version, const Expected& expected,
-               Record& record, json::object& found) {
-  std::vector<Factor> factors(flows::kFlowModes);
-  for (int mode = 0; mode < flows::kFlowModes; ++mode)
-    factors[mode] = download_factor(node, version, mode);
-  const auto [fit, one_cell_in] =
+void compare_rows(const std::string& url, const client::Credentials& credentials, Version version,
+                  const std::vector<Factor>& factors, Record& record) {
+  std::vector<std::future<void>> readers;
+  readers.reserve(kRowReaders);
+  for (size_t reader = 0; reader < kRowReaders; ++reader) {
+    readers.push_back(std::async(std::launch::async, [&, reader] {
+      client::Connection node(url, credentials, kTimeout);
+      const int mode = reader % 2 == 0 ? flows::kSrc : flows::kDst;
+      const Factor& factor = factors[mode];
+      for (size_t i = reader; i < kSampledRows && !factor.labels.empty(); i += kRowReaders) {
+        compare_row(node, version, mode, factor, i * factor.labels.size() / kSampledRows, record);
+      }
+    }));
+  }
+  for (auto& reader : readers) reader.get();
+}
+
+void check_fit(const VersionDocument& version, const std::vector<Factor>& factors,
+               const Expected& expected, Record& record, json::object& found) {
+  const auto [fit, error, one_cell_in] =
       recompute_fit(expected.stream, expected.end_batch, expected.values, version.weights, factors);
   found["recomputed_fit"] = fit;
+  found["recomputed_standard_error"] = error;
   found["recomputed_from_one_cell_in"] = one_cell_in;
-  if (!(std::abs(fit - version.fit) <=
-        kFitTolerance + (one_cell_in > 1 ? kSamplingTolerance : 0))) {
+  if (!(std::abs(fit - version.fit) <= kFitTolerance + std::min(3 * error, kSamplingTolerance))) {
     record.note_fault(
         fmt::format("the last version claims fit {:.4f}, and has {:.4f}", version.fit, fit));
   }
@@ -109,19 +113,24 @@ void check_against_refit(const std::string& url, const client::Credentials& cred
 }  // namespace
 
 json::object audit(client::Cluster& cluster, const Expected& expected, bool refit, Record& record) {
+  const Time start = now();
   json::object found;
   try {
-    std::vector<client::Connection> nodes = two_nodes(cluster);
-    const client::Response pinned = nodes[0].post("/v1/versions/latest/pin?seconds=300");
+    std::vector<client::Connection> nodes = three_nodes(cluster);
+    const client::Response pinned = nodes[0].post("/v1/versions/latest/pin?seconds=900");
     pinned.require_success();
     const auto version = VersionDocument::parse(pinned.json(), expected.producer);
     found = {{"version", version.version}, {"nonzeros", version.nonzeros}, {"fit", version.fit}};
     check_contents(version, expected, record);
 
-    const bool whole = expected.stream.entries_before(expected.end_batch) <= kMostEntriesRecomputed;
-    found["bytes_compared"] = whole ? "all factors" : "port and hour factors, and 200 hosts' rows";
-    compare_bytes(nodes, version, expected, whole, record);
-    if (whole) check_fit(nodes[0], version, expected, record, found);
+    std::vector<Factor> factors(flows::kFlowModes);
+    for (int mode = 0; mode < flows::kFlowModes; ++mode) {
+      factors[mode] = download_factor(std::span(nodes).first<3>(), version, mode);
+    }
+    found["bytes_compared"] = "all factors";
+    compare_rows(nodes[0].url(), cluster.credentials(), version.version, factors, record);
+    check_fit(version, factors, expected, record, found);
+    found["seconds"] = to_seconds(now() - start);
     if (refit) check_against_refit(nodes[0].url(), cluster.credentials(), record, found);
   } catch (const std::exception& error) {
     record.note_fault(fmt::format("the last version could not be checked: {}", error.what()));

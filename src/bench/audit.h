@@ -18,7 +18,7 @@ struct Expected {
 
 // Pins the latest version and checks its coverage, cells, bytes and fit. With `refit` it also has
 // the cluster refit its cells, and checks the promise of 2%. Faults go to the record, and the
-// result says what was found and what was left out for size.
+// result says what was found.
 boost::json::object audit(client::Cluster& cluster, const Expected& expected, bool refit,
                           Record& record);
 

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <Eigen/Core>
+#include <future>
 #include <mutex>
 
-#include "base/bytes.h"
 #include "base/parallel.h"
 #include "flows/schema.h"
 
@@ -16,7 +16,6 @@ using flows::kFlowModes;
 using Index = std::array<uint32_t, kFlowModes>;
 using RowMajor = Eigen::Matrix<float, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
 
-constexpr uint64_t kMostEntriesKept = 60'000'000;
 constexpr size_t kShards = 256;
 
 // The entries of some cells, by their rows in the factors.
@@ -31,12 +30,12 @@ void regenerate(const generator::Stream& stream, uint64_t batches, uint64_t one_
   parallel_for(kFlowModes, [&](size_t mode, int) {
     for (const Key label : factors[mode].labels) rows[mode].emplace(label, rows[mode].size());
   });
-  parallel_for(batches, [&](size_t number, int) {
-    const tensor::Entries batch = stream.batch(number);
+  parallel_for((batches + one_in - 1) / one_in, [&](size_t part, int) {
+    const tensor::Entries batch =
+        stream.sample(part * one_in, std::min(batches, (part + 1) * one_in), one_in);
     for (size_t i = 0; i < batch.size(); ++i) {
       uint64_t cell = 0;
       for (const auto& keys : batch.keys) cell = hash(keys[i], cell);
-      if (cell / kShards % one_in != 0) continue;
       Index index;
       for (int mode = 0; mode < kFlowModes; ++mode) {
         const auto row = rows[mode].find(batch.keys[mode][i]);
@@ -60,34 +59,56 @@ double model_energy(const Eigen::VectorXd& weights, const std::vector<Factor>& f
   const Eigen::Index rank = weights.size();
   Eigen::MatrixXd product = Eigen::MatrixXd::Ones(rank, rank);
   for (const Factor& factor : factors) {
-    Eigen::MatrixXd gram = Eigen::MatrixXd::Zero(rank, rank);
-    for (size_t row = 0; row < factor.labels.size(); row += kBlockRows) {
+    const Eigen::MatrixXd zero = Eigen::MatrixXd::Zero(rank, rank);
+    std::vector<Eigen::MatrixXd> grams(thread_count(), zero);
+    parallel_for((factor.labels.size() + kBlockRows - 1) / kBlockRows, [&](size_t part, int slot) {
+      const size_t row = part * kBlockRows;
       const size_t rows = std::min(kBlockRows, factor.labels.size() - row);
       const Eigen::MatrixXd block =
           RowMajor::Map(factor.rows.data() + row * rank, rows, rank).cast<double>();
-      gram += block.transpose() * block;
-    }
-    product.array() *= gram.array();
+      grams[slot] += block.transpose() * block;
+    });
+    for (size_t slot = 1; slot < grams.size(); ++slot) grams[0] += grams[slot];
+    product.array() *= grams[0].array();
   }
   return weights.dot(product * weights);
 }
 
+// The shards are independent samples, so their scatter gives the error, by the delta method.
+RecomputedFit estimate(const Eigen::ArrayXd& energies, const Eigen::ArrayXd& products,
+                       double model_energy, uint64_t one_in) {
+  const double energy = one_in * energies.sum();
+  const double share = std::max(1 + (model_energy - 2.0 * one_in * products.sum()) / energy, 0.0);
+  const Eigen::ArrayXd effects = ((1 - share) * energies - 2 * products) * (one_in / energy);
+  const double variance = (effects - effects.mean()).square().sum() * (1 - 1.0 / one_in);
+  return {1 - std::sqrt(share), variance > 0 ? std::sqrt(variance / share) / 2 : 0, one_in};
+}
+
 }  // namespace
 
-Factor download_factor(client::Connection& node, const VersionDocument& version, int mode) {
+Factor download_factor(std::span<client::Connection, 3> nodes, const VersionDocument& version,
+                       int mode) {
   const flows::Schema schema;
-  const auto fetch = [&](std::string_view format) {
-    client::Response response = node.get(fmt::format(
-        "/v1/versions/{}/factors/{}?format={}", version.version, schema.mode_name(mode), format));
-    response.require_success();
-    return std::move(response.body);
+  const auto fetch = [&](client::Connection& node, std::string_view format) {
+    return std::async(std::launch::async, [&, format] {
+      Bytes body;
+      const std::string target = fmt::format("/v1/versions/{}/factors/{}?format={}",
+                                             version.version, schema.mode_name(mode), format);
+      node.download(target, [&](BytesView piece) { body += piece; }).require_success();
+      return body;
+    });
   };
+  std::array fetches{fetch(nodes[0], "labels"), fetch(nodes[1], "npy"), fetch(nodes[2], "npy")};
   Factor factor;
-  const Bytes labels = fetch("labels");
+  const Bytes labels = fetches[0].get();
   for (size_t at = 0, end = 0; (end = labels.find('\n', at)) != labels.npos; at = end + 1) {
     factor.labels.push_back(schema.parse_label(mode, BytesView(labels).substr(at, end - at)));
   }
-  const Bytes npy = fetch("npy");
+  const Bytes npy = fetches[1].get();
+  if (npy != fetches[2].get()) {
+    throw Error(Code::kCorrupt, "the {} factor differs between {} and {}", schema.mode_name(mode),
+                nodes[1].url(), nodes[2].url());
+  }
   factor.rows.resize(factor.labels.size() * version.weights.size());
   const size_t header_bytes = npy.size() < 10 ? 10 : 10 + uint8_t(npy[8]) + 256 * uint8_t(npy[9]);
   if (npy.size() != header_bytes + factor.rows.size() * sizeof(float)) {
@@ -98,25 +119,10 @@ Factor download_factor(client::Connection& node, const VersionDocument& version,
   return factor;
 }
 
-uint64_t download_checksum(client::Connection& node, std::string_view target) {
-  constexpr size_t kBlockBytes = 1 << 20;  // Pieces differ between downloads, and blocks do not.
-  uint64_t sum = 0;
-  Bytes pending;
-  node.download(target,
-                [&](BytesView piece) {
-                  for (pending += piece; pending.size() >= kBlockBytes;
-                       pending.erase(0, kBlockBytes)) {
-                    sum = checksum(BytesView(pending).substr(0, kBlockBytes), sum);
-                  }
-                })
-      .require_success();
-  return checksum(pending, sum);
-}
-
 RecomputedFit recompute_fit(const generator::Stream& stream, uint64_t batches,
                             tensor::Values values, const std::vector<double>& weights,
-                            const std::vector<Factor>& factors) {
-  const uint64_t one_in = 1 + stream.entries_before(batches) / kMostEntriesKept;
+                            const std::vector<Factor>& factors, uint64_t most_entries) {
+  const uint64_t one_in = 1 + stream.entries_before(batches) / (most_entries + 1);
   std::vector<Shard> shards(kShards);
   regenerate(stream, batches, one_in, factors, shards);
 
@@ -139,10 +145,8 @@ RecomputedFit recompute_fit(const generator::Stream& stream, uint64_t batches,
       products[shard] += value * modelled;
     }
   });
-  const double energy = one_in * energies.sum();
-  const double residual = energy - 2.0 * one_in * products.sum() +
-                          model_energy(Eigen::VectorXd::Map(weights.data(), rank), factors);
-  return {1 - std::sqrt(std::max(residual, 0.0) / energy), one_in};
+  return estimate(energies, products,
+                  model_energy(Eigen::VectorXd::Map(weights.data(), rank), factors), one_in);
 }
 
 }  // namespace tidecp::bench

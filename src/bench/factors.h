@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <span>
 
 #include "bench/version.h"
 #include "client/connection.h"
@@ -15,19 +15,23 @@ struct Factor {
   std::vector<float> rows;  // Row by row.
 };
 
-// These throw as Connection and Response do, and kCorrupt if the export does not decode.
-Factor download_factor(client::Connection& node, const VersionDocument& version, int mode);
-uint64_t download_checksum(client::Connection& node, std::string_view target);
+// Downloads the labels from one node, and the values from two others at the same time. The three
+// may be the same. Throws as Connection and Response do, and kCorrupt if an export does not decode
+// or the two differ.
+Factor download_factor(std::span<client::Connection, 3> nodes, const VersionDocument& version,
+                       int mode);
 
 struct RecomputedFit {
   double fit = 0;
+  double standard_error = 0;
   uint64_t one_cell_in = 1;  // Above 1, the sums over cells are estimates from a sample.
 };
 
-// The fit of these factors to the stream's first `batches` batches, which it makes again, on all
-// threads. It shares no arithmetic with the engine. Throws kNotFound if a label has no row.
+// The fit of these factors to the stream's first `batches` batches, on all threads. It makes about
+// `most_entries` of their entries again, at most, and shares no arithmetic with the engine. Throws
+// kNotFound if a label of those has no row.
 RecomputedFit recompute_fit(const generator::Stream& stream, uint64_t batches,
                             tensor::Values values, const std::vector<double>& weights,
-                            const std::vector<Factor>& factors);
+                            const std::vector<Factor>& factors, uint64_t most_entries = 30'000'000);
 
 }  // namespace tidecp::bench

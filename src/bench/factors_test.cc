@@ -36,5 +36,35 @@ TEST(RecomputedFit, MatchesAModelOfKnownResidual) {
   EXPECT_THROW(recompute_fit(stream, 6, tensor::Values::kLog1p, weights, factors), Error);
 }
 
+// The model is a constant on the cells of one server.
+TEST(RecomputedFit, ASampleErrsByAboutItsStatedError) {
+  constexpr int kSeeds = 20;
+  double squares = 0;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    const generator::Stream stream({.seed = seed, .entries = 100'000, .hours = 2});
+    generator::Tally tally;
+    for (uint64_t number = 0; number < 10; ++number) tally.add(stream.batch(number));
+    const generator::Campaign& service = *std::ranges::find(
+        stream.campaigns(), generator::Kind::kService, &generator::Campaign::kind);
+    std::vector<Factor> factors;
+    for (int mode = 0; mode < flows::kFlowModes; ++mode) {
+      factors.push_back({tally.labels(mode), std::vector<float>(tally.labels(mode).size())});
+    }
+    for (const auto& [index, count] : tally.cells()) {
+      if (tally.labels(flows::kDst)[index[flows::kDst]] != service.destinations[0]) continue;
+      for (int mode = 0; mode < flows::kFlowModes; ++mode) factors[mode].rows[index[mode]] = 1;
+    }
+    const auto fit = [&](uint64_t entries) {
+      return recompute_fit(stream, 10, tensor::Values::kLog1p, {2}, factors, entries);
+    };
+    const RecomputedFit exact = fit(100'000);
+    const RecomputedFit sampled = fit(10'000);
+    EXPECT_EQ(exact.standard_error, 0);
+    EXPECT_EQ(sampled.one_cell_in, 10);
+    squares += std::pow((sampled.fit - exact.fit) / sampled.standard_error, 2);
+  }
+  EXPECT_NEAR(std::sqrt(squares / kSeeds), 1, 0.5);
+}
+
 }  // namespace
 }  // namespace tidecp::bench

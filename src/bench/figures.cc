@@ -104,7 +104,9 @@ std::string fit_text(const Text& at) {
   } else if (const std::string one_in = at("/audit/recomputed_from_one_cell_in"); one_in == "1") {
     text += at("/audit/recomputed_fit", 4) + " recomputed";
   } else {
-    text += fmt::format("{} recomputed from 1 cell in {}", at("/audit/recomputed_fit", 4), one_in);
+    text += fmt::format("{} recomputed from 1 cell in {} (standard error {})",
+                        at("/audit/recomputed_fit", 4), one_in,
+                        at("/audit/recomputed_standard_error", 5));
   }
   if (!at.has("/audit/fit_over_refit")) return text;
   return fmt::format("{}; {} of a refit's, {} of a seeded one's", text,

@@ -1,5 +1,9 @@
 #include "bench/readers.h"
 
+#include <deque>
+#include <future>
+#include <list>
+
 #include "bench/clock.h"
 #include "flows/address.h"
 
@@ -56,6 +60,79 @@ class Visitor {
   std::optional<client::Connection> connection_;
 };
 
+// One reader's requests, none of which waits for another. Each first attempt has a thread, and the
+// timeout bounds their number. Those that fail take turns on one more thread.
+class Requests {
+ public:
+  using Attempt = std::function<bool(Visitor&, uint64_t turn)>;
+
+  Requests(client::Cluster& cluster, Record& record, Attempt attempt, std::stop_token stop)
+      : cluster_(cluster), record_(record), attempt_(std::move(attempt)), stop_(std::move(stop)) {}
+
+  void start(uint64_t turn, Time due) {
+    std::erase_if(tasks_,
+                  [](auto& task) { return task.wait_for(0s) == std::future_status::ready; });
+    tasks_.push_back(std::async(std::launch::async, [this, turn, due] {
+      if (!answer({turn, due}) && !retrying_.exchange(true)) retry();
+    }));
+  }
+
+  // Call it once a stop has been requested.
+  Reads finish() {
+    tasks_.clear();
+    for (const Request& request : failed_)
+      reads_.seconds.push_back(to_seconds(now() - request.due));
+    return reads_;
+  }
+
+ private:
+  struct Request {
+    uint64_t turn;
+    Time due;
+  };
+
+  bool answer(Request request) {
+    std::unique_lock lock(mutex_);
+    std::list<Visitor> mine;
+    if (idle_.empty()) idle_.emplace_back(cluster_, record_);
+    mine.splice(mine.end(), idle_, idle_.begin());
+    lock.unlock();
+    const bool answered = attempt_(mine.front(), request.turn);
+    lock.lock();
+    idle_.splice(idle_.begin(), mine);
+    if (answered) {
+      reads_.seconds.push_back(to_seconds(now() - request.due));
+    } else {
+      ++reads_.failures;
+      failed_.push_back(request);
+    }
+    return answered;
+  }
+
+  void retry() {
+    for (int failures = 1; sleep_until(now() + 5ms * std::min(failures, 40), stop_);) {
+      std::unique_lock lock(mutex_);
+      retrying_ = !failed_.empty();
+      if (failed_.empty()) return;
+      const Request request = failed_.front();
+      failed_.pop_front();
+      lock.unlock();
+      failures = answer(request) ? 0 : failures + 1;
+    }
+  }
+
+  client::Cluster& cluster_;
+  Record& record_;
+  const Attempt attempt_;
+  const std::stop_token stop_;
+  std::mutex mutex_;
+  std::list<Visitor> idle_;
+  std::deque<Request> failed_;
+  std::atomic<bool> retrying_ = false;
+  Reads reads_;
+  std::vector<std::future<void>> tasks_;  // Last, so that they end first.
+};
+
 }  // namespace
 
 // Failures can herd all watchers onto one node, whose own batches then go unwatched. So one of them
@@ -87,8 +164,7 @@ Readers::Readers(client::Cluster& cluster, Record& record, std::string producer,
 }
 
 void Readers::read(size_t reader, Time start, const std::stop_token& stop) {
-  Visitor visitor(cluster_, record_);
-  const auto attempt = [&](uint64_t turn) {
+  const auto attempt = [&](Visitor& visitor, uint64_t turn) {
     const uint64_t choice = mix(reader << 32 | turn);
     const std::vector<uint64_t> ids = record_.newest().component_ids;
     if (turn % 3 == 0 || ids.empty()) return visitor.read_latest(producer_);
@@ -106,18 +182,13 @@ void Readers::read(size_t reader, Time start, const std::stop_token& stop) {
     return response.has_value();
   };
 
+  Requests requests(cluster_, record_, attempt, stop);
   uint64_t turn = reader;
-  Time due = start;
-  for (; sleep_until(due, stop); due += 1s, ++turn) {
-    uint64_t failures = 0;
-    while (!attempt(turn) && sleep_until(now() + 5ms * std::min<int>(++failures, 40), stop)) {
-    }
-    const std::lock_guard lock(mutex_);
-    reads_.seconds.push_back(to_seconds(now() - due));
-    reads_.failures += failures;
-  }
+  for (Time due = start; sleep_until(due, stop); due += 1s) requests.start(turn++, due);
+  const Reads mine = requests.finish();
   const std::lock_guard lock(mutex_);
-  for (; due + 1s < now(); due += 1s) reads_.seconds.push_back(to_seconds(now() - due));
+  reads_.seconds.insert(reads_.seconds.end(), mine.seconds.begin(), mine.seconds.end());
+  reads_.failures += mine.failures;
 }
 
 void Readers::export_factor(const std::stop_token& stop) {

@@ -32,7 +32,8 @@ struct Reads {
 };
 
 // Analysts, who each make a request a second: the latest version, a component's top labels, and a
-// host's row, in turn. It borrows the cluster and the record.
+// host's row, in turn, whether or not the last has been answered. It borrows the cluster and the
+// record.
 class Readers {
  public:
   Readers(client::Cluster& cluster, Record& record, std::string producer, ReadLoad load);

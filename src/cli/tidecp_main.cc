@@ -11,6 +11,28 @@ namespace tidecp::cli {
 #define TIDECP_COMMAND(add) void add(CLI::App& app);
 #include "commands.inc"
 #undef TIDECP_COMMAND
+
+namespace {
+
+// The arguments, last first, as CLI11 takes them. It swallows a "--" that follows an option whose
+// value is optional, unless the value is attached, so this attaches that of `bench --json`.
+std::vector<std::string> arguments_of(int argc, char** argv) {
+  std::vector<std::string> words(argv + 1, argv + argc);
+  const auto dashes = std::ranges::find(words, "--");
+  const auto json = std::find(words.begin(), dashes, "--json");
+  if (dashes != words.end() && json != dashes && words[0] == "bench") {
+    if (json + 1 == dashes) {
+      *json = "--json=-";
+    } else if (json + 2 == dashes && !json[1].starts_with("--")) {
+      *json += "=" + json[1];
+      words.erase(json + 1);
+    }
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
+}  // namespace
 }  // namespace tidecp::cli
 
 int main(int argc, char** argv) {
@@ -27,7 +49,7 @@ int main(int argc, char** argv) {
 #undef TIDECP_COMMAND
 
   try {
-    app.parse(argc, argv);
+    app.parse(tidecp::cli::arguments_of(argc, argv));
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {

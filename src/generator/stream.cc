@@ -120,31 +120,36 @@ uint64_t Stream::batch_at(uint64_t entry) const {
   return batch;
 }
 
-tensor::Entries Stream::batch(uint64_t number) const {
-  const uint64_t first = entries_before(number);
-  const uint64_t end = entries_before(number + 1);
+tensor::Entries Stream::batch(uint64_t number) const { return sample(number, number + 1, 1); }
+
+tensor::Entries Stream::sample(uint64_t first_batch, uint64_t end_batch, uint64_t one_in) const {
+  const uint64_t first = entries_before(first_batch);
+  const uint64_t end = entries_before(end_batch);
   std::vector<Flow> made;
-  made.reserve(end - first);
+  made.reserve((end - first) / one_in);
   for (const Hour& hour : *hours_) {
     const uint64_t hour_end = hour.first_entry + hour.entries;
     if (hour_end <= first || hour.first_entry >= end) continue;
     const auto from = hour.split(std::max(first, hour.first_entry) - hour.first_entry);
     const auto to = hour.split(std::min(end, hour_end) - hour.first_entry);
     for (size_t lane = 0; lane < hour.lanes.size(); ++lane) {
-      hour.lanes[lane].emit(from[lane], to[lane], made);
+      hour.lanes[lane].emit(from[lane], to[lane], one_in, made);
     }
   }
-  return shuffled(made, Dice(mix(number)));
+  return shuffled(made, Dice(mix(first_batch)));
 }
 
-void Stream::Lane::emit(uint64_t from, uint64_t to, std::vector<Flow>& out) const {
+void Stream::Lane::emit(uint64_t from, uint64_t to, uint64_t one_in, std::vector<Flow>& out) const {
   const Dice repeats = cells.campaign().dice[~hour];
+  const uint64_t salt = Dice(repeats).bits();  // An echo has that of the lane that it repeats.
+  const uint64_t last_sampled = ~uint64_t{0} / one_in;
   const uint64_t fresh = echoes ? 0 : cells.cells();
   uint64_t made = echoes ? cells.cells() : spread(from, fresh, entries);
   for (uint64_t entry = from; entry < to; ++entry) {
     const bool is_new = (entry + 1) * fresh > made * entries;
     const uint64_t repeated = repeats[entry].below(made);
-    out.emplace_back(cells[is_new ? made : repeated]).hour = hour;
+    const uint64_t cell = is_new ? made : repeated;
+    if (mix(cell + salt) <= last_sampled) out.emplace_back(cells[cell]).hour = hour;
     made += is_new ? 1 : 0;
   }
 }

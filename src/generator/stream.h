@@ -34,6 +34,10 @@ class Stream {
   // Keys are those of flows::Schema(): src, dst, port and the start of the hour.
   tensor::Entries batch(uint64_t number) const;
 
+  // The entries of these batches that hit one cell in `one_in`. Every call picks the same cells, so
+  // their counts add up exactly. The other entries are not made, which is many times faster.
+  tensor::Entries sample(uint64_t first_batch, uint64_t end_batch, uint64_t one_in) const;
+
   // The exact number of distinct cells in the batches before this one. It makes none of them.
   uint64_t cells_before(uint64_t batch) const;
 
@@ -49,7 +53,7 @@ class Stream {
     uint64_t hour = 0;    // Of the flows, which for late ones is not that of the lane.
     bool echoes = false;  // Every entry repeats a cell that an earlier hour sent.
 
-    void emit(uint64_t from, uint64_t to, std::vector<Flow>& out) const;
+    void emit(uint64_t from, uint64_t to, uint64_t one_in, std::vector<Flow>& out) const;
   };
 
   struct Hour {

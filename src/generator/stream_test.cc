@@ -1,5 +1,6 @@
 #include "generator/stream.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <gtest/gtest.h>
 
@@ -30,6 +31,26 @@ void expect_exact_cell_counts(const Spec& spec, uint64_t batches = ~uint64_t{0})
     entries += batch.size();
     ASSERT_EQ(stream.entries_before(number + 1), entries);
     ASSERT_EQ(stream.cells_before(number + 1), cells.size());
+  }
+}
+
+TEST(Stream, ASampleHasTheWholeCountOfEachOfItsCells) {
+  using Counts = absl::flat_hash_map<std::array<Key, 4>, double>;
+  const auto add = [](const tensor::Entries& entries, Counts& counts) {
+    const auto& keys = entries.keys;
+    for (size_t i = 0; i < entries.size(); ++i) {
+      counts[{keys[0][i], keys[1][i], keys[2][i], keys[3][i]}] += entries.counts[i];
+    }
+  };
+  for (const Scenario scenario : kScenarios) {
+    const Stream stream({.entries = 300'000, .scenario = scenario});
+    Counts all;
+    Counts sampled;
+    for (uint64_t number = 0; number < 27; ++number) add(stream.batch(number), all);
+    for (uint64_t number = 0; number < 27; number += 3)
+      add(stream.sample(number, number + 3, 7), sampled);
+    EXPECT_NEAR(sampled.size(), all.size() / 7.0, 4 * std::sqrt(all.size() / 7.0));
+    for (const auto& [cell, count] : sampled) ASSERT_EQ(count, all[cell]);
   }
 }
 
