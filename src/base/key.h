@@ -56,4 +56,18 @@ struct Range {
   friend auto operator<=>(const Range&, const Range&) = default;
 };
 
+// The positions of a source's cells.
+constexpr Range slice_of(Key source) {
+  return {row_position(0, source), row_position(0, source) | ~kSliceMask};
+}
+
+// What a round leaves of the count of entries that arrived in a range. One that got nothing cools
+// fast, so that the pieces of a source that has stopped do not look hot.
+constexpr double arrival_decay(bool got_entries) { return got_entries ? 0.95 : 0.25; }
+
+// Of ranges that have a position in common.
+constexpr Range overlap(Range a, Range b) {
+  return {a.first > b.first ? a.first : b.first, a.last < b.last ? a.last : b.last};
+}
+
 }  // namespace tidecp

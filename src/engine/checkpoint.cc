@@ -47,7 +47,7 @@ std::vector<Piece> locate(const ledger::Checkpoint& checkpoint, std::span<const 
   if (checkpoint.writers.empty()) return {};
   std::map<size_t, std::vector<Range>> wanted;
   for (const Range range : ranges) {
-    for (auto [tile, end] = tiles_in(checkpoint.placement, range); tile < end; ++tile) {
+    for (auto [tile, end] = checkpoint.placement.tiles_in(range); tile < end; ++tile) {
       wanted[tile].push_back(overlap(range, checkpoint.placement.range(tile)));
     }
   }

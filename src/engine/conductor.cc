@@ -52,6 +52,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   }
   // Rounds stop behind a closed gate, so that the refresh is sure to open it.
   if (!closed || step.finish_refresh) step.through = take_round(now.share.through);
+  step.spread = rebalances_.spread_for(now.share, step.through);
   step.rebalance = rebalances_.wanted(tallies_);
 
   const bool busy = step.start_checkpoint || step.start_verify || step.replay_refresh ||
@@ -88,7 +89,7 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies, bool rebalanc
       rebalances_.note_change();
   }
   tallies_ = std::move(tallies);
-  if (step.rebalance) rebalances_.note_rebalance(rebalanced, rebalancing);
+  if (step.rebalance) rebalances_.note_rebalance(rebalanced, rebalancing, tallies_);
 }
 
 void Conductor::note_failed_checkpoint() { next_checkpoint_ = attempt_.env().now() + 5s; }

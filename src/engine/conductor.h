@@ -26,11 +26,13 @@ class Conductor {
  public:
   explicit Conductor(const Attempt& attempt) : attempt_(attempt) {}
 
-  // Nothing if there is nothing to do yet. A step that it returns must be taken.
+  // Nothing if there is nothing to do yet. A step that it returns must be taken. It may wait for
+  // the writers of a round's stripes.
   std::optional<Step> decide(const Situation& now);
 
   // Notes what a step came to, on all workers.
   void note(const Step& step, std::vector<Tally> tallies, bool rebalanced, Duration rebalancing);
+  void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_failed_checkpoint();
 
   // The workers that should own tiles.

@@ -36,7 +36,7 @@ struct Parcel {
   Bytes cells;
 };
 
-// `target` has the same tiles as the share's placement. Returns the bytes sent.
+// Each tile of the store lies within one of `target`. Returns the bytes sent.
 uint64_t move_tiles(Team& team, NodeId self, const Placement& target, tensor::CellStore& store) {
   std::vector<size_t> leaving;
   for (size_t tile = 0; tile < store.tiles().size(); ++tile) {
@@ -96,6 +96,20 @@ TileLoads in_tile_order(const Placement& placement, const std::map<NodeId, TileL
     if (owned != by_owner.end()) loads[tile] = owned->second.at(taken[owned->first]++);
   }
   return loads;
+}
+
+uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
+  const NodeId self = team.members()[team.seat()];
+  const Placement target = share.placement->edited(edits);
+  std::vector<Range> pieces;
+  for (const tensor::Tile& held : share.store.tiles()) {
+    for (auto [tile, end] = target.tiles_in(held.range); tile < end; ++tile) {
+      pieces.push_back(overlap(held.range, target.range(tile)));
+    }
+  }
+  share.store.recut(pieces);
+  share.placement = ledger::Shared(target);
+  return move_tiles(team, self, target, share.store);
 }
 
 Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits& limits,

@@ -16,6 +16,10 @@ partition::Load total_load(const TileLoads& loads);
 TileLoads in_tile_order(const partition::Placement& placement,
                         const std::map<NodeId, TileLoads>& by_owner);
 
+// Collective. Makes the edits of partition::spread(), which move cells but no rows. Returns the
+// bytes sent.
+uint64_t spread(Team& team, const partition::Edits& edits, Share& share);
+
 struct Rebalanced {
   bool changed = false;
   uint64_t sent_bytes = 0;

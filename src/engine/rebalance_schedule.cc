@@ -1,6 +1,17 @@
 #include "engine/rebalance_schedule.h"
 
+#include "engine/forecast.h"
+
 namespace tidecp::engine {
+namespace {
+
+size_t count_tiles(std::span<const Tally> tallies) {
+  size_t tiles = 0;
+  for (const Tally& tally : tallies) tiles += tally.tiles;
+  return tiles;
+}
+
+}  // namespace
 
 std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {
   if (tallies.empty() || attempt_.env().now() < next_) return std::nullopt;
@@ -24,11 +35,26 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
     }
   }
   const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
-  const bool needed = draining || wants_split(largest, limits) || !partition::is_balanced(totals);
+  const bool needed = draining || wants_split(largest, limits) || !partition::is_balanced(totals) ||
+                      partition::is_crowded(count_tiles(tallies), tiles_, staying.size());
   return needed || continuing_ ? std::optional(limits) : std::nullopt;
 }
 
-void RebalanceSchedule::note_rebalance(bool changed, Duration took) {
+partition::Edits RebalanceSchedule::spread_for(const Share& share,
+                                               ledger::StripeNumber through) const {
+  const partition::Strategy strategy = attempt_.site.options.strategy;
+  if (through == share.through || attempt_.workers->size() == 1 ||
+      strategy == partition::Strategy::kNaive || attempt_.env().now() < next_spread_) {
+    return {};
+  }
+  partition::Forecast coming = forecast(attempt_, share.through, through);
+  coming.stored = share.model.summary.nonzeros;
+  return partition::spread(*share.placement, std::move(coming), hosts(), strategy);
+}
+
+void RebalanceSchedule::note_rebalance(bool changed, Duration took,
+                                       std::span<const Tally> tallies) {
+  tiles_ = count_tiles(tallies);
   // Rebalancing delays a round, so it gets at most a third of the time.
   next_ = attempt_.env().now() + (changed ? 2 * took : 1s + 20 * took);
   continuing_ = changed;

@@ -12,8 +12,13 @@ class RebalanceSchedule {
   // The limits for a rebalance, if the workers' latest tallies call for one now.
   std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;
 
+  // The edits that should come before a round on the stripes after the share's, up to `through`.
+  // It waits for their writers, and does not delay two rounds in quick succession.
+  partition::Edits spread_for(const Share& share, ledger::StripeNumber through) const;
+  void note_spread(Duration took) { next_spread_ = attempt_.env().now() + 2 * took; }
+
   void note_change() { settled_ = false; }  // Some worker's cells have changed.
-  void note_rebalance(bool changed, Duration took);
+  void note_rebalance(bool changed, Duration took, std::span<const Tally> tallies);
 
   // The workers that should own tiles.
   std::vector<NodeId> hosts() const;
@@ -21,6 +26,8 @@ class RebalanceSchedule {
  private:
   const Attempt& attempt_;
   Time next_;
+  Time next_spread_;
+  size_t tiles_ = 0;         // After the last rebalance.
   bool continuing_ = false;  // The last rebalance ran out of budget, or may have.
   bool settled_ = false;  // The last rebalance found nothing to do, and nothing has changed since.
   size_t settled_hosts_ = 0;

@@ -56,6 +56,7 @@ void Rounds::run() {
     if (step.finish_refresh) finish_refresh();
     if (step.retain_bins) changed |= move_window(attempt_, team_, *step.retain_bins, share_);
     if (step.start_refresh) start_refresh(*step.start_refresh);
+    if (!step.spread.empty()) spread_heavy_sources(step.spread);
     const size_t pieces = step.through > share_.through ? absorb(step.through, tally) : 0;
 
     const Time rebalance_at = env_.now();
@@ -175,6 +176,15 @@ cp::Refreshed Rounds::take_refresh() {
     cp::Refreshed result = refresh_->take(attempt_);
     progress_.refresh_time += std::exchange(refresh_, {})->took();
     return result;
+  });
+}
+
+void Rounds::spread_heavy_sources(const partition::Edits& edits) {
+  const Time started_at = env_.now();
+  const uint64_t sent_bytes = spread(team_, edits, share_);
+  env_.locked([&] {
+    progress_.moved_bytes += sent_bytes;
+    conductor_.note_spread(env_.now() - started_at);
   });
 }
 

@@ -23,6 +23,7 @@ class Rounds {
   void replay_refresh();
   void finish_refresh();
   cp::Refreshed take_refresh();
+  void spread_heavy_sources(const partition::Edits& edits);
   size_t absorb(ledger::StripeNumber through, Tally& tally);
   void stage(Version version);
   void keep(Version version);

@@ -36,13 +36,4 @@ struct Share {
 // The ranges of `node`'s tiles, ascending.
 std::vector<Range> ranges_of(const partition::Placement& placement, NodeId node);
 
-// The tiles that overlap `range`: the first, and one past the last.
-inline std::pair<size_t, size_t> tiles_in(const partition::Placement& placement, Range range) {
-  return {placement.tile_at(range.first), placement.tile_at(range.last) + 1};
-}
-
-inline Range overlap(Range a, Range b) {
-  return {std::max(a.first, b.first), std::min(a.last, b.last)};
-}
-
 }  // namespace tidecp::engine

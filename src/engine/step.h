@@ -14,6 +14,7 @@ struct Step {
   bool finish_refresh = false;
   std::optional<uint64_t> retain_bins;    // Move the retention window, if the data says so.
   std::optional<uint64_t> start_refresh;  // With this seed.
+  partition::Edits spread;                // Cut the sources that the round will find heavy.
   ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
   std::optional<partition::Limits> rebalance;
 };

@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "engine/forecast.h"
 #include "engine/recovery.h"
 #include "engine/rounds.h"
 
 namespace tidecp::engine {
 
 void Worker::start() {
+  serve_forecasts(site_);
   site_.rpc.env().spawn([this] { work_forever(); });
   site_.rpc.env().spawn([this] { tidy_forever(); });
 }

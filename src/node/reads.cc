@@ -132,8 +132,7 @@ std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among
   std::set<NodeId> owners;
   for (const Key key : among.at(0)) {
     const Position first = row_position(0, key);
-    for (auto [tile, end] = engine::tiles_in(placement, {first, first | ~kSliceMask}); tile < end;
-         ++tile) {
+    for (auto [tile, end] = placement.tiles_in({first, first | ~kSliceMask}); tile < end; ++tile) {
       owners.insert(placement.owner(tile));
     }
   }

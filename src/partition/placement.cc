@@ -41,14 +41,15 @@ Placement Placement::edited(std::span<const Edit> edits) const {
 
 std::vector<Placement::Edit> Placement::edits_to(const Placement& target) const {
   std::vector<Edit> edits;
-  for (const Position first : firsts_) {
-    if (target.firsts_[target.tile_at(first)] != first) edits.push_back({first, std::nullopt});
-  }
+  size_t mine = 0;
   for (size_t tile = 0; tile < target.size(); ++tile) {
-    const Position first = target.firsts_[tile];
-    const size_t mine = tile_at(first);
-    if (firsts_[mine] != first || owners_[mine] != target.owners_[tile]) {
-      edits.push_back({first, target.owners_[tile]});
+    const Range range = target.range(tile);
+    const bool stays = mine < size() && firsts_[mine] == range.first;
+    if (!stays || owners_[mine] != target.owners_[tile]) {
+      edits.push_back({range.first, target.owners_[tile]});
+    }
+    for (mine += stays; mine < size() && firsts_[mine] <= range.last; ++mine) {
+      edits.push_back({firsts_[mine], std::nullopt});
     }
   }
   return edits;

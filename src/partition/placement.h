@@ -40,6 +40,11 @@ class Placement {
   }
   NodeId owner_at(Position position) const { return owners_[tile_at(position)]; }
 
+  // The tiles that overlap `range`: the first, and one past the last.
+  std::pair<size_t, size_t> tiles_in(Range range) const {
+    return {tile_at(range.first), tile_at(range.last) + 1};
+  }
+
   // An edit at a position inside a tile splits it. Later edits win.
   Placement edited(std::span<const Edit> edits) const;
   std::vector<Edit> edits_to(const Placement& target) const;

@@ -14,9 +14,10 @@ namespace {
 // A node this far below the mean is filled, even though no other is above the aim.
 constexpr double kHungry = 1;
 
-// Slivers are gathered once there are this many tiles for each that the limits call for.
-constexpr double kCrowding = 3;
-constexpr double kSliverFill = 1.0 / 8;
+// A sliver is within these shares of the limits. They are gathered once there are this many for
+// each worker.
+constexpr Load kSliverFill{.stored = 1.0 / 8, .arriving = 1.0 / 64};
+constexpr size_t kMostSlivers = 4;
 
 // The naive strategy and an unknown load both count tiles.
 constexpr Load kAnyTile{.stored = 1e6};
@@ -30,21 +31,27 @@ std::vector<Load> loads_to_plan_by(const Placement& placement, std::span<const T
   return result;
 }
 
+bool is_sliver(const TileLoad& load, const Limits& most) {
+  return !is_tiny(most) && load.stored <= kSliverFill.stored * most.stored &&
+         load.arriving <= kSliverFill.arriving * most.arriving;
+}
+
 // Picks the fewest cells whose leaving brings every node within the aim.
 class Shedding {
  public:
-  Shedding(const Ledger& ledger, std::span<const TileLoad> loads)
+  Shedding(const Ledger& ledger, std::span<const TileLoad> loads, const Limits& most)
       : ledger_(ledger), kept_(ledger.seats()), distances_(ledger.seats()) {
     for (size_t seat = 0; seat < ledger.seats(); ++seat) distances_[seat] = ledger.distance(seat);
     for (size_t tile = 0; tile < loads.size(); ++tile) {
       const size_t seat = ledger.seat_of(tile);
       if (seat == Ledger::kNoSeat) {
         shed_.push_back(tile);
-      } else if (loads[tile].cuts.empty()) {
-        kept_[seat].push_back(tile);
-      } else {
+      } else if (!loads[tile].cuts.empty()) {
         // Its pieces can move in the next step, so no other tile should leave on its account.
         distances_[seat] -= ledger.size(tile);
+      } else if (tile == 0 || ledger.seat_of(tile - 1) != seat || !is_sliver(loads[tile], most) ||
+                 !can_join(loads[tile - 1].load() + loads[tile].load(), most)) {
+        kept_[seat].push_back(tile);  // The others have been gathered, and would come back.
       }
     }
   }
@@ -105,18 +112,17 @@ class Shedding {
 
 // A heavy host that has gone quiet leaves small tiles all over the cluster, and only neighbours
 // with one owner can be joined. No move here upsets the balance.
-void gather_slivers(Ledger& ledger, std::span<const TileLoad> loads, Strategy strategy) {
-  Load total;
-  for (const TileLoad& load : loads) total += load.load();
-  const Limits most = limits(total, ledger.seats(), strategy);
-  if (loads.size() < kCrowding * total.stored / most.stored) return;
+void gather_slivers(Ledger& ledger, std::span<const TileLoad> loads, const Limits& most) {
+  const size_t slivers =
+      std::ranges::count_if(loads, [&](const TileLoad& load) { return is_sliver(load, most); });
+  if (slivers < kMostSlivers * ledger.seats()) return;
 
   Load run = loads[0].load();
   for (size_t tile = 1; tile < loads.size(); ++tile) {
     const size_t from = ledger.seat_of(tile);
     const size_t to = ledger.seat_of(tile - 1);
     run += loads[tile].load();
-    if (can_join(run, most) && from != to && loads[tile].stored <= kSliverFill * most.stored) {
+    if (can_join(run, most) && from != to && is_sliver(loads[tile], most)) {
       const Load after = ledger.distance(to) + ledger.size(tile);
       if (std::max(after.stored, after.arriving) <= kAim &&
           (ledger.distance(from) - ledger.size(tile)).stored >= -kHungry &&
@@ -149,19 +155,26 @@ bool is_balanced(std::span<const Load> totals) {
   });
 }
 
+bool is_crowded(size_t tiles, size_t tiles_then, size_t workers) {
+  return tiles > tiles_then + kMostSlivers * workers;
+}
+
 Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
                 std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells) {
   check(loads.size() == placement.size(), "each tile has a load");
   Ledger ledger(placement, loads_to_plan_by(placement, loads, strategy), {}, workers,
                 {.cells = static_cast<double>(budget_cells)});
-  Shedding shedding(ledger, loads);
+  Load total;
+  for (const TileLoad& load : loads) total += load.load();
+  const Limits most = limits(total, workers.size(), strategy);
+  Shedding shedding(ledger, loads, most);
   if (strategy != Strategy::kNaive) {
     shedding.trim_excess();
     shedding.feed_hungry();
   }
   ledger.place(std::move(shedding).take(), strategy);
   if (strategy != Strategy::kNaive && ledger.edits().empty()) {
-    gather_slivers(ledger, loads, strategy);
+    gather_slivers(ledger, loads, most);
   }
   return ledger.edits();
 }

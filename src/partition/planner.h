@@ -40,6 +40,9 @@ using Edits = std::vector<Placement::Edit>;
 using Limits = Load;
 Limits limits(Load total, size_t workers, Strategy strategy);
 
+// While the tensor is tiny, its first tiles are all that spreads it, and none are joined.
+bool is_tiny(const Limits& limits);
+
 struct Split {
   size_t pieces = 1;
   bool by_arriving = false;  // Sample the positions of recent entries, not those of stored cells.
@@ -67,6 +70,9 @@ Edits assign_lost(const Placement& placement, std::span<const TileLoad> loads,
 // Whether the workers' totals are even enough to leave alone. rebalance() aims well below this
 // mark, and differences that chance explains do not count.
 bool is_balanced(std::span<const Load> totals);
+
+// Whether so many tiles were cut since the last rebalance that slivers may be worth gathering.
+bool is_crowded(size_t tiles, size_t tiles_then, size_t workers);
 
 // One step towards balance, which also drains owners that are not in `workers`, and brings cold
 // slivers together for reshape() to join. A tile with cuts waits to be split, so do not mix the two

@@ -9,8 +9,9 @@
 namespace tidecp::partition {
 namespace {
 
-// A tile is at most this share of a node's load, which comes to about 35 tiles a node.
-constexpr double kTileShare = 1.0 / 24;
+// A tile is at most these shares of a node's load, which comes to about 35 tiles a node. The pieces
+// that spread() cuts are within the second.
+constexpr Load kTileShare{.stored = 1.0 / 24, .arriving = 1.0 / 8};
 constexpr double kMostCells = 1.5e6;
 constexpr Load kLeastLimits{.stored = 512, .arriving = 256};
 
@@ -25,10 +26,12 @@ Limits limits(Load total, size_t workers, Strategy strategy) {
   if (strategy == Strategy::kNaive) {
     return {std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
   }
-  const double share = kTileShare / std::max<size_t>(workers, 1);
-  return {std::clamp(total.stored * share, kLeastLimits.stored, kMostCells),
-          std::max(total.arriving * share, kLeastLimits.arriving)};
+  const double nodes = std::max<size_t>(workers, 1);
+  return {std::clamp(total.stored / nodes * kTileShare.stored, kLeastLimits.stored, kMostCells),
+          std::max(total.arriving / nodes * kTileShare.arriving, kLeastLimits.arriving)};
 }
+
+bool is_tiny(const Limits& limits) { return limits.stored <= kLeastLimits.stored; }
 
 Split wants_split(const TileLoad& load, const Limits& limits) {
   const double stored = load.stored / limits.stored;
@@ -67,8 +70,7 @@ Edits reshape(const Placement& placement, std::span<const TileLoad> loads, const
   check(loads.size() == placement.size(), "each tile has a load");
   Edits edits;
   if (std::isinf(limits.stored)) return edits;
-  // While the tensor is tiny, its first tiles are all that spreads it.
-  const bool tiny = limits.stored <= kLeastLimits.stored;
+  const bool tiny = is_tiny(limits);
   Load run;
   for (size_t tile = 0; tile < placement.size(); ++tile) {
     const Range range = placement.range(tile);

@@ -9,12 +9,10 @@
 namespace tidecp::tensor {
 namespace {
 
-// The tiles that have a position in `range`.
-std::span<const Tile> overlapping(std::span<const Tile> tiles, Range range) {
-  return {std::ranges::partition_point(
-              tiles, [&](const Tile& tile) { return tile.range.last < range.first; }),
-          std::ranges::partition_point(
-              tiles, [&](const Tile& tile) { return tile.range.first <= range.last; })};
+// Those of the ascending `ranges` that have a position in `range`.
+std::span<const Range> overlapping(std::span<const Range> ranges, Range range) {
+  return {std::ranges::lower_bound(ranges, range.first, {}, &Range::last),
+          std::ranges::upper_bound(ranges, range.last, {}, &Range::first)};
 }
 
 }  // namespace
@@ -67,12 +65,16 @@ void CellStore::recut(std::span<const Range> ranges) {
   }
   const size_t pieces = cells().pieces();
   const std::vector<Labels> labels = this->labels();
-  std::vector<Tile> tiles(ranges.size());
-  parallel_if_large(pieces, tiles.size(), [&](size_t i, int /*slot*/) {
-    Tile& tile = tiles[i];
-    tile.range = ranges[i];
-    for (const Tile& old : overlapping(tiles_, tile.range)) tile.inherit(old, labels);
+  std::vector<std::vector<Tile>> parts(tiles_.size());
+  parallel_if_large(pieces, parts.size(), [&](size_t i, int /*slot*/) {
+    const std::span<const Range> within = overlapping(ranges, tiles_[i].range);
+    if (!within.empty()) parts[i] = tiles_[i].split(within, labels);
   });
+  std::vector<Tile> tiles(ranges.size());
+  for (size_t i = 0; i < tiles.size(); ++i) tiles[i].range = ranges[i];
+  for (const std::vector<Tile>& of_one : parts) {
+    for (const Tile& part : of_one) tiles[tile_at(tiles, part.range.first)].join(part);
+  }
   tiles_ = std::move(tiles);
   shed_dead_labels(pieces);
 }

@@ -8,7 +8,6 @@ namespace tidecp::tensor {
 namespace {
 
 constexpr size_t kChunkEntries = 8192;
-constexpr double kArrivalDecay = 0.95;
 
 // Adjacent entries of one batch, and what is learned about them.
 struct Chunk {
@@ -97,7 +96,7 @@ Cells CellStore::apply(std::span<const Entries> batches) {
   parallel_if_large(located.pieces.size(), tiles_.size(), [&](size_t i, int /*slot*/) {
     Tile& tile = tiles_[i];
     const std::span<Piece> pieces = located.in(i);
-    tile.arriving *= kArrivalDecay;
+    tile.arriving *= arrival_decay(!pieces.empty());
     tile.note_arrivals(pieces.size(), [&](uint64_t random) {
       return position_of(pieces[random % pieces.size()].cell, labels);
     });

@@ -46,25 +46,24 @@ struct Share {
 std::vector<Share> divide(const Cells& cells, Range keep, std::span<const Tile> tiles) {
   if (cells.empty()) return {};
   const Run& run = *cells.runs().front();
-  const std::vector<Labels>& labels = cells.labels();
-  RangeTest is_kept(keep, labels);
-  std::map<size_t, RunBuilder> builders;
-  RunBuilder* builder = nullptr;
-  std::optional<RangeTest> is_in_tile;
-  run.for_each([&](const Piece& piece) {
+  run.for_each([](const Piece& piece) {
     if (piece.before != 0) throw Error(Code::kCorrupt, "an encoded tile holds changes");
-    if (!is_kept(piece.cell)) return;
-    if (!is_in_tile || !(*is_in_tile)(piece.cell)) {
-      const size_t tile = tile_at(tiles, position_of(piece.cell, labels));
-      is_in_tile.emplace(tiles[tile].range, labels);
-      builder = &builders.try_emplace(tile, run.kind(), 0).first->second;
-    }
-    builder->add(piece);
   });
+  // Each range is within one tile, or within none.
+  std::vector<Range> ranges{keep};
+  const auto cut_at = [&](Position first) {
+    if (first <= ranges.back().first || first > keep.last) return;
+    ranges.back().last = first - 1;
+    ranges.push_back({first, keep.last});
+  };
+  for (const Tile& tile : tiles) {
+    cut_at(tile.range.first);
+    cut_at(tile.range.last + 1);
+  }
   std::vector<Share> shares;
-  shares.reserve(builders.size());
-  for (auto& [tile, built] : builders) {
-    shares.push_back({tile, Cells(cells.values(), labels, {built.finish()}).narrowed()});
+  for (auto& [i, dealt] : deal(run, ranges, cells.labels())) {
+    shares.push_back({tile_at(tiles, ranges[i].first),
+                      Cells(cells.values(), cells.labels(), {std::move(dealt)}).narrowed()});
   }
   return shares;
 }

@@ -65,6 +65,9 @@ inline uint64_t cell_digest(uint64_t name, double count) {
   return (mix(name) | 1) * (is_whole ? whole : mix(std::bit_cast<uint64_t>(count)));
 }
 
+// The keys in the first mode of encoded Entries, without reading the rest.
+std::vector<Key> read_sources(BytesView encoded);
+
 // The wire form of one column of keys.
 void write_keys(wire::Writer& writer, std::span<const Key> keys);
 std::vector<Key> read_keys(wire::Reader& reader);

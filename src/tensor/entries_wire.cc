@@ -73,6 +73,17 @@ size_t read_size(wire::Reader& reader) {
   return size;
 }
 
+// The modes and the size.
+std::pair<size_t, size_t> read_shape(wire::Reader& reader) {
+  reader.format("a batch", 1, kFormat);
+  const auto modes = reader.get<size_t>();
+  const size_t size = read_size(reader);
+  if (modes > kMaxModes || (modes < kMinModes && size > 0)) {
+    throw Error(Code::kCorrupt, "entries have {} modes", modes);
+  }
+  return {modes, size};
+}
+
 template <class WriteItems>
 void write_padded(wire::Writer& writer, size_t size, WriteItems write_items) {
   writer.put(size);
@@ -108,13 +119,14 @@ void Entries::write(wire::Writer& writer) const {
   });
 }
 
+std::vector<Key> read_sources(BytesView encoded) {
+  wire::Reader reader(encoded);
+  std::vector<uint32_t> numbers(read_shape(reader).second);
+  return numbers.empty() ? std::vector<Key>() : read_keys(reader, numbers);
+}
+
 Entries Entries::read(wire::Reader& reader) {
-  reader.format("a batch", 1, kFormat);
-  const auto modes = reader.get<size_t>();
-  const size_t size = read_size(reader);
-  if (modes > kMaxModes || (modes < kMinModes && size > 0)) {
-    throw Error(Code::kCorrupt, "entries have {} modes", modes);
-  }
+  const auto [modes, size] = read_shape(reader);
   Entries entries;
   std::vector<uint32_t> numbers(size);
   for (size_t mode = 0; mode < modes; ++mode) entries.keys.push_back(read_keys(reader, numbers));

@@ -56,15 +56,34 @@ Position position_of(const Tuple& cell, std::span<const Labels> labels) {
                        [&](int mode) { return labels[mode].keys()[cell[mode]]; });
 }
 
-bool RangeTest::operator()(const Tuple& cell) {
-  if (cell[0] != source_) {
-    source_ = cell[0];
-    slice_.first = row_position(0, labels_[0].keys()[source_]);
-    slice_.last = slice_.first | ~kSliceMask;
+std::map<size_t, RunPointer> deal(const Run& run, std::span<const Range> ranges,
+                                  std::span<const Labels> labels) {
+  std::map<size_t, RunBuilder> builders;
+  const auto builder_at = [&](Position position) -> RunBuilder* {
+    const size_t i = std::ranges::lower_bound(ranges, position, {}, &Range::last) - ranges.begin();
+    if (i == ranges.size() || position < ranges[i].first) return nullptr;
+    return &builders.try_emplace(i, run.kind(), run.size() / ranges.size()).first->second;
+  };
+  // Cells are sorted, and the source alone decides unless a range ends inside its slice.
+  Index source = Dictionary::kAbsent;
+  bool is_whole = false;
+  RunBuilder* builder = nullptr;
+  run.for_each([&](const Piece& piece) {
+    if (piece.cell[0] != source) {
+      source = piece.cell[0];
+      const Range slice = slice_of(labels[0].keys()[source]);
+      const auto next = std::ranges::lower_bound(ranges, slice.first, {}, &Range::last);
+      is_whole = next == ranges.end() || next->first > slice.last || overlap(*next, slice) == slice;
+      if (is_whole) builder = builder_at(slice.first);
+    }
+    if (!is_whole) builder = builder_at(position_of(piece.cell, labels));
+    if (builder != nullptr) builder->add(piece);
+  });
+  std::map<size_t, RunPointer> dealt;
+  for (auto& [i, built] : builders) {
+    if (RunPointer finished = built.finish()) dealt[i] = std::move(finished);
   }
-  if (slice_.last < range_.first || slice_.first > range_.last) return false;
-  if (range_.first <= slice_.first && slice_.last <= range_.last) return true;
-  return range_.contains(position_of(cell, labels_));
+  return dealt;
 }
 
 int64_t Tile::nonzeros() const {
@@ -124,22 +143,27 @@ void Tile::inherit_arrivals(double entries, std::span<const Position> sample, Ra
                 [&](uint64_t /*random*/) { return inside[drawn++ % inside.size()]; });
 }
 
-void Tile::inherit(const Tile& other, std::span<const Labels> labels) {
-  inherit_arrivals(other.arriving, other.recent, range);
-  if (range.first <= other.range.first && other.range.last <= range.last) {
-    if (runs.empty()) merges = other.merges;
-    runs.insert(runs.end(), other.runs.begin(), other.runs.end());
-    digest += other.digest;
-    return;
+void Tile::join(const Tile& part) {
+  inherit_arrivals(part.arriving, part.recent, range);
+  if (runs.empty()) merges = part.merges;
+  runs.insert(runs.end(), part.runs.begin(), part.runs.end());
+  digest += part.digest;
+}
+
+std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Labels> labels) const {
+  if (ranges.size() == 1 && overlap(ranges[0], range) == range) return {*this};
+  std::vector<Tile> parts(ranges.size());
+  for (size_t i = 0; i < parts.size(); ++i) {
+    parts[i].range = overlap(ranges[i], range);
+    parts[i].inherit_arrivals(arriving, recent, range);
   }
-  RangeTest is_inside(range, labels);
-  for (const RunPointer& run : other.runs) {
-    const RunPointer kept =
-        rewrite(*run, run->kind(), [&](const Piece& piece) { return is_inside(piece.cell); });
-    if (!kept) continue;
-    runs.push_back(kept);
-    digest += digest_of(*kept, labels);
+  for (const RunPointer& run : runs) {
+    for (auto& [i, dealt] : deal(*run, ranges, labels)) {
+      parts[i].digest += digest_of(*dealt, labels);
+      parts[i].runs.push_back(std::move(dealt));
+    }
   }
+  return parts;
 }
 
 std::vector<Position> Tile::cuts(size_t pieces, Load load, std::span<const Labels> labels) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "base/key.h"
@@ -44,9 +45,12 @@ struct Tile {
   // Adds those of another tile's arrivals that fell both in this tile and in `part`.
   void inherit_arrivals(double entries, std::span<const Position> sample, Range part);
 
-  // Takes on the cells and arrivals of `other` that lie in this range. It has none of those cells
-  // yet.
-  void inherit(const Tile& other, std::span<const Labels> labels);
+  // Takes on the cells and arrivals of a tile within this range. It has none of those cells yet.
+  void join(const Tile& part);
+
+  // A tile for each of these ascending ranges, which overlap this one, with what lies in both. It
+  // reads the cells once, however many ranges there are.
+  std::vector<Tile> split(std::span<const Range> ranges, std::span<const Labels> labels) const;
 
   // See CellStore::cuts.
   std::vector<Position> cuts(size_t pieces, Load load, std::span<const Labels> labels) const;
@@ -57,19 +61,8 @@ size_t tile_at(std::span<const Tile> tiles, Position position);
 
 Position position_of(const Tuple& cell, std::span<const Labels> labels);
 
-// Tells whether cells lie in a range. It is fast on sorted cells, since the first index alone
-// decides for all but the slices at the range's ends. It borrows the labels.
-class RangeTest {
- public:
-  RangeTest(Range range, std::span<const Labels> labels) : range_(range), labels_(labels) {}
-
-  bool operator()(const Tuple& cell);
-
- private:
-  Range range_;
-  std::span<const Labels> labels_;
-  Index source_ = Dictionary::kAbsent;
-  Range slice_;
-};
+// The run's pieces that lie in each of these ascending ranges, for the ranges that have any.
+std::map<size_t, RunPointer> deal(const Run& run, std::span<const Range> ranges,
+                                  std::span<const Labels> labels);
 
 }  // namespace tidecp::tensor

@@ -1,0 +1,53 @@
+#pragma once
+
+// Cuts tiles for a round before its entries are routed. Light sources hash evenly over the line of
+// positions, and a heavy one's entries hash evenly over its slice. So the counts of the few heavy
+// sources tell every worker's load, with no history and nothing asked of the workers.
+
+#include "partition/planner.h"
+
+namespace tidecp::partition {
+
+struct HeavySlice {
+  uint32_t slice = 0;  // The upper half of its positions.
+  uint64_t entries = 0;
+
+  bool operator==(const HeavySlice&) const = default;
+};
+
+// Finds the heavy slices in one writer's part of a round.
+class SliceCounter {
+ public:
+  // The part has `entries`, and the round has this many writers and workers.
+  SliceCounter(uint64_t entries, size_t writers, size_t workers);
+
+  // Takes the first keys of the next entries. It looks at only some of them.
+  void add(std::span<const Key> sources);
+
+  // Heaviest first. All writers' lists together hold at most about 100 slices for each worker.
+  std::vector<HeavySlice> heavy() &&;
+
+ private:
+  const size_t most_listed_;
+  const uint64_t stride_;
+  const size_t least_;  // The samples that a slice needs to be listed.
+  size_t skip_ = 0;
+  std::vector<uint32_t> sample_;
+};
+
+struct Forecast {
+  uint64_t entries = 0;           // Of the whole round.
+  uint64_t stored = 0;            // The cells of the tensor before it.
+  std::vector<HeavySlice> heavy;  // In any order. A slice may be listed once for each writer.
+};
+
+// A slice with fewer entries than this in a round is left whole.
+double least_heavy(double round_entries, double stored, size_t workers);
+
+// Deals pieces of heavy slices from the workers that the round would overload to others. No piece
+// holds the first position of a slice, so no row changes its owner. A source that has just turned
+// heavy has few cells to move, and a worker cuts only a few tiles.
+Edits spread(const Placement& placement, Forecast forecast, std::span<const NodeId> workers,
+             Strategy strategy);
+
+}  // namespace tidecp::partition
