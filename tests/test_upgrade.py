@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from promises.client import Client
-from promises.nemesis import eventually, kill
+from promises.nemesis import kill
 from promises.workload import Workload
 from trial import StartCluster, deliver, judge, publish
 
@@ -15,7 +15,7 @@ ARCHIVES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
 assert ARCHIVES
 
 
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+@pytest.mark.parametrize("archive", ARCHIVES, ids=[path.name for path in ARCHIVES])
 def test_the_folders_of_a_release_open_whole(archive: Path, start_cluster: StartCluster, tmp_path: Path) -> None:
     with tarfile.open(archive) as packed:
         packed.extractall(tmp_path / "cluster-0")
@@ -31,8 +31,7 @@ def test_the_folders_of_a_release_open_whole(archive: Path, start_cluster: Start
     client = Client(cluster.urls, cluster.transport)
     for reply, body in held["acknowledged"]:
         batch = reply["producer"], reply["seq"]
-        assert cluster.transport.request("PUT", f"{cluster.urls[1]}/v1/batches/{batch[0]}/{batch[1]}", body).json() == reply
-        deliver(client, batch, body)
+        assert deliver(client, batch, body).reply == reply
         assert client.put(client.good_node(), batch, Workload().batch(0)).status == 409
 
     publish(client, "new", map(Workload(batch_entries=400).batch, range(30, 36)))
