@@ -3,7 +3,8 @@
 namespace tidecp::node {
 namespace {
 
-// A larger cluster reuses a poll for a while, since it costs a message to every node.
+// A poll costs a message to every node, so a larger cluster reuses it for a while, and one node
+// polls for all.
 constexpr size_t kAlwaysPolledNodes = 32;
 
 }  // namespace
@@ -15,6 +16,12 @@ struct Census::Ask {
   Version version = 0;  // The asker's latest, so that the nodes' counts add up to it.
 };
 
+struct Census::AskAll {
+  static constexpr net::MessageKind kKind = 73;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = std::map<NodeId, Answer>;
+};
+
 Census::Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
                const Options& options, BootId boot)
     : site_(site), worker_(worker), intake_(intake), options_(options) {
@@ -23,6 +30,13 @@ Census::Census(const engine::Site& site, const engine::Worker& worker, const int
                             [&] { return site_.ledger.state().latest_version() >= ask.version; });
     return Answer{boot, metrics()};
   });
+  // One at a time, so that those that come during a poll get its answers.
+  site.rpc.serve<AskAll>(
+      [this](NodeId, AskAll) {
+        poll();
+        return answers_;
+      },
+      /*tasks=*/1);
 }
 
 serve::NodeMetrics Census::metrics() const {
@@ -77,6 +91,18 @@ void Census::poll() {
   answers_ = std::move(answers);
 }
 
+bool Census::borrow_poll() {
+  const ledger::State& state = site_.ledger.state();
+  const size_t nodes = state.roster.members.size();
+  if (nodes <= kAlwaysPolledNodes || state.workers->empty()) return false;
+  try {
+    answers_ = site_.rpc.call(state.workers->back(), AskAll{}, 2s + 3ms * nodes);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::string Census::state_of(NodeId node, const ledger::Member& member) const {
   const ledger::State& state = site_.ledger.state();
   const auto answer = answers_.find(node);
@@ -93,7 +119,7 @@ std::string Census::state_of(NodeId node, const ledger::Member& member) const {
 
 serve::ClusterStatus Census::cluster() {
   const ledger::State& state = site_.ledger.state();
-  poll();
+  if (!borrow_poll()) poll();
   serve::ClusterStatus status{.settings = state.settings.value_or(options_.settings),
                               .leader = site_.ledger.consensus().leader(),
                               .version = state.latest_version(),

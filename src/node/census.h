@@ -23,8 +23,10 @@ class Census {
     serve::NodeMetrics metrics;
   };
   struct Ask;
+  struct AskAll;
 
   void poll();
+  bool borrow_poll();
   std::string state_of(NodeId node, const ledger::Member& member) const;
 
   const engine::Site& site_;

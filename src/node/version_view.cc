@@ -36,10 +36,10 @@ serve::Staleness VersionView::staleness() const {
 }
 
 void VersionView::scale(int mode, const float* stored, std::vector<float>& out) const {
-  out.clear();
-  for (const ledger::Column& column : published_->figures.columns) {
-    out.push_back(stored[column.place] * column.scales[mode]);
-  }
+  const std::vector<ledger::Column>& columns = published_->figures.columns;
+  out.resize(columns.size());
+  for (size_t i = 0; i < columns.size(); ++i)
+    out[i] = stored[columns[i].place] * columns[i].scales[mode];
 }
 
 std::optional<std::vector<float>> VersionView::row(int mode, Key key) const {
@@ -52,7 +52,12 @@ std::optional<std::vector<float>> VersionView::row(int mode, Key key) const {
 
 void VersionView::factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
                          absl::FunctionRef<void(Key, std::span<const float>)> visit) const {
-  const auto factor = locked(env_, [&] { return reader_.factor(location_, mode); });
+  const auto factor = locked(env_, [&] {
+    const bool is_time =
+        mode == flows::kHour && reads_.site().ledger.state().settings->schema.is_flows();
+    return reader_.factor(location_, mode,
+                          is_time ? versions::Length::kShort : versions::Length::kLong);
+  });
   begin(factor->size());
   std::vector<float> values;
   for (;;) {

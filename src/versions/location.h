@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/error.h"
 #include "base/types.h"
 #include "partition/placement.h"
 
@@ -30,7 +31,26 @@ struct Location {
   // Optional: whether the cluster has found a node to be down, so that a read need not wait long.
   std::function<bool(NodeId)> is_away;
 
+  // For a request that names a share and its version's workers. Throws kCorrupt if they are
+  // malformed. It has no placement.
+  static Location named(const Share& share, std::vector<NodeId> workers) {
+    if (workers.empty() || !std::ranges::is_sorted(workers) || workers.size() > kMaxNodes ||
+        workers.back() >= kMaxNodes) {
+      throw Error(Code::kCorrupt, "the list of workers is malformed");
+    }
+    return {share.version, share.attempt, nullptr,
+            std::make_shared<std::vector<NodeId>>(std::move(workers))};
+  }
+
   Share share_of(NodeId owner) const { return {version, attempt, owner}; }
+
+  // On a large cluster, the worker that reads for all nodes what needs every share. It is always
+  // the same one, so that connections stay few. On a small one, each node saves that hop.
+  std::optional<NodeId> merger() const {
+    constexpr size_t kDirectWorkers = 16;
+    if (workers->size() <= kDirectWorkers) return std::nullopt;
+    return (*workers)[workers->size() / 2];
+  }
 
   // The next worker in the ring. A worker that is alone has none.
   std::optional<NodeId> backup_of(NodeId owner) const {

@@ -89,7 +89,9 @@ struct ReadTop {
   TopQuery query;
 };
 
-// Asks a worker, named as the share's owner, to merge the ReadTop replies of all workers.
+// The requests below are for any worker, which is named as the share's owner.
+
+// Merges the ReadTop replies of all workers.
 struct MergeTop {
   static constexpr net::MessageKind kKind = 53;
   static constexpr Lane kLane = Lane::kRound;
@@ -97,6 +99,29 @@ struct MergeTop {
 
   Share share;
   TopQuery query;
+  std::vector<NodeId> workers;
+};
+
+// Merges those of one group of them. It has tasks of its own, because a MergeTop waits for it.
+struct MergeGroupTop {
+  static constexpr net::MessageKind kKind = 54;
+  static constexpr Lane kLane = Lane::kRound;
+  using Reply = Bytes;
+
+  Share share;
+  TopQuery query;
+  std::vector<NodeId> workers;
+  uint32_t group = 0;
+};
+
+// Merges the first ReadPage replies of all workers.
+struct MergePage {
+  static constexpr net::MessageKind kKind = 55;
+  static constexpr Lane kLane = Lane::kBulk;
+  using Reply = ReadPage::Reply;
+
+  Share share;
+  uint32_t mode = 0;
   std::vector<NodeId> workers;
 };
 

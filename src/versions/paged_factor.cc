@@ -4,6 +4,7 @@ namespace tidecp::versions {
 namespace {
 
 constexpr size_t kRowsPerStep = 1 << 15;
+constexpr Patience kMerger{1s, kBulk.resend, kBulk.limit + 1s};
 
 // Shorter pages would end at such different keys that much of each was read twice.
 constexpr size_t kLeastRowsPerShare = 256;
@@ -33,31 +34,57 @@ model::Table merge_pages(const std::vector<ReadPage::Reply>& replies, size_t lim
   return merged;
 }
 
+Page read_page(Asker& asker, const Location& location, uint32_t mode, std::optional<Key> after) {
+  const auto limit =
+      static_cast<uint32_t>(std::max(kLeastRowsPerShare, kRowsPerStep / location.workers->size()));
+  std::vector<ReadPage> requests;
+  for (const NodeId owner : *location.workers) {
+    requests.push_back({location.share_of(owner), mode, after, limit});
+  }
+  const auto replies = asker.ask(location, requests, kBulk);
+  Page page{0, unlocked(asker.env(), [&] { return merge_pages(replies, limit); })};
+  for (const ReadPage::Reply& reply : replies) page.rows_in_all += reply.rows_in_all;
+  return page;
+}
+
 }  // namespace
 
-PagedFactor::PagedFactor(Asker& asker, Location location, int mode)
-    : asker_(asker), location_(std::move(location)), mode_(mode) {
-  first_page_ = read_page();
+FirstPages::FirstPages(net::Rpc& rpc, Asker& asker)
+    : asker_(asker),
+      flights_(rpc.env(), [](const ReadPage::Reply& reply) { return reply.table.size(); }) {
+  rpc.serve<MergePage>([this](NodeId, MergePage request) {
+    const auto location = Location::named(request.share, std::move(request.workers));
+    return *flights_.get({location.version, location.attempt, request.mode}, [&] {
+      const Page page = read_page(asker_, location, request.mode, std::nullopt);
+      return ReadPage::Reply{page.rows_in_all,
+                             unlocked(asker_.env(), [&] { return wire::encode(page.table); })};
+    });
+  });
 }
+
+Page FirstPages::get(const Location& location, uint32_t mode, Length length) {
+  const std::optional<NodeId> merger = location.merger();
+  if (!merger || length == Length::kLong) return read_page(asker_, location, mode, std::nullopt);
+  const MergePage request{location.share_of(*merger), mode, *location.workers};
+  const ReadPage::Reply reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
+  return {reply.rows_in_all,
+          unlocked(asker_.env(), [&] { return wire::decode<model::Table>(reply.table); })};
+}
+
+PagedFactor::PagedFactor(Asker& asker, Location location, int mode, Page first)
+    : asker_(asker),
+      location_(std::move(location)),
+      mode_(mode),
+      size_(first.rows_in_all),
+      first_page_(std::move(first.table)) {}
 
 model::Table PagedFactor::next() {
-  if (first_page_) return *std::exchange(first_page_, std::nullopt);
-  return read_ < size_ ? read_page() : model::Table();
-}
-
-model::Table PagedFactor::read_page() {
-  const auto limit =
-      static_cast<uint32_t>(std::max(kLeastRowsPerShare, kRowsPerStep / location_.workers->size()));
-  std::vector<ReadPage> requests;
-  for (const NodeId owner : *location_.workers) {
-    requests.push_back({location_.share_of(owner), mode_, after_, limit});
-  }
-  const auto replies = asker_.ask(location_, requests, kBulk);
-  model::Table page = unlocked(asker_.env(), [&] { return merge_pages(replies, limit); });
-  for (const ReadPage::Reply& reply : replies) size_ += reply.rows_in_all;
-  if (page.keys.empty() && read_ < size_) throw Error(Code::kCorrupt, "a factor ended early");
+  if (read_ >= size_) return {};
+  model::Table page = first_page_ ? *std::exchange(first_page_, std::nullopt)
+                                  : read_page(asker_, location_, mode_, after_).table;
+  if (page.keys.empty()) throw Error(Code::kCorrupt, "a factor ended early");
   read_ += page.keys.size();
-  if (!page.keys.empty()) after_ = page.keys.back();
+  after_ = page.keys.back();
   return page;
 }
 

@@ -22,10 +22,11 @@ uint32_t checked_depth(size_t k) {
 }  // namespace
 
 struct Reader::Parts {
-  explicit Parts(net::Rpc& rpc) : asker(rpc), tops(rpc, asker) {}
+  explicit Parts(net::Rpc& rpc) : asker(rpc), tops(rpc, asker), first_pages(rpc, asker) {}
 
   Asker asker;
   TopCache tops;
+  FirstPages first_pages;
 };
 
 Reader::Reader(net::Rpc& rpc) : parts_(std::make_unique<Parts>(rpc)) {}
@@ -57,8 +58,9 @@ std::vector<Reader::Row> Reader::rows(const Location& location, int mode,
   return rows;
 }
 
-std::unique_ptr<Factor> Reader::factor(const Location& location, int mode) {
-  return std::make_unique<PagedFactor>(parts_->asker, location, mode);
+std::unique_ptr<Factor> Reader::factor(const Location& location, int mode, Length length) {
+  return std::make_unique<PagedFactor>(parts_->asker, location, mode,
+                                       parts_->first_pages.get(location, mode, length));
 }
 
 Top Reader::top(const Location& location, size_t component, size_t k) {

@@ -16,6 +16,9 @@ inline constexpr size_t kMaxTop = 1000;
 // One component's strongest labels, by mode.
 using Top = std::vector<std::vector<model::Strong>>;
 
+// Whether a factor may be expected to have at most a few hundred rows on each worker.
+enum class Length : uint8_t { kShort, kLong };
+
 // A whole factor in order of key, merged from its owners a page at a time, so that memory stays
 // small however long it is. Use it under the node's lock, one task at a time. Any thread may
 // destroy it.
@@ -47,7 +50,7 @@ class Reader {
   std::vector<Row> rows(const Location& location, int mode, std::span<const Key> keys);
 
   // Every owner has answered once by the time this returns.
-  std::unique_ptr<Factor> factor(const Location& location, int mode);
+  std::unique_ptr<Factor> factor(const Location& location, int mode, Length length = Length::kLong);
 
   // The `k` strongest labels of each mode, at most kMaxTop, in one column or in every column.
   // Zeros are never listed. Throws kNotFound for a column that the version lacks.

@@ -1,18 +1,20 @@
 #include "versions/top_cache.h"
 
+#include <cmath>
 #include <numeric>
 
 namespace tidecp::versions {
 namespace {
 
-// Up to this many workers, every node asks them all itself, which saves a hop.
-constexpr size_t kDirectWorkers = 16;
-constexpr size_t kCacheBytes = 16 << 20;
-constexpr Patience kDelegated{200ms, 1s, kInteractive.limit + 1s};
+constexpr Patience kGroup{200ms, 1s, kInteractive.limit + 500ms};
+constexpr Patience kMerger{400ms, 1s, kInteractive.limit + 1s};
+
+// Up to this depth, the merger reads all components at once, which takes no more messages than one.
+constexpr uint32_t kShallow = 16;
 
 // A few depths serve all requests, so that they share their answers.
 uint32_t rounded_depth(uint32_t depth) {
-  for (const uint32_t rounded : {16, 64, 256}) {
+  for (const uint32_t rounded : {kShallow, 64U, 256U}) {
     if (depth <= rounded) return rounded;
   }
   return kMaxTop;
@@ -54,103 +56,116 @@ bool may_have_more(const std::vector<Top>& share, size_t asked, const std::vecto
   return false;
 }
 
-}  // namespace
-
-TopCache::TopCache(net::Rpc& rpc, Asker& asker) : asker_(asker) {
-  rpc.serve<MergeTop>(
-      [this](NodeId, MergeTop request) {
-        const auto out_of_range = [](NodeId node) { return node >= kMaxNodes; };
-        if (request.workers.empty() || !std::ranges::is_sorted(request.workers) ||
-            request.workers.size() > kMaxNodes ||
-            std::ranges::any_of(request.workers, out_of_range)) {
-          throw Error(Code::kCorrupt, "the list of workers is malformed");
-        }
-        const Location location{request.share.version, request.share.attempt, nullptr,
-                                std::make_shared<std::vector<NodeId>>(std::move(request.workers))};
-        const Tops tops = once(location, request.query, false);
-        return unlocked(asker_.env(), [&] { return wire::encode(*tops); });
-      },
-      /*tasks=*/16);
-}
-
-TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
-  return once(location, query, location.workers->size() > kDirectWorkers);
-}
-
-// A delegated flight has a name of its own, because it may come back to this node as a MergeTop.
-TopCache::Tops TopCache::once(const Location& location, TopQuery query, bool delegate) {
-  query.depth = rounded_depth(query.depth);
-  const Name name{location.version, location.attempt, query, delegate};
-  std::shared_ptr<Flight>& slot = flights_[name];
-  const bool first = slot == nullptr;
-  if (first) slot = std::make_shared<Flight>(Flight{asker_.env().make_signal()});
-  const std::shared_ptr<Flight> flight = slot;
-  if (first) {
-    try {
-      flight->tops = std::make_shared<const std::vector<Top>>(
-          delegate ? have_merged(location, query) : merge(location, query));
-      remember(name, *flight->tops);
-    } catch (const Error& error) {
-      flight->error = error;
-      flights_.erase(name);
-    }
-    flight->landed->notify();
-  }
-  flight->landed->wait_until(kNever, [&] { return flight->tops || flight->error; });
-  if (flight->error) throw Error(*flight->error);
-  return flight->tops;
-}
-
-void TopCache::remember(const Name& name, const std::vector<Top>& tops) {
-  size_t bytes = 1024;
+size_t bytes_of(const std::vector<Top>& tops) {
+  size_t bytes = 0;
   for (const Top& top : tops) {
     for (const auto& list : top) bytes += (list.size() + 1) * sizeof(model::Strong);
   }
-  landed_.emplace_back(name, bytes);
-  for (bytes_ += bytes; bytes_ > kCacheBytes && landed_.size() > 1; landed_.pop_front()) {
-    bytes_ -= landed_.front().second;
-    flights_.erase(landed_.front().first);
-  }
+  return bytes;
 }
 
-// Rows are dealt by hash, so each worker has about an even part of the strongest. All are asked for
-// a little more than that, and only those whose every label made the cut are asked in full.
-std::vector<Top> TopCache::merge(const Location& location, TopQuery query) {
+size_t group_count(const Location& location) { return std::sqrt(location.workers->size()); }
+
+std::span<const NodeId> group_of(const Location& location, size_t group) {
   const std::vector<NodeId>& workers = *location.workers;
-  std::vector<std::vector<Top>> shares(workers.size());
-  std::vector<Top> merged;
-  const auto read = [&](const std::vector<size_t>& seats, uint32_t depth) {
-    std::vector<ReadTop> requests;
-    requests.reserve(seats.size());
-    for (const size_t seat : seats) {
-      requests.push_back({location.share_of(workers[seat]), {query.component, depth}});
+  const size_t groups = group_count(location);
+  if (group >= groups) throw Error(Code::kCorrupt, "there is no group {}", group);
+  return {workers.begin() + workers.size() * group / groups,
+          workers.begin() + workers.size() * (group + 1) / groups};
+}
+
+}  // namespace
+
+TopCache::TopCache(net::Rpc& rpc, Asker& asker) : asker_(asker), flights_(rpc.env(), bytes_of) {
+  rpc.serve<MergeTop>(
+      [this](NodeId, MergeTop request) {
+        return serve(Location::named(request.share, std::move(request.workers)), request.query);
+      },
+      /*tasks=*/16);
+  rpc.serve<MergeGroupTop>([this](NodeId, MergeGroupTop request) {
+    const auto location = Location::named(request.share, std::move(request.workers));
+    const auto group = group_of(location, request.group);
+    const Tops tops =
+        flights_.get({location.version, location.attempt, request.query, request.group},
+                     [&] { return merge_shares(location, group, request.query); });
+    return unlocked(asker_.env(), [&] { return wire::encode(*tops); });
+  });
+}
+
+// The merger's answer has a name of its own, because this node may be the merger.
+TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
+  query.depth = rounded_depth(query.depth);
+  const bool direct = !location.merger();
+  return flights_.get({location.version, location.attempt, query, direct ? kAll : kAllByMerger},
+                      [&] {
+                        return direct ? merge_shares(location, *location.workers, query)
+                                      : ask_merger(location, query);
+                      });
+}
+
+std::vector<Top> TopCache::ask_merger(const Location& location, TopQuery query) {
+  const MergeTop request{location.share_of(*location.merger()), query, *location.workers};
+  const Bytes reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
+  return unlocked(asker_.env(), [&] { return wire::decode<std::vector<Top>>(reply); });
+}
+
+Bytes TopCache::serve(const Location& location, TopQuery query) {
+  TopQuery wider = query;
+  if (query.depth <= kShallow) wider.component.reset();
+  const Tops tops = flights_.get({location.version, location.attempt, wider, kAll},
+                                 [&] { return merge_groups(location, wider); });
+  std::span<const Top> asked = *tops;
+  if (wider != query) {
+    asked = *query.component < asked.size() ? asked.subspan(*query.component, 1) : asked.first(0);
+  }
+  return unlocked(asker_.env(), [&] { return wire::encode(asked); });
+}
+
+std::vector<Top> TopCache::merge_groups(const Location& location, TopQuery query) {
+  return merge(group_count(location), query, [&](std::span<const size_t> groups, TopQuery part) {
+    std::vector<MergeGroupTop> requests;
+    for (const size_t group : groups) {
+      const auto members = group_of(location, group);
+      requests.push_back({location.share_of(members[members.size() / 2]), part, *location.workers,
+                          static_cast<uint32_t>(group)});
     }
-    const std::vector<Bytes> replies = asker_.ask(location, requests, kInteractive);
+    return asker_.ask(location, requests, kGroup);
+  });
+}
+
+std::vector<Top> TopCache::merge_shares(const Location& location, std::span<const NodeId> owners,
+                                        TopQuery query) {
+  return merge(owners.size(), query, [&](std::span<const size_t> seats, TopQuery part) {
+    std::vector<ReadTop> requests;
+    for (const size_t seat : seats) requests.push_back({location.share_of(owners[seat]), part});
+    return asker_.ask(location, requests, kInteractive);
+  });
+}
+
+// Rows are dealt by hash, so each part has about an even share of the strongest. All are asked for
+// a little more than that, and only those whose every label made the cut are asked in full.
+std::vector<Top> TopCache::merge(size_t parts, TopQuery query, Read read) {
+  std::vector<std::vector<Top>> answers(parts);
+  std::vector<Top> merged;
+  std::vector<size_t> asked(parts);
+  const auto ask = [&](uint32_t depth) {
+    const std::vector<Bytes> replies = read(asked, {query.component, depth});
     asker_.env().unlocked([&] {
-      for (size_t i = 0; i < seats.size(); ++i) {
-        shares[seats[i]] = wire::decode<std::vector<Top>>(replies[i]);
+      for (size_t i = 0; i < asked.size(); ++i) {
+        answers[asked[i]] = wire::decode<std::vector<Top>>(replies[i]);
       }
-      merged = strongest(shares, query.depth);
+      merged = strongest(answers, query.depth);
     });
   };
 
-  std::vector<size_t> seats(workers.size());
-  std::iota(seats.begin(), seats.end(), 0);
-  const auto part = std::min<uint32_t>(query.depth, 3 * query.depth / workers.size() + 4);
-  read(seats, part);
-  std::erase_if(seats, [&](size_t seat) {
-    return part == query.depth || !may_have_more(shares[seat], part, merged, query.depth);
+  std::iota(asked.begin(), asked.end(), 0);
+  const auto some = std::min<uint32_t>(query.depth, 3 * query.depth / parts + 4);
+  ask(some);
+  std::erase_if(asked, [&](size_t part) {
+    return some == query.depth || !may_have_more(answers[part], some, merged, query.depth);
   });
-  if (!seats.empty()) read(seats, query.depth);
+  if (!asked.empty()) ask(query.depth);
   return merged;
-}
-
-std::vector<Top> TopCache::have_merged(const Location& location, TopQuery query) {
-  const std::vector<NodeId>& workers = *location.workers;
-  const uint64_t turn = hash({location.version, query.component.value_or(-1)});
-  const MergeTop request{location.share_of(workers[turn % workers.size()]), query, workers};
-  const Bytes reply = std::move(asker_.ask(location, std::vector{request}, kDelegated)[0]);
-  return unlocked(asker_.env(), [&] { return wire::decode<std::vector<Top>>(reply); });
 }
 
 }  // namespace tidecp::versions

@@ -1,14 +1,14 @@
 #pragma once
 
-#include <deque>
-
 #include "versions/asker.h"
+#include "versions/flights.h"
 #include "versions/reader.h"
 
 namespace tidecp::versions {
 
 // Merges the strongest labels of all shares, once for each version and query however many readers
-// ask. On a large cluster one worker merges for all nodes. Under the node's lock.
+// ask. On a large cluster one worker merges for all nodes, from groups of about sqrt(N). Under the
+// node's lock.
 class TopCache {
  public:
   using Tops = std::shared_ptr<const std::vector<Top>>;
@@ -20,23 +20,23 @@ class TopCache {
   Tops get(const Location& location, TopQuery query);
 
  private:
-  using Name = std::tuple<Version, uint64_t, TopQuery, bool>;
+  // Whose labels an answer covers: those of a group, by its number, or one of these.
+  static constexpr uint32_t kAll = -1;
+  static constexpr uint32_t kAllByMerger = -2;
+  using Name = std::tuple<Version, uint64_t, TopQuery, uint32_t>;
 
-  struct Flight {
-    std::unique_ptr<Signal> landed;
-    Tops tops;
-    std::optional<Error> error;
-  };
+  // Gets the encoded answers of some of the parts that are being merged.
+  using Read = absl::FunctionRef<std::vector<Bytes>(std::span<const size_t> parts, TopQuery)>;
 
-  Tops once(const Location& location, TopQuery query, bool delegate);
-  void remember(const Name& name, const std::vector<Top>& tops);
-  std::vector<Top> merge(const Location& location, TopQuery query);
-  std::vector<Top> have_merged(const Location& location, TopQuery query);
+  Bytes serve(const Location& location, TopQuery query);
+  std::vector<Top> ask_merger(const Location& location, TopQuery query);
+  std::vector<Top> merge_groups(const Location& location, TopQuery query);
+  std::vector<Top> merge_shares(const Location& location, std::span<const NodeId> owners,
+                                TopQuery query);
+  std::vector<Top> merge(size_t parts, TopQuery query, Read read);
 
   Asker& asker_;
-  std::map<Name, std::shared_ptr<Flight>> flights_;
-  std::deque<std::pair<Name, size_t>> landed_;  // With their bytes, oldest first.
-  size_t bytes_ = 0;
+  Flights<Name, std::vector<Top>> flights_;
 };
 
 }  // namespace tidecp::versions

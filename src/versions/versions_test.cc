@@ -109,7 +109,7 @@ class Cluster {
       EXPECT_EQ(reader.top(location, 0, kMaxTop), expected_top(0, kMaxTop));
       EXPECT_EQ(reader.tops(location, 64).at(5), expected_top(5, 64));
 
-      const auto factor = reader.factor(location, 0);
+      const auto factor = reader.factor(location, 0, Length::kShort);
       EXPECT_EQ(factor->size(), all.keys.size());
       size_t at = 0;
       for (model::Table page; !(page = factor->next()).keys.empty();) {
@@ -238,10 +238,12 @@ TEST(Versions, WhatIsNotHeldIsAnErrorAndNeverOtherNumbers) {
     EXPECT_EQ(top_failure(cluster, other_attempt), Code::kGone);
     EXPECT_EQ(top_failure(cluster, cluster.location, kWidth), Code::kNotFound);
 
+    cluster.publish();  // An answer that was read once is kept.
     cluster.world.fabric().partition({1, 2});
     EXPECT_EQ(top_failure(cluster, cluster.location), Code::kUnavailable);
     cluster.world.fabric().heal();
     EXPECT_EQ(top_failure(cluster, cluster.location), std::nullopt);
+    cluster.publish();
     cluster.world.machine(1).restart();
     cluster.world.machine(2).restart();
     EXPECT_EQ(top_failure(cluster, cluster.location, 2), Code::kGone);
@@ -288,21 +290,42 @@ TEST(Versions, TopIsExactWhenOneWorkerHasAllTheStrongest) {
   cluster.expect_readable();
 }
 
+// Each of 400 readers, spread over all nodes, reads a component's labels and a short factor.
 TEST(Versions, ReadersOnAllNodesShareOneMerge) {
-  constexpr size_t kWorkers = 200;
-  Cluster cluster(kWorkers);
-  cluster.fill(20000);
-  const uint64_t before = cluster.world.fabric().sent_messages();
-  size_t done = 0;
-  for (size_t i = 0; i < 2 * kWorkers; ++i) {
-    cluster.world.spawn([&, i] {
-      const auto top = [&](Reader& reader) { return reader.top(cluster.location, 3, 10); };
-      EXPECT_EQ(cluster.read(top, i % kWorkers), cluster.expected_top(3, 10));
-      ++done;
-    });
+  constexpr size_t kReaders = 400;
+  for (const size_t workers : {128, 1000}) {
+    Cluster cluster(workers);
+    cluster.fill(20000);
+    const uint64_t before = cluster.world.fabric().sent_messages();
+    size_t done = 0;
+    for (size_t i = 0; i < kReaders; ++i) {
+      cluster.world.spawn([&, i] {
+        const auto read = [&](Reader& reader) {
+          EXPECT_EQ(reader.top(cluster.location, i % kWidth, 10),
+                    cluster.expected_top(i % kWidth, 10));
+          return reader.factor(cluster.location, 2, Length::kShort)->next().keys;
+        };
+        EXPECT_EQ(cluster.read(read, i * workers / kReaders),
+                  cluster.whole.page(2, {}, SIZE_MAX).keys);
+        ++done;
+      });
+    }
+    ASSERT_TRUE(cluster.world.run_until([&] { return done == kReaders; }, 10s));
+    // For each of the two reads, a request and a reply for each worker and reader, and the groups'.
+    EXPECT_LT(cluster.world.fabric().sent_messages() - before, 4 * (workers + kReaders) + 100);
   }
-  ASSERT_TRUE(cluster.world.run_until([&] { return done == 2 * kWorkers; }, 10s));
-  EXPECT_LT(cluster.world.fabric().sent_messages() - before, 5 * kWorkers);
+}
+
+TEST(Versions, AnyOneWorkerOfALargeClusterMayBeSilent) {
+  constexpr size_t kWorkers = 20;
+  Cluster cluster(kWorkers);
+  cluster.fill(2000);
+  for (NodeId silent = 0; silent < kWorkers; ++silent) {
+    cluster.publish();
+    cluster.world.fabric().partition({silent});
+    cluster.expect_readable();
+    cluster.world.fabric().heal();
+  }
 }
 
 }  // namespace
