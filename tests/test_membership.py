@@ -1,7 +1,7 @@
 """Nodes are added, replaced and removed under load."""
 
 from promises.nemesis import eventually, kill
-from trial import StartCluster, StartTrial
+from trial import StartCluster, StartTrial, tidecp
 
 
 def test_five_grow_to_nine_and_lose_the_four_oldest(start_cluster: StartCluster, start_trial: StartTrial) -> None:
@@ -63,3 +63,14 @@ def test_five_shrink_to_three_and_lose_one(start_cluster: StartCluster, start_tr
     kill([cluster.leader()])
     trial.await_progress("on two of three")
     trial.finish(versions_may_be_lost=True)
+
+
+def test_a_removed_node_tells_readers_so(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(4)
+    trial = start_trial(cluster)
+    trial.stop()
+    node = cluster.followers()[0]
+    tidecp("members", "--url", cluster.leader().url, "remove", cluster.id_of(node))
+    url = f"{node.url}/v1/versions/latest"
+    eventually("the refusal", lambda: "has been removed" in cluster.transport.get(url).text)
+    assert cluster.transport.get(url).status == 503

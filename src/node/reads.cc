@@ -58,7 +58,13 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   if (!site_.ledger.consensus().caught_up()) {
     throw Error(Code::kUnavailable, "this node has not caught up with the cluster");
   }
-  if (!query.allow_stale) site_.ledger.confirm();
+  if (!query.allow_stale) {
+    // The leader no longer sends its log here, so a confirmation could only time out.
+    if (site_.ledger.state().roster.find(site_.rpc.self()) == nullptr) {
+      throw Error(Code::kUnavailable, "this node has been removed from the cluster");
+    }
+    site_.ledger.confirm();
+  }
 
   const Version latest = site_.ledger.state().latest_version();
   const Version version = query.version.value_or(latest);
