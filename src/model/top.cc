@@ -37,22 +37,28 @@ class Selection {
 
 // Ranks the components from `first` on, `count` of them.
 std::vector<Layer::Leaders> rank(const Layer& layer, size_t first, size_t count, size_t depth) {
-  std::vector<std::vector<Selection>> by_slot(thread_count(), std::vector(count, Selection(depth)));
-  parallel_for(layer.blocks().size(), [&](size_t block, int slot) {
-    layer.for_each(layer.blocks()[block], [&](Record record) {
-      const Word* value = record.row() + mask_words(layer.width());
-      for (size_t word = 0; word < mask_words(layer.width()); ++word) {
-        for (Word mask = record.row()[word]; mask != 0; mask &= mask - 1, ++value) {
-          const size_t index = 32 * word + std::countr_zero(mask) - first;
-          if (index < count) by_slot[slot][index].offer(record, std::bit_cast<float>(*value));
+  // Each part pays to fill its selections, and a reader waits for the slowest, so parts are large.
+  constexpr size_t kLeastPartBlocks = 64;
+  const size_t blocks = layer.blocks().size();
+  const size_t parts = std::clamp<size_t>(blocks / kLeastPartBlocks, 1, thread_count());
+  std::vector<std::vector<Selection>> by_part(parts, std::vector(count, Selection(depth)));
+  parallel_for(parts, [&](size_t part, int) {
+    for (size_t block = part; block < blocks; block += parts) {
+      layer.for_each(layer.blocks()[block], [&](Record record) {
+        const Word* value = record.row() + mask_words(layer.width());
+        for (size_t word = 0; word < mask_words(layer.width()); ++word) {
+          for (Word mask = record.row()[word]; mask != 0; mask &= mask - 1, ++value) {
+            const size_t index = 32 * word + std::countr_zero(mask) - first;
+            if (index < count) by_part[part][index].offer(record, std::bit_cast<float>(*value));
+          }
         }
-      }
-    });
+      });
+    }
   });
   std::vector<Layer::Leaders> ranked(count);
   for (size_t index = 0; index < count; ++index) {
     std::vector<Strong> list;
-    for (const auto& selections : by_slot) {
+    for (const auto& selections : by_part) {
       list.insert(list.end(), selections[index].list().begin(), selections[index].list().end());
     }
     keep_strongest(list, depth);

@@ -1,4 +1,4 @@
-#include <future>
+#include <thread>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -47,15 +47,41 @@ struct FactorText {
     }
     schema.append_label(out, mode, key);
     if (format == Format::kCsv) {
-      for (const float value : values) append_float(out += ',', value);
+      for (const float value : values) {
+        out += ',';
+        // Most values are zero.
+        std::bit_cast<uint32_t>(value) == 0 ? out.push_back('0') : append_float(out, value);
+      }
     }
     out += '\n';
   }
 };
 
+// A refresh has a deadline and an export has none. So while one runs on this node, an export rests
+// for most of the time. A lower priority would not do: the thread takes the node's lock, and the
+// rows' holders work for it at their own priority.
+class Pace {
+ public:
+  // Call it after each piece of work, and resume() before the next.
+  void rest() const {
+    const Duration worked = std::chrono::steady_clock::now() - since_;
+    if (background_cpu_seconds() > background_seconds_) {
+      std::this_thread::sleep_for(std::min<Duration>(kRestPerWork * worked, 1s));
+    }
+  }
+  void resume() { *this = {}; }
+
+ private:
+  static constexpr int kRestPerWork = 4;
+
+  Time since_ = std::chrono::steady_clock::now();
+  double background_seconds_ = background_cpu_seconds();
+};
+
 void stream_factor(Call& call, const View& view, const FactorText& text) {
   Exchange& exchange = call.exchange();
   Bytes chunk;
+  Pace pace;
   const auto begin = [&](size_t rows) {
     call.stamp(view);
     exchange.begin_stream(text.content_type());
@@ -64,8 +90,10 @@ void stream_factor(Call& call, const View& view, const FactorText& text) {
   view.factor(text.mode, begin, [&](Key key, std::span<const float> values) {
     text.append_row(chunk, key, values);
     if (chunk.size() < kChunkBytes) return;
+    pace.rest();
     exchange.write(chunk);
     chunk.clear();
+    pace.resume();
   });
   exchange.write(chunk);
   exchange.end_stream();
@@ -74,19 +102,10 @@ void stream_factor(Call& call, const View& view, const FactorText& text) {
 void get_factor(Service& service, Budget& exports, Call& call) {
   const flows::Schema schema = service.settings().schema;
   const FactorText text{schema, mode_of(call, schema), format_of(call)};
-  // Times are few, and the console plots them, so they do not queue behind hosts.
-  if (schema.is_flows() && text.mode == flows::kHour) {
-    stream_factor(call, *service.view(call.query()), text);
-    return;
-  }
   Budget::Lease turn(exports);
-  turn.grow_to(1);
-  const auto view = service.view(call.query());
-  // A thread cannot leave the background, so the connection's own must stay out of it.
-  std::async(std::launch::async, [&] {
-    enter_background();
-    stream_factor(call, *view, text);
-  }).get();
+  // Times are few, and the console plots them, so they do not queue behind hosts.
+  if (!schema.is_flows() || text.mode != flows::kHour) turn.grow_to(1);
+  stream_factor(call, *service.view(call.query()), text);
 }
 
 void get_row(Service& service, Call& call) {
