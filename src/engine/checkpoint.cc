@@ -4,19 +4,33 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "engine/checkpoint_plan.h"
+#include "ledger/ranges.h"
 
 namespace tidecp::engine {
 namespace {
 
 constexpr uint32_t kFormat = 1;
 
-// A checkpoint is due when the log is this share of the last one. So each entry is rewritten about
-// five times, and a recovery replays at most a fifth of the tensor.
-constexpr double kLogShare = 0.25;
-constexpr uint64_t kStripeOverheadBytes = 8 << 10;
-constexpr uint64_t kMostDegradedBytesPerNode = 1ULL << 30;
+enum class Part : uint8_t { kSummary, kCells, kRows };
 
-enum class Part : uint8_t { kCells = 1, kRows = 2 };
+struct Segment {
+  Part part;
+  Range range;
+};
+
+// What each writer's object holds, in order.
+std::vector<std::vector<Segment>> lay_out(const ledger::Checkpoint& checkpoint) {
+  const std::vector<NodeId>& writers = checkpoint.writers;
+  std::vector<std::vector<Segment>> objects(writers.size(), {{Part::kSummary}});
+  if (writers.empty()) return objects;
+  for (const ledger::Checkpoint::Tile& tile : checkpoint.tiles) {
+    auto& segments = objects.at(std::ranges::lower_bound(writers, tile.writer) - writers.begin());
+    if (tile.has_cells) segments.push_back({Part::kCells, tile.range});
+    if (checkpoint.has_model) segments.push_back({Part::kRows, tile.range});
+  }
+  return objects;
+}
 
 template <class T>
 Bytes stamped(const T& value) {
@@ -30,11 +44,12 @@ T unstamped(BytesView bytes) {
   return wire::decode<T>(decompress(reader.rest()));
 }
 
-Bytes encode_segment(const Share& share, bool is_root, size_t segment) {
-  if (segment == 0) return is_root ? stamped(share.model.summary) : Bytes(1, '\0');
-  const size_t tile = (segment - 1) / 2;
-  if ((segment - 1) % 2 == 0) return share.store.encode(tile);
-  return stamped(share.model.rows.within({&share.store.tiles()[tile].range, 1}));
+Bytes encode_segment(const Share& share, bool has_summary, Segment segment) {
+  if (segment.part == Part::kCells) {
+    return share.store.encode(tensor::tile_at(share.store.tiles(), segment.range.first));
+  }
+  if (segment.part == Part::kRows) return stamped(share.model.rows.within({&segment.range, 1}));
+  return has_summary ? stamped(share.model.summary) : Bytes(1, '\0');
 }
 
 struct Piece {
@@ -44,22 +59,13 @@ struct Piece {
 
 std::vector<Piece> locate(const ledger::Checkpoint& checkpoint, std::span<const Range> ranges,
                           Part part) {
-  if (checkpoint.writers.empty()) return {};
-  std::map<size_t, std::vector<Range>> wanted;
-  for (const Range range : ranges) {
-    for (auto [tile, end] = checkpoint.placement.tiles_in(range); tile < end; ++tile) {
-      wanted[tile].push_back(overlap(range, checkpoint.placement.range(tile)));
-    }
-  }
   std::vector<Piece> pieces;
-  std::vector<size_t> tiles_seen(checkpoint.writers.size());
-  for (size_t tile = 0; tile < checkpoint.placement.size(); ++tile) {
-    const size_t writer =
-        std::ranges::lower_bound(checkpoint.writers, checkpoint.placement.owner(tile)) -
-        checkpoint.writers.begin();
-    const size_t segment = 2 * tiles_seen.at(writer)++ + static_cast<size_t>(part);
-    if (const auto found = wanted.find(tile); found != wanted.end()) {
-      pieces.push_back({{&checkpoint.receipts[writer], segment}, std::move(found->second)});
+  const std::vector<std::vector<Segment>> objects = lay_out(checkpoint);
+  for (size_t writer = 0; writer < objects.size(); ++writer) {
+    for (size_t i = 0; i < objects[writer].size(); ++i) {
+      if (objects[writer][i].part != part) continue;
+      std::vector<Range> wanted = ledger::intersection({&objects[writer][i].range, 1}, ranges);
+      if (!wanted.empty()) pieces.push_back({{&checkpoint.receipts[writer], i}, std::move(wanted)});
     }
   }
   return pieces;
@@ -80,60 +86,37 @@ void read_pieces(const Attempt& attempt, std::span<const Piece> pieces,
   }
 }
 
-}  // namespace
-
-bool checkpoint_is_due(const Attempt& attempt, bool idle) {
-  const ledger::State& state = attempt.state();
-  const ledger::Catalog& catalog = state.catalog;
-  if (state.needs_repair) return true;
-  if (state.is_degraded()) {
-    // Near a bare majority each node would store a whole copy of the tensor.
-    const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
-    const uint64_t bytes = catalog.checkpoint_bytes() + catalog.stripe_bytes;
-    if (bytes / std::max<size_t>(k, 1) > kMostDegradedBytesPerNode) return false;
-  } else if (catalog.checkpoint_degraded || catalog.degraded_bytes_per_node > 0) {
-    return true;
-  }
-  if (state.latest()->figures.window_start != catalog.checkpoint.window_start) return true;
-  // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
-  // more.
-  const size_t nodes = state.workers->size();
-  const uint64_t least_bytes =
-      idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
-  const uint64_t log_bytes =
-      catalog.stripe_bytes + catalog.stripes.size() * (kStripeOverheadBytes + 64 * nodes);
-  if (state.published_through() == catalog.checkpoint.through) return false;
-  // Cells take less room than the log that made them, so a checkpoint may end a refusal.
-  return !state.refusing.empty() ||
-         log_bytes > std::max<double>(least_bytes, kLogShare * catalog.checkpoint_bytes());
-}
-
-bool write_checkpoint(const Attempt& attempt, Team& team, const Share& share) {
+bool write_part(const Attempt& attempt, Team& team, const Share& share,
+                ledger::Checkpoint checkpoint) {
   Env& env = attempt.env();
+  checkpoint.attempt = attempt.number;
+  checkpoint.through = share.through;
+  checkpoint.window_start = share.window_start;
+  checkpoint.writers = team.members();
+
+  const std::vector<Segment> segments = lay_out(checkpoint)[team.seat()];
+  const bool has_summary = checkpoint.has_model && team.is_root();
   const auto produce = [&](size_t segment) {
     attempt.insist_on_current();
-    return unlocked(env, [&] { return encode_segment(share, team.is_root(), segment); });
+    return unlocked(env, [&] { return encode_segment(share, has_summary, segments[segment]); });
   };
   std::optional<log::Receipt> mine;
   env.locked([&] {
     try {
-      mine =
-          attempt.site.log.write(attempt.site.ledger.targets(), 1 + 2 * share.store.tiles().size(),
-                                 produce, log::Patience::kThorough);
+      mine = attempt.site.log.write(attempt.site.ledger.targets(), segments.size(), produce,
+                                    log::Patience::kThorough);
     } catch (const Error& error) {
       spdlog::warn("could not write a checkpoint: {}", error.what());
     }
   });
 
-  ledger::Checkpoint checkpoint{attempt.number, share.through, share.window_start, *share.placement,
-                                team.members()};
   for (const auto& receipt : team.gather(mine)) {
     if (receipt) checkpoint.receipts.push_back(*receipt);
   }
   const auto record = [&] {
     const bool whole = checkpoint.receipts.size() == team.size();
     const auto recorded = [&] {
-      const std::vector<log::Receipt>& receipts = attempt.state().catalog.checkpoint.receipts;
+      const std::vector<log::Receipt>& receipts = attempt.state().catalog.newest().receipts;
       return whole && !receipts.empty() && receipts[0].id == checkpoint.receipts[0].id;
     };
     try {
@@ -147,9 +130,30 @@ bool write_checkpoint(const Attempt& attempt, Team& team, const Share& share) {
   return team.agree(team.is_root() && locked(env, record));
 }
 
-void restore_cells(const Attempt& attempt, const ledger::Checkpoint& checkpoint,
+}  // namespace
+
+bool write_checkpoints(const Attempt& attempt, Team& team, const Share& share) {
+  std::vector<ledger::Checkpoint> parts;
+  if (team.is_root()) {
+    const uint64_t least_bytes = attempt.site.options.least_checkpoint_bytes * team.size();
+    parts = locked(attempt.env(), [&] {
+      return plan_checkpoints(attempt.state().catalog, *share.placement, least_bytes);
+    });
+  }
+  return std::ranges::all_of(team.agree(parts), [&](const ledger::Checkpoint& part) {
+    return write_part(attempt, team, share, part);
+  });
+}
+
+void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
                    std::span<const Range> ranges, tensor::CellStore& store) {
-  read_pieces(attempt, locate(checkpoint, ranges, Part::kCells), [&](auto pieces, auto segments) {
+  std::vector<Piece> all;
+  for (const ledger::Saved& saved : checkpoints) {
+    std::ranges::move(
+        locate(saved.checkpoint, ledger::intersection(ranges, saved.current), Part::kCells),
+        std::back_inserter(all));
+  }
+  read_pieces(attempt, all, [&](auto pieces, auto segments) {
     std::vector<tensor::CellStore::Part> parts;
     for (size_t i = 0; i < pieces.size(); ++i) {
       for (const Range range : pieces[i].wanted) parts.push_back({range, segments[i]});

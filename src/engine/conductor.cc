@@ -1,7 +1,7 @@
 #include "engine/conductor.h"
 
 #include "cp/gate.h"
-#include "engine/checkpoint.h"
+#include "engine/checkpoint_plan.h"
 #include "engine/delivery.h"
 #include "ledger/messages.h"
 

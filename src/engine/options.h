@@ -10,6 +10,7 @@ struct Options {
   uint64_t round_entries = 250'000;        // The most that one round should bring each worker.
   uint64_t rebalance_cells = 2'000'000;    // The most that a worker splits, or moves, in one step.
   uint64_t least_log_bytes = 32ULL << 20;  // A shorter log is never worth a checkpoint.
+  uint64_t least_checkpoint_bytes = 2ULL << 20;  // From each worker, unless it has less in all.
   double refresh_effort = 1;
 };
 

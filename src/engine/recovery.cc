@@ -5,16 +5,20 @@
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 #include "engine/rebalance.h"
+#include "ledger/ranges.h"
 
 namespace tidecp::engine {
 namespace {
 
 using partition::Placement;
 
+// Each step of a replay waits for the slowest reader, and few of its entries are kept. So it may
+// read as much as this many rounds.
+constexpr size_t kMostRoundsAtOnce = 8;
+
 struct Plan {
   log::NodeSet survivors;
   partition::Edits edits;
-  size_t lost_tiles = 0;
 };
 
 Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
@@ -34,7 +38,6 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
     for (size_t tile = 0; tile < before.size(); ++tile) {
       if (!plan.survivors.contains(before.owner(tile))) lost.push_back(tile);
     }
-    plan.lost_tiles = lost.size();
     // A lost tile's load is unknown, so it is taken to be the mean of the others.
     TileLoads loads = in_tile_order(before, by_owner);
     const partition::Load total = total_load(loads);
@@ -48,24 +51,54 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
   return team.agree(plan);
 }
 
-// Replays the log onto the lost tiles. Every member decodes a part of it, whether it needs any.
-void replay(const Attempt& attempt, Team& team, const ledger::Published& latest, const Plan& plan,
-            ledger::StripeNumber after, Share& share) {
-  std::vector<size_t> seats(share.placement->size(), team.size());
-  for (size_t tile = 0; tile < seats.size(); ++tile) {
-    if (plan.survivors.contains(latest.placement->owner(tile))) continue;
-    seats[tile] = team.seat_of(share.placement->owner(tile));
-  }
-  const auto seat_at = [&](Position position) { return seats[share.placement->tile_at(position)]; };
-  while (after < latest.through) {
+// Applies what the stripes after `after`, up to `last`, have in `ranges`. Every member decodes a
+// part of them, whether it needs any.
+void replay(const Attempt& attempt, Team& team, ledger::StripeNumber after,
+            ledger::StripeNumber last, std::span<const Range> ranges, size_t rounds_at_once,
+            Share& share) {
+  const Placement& placement = *share.placement;
+  const auto seat_at = [&](Position position) {
+    return ledger::contains(ranges, position) ? team.seat_of(placement.owner_at(position))
+                                              : team.size();
+  };
+  while (after < last) {
     const auto through = team.agree(locked(attempt.env(), [&] {
       attempt.insist_on_current();
-      return round_end(attempt, after, latest.through);
+      ledger::StripeNumber end = after;
+      for (size_t i = 0; i < rounds_at_once; ++i) end = round_end(attempt, end, last);
+      return end;
     }));
     const auto entries = deliver(attempt, team, after, through, share.window_start, seat_at);
     share.store.compact(10 * share.store.apply(entries).pieces());
     after = through;
   }
+}
+
+// Each range comes from the checkpoint in which it is current, and needs the log from there on.
+void rebuild_cells(const Attempt& attempt, Team& team, std::span<const ledger::Saved> checkpoints,
+                   std::span<const Range> lost, std::span<const Range> adopted, Share& share) {
+  const Time started_at = attempt.env().now();
+  restore_cells(attempt, checkpoints, adopted, share.store);
+  if (share.window_start != checkpoints.front().checkpoint.window_start) {
+    share.store.drop_before(*share.window_start);
+  }
+
+  const Time restored_at = attempt.env().now();
+  const size_t rounds_at_once =
+      std::clamp<size_t>(share.placement->size() / lost.size(), 1, kMostRoundsAtOnce);
+  std::vector<Range> behind;
+  for (size_t i = 0; i < checkpoints.size(); ++i) {
+    std::ranges::copy(ledger::intersection(lost, checkpoints[i].current),
+                      std::back_inserter(behind));
+    std::ranges::sort(behind);
+    if (behind.empty()) continue;
+    replay(attempt, team, checkpoints[i].checkpoint.through,
+           i + 1 < checkpoints.size() ? checkpoints[i + 1].checkpoint.through : share.through,
+           behind, rounds_at_once, share);
+  }
+  if (!team.is_root()) return;
+  spdlog::info("rebuilt them: {:.1f} s for the checkpoints, and {:.1f} s for the log",
+               to_seconds(restored_at - started_at), to_seconds(attempt.env().now() - restored_at));
 }
 
 // Adds the lost tiles' rows from their second copies. Returns how many tiles' rows were not there.
@@ -150,22 +183,27 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   share.window_start = latest->figures.window_start;
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   share.store.recut(owned);
-  std::vector<Range> adopted;
-  std::ranges::copy_if(owned, std::back_inserter(adopted), [&](Range range) {
-    return !plan.survivors.contains(latest->placement->owner_at(range.first));
-  });
-
-  const auto checkpoint = locked(attempt.env(), [&] {
-    attempt.insist_on_current();
-    return attempt.state().catalog.checkpoint;
-  });
-  if (plan.lost_tiles > 0) {
-    if (team.is_root()) spdlog::info("rebuilding {} lost tiles", plan.lost_tiles);
-    restore_cells(attempt, checkpoint, adopted, share.store);
-    if (share.window_start != checkpoint.window_start) share.store.drop_before(*share.window_start);
-    replay(attempt, team, *latest, plan, checkpoint.through, share);
+  std::vector<Range> lost;
+  for (size_t tile = 0; tile < latest->placement->size(); ++tile) {
+    if (plan.survivors.contains(latest->placement->owner(tile))) continue;
+    lost.push_back(latest->placement->range(tile));
   }
-  recover_model(attempt, team, *latest, checkpoint, adopted, survived, share);
+  const std::vector<Range> adopted = ledger::intersection(owned, lost);
+
+  size_t model_place = 0;
+  const auto checkpoints = locked(attempt.env(), [&] {
+    attempt.insist_on_current();
+    const ledger::Catalog& catalog = attempt.state().catalog;
+    if (team.is_root() && !lost.empty()) {
+      spdlog::info("rebuilding {} lost tiles, with {} MB of log", lost.size(),
+                   catalog.stripe_bytes >> 20);
+    }
+    model_place = catalog.model_place();
+    return catalog.checkpoints;
+  });
+  if (!lost.empty()) rebuild_cells(attempt, team, checkpoints, lost, adopted, share);
+  recover_model(attempt, team, *latest, checkpoints[model_place].checkpoint, adopted, survived,
+                share);
   check_cells(attempt, team, latest->figures, share.store);
   return share;
 }

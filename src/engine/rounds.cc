@@ -127,7 +127,7 @@ void Rounds::start_jobs(const Step& step) {
   if (step.start_checkpoint) {
     checkpoint_.emplace(attempt_, ++jobs_started_,
                         [share = share_](const Attempt& attempt, Team& team) {
-                          return write_checkpoint(attempt, team, share);
+                          return write_checkpoints(attempt, team, share);
                         });
   }
   if (step.start_verify) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "ledger/ranges.h"
+
 namespace tidecp::ledger {
 
 bool is_safe(const log::Receipt& receipt, std::span<const log::NodeSet> configurations) {
@@ -10,27 +12,46 @@ bool is_safe(const log::Receipt& receipt, std::span<const log::NodeSet> configur
       configurations, [&](const log::NodeSet& voters) { return log::is_safe(receipt, voters); });
 }
 
+size_t Catalog::model_place() const {
+  size_t place = checkpoints.size() - 1;
+  while (place > 0 && !checkpoints[place].checkpoint.has_model) --place;
+  return place;
+}
+
 uint64_t Catalog::checkpoint_bytes() const {
   uint64_t bytes = 0;
-  for (const log::Receipt& receipt : checkpoint.receipts) bytes += receipt.bytes;
+  for (const Saved& saved : checkpoints) {
+    for (const log::Receipt& receipt : saved.checkpoint.receipts) bytes += receipt.bytes;
+  }
   return bytes;
 }
 
 std::vector<log::Receipt> Catalog::receipts() const {
-  std::vector<log::Receipt> all = checkpoint.receipts;
+  std::vector<log::Receipt> all;
+  for (const Saved& saved : checkpoints) {
+    std::ranges::copy(saved.checkpoint.receipts, std::back_inserter(all));
+  }
   for (const Stripe& stripe : stripes) all.push_back(stripe.receipt);
   return all;
 }
 
 bool Catalog::is_damaged() const {
-  return checkpoint_damaged || std::ranges::any_of(stripes, &Stripe::damaged);
+  return std::ranges::any_of(checkpoints, &Saved::damaged) ||
+         std::ranges::any_of(stripes, &Stripe::damaged);
+}
+
+bool Catalog::has_degraded_checkpoint() const {
+  return std::ranges::any_of(checkpoints, &Saved::degraded);
 }
 
 bool Catalog::is_safe(std::span<const log::NodeSet> configurations) const {
   const auto safe = [&](const log::Receipt& receipt) {
     return ledger::is_safe(receipt, configurations);
   };
-  return std::ranges::all_of(checkpoint.receipts, safe) &&
+  const auto all_safe = [&](const Saved& saved) {
+    return std::ranges::all_of(saved.checkpoint.receipts, safe);
+  };
+  return std::ranges::all_of(checkpoints, all_safe) &&
          std::ranges::all_of(stripes, safe, &Stripe::receipt);
 }
 
@@ -40,11 +61,24 @@ void Catalog::append(Stripe stripe) {
   stripes.push_back(std::move(stripe));
 }
 
-void Catalog::replace_prefix(Checkpoint newer, bool degraded) {
+void Catalog::add(Checkpoint newer, bool degraded) {
+  const StripeNumber dropped_through = oldest().through;
+  std::vector<Range> replaced;
+  for (const Checkpoint::Tile& tile : newer.tiles) {
+    if (tile.has_cells) replaced.push_back(tile.range);
+  }
+  for (Saved& saved : checkpoints) saved.current = difference(saved.current, replaced);
+  checkpoints.push_back({std::move(newer), std::move(replaced), false, degraded});
+  for (size_t place = checkpoints.size(), model = model_place(); place-- > 0;) {
+    if (place != model && checkpoints[place].current.empty()) {
+      checkpoints.erase(checkpoints.begin() + static_cast<ptrdiff_t>(place));
+    }
+  }
+
   std::deque<Stripe> rest = std::exchange(stripes, {});
   rest.erase(rest.begin(),
-             rest.begin() + static_cast<ptrdiff_t>(newer.through - checkpoint.through));
-  *this = {.checkpoint = std::move(newer), .checkpoint_degraded = degraded};
+             rest.begin() + static_cast<ptrdiff_t>(oldest().through - dropped_through));
+  stripe_bytes = degraded_bytes_per_node = 0;
   for (Stripe& stripe : rest) append(std::move(stripe));
 }
 
@@ -56,13 +90,17 @@ bool Catalog::mark_lost(NodeId node, std::span<const log::ObjectId> objects) {
     receipt.holders.erase(node);
     damaged = any = true;
   };
-  for (log::Receipt& receipt : checkpoint.receipts) mark(receipt, checkpoint_damaged);
+  for (Saved& saved : checkpoints) {
+    for (log::Receipt& receipt : saved.checkpoint.receipts) mark(receipt, saved.damaged);
+  }
   for (Stripe& stripe : stripes) mark(stripe.receipt, stripe.damaged);
   return any;
 }
 
 void Catalog::remove_holder(NodeId node) {
-  for (log::Receipt& receipt : checkpoint.receipts) receipt.holders.erase(node);
+  for (Saved& saved : checkpoints) {
+    for (log::Receipt& receipt : saved.checkpoint.receipts) receipt.holders.erase(node);
+  }
   for (Stripe& stripe : stripes) stripe.receipt.holders.erase(node);
 }
 

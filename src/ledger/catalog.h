@@ -16,28 +16,40 @@ struct Stripe {
   bool degraded = false;          // Written while many nodes were down, so coded wastefully.
 };
 
-// Where everything irreplaceable is: the newest checkpoint and the stripes after it. Together they
-// hold every admitted batch.
+struct Saved {
+  Checkpoint checkpoint;
+  std::vector<Range> current = {Range()};  // Where no newer checkpoint has replaced its cells.
+  bool damaged = false;
+  bool degraded = false;
+};
+
+// Where everything irreplaceable is: the checkpoints, and the stripes after the oldest of them.
+// Together they hold every admitted batch.
 struct Catalog {
-  Checkpoint checkpoint;  // Has no writers before the first.
-  bool checkpoint_damaged = false;
-  bool checkpoint_degraded = false;
+  // Oldest first. Each position is current in just one. At first that is one with no writers.
+  std::vector<Saved> checkpoints = {Saved()};
   std::deque<Stripe> stripes;
   uint64_t stripe_bytes = 0;
   uint64_t degraded_bytes_per_node = 0;
 
-  StripeNumber last() const { return checkpoint.through + stripes.size(); }
+  const Checkpoint& oldest() const { return checkpoints.front().checkpoint; }
+  const Checkpoint& newest() const { return checkpoints.back().checkpoint; }
+  size_t model_place() const;  // Of the newest checkpoint that has the model.
+
+  StripeNumber last() const { return oldest().through + stripes.size(); }
   const Stripe& stripe(StripeNumber number) const {
-    return stripes.at(number - checkpoint.through - 1);
+    return stripes.at(number - oldest().through - 1);
   }
   uint64_t checkpoint_bytes() const;
   std::vector<log::Receipt> receipts() const;
 
   bool is_damaged() const;
+  bool has_degraded_checkpoint() const;
   bool is_safe(std::span<const log::NodeSet> configurations) const;
 
   void append(Stripe stripe);
-  void replace_prefix(Checkpoint newer, bool degraded);
+  // Drops the checkpoints and stripes that `newer` leaves without a use.
+  void add(Checkpoint newer, bool degraded);
 
   // Returns whether `node` was a holder of any of them.
   bool mark_lost(NodeId node, std::span<const log::ObjectId> objects);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/upgrade.h"
+
 namespace tidecp::ledger {
 namespace {
 
@@ -72,18 +74,18 @@ void Ledger::note_complete(StripeNumber through, Time at) {
 }
 
 template <class T>
-T Ledger::decode(BytesView bytes) {
+T Ledger::decode(BytesView bytes, Bytes (*upgrade)(BytesView)) {
   try {
     wire::Reader reader(bytes);
-    reader.format("a record", 2, kFormat);
-    return wire::decode<T>(reader.rest());
+    if (reader.format("a record", 2, kFormat) == kFormat) return wire::decode<T>(reader.rest());
+    return wire::decode<T>(upgrade(reader.rest()));
   } catch (const Error& error) {
     env_.die(fmt::format("cannot read the control log: {}", error.what()));
   }
 }
 
 void Ledger::apply(uint64_t index, BytesView bytes) {
-  const auto record = decode<Record>(bytes);
+  const auto record = decode<Record>(bytes, upgrade_record);
   const Version before = state_.latest_version();
   state_.apply(index, record);
 
@@ -109,7 +111,7 @@ void Ledger::set_members(uint64_t /*index*/, const std::vector<control::Member>&
 Bytes Ledger::snapshot() { return encode(state_); }
 
 void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {
-  state_ = decode<State>(snapshot);
+  state_ = decode<State>(snapshot, upgrade_snapshot);
   times_.clear();
   for (const auto& [version, retained] : state_.versions) {
     times_[version].learnt_at = env_.now();

@@ -60,7 +60,7 @@ class Ledger : private control::StateMachine {
   void restore(uint64_t index, BytesView snapshot) override;
 
   template <class T>
-  T decode(BytesView bytes);
+  T decode(BytesView bytes, Bytes (*upgrade)(BytesView));
   void keep(Version version, Duration duration);
   Time deadline() const;
 

@@ -12,8 +12,8 @@
 
 namespace tidecp::ledger {
 
-// Starts every record and every snapshot.
-inline constexpr uint32_t kFormat = 2;
+// Starts every record and every snapshot. See upgrade.h for older ones.
+inline constexpr uint32_t kFormat = 3;
 
 using StripeNumber = uint64_t;  // In order of admission, from 1.
 using AttemptNumber = uint64_t;
@@ -90,12 +90,20 @@ struct Advance {
   std::vector<Version> expire;
 };
 
-// Every worker's tiles and rows as of one version. It replaces the stripes up to `through`.
+// The cells of some tiles as of one version, and perhaps its model. For those cells it replaces the
+// older checkpoints, and the stripes up to `through`.
 struct Checkpoint {
+  struct Tile {
+    Range range;
+    NodeId writer = 0;
+    bool has_cells = true;
+  };
+
   AttemptNumber attempt = 0;
   StripeNumber through = 0;
   std::optional<Key> window_start;
-  partition::Placement placement;
+  std::vector<Tile> tiles = {Tile()};  // Ascending. With the model, all are listed, for their rows.
+  bool has_model = true;
   std::vector<NodeId> writers;
   std::vector<log::Receipt> receipts;  // One for each writer.
 };

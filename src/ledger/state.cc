@@ -117,7 +117,7 @@ void State::on(uint64_t index, const Advance& advance) {
 
 void State::on(uint64_t /*index*/, const Checkpoint& checkpoint) {
   const auto accepted = [this](const log::Receipt& receipt) { return accepts(receipt); };
-  if (checkpoint.attempt != attempt || checkpoint.through < catalog.checkpoint.through ||
+  if (checkpoint.attempt != attempt || checkpoint.through < catalog.newest().through ||
       checkpoint.through > published_through() || checkpoint.receipts.empty() ||
       checkpoint.receipts.size() != checkpoint.writers.size() ||
       !std::ranges::all_of(checkpoint.receipts, accepted)) {
@@ -125,8 +125,11 @@ void State::on(uint64_t /*index*/, const Checkpoint& checkpoint) {
   }
   Checkpoint vetted = checkpoint;
   for (log::Receipt& receipt : vetted.receipts) receipt = roster.vetted(receipt);
-  oldest_era = std::ranges::min(checkpoint.receipts, {}, &log::Receipt::era).era;
-  catalog.replace_prefix(std::move(vetted), is_degraded());
+  catalog.add(std::move(vetted), is_degraded());
+  // Just far enough to free what was dropped. Stripes that wait to be admitted are newer.
+  if (const std::vector<log::Receipt>& oldest = catalog.oldest().receipts; !oldest.empty()) {
+    oldest_era = std::max(oldest_era, std::ranges::min(oldest, {}, &log::Receipt::era).era);
+  }
   review_catalog();
 }
 

@@ -120,6 +120,32 @@ TEST_F(StateTest, ALostFragmentNeedsRepairUntilACheckpointReplacesIt) {
   EXPECT_EQ(state_.catalog.last(), 1);
 }
 
+TEST_F(StateTest, TheLogIsKeptUntilEveryTileAndTheModelAreSavedAgain) {
+  const auto save = [&](uint64_t seq, Range range, bool has_model) {
+    admit(offer({seq}));
+    publish();
+    Checkpoint part = checkpoint();
+    part.tiles = {{range}};
+    part.has_model = has_model;
+    apply(part);
+  };
+  const Catalog& catalog = state_.catalog;
+  save(0, {}, true);
+  const log::Receipt waiting = receipt();
+  save(1, {.last = 99}, false);
+  save(2, {.first = 50}, false);
+  ASSERT_EQ(catalog.checkpoints.size(), 3) << "the first still has the model";
+  EXPECT_EQ(catalog.checkpoints[1].current, (std::vector<Range>{{0, 49}}));
+  EXPECT_EQ(catalog.stripes.size(), 2);
+
+  save(3, {.first = 70}, true);
+  EXPECT_EQ(catalog.oldest().through, 2);
+  EXPECT_EQ(catalog.model_place(), 2);
+  EXPECT_EQ(catalog.receipts().size(), 3 + 2);
+  EXPECT_EQ(catalog.stripe_bytes, 20);
+  EXPECT_FALSE(state_.accepts(waiting));
+}
+
 TEST_F(StateTest, AnEmptiedNodeLosesOnlyWhatItHeldBeforeItsBoot) {
   admit(offer({0}));
   apply(Boot{1, 999});

@@ -82,7 +82,7 @@ void Presence::register_once() {
 
 void Presence::collect_garbage() {
   const ledger::State& state = site_.ledger.state();
-  const std::vector<log::Receipt>& checkpoint = state.catalog.checkpoint.receipts;
+  const std::vector<log::Receipt>& checkpoint = state.catalog.newest().receipts;
   const std::pair now(state.oldest_era, checkpoint.empty() ? log::ObjectId() : checkpoint[0].id);
   // A fragment may arrive after its era was collected, hence the interval.
   if (std::exchange(collected_, now) == now && env_.now() < next_collection_) return;

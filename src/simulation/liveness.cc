@@ -48,7 +48,7 @@ std::string find_untidy_log(const ledger::State& state, const engine::Options& o
   if (catalog.is_damaged() || !catalog.is_safe(state.roster.configurations())) {
     return "the log is not repaired";
   }
-  if (catalog.checkpoint_degraded || catalog.degraded_bytes_per_node > 0) {
+  if (catalog.has_degraded_checkpoint() || catalog.degraded_bytes_per_node > 0) {
     return "what was written while degraded is not coded again";
   }
   if (catalog.stripe_bytes > options.least_log_bytes + catalog.checkpoint_bytes() ||

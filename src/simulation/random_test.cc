@@ -40,6 +40,7 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a refused batch was given up",
            "a stripe held a batch that was already admitted",
            "a checkpoint was written while degraded",
+           "checkpoints rolled",
            "a new membership waited for a checkpoint",
            "a majority made progress during faults",
            "a majority was impaired",

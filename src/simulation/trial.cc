@@ -47,8 +47,9 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
     if (happened) cluster.marks()[name] = 1;
   };
   const ledger::Catalog& catalog = state.catalog;
-  mark_if(!catalog.checkpoint.writers.empty(), "a checkpoint was recorded");
-  mark_if(catalog.checkpoint_degraded, "a checkpoint was written while degraded");
+  mark_if(!catalog.newest().writers.empty(), "a checkpoint was recorded");
+  mark_if(catalog.checkpoints.size() > 2, "checkpoints rolled");
+  mark_if(catalog.has_degraded_checkpoint(), "a checkpoint was written while degraded");
   mark_if(catalog.is_damaged(), "the log was damaged");
   mark_if(state.needs_repair && state.roster.changing, "a new membership waited for a checkpoint");
   mark_if(!catalog.stripes.empty() && !catalog.stripes.back().repeats.empty(),

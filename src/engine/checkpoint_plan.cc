@@ -1,0 +1,97 @@
+#include "engine/checkpoint_plan.h"
+
+namespace tidecp::engine {
+namespace {
+
+// The log may grow to this share of the checkpoints. A recovery reads all of it, so each worker's
+// part is bounded too.
+constexpr double kLogShare = 0.25;
+constexpr double kMostLogBytesPerWorker = 192 << 20;
+
+constexpr uint64_t kMostParts = 16;
+constexpr uint64_t kStripeOverheadBytes = 8 << 10;
+constexpr uint64_t kMostDegradedBytesPerNode = 1ULL << 30;
+
+double most_log_bytes(const Attempt& attempt, bool idle) {
+  // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
+  // more.
+  const size_t nodes = attempt.workers->size();
+  const double least =
+      idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
+  return std::max(least, std::min(kLogShare * attempt.state().catalog.checkpoint_bytes(),
+                                  kMostLogBytesPerWorker * nodes));
+}
+
+struct Turn {
+  size_t place;  // In the catalog, of the oldest checkpoint that the tile depends on.
+  size_t round;  // Among tiles of one place the owners alternate, so all have as much to write.
+  size_t tile;
+
+  auto operator<=>(const Turn&) const = default;
+};
+
+std::vector<Turn> order_tiles(const ledger::Catalog& catalog,
+                              const partition::Placement& placement) {
+  std::vector<Turn> turns(placement.size());
+  for (size_t place = catalog.checkpoints.size(); place-- > 0;) {
+    for (const Range range : catalog.checkpoints[place].current) {
+      for (auto [tile, end] = placement.tiles_in(range); tile < end; ++tile) {
+        turns[tile] = {place, 0, tile};
+      }
+    }
+  }
+  std::map<std::pair<size_t, NodeId>, size_t> rounds;
+  for (Turn& turn : turns) turn.round = rounds[{turn.place, placement.owner(turn.tile)}]++;
+  std::ranges::sort(turns);
+  return turns;
+}
+
+}  // namespace
+
+bool checkpoint_is_due(const Attempt& attempt, bool idle) {
+  const ledger::State& state = attempt.state();
+  const ledger::Catalog& catalog = state.catalog;
+  if (state.needs_repair) return true;
+  if (state.is_degraded()) {
+    // Near a bare majority each node would store a whole copy of the tensor.
+    const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
+    const uint64_t bytes = catalog.checkpoint_bytes() + catalog.stripe_bytes;
+    if (bytes / std::max<size_t>(k, 1) > kMostDegradedBytesPerNode) return false;
+  } else if (catalog.has_degraded_checkpoint() || catalog.degraded_bytes_per_node > 0) {
+    return true;
+  }
+  const ledger::Checkpoint& oldest = catalog.oldest();
+  if (state.latest()->figures.window_start != oldest.window_start) return true;
+  if (state.published_through() == oldest.through) return false;
+  const uint64_t log_bytes =
+      catalog.stripe_bytes +
+      catalog.stripes.size() * (kStripeOverheadBytes + 64 * state.workers->size());
+  // Cells take less room than the log that made them, so a checkpoint may end a refusal.
+  return !state.refusing.empty() || log_bytes > most_log_bytes(attempt, idle);
+}
+
+std::vector<ledger::Checkpoint> plan_checkpoints(const ledger::Catalog& catalog,
+                                                 const partition::Placement& placement,
+                                                 uint64_t least_bytes) {
+  const std::vector<Turn> turns = order_tiles(catalog, placement);
+  const size_t parts = std::clamp<uint64_t>(catalog.checkpoint_bytes() / least_bytes, 1,
+                                            std::min<uint64_t>(kMostParts, turns.size()));
+  std::vector<size_t> part_of(turns.size());
+  for (size_t i = 0; i < turns.size(); ++i) part_of[turns[i].tile] = i * parts / turns.size();
+  // The model must be of one version, so one part has all of it: the first that could free the
+  // last.
+  const auto due = std::ranges::lower_bound(turns, catalog.model_place(), {}, &Turn::place);
+  const size_t model_part = due == turns.end() ? parts - 1 : part_of[due->tile];
+
+  std::vector<ledger::Checkpoint> checkpoints(parts, {.tiles = {}, .has_model = false});
+  checkpoints[model_part].has_model = true;
+  for (size_t tile = 0; tile < placement.size(); ++tile) {
+    const Range range = placement.range(tile);
+    const NodeId owner = placement.owner(tile);
+    checkpoints[part_of[tile]].tiles.push_back({range, owner, true});
+    if (part_of[tile] != model_part) checkpoints[model_part].tiles.push_back({range, owner, false});
+  }
+  return checkpoints;
+}
+
+}  // namespace tidecp::engine

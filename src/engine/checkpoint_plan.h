@@ -1,0 +1,20 @@
+#pragma once
+
+// When the tensor is saved, and in which parts. Each part is a checkpoint of its own, which frees
+// an older one. So the disks never hold much more than one copy.
+
+#include "engine/site.h"
+
+namespace tidecp::engine {
+
+// Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
+// An `idle` cluster also saves a short log, so that its model outlives a restart of every node.
+bool checkpoint_is_due(const Attempt& attempt, bool idle);
+
+// Checkpoints that together save every tile and the model, what is oldest first. Only `tiles` and
+// `has_model` are filled in. Each should come to `least_bytes` or more.
+std::vector<ledger::Checkpoint> plan_checkpoints(const ledger::Catalog& catalog,
+                                                 const partition::Placement& placement,
+                                                 uint64_t least_bytes);
+
+}  // namespace tidecp::engine

@@ -1,0 +1,53 @@
+#include "engine/checkpoint_plan.h"
+
+#include <gtest/gtest.h>
+
+namespace tidecp::engine {
+namespace {
+
+using partition::Placement;
+
+constexpr std::array<NodeId, 3> kNodes{0, 1, 2};
+
+// Records the checkpoints as if each tile took a byte. Returns the most bytes held at once.
+uint64_t record(std::vector<ledger::Checkpoint> parts, ledger::Catalog& catalog) {
+  uint64_t most = 0;
+  for (ledger::Checkpoint& part : parts) {
+    const uint64_t bytes =
+        std::ranges::count(part.tiles, true, &ledger::Checkpoint::Tile::has_cells);
+    part.receipts = {{.bytes = bytes}};
+    most = std::max(most, catalog.checkpoint_bytes() + bytes);
+    catalog.add(part, false);
+  }
+  return most;
+}
+
+TEST(CheckpointPlan, OwnersWriteAlikeAndOnePartHasTheModel) {
+  const Placement placement = Placement::even(kNodes, 8);
+  ledger::Catalog catalog;
+  record(plan_checkpoints(catalog, placement, 6), catalog);
+  EXPECT_EQ(catalog.checkpoints.size(), 1) << "nothing is known of the size at first";
+
+  const auto parts = plan_checkpoints(catalog, placement, 6);
+  ASSERT_EQ(parts.size(), 4);
+  EXPECT_EQ(std::ranges::count(parts, true, &ledger::Checkpoint::has_model), 1);
+  for (const ledger::Checkpoint& part : parts) {
+    std::array<int, 3> written{};
+    for (const auto& tile : part.tiles) written[tile.writer] += tile.has_cells ? 1 : 0;
+    EXPECT_EQ(written, (std::array{2, 2, 2}));
+    EXPECT_EQ(part.tiles.size(), part.has_model ? 24 : 6);
+  }
+}
+
+TEST(CheckpointPlan, TheDisksHoldLittleMoreThanOneCopyThoughTheTilesChange) {
+  ledger::Catalog catalog;
+  for (size_t each = 100; each < 200; each += 5) {
+    const Placement placement = Placement::even(kNodes, each);
+    const uint64_t most = record(plan_checkpoints(catalog, placement, 1), catalog);
+    EXPECT_EQ(catalog.checkpoint_bytes(), placement.size());
+    if (each > 105) EXPECT_LE(most, 1.25 * placement.size());
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::engine
