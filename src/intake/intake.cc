@@ -105,8 +105,14 @@ Version Intake::write_here(Batch batch) {
     ticket = writer_.submit(std::move(batch));
   }
 
-  ledger_.wait_until(rpc_.env().now() + kPatience,
-                     [&] { return is_admitted(stub) || ticket->failure; });
+  // If this node is cut off meanwhile, the client had better try another.
+  const auto settled = [&] { return is_admitted(stub) || ticket->failure; };
+  const Time deadline = rpc_.env().now() + kPatience;
+  while (!settled() && rpc_.env().now() < deadline) {
+    ledger_.wait_until(deadline, [&] { return settled() || !led(); });
+    const Time given_up_at = std::min(deadline, rpc_.env().now() + kLeaderlessPatience);
+    if (!ledger_.wait_until(given_up_at, [&] { return settled() || led(); })) break;
+  }
   if (const auto version = outcome(stub)) return *version;
   if (!ticket->failure) throw Error(Code::kUnavailable, "the batch is not admitted yet");
   if (ticket->failure->code() == Code::kBusy) return refuse(stub, ticket->failure->what());
