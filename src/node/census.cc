@@ -17,7 +17,7 @@ struct Census::Ask {
 };
 
 struct Census::AskAll {
-  static constexpr net::MessageKind kKind = 73;
+  static constexpr net::MessageKind kKind = 74;
   static constexpr Lane kLane = Lane::kControl;
   using Reply = std::map<NodeId, Answer>;
 };
