@@ -63,7 +63,7 @@ void NodeFlags::add_to(CLI::App& command) {
                       "Refuse batches near this [its share of the memory]");
   tuning_->add_option(
       "--disk-limit-mb", disk_limit_mb_,
-      "Bound the node's folder; half, and 64 MB more, stay free for checkpoints [the whole disk]");
+      "Bound the node's folder; a quarter to half stays free for checkpoints [the whole disk]");
   tuning_->add_option("--partitioning", partitioning_, "How tiles are assigned to nodes")
       ->check(CLI::IsMember(strategy_names()))
       ->capture_default_str();

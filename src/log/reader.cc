@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "log/code.h"
+#include "log/interpolation.h"
 #include "log/messages.h"
 
 namespace tidecp::log {
@@ -73,12 +74,17 @@ class Fetch {
   }
 
  private:
-  // This node comes first, and laggards and then nodes off the grid last. Low ids are systematic,
-  // and need no decoding.
-  std::vector<NodeId> by_preference(const NodeSet& holders) const {
+  // This node comes first, and laggards and then nodes off the grid last. Low ids need no decoding,
+  // but in a recovery they would serve every reader. So where decoding is fast, each reader asks
+  // the nodes that follow it.
+  std::vector<NodeId> by_preference(const Segment& segment) const {
+    std::vector<NodeId> holders = segment.unasked.list();
+    if (segment.receipt.width <= kMaxNarrowWidth) {
+      std::ranges::rotate(holders, std::ranges::lower_bound(holders, rpc_.self()));
+    }
     std::vector<NodeId> nodes;
     std::vector<NodeId> late;
-    for (const NodeId node : holders.list()) {
+    for (const NodeId node : holders) {
       std::vector<NodeId>& group = laggards_.contains(node) ? late : nodes;
       group.insert(node == rpc_.self() ? group.begin() : group.end(), node);
     }
@@ -93,7 +99,7 @@ class Fetch {
     for (Segment& segment : segments_) {
       if (segment.expected >= segment.needed()) continue;
       const Receipt& receipt = segment.receipt;
-      for (const NodeId holder : by_preference(segment.unasked)) {
+      for (const NodeId holder : by_preference(segment)) {
         if (segment.expected >= segment.needed() * surplus) break;
         // Hundreds of them may be down, and each would cost a connection.
         const bool on_grid = !rpc_.is_off_grid(holder);
