@@ -6,17 +6,16 @@
 
 namespace tidecp::leader {
 
-inline constexpr size_t kMostProbedNodes = 64;
-
-struct Candidate {
+struct Linked {
   NodeId node;
   bool votes;
-  int worth;  // What it costs to leave it out.
+  int64_t worth;  // What it costs to leave it out.
 };
 
-// The cheapest candidates to leave out, so that the rest all reach each other and include
-// `voters_needed` voters. Nothing if a bounded search finds none. Each candidate has a report.
-std::optional<std::vector<NodeId>> cover_bad_links(std::span<const Candidate> candidates,
+// The cheapest nodes to leave out, so that the rest all reach each other and include
+// `voters_needed` voters. Nothing if a bounded search finds none. If those of the highest worth
+// reach each other and are enough, they stay. The nodes ascend, and each has a report.
+std::optional<std::vector<NodeId>> cover_bad_links(std::span<const Linked> nodes,
                                                    const Reports& reports, size_t voters_needed);
 
 }  // namespace tidecp::leader

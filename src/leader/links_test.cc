@@ -18,7 +18,7 @@ class LinksTest : public testing::Test {
 
   std::optional<Nodes> cover() const { return cover_bad_links(candidates_, reports_, 5); }
 
-  std::vector<Candidate> candidates_;
+  std::vector<Linked> candidates_;
   Reports reports_;
 };
 
@@ -43,6 +43,26 @@ TEST_F(LinksTest, TheNodeWithTheMostBadLinksStaysIfTheMajorityNeedsIt) {
 TEST_F(LinksTest, ThereIsNoCoverWithoutALinkedMajority) {
   for (NodeId node = 0; node < 9; ++node) reports_[node].unreachable = {(node + 1) % 9};
   EXPECT_EQ(cover(), std::nullopt);
+}
+
+TEST_F(LinksTest, AMajorityOfAThousandIsFoundAndThenKept) {
+  candidates_.clear();
+  for (NodeId node = 0; node < 1001; ++node) {
+    candidates_.push_back({.node = node, .votes = true, .worth = 1});
+    reports_[node] = {};
+    for (uint64_t link = 0; node % 2 == 1 && link < 20; ++link) {
+      reports_[node].unreachable.push_back((node + 1 + mix(20 * node + link) % 1000) % 1001);
+    }
+  }
+  const Nodes out = cover_bad_links(candidates_, reports_, 501).value();
+  const auto stays = [&](NodeId node) { return !std::ranges::binary_search(out, node); };
+  EXPECT_LE(out.size(), 500);
+  for (Linked& one : candidates_) {
+    if (!stays(one.node)) continue;
+    EXPECT_TRUE(std::ranges::none_of(reports_[one.node].unreachable, stays));
+    one.worth = kMaxNodes;
+  }
+  EXPECT_EQ(cover_bad_links(candidates_, reports_, 501), out);
 }
 
 }  // namespace

@@ -1,13 +1,15 @@
 #include "leader/prober.h"
 
-#include "leader/links.h"
-
 namespace tidecp::leader {
 namespace {
 
 // Silence is counted in probes and not in time, so a node that was itself paused blames nobody.
-constexpr Duration kProbeGap = 500ms;
 constexpr int kMostUnanswered = 4;
+
+constexpr size_t kSampledPeers = 8;
+
+// Congestion alone makes TCP resend fewer packets than one in this many.
+constexpr uint32_t kTolerableResendOdds = 16;
 
 struct Probe {
   static constexpr net::MessageKind kKind = 79;
@@ -15,15 +17,33 @@ struct Probe {
   bool is_echo;
 };
 
+// A sample is spread over the cluster, and mutual, so that probes and echoes share connections.
+log::NodeSet watched_by(NodeId self, const ledger::Roster& roster) {
+  log::NodeSet watched;
+  if (roster.members.size() <= kMostFullyProbedNodes) {
+    for (const auto& [node, member] : roster.members) watched.insert(node);
+  } else {
+    const std::vector<NodeId> voters = roster.voters().list();
+    const size_t seat = std::ranges::lower_bound(voters, self) - voters.begin();
+    for (size_t step = 1; step <= kSampledPeers / 2; ++step) {
+      const size_t offset = step * voters.size() / (kSampledPeers + 1);
+      watched.insert(voters[(seat + offset) % voters.size()]);
+      watched.insert(voters[(seat + voters.size() - offset) % voters.size()]);
+    }
+  }
+  return watched;
+}
+
 }  // namespace
 
 Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
+  rpc.on<Survey>([this](NodeId, const Survey&) { doubt_all(); });
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
-    if (probe.is_echo) {
-      unanswered_.erase(from);
-    } else {
-      rpc_.send(from, Probe{.is_echo = true});
-    }
+    if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true});
+    const auto link = links_.find(from);
+    if (link == links_.end()) return;
+    link->second.unanswered = 0;
+    if (!link->second.watched) links_.erase(link);
   });
 }
 
@@ -31,28 +51,56 @@ void Prober::start() {
   rpc_.env().spawn([this] { probe_forever(); });
 }
 
+void Prober::doubt_all() {
+  for (const auto& [peer, member] : ledger_.state().roster.members) doubt(peer);
+}
+
 std::vector<NodeId> Prober::unreachable() const {
   std::vector<NodeId> peers;
-  for (const auto& [peer, probes] : unanswered_) {
-    if (probes > kMostUnanswered) peers.push_back(peer);
+  for (const auto& [peer, link] : links_) {
+    if (link.unanswered > kMostUnanswered) peers.push_back(peer);
   }
   return peers;
 }
 
 void Prober::probe_forever() {
-  for (;; rpc_.env().sleep(kProbeGap)) {
-    const auto& members = ledger_.state().roster.members;
-    if (members.size() > kMostProbedNodes) {
-      unanswered_.clear();
-      continue;
-    }
-    std::erase_if(unanswered_, [&](const auto& entry) { return !members.contains(entry.first); });
-    for (const auto& [peer, member] : members) {
-      if (peer == rpc_.self()) continue;
-      ++unanswered_[peer];
+  for (;;) {
+    choose_links();
+    measure_loss();
+    for (auto& [peer, link] : links_) {
+      ++link.unanswered;
       rpc_.send(peer, Probe{.is_echo = false});
     }
+    rpc_.env().sleep(silence_limit(ledger_.state().roster.members.size()) / kMostUnanswered);
   }
+}
+
+void Prober::choose_links() {
+  const ledger::Roster& roster = ledger_.state().roster;
+  const log::NodeSet watched = watched_by(rpc_.self(), roster);
+  for (const NodeId peer : watched.list()) doubt(peer);
+  std::erase_if(links_, [&](const auto& link) {
+    return link.first == rpc_.self() || !roster.members.contains(link.first);
+  });
+  for (auto& [peer, link] : links_) link.watched = watched.contains(peer);
+}
+
+// At most a minority is faulty, so a node with more lossy links than that is itself at fault. A
+// sample may fall mostly among that minority, so there every link must be lossy.
+void Prober::measure_loss() {
+  const log::NodeSet voters = ledger_.state().roster.voters();
+  std::vector<int> losses;
+  for (auto& [peer, link] : links_) {
+    if (!link.watched || !voters.contains(peer)) continue;
+    const auto [sent, resent] = rpc_.env().network().take_transmissions(peer);
+    // TCP resends at ever longer gaps, so a link stays lossy until it answers.
+    const bool lossy =
+        resent * kTolerableResendOdds > sent || (link.lossy[0] && link.unanswered > 0);
+    (link.lossy <<= 1)[0] = lossy;
+    losses.push_back(link.lossy.count());
+  }
+  std::ranges::sort(losses, std::greater());
+  loss_ = losses.empty() ? 0 : losses[std::min(largest_minority(voters.size()), losses.size() - 1)];
 }
 
 }  // namespace tidecp::leader

@@ -1,25 +1,52 @@
 #pragma once
 
+#include <bitset>
+
+#include "leader/report.h"
 #include "ledger/ledger.h"
 
 namespace tidecp::leader {
 
-// Finds the members that this node cannot exchange messages with. Every pair is probed, so it rests
-// in a cluster of more than kMostProbedNodes. Use it under the lock. It lives as long as the node.
+// Up to this size every node probes every other. Above it, each probes a few, and those in doubt.
+inline constexpr size_t kMostFullyProbedNodes = 64;
+
+// From the leader of a larger cluster: doubt every link.
+struct Survey {
+  static constexpr net::MessageKind kKind = 78;
+  static constexpr Lane kLane = Lane::kControl;
+};
+
+// Finds this node's cut and lossy links. Use it under the lock. It lives as long as the node.
 class Prober {
  public:
   Prober(net::Rpc& rpc, const ledger::Ledger& ledger);
   void start();
 
+  // Probes them until they answer.
+  void doubt(NodeId peer) { links_.try_emplace(peer); }
+  void doubt_all();
+
   // In ascending order.
   std::vector<NodeId> unreachable() const;
 
+  // See Report::loss.
+  int loss() const { return loss_; }
+
  private:
+  struct Link {
+    bool watched = false;  // Probed even while it answers.
+    int unanswered = 0;
+    std::bitset<kLossWindow> lossy;  // After each of the latest probes, the newest first.
+  };
+
   void probe_forever();
+  void choose_links();
+  void measure_loss();
 
   net::Rpc& rpc_;
   const ledger::Ledger& ledger_;
-  std::map<NodeId, int> unanswered_;
+  std::map<NodeId, Link> links_;
+  int loss_ = 0;
 };
 
 }  // namespace tidecp::leader

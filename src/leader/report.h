@@ -8,6 +8,11 @@
 
 namespace tidecp::leader {
 
+// A node's loss counts, among this many probes, those after which its links had to resend packets.
+inline constexpr size_t kLossWindow = 16;
+inline constexpr int kSomeLoss = 2;
+inline constexpr int kHeavyLoss = 5;
+
 // What each node tells the leader about itself, at a steady pace and when something goes wrong.
 struct Report {
   static constexpr net::MessageKind kKind = 67;
@@ -18,6 +23,7 @@ struct Report {
   ledger::AttemptNumber stuck_in = 0;  // The last attempt that it had to give up,
   std::optional<NodeId> suspect;       // and the node that it blames, perhaps itself.
   std::vector<NodeId> unreachable;     // See Prober.
+  int loss = 0;  // That more of its links reach than a faulty minority explains.
   bool recovering = false;
   bool gate_closed = false;
   bool disk_full = false;

@@ -3,12 +3,12 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "leader/links.h"
+#include "leader/prober.h"
 
 namespace tidecp::leader {
 namespace {
 
-constexpr Duration kTick = 50ms;
+constexpr Duration kLeastTick = 50ms;
 constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
 
 // A node that could join waits this long at most for a refresh that publishing depends on.
@@ -16,6 +16,9 @@ constexpr Duration kJoinPatience = 60s;
 
 // The nodes notice a silent peer at slightly different times.
 constexpr Duration kLinkPatience = 2s;
+
+// A survey of the links is current for this many silence limits.
+constexpr int kSurveySilences = 4;
 
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
@@ -30,7 +33,7 @@ bool is_up_to_date(const ledger::State& state) {
 }  // namespace
 
 Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
-    : env_(rpc.env()), self_(rpc.self()), ledger_(ledger) {
+    : rpc_(rpc), env_(rpc.env()), self_(rpc.self()), ledger_(ledger) {
   rpc.on<Report>([this](NodeId from, const Report& report) { reports_[from] = report; });
 }
 
@@ -40,7 +43,8 @@ void Supervisor::start() {
 
 void Supervisor::supervise_forever() {
   control::Consensus& consensus = ledger_.consensus();
-  for (;; env_.sleep(kTick)) {
+  const auto& members = ledger_.state().roster.members;
+  for (;; env_.sleep(std::max(kLeastTick, report_period(members.size()) / 8))) {
     if (!consensus.is_leader()) {
       reports_.clear();
       wanted_since_.reset();
@@ -64,6 +68,8 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (awaited.second != awaited_.second || is_up_to_date(state)) flowed_at_ = env_.now();
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(reports_, *state.workers, unchanged && !is_up_to_date(state), env_.now());
+  survey_if_links_are_cut();
+  choose();
   if (!is_held_back_by_own_links()) unhindered_at_ = env_.now();
   if (env_.now() - unhindered_at_ > kLinkPatience) {
     step_down();
@@ -110,46 +116,45 @@ bool Supervisor::is_available(NodeId node, const ledger::Member& member) const {
 // A bar ends only while versions flow, or two slow nodes could take turns to hold them up.
 bool Supervisor::is_barred(NodeId node) const { return flowed_at_ < suspicion_.barred_until(node); }
 
-// Whom to leave out so that a majority remains, all linked. No number of newcomers displaces a
-// worker, and no number of barred nodes a newcomer, so the choice is stable.
-std::optional<std::vector<NodeId>> Supervisor::badly_linked() const {
-  constexpr int kNewcomerWorth = kMostProbedNodes;
-  constexpr int kWorkerWorth = kNewcomerWorth * kMostProbedNodes;
+void Supervisor::choose() {
   const ledger::State& state = ledger_.state();
   const log::NodeSet voters = state.roster.voters();
   std::vector<Candidate> candidates;
+  std::vector<NodeId> workers;
   for (const auto& [node, member] : state.roster.members) {
     if (!is_available(node, member)) continue;
-    const int worth = state.is_worker(node) ? kWorkerWorth : kNewcomerWorth;
-    candidates.push_back({node, voters.contains(node), is_barred(node) ? 1 : worth});
+    candidates.push_back({node, voters.contains(node), state.is_worker(node),
+                          is_barred(node) ? Standing::kBarred : Standing::kSound,
+                          suspicion_.barred_until(node)});
+    if (candidates.back().works) workers.push_back(node);
   }
-  const size_t majority = voters.size() / 2 + 1;
-  // A majority that needs no barred node is worth any change of workers.
-  std::vector<Candidate> unbarred = candidates;
-  std::erase_if(unbarred, [this](const Candidate& one) { return is_barred(one.node); });
-  if (auto cover = cover_bad_links(unbarred, reports_, majority)) return cover;
-  return cover_bad_links(candidates, reports_, majority);
+  lossy_ = find_lossy(reports_, voters, workers);
+  for (Candidate& one : candidates) {
+    if (lossy_.contains(one.node)) one.standing = Standing::kLossy;
+  }
+  choice_ = choose_workers(candidates, reports_, voters.size());
 }
 
-std::vector<NodeId> Supervisor::choose_workers() const {
+// Each change of workers puts other links to use, so one cut link is a reason to look for all. A
+// node that is merely slow or down is silent to the leader too, and starts no survey.
+void Supervisor::survey_if_links_are_cut() {
   const ledger::State& state = ledger_.state();
-  const log::NodeSet left_out(badly_linked().value_or(std::vector<NodeId>()));
-  std::vector<NodeId> workers;
-  std::vector<NodeId> spare;
-  for (const auto& [node, member] : state.roster.members) {
-    if (!is_available(node, member) || left_out.contains(node)) continue;
-    (is_barred(node) ? spare : workers).push_back(node);
+  const size_t nodes = state.roster.members.size();
+  if (surveyed_at_ && env_.now() - *surveyed_at_ > kSurveySilences * silence_limit(nodes)) {
+    surveyed_at_.reset();
   }
-  // Stripes are written to workers, so a majority of the voters must be among them, however slow.
-  const log::NodeSet voters = state.roster.voters();
-  std::erase_if(spare, [&](NodeId node) { return !voters.contains(node); });
-  std::ranges::stable_sort(spare, {},
-                           [this](NodeId node) { return suspicion_.barred_until(node); });
-  for (const NodeId node : spare) {
-    if (2 * voters.count_in(log::NodeSet(workers)) <= voters.size()) workers.push_back(node);
-  }
-  std::ranges::sort(workers);
-  return workers;
+  if (nodes <= kMostFullyProbedNodes || surveyed_at_) return;
+  const auto is_at_work = [&](NodeId node) {
+    const ledger::Member* member = state.roster.find(node);
+    return member != nullptr && state.is_worker(node) && is_available(node, *member);
+  };
+  const auto has_cut_link = [&](NodeId node) {
+    return is_at_work(node) && std::ranges::any_of(reports_.at(node).unreachable, is_at_work);
+  };
+  if (std::ranges::none_of(*state.workers, has_cut_link)) return;
+  spdlog::warn("some workers do not reach each other, so every link is probed");
+  surveyed_at_ = env_.now();
+  for (const auto& [node, member] : state.roster.members) rpc_.send(node, Survey());
 }
 
 bool Supervisor::has_stuck_worker() const {
@@ -161,18 +166,21 @@ bool Supervisor::has_stuck_worker() const {
 // Attempts keep failing for a node that is needed only because others seem to be away. The fault
 // may lie in this leader's own links.
 bool Supervisor::is_cornered() const {
-  const auto barred = [this](NodeId node) { return is_barred(node); };
   const auto is_away = [this](const auto& entry) {
     return !is_available(entry.first, entry.second);
   };
-  return fruitless_attempts_ >= 3 && std::ranges::any_of(choose_workers(), barred) &&
+  return fruitless_attempts_ >= 3 && choice_.needs_unsound &&
          std::ranges::any_of(ledger_.state().roster.members, is_away);
 }
 
-// This leader has no sound majority to choose, and others reach a node that it does not.
+// This leader loses packets. Or it has no sound majority to choose, and others reach a node that it
+// does not.
 bool Supervisor::is_held_back_by_own_links() const {
+  if (lossy_.contains(self_)) return true;
   const auto own = reports_.find(self_);
-  if (own == reports_.end()) return false;
+  const bool probed =
+      ledger_.state().roster.members.size() <= kMostFullyProbedNodes || surveyed_at_;
+  if (own == reports_.end() || !probed) return false;
   const auto is_reached_by_others = [this](NodeId peer) {
     return std::ranges::any_of(ledger_.state().roster.members, [&](const auto& entry) {
       const auto& [node, member] = entry;
@@ -180,9 +188,8 @@ bool Supervisor::is_held_back_by_own_links() const {
              !std::ranges::binary_search(reports_.at(node).unreachable, peer);
     });
   };
-  const auto barred = [this](NodeId node) { return is_barred(node); };
-  return std::ranges::any_of(own->second.unreachable, is_reached_by_others) &&
-         (!badly_linked() || std::ranges::any_of(choose_workers(), barred));
+  return (!choice_.linked_majority || choice_.needs_unsound) &&
+         std::ranges::any_of(own->second.unreachable, is_reached_by_others);
 }
 
 void Supervisor::step_down() {
@@ -194,7 +201,7 @@ void Supervisor::step_down() {
 std::optional<ledger::Attempt> Supervisor::next_attempt() {
   const ledger::State& state = ledger_.state();
   const size_t nodes = state.roster.members.size();
-  const std::vector<NodeId> chosen = choose_workers();
+  const std::vector<NodeId>& chosen = choice_.workers;
   const bool lost = std::ranges::any_of(*state.workers, [&](NodeId node) { return is_lost(node); });
   const bool broken = state.attempt == 0 || lost || has_stuck_worker();
   const bool reshuffled = std::ranges::any_of(state.roster.members, [&](const auto& entry) {
@@ -222,6 +229,7 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
     const Duration pause = report_period(nodes) * (1 << std::min(fruitless_attempts_, 4));
     if (!lost && state.attempt != 0 && waited < pause) return std::nullopt;
     weigh_accusations();
+    choose();
     if (is_cornered()) {
       step_down();
       return std::nullopt;
@@ -234,7 +242,8 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   bar_badly_linked_workers();
   ++fruitless_attempts_;
   wanted_since_.reset();
-  return ledger::Attempt{choose_workers()};
+  choose();
+  return ledger::Attempt{choice_.workers};
 }
 
 void Supervisor::weigh_accusations() {
@@ -250,8 +259,11 @@ void Supervisor::weigh_accusations() {
 
 // Without a bar, a link that comes and goes would end an attempt each time.
 void Supervisor::bar_badly_linked_workers() {
-  for (const NodeId node : badly_linked().value_or(std::vector<NodeId>())) {
-    if (ledger_.state().is_worker(node) && !is_lost(node) && !is_barred(node)) {
+  for (const NodeId node : *ledger_.state().workers) {
+    if (is_lost(node) || is_barred(node)) continue;
+    if (lossy_.contains(node)) {
+      suspicion_.bar(node, "loses packets", env_.now());
+    } else if (std::ranges::binary_search(choice_.badly_linked, node)) {
       suspicion_.bar(node, "does not reach all other workers", env_.now());
     }
   }

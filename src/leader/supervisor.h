@@ -1,5 +1,6 @@
 #pragma once
 
+#include "leader/choice.h"
 #include "leader/suspicion.h"
 #include "ledger/ledger.h"
 
@@ -22,8 +23,8 @@ class Supervisor {
   bool is_lost(NodeId worker) const;
   bool is_available(NodeId node, const ledger::Member& member) const;
   bool is_barred(NodeId node) const;
-  std::optional<std::vector<NodeId>> badly_linked() const;
-  std::vector<NodeId> choose_workers() const;
+  void choose();
+  void survey_if_links_are_cut();
   bool has_stuck_worker() const;
   bool is_cornered() const;
   bool is_held_back_by_own_links() const;
@@ -35,11 +36,15 @@ class Supervisor {
   std::string refusal() const;
   std::optional<uint64_t> agreed_retention() const;
 
+  net::Rpc& rpc_;
   Env& env_;
   const NodeId self_;
   ledger::Ledger& ledger_;
   Reports reports_;
   Suspicion suspicion_;
+  log::NodeSet lossy_;
+  Choice choice_;
+  std::optional<Time> surveyed_at_;
   std::optional<Time> wanted_since_;  // When a new attempt became due.
   std::pair<ledger::AttemptNumber, Version> awaited_;
   Time flowed_at_;      // When a version last appeared, or none was awaited.

@@ -25,6 +25,27 @@ T median(std::vector<T> values) {
 
 }  // namespace
 
+log::NodeSet find_lossy(const Reports& reports, const log::NodeSet& voters,
+                        std::span<const NodeId> workers) {
+  const auto loss_of = [&](NodeId node) {
+    const auto report = reports.find(node);
+    return report == reports.end() ? 0 : report->second.loss;
+  };
+  std::vector<int> losses;
+  for (const NodeId voter : voters.list()) losses.push_back(loss_of(voter));
+  const int usual = losses.empty() ? 0 : median(losses);
+  const auto excess = [&](NodeId node) { return loss_of(node) - 2 * usual; };
+  const bool certain =
+      std::ranges::any_of(workers, [&](NodeId node) { return excess(node) >= kHeavyLoss; });
+  log::NodeSet lossy;
+  for (const auto& [node, report] : reports) {
+    if (excess(node) >= kSomeLoss && (certain || !std::ranges::binary_search(workers, node))) {
+      lossy.insert(node);
+    }
+  }
+  return lossy;
+}
+
 Time Suspicion::barred_until(NodeId node) const {
   const auto history = nodes_.find(node);
   return history == nodes_.end() ? Time() : history->second.barred_until;

@@ -6,6 +6,11 @@
 
 namespace tidecp::leader {
 
+// The nodes whose links lose far more packets than those of most `voters`. A worker gets the
+// benefit of the doubt, until any does not.
+log::NodeSet find_lossy(const Reports& reports, const log::NodeSet& voters,
+                        std::span<const NodeId> workers);
+
 // Finds the nodes that answer the leader and still hold the others up, because they cannot reach
 // some peer or are much slower than the rest, and bars them from attempts for a while.
 class Suspicion {

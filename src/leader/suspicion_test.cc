@@ -88,5 +88,16 @@ TEST_F(SuspicionTest, ALongRecoveryOnSeveralNodesBarsNobody) {
   EXPECT_TRUE(barred().empty());
 }
 
+TEST_F(SuspicionTest, LossCountsOnlyIfItIsHeavyAtSomeWorkerAndRareElsewhere) {
+  const auto lossy = [this](std::vector<int> losses, const std::vector<NodeId>& workers) {
+    for (const NodeId node : workers_) reports_[node].loss = losses[node];
+    return find_lossy(reports_, log::NodeSet(workers_), workers).list();
+  };
+  EXPECT_EQ(lossy({0, 0, 0, 3, 4}, workers_), std::vector<NodeId>{});
+  EXPECT_EQ(lossy({0, 0, 0, 3, 4}, {0, 1, 2, 3}), std::vector<NodeId>{4});
+  EXPECT_EQ(lossy({0, 0, 0, 3, 5}, workers_), (std::vector<NodeId>{3, 4}));
+  EXPECT_EQ(lossy({2, 3, 4, 6, 9}, workers_), std::vector<NodeId>{});
+}
+
 }  // namespace
 }  // namespace tidecp::leader

@@ -80,6 +80,9 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq,
   entries = {};
   return {size, locked(env_, [&] {
             await_arrival();
+            if (presence_.is_sidelined()) {
+              throw Error(Code::kUnavailable, "this node is losing packets: use another");
+            }
             return intake_.put(std::move(batch));
           })};
 }

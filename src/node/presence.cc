@@ -35,6 +35,10 @@ bool Presence::has_arrived() const {
   return site_.ledger.consensus().caught_up() && self != nullptr && self->boot == boot_;
 }
 
+bool Presence::is_sidelined() const {
+  return prober_.loss() >= leader::kHeavyLoss && !site_.ledger.state().is_worker(options_.self);
+}
+
 Duration Presence::period() const {
   return leader::report_period(site_.ledger.state().roster.members.size());
 }
@@ -100,10 +104,20 @@ void Presence::report_forever() {
   };
   for (;;) {
     const auto before = urgent();
+    look_into_failure();
     const leader::Report report = compose_report();
+    consensus.set_reluctant(report.loss >= leader::kSomeLoss);
     if (const auto leader = consensus.leader()) site_.rpc.send(*leader, report);
     site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
   }
+}
+
+// An accusation cannot tell a cut link from a busy peer. Probes can, in time.
+void Presence::look_into_failure() {
+  const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
+  if (stuck.attempt != site_.ledger.state().attempt || !stuck.suspect) return;
+  if (std::exchange(looked_into_, stuck.attempt) == stuck.attempt) return;
+  stuck.suspect == options_.self ? prober_.doubt_all() : prober_.doubt(*stuck.suspect);
 }
 
 leader::Report Presence::compose_report() {
@@ -120,6 +134,7 @@ leader::Report Presence::compose_report() {
           .stuck_in = stuck.attempt,
           .suspect = stuck.suspect,
           .unreachable = prober_.unreachable(),
+          .loss = prober_.loss(),
           .recovering = progress.recovering,
           .gate_closed = progress.gate_closed,
           .disk_full = disk_full,

@@ -18,12 +18,16 @@ class Presence {
   // Whether this boot is caught up, and known to the cluster.
   bool has_arrived() const;
 
+  // Whether it loses so many packets that it was given no tiles.
+  bool is_sidelined() const;
+
  private:
   Duration period() const;
   void register_forever();
   void register_once();
   void collect_garbage();
   void report_forever();
+  void look_into_failure();
   leader::Report compose_report();
 
   const engine::Site& site_;
@@ -32,6 +36,7 @@ class Presence {
   const Options& options_;
   const BootId boot_;
   leader::Prober prober_;
+  ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool memory_full_ = false;
   std::pair<log::Era, log::ObjectId> collected_;

@@ -57,6 +57,11 @@ void Nemesis::cut_links(NodeId victim) {
   begin(std::move(fault));
 }
 
+void Nemesis::lose_packets(NodeId victim) {
+  begin(
+      {.name = "packet loss", .victims = {victim}, .packet_loss = 0.05 * (1 + random_.below(10))});
+}
+
 void Nemesis::fill_disk(NodeId victim) {
   sim::Drive& drive = cluster_.machine(victim).drive();
   const uint64_t capacity = std::exchange(drive.conditions().capacity_bytes,

@@ -85,11 +85,11 @@ void Nemesis::review_damage() {
 }
 
 void Nemesis::inject() {
-  static constexpr std::array<Injection, 14> kInjections = {
-      &Nemesis::crash,       &Nemesis::crash,      &Nemesis::crash,       &Nemesis::fail_sync,
-      &Nemesis::pause,       &Nemesis::slow_down,  &Nemesis::isolate,     &Nemesis::isolate,
-      &Nemesis::cut_links,   &Nemesis::fill_disk,  &Nemesis::fill_memory, &Nemesis::damage_disk,
-      &Nemesis::damage_disk, &Nemesis::damage_disk};
+  static constexpr std::array<Injection, 15> kInjections = {
+      &Nemesis::crash,       &Nemesis::crash,       &Nemesis::crash,       &Nemesis::fail_sync,
+      &Nemesis::pause,       &Nemesis::slow_down,   &Nemesis::isolate,     &Nemesis::isolate,
+      &Nemesis::cut_links,   &Nemesis::fill_disk,   &Nemesis::fill_memory, &Nemesis::damage_disk,
+      &Nemesis::damage_disk, &Nemesis::damage_disk, &Nemesis::lose_packets};
   switch (random_.below(25)) {
     case 0:
       return split();
@@ -168,6 +168,10 @@ void Nemesis::connect() {
   cluster_.world().fabric().heal();
   for (const Fault& fault : faults_) {
     for (const auto& [from, to] : fault.cuts) cluster_.world().fabric().cut(from, to);
+    if (fault.packet_loss == 0) continue;
+    for (const NodeId other : cluster_.members()) {
+      cluster_.world().fabric().lose_packets(*fault.victims.begin(), other, fault.packet_loss);
+    }
   }
 }
 

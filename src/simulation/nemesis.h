@@ -31,6 +31,7 @@ class Nemesis {
     std::set<NodeId> victims;
     std::function<void()> undo = [] {};
     std::vector<std::pair<NodeId, NodeId>> cuts;  // Each loses what the first sends the second.
+    double packet_loss = 0;                       // Between its victim and all others.
     bool may_refuse = false;  // Batches may be held up or refused while it lasts.
   };
 
@@ -55,6 +56,7 @@ class Nemesis {
   void slow_down(NodeId victim);
   void isolate(NodeId victim);
   void cut_links(NodeId victim);
+  void lose_packets(NodeId victim);
   void fill_disk(NodeId victim);
   void fill_memory(NodeId victim);
   void damage_disk(NodeId victim);
