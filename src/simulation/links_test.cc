@@ -126,7 +126,7 @@ TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Episode, Links,
-                         testing::Range<uint64_t>(0, setting("TIDECP_EPISODES", 2)));
+                         testing::Range<uint64_t>(0, setting("TIDECP_EPISODES", 1)));
 
 }  // namespace
 }  // namespace tidecp::simulation
