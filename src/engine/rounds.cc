@@ -1,5 +1,7 @@
 #include "engine/rounds.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cp/gate.h"
 #include "cp/round.h"
 #include "engine/checkpoint.h"
@@ -181,6 +183,7 @@ cp::Refreshed Rounds::take_refresh() {
 
 void Rounds::spread_heavy_sources(const partition::Edits& edits) {
   const Time started_at = env_.now();
+  if (team_.is_root()) spdlog::debug("spreading heavy sources by {} edits", edits.size());
   const uint64_t sent_bytes = spread(team_, edits, share_);
   env_.locked([&] {
     progress_.moved_bytes += sent_bytes;

@@ -54,6 +54,7 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a window was set",
            "tiles were split",
            "tiles were moved",
+           "spreading heavy sources by edits",
            "the log was damaged",
        }) {
     EXPECT_GT(marks[mark], 0) << mark;
