@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #include "cp/gate.h"
 #include "cp/row_ops.h"
@@ -19,17 +20,32 @@ constexpr double kSlightRidge = 1e-7;
 constexpr double kCancelPrice = 0.01;
 constexpr double kMostCharge = 0.25;
 
+// A row is faint if, were all rows like it, they would hold only this share of the energy. Such
+// rows are those of noise, and name nearly half of the cells. A small tensor has no need to tell.
+constexpr double kFaintShare = 2e-4;
+constexpr double kLeastCellsForFaint = 2e6;
+
 // For each component, the part of its energy that the others cancel.
 Eigen::ArrayXd cancelled(const Small& overlap) {
   const Eigen::ArrayXd own = overlap.diagonal();
   return (own - overlap.rowwise().sum().array()).max(0).min(own);
 }
 
+// The mode before time comes right after it, which lets the kernels share most of a pass.
+std::vector<int> time_near_last(int modes) {
+  std::vector<int> order(modes);
+  std::iota(order.begin(), order.end(), 0);
+  std::swap(order[modes - 2], order[modes - 1]);
+  return order;
+}
+
 }  // namespace
 
 Als::Als(Context context, const tensor::Cells& all) : layout_(context, all) {
-  std::array<double, 2> totals{all.energy(), static_cast<double>(all.nonzeros())};
+  std::array<double, 3> totals{all.energy(), static_cast<double>(all.nonzeros())};
+  for (int mode = 0; mode < layout_.modes(); ++mode) totals[2] += layout_.keys(mode).size();
   context.team.sum(totals);
+  if (totals[1] >= kLeastCellsForFaint) faint_ = kFaintShare * totals[0] / totals[2];
   nonzeros_ = static_cast<uint64_t>(totals[1]);
   energy_ = nonzeros_ > 0 ? totals[0] : 0;
 }
@@ -78,6 +94,17 @@ Factors Als::factors(Spread rows) const {
   return factors;
 }
 
+Factors Als::warm_start(const Model& model) const {
+  Spread rows = layout_.read(model);
+  if (faint_ > 0 && model.summary.accounts.trusted()) {
+    const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
+    for (int mode = 0; mode + 1 < layout_.modes(); ++mode) {
+      take_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_);
+    }
+  }
+  return factors(std::move(rows));
+}
+
 Factors Als::zeros(int width) const {
   return factors(layout_.read(empty_model({layout_.modes(), width})));
 }
@@ -101,10 +128,26 @@ void Als::measure(Factors& factors) const {
 }
 
 double Als::sweep(Factors& factors, Restraint restraint) {
-  // The mode before time comes right after it, which lets the kernels share most of a pass.
-  std::vector<int> order = solving_order(layout_.modes());
-  std::rotate(order.begin() + 1, order.end() - 1, order.end());
+  std::vector<int> order = time_near_last(layout_.modes());
+  std::rotate(order.begin(), order.end() - 2, order.end());
+  ++sweeps_;
+  return solve(factors, order, restraint);
+}
+
+double Als::solve_time(Factors& factors) const {
+  return solve(factors, std::array{layout_.modes() - 1}, Restraint::kReadable);
+}
+
+double Als::quick_sweep(Factors& factors) {
+  ++sweeps_;
+  return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable);
+}
+
+// If mode 0 comes first, its faint rows sit out the other modes, so that their cells go unread.
+double Als::solve(Factors& factors, std::span<const int> order, Restraint restraint) const {
   tensor::Sweep passes;
+  SetAside faint;
+  Small faint_gram = Small::Zero(factors.width(), factors.width());
   const double energy_before = hadamard(factors.grams).sum();
   Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
   for (const int mode : order) {
@@ -112,22 +155,31 @@ double Als::sweep(Factors& factors, Restraint restraint) {
     tensor::Matrix& own = factors.rows.own[mode];
     tensor::Matrix kept;
     tensor::Matrix& mttkrp = mode == order.front() || mode == order.back() ? kept : own;
-    layout_.mttkrp(factors.rows, mode, mttkrp, &passes);
+    layout_.mttkrp(factors.rows, mode, mttkrp, order.size() > 1 ? &passes : nullptr);
     if (mode == order.front()) inners(0) = dot(mttkrp, own);
     tensor::multiply(mttkrp, inverse(factors.grams, mode, restraint), own);
-    sparsify(own, hadamard(factors.grams, mode).diagonal(), unit());
-    layout_.share(factors.rows, mode);
+    const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
+    sparsify(own, weights, unit());
 
     factors.grams[mode] = tensor::gram(own);
     std::vector<Small*> sums{&factors.grams[mode]};
+    if (mode == 0 && order.front() == 0 && faint_ > 0) {
+      faint = take_faint(own, weights, faint_);
+      faint_gram = std::exchange(factors.grams[0], tensor::gram(own));
+      faint_gram -= factors.grams[0];
+      sums.push_back(&faint_gram);
+    }
     if (mode == order.back()) {
       inners(1) = dot(mttkrp, own);
       sums.push_back(&inners);
     }
+    layout_.share(factors.rows, mode);
     sum_over(layout_.team(), sums);
   }
-  ++sweeps_;
-  factors.inner = inners(1);
+  // A least-squares row adds to <X, M> what it adds to |M|^2.
+  faint.put_back(factors.rows.own[0]);
+  factors.grams[0] += faint_gram;
+  factors.inner = inners(1) + faint_gram.cwiseProduct(hadamard(factors.grams, 0)).sum();
   return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
 }
 

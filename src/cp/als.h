@@ -34,6 +34,8 @@ class Als {
 
   // Completes factors from their owners' rows.
   Factors factors(Spread rows) const;
+  // The model less its faint rows, which the next sweep restores.
+  Factors warm_start(const Model& model) const;
   Factors zeros(int width) const;
   // Uniform in [0, 1), by key: the same model however the rows are spread.
   Factors random(int width, uint64_t seed) const;
@@ -43,6 +45,13 @@ class Als {
 
   // Solves each mode in turn, in one pass over the cells each. Returns the energy gained.
   double sweep(Factors& factors, Restraint restraint = Restraint::kReadable);
+
+  // The same for only the time mode. It costs what measure() does.
+  double solve_time(Factors& factors) const;
+
+  // A sweep that starts with mode 0, for factors whose time mode is good already. In a large tensor
+  // it spares the cells of faint rows, which can move the fit by about 1e-4 at most.
+  double quick_sweep(Factors& factors);
 
   // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
   void converge(Factors& factors, int most, double tolerance);
@@ -55,11 +64,13 @@ class Als {
   int sweeps() const { return sweeps_; }
 
  private:
+  double solve(Factors& factors, std::span<const int> order, Restraint restraint) const;
   double most_charge(const Small& overlap) const;
   Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
 
   Layout layout_;
   double energy_ = 0;
+  double faint_ = 0;  // The energy below which a row is faint.
   uint64_t nonzeros_ = 0;
   int sweeps_ = 0;
 };

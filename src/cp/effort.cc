@@ -71,7 +71,7 @@ void improve_small(Als& als, Search& search, Effort effort) {
 
 void improve_large(Als& als, Search& search, double growth) {
   // A contest costs the same however little is new. So the more is, the less another must gain.
-  const double usually = std::clamp(0.03 / growth, 0.1, 1.0);
+  const double usually = std::clamp(0.03 / growth, 0.1, 1.0) * (search.has_miniature() ? 2 : 1);
   const auto worth_more = [&](double gain, double share) {
     return als.layout().team().agree(gain > share * search.allowance());
   };

@@ -55,7 +55,8 @@ struct Swept {
 Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, Effort effort,
                 uint64_t seed) {
   Als als(context, all);
-  Search search(als, als.factors(als.layout().read(frozen)), seed);
+  auto miniature = effort.small() ? std::nullopt : Miniature::of(context, als.layout(), seed);
+  Search search(als, als.warm_start(frozen), seed, std::move(miniature));
   improve(als, search, effort);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(search.incumbent().grams).front());

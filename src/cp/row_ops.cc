@@ -68,6 +68,14 @@ void scale_columns(Matrix& a, const Eigen::VectorXd& factors) {
   if (!factors.isOnes(0)) tensor::multiply(a, factors.asDiagonal(), a);
 }
 
+Eigen::MatrixXd weigh(Matrix& a, std::span<const float> weights) {
+  const auto halfway = [&](size_t i, size_t) { row_of(a, i) *= std::sqrt(weights[i]); };
+  in_chunks(a.rows(), halfway);
+  Eigen::MatrixXd gram = tensor::gram(a);
+  in_chunks(a.rows(), halfway);
+  return gram;
+}
+
 void subtract(const Matrix& a, const Matrix& b, Matrix& out) {
   in_chunks(a.rows(), [&](size_t i, size_t) { row_of(out, i) = row_of(a, i) - row_of(b, i); });
 }
@@ -105,6 +113,27 @@ void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
     }
     const float least = std::clamp(1e-2F * largest.maxCoeff(), always, never);
     for (size_t r = 0; r < stride; ++r) row[r] = std::abs(row[r]) * norm[r] > least ? row[r] : 0;
+  });
+}
+
+SetAside take_faint(Matrix& rows, const Eigen::VectorXd& weights, double least) {
+  const Eigen::ArrayXf norms = weights.array().max(0).sqrt().cast<float>();
+  SetAside aside;
+  aside.chunks.resize(chunks(rows.rows()));
+  in_chunks(rows.rows(), [&](size_t i, size_t chunk) {
+    const float energy = (row_of(rows, i) * norms).square().sum();
+    if (energy == 0 || energy >= least) return;
+    for (float& entry : rows.row(i)) {
+      if (entry != 0)
+        aside.chunks[chunk].emplace_back(&entry - rows.data(), std::exchange(entry, 0));
+    }
+  });
+  return aside;
+}
+
+void SetAside::put_back(Matrix& rows) const {
+  parallel_for(chunks.size(), [&](size_t chunk, int /*slot*/) {
+    for (const auto [place, entry] : chunks[chunk]) rows.data()[place] = entry;
   });
 }
 

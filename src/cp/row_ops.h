@@ -25,6 +25,9 @@ Eigen::VectorXd totals(const tensor::Matrix& a);
 // Multiplies each column by its factor.
 void scale_columns(tensor::Matrix& a, const Eigen::VectorXd& factors);
 
+// Multiplies each row by its weight. Returns A'WA, for A as it was.
+Eigen::MatrixXd weigh(tensor::Matrix& a, std::span<const float> weights);
+
 // out = a - b. `out` has the same shape, and may be either.
 void subtract(const tensor::Matrix& a, const tensor::Matrix& b, tensor::Matrix& out);
 
@@ -41,5 +44,15 @@ double unit_energy(double energy, double nonzeros);
 // energy row[r]^2 weights[r] into the model. It goes if that is below 1e-8 `unit`, or below both
 // 1e-4 of the row's largest and 1e-2 `unit`. So even a faint new row keeps its strong entries.
 void sparsify(tensor::Matrix& rows, const Eigen::VectorXd& weights, double unit);
+
+// Some rows of a matrix, taken out of it.
+struct SetAside {
+  std::vector<std::vector<std::pair<size_t, float>>> chunks;  // Entries, by their place in data().
+
+  void put_back(tensor::Matrix& rows) const;
+};
+
+// Zeroes and returns the rows whose energy, as in sparsify(), is below `least`.
+SetAside take_faint(tensor::Matrix& rows, const Eigen::VectorXd& weights, double least);
 
 }  // namespace tidecp::cp

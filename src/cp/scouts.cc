@@ -57,7 +57,7 @@ PerMode Scouts::choice(size_t count) const {
 }
 
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   int passes, double unit) {
+                   int passes, double unit, const Weights& weights) {
   if (seeds.empty()) return {};
   const int modes = layout.modes();
   Scouts scouts{{}, PerMode(modes, Small::Identity(seeds.size(), seeds.size()))};
@@ -82,9 +82,9 @@ Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<cons
     tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
     scale_columns(own, inverse_norms(normal).cwiseAbs2());
     sparsify(own, normal.diagonal(), unit);
+    scouts.grams[mode] = weights.empty() ? tensor::gram(own) : weigh(own, weights[mode]);
     layout.share(scouts.rows, mode);
 
-    scouts.grams[mode] = tensor::gram(own);
     shared[mode] = tensor::cross(explained.own[mode], own);
     sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cp/algebra.h"
-#include "cp/layout.h"
+#include "cp/miniature.h"
 #include "cp/seeds.h"
 
 namespace tidecp::cp {
@@ -27,8 +27,8 @@ inline int quick_passes(int modes) { return modes + modes / 2; }
 
 // Starts a scout at each seed, and solves their modes in turn, `passes` times in all, against the
 // layout's cells less `explained`, of which only the owners' rows are read. `unit` is as in
-// sparsify(). Collective.
+// sparsify(). With `weights`, all products are weighted, and so are the rows returned. Collective.
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   int passes, double unit);
+                   int passes, double unit, const Weights& weights = {});
 
 }  // namespace tidecp::cp

@@ -5,6 +5,7 @@
 #include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/row_ops.h"
+#include "cp/sums.h"
 
 namespace tidecp::cp {
 namespace {
@@ -25,14 +26,15 @@ size_t scout_count(int rank, tensor::Values values) {
   return rank <= 4 ? 8 : rank <= 32 && values != tensor::Values::kCount ? 16 : 32;
 }
 
-Search::Search(Als& als, Factors start, uint64_t seed)
+Search::Search(Als& als, Factors start, uint64_t seed, std::optional<Miniature> miniature)
     : als_(als),
       incumbent_(std::move(start)),
       seed_(mix(seed)),
-      sample_(seed_sample(als.layout(), seed)) {}
+      miniature_(std::move(miniature)),
+      sample_(seed_sample(scouted(), seed)) {}
 
 double Search::contest() {
-  Scouts scouts = scout(2 * als_.layout().modes());
+  Scouts scouts = scout(incumbent_.rows, 2 * als_.layout().modes());
   if (scouts.finds.empty()) return 0;
   const PerMode choice = scouts.choice(scouts.finds.size());
   for (size_t mode = 0; mode < choice.size(); ++mode) {
@@ -47,39 +49,52 @@ double Search::contest() {
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     tensor::multiply(wide.rows.own[mode], mix[mode], wide.rows.own[mode]);
   }
-  return judge(swept(std::move(wide.rows), wide.grams, mix));
+  Factors challenger = completed(std::move(wide.rows), wide.grams, mix);
+  als_.sweep(challenger);
+  return judge(std::move(challenger));
 }
 
 double Search::quick_contest() {
-  Scouts scouts = scout(quick_passes(als_.layout().modes()));
+  const bool first = !std::exchange(swept_, true);
+  const double timely = first ? als_.solve_time(incumbent_) : 0;
+  if (std::optional<Factors> challenger = quick_challenger()) {
+    als_.quick_sweep(*challenger);
+    const double gain = judge(*std::move(challenger));
+    if (gain > 0) return timely + gain;
+    als_.layout().share(incumbent_.rows);
+    if (!first) return 0;
+  }
+  return timely + als_.quick_sweep(incumbent_);
+}
+
+std::optional<Factors> Search::quick_challenger() {
+  PerMode grams = incumbent_.grams;
+  Scouts scouts =
+      miniature_ ? scout_miniature(grams) : scout(incumbent_.rows, quick_passes(grams.size()));
   scouts.rows.copies.clear();
   const double bar = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
   const size_t joining = als_.layout().team().agree(
       std::ranges::count_if(scouts.finds, [&](const auto& find) { return find.energy > bar; }));
-  if (joining == 0) return als_.sweep(incumbent_);
+  if (joining == 0) return std::nullopt;
 
   // The wide model is never built. Its Gram matrices follow from those at hand.
   const PerMode choice = scouts.choice(joining);
   const Eigen::Index rank = incumbent_.width();
-  PerMode grams;
+  PerMode wide;
   for (size_t mode = 0; mode < choice.size(); ++mode) {
     const Small shared = scouts.shared[mode] * choice[mode];
-    grams.emplace_back(rank + joining, rank + joining) << incumbent_.grams[mode], shared,
-        shared.transpose(), choice[mode].transpose() * scouts.grams[mode] * choice[mode];
+    wide.emplace_back(rank + joining, rank + joining) << grams[mode], shared, shared.transpose(),
+        choice[mode].transpose() * scouts.grams[mode] * choice[mode];
   }
-  const PerMode mix = agreed_pruning(grams);
+  const PerMode mix = agreed_pruning(wide);
+  incumbent_.rows.copies.clear();
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     tensor::Matrix& own = scouts.rows.own[mode];
     tensor::multiply(own, choice[mode] * mix[mode].bottomRows(joining), own);
+    if (miniature_) own = miniature_->enlarged(mode, own);
     tensor::multiply_add(incumbent_.rows.own[mode], mix[mode].topRows(rank), own);
   }
-
-  als_.measure(incumbent_);
-  incumbent_.rows.copies.clear();
-  const double gain = judge(swept(std::move(scouts.rows), grams, mix));
-  if (gain > 0) return gain;
-  als_.layout().share(incumbent_.rows);
-  return als_.sweep(incumbent_);
+  return completed(std::move(scouts.rows), wide, mix);
 }
 
 double Search::random_contest(int most_sweeps) {
@@ -101,11 +116,26 @@ double Search::fresh_contest() {
 
 double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
 
-Scouts Search::scout(int passes) {
-  const Layout& layout = als_.layout();
-  const std::vector<Seed> seeds = draw_seeds(
-      layout, sample_, incumbent_.rows, scout_count(incumbent_.width(), sample_.values()), ++seed_);
-  Scouts scouts = send_scouts(layout, incumbent_.rows, seeds, passes, als_.unit());
+Scouts Search::scout_miniature(PerMode& grams) {
+  Spread explained;
+  std::vector<Small*> sums;
+  for (size_t mode = 0; mode < grams.size(); ++mode) {
+    tensor::Matrix own = miniature_->shrunk(mode, incumbent_.rows.own[mode]);
+    explained.own.push_back(own);
+    grams[mode] = weigh(own, miniature_->weights()[mode]);
+    sums.push_back(&grams[mode]);
+  }
+  scouted().share(explained);
+  sum_over(scouted().team(), sums);
+  return scout(explained, quick_passes(grams.size()));
+}
+
+Scouts Search::scout(const Spread& explained, int passes) {
+  // In a miniature scouts are cheap, and more of them make a second contest needless.
+  const size_t count = scout_count(incumbent_.width(), sample_.values()) * (miniature_ ? 2 : 1);
+  const std::vector<Seed> seeds = draw_seeds(scouted(), sample_, explained, count, ++seed_);
+  Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.unit(),
+                              miniature_ ? miniature_->weights() : Weights());
   other_work_ += 3;
   rival_ = scouts.finds.empty() ? 0 : scouts.finds[0].energy;
   return scouts;
@@ -118,7 +148,7 @@ PerMode Search::agreed_pruning(const PerMode& wide) const {
   return unflattened(team.agree(flattened(mix)), wide[0].cols());
 }
 
-Factors Search::swept(Spread mixed, const PerMode& wide, const PerMode& mix) {
+Factors Search::completed(Spread mixed, const PerMode& wide, const PerMode& mix) {
   Factors factors{std::move(mixed)};
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     factors.grams.push_back(mix[mode].transpose() * wide[mode] * mix[mode]);
@@ -127,7 +157,6 @@ Factors Search::swept(Spread mixed, const PerMode& wide, const PerMode& mix) {
     sparsify(factors.rows.own[mode], hadamard(factors.grams, mode).diagonal(), als_.unit());
   }
   als_.layout().share(factors.rows);
-  als_.sweep(factors);
   return factors;
 }
 

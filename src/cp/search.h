@@ -12,8 +12,8 @@ size_t scout_count(int rank, tensor::Values values);
 // by one whose exact fit is better. Methods are collective, and return the energy gained.
 class Search {
  public:
-  // `start` is the first incumbent. Borrows `als`.
-  Search(Als& als, Factors start, uint64_t seed);
+  // `start` is the first incumbent. Borrows `als`. Quick contests scout the miniature, if given.
+  Search(Als& als, Factors start, uint64_t seed, std::optional<Miniature> miniature = {});
 
   Factors& incumbent() { return incumbent_; }
 
@@ -37,20 +37,27 @@ class Search {
   // The energy of the best that the last scouts found.
   double rival() const { return rival_; }
 
+  bool has_miniature() const { return miniature_.has_value(); }
+
   // The work so far, in sweeps of the incumbent.
   double work() const { return als_.sweeps() + other_work_; }
 
  private:
-  Scouts scout(int passes);
+  Scouts scout(const Spread& explained, int passes);
+  Scouts scout_miniature(PerMode& grams);
+  std::optional<Factors> quick_challenger();
+  const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
   PerMode agreed_pruning(const PerMode& wide) const;
-  // Completes and sweeps the owners' rows of a wide model times `mix`.
-  Factors swept(Spread mixed, const PerMode& wide, const PerMode& mix);
+  // Completes the owners' rows of a wide model times `mix`.
+  Factors completed(Spread mixed, const PerMode& wide, const PerMode& mix);
   double judge(Factors challenger, double least_gain = 0);
 
   Als& als_;
   Factors incumbent_;
   uint64_t seed_;
+  std::optional<Miniature> miniature_;
   tensor::Cells sample_;
+  bool swept_ = false;  // By a quick contest.
   double rival_ = 0;
   double other_work_ = 0;
 };

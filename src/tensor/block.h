@@ -28,6 +28,10 @@ struct Marks {
   bool empty() const { return words == Marks().words; }
   size_t count() const { return std::popcount(words[0]) + std::popcount(words[1]); }
 
+  void operator&=(const Marks& other) {
+    for (size_t word = 0; word < words.size(); ++word) words[word] &= other.words[word];
+  }
+
   template <class Visitor>
   void for_each(Visitor visitor) const {
     for (size_t word = 0; word < words.size(); ++word) {

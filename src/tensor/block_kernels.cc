@@ -181,16 +181,22 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end) {
   });
 }
 
-void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
+// Which cells of the vector that starts at `i` have the bit of their index in `mode` set.
+HWY_INLINE auto have_bits(const Block& block, int mode, const uint32_t* bits, size_t i) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToSigned<decltype(d)> di;
-  const auto chosen = [&](size_t i) HWY_ATTR {
-    const auto index =
-        hn::IfThenElseZero(before(d, i, block.size), hn::Load(d, &block.index[mode][i]));
-    const auto words = hn::GatherIndex(d, bits, hn::BitCast(di, hn::ShiftRight<5>(index)));
-    return hn::TestBit(words >> hn::And(index, hn::Set(d, 31)), hn::Set(d, 1));
-  };
-  keep(block, modes, chosen);
+  const auto index =
+      hn::IfThenElseZero(before(d, i, block.size), hn::Load(d, &block.index[mode][i]));
+  const auto words = hn::GatherIndex(d, bits, hn::BitCast(di, hn::ShiftRight<5>(index)));
+  return hn::TestBit(words >> hn::And(index, hn::Set(d, 31)), hn::Set(d, 1));
+}
+
+Marks cells_in(const Block& block, int mode, const uint32_t* bits) {
+  return mark(block.size, [&](size_t i) HWY_ATTR { return have_bits(block, mode, bits, i); });
+}
+
+void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
+  keep(block, modes, [&](size_t i) HWY_ATTR { return have_bits(block, mode, bits, i); });
 }
 
 void pair_indexes(Block& block, int mode, Index limit, Index count) {
@@ -257,6 +263,7 @@ HWY_EXPORT(add_products);
 HWY_EXPORT(predict_block);
 HWY_EXPORT(trim_block);
 HWY_EXPORT(cells_from);
+HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
@@ -279,6 +286,10 @@ Operands operands_of(const Cells& cells, Factors factors, int unread) {
 
 Marks cells_from(const Block& block, int mode, Index limit) {
   return HWY_DYNAMIC_DISPATCH(cells_from)(block, mode, limit);
+}
+
+Marks cells_in(const Block& block, int mode, const uint32_t* bits) {
+  return HWY_DYNAMIC_DISPATCH(cells_in)(block, mode, bits);
 }
 
 void trim_block(Block& block, int modes, int mode, Index first, Index end) {

@@ -21,6 +21,9 @@ Operands operands_of(const Cells& cells, Factors factors, int unread = -1);
 // The cells whose index in `mode` is `limit` or more.
 Marks cells_from(const Block& block, int mode, Index limit);
 
+// The cells whose index in `mode` has its bit set.
+Marks cells_in(const Block& block, int mode, const uint32_t* bits);
+
 // The cells whose salted hash is less than `below`.
 Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below);
 

@@ -61,6 +61,10 @@ class Cells {
   // follows pieces(), however many labels there were.
   Cells narrowed() const;
 
+  // The cells whose labels are all listed, with only those: index i of a mode was kept[mode][i],
+  // which ascends.
+  Cells among(std::span<const std::vector<Index>> kept) const;
+
   // One run, in which each cell comes once. It works on one thread.
   Cells merged() const;
 

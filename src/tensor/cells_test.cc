@@ -64,6 +64,27 @@ TEST_F(CellsTest, NarrowingKeepsOnlyNamedLabels) {
   }
 }
 
+TEST_F(CellsTest, AmongKeepsTheCellsOfListedLabels) {
+  const Cells all = store_.cells();
+  std::vector<std::vector<Index>> kept(4);
+  std::vector<std::set<Key>> keys(4);
+  for (int mode = 0; mode < 4; ++mode) {
+    for (Index i = 0; i < all.labels(mode).size(); ++i) {
+      if (mode == 0 ? i % 8 > 1 : mode < 3 && random_() % 3 == 0) continue;
+      kept[mode].push_back(i);
+      keys[mode].insert(all.labels(mode)[i]);
+    }
+  }
+  std::erase_if(counts_, [&](const auto& cell) {
+    return std::ranges::any_of(std::array{0, 1, 2},
+                               [&](int mode) { return !keys[mode].contains(cell.first[mode]); });
+  });
+  ASSERT_FALSE(counts_.empty());
+  const Cells some = all.among(kept);
+  EXPECT_EQ(counts_of(some.entries()), counts_);
+  EXPECT_EQ(some.labels(0).size(), kept[0].size());
+}
+
 TEST_F(CellsTest, ASampleHoldsWholeCells) {
   const Cells sample = store_.cells().sample(0.25, 7);
   EXPECT_NEAR(sample.pieces(), 0.25 * counts_.size(), 0.03 * counts_.size());

@@ -154,6 +154,19 @@ TEST_P(Kernels, SiftedMttkrpMatchesTheNaiveSum) {
   expect_close(widened(out), problem.naive_mttkrp(3), 1e-5);
 }
 
+TEST(Mttkrp, SkipsOnlyBlocksWhoseFirstRowsAreAllZeros) {
+  Problem problem = flow_like_problem(4, 20);
+  Matrix& sparse = problem.factors[0];
+  for (size_t i = 0; i < sparse.rows(); ++i) {
+    if (i % 200 > 30 && i % 97 != 0) std::ranges::fill(sparse.row(i), 0.0F);
+  }
+  for (int mode = 1; mode < 4; ++mode) {
+    Matrix out;
+    Sweep().mttkrp(problem.cells, problem.factors, mode, out);
+    expect_close(widened(out), problem.naive_mttkrp(mode), 1e-5);
+  }
+}
+
 TEST_P(Kernels, PredictionsMatchTheNaiveSum) {
   for (const int modes : {3, 4, 5}) {
     const size_t rank = 20 * modes - 53;

@@ -40,7 +40,7 @@ void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   reshape(cells, factors, mode, out);
   if (out.cols() == 0) return;
   const Sieve sieve(cells, operands, cells.modes(), mode);
-  scatter(cells, [&](Block& block, size_t /*lane*/) { sieve.sift(block); }, operands, mode, out);
+  scatter(cells, sieve, [](Block& /*block*/, size_t /*lane*/) {}, operands, mode, out);
 }
 
 // Call the last two modes port and time. A few ports have most cells, and for those one pass sums
@@ -77,7 +77,6 @@ bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
   aside.reserve(most_aside);
   std::atomic<bool> fits = true;
   const auto edit = [&](Block& block, size_t lane) {
-    sieve.sift(block);
     if (aside.sent(lane) <= most_aside) {
       aside.send(lane, block, cells_from(block, port, ports));
     } else {
@@ -85,7 +84,7 @@ bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
     }
     pair_indexes(block, port, ports, times);
   };
-  scatter(cells, edit, operands, time, sums);
+  scatter(cells, sieve, edit, operands, time, sums);
   return fits;
 }
 

@@ -116,6 +116,15 @@ std::span<Piece> Run::decode(size_t block, Pieces& out) const {
   return slice(out, 0, size);
 }
 
+void Run::decode_counts(size_t block, const Marks& marks, Pieces& out) const {
+  if (marks.empty()) return;
+  const auto column = columns(block);
+  marks.for_each([&](size_t i) {
+    out[i].before = column[kBefore].count(i);
+    out[i].after = column[kAfter].count(i);
+  });
+}
+
 Piece Run::at(size_t i) const {
   const auto column = columns(i / kBlockCells);
   i %= kBlockCells;

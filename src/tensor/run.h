@@ -41,6 +41,11 @@ class Run {
   const Tuple& first_cell() const { return first_cell_; }
   const Tuple& last_cell() const { return last_cell_; }
 
+  // Bounds on a block's indexes in mode 0.
+  std::pair<Index, Index> span_of(size_t block) const {
+    return {heads_[block] >> 32, block + 1 < blocks() ? heads_[block + 1] >> 32 : last_cell_[0]};
+  }
+
   // Whether it may have a cell from `from` to before `end`.
   bool overlaps(const Tuple& from, const Tuple& end) const {
     return !precedes(last_cell_, from) && precedes(first_cell_, end);
@@ -54,6 +59,7 @@ class Run {
   void decode_indexes(size_t block, Block& out) const;
   void decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const;
   std::span<Piece> decode(size_t block, Pieces& out) const;
+  void decode_counts(size_t block, const Marks& marks, Pieces& out) const;  // Only those marked.
   Piece at(size_t i) const;
 
   // For a scan that has come to `block`: fetches what it will need next.

@@ -22,11 +22,12 @@ constexpr size_t kUsualOwnFloats = size_t{1} << 21;
 constexpr size_t kRangesPerLane = 8;
 
 template <class Edit>
-void add_stretch(Stretch stretch, Adder& adder, Edit edit) {
+void add_stretch(Stretch stretch, const Sieve& sieve, Adder& adder, Edit edit) {
   const auto [run, first, last] = stretch;
-  for (size_t block = first; block < last; ++block) {
+  for (size_t block = first; (block = sieve.next_block(*run, block, last)) < last; ++block) {
     run->read_ahead(block);
     run->decode(block, adder.next());
+    sieve.sift(adder.next());
     edit(adder.next(), block);
     adder.push();
   }
@@ -53,14 +54,13 @@ std::vector<Index> range_bounds(const Cells& cells, size_t lanes) {
   return bounds;
 }
 
-void add_range(const Cells& cells, Index from, Index end, BlockEdit edit, Adder& adder) {
+void add_range(const Cells& cells, Index from, Index end, const Sieve& sieve, Adder& adder) {
   for (const RunPointer& run : cells.runs()) {
     if (!run->overlaps({from}, {end})) continue;
     const Stretch stretch{run.get(), run->block_of({from}), run->block_of({end}) + 1};
-    add_stretch(stretch, adder, [&](Block& block, size_t number) {
+    add_stretch(stretch, sieve, adder, [&](Block& block, size_t number) {
       if (number == stretch.first || number + 1 == stretch.last)
         trim_block(block, cells.modes(), 0, from, end);
-      edit(block, 0);
     });
   }
   adder.finish();
@@ -92,8 +92,8 @@ struct alignas(64) Lane {
   Adder out_adder;
 };
 
-void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, BlockEdit edit,
-                  const Operands& factors, int mode, Matrix& out) {
+void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, const Sieve& sieve,
+                  BlockEdit edit, const Operands& factors, int mode, Matrix& out) {
   // The copies must cost little beside the cells: in time, and beyond the usual size in memory.
   const size_t own_floats = std::max(kUsualOwnFloats, pieces / count / sizeof(float));
   const size_t own_rows = std::min({out.rows(), own_floats / out.stride(), pieces / count / 8});
@@ -110,7 +110,7 @@ void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, Bl
     parallel_for(count, [&](size_t lane, int /*slot*/) {
       post.forget(lane);
       for (const Stretch& stretch : shares[lane]) {
-        add_stretch(stretch, lanes[lane]->own_adder, [&](Block& block, size_t /*number*/) {
+        add_stretch(stretch, sieve, lanes[lane]->own_adder, [&](Block& block, size_t /*number*/) {
           edit(block, lane);
           const Marks later = posts ? cells_from(block, mode, own_rows) : Marks();
           if (later.empty()) return;
@@ -144,22 +144,23 @@ size_t lanes_for(const Cells& cells) {
   return std::clamp<size_t>(cells.pieces() / kLeastLanePieces, 1, thread_count());
 }
 
-void scatter(const Cells& cells, BlockEdit edit, const Operands& factors, int mode, Matrix& out) {
+void scatter(const Cells& cells, const Sieve& sieve, BlockEdit edit, const Operands& factors,
+             int mode, Matrix& out) {
   const std::vector<Stretch> stretches = stretches_of(cells.runs());
   const size_t lanes = lanes_for(cells);
   if (lanes == 1) {
     Adder adder(factors, mode, out.data());
     for (const Stretch& stretch : stretches) {
-      add_stretch(stretch, adder, [&](Block& block, size_t /*number*/) { edit(block, 0); });
+      add_stretch(stretch, sieve, adder, [&](Block& block, size_t /*number*/) { edit(block, 0); });
     }
     return adder.finish();
   }
   const auto bounds = mode == 0 ? range_bounds(cells, lanes) : std::vector<Index>();
   if (bounds.empty())
-    return add_in_lanes(stretches, cells.pieces(), lanes, edit, factors, mode, out);
+    return add_in_lanes(stretches, cells.pieces(), lanes, sieve, edit, factors, mode, out);
   parallel_for(bounds.size() - 1, [&](size_t range, int /*slot*/) {
     Adder adder(factors, mode, out.data());
-    add_range(cells, bounds[range], bounds[range + 1], edit, adder);
+    add_range(cells, bounds[range], bounds[range + 1], sieve, adder);
   });
 }
 

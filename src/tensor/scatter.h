@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tensor/block_kernels.h"
+#include "tensor/sieve.h"
 
 namespace tidecp::tensor {
 
@@ -10,8 +10,9 @@ size_t lanes_for(const Cells& cells);
 // Changes a block before its terms are added. A lane's blocks come in a fixed order, one at a time.
 using BlockEdit = absl::FunctionRef<void(Block& block, size_t lane)>;
 
-// Adds each cell's MTTKRP term to its row of `out`. For mode 0, `edit` may only drop cells, and is
-// told no lane.
-void scatter(const Cells& cells, BlockEdit edit, const Operands& factors, int mode, Matrix& out);
+// Adds the MTTKRP term of each cell that passes the sieve to its row of `out`. For mode 0, `edit`
+// must do nothing.
+void scatter(const Cells& cells, const Sieve& sieve, BlockEdit edit, const Operands& factors,
+             int mode, Matrix& out);
 
 }  // namespace tidecp::tensor

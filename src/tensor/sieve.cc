@@ -1,7 +1,6 @@
 #include "tensor/sieve.h"
 
 #include "tensor/loops.h"
-#include "tensor/merge.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -13,35 +12,64 @@ constexpr size_t kChunkWords = 256;
 // Sifting costs what this share of the cells would, and marking a row about what one cell does.
 constexpr double kSiftingShare = 0.15;
 
+uint32_t bits_from(const Operands& factors, int mode, size_t first, size_t rows) {
+  return nonzero_rows(factors.rows[mode] + first * factors.stride, factors.stride, rows);
+}
+
+LabelSet nonzero_labels(const Operands& factors, int mode) {
+  const size_t rows = factors.sizes[mode];
+  LabelSet set(rows);
+  parallel_for(divide_up(set.words.size(), kChunkWords), [&](size_t chunk, int /*slot*/) {
+    size_t first = chunk * kChunkWords * 32;
+    for (uint32_t& word : slice(set.words, chunk * kChunkWords, kChunkWords)) {
+      word = bits_from(factors, mode, first, std::min<size_t>(32, rows - first));
+      first += 32;
+    }
+  });
+  return set;
+}
+
 }  // namespace
 
 Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread)
     : modes_(factors.modes) {
-  const size_t pieces = cells.pieces();
-  if (pieces < kLeastPieces) return;
-  const auto bits_from = [&](int mode, size_t first, size_t rows) {
-    return nonzero_rows(factors.rows[mode] + first * factors.stride, factors.stride, rows);
+  if (cells.pieces() < kLeastPieces) return;
+  std::vector<Piece> pieces = sample(cells);
+  const double cells_each = static_cast<double>(cells.pieces()) / pieces.size();
+  const auto saved = [&](int mode) {
+    const auto is_zero = [&](const Piece& p) {
+      return bits_from(factors, mode, p.cell[mode], 1) == 0;
+    };
+    const double marking = mode == 0 && !sources_.words.empty() ? 0 : factors.sizes[mode];
+    return std::ranges::count_if(pieces, is_zero) - marking / cells_each;
   };
-  const std::vector<Piece> sample = sample_evenly(cells.runs(), pieces / kSampledCells);
-  double best = kSiftingShare;
-  for (int mode = 0; mode < end_mode; ++mode) {
-    if (mode == unread) continue;
-    double zeros = 0;
-    for (const Piece& piece : sample) zeros += bits_from(mode, piece.cell[mode], 1) == 0;
-    const double saved = zeros / sample.size() - static_cast<double>(factors.sizes[mode]) / pieces;
-    if (saved > best) std::tie(best, mode_) = std::pair(saved, mode);
+  if (unread != 0 && saved(0) > kSiftingShare * pieces.size()) {
+    sources_ = nonzero_labels(factors, 0);
+    pieces = sample(cells);
   }
-  if (best == kSiftingShare) return;
 
-  const size_t rows = factors.sizes[mode_];
-  nonzero_.resize(divide_up(rows, 32));
-  parallel_for(divide_up(nonzero_.size(), kChunkWords), [&](size_t chunk, int /*slot*/) {
-    size_t first = chunk * kChunkWords * 32;
-    for (uint32_t& word : slice(nonzero_, chunk * kChunkWords, kChunkWords)) {
-      word = bits_from(mode_, first, std::min<size_t>(32, rows - first));
-      first += 32;
+  const double least = kSiftingShare * pieces.size();
+  double best = least;
+  for (int mode = 0; mode < end_mode; ++mode) {
+    if (mode != unread && saved(mode) > best) std::tie(best, mode_) = std::pair(saved(mode), mode);
+  }
+  if (best == least) return;
+  nonzero_ = mode_ == 0 && !sources_.words.empty() ? sources_ : nonzero_labels(factors, mode_);
+}
+
+// Evenly spaced pieces, less those of the blocks that go unread.
+std::vector<Piece> Sieve::sample(const Cells& cells) const {
+  std::vector<Piece> pieces;
+  const size_t step = cells.pieces() / kSampledCells;
+  size_t i = step / 2;
+  for (const RunPointer& run : cells.runs()) {
+    for (; i < run->size(); i += step) {
+      const size_t block = i / kBlockCells;
+      if (next_block(*run, block, block + 1) == block) pieces.push_back(run->at(i));
     }
-  });
+    i -= run->size();
+  }
+  return pieces;
 }
 
 }  // namespace tidecp::tensor

@@ -1,27 +1,34 @@
 #pragma once
 
-#include <vector>
-
 #include "tensor/block_kernels.h"
+#include "tensor/label_set.h"
 
 namespace tidecp::tensor {
 
-// Drops the cells whose row is all zeros in one mode: the one where a sample finds most such cells,
-// if any has enough to pay. Those cells are the noise, whose rows would miss the cache. Any thread
-// may use it.
+// Passes over cells whose rows are all zeros. They are the noise, whose rows would miss the cache.
+// Whole blocks go unread if their rows in mode 0 are zeros. The others are sifted by one mode: that
+// in which a sample finds most such cells, if any has enough to pay. Any thread may use it.
 class Sieve {
  public:
   // Looks at the modes before `end_mode`, except `unread`.
   Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread);
 
+  // The first block worth reading from `block` to before `end`, or else `end`.
+  size_t next_block(const Run& run, size_t block, size_t end) const {
+    return sources_.words.empty() ? block : sources_.next_block(run, block, end);
+  }
+
   void sift(Block& block) const {
-    if (!nonzero_.empty()) sift_block(block, modes_, mode_, nonzero_.data());
+    if (!nonzero_.words.empty()) sift_block(block, modes_, mode_, nonzero_.words.data());
   }
 
  private:
+  std::vector<Piece> sample(const Cells& cells) const;
+
   int modes_;
+  LabelSet sources_;  // The nonzero rows of mode 0,
   int mode_ = 0;
-  std::vector<uint32_t> nonzero_;  // A bit for each row.
+  LabelSet nonzero_;  // and of that mode. Either may be left empty.
 };
 
 }  // namespace tidecp::tensor

@@ -1,0 +1,77 @@
+#include "cp/miniature.h"
+
+#include "cp/fixtures_test.h"
+#include "cp/search.h"
+
+namespace tidecp::cp {
+namespace {
+
+constexpr uint64_t kClients = 20'000;
+constexpr uint64_t kHours = 10;
+
+// A service with many light sources, a scan with many light destinations, and noise.
+tensor::Entries large_hour(uint64_t hour) {
+  tensor::Entries entries = noise(120'000, hour, 400'000, hour);
+  for (uint64_t host = 0; host < kClients; ++host) {
+    for (uint64_t server = 0; server < 4; ++server) {
+      entries.append({key(host), key(1'000'000 + server), key(443), key(hour)}, 1);
+    }
+    entries.append({key(2'000'000), key(host), key(22), key(hour)}, 1);
+  }
+  return entries;
+}
+
+study::Replay large_tensor(size_t members) {
+  study::Replay replay(
+      {.settings = {.rank = 2}, .values = tensor::Values::kBinary, .members = members});
+  for (uint64_t hour = 0; hour < kHours; ++hour) replay.round(large_hour(hour));
+  return replay;
+}
+
+TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
+  study::Replay replay = large_tensor(1);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  const Als als(context, replay.members()[0].store.cells());
+  const std::optional<Miniature> miniature = Miniature::of(context, als.layout(), 5);
+  ASSERT_TRUE(miniature);
+  const Layout& layout = miniature->layout();
+  EXPECT_LT(layout.cells().pieces(), als.nonzeros() / 12);
+
+  const Spread nothing = layout.read(empty_model(context.settings));
+  const Key target = *std::ranges::find_if(layout.keys(1), [](Key k) { return k.low < kClients; });
+  const std::array seeds{Seed{Key(), key(1'000'000), key(443), key(0)},
+                         Seed{key(2'000'000), target, key(22), key(0)}};
+  const Scouts scouts = send_scouts(layout, nothing, seeds, 8, 1, miniature->weights());
+  ASSERT_EQ(scouts.finds.size(), 2);
+  EXPECT_NEAR(scouts.finds[0].energy / (4 * kClients * kHours), 1, 0.08);
+  EXPECT_NEAR(scouts.finds[1].energy / (kClients * kHours), 1, 0.08);
+}
+
+TEST(Miniature, IsNotMadeIfMostLabelsAreHeavy) {
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {}};
+  const Layout layout(context, tensor::Cells::of(noise(2'500'000, 0, 2000, 1), {}));
+  EXPECT_FALSE(Miniature::of(context, layout, 1));
+}
+
+// Scouts see an eighth of the light labels, and the sweep must give all of them their rows.
+TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
+  for (const size_t members : {1, 3}) {
+    study::Replay replay = large_tensor(members);
+    refresh_now(replay);
+    const Summary& summary = replay.summary();
+    const double planted = 5 * kClients * kHours;
+    EXPECT_NEAR(fit(summary), fit(summary.energy - planted, summary.energy), 1e-3);
+    EXPECT_NEAR(fit(summary), replay.exact_fit(), 1e-4);
+    for (uint64_t host = 0; host < 16; ++host) {
+      EXPECT_NEAR(predicted(replay, {key(host), key(1'000'000), key(443), key(3)}), 1, 0.01);
+      EXPECT_NEAR(predicted(replay, {key(2'000'000), key(host), key(22), key(3)}), 1, 0.01);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::cp
