@@ -27,10 +27,20 @@ def record(options: argparse.Namespace) -> int:
     return 0
 
 
+def add_notes(record: Record, path: Path) -> None:
+    """Each line is a Unix time and a text. The record's first note ties that clock to its own."""
+    start, first = record.notes[0]
+    offset = start - float(first.split()[2])
+    lines = (line.partition(" ") for line in path.read_text().splitlines() if line)
+    record.notes = sorted(record.notes + [(float(moment) + offset, text) for moment, _, text in lines])
+
+
 def check(options: argparse.Namespace) -> int:
     from . import checker  # Imported late, so that recording needs no NumPy.
 
     record = Record.load(options.record)
+    if options.notes:
+        add_notes(record, options.notes)
     report = checker.check(record, options.refits, options.jobs, options.versions_may_be_lost, options.retain_hours)
     print(report)
     return 1 if report.violations or not report.history.acks else 0
@@ -62,6 +72,7 @@ def main() -> int:
     add("--jobs", type=int, default=4, help="processes that refit")
     add("--versions-may-be-lost", action="store_true", help="several nodes failed: allow 410 for rows during a pin")
     add("--retain-hours", type=int, help="what the nodes were started with")
+    add("--notes", type=Path, help="lines of a Unix time and a fault's name: prints the worst freshness after each")
 
     options = parser.parse_args()
     status: int = options.run(options)
