@@ -23,7 +23,7 @@ struct Candidate {
   Seed cell;
 };
 using Race = std::vector<Candidate>;
-using Races = std::array<Race, 2>;
+using Races = std::array<Race, 3>;
 
 uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
 
@@ -59,6 +59,21 @@ std::vector<double> worst_fibers(const std::vector<Missed>& cells, int modes) {
       worst[i] = std::max<double>(worst[i], fiber(cells[i]));
   }
   return worst;
+}
+
+// For each time bin, the missed energy of an average cell, to the fourth power. That singles out
+// the bins that are still filling, however their fibers are split among members.
+std::vector<double> bin_weights(const tensor::Cells& sample, const std::vector<Missed>& cells) {
+  constexpr double kLeastCells = 32;  // So that a few stray cells do not count as a bin.
+  const int time = sample.modes() - 1;
+  std::vector<double> weights(sample.labels(time).size());
+  std::vector<double> sizes(weights.size(), kLeastCells);
+  for (const Missed& cell : cells) {
+    weights[cell.index[time]] += cell.energy;
+    ++sizes[cell.index[time]];
+  }
+  for (size_t i = 0; i < weights.size(); ++i) weights[i] = std::pow(weights[i] / sizes[i], 4);
+  return weights;
 }
 
 // Whether two cells would probably grow into the same scout. Time does not tell them apart.
@@ -128,18 +143,24 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
   const std::vector<Missed> cells = missed_cells(sample, layout.for_cells(explained));
   const std::vector<double> fibers = worst_fibers(cells, modes);
   const auto by_fiber = [&](size_t i) { return cells[i].energy * fibers[i] * fibers[i]; };
+  const std::vector<double> bins = bin_weights(sample, cells);
+  const auto by_bin = [&](size_t i) { return cells[i].energy * bins[cells[i].index[modes - 1]]; };
   const auto by_cell = [&](size_t i) { return cells[i].energy; };
   seed = mix(mix(seed) + team.seat());
   const Races mine{run_race(sample, cells, by_fiber, count / 2, seed),
+                   run_race(sample, cells, by_bin, count / 2, seed + 2),
                    run_race(sample, cells, by_cell, count, seed + 1)};
 
   const auto races = wire::decode<Races>(
       team.broadcast(team.reduce(wire::encode(mine), [&](Bytes earlier, Bytes later) {
         return merge_races(earlier, later, count, modes);
       })));
-  Race drawn(races[0].begin(), races[0].begin() + std::min(races[0].size(), count / 2));
-  for (const Candidate& candidate : races[1]) {
-    if (drawn.size() < count) add_if_unlike(drawn, candidate, modes);
+  const std::array<size_t, 3> filled{count / 2, 3 * count / 4, count};
+  Race drawn;
+  for (size_t i = 0; i < races.size(); ++i) {
+    for (const Candidate& candidate : races[i]) {
+      if (drawn.size() < filled[i]) add_if_unlike(drawn, candidate, modes);
+    }
   }
   std::vector<Seed> seeds;
   for (const Candidate& candidate : drawn) seeds.push_back(candidate.cell);
