@@ -5,12 +5,16 @@
 namespace tidecp::leader {
 namespace {
 
-// No number of nodes displaces one of a higher class, so the choice is stable.
-int64_t worth_of(const Candidate& one) {
-  constexpr int64_t kClass = kMaxNodes;
+// No number of nodes displaces one of a higher class, so the choice is stable. Of two barred nodes
+// the later goes, so that if attempts fail with one end of a link, the other is tried.
+int64_t worth_of(const Candidate& one, std::span<const Candidate> all) {
+  constexpr int64_t kBarred = kMaxNodes;
+  constexpr int64_t kNewcomer = kBarred * kMaxNodes * kMaxNodes;
   if (one.standing == Standing::kLossy) return 1;
-  if (one.standing == Standing::kBarred) return kClass;
-  return one.works ? kClass * kClass * kClass : kClass * kClass;
+  if (one.standing == Standing::kSound) return one.works ? kNewcomer * kMaxNodes : kNewcomer;
+  return kBarred * std::ranges::count_if(all, [&](const Candidate& other) {
+           return other.barred_until >= one.barred_until;
+         });
 }
 
 Choice take(std::vector<Candidate> candidates, size_t majority) {
@@ -42,7 +46,7 @@ Choice choose_workers(std::span<const Candidate> candidates, const Reports& repo
     for (const Candidate& one : candidates) {
       if (one.standing > worst) continue;
       pool.push_back(one);
-      nodes.push_back({one.node, one.votes, worth_of(one)});
+      nodes.push_back({one.node, one.votes, worth_of(one, candidates)});
     }
     auto cover = cover_bad_links(nodes, reports, majority);
     if (!cover) continue;

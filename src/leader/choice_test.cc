@@ -39,6 +39,18 @@ TEST_F(ChoiceTest, ABarredNodeMakesUpAMajorityBeforeALossyOne) {
   EXPECT_TRUE(choose().needs_unsound);
 }
 
+TEST_F(ChoiceTest, OfTwoBarredEndsOfALinkTheLaterGoes) {
+  candidates_.resize(4);
+  reports_[1].unreachable = {3};
+  for (const NodeId later : {1, 3}) {
+    for (const NodeId node : {1, 3}) {
+      candidates_[node].standing = Standing::kBarred;
+      candidates_[node].barred_until = Time(node == later ? 2h : 1h);
+    }
+    EXPECT_EQ(choose().badly_linked, Nodes{later});
+  }
+}
+
 TEST_F(ChoiceTest, WithoutALinkedMajorityNobodyIsLeftOutForItsLinks) {
   for (NodeId node = 0; node < 5; ++node) reports_[node].unreachable = {(node + 1) % 5};
   EXPECT_FALSE(choose().linked_majority);
