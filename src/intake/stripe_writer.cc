@@ -131,7 +131,23 @@ log::Receipt StripeWriter::write(const Bytes& bytes) {
     --writes_under_way_;
     wake_->notify();
   };
-  return store_.write(ledger_.targets(), 1, [&](size_t) { return bytes; }, log::Patience::kQuick);
+  const auto write_to = [&](const log::Targets& targets) {
+    return store_.write(targets, 1, [&](size_t) { return bytes; }, log::Patience::kQuick);
+  };
+  const Time began = env_.now();
+  log::Targets wider;
+  try {
+    return write_to(ledger_.targets());
+  } catch (const Error& error) {
+    // The workers may be a bare majority with one slow disk, while others stand idle.
+    wider = ledger_.targets();
+    bool widened = false;
+    for (log::Target& target : wider.nodes) {
+      if (!target.up && rpc_.last_heard(target.node) > began) widened = target.up = true;
+    }
+    if (!widened || error.code() != Code::kUnavailable) throw;
+  }
+  return write_to(wider);
 }
 
 void StripeWriter::fail(const Tickets& tickets, const Error& error) {

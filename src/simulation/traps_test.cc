@@ -235,6 +235,22 @@ TEST_F(Traps, ALeaderThatNeedsASlowNodeForWantOfLinksStepsDown) {
   world().fabric().heal();
 }
 
+TEST_F(Traps, ASlowDiskAmongABareMajorityOfWorkersDoesNotStopIngest) {
+  found(5);
+  const NodeId leader = cluster().leader().value();
+  const NodeId cut = (leader + 1) % 5;
+  const NodeId slow = (leader + 2) % 5;
+  const std::vector<NodeId> idle = {(leader + 3) % 5, (leader + 4) % 5};
+  world().fabric().partition(idle);
+  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 10s));
+  world().fabric().heal();
+  for (const NodeId node : idle) world().fabric().cut(node, cut);
+  drive(slow).conditions().sync_latency = 60s;
+  demand_progress(cluster(), clients(), all_but({cut, slow}), 30s);
+  drive(slow).conditions() = {};
+  world().fabric().heal();
+}
+
 TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
   Plan plan = calm_plan(3);
   plan.options.queue_entries = 40;
