@@ -39,19 +39,23 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   const bool closed = cp::need(now.share.model.summary) == cp::Need::kRefreshNow;
   Step step{.version = state.latest_version() + 1, .through = now.share.through};
 
+  refreshes_.note_admissions();
   if (!now.unpublished) {
     step.start_checkpoint = !now.checkpointing && wants_checkpoint();
     step.start_verify = now.verify_seed;
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  if (step.finish_refresh) refreshes_.note_finish();
   // A refresh that began before cells expired would bring them back.
   if (!closed && (!now.refreshing || step.finish_refresh)) step.retain_bins = window_.take_check();
   if (!now.refreshing && !step.retain_bins) {
     step.start_refresh = refreshes_.take_start(now.share.model.summary);
   }
-  // Rounds stop behind a closed gate, so that the refresh is sure to open it.
-  if (!closed || step.finish_refresh) step.through = take_round(now.share.through);
+  // Rounds stop behind a closed gate while a refresh runs, so that it is sure to open the gate.
+  const bool ahead = closed && !now.refreshing && !step.start_refresh;
+  if (!closed || step.finish_refresh || ahead) step.through = take_round(now.share.through);
+  if (ahead) ask_for_more(step.through);
   step.spread = rebalances_.spread_for(now.share, step.through);
   step.rebalance = rebalances_.wanted(tallies_);
 
@@ -72,6 +76,13 @@ ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
   return through;
 }
 
+// If the request is lost, the backlog seems to end, and the refresh starts.
+void Conductor::ask_for_more(ledger::StripeNumber after) const {
+  if (const auto leader = attempt_.site.ledger.consensus().leader()) {
+    attempt_.site.rpc.send(*leader, ledger::PleaseAdmitMore{attempt_.number, after});
+  }
+}
+
 bool Conductor::wants_checkpoint() const {
   return attempt_.env().now() >= next_checkpoint_ && checkpoint_is_due(attempt_, is_idle());
 }
@@ -89,6 +100,7 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies, bool rebalanc
       rebalances_.note_change();
   }
   tallies_ = std::move(tallies);
+  refreshes_.note_step();
   if (step.rebalance) rebalances_.note_rebalance(rebalanced, rebalancing, tallies_);
 }
 

@@ -45,6 +45,7 @@ class Conductor {
  private:
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
+  void ask_for_more(ledger::StripeNumber after) const;
   bool wants_checkpoint() const;
   bool is_idle() const;
 

@@ -87,7 +87,8 @@ std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
 }  // namespace
 
 StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
-  const uint64_t most = attempt.site.options.round_entries * attempt.workers->size();
+  // The slack keeps the end of a full admission from becoming a round of its own.
+  const uint64_t most = attempt.site.options.round_entries * attempt.workers->size() * 9 / 8;
   for (uint64_t entries = 0; after < limit && entries < most;) {
     entries += attempt.state().catalog.stripe(++after).entries + kStripeOverheadEntries;
   }

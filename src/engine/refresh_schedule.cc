@@ -3,15 +3,49 @@
 #include "cp/gate.h"
 
 namespace tidecp::engine {
+namespace {
+
+// Under a backlog, refreshes get a third of the time. A quick one is not worth putting off.
+constexpr int kRestRatio = 2;
+constexpr Duration kQuickRefresh = 1s;
+
+// A backlog has ended if no admission follows a step for this long.
+constexpr Duration kAdmissionPatience = 1s;
+
+}  // namespace
 
 std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {
   const cp::Need need = cp::need(summary);
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
                       (entries_ > 0 && need == cp::Need::kRefreshSoon);
-  if (!wanted) return std::nullopt;
+  if (!wanted || (yields_to_backlog() && entries_ < summary.nonzeros / 2)) return std::nullopt;
+  started_at_ = attempt_.env().now();
   entries_ = replayed_ = last_replay_ = 0;
   return attempt_.env().random();
+}
+
+// A refresh costs much the same however much is new, so a backlog clears sooner with fewer of them.
+// Each must be followed by a version, or none might ever be published.
+bool RefreshSchedule::yields_to_backlog() const {
+  const Time now = attempt_.env().now();
+  return backlog_ && now < std::min(rests_until_, last_step_at_ + kAdmissionPatience) &&
+         attempt_.state().latest_version() > finished_in_;
+}
+
+void RefreshSchedule::note_admissions() {
+  const ledger::Catalog& catalog = attempt_.state().catalog;
+  if (admitted_ == catalog.last()) return;
+  uint64_t entries = 0;
+  while (admitted_ < catalog.last()) entries += catalog.stripe(++admitted_).entries;
+  backlog_ = entries >= attempt_.site.options.round_entries * attempt_.workers->size();
+}
+
+void RefreshSchedule::note_finish() {
+  const Time now = attempt_.env().now();
+  const Duration took = now - started_at_;
+  rests_until_ = took < kQuickRefresh ? now : now + kRestRatio * took;
+  finished_in_ = attempt_.state().latest_version();
 }
 
 // Finishing a refresh holds up the rounds while it replays what it missed. So more than a round's

@@ -11,7 +11,8 @@ class RefreshSchedule {
  public:
   explicit RefreshSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // The seed of a refresh, if one should start now.
+  // The seed of a refresh, if one should start now. Under a backlog one may be put off even though
+  // the gate is closed.
   std::optional<uint64_t> take_start(const cp::Summary& summary);
 
   // Whether a refresh's new model should replay what it missed in the background.
@@ -19,11 +20,24 @@ class RefreshSchedule {
 
   void note_entries(uint64_t entries) { entries_ += entries; }
 
+  void note_admissions();
+  void note_step() { last_step_at_ = attempt_.env().now(); }
+  void note_finish();
+
  private:
+  bool yields_to_backlog() const;
+
   const Attempt& attempt_;
   uint64_t entries_ = 0;      // Since the last refresh was started.
   uint64_t replayed_ = 0;     // Of those, by that refresh in the background,
   uint64_t last_replay_ = 0;  // and by its last replay alone.
+
+  Time started_at_;
+  Time rests_until_;
+  Version finished_in_ = 0;  // The latest version when the last refresh finished.
+  ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
+  bool backlog_ = false;  // The last admission was as large as one may be.
+  Time last_step_at_;
 };
 
 }  // namespace tidecp::engine

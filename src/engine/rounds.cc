@@ -209,6 +209,8 @@ size_t Rounds::absorb(ledger::StripeNumber through, Tally& tally) {
   const size_t pieces = changes.pieces();
   if (refresh_) missed_.push(changes);
   share_.recent.push(std::move(changes));
+  // Only a probe reads them, and the next refresh will be a full one.
+  if (!refresh_ && cp::sweep_due(share_.model.summary)) share_.recent = {};
   env_.locked([&] {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;

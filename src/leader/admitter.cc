@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/messages.h"
-
 namespace tidecp::leader {
 namespace {
 
@@ -42,6 +40,10 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
   rpc.on<ledger::PleasePublish>([this](NodeId, ledger::PleasePublish request) {
     if (!ledger_.state().accepts(request.publication)) return;
     publication_ = std::move(request.publication);
+    wake_->notify();
+  });
+  rpc.on<ledger::PleaseAdmitMore>([this](NodeId, ledger::PleaseAdmitMore request) {
+    more_ = request;
     wake_->notify();
   });
 }
@@ -106,6 +108,7 @@ bool Admitter::may_admit(bool publishing) const {
   if (state.attempt == 0) return false;
   if (env_.now() < next_admission_ && offered_entries_ < version_entries() / 4) return false;
   if (publishing || state.catalog.last() == state.published_through()) return true;
+  if (more_.attempt == state.attempt && more_.after == state.catalog.last()) return true;
   const auto root = reports_.find(state.workers->front());
   const bool published = state.latest() != nullptr && state.latest()->attempt == state.attempt;
   return !published && root != reports_.end() && root->second.recovering &&

@@ -5,6 +5,7 @@
 
 #include "leader/report.h"
 #include "ledger/ledger.h"
+#include "ledger/messages.h"
 
 namespace tidecp::leader {
 
@@ -29,6 +30,7 @@ class Admitter {
   std::unique_ptr<Signal> wake_;
 
   std::optional<ledger::Publication> publication_;
+  ledger::PleaseAdmitMore more_;
   std::deque<ledger::Offer> offers_;
   std::set<log::ObjectId> offered_;
   uint64_t offered_entries_ = 0;

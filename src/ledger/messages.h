@@ -20,4 +20,12 @@ struct PleasePublish {
   Publication publication;
 };
 
+// From a root that would rather run another round than wait for its gate to open.
+struct PleaseAdmitMore {
+  static constexpr net::MessageKind kKind = 63;
+  static constexpr Lane kLane = Lane::kControl;
+  AttemptNumber attempt = 0;
+  StripeNumber after = 0;  // Only while this is the last stripe admitted.
+};
+
 }  // namespace tidecp::ledger
