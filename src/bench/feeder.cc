@@ -11,12 +11,15 @@ namespace {
 
 constexpr uint64_t kSecondsInFlight = 4;
 constexpr uint64_t kUnpacedEntriesInFlight = 2'560'000;
+constexpr uint64_t kLeastEntriesInFlight = 800'000;  // A copy on each node fills its rounds.
 constexpr Duration kHeadStart = 300ms;  // For making the first batches before they are due.
 
 size_t concurrency_of(const Feed& feed, uint64_t batch_entries) {
   if (feed.concurrency != 0) return feed.concurrency;
-  if (feed.rate == 0)
-    return std::clamp<uint64_t>(kUnpacedEntriesInFlight / feed.copies / batch_entries, 4, 256);
+  if (feed.rate == 0) {
+    const uint64_t entries = std::max(kUnpacedEntriesInFlight / feed.copies, kLeastEntriesInFlight);
+    return std::clamp<uint64_t>(entries / batch_entries, 4, 256);
+  }
   return std::clamp<uint64_t>(kSecondsInFlight * feed.rate / feed.copies / batch_entries, 16, 1024);
 }
 

@@ -5,9 +5,8 @@
 namespace tidecp::engine {
 namespace {
 
-// Under a backlog, refreshes get a third of the time. A quick one is not worth putting off.
-constexpr int kRestRatio = 2;
-constexpr Duration kQuickRefresh = 1s;
+// A quick refresh is not worth putting off.
+constexpr Duration kLeastRest = 2s;
 
 // A backlog has ended if no admission follows a step for this long.
 constexpr Duration kAdmissionPatience = 1s;
@@ -38,13 +37,13 @@ void RefreshSchedule::note_admissions() {
   if (admitted_ == catalog.last()) return;
   uint64_t entries = 0;
   while (admitted_ < catalog.last()) entries += catalog.stripe(++admitted_).entries;
-  backlog_ = entries >= attempt_.site.options.round_entries * attempt_.workers->size();
+  backlog_ = 2 * entries >= attempt_.site.options.round_entries * attempt_.workers->size();
 }
 
 void RefreshSchedule::note_finish() {
   const Time now = attempt_.env().now();
-  const Duration took = now - started_at_;
-  rests_until_ = took < kQuickRefresh ? now : now + kRestRatio * took;
+  const Duration rest = attempt_.site.options.refresh_rest * (now - started_at_);
+  rests_until_ = rest < kLeastRest ? now : now + rest;
   finished_in_ = attempt_.state().latest_version();
 }
 

@@ -36,7 +36,7 @@ class RefreshSchedule {
   Time rests_until_;
   Version finished_in_ = 0;  // The latest version when the last refresh finished.
   ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
-  bool backlog_ = false;  // The last admission was as large as one may be.
+  bool backlog_ = false;  // The last admission was half as large as one may be, or more.
   Time last_step_at_;
 };
 

@@ -1,4 +1,4 @@
-// Rounds that run ahead of a closed gate, when refreshes are slow and batches wait.
+// Rounds that run ahead of a closed gate while batches wait.
 
 #include "simulation/scenario_test.h"
 
@@ -10,7 +10,7 @@ class Backlog : public Scenario {
   // Keeps batches coming until `done`.
   bool press_until(const std::function<bool()>& done) {
     for (int step = 0; step < 600; ++step) {
-      clients().flood(2);
+      clients().flood(10);
       if (world().run_until(done, 100ms)) return true;
     }
     return false;
@@ -20,11 +20,10 @@ class Backlog : public Scenario {
   void run_ahead() {
     Plan plan = calm_plan(3);
     plan.options.engine.round_entries = 10;
-    plan.options.queue_entries = 100;
+    plan.options.engine.refresh_rest = 10'000;
+    plan.options.queue_entries = 40;
+    plan.compute = 2ms;
     found(plan);
-    for (const NodeId node : cluster().members()) {
-      cluster().machine(node).conditions().compute = 15ms;
-    }
     const ledger::AttemptNumber attempt = state().attempt;
     std::pair<Version, uint64_t> seen;
     ASSERT_TRUE(press_until([&] {
