@@ -19,14 +19,14 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
   if (settled_ && staying.size() == settled_hosts_) return std::nullopt;
 
   partition::Load total;
-  partition::TileLoad largest;
+  partition::Load largest;
   std::vector<partition::Load> totals;
   bool draining = false;
   for (size_t seat = 0; seat < tallies.size(); ++seat) {
     const Tally& tally = tallies[seat];
     total.stored += tally.load.stored;
     total.arriving += tally.load.arriving;
-    largest.stored = std::max<uint64_t>(largest.stored, tally.largest_tile.stored);
+    largest.stored = std::max(largest.stored, tally.largest_tile.stored);
     largest.arriving = std::max(largest.arriving, tally.largest_tile.arriving);
     if (std::ranges::binary_search(staying, (*attempt_.workers)[seat])) {
       totals.push_back(tally.load);
@@ -35,7 +35,7 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
     }
   }
   const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
-  const bool needed = draining || wants_split(largest, limits) || !partition::is_balanced(totals) ||
+  const bool needed = draining || needs_split(largest, limits) || !partition::is_balanced(totals) ||
                       partition::is_crowded(count_tiles(tallies), tiles_, staying.size());
   return needed || continuing_ ? std::optional(limits) : std::nullopt;
 }

@@ -15,9 +15,8 @@ constexpr size_t kLeastSamples = 4;
 // These are shares of a worker's mean load in the round. The alarm leaves room for the chance
 // that the forecast cannot see.
 constexpr double kHeavy = 1.0 / 16;
-constexpr double kPiece = 1.0 / 12;
-constexpr double kAlarm = 1.12;
-constexpr double kAim = 1.04;
+constexpr double kPiece = 1.0 / 16;
+constexpr double kAlarm = 1.1;
 
 // Fewer entries than these are not worth the cutting of a tile, or a tile of their own.
 constexpr double kLeastHeavy = 96;
@@ -80,7 +79,7 @@ class Spreader {
     parts.resize(std::min(parts.size(), kMostTilesCut));
     const double piece = std::max(kPiece * mean_, kLeastPiece);
     for (const Part& part : parts) {
-      const double excess = loads_[worker] - kAim * mean_;
+      const double excess = loads_[worker] - mean_;
       if (excess < piece / 2) break;
       // A crumb is not left behind.
       const double leaving = excess + piece / 2 < part.entries ? excess : part.entries;

@@ -106,11 +106,12 @@ void add_whole_sources(std::span<const RoundReplay::Stripe> stripes, const Run& 
 
 void print_row(std::string_view name, const RoundReplay::Score& score) {
   fmt::print(
-      "| {} | {:.3f} | {:.2f} | {:.2f} | {:.1f}% | {:.1f}% | {} | {} | {} | {:.1f} | {:.1f} |\n",
+      "| {} | {:.3f} | {:.2f} | {:.2f} | {:.1f}% | {:.1f}% | {} | {} | {} | {} | {:.1f} | {:.1f} "
+      "|\n",
       name, score.worst_stored, mean_of(score.evenness.measured),
       quantile_of(score.evenness.measured, 0.99), 100 * score.spread_cells / score.arrived_cells,
       100 * score.rebalanced_cells / score.arrived_cells, score.most_tiles,
-      score.edits / score.rounds, score.forecast_slices / score.rounds,
+      score.edits / score.rounds, score.forecast_slices / score.rounds, score.rebalances,
       1e3 * to_seconds(score.slowest_spread), 1e3 * to_seconds(score.slowest_rebalance));
 }
 
@@ -141,8 +142,9 @@ void replay_rounds(const Run& run) {
   }
   fmt::print(
       "| Partitioning | Stored | A round: mean | p99 | Moved ahead | Moved between | Tiles "
-      "| Edits a round | Slices forecast | Slowest spread, ms | Slowest rebalance, ms |\n"
-      "|---|---|---|---|---|---|---|---|---|---|---|\n");
+      "| Edits a round | Slices forecast | Rebalances | Slowest spread, ms | Slowest rebalance, ms "
+      "|\n"
+      "|---|---|---|---|---|---|---|---|---|---|---|---|\n");
   for (size_t i = 0; i < replays.size(); ++i) print_row(names[i], replays[i].take_score());
   fmt::print(
       "By chance: {:.2f} for single entries, and {:.2f} (p99 {:.2f}) for light sources whole\n",

@@ -32,6 +32,17 @@ struct TileLoad {
   std::vector<Position> cuts;  // Where the owner would split it, if it wants to.
 
   Load load() const { return {static_cast<double>(stored), arriving}; }
+
+  // The root gathers one for every tile, so `arriving` goes as a whole number.
+  void write(wire::Writer& writer) const {
+    writer.varint(stored);
+    writer.varint(static_cast<uint64_t>(arriving));
+    writer.put(cuts);
+  }
+  static TileLoad read(wire::Reader& reader) {
+    return {reader.varint(), static_cast<double>(reader.varint()),
+            reader.get<std::vector<Position>>()};
+  }
 };
 
 using Edits = std::vector<Placement::Edit>;
@@ -50,6 +61,10 @@ struct Split {
   explicit operator bool() const { return pieces > 1; }
 };
 Split wants_split(const TileLoad& load, const Limits& limits);
+
+// Whether a tile is far enough over the limits to call for a rebalance. The slack lets one
+// rebalance split many tiles, where a growing tensor would otherwise ask for one every second.
+bool needs_split(Load tile, const Limits& limits);
 
 // Ascending cuts that part a sample of one tile's positions evenly. A cut falls inside a slice only
 // if that slice is heavy. There may be fewer cuts than asked for, since one position is never

@@ -55,8 +55,9 @@ void RoundReplay::run_round(std::span<const Stripe> stripes) {
   ++score_.rounds;
   if (continuing_ || !is_balanced(nodes) ||
       is_crowded(loads.size(), settled_tiles_, nodes.size()) ||
-      std::ranges::any_of(loads, [&](auto& load) { return bool(wants_split(load, most)); })) {
+      std::ranges::any_of(loads, [&](auto& load) { return needs_split(load.load(), most); })) {
     continuing_ = rebalance_once();
+    ++score_.rebalances;
   }
 }
 

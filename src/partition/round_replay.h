@@ -29,6 +29,7 @@ class RoundReplay {
     double spread_cells = 0;      // Moved ahead of rounds,
     double rebalanced_cells = 0;  // and between them.
     size_t rounds = 0;
+    size_t rebalances = 0;
     size_t most_tiles = 0;
     size_t edits = 0;
     size_t forecast_slices = 0;

@@ -18,6 +18,7 @@ constexpr Load kLeastLimits{.stored = 512, .arriving = 256};
 // New pieces have room to grow, and joined tiles are far from being split again.
 constexpr double kPieceFill = 0.75;
 constexpr double kJoinedFill = 0.5;
+constexpr double kSlack = 1.2;
 constexpr double kMostPieces = 2048;
 
 }  // namespace
@@ -40,6 +41,10 @@ Split wants_split(const TileLoad& load, const Limits& limits) {
   if (fill <= 1) return {};
   return {static_cast<size_t>(std::min(std::ceil(fill / kPieceFill), kMostPieces)),
           arriving > stored};
+}
+
+bool needs_split(Load tile, const Limits& limits) {
+  return tile.stored > kSlack * limits.stored || tile.arriving > kSlack * limits.arriving;
 }
 
 std::vector<Position> choose_cuts(std::vector<Position> sample, size_t pieces) {

@@ -14,6 +14,8 @@ TEST(Tiling, LargeAndHotTilesSplitButTinyTensorsAndNaiveOnesDoNot) {
   EXPECT_FALSE(wants_split({1'500'001, 100}, large).by_arriving);
   EXPECT_EQ(wants_split({10, 2e6}, large).pieces, 48);
   EXPECT_TRUE(wants_split({10, 2e6}, large).by_arriving);
+  EXPECT_FALSE(needs_split({1'500'001, 100}, large));
+  EXPECT_TRUE(needs_split({2'000'000, 100}, large));
   EXPECT_FALSE(wants_split({200, 200}, limits({200, 200}, 9, Strategy::kMaxMinFit)));
   EXPECT_FALSE(wants_split({1'000'000'000, 1e9}, limits({1e9, 1e9}, 9, Strategy::kNaive)));
 }

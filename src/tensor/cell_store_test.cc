@@ -221,6 +221,26 @@ TEST(CellStore, CutsEvenlyEvenInsideAHeavySlice) {
   }
 }
 
+TEST(CellStore, OneSliceIsCutIntoManyTilesWithoutLosingACell) {
+  Entries entries(4);
+  for (uint64_t i = 0; i < 6000; ++i) {
+    entries.append({{0, i % 3 == 0 ? i : 7}, {0, i}, {0, 443}, {0, 3600}}, 1);
+  }
+  EXPECT_EQ(read_sources(wire::encode(entries)), entries.keys[0]);
+  CellStore store(4, Values::kLog1p);
+  store.apply(entries);
+  std::vector<Position> cuts;
+  for (Position i = 1; i < 64; ++i) cuts.push_back(slice_of({0, 7}).first + (i << 26));
+  store.recut(ranges_cut_at({cuts.begin(), cuts.end()}));
+  ASSERT_EQ(store.tiles().size(), 64);
+  for (const Tile& tile : store.tiles()) {
+    const Entries inside =
+        entries.scatter(1, [&](Position at) { return !tile.range.contains(at); })[0];
+    EXPECT_EQ(tile.nonzeros(), inside.size());
+    EXPECT_EQ(tile.digest, inside.digest());
+  }
+}
+
 TEST(CellStore, ArrivingLoadFollowsWhereEntriesFell) {
   std::mt19937_64 random(1);
   const std::vector<Range> halves = even_ranges(2);

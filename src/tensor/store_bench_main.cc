@@ -105,6 +105,13 @@ void run(const Options& options) {
   fmt::print(
       "a cell of an encoded tile of {:.0f}: {:.2f} bytes, encode {:.0f} ns, adopt {:.0f} ns\n",
       cells, tile.size() / cells, 1e9 * encode / cells, 1e9 * adopt / cells);
+
+  double cut = 0;
+  std::vector<Range> ranges;
+  for (const Tile& held : store.tiles()) ranges.push_back(held.range);
+  ranges[0].last -= 1;
+  timed(cut, [&] { return store.recut(ranges), 0; });
+  fmt::print("cutting that tile: {:.0f} ms\n", 1e3 * cut);
 }
 
 }  // namespace
