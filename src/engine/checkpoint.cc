@@ -137,6 +137,8 @@ bool write_checkpoints(const Attempt& attempt, Team& team, const Share& share) {
   if (team.is_root()) {
     const uint64_t least_bytes = attempt.site.options.least_checkpoint_bytes * team.size();
     parts = locked(attempt.env(), [&] {
+      spdlog::info("saving the tensor, after {} MB of log",
+                   attempt.state().catalog.stripe_bytes >> 20);
       return plan_checkpoints(attempt.state().catalog, *share.placement, least_bytes);
     });
   }
