@@ -73,6 +73,17 @@ def bench_command(program: str, urls: list[str], flags: list[str]) -> list[str]:
     return [program, "bench", "--url", ",".join(urls[:CLIENT_NODES]).replace("127.0.0.1", "localhost"), *flags]
 
 
+def print_traffic(cluster: Any, entries: int, seconds: float) -> None:
+    lanes = {lane: sum(node[f"{lane}_bytes_sent"] for node in cluster["nodes"]) for lane in ("control", "round", "bulk")}
+    leader = next(node for node in cluster["nodes"] if node["url"] == cluster["leader"])
+    print(
+        "bytes an entry, with the preload:",
+        ", ".join(f"{lane} {sent / entries:.0f}" for lane, sent in lanes.items()) + ";",
+        f"the leader sent {leader['control_bytes_sent'] / seconds / 1e6:.2f} MB/s of control",
+        flush=True,
+    )
+
+
 def used_gigabytes() -> float:
     fields = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
     return (int(fields["MemTotal:"]) - int(fields["MemAvailable:"])) / 1e6
@@ -140,8 +151,10 @@ def main() -> int:
     flags += ["--patience", str(PATIENCE_SECONDS)]
 
     preload = ["--preload", str(options.preload), "--concurrency", "1024"]
+    start = time.monotonic()
     subprocess.run(bench_command(nodes[0]["argv"][0], urls, flags + preload), check=True)
     before = status(urls)
+    print_traffic(before, options.preload + timed, time.monotonic() - start)
     restarted = lose_disk(next(node for node in reversed(nodes) if node["url"] != before["leader"]))
     try:
         time_checkpoint(urls, before)

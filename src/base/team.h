@@ -10,6 +10,13 @@
 
 namespace tidecp {
 
+// One leg of the way from a member to all others. Both lists of seats include the member itself.
+struct Hop {
+  std::vector<size_t> receivers;
+  std::vector<size_t> senders;
+  std::vector<uint32_t> toward;  // For each final seat, which of the receivers is next.
+};
+
 // The nodes that run one computation in step. Every member makes the same calls in the same order.
 // Calls block, and throw kUnavailable once the computation is abandoned. One thread per member.
 class Team {
@@ -25,6 +32,15 @@ class Team {
 
   // Sends outgoing[s] to seat s, and returns what each seat sent here. Empty parts cost nothing.
   virtual std::vector<Bytes> exchange(std::vector<Bytes> outgoing) = 0;
+
+  // For callers that merge what they relay: the legs to take, in order. Local.
+  virtual std::vector<Hop> hops() const;
+
+  // Sends parts[i] straight to receivers[i], and returns what each of `senders` sent. The members'
+  // lists must match each other. Only listed pairs cost a message.
+  virtual std::vector<Bytes> exchange_with(std::span<const size_t> receivers,
+                                           std::vector<Bytes> parts,
+                                           std::span<const size_t> senders);
 
   // Merges all members' values in a fixed order. Only the root's result means anything.
   virtual Bytes reduce(Bytes mine, Merge merge) = 0;

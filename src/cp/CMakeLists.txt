@@ -1,2 +1,2 @@
 find_package(Eigen3 REQUIRED NO_MODULE)
-tidecp_folder(cp USES base tensor partition model Eigen3::Eigen TEST_USES study)
+tidecp_folder(cp USES base tensor partition model Eigen3::Eigen TEST_USES study net sim)

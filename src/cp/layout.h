@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "cp/junction.h"
 #include "cp/model.h"
 #include "tensor/kernels.h"
 
@@ -26,7 +27,9 @@ class Layout {
   Team& team() const { return team_; }
   int modes() const { return cells_.modes(); }
   const tensor::Cells& cells() const { return cells_; }
-  std::span<const Key> keys(int mode) const { return alone() ? cells_.labels(mode) : owned_[mode]; }
+  std::span<const Key> keys(int mode) const {
+    return alone() ? cells_.labels(mode) : junctions_.back().keys(mode);
+  }
   tensor::Factors for_cells(const Spread& rows) const { return alone() ? rows.own : rows.copies; }
 
   // Local: this member's own rows of a mode, from and to their stored form.
@@ -47,22 +50,13 @@ class Layout {
   void mttkrp(Spread& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr) const;
 
  private:
-  using Indexes = std::vector<tensor::Index>;
-  // The rows of one mode that this member has in common with another, in an order both know.
-  struct Link {
-    Indexes named;  // Among the cells' labels here: the other member owns them.
-    Indexes owned;  // Among keys() here: the other member names them.
-  };
-
   bool alone() const { return team_.size() == 1; }
-  void link(const partition::Placement& placement);
   void share(Spread& rows, int first_mode, int end_mode) const;
 
   Team& team_;
   tensor::Cells cells_;
   std::vector<Indexes> named_;
-  std::vector<std::vector<Key>> owned_;
-  std::vector<std::vector<Link>> links_;  // links_[mode][seat]
+  std::vector<Junction> junctions_;  // One for each hop, from the cells to the owners.
 };
 
 }  // namespace tidecp::cp

@@ -38,29 +38,6 @@ void for_each_item(const std::vector<Bytes>& bundles, size_t seats,
   }
 }
 
-// Sends parcels[i] to receivers[i], and returns what each of `senders` sent. Both lists include
-// this member, whose own parcel stays here.
-std::vector<Bytes> hop(Mailbox& mailbox, const std::vector<size_t>& receivers,
-                       std::vector<Bytes> parcels, std::vector<size_t> senders) {
-  const size_t self = mailbox.seat();
-  const size_t own = std::ranges::find(receivers, self) - receivers.begin();
-  std::vector<Mailbox::Outgoing> outgoing;
-  // Each member starts after itself, so that they do not all send to the same one first.
-  for (size_t turn = 1; turn < receivers.size(); ++turn) {
-    const size_t i = (own + turn) % receivers.size();
-    outgoing.push_back({receivers[i], parcels[i]});
-  }
-  const Step step = mailbox.send(outgoing);
-  Bytes kept = std::move(parcels[own]);
-  parcels.clear();
-
-  const auto place = std::ranges::find(senders, self) - senders.begin();
-  senders.erase(senders.begin() + place);
-  std::vector<Bytes> received = mailbox.receive(step, senders);
-  received.insert(received.begin() + place, std::move(kept));
-  return received;
-}
-
 std::vector<Bytes> take_all(std::vector<wire::Writer> writers) {
   std::vector<Bytes> bundles;
   bundles.reserve(writers.size());
@@ -69,6 +46,29 @@ std::vector<Bytes> take_all(std::vector<wire::Writer> writers) {
 }
 
 }  // namespace
+
+std::vector<Bytes> hop(Mailbox& mailbox, std::span<const size_t> receivers,
+                       std::vector<Bytes> parcels, std::span<const size_t> senders) {
+  const size_t self = mailbox.seat();
+  const size_t own = std::ranges::find(receivers, self) - receivers.begin();
+  Bytes kept = own < receivers.size() ? std::move(parcels[own]) : Bytes();
+  std::vector<Mailbox::Outgoing> outgoing;
+  // Each member starts after itself, so that they do not all send to the same one first.
+  for (size_t turn = 1; turn <= receivers.size(); ++turn) {
+    const size_t i = (own + turn) % receivers.size();
+    if (i != own) outgoing.push_back({receivers[i], parcels[i]});
+  }
+  const Step step = mailbox.send(outgoing);
+  parcels.clear();
+
+  std::vector<size_t> others(senders.begin(), senders.end());
+  std::erase(others, self);
+  std::vector<Bytes> received = mailbox.receive(step, others);
+  if (const auto place = std::ranges::find(senders, self); place != senders.end()) {
+    received.insert(received.begin() + (place - senders.begin()), std::move(kept));
+  }
+  return received;
+}
 
 std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoing) {
   std::vector<size_t> everyone(outgoing.size());
@@ -96,13 +96,11 @@ std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoin
   const Step direct_step = mailbox.send(large);
   outgoing.clear();
 
-  std::vector<size_t> relays(grid.columns());
-  for (size_t column = 0; column < relays.size(); ++column)
-    relays[column] = grid.relay(self, column);
+  const Hop first = grid.along_row(self);
   std::vector<Bytes> bundles =
-      hop(mailbox, relays, take_all(std::move(by_column)), grid.senders_through(self));
+      hop(mailbox, first.receivers, take_all(std::move(by_column)), first.senders);
 
-  const std::vector<size_t> mates = grid.column_mates(self);
+  const std::vector<size_t> mates = grid.along_column(self).receivers;
   std::vector<wire::Writer> by_row(mates.size());
   for_each_item(bundles, seats, [&](const Item& item) {
     if (grid.column_of(item.to) != grid.column_of(self)) throw Error(Code::kCorrupt, "wrong relay");

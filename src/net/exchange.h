@@ -6,6 +6,10 @@
 
 namespace tidecp::net {
 
+// Team::exchange_with. This member is in both lists or in neither.
+std::vector<Bytes> hop(Mailbox& mailbox, std::span<const size_t> receivers,
+                       std::vector<Bytes> parcels, std::span<const size_t> senders);
+
 // One hop, and a message to every other seat.
 std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoing);
 

@@ -14,10 +14,11 @@ std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesVi
 
 }  // namespace
 
-PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, size_t grid_members)
+PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, bool uses_grid, bool merges_on_grid)
     : Team(mailbox->members(), mailbox->seat()),
       mailbox_(std::move(mailbox)),
-      uses_grid_(size() >= grid_members),
+      uses_grid_(uses_grid),
+      merges_on_grid_(merges_on_grid),
       tree_(seat(), size()) {}
 
 PeerTeam::~PeerTeam() = default;
@@ -25,6 +26,18 @@ PeerTeam::~PeerTeam() = default;
 std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
   check(outgoing.size() == size(), "an exchange has a part for each seat");
   return (uses_grid_ ? exchange_on_grid : exchange_directly)(*mailbox_, std::move(outgoing));
+}
+
+std::vector<Hop> PeerTeam::hops() const {
+  if (!merges_on_grid_) return Team::hops();
+  const Grid grid(size());
+  return {grid.along_row(seat()), grid.along_column(seat())};
+}
+
+std::vector<Bytes> PeerTeam::exchange_with(std::span<const size_t> receivers,
+                                           std::vector<Bytes> parts,
+                                           std::span<const size_t> senders) {
+  return hop(*mailbox_, receivers, std::move(parts), senders);
 }
 
 Bytes PeerTeam::reduce(Bytes mine, Merge merge) {
@@ -54,15 +67,16 @@ Teams::~Teams() = default;
 
 std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vector<NodeId> members,
                                       Lane lane) {
+  const bool uses_grid = members.size() >= options_.grid_members;
+  const bool large = members.size() >= options_.relay_members;
   if (attempt >= newest_attempt_) {
     newest_attempt_ = attempt;
-    const bool large = members.size() >= options_.relay_members;
     office_->rpc().relay_through(large ? members : std::vector<NodeId>());
   }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
                                 options_.silence()),
-      options_.grid_members);
+      uses_grid, lane == Lane::kBulk ? large : uses_grid);
 }
 
 void Teams::drop_before(uint64_t attempt) { office_->drop_before(attempt); }

@@ -13,7 +13,7 @@ struct TeamOptions {
   std::function<Duration()> silence = [] { return 3s; };
   // Teams of this size or more exchange small parts in two hops on a grid.
   size_t grid_members = 16;
-  // Teams of this size or more also relay calls between all members: see Rpc::relay_through().
+  // Teams of this size or more keep to the grid for bulk data too, at the cost of more bytes.
   size_t relay_members = kMostFullyConnected + 1;
   // A bound on what is kept for teams that this node has not joined yet.
   size_t early_bytes = size_t{1} << 30;
@@ -32,10 +32,13 @@ class PostOffice;
 // or destroyed, the members that wait for this one throw too.
 class PeerTeam final : public Team {
  public:
-  PeerTeam(std::unique_ptr<Mailbox> mailbox, size_t grid_members);
+  PeerTeam(std::unique_ptr<Mailbox> mailbox, bool uses_grid, bool merges_on_grid);
   ~PeerTeam() override;
 
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override;
+  std::vector<Hop> hops() const override;
+  std::vector<Bytes> exchange_with(std::span<const size_t> receivers, std::vector<Bytes> parts,
+                                   std::span<const size_t> senders) override;
   Bytes reduce(Bytes mine, Merge merge) override;
   Bytes broadcast(Bytes value) override;
 
@@ -57,6 +60,7 @@ class PeerTeam final : public Team {
  private:
   std::unique_ptr<Mailbox> mailbox_;
   const bool uses_grid_;
+  const bool merges_on_grid_;
   const TreePlace tree_;
 };
 

@@ -31,19 +31,23 @@ size_t Grid::relay(size_t sender, size_t column) const {
   return seat < seats_ ? seat : seat - columns_;
 }
 
-std::vector<size_t> Grid::senders_through(size_t seat) const {
-  std::vector<size_t> senders;
+Hop Grid::along_row(size_t seat) const {
+  Hop hop;
+  for (size_t column = 0; column < columns_; ++column) hop.receivers.push_back(relay(seat, column));
   const size_t first = row_of(seat) * columns_;
   for (size_t sender = first; sender < std::min(seats_, first + 2 * columns_); ++sender) {
-    if (relay(sender, column_of(seat)) == seat) senders.push_back(sender);
+    if (relay(sender, column_of(seat)) == seat) hop.senders.push_back(sender);
   }
-  return senders;
+  for (size_t last = 0; last < seats_; ++last) hop.toward.push_back(column_of(last));
+  return hop;
 }
 
-std::vector<size_t> Grid::column_mates(size_t seat) const {
-  std::vector<size_t> mates;
-  for (size_t mate = column_of(seat); mate < seats_; mate += columns_) mates.push_back(mate);
-  return mates;
+Hop Grid::along_column(size_t seat) const {
+  Hop hop;
+  for (size_t mate = column_of(seat); mate < seats_; mate += columns_) hop.senders.push_back(mate);
+  hop.receivers = hop.senders;
+  for (size_t last = 0; last < seats_; ++last) hop.toward.push_back(row_of(last));
+  return hop;
 }
 
 }  // namespace tidecp::net

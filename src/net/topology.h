@@ -2,8 +2,7 @@
 
 // Who talks to whom in a team, by seat.
 
-#include <cstddef>
-#include <vector>
+#include "base/team.h"
 
 namespace tidecp::net {
 
@@ -32,9 +31,8 @@ class Grid {
   // Where the short row has no seat in that column, the row before it stands in.
   size_t relay(size_t sender, size_t column) const;
 
-  // Both include `seat` itself.
-  std::vector<size_t> senders_through(size_t seat) const;
-  std::vector<size_t> column_mates(size_t seat) const;
+  Hop along_row(size_t seat) const;
+  Hop along_column(size_t seat) const;
 
  private:
   size_t seats_;

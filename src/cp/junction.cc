@@ -1,0 +1,152 @@
+#include "cp/junction.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/parallel.h"
+#include "model/packing.h"
+#include "tensor/entries.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Index;
+using tensor::Matrix;
+
+bool all_zero(std::span<const float> row) {
+  uint32_t bits = 0;
+  for (const float value : row) bits |= std::bit_cast<uint32_t>(value);
+  return bits << 1 == 0;
+}
+
+// Each listed row that is not all zeros, after its distance from the one before. Zero ends them.
+void write_nonzero(wire::Writer& writer, const Matrix& matrix, std::span<const Index> list) {
+  size_t distance = 0;
+  for (const Index i : list) {
+    ++distance;
+    if (all_zero(matrix.row(i))) continue;
+    writer.varint(std::exchange(distance, 0));
+    model::write_row(writer, matrix.row(i).data(), matrix.cols());
+  }
+  writer.varint(0);
+}
+
+void add_nonzero(wire::Reader& reader, Matrix& matrix, std::span<const Index> list) {
+  std::array<float, Matrix::kMaxColumns> row;
+  size_t passed = 0;
+  while (const uint64_t distance = reader.varint()) {
+    if (distance > list.size() - passed) throw Error(Code::kCorrupt, "a row was not asked for");
+    passed += distance;
+    model::read_row(reader, row.data(), matrix.cols());
+    const std::span<float> sum = matrix.row(list[passed - 1]);
+    for (size_t r = 0; r < sum.size(); ++r) sum[r] += row[r];
+  }
+}
+
+std::vector<Bytes> write_each(size_t parts, absl::FunctionRef<void(wire::Writer&, size_t)> write) {
+  std::vector<Bytes> written(parts);
+  parallel_for(parts, [&](size_t part, int /*slot*/) {
+    wire::Writer writer;
+    write(writer, part);
+    written[part] = writer.take();
+  });
+  return written;
+}
+
+}  // namespace
+
+Junction::Busy::Busy(const std::vector<Link>& all, int first_mode, int end_mode) {
+  for (const Link& link : all) {
+    const auto modes = std::span(link.rows).subspan(first_mode, end_mode - first_mode);
+    if (std::ranges::all_of(modes, &Indexes::empty)) continue;
+    links.push_back(&link);
+    seats.push_back(link.seat);
+  }
+}
+
+Junction::Junction(Team& team, const Hop& hop, const partition::Placement& placement,
+                   std::span<const Wanted> by_mode)
+    : team_(team), near_rows_(by_mode.size()), keys_(by_mode.size()) {
+  const std::vector<Indexes> none(by_mode.size());
+  for (const size_t seat : hop.receivers) asked_.push_back({seat, none});
+  for (const size_t seat : hop.senders) askers_.push_back({seat, none});
+  parallel_for(by_mode.size(), [&](size_t mode, int /*slot*/) {
+    const auto& [keys, used] = by_mode[mode];
+    near_rows_[mode] = keys.size();
+    for (size_t place = 0; place < (used ? used->size() : keys.size()); ++place) {
+      const Index i = used ? (*used)[place] : place;
+      const size_t next = hop.toward[team.seat_of(placement.owner_at(row_position(mode, keys[i])))];
+      if (next >= asked_.size()) throw Error(Code::kCorrupt, "a key came to the wrong relay");
+      asked_[next].rows[mode].push_back(i);
+    }
+  });
+
+  std::vector<Bytes> requests = write_each(asked_.size(), [&](wire::Writer& writer, size_t link) {
+    for (size_t mode = 0; mode < by_mode.size(); ++mode) {
+      const Indexes& rows = asked_[link].rows[mode];
+      if (rows.empty()) continue;
+      std::vector<Key> keys(rows.size());
+      std::ranges::transform(rows, keys.begin(), [&](Index i) { return by_mode[mode].keys[i]; });
+      writer.varint(mode);
+      tensor::write_keys(writer, keys);
+    }
+  });
+  take_requests(team.exchange_with(hop.receivers, std::move(requests), hop.senders));
+}
+
+void Junction::take_requests(std::span<const Bytes> requests) {
+  std::vector<absl::flat_hash_map<Key, Index>> numbers(keys_.size());
+  for (size_t link = 0; link < requests.size(); ++link) {
+    for (wire::Reader reader(requests[link]); !reader.rest().empty();) {
+      const size_t mode = reader.varint();
+      if (mode >= keys_.size()) throw Error(Code::kCorrupt, "there is no mode {}", mode);
+      if (numbers[mode].empty()) numbers[mode].reserve(near_rows_[mode] / 2);
+      for (const Key key : tensor::read_keys(reader)) {
+        const auto [at, is_new] = numbers[mode].try_emplace(key, keys_[mode].size());
+        if (is_new) keys_[mode].push_back(key);
+        askers_[link].rows[mode].push_back(at->second);
+      }
+    }
+  }
+}
+
+void Junction::share(const std::vector<Matrix>& far, std::vector<Matrix>& near, int first_mode,
+                     int end_mode) const {
+  const Busy to(askers_, first_mode, end_mode);
+  const Busy from(asked_, first_mode, end_mode);
+  const auto write = [&](wire::Writer& writer, size_t link) {
+    for (int mode = first_mode; mode < end_mode; ++mode) {
+      write_nonzero(writer, far[mode], to.links[link]->rows[mode]);
+    }
+  };
+  const std::vector<Bytes> incoming =
+      team_.exchange_with(to.seats, write_each(to.seats.size(), write), from.seats);
+  for (int mode = first_mode; mode < end_mode; ++mode) {
+    near[mode].reset(near_rows_[mode], far[mode].cols());
+  }
+  parallel_for(incoming.size(), [&](size_t link, int /*slot*/) {
+    wire::Reader reader(incoming[link]);
+    for (int mode = first_mode; mode < end_mode; ++mode) {
+      add_nonzero(reader, near[mode], from.links[link]->rows[mode]);
+    }
+  });
+}
+
+void Junction::sum(const Matrix& near, Matrix& far, int mode) const {
+  const Busy to(asked_, mode, mode + 1);
+  const Busy from(askers_, mode, mode + 1);
+  const auto write = [&](wire::Writer& writer, size_t link) {
+    write_nonzero(writer, near, to.links[link]->rows[mode]);
+  };
+  const std::vector<Bytes> incoming =
+      team_.exchange_with(to.seats, write_each(to.seats.size(), write), from.seats);
+  far.reset(keys_[mode].size(), near.cols());
+  for (size_t link = 0; link < incoming.size(); ++link) {
+    wire::Reader reader(incoming[link]);
+    add_nonzero(reader, far, from.links[link]->rows[mode]);
+  }
+}
+
+}  // namespace tidecp::cp

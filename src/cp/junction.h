@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/team.h"
+#include "partition/placement.h"
+#include "tensor/block.h"
+#include "tensor/matrix.h"
+
+namespace tidecp::cp {
+
+using Indexes = std::vector<tensor::Index>;
+
+// One hop on the way from the members that name rows to their owners. A member has the rows that it
+// asks for, its near side, and those that it is asked for, its far side. The far side has each row
+// once, so a relay sums a popular row for all who name it, and is sent it once.
+// Two members exchange a mode's rows only if they have some in common. Methods are collective.
+class Junction {
+ public:
+  // The near side of one mode: a row for each key, of which only some may be in use.
+  struct Wanted {
+    std::span<const Key> keys;
+    std::optional<std::span<const tensor::Index>> used;
+  };
+
+  Junction(Team& team, const Hop& hop, const partition::Placement& placement,
+           std::span<const Wanted> by_mode);
+
+  // Local: the far side's keys.
+  std::span<const Key> keys(int mode) const { return keys_[mode]; }
+
+  // In both, the result may be the argument itself.
+  void share(const std::vector<tensor::Matrix>& far, std::vector<tensor::Matrix>& near,
+             int first_mode, int end_mode) const;
+  void sum(const tensor::Matrix& near, tensor::Matrix& far, int mode) const;
+
+ private:
+  // The rows that this member has in common with another, by mode, in an order that both know.
+  struct Link {
+    size_t seat;
+    std::vector<Indexes> rows;
+  };
+
+  // The links that have rows in some modes.
+  struct Busy {
+    Busy(const std::vector<Link>& all, int first_mode, int end_mode);
+
+    std::vector<const Link*> links;
+    std::vector<size_t> seats;
+  };
+
+  void take_requests(std::span<const Bytes> requests);
+
+  Team& team_;
+  std::vector<size_t> near_rows_;
+  std::vector<std::vector<Key>> keys_;
+  std::vector<Link> asked_;   // Into the near side.
+  std::vector<Link> askers_;  // Into the far side.
+};
+
+}  // namespace tidecp::cp
