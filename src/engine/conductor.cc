@@ -36,7 +36,8 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
 std::optional<Step> Conductor::decide(const Situation& now) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
-  const bool closed = cp::need(now.share.model.summary) == cp::Need::kRefreshNow;
+  const cp::Summary& summary = now.share.model.summary;
+  const bool closed = cp::need(summary) == cp::Need::kRefreshNow;
   Step step{.version = state.latest_version() + 1, .through = now.share.through};
 
   refreshes_.note_admissions();
@@ -49,13 +50,17 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (step.finish_refresh) refreshes_.note_finish();
   // A refresh that began before cells expired would bring them back.
   if (!closed && (!now.refreshing || step.finish_refresh)) step.retain_bins = window_.take_check();
-  if (!now.refreshing && !step.retain_bins) {
-    step.start_refresh = refreshes_.take_start(now.share.model.summary);
+  // A refresh that has to open the gate starts from all that is admitted, and rounds wait for it.
+  const bool behind = closed && now.share.through < state.catalog.last();
+  if (!now.refreshing && !step.retain_bins && !behind) {
+    step.start_refresh = refreshes_.take_start(summary);
   }
-  // Rounds stop behind a closed gate while a refresh runs, so that it is sure to open the gate.
   const bool ahead = closed && !now.refreshing && !step.start_refresh;
   if (!closed || step.finish_refresh || ahead) step.through = take_round(now.share.through);
-  if (ahead) ask_for_more(step.through);
+  if (ahead && refreshes_.yields_to_backlog(summary)) {
+    ask_for_more(step.through);
+    step.cells_only = cp::sweep_due(summary);
+  }
   step.spread = rebalances_.spread_for(now.share, step.through);
   step.rebalance = rebalances_.wanted(tallies_);
 

@@ -18,7 +18,7 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
                       (entries_ > 0 && need == cp::Need::kRefreshSoon);
-  if (!wanted || (yields_to_backlog() && entries_ < summary.nonzeros / 2)) return std::nullopt;
+  if (!wanted || yields_to_backlog(summary)) return std::nullopt;
   started_at_ = attempt_.env().now();
   entries_ = replayed_ = last_replay_ = 0;
   return attempt_.env().random();
@@ -26,10 +26,10 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
 
 // A refresh costs much the same however much is new, so a backlog clears sooner with fewer of them.
 // Each must be followed by a version, or none might ever be published.
-bool RefreshSchedule::yields_to_backlog() const {
+bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
   return backlog_ && now < std::min(rests_until_, last_step_at_ + kAdmissionPatience) &&
-         attempt_.state().latest_version() > finished_in_;
+         attempt_.state().latest_version() > finished_in_ && entries_ < summary.nonzeros / 2;
 }
 
 void RefreshSchedule::note_admissions() {

@@ -11,9 +11,11 @@ class RefreshSchedule {
  public:
   explicit RefreshSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // The seed of a refresh, if one should start now. Under a backlog one may be put off even though
-  // the gate is closed.
+  // The seed of a refresh, if one should start now.
   std::optional<uint64_t> take_start(const cp::Summary& summary);
+
+  // Whether refreshes are put off for now, even behind a closed gate.
+  bool yields_to_backlog(const cp::Summary& summary) const;
 
   // Whether a refresh's new model should replay what it missed in the background.
   bool take_replay();
@@ -25,8 +27,6 @@ class RefreshSchedule {
   void note_finish();
 
  private:
-  bool yields_to_backlog() const;
-
   const Attempt& attempt_;
   uint64_t entries_ = 0;      // Since the last refresh was started.
   uint64_t replayed_ = 0;     // Of those, by that refresh in the background,

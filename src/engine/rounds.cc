@@ -59,7 +59,7 @@ void Rounds::run() {
     if (step.retain_bins) changed |= move_window(attempt_, team_, *step.retain_bins, share_);
     if (step.start_refresh) start_refresh(*step.start_refresh);
     if (!step.spread.empty()) spread_heavy_sources(step.spread);
-    const size_t pieces = step.through > share_.through ? absorb(step.through, tally) : 0;
+    const size_t pieces = step.through > share_.through ? absorb(step, tally) : 0;
 
     const Time rebalance_at = env_.now();
     Rebalanced rebalanced;
@@ -70,7 +70,8 @@ void Rounds::run() {
     const Duration rebalancing = env_.now() - rebalance_at;
     changed |= rebalanced.changed;
 
-    if (changed) stage(step.version);
+    const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
+    if (changed && !closed) stage(step.version);
     tally_store(share_.store, tally);
     std::vector<Tally> tallies = team_.gather(tally);
     env_.locked([&] {
@@ -78,7 +79,7 @@ void Rounds::run() {
       progress_.round_time += took;
       progress_.busy_time += took - (team_.waited() - waited_before);
       progress_.moved_bytes += rebalanced.sent_bytes;
-      progress_.gate_closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
+      progress_.gate_closed = closed;
       if (!team_.is_root()) return;
       note_evenness(tallies, progress_.evenness);
       conductor_.note(step, std::move(tallies), rebalanced.changed, rebalancing);
@@ -192,10 +193,10 @@ void Rounds::spread_heavy_sources(const partition::Edits& edits) {
 }
 
 // A round: entries go to their tiles and become changes, and the changes update the model.
-size_t Rounds::absorb(ledger::StripeNumber through, Tally& tally) {
+size_t Rounds::absorb(const Step& step, Tally& tally) {
   const partition::Placement& placement = *share_.placement;
   std::vector<tensor::Entries> entries =
-      deliver(attempt_, team_, share_.through, through, share_.window_start,
+      deliver(attempt_, team_, share_.through, step.through, share_.window_start,
               [&](Position position) { return team_.seat_of(placement.owner_at(position)); });
 
   for (const tensor::Entries& part : entries) {
@@ -203,14 +204,17 @@ size_t Rounds::absorb(ledger::StripeNumber through, Tally& tally) {
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
   tensor::Cells changes = share_.store.apply(std::exchange(entries, {}));
-  share_.model = cp::round(attempt_.context(team_, placement), share_.model, changes);
-  share_.through = through;
+  share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
+                     ? cp::distrust(share_.model)
+                     : cp::round(attempt_.context(team_, placement), share_.model, changes);
+  share_.through = step.through;
 
   const size_t pieces = changes.pieces();
   if (refresh_) missed_.push(changes);
   share_.recent.push(std::move(changes));
   // Only a probe reads them, and the next refresh will be a full one.
-  if (!refresh_ && cp::sweep_due(share_.model.summary)) share_.recent = {};
+  const cp::Summary& summary = share_.model.summary;
+  if (!refresh_ && (cp::sweep_due(summary) || !summary.accounts.trusted())) share_.recent = {};
   env_.locked([&] {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;

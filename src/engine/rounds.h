@@ -24,7 +24,7 @@ class Rounds {
   void finish_refresh();
   cp::Refreshed take_refresh();
   void spread_heavy_sources(const partition::Edits& edits);
-  size_t absorb(ledger::StripeNumber through, Tally& tally);
+  size_t absorb(const Step& step, Tally& tally);
   void stage(Version version);
   void keep(Version version);
 

@@ -16,6 +16,7 @@ struct Step {
   std::optional<uint64_t> start_refresh;  // With this seed.
   partition::Edits spread;                // Cut the sources that the round will find heavy.
   ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
+  bool cells_only = false;                // It leaves the model to the next refresh.
   std::optional<partition::Limits> rebalance;
 };
 
