@@ -337,6 +337,19 @@ TEST_F(RaftTest, ADeposedLeaderPassesNoBarrier) {
   EXPECT_EQ(cluster_->counts.barriers, 1);
 }
 
+TEST_F(RaftTest, AThousandVotersElectALeaderThoughMessagesTakeSeconds) {
+  constexpr size_t kNodes = 1001;
+  FakeCluster& cluster = cluster_.emplace(10, kNodes, kNodes);
+  ASSERT_TRUE(cluster.settle());
+  const NodeId leader = *cluster.leader();
+  for (NodeId i = 0; i < largest_minority(kNodes); ++i) cluster.crash((leader + i) % kNodes);
+  const size_t messages = cluster.counts.messages;
+  cluster.conditions.delay = 4s;
+  for (int seconds = 0; seconds < 60 && !cluster.leader(); ++seconds) cluster.run(1s);
+  EXPECT_TRUE(cluster.leader());
+  EXPECT_LT(cluster.counts.messages - messages, 100 * kNodes);
+}
+
 TEST_F(RaftTest, AThousandVotersSurviveLosingTheLeaderAndALargestMinority) {
   constexpr size_t kNodes = 1001;
   FakeCluster& cluster = cluster_.emplace(1, kNodes, kNodes);

@@ -15,7 +15,8 @@ Timing::Timing(size_t nodes) : nodes(nodes) {
   };
   heartbeat = seconds(0.1, 0.5);
   timeout = seconds(0.9, 4);
-  spread = seconds(0.5, 2);
+  // A candidate must first connect to every voter, which among hundreds can take seconds.
+  spread = seconds(0.5, 2) + from_seconds(8 * std::pow(scale, 4));
   patience = seconds(5, 20);
   read_gap = 250us * static_cast<int64_t>(extra);
   step_gap = 4us * static_cast<int64_t>(extra);
