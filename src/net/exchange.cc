@@ -8,9 +8,6 @@
 namespace tidecp::net {
 namespace {
 
-// From about this size, sending a part twice costs more than a message of its own.
-constexpr size_t kLargePartBytes = 8 << 10;
-
 // A part on its way over the grid.
 struct Item {
   size_t from;
@@ -76,7 +73,8 @@ std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoi
   return hop(mailbox, everyone, std::move(outgoing), everyone);
 }
 
-std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoing) {
+std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoing,
+                                    size_t large_bytes) {
   const size_t self = mailbox.seat();
   const size_t seats = outgoing.size();
   const Grid grid(seats);
@@ -89,7 +87,7 @@ std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoin
     const size_t to = (self + turn) % seats;
     const BytesView part = outgoing[to];
     if (part.empty()) continue;
-    const bool is_large = part.size() >= kLargePartBytes;
+    const bool is_large = part.size() >= large_bytes;
     if (is_large) large.push_back({to, part});
     by_column[grid.column_of(to)].put(Item{self, to, is_large ? "" : part});
   }

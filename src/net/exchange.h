@@ -15,6 +15,7 @@ std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoi
 
 // Two hops, and about 2 sqrt(seats) messages, which carry the small parts in bundles. A large part
 // still goes directly, and only a notice of it takes the grid.
-std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoing);
+std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoing,
+                                    size_t large_bytes);
 
 }  // namespace tidecp::net

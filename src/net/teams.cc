@@ -5,6 +5,11 @@
 namespace tidecp::net {
 namespace {
 
+// From about these sizes, sending a part twice costs more than a message of its own, and more than
+// a new connection as well.
+constexpr size_t kWorthAMessageBytes = 8 << 10;
+constexpr size_t kWorthAConnectionBytes = 4 << 20;
+
 std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesView bytes) {
   std::vector<Mailbox::Outgoing> parcels;
   parcels.reserve(seats.size());
@@ -14,22 +19,22 @@ std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesVi
 
 }  // namespace
 
-PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, bool uses_grid, bool merges_on_grid)
+PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, Routing routing)
     : Team(mailbox->members(), mailbox->seat()),
       mailbox_(std::move(mailbox)),
-      uses_grid_(uses_grid),
-      merges_on_grid_(merges_on_grid),
+      routing_(routing),
       tree_(seat(), size()) {}
 
 PeerTeam::~PeerTeam() = default;
 
 std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
   check(outgoing.size() == size(), "an exchange has a part for each seat");
-  return (uses_grid_ ? exchange_on_grid : exchange_directly)(*mailbox_, std::move(outgoing));
+  if (!routing_.parts_on_grid) return exchange_directly(*mailbox_, std::move(outgoing));
+  return exchange_on_grid(*mailbox_, std::move(outgoing), routing_.large_bytes);
 }
 
 std::vector<Hop> PeerTeam::hops() const {
-  if (!merges_on_grid_) return Team::hops();
+  if (!routing_.hops_on_grid) return Team::hops();
   const Grid grid(size());
   return {grid.along_row(seat()), grid.along_column(seat())};
 }
@@ -76,7 +81,9 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
                                 options_.silence()),
-      uses_grid, lane == Lane::kBulk ? large : uses_grid);
+      PeerTeam::Routing{.parts_on_grid = uses_grid,
+                        .large_bytes = large ? kWorthAConnectionBytes : kWorthAMessageBytes,
+                        .hops_on_grid = lane == Lane::kBulk ? large : uses_grid});
 }
 
 void Teams::drop_before(uint64_t attempt) { office_->drop_before(attempt); }

@@ -32,7 +32,13 @@ class PostOffice;
 // or destroyed, the members that wait for this one throw too.
 class PeerTeam final : public Team {
  public:
-  PeerTeam(std::unique_ptr<Mailbox> mailbox, bool uses_grid, bool merges_on_grid);
+  struct Routing {
+    bool parts_on_grid;  // For exchange(), unless they have `large_bytes`.
+    size_t large_bytes;
+    bool hops_on_grid;
+  };
+
+  PeerTeam(std::unique_ptr<Mailbox> mailbox, Routing routing);
   ~PeerTeam() override;
 
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override;
@@ -59,8 +65,7 @@ class PeerTeam final : public Team {
 
  private:
   std::unique_ptr<Mailbox> mailbox_;
-  const bool uses_grid_;
-  const bool merges_on_grid_;
+  const Routing routing_;
   const TreePlace tree_;
 };
 
