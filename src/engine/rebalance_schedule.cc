@@ -52,6 +52,11 @@ partition::Edits RebalanceSchedule::spread_for(const Share& share,
   return partition::spread(*share.placement, std::move(coming), hosts(), strategy);
 }
 
+// Spreading too gets at most a third of the time, but may save some up for a burst of new sources.
+void RebalanceSchedule::note_spread(Duration took) {
+  next_spread_ = std::max(next_spread_, attempt_.env().now() - 2s) + 3 * took;
+}
+
 void RebalanceSchedule::note_rebalance(bool changed, Duration took,
                                        std::span<const Tally> tallies) {
   tiles_ = count_tiles(tallies);

@@ -13,9 +13,9 @@ class RebalanceSchedule {
   std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;
 
   // The edits that should come before a round on the stripes after the share's, up to `through`.
-  // It waits for their writers, and does not delay two rounds in quick succession.
+  // It waits for their writers.
   partition::Edits spread_for(const Share& share, ledger::StripeNumber through) const;
-  void note_spread(Duration took) { next_spread_ = attempt_.env().now() + 2 * took; }
+  void note_spread(Duration took);
 
   void note_change() { settled_ = false; }  // Some worker's cells have changed.
   void note_rebalance(bool changed, Duration took, std::span<const Tally> tallies);
