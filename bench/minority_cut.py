@@ -4,7 +4,7 @@
 
 The load is `tidecp bench`, which fails if anything acknowledged is lost. The checkpoint is the repair after one node
 loses its disk. The minority includes the leader. It is stopped, not killed, so that it falls silent as behind a
-partition, and is resumed at the end.
+partition, and is resumed at the end. For a cluster with credentials, set TIDECP_TOKEN and TIDECP_CA_FILE.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import os
 import random
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import threading
@@ -25,13 +26,16 @@ PATIENCE_SECONDS = 300
 LOAD_SECONDS = 20
 SECONDS_BEFORE_CUT = 10
 CLIENT_NODES = 32
+TRUST = ssl.create_default_context(cafile=os.environ.get("TIDECP_CA_FILE"))
+HEADERS = {"Authorization": "Bearer " + os.environ.get("TIDECP_TOKEN", "none")}
 
 
 def insist(urls: list[str], path: str, deadline: float) -> Any:
     """Asks one node after another until one answers."""
     while time.monotonic() < deadline:
         try:
-            with urllib.request.urlopen(random.choice(urls) + path, timeout=25) as reply:
+            request = urllib.request.Request(random.choice(urls) + path, headers=HEADERS)
+            with urllib.request.urlopen(request, timeout=25, context=TRUST) as reply:
                 return json.load(reply)
         except OSError:
             time.sleep(0.2)

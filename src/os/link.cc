@@ -172,13 +172,9 @@ awaitable<void> Link::connect(Connection& connection) {
         co_await resolver.async_resolve(target.host, std::to_string(target.port), use_awaitable);
     endpoints.assign(found.begin(), found.end());
   }
-  const Time give_up_at = std::chrono::steady_clock::now() + grace_;
-  do {
-    connection.close_after(kConnectTimeout);
-    co_await asio::async_connect(connection.socket(), endpoints,
-                                 asio::redirect_error(use_awaitable, error));
-  } while (error == asio::error::operation_aborted &&
-           std::chrono::steady_clock::now() < give_up_at);
+  connection.close_after(kConnectTimeout + grace_);
+  co_await asio::async_connect(connection.socket(), endpoints,
+                               asio::redirect_error(use_awaitable, error));
   if (error) {
     connection.close();
     throw Error(Code::kUnavailable, "{}", error.message());

@@ -157,7 +157,7 @@ TEST_F(TcpNetworkTest, ALargeClusterKeepsMessagesForAPeerThatIsSlowToConnect) {
     sender.env.network().set_address(peer, to_address(acceptor.local_endpoint()));
   }
   sender.env.network().send(1, Lane::kControl, "kept");
-  std::this_thread::sleep_for(2200ms);  // Past the first dial.
+  std::this_thread::sleep_for(2200ms);  // A small cluster has given up by now.
   ASSERT_GT(sender.env.network().queued_bytes(1, Lane::kControl), 0);
 
   acceptor.accept();
