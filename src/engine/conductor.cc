@@ -48,8 +48,11 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
   if (step.finish_refresh) refreshes_.note_finish();
-  // A refresh that began before cells expired would bring them back.
-  if (!closed && (!now.refreshing || step.finish_refresh)) step.retain_bins = window_.take_check();
+  if (!now.refreshing || step.finish_refresh) {
+    refreshes_.note_none_running();
+    // Expiry takes a refresh of its own.
+    if (!closed) step.retain_bins = window_.take_check();
+  }
   // A refresh that has to open the gate starts from all that is admitted, and rounds wait for it.
   const bool behind = closed && now.share.through < state.catalog.last();
   if (!now.refreshing && !step.retain_bins && !behind) {

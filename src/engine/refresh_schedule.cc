@@ -19,8 +19,7 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
                       (entries_ > 0 && need == cp::Need::kRefreshSoon);
   if (!wanted || yields_to_backlog(summary)) return std::nullopt;
-  started_at_ = attempt_.env().now();
-  entries_ = replayed_ = last_replay_ = 0;
+  entries_ = 0;
   return attempt_.env().random();
 }
 
@@ -47,14 +46,17 @@ void RefreshSchedule::note_finish() {
   finished_in_ = attempt_.state().latest_version();
 }
 
+void RefreshSchedule::note_none_running() {
+  started_at_ = attempt_.env().now();
+  missed_ = last_replay_ = 0;
+}
+
 // Finishing a refresh holds up the rounds while it replays what it missed. So more than a round's
 // worth is replayed in the background first, for as long as that gains on the stream.
 bool RefreshSchedule::take_replay() {
-  const uint64_t missed = entries_ - replayed_;
-  if (missed <= attempt_.site.options.round_entries * attempt_.workers->size()) return false;
-  if (last_replay_ > 0 && 2 * missed >= last_replay_) return false;
-  last_replay_ = missed;
-  replayed_ = entries_;
+  if (missed_ <= attempt_.site.options.round_entries * attempt_.workers->size()) return false;
+  if (last_replay_ > 0 && 2 * missed_ >= last_replay_) return false;
+  last_replay_ = std::exchange(missed_, 0);
   return true;
 }
 

@@ -20,17 +20,21 @@ class RefreshSchedule {
   // Whether a refresh's new model should replay what it missed in the background.
   bool take_replay();
 
-  void note_entries(uint64_t entries) { entries_ += entries; }
+  void note_entries(uint64_t entries) {
+    entries_ += entries;
+    missed_ += entries;
+  }
 
   void note_admissions();
   void note_step() { last_step_at_ = attempt_.env().now(); }
   void note_finish();
+  void note_none_running();  // Though this step may start one.
 
  private:
   const Attempt& attempt_;
   uint64_t entries_ = 0;      // Since the last refresh was started.
-  uint64_t replayed_ = 0;     // Of those, by that refresh in the background,
-  uint64_t last_replay_ = 0;  // and by its last replay alone.
+  uint64_t missed_ = 0;       // By the refresh in the background,
+  uint64_t last_replay_ = 0;  // and before its last replay.
 
   Time started_at_;
   Time rests_until_;

@@ -26,7 +26,8 @@ std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
   return std::nullopt;
 }
 
-bool move_window(const Attempt& attempt, Team& team, uint64_t bins, Share& share) {
+std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team, uint64_t bins,
+                                                 const Share& share) {
   std::map<Key, int64_t> by_time;
   for (const auto& part : team.gather(share.store.nonzeros_by_time())) {
     for (const auto& [time, nonzeros] : part) by_time[time] += nonzeros;
@@ -35,16 +36,23 @@ bool move_window(const Attempt& attempt, Team& team, uint64_t bins, Share& share
   const auto chosen = choose_window(by_time, bins, attempt.settings.schema, wall_seconds);
   const auto [start, drops] =
       team.agree(std::pair(chosen, chosen && by_time.begin()->first < *chosen));
-  if (start <= share.window_start) return false;
+  if (start <= share.window_start) return std::nullopt;
+  return std::pair(*start, drops);
+}
 
-  share.window_start = start;
-  if (drops) {
-    share.store.drop_before(*start);
-    share.model.rows = share.model.rows.without_before(share.store.modes() - 1, *start);
-    share.model = cp::distrust(share.model);
-    share.recent = share.settling = {};
-  }
-  return true;
+void Expiry::apply(Share& share) {
+  share.window_start = start_;
+  trimmings_ = share.store.drop_before(start_, trimmings_);
+  share.model.rows = share.model.rows.without_before(share.store.modes() - 1, start_);
+  share.model = cp::distrust(share.model);
+  share.settling = {};
+}
+
+tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
+  const int time = changes.modes() - 1;
+  const std::span<const Key> bins = changes.labels(time);
+  return changes.filter(
+      [&](const tensor::Block& block, size_t i) { return bins[block.index[time][i]] >= start_; });
 }
 
 std::optional<uint64_t> WindowSchedule::take_check() {

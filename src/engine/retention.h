@@ -12,15 +12,33 @@ namespace tidecp::engine {
 std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t bins,
                                  const flows::Schema& schema, int64_t wall_seconds);
 
-// Collective. Moves the window forward if the data has moved on, and returns whether it did.
-bool move_window(const Attempt& attempt, Team& team, uint64_t bins, Share& share);
+// The start of a later window, if the data has moved on. The flag says whether cells lie before it.
+// Collective.
+std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team, uint64_t bins,
+                                                 const Share& share);
+
+// The dropping of the cells before a time. A refresh does it to its frozen share, while versions go
+// on with the old window. When that refresh is finished, the live share follows, at little cost.
+class Expiry {
+ public:
+  explicit Expiry(Key start) : start_(start) {}
+
+  // Leaves the model distrusted. One call at a time.
+  void apply(Share& share);
+
+  tensor::Cells kept(const tensor::Cells& changes) const;
+
+ private:
+  Key start_;
+  tensor::Trimmings trimmings_;
+};
 
 // When the root has the workers see whether the window should move. Use it under the node's lock.
 class WindowSchedule {
  public:
   explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // The bins to retain, if it is time for move_window(), which must then be called.
+  // The bins to retain, if it is time for later_window(), which must then be called.
   std::optional<uint64_t> take_check();
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }

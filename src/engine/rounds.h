@@ -19,6 +19,7 @@ class Rounds {
   Step await_step();
   void collect_jobs();
   void start_jobs(const Step& step);
+  bool move_window(uint64_t bins, uint64_t seed);
   void start_refresh(uint64_t seed);
   void replay_refresh();
   void finish_refresh();
@@ -38,7 +39,8 @@ class Rounds {
 
   uint32_t jobs_started_ = 0;
   std::optional<Job<cp::Refreshed>> refresh_;
-  ChangeList missed_;  // Since that job was started.
+  ChangeList missed_;               // Since that job was started.
+  std::shared_ptr<Expiry> expiry_;  // If that job leaves out expired cells.
   std::optional<Job<bool>> checkpoint_;
   std::optional<Job<cp::Verification>> verify_;
 };

@@ -79,25 +79,36 @@ void CellStore::recut(std::span<const Range> ranges) {
   shed_dead_labels(pieces);
 }
 
-void CellStore::drop_before(Key first_kept) {
+Trimmings CellStore::drop_before(Key first_kept, const Trimmings& known) {
   const size_t pieces = cells().pieces();
   const int time = modes() - 1;
   const std::vector<Labels> labels = this->labels();
   const auto is_kept = [&](Index index) { return labels[time].keys()[index] >= first_kept; };
+  const auto trim = [&](const RunPointer& run) {
+    if (const auto found = known.find(run); found != known.end()) return found->second;
+    uint64_t lost = 0;
+    RunPointer left = rewrite(*run, run->kind(), [&](const Piece& piece) {
+      if (is_kept(piece.cell[time])) return true;
+      lost += digest_of({&piece, 1}, labels);
+      return false;
+    });
+    return std::pair(std::move(left), lost);
+  };
+  std::vector<Trimmings> trimmed(tiles_.size() + 1);
   parallel_if_large(pieces, tiles_.size(), [&](size_t i, int /*slot*/) {
     for (RunPointer& run : tiles_[i].runs) {
       if (std::ranges::all_of(run->nonzeros_by_time(), [&](auto at) { return is_kept(at.first); }))
         continue;
       tiles_[i].merges.clear();
-      run = rewrite(*run, run->kind(), [&](const Piece& piece) {
-        if (is_kept(piece.cell[time])) return true;
-        tiles_[i].digest -= digest_of({&piece, 1}, labels);
-        return false;
-      });
+      const auto& [left, lost] = trimmed[i][run] = trim(run);
+      tiles_[i].digest -= lost;
+      run = left;
     }
     std::erase(tiles_[i].runs, nullptr);
   });
   shed_dead_labels(pieces);
+  for (size_t i = 0; i < tiles_.size(); ++i) trimmed.back().merge(trimmed[i]);
+  return std::move(trimmed.back());
 }
 
 // Finding dead labels reads every cell, and shedding them rewrites every cell. So it looks only

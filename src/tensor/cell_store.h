@@ -11,6 +11,9 @@
 
 namespace tidecp::tensor {
 
+// For each run that lost cells: what is left of it, and the digest of those lost.
+using Trimmings = std::map<RunPointer, std::pair<RunPointer, uint64_t>>;
+
 // The cells of one node's tiles. It is a value: a copy is a cheap snapshot, which another thread
 // may read while the original changes, and which may itself be changed, as after a rollback.
 // Methods that take long run on all threads.
@@ -50,7 +53,8 @@ class CellStore {
   void recut(std::span<const Range> ranges);
 
   // Forgets the cells whose key in the last mode is below `first_kept`, and frees their memory.
-  void drop_before(Key first_kept);
+  // Returns the runs that it rewrote. Given those of a snapshot, it does not rewrite them again.
+  Trimmings drop_before(Key first_kept, const Trimmings& known = {});
 
   // A tile's cells with their keys, which any node can adopt.
   Bytes encode(size_t tile) const;

@@ -105,7 +105,12 @@ struct Trial {
 
   void expire() {
     const Key first_kept{0, random()() % 5};
-    store.drop_before(first_kept);
+    const Trimmings known = CellStore(store).drop_before(first_kept);
+    store.compact(random()() % 2 * 100);
+    const Trimmings trimmed = store.drop_before(first_kept, known);
+    for (const auto& [run, left] : trimmed) {
+      if (known.contains(run)) EXPECT_EQ(left, known.at(run));
+    }
     std::erase_if(counts, [&](const auto& cell) { return cell.first.back() < first_kept; });
   }
 
