@@ -35,7 +35,11 @@ void serve_forecasts(const Site& site) {
       partition::SliceCounter counter(ask.entries, ask.writers, ask.workers);
       for (const auto& bytes : stripes) {
         for (const BytesView batch : intake::unpack_stripe(*bytes, {})) {
-          counter.add(tensor::read_sources(batch));
+          if (kSpans == 1) {
+            counter.add(tensor::read_sources(batch));
+          } else if (const auto entries = wire::decode<tensor::Entries>(batch); !entries.empty()) {
+            counter.add(entries.keys.front(), entries.keys.back());
+          }
         }
       }
       return std::move(counter).heavy();
