@@ -37,30 +37,14 @@ using Position = uint64_t;
 
 inline constexpr Position kSliceMask = 0xffffffff00000000;
 
-// With TIDECP_TIME_SPANS the line has 32 spans, each in order of source. The first holds the rows,
-// and time bins take the others in turn. Such a build cannot read the folders of an ordinary one.
-#ifdef TIDECP_TIME_SPANS
-inline constexpr int kSpanBits = 5;
-#else
-inline constexpr int kSpanBits = 0;
-#endif
-inline constexpr Position kSpans = Position{1} << kSpanBits;
-inline constexpr Position kWithinSpan = ~Position{0} >> kSpanBits;
-
-constexpr Position span_start(Position span) { return span * (kWithinSpan + 1); }
-constexpr Position span_start(Key time) {
-  return kSpans == 1 ? 0 : span_start(1 + time.low % (kSpans - 1 + (kSpans == 1)));
-}
-
-constexpr Position hash_position(uint64_t hashed) { return hashed >> kSpanBits & kSliceMask; }
-constexpr Position row_position(int mode, Key key) { return hash_position(hash(key, mode)); }
+constexpr Position row_position(int mode, Key key) { return hash(key, mode) & kSliceMask; }
 
 // `key_of(mode)` gives the cell's key in that mode.
 template <class KeyOf>
 constexpr Position cell_position(int modes, KeyOf key_of) {
   uint64_t fiber = 0;
   for (int mode = 1; mode < modes - 1; ++mode) fiber = hash(key_of(mode), fiber);
-  return span_start(key_of(modes - 1)) | row_position(0, key_of(0)) | (fiber & ~kSliceMask);
+  return row_position(0, key_of(0)) | (fiber & ~kSliceMask);
 }
 
 // Positions from `first` to `last`, both included.
@@ -73,8 +57,8 @@ struct Range {
 };
 
 // The positions of a source's cells.
-constexpr Range slice_of(Key source, Position span = 0) {
-  return {span | row_position(0, source), span | row_position(0, source) | ~kSliceMask};
+constexpr Range slice_of(Key source) {
+  return {row_position(0, source), row_position(0, source) | ~kSliceMask};
 }
 
 // What a round leaves of the count of entries that arrived in a range. One that got nothing cools

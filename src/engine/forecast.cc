@@ -35,11 +35,7 @@ void serve_forecasts(const Site& site) {
       partition::SliceCounter counter(ask.entries, ask.writers, ask.workers);
       for (const auto& bytes : stripes) {
         for (const BytesView batch : intake::unpack_stripe(*bytes, {})) {
-          if (kSpans == 1) {
-            counter.add(tensor::read_sources(batch));
-          } else if (const auto entries = wire::decode<tensor::Entries>(batch); !entries.empty()) {
-            counter.add(entries.keys.front(), entries.keys.back());
-          }
+          counter.add(tensor::read_sources(batch));
         }
       }
       return std::move(counter).heavy();

@@ -21,12 +21,10 @@ std::vector<HashRange> hashes_in(std::span<const Range> ranges) {
   std::vector<Range> sorted(ranges.begin(), ranges.end());
   std::ranges::sort(sorted);
   std::vector<HashRange> hashes;
-  for (Range range : sorted) {
-    range.last = std::min(range.last, kWithinSpan);
+  for (const Range range : sorted) {
     // A row's position is the start of its slice, so a range that begins inside a slice lacks it.
     if (range.first > (range.last & kSliceMask)) continue;
-    const HashRange next{((range.first + ~kSliceMask) & kSliceMask) << kSpanBits,
-                         (range.last | ~kSliceMask) << kSpanBits | (kSpans - 1)};
+    const HashRange next{(range.first + ~kSliceMask) & kSliceMask, range.last | ~kSliceMask};
     if (!hashes.empty() && (next.first == 0 || next.first - 1 <= hashes.back().last)) {
       hashes.back().last = std::max(hashes.back().last, next.last);
     } else {
@@ -147,12 +145,10 @@ Rows Rows::without_before(int mode, Key first) const {
 }
 
 std::pair<Rows, Position> Rows::front(Range range, size_t limit_bytes) const {
-  if (range.first > kWithinSpan) return {within({&range, 1}), range.last};
   std::vector<std::pair<Position, size_t>> starts;  // Of blocks, with their bytes.
   for (const Stack& stack : stacks_) {
     for (const auto& layer : stack) {
-      auto block = std::ranges::lower_bound(layer->blocks(), range.first << kSpanBits, {},
-                                            &Block::first_hash);
+      auto block = std::ranges::lower_bound(layer->blocks(), range.first, {}, &Block::first_hash);
       for (size_t sum = 0; block != layer->blocks().end() && sum <= limit_bytes; ++block) {
         starts.emplace_back(block->first_hash, block->words.size() * sizeof(Word));
         sum += starts.back().second;
@@ -162,7 +158,7 @@ std::pair<Rows, Position> Rows::front(Range range, size_t limit_bytes) const {
   std::ranges::sort(starts);
   size_t sum = 0;
   for (const auto [start, bytes] : starts) {
-    if (sum >= limit_bytes) range.last = std::min(range.last, hash_position(start) | ~kSliceMask);
+    if (sum >= limit_bytes) range.last = std::min(range.last, start | ~kSliceMask);
     sum += bytes;
   }
   return {within({&range, 1}), range.last};
@@ -204,7 +200,7 @@ std::vector<Rows> Rows::split(size_t parts, absl::FunctionRef<size_t(Position)> 
   for (int mode = 0; mode < modes(); ++mode) {
     std::vector<BlockWriter> writers(parts, BlockWriter(width_));
     for (Scan scan(stacks_[mode]); !scan.done(); scan.next()) {
-      writers.at(part_at(hash_position(scan.place().hash))).add(scan.place().hash, scan.words());
+      writers.at(part_at(scan.place().hash & kSliceMask)).add(scan.place().hash, scan.words());
     }
     for (size_t part = 0; part < parts; ++part) {
       result[part].push(mode, writers[part].finish());

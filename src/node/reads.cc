@@ -137,11 +137,9 @@ std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among
   const partition::Placement& placement = *site_.ledger.state().latest()->placement;
   std::set<NodeId> owners;
   for (const Key key : among.at(0)) {
-    for (Position span = 0; span < kSpans; ++span) {
-      for (auto [tile, end] = placement.tiles_in(slice_of(key, span_start(span))); tile < end;
-           ++tile) {
-        owners.insert(placement.owner(tile));
-      }
+    const Position first = row_position(0, key);
+    for (auto [tile, end] = placement.tiles_in({first, first | ~kSliceMask}); tile < end; ++tile) {
+      owners.insert(placement.owner(tile));
     }
   }
   net::Calls<AskCells> calls(site_.rpc);

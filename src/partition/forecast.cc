@@ -4,9 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <queue>
-#include <set>
 
 namespace tidecp::partition {
 namespace {
@@ -44,41 +42,27 @@ class Spreader {
         workers_(workers),
         mean_(static_cast<double>(forecast.entries) / workers.size()),
         least_(least_heavy(forecast.entries, forecast.stored, workers.size())),
+        light_(forecast.entries),
         loads_(kMaxNodes),
         parts_(kMaxNodes) {}
 
   void count_slice(uint32_t slice, double entries) {
     if (entries < least_) return;
-    spans_[Position{slice} << 32 & ~kWithinSpan] -= entries;
-    count_range({(Position{slice} << 32) + 1, Position{slice} << 32 | ~kSliceMask}, entries);
-  }
-
-  void count_span(Position start, double entries) { spans_[start] += entries; }
-
-  void count_range(Range all, double entries, bool is_slice = true) {
+    light_ -= entries;
+    const Range all{(Position{slice} << 32) + 1, Position{slice} << 32 | ~kSliceMask};
     for (auto [tile, end] = placement_.tiles_in(all); tile < end; ++tile) {
       const Range range = overlap(all, placement_.range(tile));
       const Part part{range, entries * width_of(range) / width_of(all)};
       loads_[placement_.owner(tile)] += part.entries;
-      if (is_slice) has_heavy_.insert(tile);
-      if (!is_slice && has_heavy_.contains(tile)) continue;  // Cuts in one tile must not overlap.
       if (part.entries >= kHeavy * mean_) parts_[placement_.owner(tile)].push_back(part);
     }
   }
 
   // Call it once all slices are counted.
   Edits plan(Strategy strategy) && {
-    for (const auto [start, light] : spans_) {
-      const Range span{start, start | kWithinSpan};
-      // An open span holds no rows and few cells, so its light sources may be dealt out too.
-      if (kSpans > 1) {
-        count_range(span, std::max(light, 0.0), false);
-        continue;
-      }
-      for (auto [tile, end] = placement_.tiles_in(span); tile < end; ++tile) {
-        loads_[placement_.owner(tile)] +=
-            std::max(light, 0.0) * width_of(overlap(span, placement_.range(tile))) / width_of(span);
-      }
+    const double density = std::max(light_, 0.0) / width_of(Range());
+    for (size_t tile = 0; tile < placement_.size(); ++tile) {
+      loads_[placement_.owner(tile)] += density * width_of(placement_.range(tile));
     }
     for (const NodeId worker : workers_) {
       if (loads_[worker] > kAlarm * mean_) shed(worker);
@@ -105,8 +89,7 @@ class Spreader {
   }
 
   void cut_off(const Part& part, double entries, size_t pieces) {
-    const Position width = std::min<Position>(width_of(part.range) * (entries / part.entries),
-                                              part.range.last - part.range.first + 1);
+    const auto width = static_cast<Position>(width_of(part.range) * (entries / part.entries));
     for (size_t i = 0; i < pieces; ++i) {
       const Position first = part.range.last - width + 1;
       const Range range{first + width * i / pieces, first + width * (i + 1) / pieces - 1};
@@ -153,11 +136,10 @@ class Spreader {
   const std::span<const NodeId> workers_;
   const double mean_;
   const double least_;
-  std::map<Position, double> spans_;      // The entries of no heavy slice, by span.
+  double light_;                          // The entries of no heavy slice.
   std::vector<double> loads_;             // By node.
   std::vector<std::vector<Part>> parts_;  // By node: those worth cutting.
   std::vector<Part> pieces_;              // Cut off, and waiting for an owner.
-  std::set<size_t> has_heavy_;            // Tiles.
   Edits edits_;
 };
 
@@ -170,11 +152,10 @@ SliceCounter::SliceCounter(uint64_t entries, size_t writers, size_t workers)
       least_(std::max<size_t>(
           kLeastSamples, least_heavy(entries * writers, 0, workers) / (2 * writers * stride_))) {}
 
-void SliceCounter::add(std::span<const Key> sources, std::span<const Key> times) {
+void SliceCounter::add(std::span<const Key> sources) {
   // Steps of uneven length, since a log may take its sources in turn.
   for (; skip_ < sources.size(); skip_ += 1 + mix(sample_.size()) % (2 * stride_ - 1)) {
-    sample_.push_back(
-        slice_of(sources[skip_], times.empty() ? 0 : span_start(times[skip_])).first >> 32);
+    sample_.push_back(row_position(0, sources[skip_]) >> 32);
   }
   skip_ -= sources.size();
 }
@@ -188,10 +169,6 @@ std::vector<HeavySlice> SliceCounter::heavy() && {
   for (HeavySlice& heavy : slices) heavy.entries = counts[heavy.slice] * stride_;
   std::ranges::stable_sort(slices, std::greater(), &HeavySlice::entries);
   slices.resize(std::min(slices.size(), most_listed_));
-  if (kSpans == 1) return slices;
-  std::map<uint32_t, uint64_t> by_span;
-  for (const uint32_t slice : sample_) by_span[slice & ~kWithinSpan >> 32] += stride_;
-  for (const auto [span, entries] : by_span) slices.push_back({span, entries, true});
   return slices;
 }
 
@@ -204,11 +181,6 @@ Edits spread(const Placement& placement, Forecast forecast, std::span<const Node
              Strategy strategy) {
   if (strategy == Strategy::kNaive || forecast.heavy.empty()) return {};
   Spreader spreader(placement, workers, forecast);
-  if (kSpans == 1) spreader.count_span(0, forecast.entries);
-  std::erase_if(forecast.heavy, [&](const HeavySlice& span) {
-    if (span.is_span) spreader.count_span(Position{span.slice} << 32, span.entries);
-    return span.is_span;
-  });
   std::ranges::sort(forecast.heavy, {}, &HeavySlice::slice);
   for (auto next = forecast.heavy.begin(); next != forecast.heavy.end();) {
     const uint32_t slice = next->slice;

@@ -11,7 +11,6 @@ namespace tidecp::partition {
 struct HeavySlice {
   uint32_t slice = 0;  // The upper half of its positions.
   uint64_t entries = 0;
-  bool is_span = false;  // All the entries of the span that starts there.
 
   bool operator==(const HeavySlice&) const = default;
 };
@@ -23,7 +22,7 @@ class SliceCounter {
   SliceCounter(uint64_t entries, size_t writers, size_t workers);
 
   // Takes the first keys of the next entries. It looks at only some of them.
-  void add(std::span<const Key> sources, std::span<const Key> times = {});
+  void add(std::span<const Key> sources);
 
   // Heaviest first. All writers' lists together hold at most about 100 slices for each worker.
   std::vector<HeavySlice> heavy() &&;

@@ -5,14 +5,11 @@
 namespace tidecp::partition {
 
 Placement Placement::even(std::span<const NodeId> nodes, size_t tiles_per_node) {
-  if (kSpans > 1) tiles_per_node = kSpans;
   const size_t tiles = nodes.size() * tiles_per_node;
   std::vector<Edit> edits;
   edits.reserve(tiles);
-  // With time spans, a source starts every span on the node that has its row.
   for (size_t tile = 0; tile < tiles; ++tile) {
-    edits.push_back({((tile << 32) / tiles) << 32,
-                     nodes[kSpans == 1 ? tile / tiles_per_node : tile % nodes.size()]});
+    edits.push_back({((tile << 32) / tiles) << 32, nodes[tile / tiles_per_node]});
   }
   return Placement().edited(edits);
 }

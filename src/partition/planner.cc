@@ -32,7 +32,6 @@ std::vector<Load> loads_to_plan_by(const Placement& placement, std::span<const T
 }
 
 bool is_sliver(const TileLoad& load, const Limits& most) {
-  if (kSpans > 1) return false;  // Spans yet to come are empty, and closed ones stay as they are.
   return !is_tiny(most) && load.stored <= kSliverFill.stored * most.stored &&
          load.arriving <= kSliverFill.arriving * most.arriving;
 }

@@ -60,12 +60,8 @@ void search(const Tile& tile, const Allowed& allowed, const Labels& sources, Str
   };
   if (!allowed[0]) return scan(0, ~Index{0});
   for (const Index source : *allowed[0]) {
-    bool is_here = false;
-    for (Position span = 0; span < kSpans; ++span) {
-      const Range slice = slice_of(sources.keys()[source], span_start(span));
-      is_here |= slice.first <= tile.range.last && tile.range.first <= slice.last;
-    }
-    if (is_here) scan(source, source);
+    const Position slice = row_position(0, sources.keys()[source]);
+    if (slice <= tile.range.last && tile.range.first <= (slice | ~kSliceMask)) scan(source, source);
   }
 }
 

@@ -66,15 +66,12 @@ std::map<size_t, RunPointer> deal(const Run& run, std::span<const Range> ranges,
   };
   // Cells are sorted, and the source alone decides unless a range ends inside its slice.
   Index source = Dictionary::kAbsent;
-  Position span = 0;
   bool is_whole = false;
   RunBuilder* builder = nullptr;
   run.for_each([&](const Piece& piece) {
-    const Position its_span = span_start(labels.back().keys()[piece.cell[labels.size() - 1]]);
-    if (piece.cell[0] != source || its_span != span) {
+    if (piece.cell[0] != source) {
       source = piece.cell[0];
-      span = its_span;
-      const Range slice = slice_of(labels[0].keys()[source], span);
+      const Range slice = slice_of(labels[0].keys()[source]);
       const auto next = std::ranges::lower_bound(ranges, slice.first, {}, &Range::last);
       is_whole = next == ranges.end() || next->first > slice.last || overlap(*next, slice) == slice;
       if (is_whole) builder = builder_at(slice.first);
