@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import MODES, factor_part
 from promises.tensor import Entries, parse_factor
 from promises.workload import Workload
-from trial import StartCluster, StartTrial, judge, publish
+from trial import StartCluster, StartTrial, deliver, judge, publish, tidecp
 
 WORKLOAD = Workload(batch_entries=2000)
 
@@ -97,3 +98,12 @@ def test_a_wiped_joiner_waits_for_the_node_that_it_joins(start_cluster: StartClu
     cluster.await_repair()
     trial.await_progress("with the joiner back")
     trial.finish(versions_may_be_lost=True)
+
+
+def test_an_export_covers_what_was_just_acknowledged(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(3)
+    client = Client(cluster.urls, cluster.transport)
+    for seq in range(3):
+        deliver(client, ("p", seq), Workload(batch_entries=20_000).batch(seq))
+        tidecp("export", "--url", cluster.urls[0], tmp_path / "out")
+        assert json.loads((tmp_path / "out" / "version.json").read_text())["covers"] == {"p": [[0, seq]]}

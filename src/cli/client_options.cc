@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include <boost/json.hpp>
 #include <cstdlib>
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
 
@@ -33,6 +35,24 @@ client::Credentials ClientOptions::credentials() const {
   }
   absl::StripAsciiWhitespace(&token);
   return {token, ca_file};
+}
+
+void await_acknowledged(client::Cluster& cluster) {
+  constexpr Duration kPatience = 5s;
+  std::optional<Version> behind;  // Any later version covers what this one lacks.
+  for (const Time end = std::chrono::steady_clock::now() + kPatience;
+       std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(100ms)) {
+    try {
+      const boost::json::value latest = cluster.get_json("/v1/versions/latest");
+      const auto version = latest.at("version").to_number<Version>();
+      if (!behind) behind = version;
+      if (version > *behind || latest.at("staleness").at("batches_behind") == 0) return;
+    } catch (const Error& error) {
+      if (error.code() != Code::kNotFound) throw;
+      behind = 0;
+    }
+  }
+  if (behind > 0) fmt::print(stderr, "Version {} lacks some acknowledged batches.\n", *behind);
 }
 
 }  // namespace tidecp::cli

@@ -23,4 +23,8 @@ struct ClientOptions {
   client::Cluster cluster() const { return {urls, credentials()}; }
 };
 
+// Waits a few seconds for a version that covers all that has been acknowledged so far, as one who
+// has just run `tidecp ingest` expects. Says so if there is only an older one.
+void await_acknowledged(client::Cluster& cluster);
+
 }  // namespace tidecp::cli

@@ -95,6 +95,7 @@ Bytes weights_csv(const std::vector<Component>& components) {
 void run(const ExportOptions& options) {
   client::Cluster cluster = options.client.cluster();
   const flows::Schema schema = cluster.discover(/*adopt_nodes=*/false).schema;
+  await_acknowledged(cluster);
   client::Connection node(cluster.pick(), cluster.credentials(), 10min);
   const client::Response pinned =
       node.post(fmt::format("/v1/versions/latest/pin?seconds={}", options.pin_seconds));

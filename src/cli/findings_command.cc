@@ -74,7 +74,10 @@ void print_finding(size_t place, const json::value& finding) {
 }
 
 void run(const FindingsOptions& options) {
-  const json::value document = options.client.cluster().get_json(target_of(options));
+  const std::string target = target_of(options);
+  client::Cluster cluster = options.client.cluster();
+  if (options.version == "latest") await_acknowledged(cluster);
+  const json::value document = cluster.get_json(target);
   if (options.json) {
     fmt::print("{}", serve::to_text(document));
     return;
