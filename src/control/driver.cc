@@ -73,7 +73,14 @@ void Driver::run() {
     woken_ = false;
     advance_clock();
     update_addresses();
-    relay_.send(*raft_, raft_->step());
+    std::vector<Envelope> out = raft_->step();
+    // A leader's own barrier would otherwise wait for four more threads to be scheduled.
+    const auto own = std::ranges::stable_partition(
+        out, [this](const Envelope& envelope) { return envelope.to != rpc_.self(); });
+    std::vector<Envelope> back(std::move_iterator(own.begin()), std::move_iterator(own.end()));
+    out.erase(own.begin(), own.end());
+    relay_.send(*raft_, std::move(out));
+    for (Envelope& envelope : back) receive(rpc_.self(), std::move(envelope.message));
     applier_.apply(raft_->log(), raft_->commit());
     if (raft_->has_write() || wants_snapshot()) write_due_->notify();
     announce();

@@ -25,7 +25,7 @@ Node::Node(Env& env, Options options)
       writer_(rpc_, ledger_, log_),
       intake_(rpc_, ledger_, writer_, options_.queue_entries),
       holder_(rpc_),
-      reader_(rpc_),
+      reader_(rpc_, holder_),
       site_{rpc_, teams_, ledger_, log_, writer_, holder_, reader_, options_.engine},
       worker_(site_, boot_),
       supervisor_(rpc_, ledger_),

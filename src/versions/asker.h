@@ -3,6 +3,7 @@
 #include <map>
 
 #include "net/rpc.h"
+#include "versions/holder.h"
 #include "versions/location.h"
 #include "versions/messages.h"
 
@@ -20,7 +21,7 @@ inline constexpr Patience kBulk{300ms, 3s, 20s};
 // Gets each request answered by either of the two nodes that hold its share. Under the node's lock.
 class Asker {
  public:
-  explicit Asker(net::Rpc& rpc) : rpc_(rpc) {}
+  Asker(net::Rpc& rpc, Holder& holder) : rpc_(rpc), holder_(holder) {}
 
   Env& env() const { return rpc_.env(); }
 
@@ -44,6 +45,7 @@ class Asker {
   bool in_doubt(NodeId node) const;
 
   net::Rpc& rpc_;
+  Holder& holder_;
   std::map<NodeId, Time> overtaken_;  // When each was last slower than a hedge.
 };
 
@@ -51,6 +53,11 @@ template <class Request>
 std::vector<typename Request::Reply> Asker::ask(const Location& location,
                                                 const std::vector<Request>& requests,
                                                 Patience patience) {
+  // A message to this node would wait for four more threads to be scheduled.
+  if constexpr (!requires { &Request::workers; }) {
+    if (requests.size() == 1 && holder_.holds(requests[0].share))
+      return {holder_.read(requests[0])};
+  }
   std::vector<typename Request::Reply> replies(requests.size());
   std::map<size_t, Holders> open;
   net::Calls<Request> calls(rpc_);

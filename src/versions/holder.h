@@ -31,6 +31,13 @@ class Holder {
   // The rows of `owner` that this node holds, if it does.
   std::optional<model::Rows> find(Version version, uint64_t attempt, NodeId owner) const;
 
+  // What a Reader gets for a ReadRows, ReadPage, ReadRange or ReadTop. Releases the lock meanwhile.
+  // Throws kGone if the share is not held.
+  template <class Request>
+  typename Request::Reply read(const Request& request);
+
+  bool holds(const Share& share) const { return held_.contains(share); }
+
   // Versions held, counting own rows and copies apart.
   size_t size() const { return held_.size(); }
 

@@ -54,12 +54,20 @@ ReadTop::Reply answer(const model::Rows& rows, const ReadTop& request) {
 
 }  // namespace
 
+template <class Request>
+typename Request::Reply Holder::read(const Request& request) {
+  Held& found = held(request.share);
+  if (std::is_same_v<Request, ReadPage>) found.exported_until = env_.now() + kExportLease;
+  return unlocked(env_, [&request, rows = found.rows] { return answer(rows, request); });
+}
+
+template ReadRows::Reply Holder::read(const ReadRows&);
+template ReadPage::Reply Holder::read(const ReadPage&);
+template ReadRange::Reply Holder::read(const ReadRange&);
+template ReadTop::Reply Holder::read(const ReadTop&);
+
 void Holder::serve_reads() {
-  const auto handler = [this]<class Request>(NodeId, const Request& request) {
-    Held& found = held(request.share);
-    if (std::is_same_v<Request, ReadPage>) found.exported_until = env_.now() + kExportLease;
-    return unlocked(env_, [&request, rows = found.rows] { return answer(rows, request); });
-  };
+  const auto handler = [this](NodeId, const auto& request) { return read(request); };
   rpc_.serve<ReadRows>(handler);
   rpc_.serve<ReadPage>(handler);
   rpc_.serve<ReadRange>(handler);

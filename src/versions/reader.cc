@@ -22,14 +22,15 @@ uint32_t checked_depth(size_t k) {
 }  // namespace
 
 struct Reader::Parts {
-  explicit Parts(net::Rpc& rpc) : asker(rpc), tops(rpc, asker), first_pages(rpc, asker) {}
+  Parts(net::Rpc& rpc, Holder& holder)
+      : asker(rpc, holder), tops(rpc, asker), first_pages(rpc, asker) {}
 
   Asker asker;
   TopCache tops;
   FirstPages first_pages;
 };
 
-Reader::Reader(net::Rpc& rpc) : parts_(std::make_unique<Parts>(rpc)) {}
+Reader::Reader(net::Rpc& rpc, Holder& holder) : parts_(std::make_unique<Parts>(rpc, holder)) {}
 
 Reader::~Reader() = default;
 

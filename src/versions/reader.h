@@ -11,6 +11,8 @@
 
 namespace tidecp::versions {
 
+class Holder;
+
 inline constexpr size_t kMaxTop = 1000;
 
 // One component's strongest labels, by mode.
@@ -40,7 +42,7 @@ class Factor {
 // Values are the stored floats, before any scaling of columns.
 class Reader {
  public:
-  explicit Reader(net::Rpc& rpc);
+  Reader(net::Rpc& rpc, Holder& holder);  // `holder` is this node's.
   Reader(const Reader&) = delete;
   ~Reader();
 

@@ -13,7 +13,7 @@ constexpr int kModes = 3;
 constexpr size_t kWidth = 6;
 
 struct Node {
-  Node(Env& env, NodeId id) : rpc(env, id), holder(rpc), reader(rpc) {}
+  Node(Env& env, NodeId id) : rpc(env, id), holder(rpc), reader(rpc, holder) {}
 
   net::Rpc rpc;
   Holder holder;
@@ -99,32 +99,35 @@ class Cluster {
     return {whole.top(0, component, k), whole.top(1, component, k), whole.top(2, component, k)};
   }
 
-  void expect_readable() {
+  void expect_readable(std::optional<NodeId> through = {}) {
     const model::Table all = whole.page(0, {}, SIZE_MAX);
-    read([&](Reader& reader) {
-      const std::vector<Key> keys = {all.keys[0], {9, 9}, all.keys[77], all.keys.back()};
-      const auto rows = reader.rows(location, 0, keys);
-      for (size_t i = 0; i < keys.size(); ++i) EXPECT_EQ(rows[i], whole.find(0, keys[i]));
-      EXPECT_EQ(reader.top(location, 2, 10), expected_top(2, 10));
-      EXPECT_EQ(reader.top(location, 0, kMaxTop), expected_top(0, kMaxTop));
-      EXPECT_EQ(reader.tops(location, 64).at(5), expected_top(5, 64));
+    read(
+        [&](Reader& reader) {
+          const std::vector<Key> keys = {all.keys[0], {9, 9}, all.keys[77], all.keys.back()};
+          const auto rows = reader.rows(location, 0, keys);
+          for (size_t i = 0; i < keys.size(); ++i) EXPECT_EQ(rows[i], whole.find(0, keys[i]));
+          EXPECT_EQ(reader.top(location, 2, 10), expected_top(2, 10));
+          EXPECT_EQ(reader.top(location, 0, kMaxTop), expected_top(0, kMaxTop));
+          EXPECT_EQ(reader.tops(location, 64).at(5), expected_top(5, 64));
 
-      const auto factor = reader.factor(location, 0, Length::kShort);
-      EXPECT_EQ(factor->size(), all.keys.size());
-      size_t at = 0;
-      for (model::Table page; !(page = factor->next()).keys.empty();) {
-        for (size_t i = 0; i < page.keys.size(); ++i, ++at) {
-          EXPECT_EQ(page.keys[i], all.keys.at(at));
-          EXPECT_TRUE(std::ranges::equal(page.values.row(i), all.values.row(at)));
-        }
-      }
-      EXPECT_EQ(at, all.keys.size());
+          const auto factor = reader.factor(location, 0, Length::kShort);
+          EXPECT_EQ(factor->size(), all.keys.size());
+          size_t at = 0;
+          for (model::Table page; !(page = factor->next()).keys.empty();) {
+            for (size_t i = 0; i < page.keys.size(); ++i, ++at) {
+              EXPECT_EQ(page.keys[i], all.keys.at(at));
+              EXPECT_TRUE(std::ranges::equal(page.values.row(i), all.values.row(at)));
+            }
+          }
+          EXPECT_EQ(at, all.keys.size());
 
-      const std::vector<Range> tiles = {location.placement->range(2), location.placement->range(0)};
-      EXPECT_TRUE(wire::encode(reader.fetch(location, 0, tiles)) ==
-                  wire::encode(whole.within(tiles)));
-      return true;
-    });
+          const std::vector<Range> tiles = {location.placement->range(2),
+                                            location.placement->range(0)};
+          EXPECT_TRUE(wire::encode(reader.fetch(location, 0, tiles)) ==
+                      wire::encode(whole.within(tiles)));
+          return true;
+        },
+        through);
   }
 
   uint64_t sent_bytes() {
@@ -166,6 +169,7 @@ TEST(Versions, EverySizeOfClusterReadsTheSameRowsBeforeAndAfterAFailure) {
     Cluster cluster(workers);
     cluster.fill(50000);
     cluster.expect_readable();
+    cluster.expect_readable(/*through=*/0);
     if (workers == 1) continue;
     for (int round = 0; round < 10; ++round) {
       cluster.change(0, 3000, 500000);
