@@ -3,8 +3,8 @@
 namespace tidecp::engine {
 namespace {
 
-// The log may grow to this share of the checkpoints. A recovery reads all of it, so each worker's
-// part is bounded too.
+// The log may grow to this share of the checkpoints. Recovering one node reads all of it, so each
+// worker's part is bounded too, though not below what that node's own cells take to read.
 constexpr double kLogShare = 0.25;
 constexpr double kMostLogBytesPerWorker = 192 << 20;
 
@@ -18,8 +18,9 @@ double most_log_bytes(const Attempt& attempt, bool idle) {
   const size_t nodes = attempt.workers->size();
   const double least =
       idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
-  return std::max(least, std::min(kLogShare * attempt.state().catalog.checkpoint_bytes(),
-                                  kMostLogBytesPerWorker * nodes));
+  const double saved = attempt.state().catalog.checkpoint_bytes();
+  const double quick_to_read = std::max(kMostLogBytesPerWorker * nodes, saved / nodes);
+  return std::max(least, std::min(kLogShare * saved, quick_to_read));
 }
 
 struct Turn {
