@@ -8,4 +8,4 @@
 extern "C" const char* const malloc_conf;
 const char* const malloc_conf =  // NOLINT(misc-definitions-in-headers)
     "thp:always,narenas:4,oversize_threshold:0,background_thread:true,max_background_threads:1,"
-    "dirty_decay_ms:5000";
+    "dirty_decay_ms:1000";

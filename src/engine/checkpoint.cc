@@ -132,7 +132,7 @@ bool write_part(const Attempt& attempt, Team& team, const Share& share,
 
 }  // namespace
 
-bool write_checkpoints(const Attempt& attempt, Team& team, const Share& share) {
+bool write_checkpoints(const Attempt& attempt, Team& team, Share share) {
   std::vector<ledger::Checkpoint> parts;
   if (team.is_root()) {
     const uint64_t least_bytes = attempt.site.options.least_checkpoint_bytes * team.size();
@@ -142,9 +142,17 @@ bool write_checkpoints(const Attempt& attempt, Team& team, const Share& share) {
       return plan_checkpoints(attempt.state().catalog, *share.placement, least_bytes);
     });
   }
-  return std::ranges::all_of(team.agree(parts), [&](const ledger::Checkpoint& part) {
-    return write_part(attempt, team, share, part);
-  });
+  // The snapshot keeps alive what the rounds have merged since, so it lets go of all that it can.
+  share.recent = share.settling = {};
+  for (const ledger::Checkpoint& part : team.agree(parts)) {
+    if (!write_part(attempt, team, share, part)) return false;
+    if (part.has_model) share.model = {};
+    for (const ledger::Checkpoint::Tile& tile : part.tiles) {
+      if (!tile.has_cells || tile.writer != attempt.self()) continue;
+      share.store.forget(tensor::tile_at(share.store.tiles(), tile.range.first));
+    }
+  }
+  return true;
 }
 
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,

@@ -10,7 +10,7 @@ namespace tidecp::engine {
 
 // Collective. Saves a published share part by part, and has the root record each. Returns false on
 // every member if some member could not write.
-bool write_checkpoints(const Attempt& attempt, Team& team, const Share& share);
+bool write_checkpoints(const Attempt& attempt, Team& team, Share share);
 
 // These read whatever lies in `ranges`, which ascend. A checkpoint may be the one with no writers.
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,

@@ -129,8 +129,8 @@ void Rounds::start_jobs(const Step& step) {
                 [&](const auto& staged) { return staged.first.first + 1 < step.version; });
   if (step.start_checkpoint) {
     checkpoint_.emplace(attempt_, ++jobs_started_,
-                        [share = share_](const Attempt& attempt, Team& team) {
-                          return write_checkpoints(attempt, team, share);
+                        [share = share_](const Attempt& attempt, Team& team) mutable {
+                          return write_checkpoints(attempt, team, std::move(share));
                         });
   }
   if (step.start_verify) {

@@ -12,8 +12,10 @@
 namespace tidecp::model {
 namespace {
 
-// Each layer is over this many times as large as all the newer ones together.
-constexpr size_t kGrowth = 2;
+// A layer is merged once the newer ones are this many times its size, and the oldest once they are
+// its size. Merging sooner takes more memory, not less: recent versions keep every layer that it
+// made.
+constexpr size_t kPatience = 3;
 constexpr std::array<HashRange, 1> kAllHashes{};
 
 // The hashes of the rows in `ranges`, ascending and disjoint.
@@ -84,7 +86,7 @@ void Rows::push(int mode, std::shared_ptr<const Layer> layer) {
   stack.insert(stack.begin(), std::move(layer));
   size_t depth = 1;
   for (size_t newer = 0, i = 0; i < stack.size(); newer += stack[i++]->size()) {
-    if (newer * kGrowth >= stack[i]->size()) depth = i + 1;
+    if (newer >= (i + 1 < stack.size() ? kPatience : 1) * stack[i]->size()) depth = i + 1;
   }
   if (depth == 1) return;
   // The origin spares patch_from() a walk of the merged layer, and is kept if it is much smaller.

@@ -52,6 +52,9 @@ class CellStore {
   // ascending and do not overlap. A tile whose range stays the same costs nothing.
   void recut(std::span<const Range> ranges);
 
+  // Empties one tile, at no cost. Its labels stay.
+  void forget(size_t tile) { tiles_.at(tile) = {.range = tiles_.at(tile).range}; }
+
   // Forgets the cells whose key in the last mode is below `first_kept`, and frees their memory.
   // Returns the runs that it rewrote. Given those of a snapshot, it does not rewrite them again.
   Trimmings drop_before(Key first_kept, const Trimmings& known = {});
