@@ -46,9 +46,9 @@ TEST(RecomputedFit, ASampleErrsByAboutItsStatedError) {
     for (uint64_t number = 0; number < 10; ++number) tally.add(stream.batch(number));
     const generator::Campaign& service = *std::ranges::find(
         stream.campaigns(), generator::Kind::kService, &generator::Campaign::kind);
-    std::vector<Factor> factors;
+    std::vector<Factor> factors(flows::kFlowModes);
     for (int mode = 0; mode < flows::kFlowModes; ++mode) {
-      factors.push_back({tally.labels(mode), std::vector<float>(tally.labels(mode).size())});
+      factors[mode] = {tally.labels(mode), std::vector<float>(tally.labels(mode).size())};
     }
     for (const auto& [index, count] : tally.cells()) {
       if (tally.labels(flows::kDst)[index[flows::kDst]] != service.destinations[0]) continue;

@@ -10,7 +10,9 @@
 namespace tidecp::model {
 namespace {
 
-// One pass ranks every component this deep. Deeper lists are made one component at a time.
+// One pass ranks every component, to the first of these depths that will do. Its cost is mostly in
+// the selections, and so follows the depth. Deeper lists are made one component at a time.
+constexpr size_t kShallowDepth = 40;
 constexpr size_t kCommonDepth = 256;
 
 // The strongest `depth` of what it is offered, with few comparisons once it is full.
@@ -22,7 +24,8 @@ class Selection {
     if (magnitude(value) < floor_) return;
     list_.push_back({record.key(), value});
     if (list_.size() < 2 * depth_) return;
-    std::ranges::nth_element(list_, list_.begin() + depth_ - 1, stronger);
+    std::ranges::nth_element(list_, list_.begin() + depth_ - 1,
+                             [](const Strong& a, const Strong& b) { return stronger(a, b); });
     list_.resize(depth_);
     floor_ = magnitude(list_.back().value);
   }
@@ -38,7 +41,7 @@ class Selection {
 // Ranks the components from `first` on, `count` of them.
 std::vector<Layer::Leaders> rank(const Layer& layer, size_t first, size_t count, size_t depth) {
   // Each part pays to fill its selections, and a reader waits for the slowest, so parts are large.
-  constexpr size_t kLeastPartBlocks = 64;
+  constexpr size_t kLeastPartBlocks = 256;
   const size_t blocks = layer.blocks().size();
   const size_t parts = std::clamp<size_t>(blocks / kLeastPartBlocks, 1, thread_count());
   std::vector<std::vector<Selection>> by_part(parts, std::vector(count, Selection(depth)));
@@ -88,13 +91,18 @@ void add_visible(const Layer& layer, Layers newer, size_t component, size_t k,
 
 std::shared_ptr<const Layer::Leaders> Layer::leaders(size_t component, size_t depth) const {
   const std::lock_guard lock(leaders_mutex_);
-  if (leaders_.empty()) {
-    for (Leaders& ranked : rank(*this, 0, width_, kCommonDepth)) {
+  const auto suffices = [&] {
+    return leaders_[component]->complete || leaders_[component]->list.size() >= depth;
+  };
+  if (leaders_.empty() || (!suffices() && leaders_[component]->list.size() < kCommonDepth)) {
+    std::vector<Leaders> all =
+        rank(*this, 0, width_, depth <= kShallowDepth ? kShallowDepth : kCommonDepth);
+    leaders_.clear();
+    for (Leaders& ranked : all)
       leaders_.push_back(std::make_shared<const Leaders>(std::move(ranked)));
-    }
   }
   std::shared_ptr<const Leaders>& cached = leaders_[component];
-  if (!cached->complete && cached->list.size() < depth) {
+  if (!suffices()) {
     cached = std::make_shared<const Leaders>(std::move(rank(*this, component, 1, 2 * depth)[0]));
   }
   return cached;
