@@ -20,7 +20,8 @@ misses a late admission is rejected by the ledger, and the workers run one more 
 **While the gate is closed**, nothing is admitted. The first plan was to admit here too. On paper it
 starves publishing: the batches admitted during a refresh must be covered before the next version,
 on a small tensor they close the gate again, and so on until the backlog's bound. With rounds and
-admissions stopped, a refresh is sure to open the gate. Queues then fill and answer 429.
+admissions stopped, a refresh is sure to open the gate. Queues then fill and answer 429. A deep backlog
+later became [the exception](bulk-load.md).
 
 **Under light load**, rounds would run back to back on ever smaller batches, and use all the
 processor at any rate. The leader rests for half the last version's time, at most 250 ms from one

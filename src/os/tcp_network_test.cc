@@ -211,10 +211,10 @@ TEST_F(TcpNetworkTest, BadBytesEndOnlyTheirConnection) {
 }
 
 TEST(HostPort, ParsesNamesAndBothKindsOfAddress) {
-  EXPECT_EQ(HostPort::parse("node3:7000").host, "node3");
+  EXPECT_EQ(HostPort::parse("alpha:7000").host, "alpha");
   EXPECT_EQ(HostPort::parse("[::1]:7000").host, "::1");
   EXPECT_EQ(HostPort::parse("127.0.0.1:65535").port, 65535);
-  for (const char* bad : {"", "7000", ":7000", "node3", "node3:", "node3:65536", "node3:7x"}) {
+  for (const char* bad : {"", "7000", ":7000", "alpha", "alpha:", "alpha:65536", "alpha:7x"}) {
     EXPECT_THROW(HostPort::parse(bad), Error) << bad;
   }
 }

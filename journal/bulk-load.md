@@ -1,0 +1,52 @@
+# Loading billions of entries
+
+## The problem
+
+The plan for 30 billion nonzeros was the ordinary path, driven by a generator on every node. The first trial on 16
+machines of two cores showed what that would cost. The rate began at 1.6M entries/s and had fallen to 0.9M by 200
+million nonzeros, with two thirds of the cores idle. Every version waited for a full refresh: 54 versions, 54 refreshes.
+
+A full refresh falls due at every 2 to 6% of growth. That suits a stream, where 6% of a large tensor is half an hour.
+In a load it means that each cell is reread 20 to 50 times, for versions that nobody reads. Extrapolated, the load
+alone would have taken over 600 core-hours.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A flag for bulk loads, with no versions until the end | Rejected on paper. The same backlog follows any outage, and nobody would set the flag then. |
+| Refresh less often, and publish in between | Rejected on paper. Those versions would break the fit promise. |
+| **Admit more to the pending version while the gate is closed** | Built. [Admission](admission.md) had rejected it, because it can starve publishing. |
+
+The rule is about time. While admissions are at least half full, a refresh that took T is followed by 2T without one.
+So refreshes take a third of the time at most, and staleness under overload is about three refreshes and not one. It
+cannot starve, because no more is asked for until a version has followed the last refresh. The pending entries are also
+bounded, by half the stored nonzeros. A refresh of under a second is never put off.
+
+We feared a cycle, where one stall builds a backlog that puts off the next refresh, which stalls again. With arrival
+rate a, round rate r and refresh time T, the growth over one such cycle is T a r / (r - a). The old schedule kept up
+only if that same quantity was below the growth between sweeps. So the rule adds no new way to fall behind.
+
+## What each step gave
+
+All on the same 16 machines, whose processors differ by up to twofold. Each row is one run.
+
+| Step | Stream | Seconds to 240M nonzeros | Best 20 s, M entries/s |
+|---|---|---|---|
+| As it was (f8ccfd9) | 4G entries | 350 (to 233M) | 1.6 |
+| Rounds run ahead (25d04d0) | 48G | stopped at 110M, after 120 | 1.9 |
+| They also skip the model (ea0a34d) | 48G | 165 | 7.7 |
+
+The larger stream is the harder one, since it has twelve times the hosts.
+
+The second step disappointed, and a timer on each phase said why. A round of 500,000 entries a node took 2.4 s. Only
+0.6 s of that got entries to their cells. The rest exchanged, solved and staged rows that the coming refresh would solve
+again. Once a full refresh is certain, a round now only applies its entries, and marks the model as a mere warm start,
+as a recovery does. Such a round takes 1.0 s, of which the network's 70 MB/s a node is the largest part.
+
+## Wrong guesses
+
+- The rule first asked for wholly full admissions, and never fired. Sixteen generators together kept 6.4M entries in
+  flight, and a full version was 8M. Half is now enough, and each generator keeps more in flight.
+- We expected a restart to be unaffected. But a restart under load ran eight refreshes in a row, for 120 s: each round
+  of the backlog closed the gate again. A refresh that must open the gate now starts from all that is admitted.
