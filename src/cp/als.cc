@@ -25,6 +25,9 @@ constexpr double kMostCharge = 0.25;
 constexpr double kFaintShare = 2e-4;
 constexpr double kLeastCellsForFaint = 2e6;
 
+constexpr double kTrimmedShare = 1e-3;
+constexpr double kMostTrimmed = 1e-4;  // Of a cell's energy.
+
 // For each component, the part of its energy that the others cancel.
 Eigen::ArrayXd cancelled(const Small& overlap) {
   const Eigen::ArrayXd own = overlap.diagonal();
@@ -96,13 +99,26 @@ Factors Als::factors(Spread rows) const {
 
 Factors Als::warm_start(const Model& model) const {
   Spread rows = layout_.read(model);
-  if (faint_ > 0 && model.summary.accounts.trusted()) {
-    const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
-    for (int mode = 0; mode + 1 < layout_.modes(); ++mode) {
-      take_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_);
-    }
-  }
+  drop_faint(rows, unflattened(model.summary.grams, model.summary.ids.size()));
   return factors(std::move(rows));
+}
+
+void Als::drop_faint(Spread& rows, const PerMode& grams) const {
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    if (may_be_faint(mode))
+      cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_);
+  }
+}
+
+bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_.modes(); }
+
+// A member's part of a row is not sent if it is very faint. Even if the parts of all members that
+// are lost were to add up in the same rows, they would be worth a small share of the energy.
+void Als::trim(tensor::Matrix& part, const Small& normal) const {
+  const double members = layout_.team().size();
+  const double least =
+      std::min(kTrimmedShare * energy_ / (members * members * part.rows()), kMostTrimmed * unit());
+  cp::drop_faint(part, inverse_norms(normal).cwiseAbs2(), least);
 }
 
 Factors Als::zeros(int width) const {
@@ -143,31 +159,36 @@ double Als::quick_sweep(Factors& factors) {
   return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable);
 }
 
-// If mode 0 comes first, its faint rows sit out the other modes, so that their cells go unread.
+// If mode 0 comes first, faint rows sit out the later modes: they go unsent, and their cells
+// unread.
 double Als::solve(Factors& factors, std::span<const int> order, Restraint restraint) const {
   tensor::Sweep passes;
-  SetAside faint;
-  Small faint_gram = Small::Zero(factors.width(), factors.width());
+  std::vector<SetAside> faint(layout_.modes());
+  PerMode faint_grams(layout_.modes());
   const double energy_before = hadamard(factors.grams).sum();
   Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
   for (const int mode : order) {
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
+    const bool spares = order.front() == 0 && may_be_faint(mode);
+    const Small normal = hadamard(factors.grams, mode);
     tensor::Matrix& own = factors.rows.own[mode];
     tensor::Matrix kept;
     tensor::Matrix& mttkrp = mode == order.front() || mode == order.back() ? kept : own;
-    layout_.mttkrp(factors.rows, mode, mttkrp, order.size() > 1 ? &passes : nullptr);
+    layout_.mttkrp(factors.rows, mode, mttkrp, order.size() > 1 ? &passes : nullptr,
+                   [&](tensor::Matrix& part) {
+                     if (spares && mode > 0) trim(part, normal);
+                   });
     if (mode == order.front()) inners(0) = dot(mttkrp, own);
     tensor::multiply(mttkrp, inverse(factors.grams, mode, restraint), own);
-    const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
-    sparsify(own, weights, unit());
+    sparsify(own, normal.diagonal(), unit());
 
     factors.grams[mode] = tensor::gram(own);
     std::vector<Small*> sums{&factors.grams[mode]};
-    if (mode == 0 && order.front() == 0 && faint_ > 0) {
-      faint = take_faint(own, weights, faint_);
-      faint_gram = std::exchange(factors.grams[0], tensor::gram(own));
-      faint_gram -= factors.grams[0];
-      sums.push_back(&faint_gram);
+    if (spares) {
+      cp::drop_faint(own, normal.diagonal(), faint_, &faint[mode]);
+      faint_grams[mode] = std::exchange(factors.grams[mode], tensor::gram(own));
+      faint_grams[mode] -= factors.grams[mode];
+      sums.push_back(&faint_grams[mode]);
     }
     if (mode == order.back()) {
       inners(1) = dot(mttkrp, own);
@@ -176,10 +197,14 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
     layout_.share(factors.rows, mode);
     sum_over(layout_.team(), sums);
   }
-  // A least-squares row adds to <X, M> what it adds to |M|^2.
-  faint.put_back(factors.rows.own[0]);
-  factors.grams[0] += faint_gram;
-  factors.inner = inners(1) + faint_gram.cwiseProduct(hadamard(factors.grams, 0)).sum();
+  factors.inner = inners(1);
+  for (const int mode : order) {
+    if (faint_grams[mode].size() == 0) continue;
+    // A least-squares row adds to <X, M> what it adds to |M|^2.
+    faint[mode].put_back(factors.rows.own[mode]);
+    factors.grams[mode] += faint_grams[mode];
+    factors.inner += faint_grams[mode].cwiseProduct(hadamard(factors.grams, mode)).sum();
+  }
   return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
 }
 

@@ -36,6 +36,7 @@ class Als {
   Factors factors(Spread rows) const;
   // The model less its faint rows, which the next sweep restores.
   Factors warm_start(const Model& model) const;
+  void drop_faint(Spread& rows, const PerMode& grams) const;  // Local.
   Factors zeros(int width) const;
   // Uniform in [0, 1), by key: the same model however the rows are spread.
   Factors random(int width, uint64_t seed) const;
@@ -65,6 +66,8 @@ class Als {
 
  private:
   double solve(Factors& factors, std::span<const int> order, Restraint restraint) const;
+  bool may_be_faint(int mode) const;
+  void trim(tensor::Matrix& part, const Small& normal) const;
   double most_charge(const Small& overlap) const;
   Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
 

@@ -13,36 +13,75 @@ namespace tidecp::cp {
 namespace {
 
 using tensor::Index;
+using tensor::LabelSet;
 using tensor::Matrix;
+using tensor::Subset;
 
-bool all_zero(std::span<const float> row) {
-  uint32_t bits = 0;
-  for (const float value : row) bits |= std::bit_cast<uint32_t>(value);
-  return bits << 1 == 0;
+void fetch_ahead(const Matrix& matrix, std::span<const Index> rows, size_t k) {
+  constexpr size_t kAhead = 8;
+  if (k + kAhead >= rows.size()) return;
+  const float* row = matrix.row(rows[k + kAhead]).data();
+  for (size_t r = 0; r < matrix.stride(); r += Matrix::kPadding) __builtin_prefetch(row + r);
 }
 
-// Each listed row that is not all zeros, after its distance from the one before. Zero ends them.
-void write_nonzero(wire::Writer& writer, const Matrix& matrix, std::span<const Index> list) {
-  size_t distance = 0;
-  for (const Index i : list) {
-    ++distance;
-    if (all_zero(matrix.row(i))) continue;
-    writer.varint(std::exchange(distance, 0));
-    model::write_row(writer, matrix.row(i).data(), matrix.cols());
+// Sends the nonzero rows of a matrix. Most are zeros, so it finds the others in one scan.
+class Sender {
+ public:
+  explicit Sender(const Matrix& matrix, const Subset* subset = nullptr)
+      : matrix_(matrix), subset_(subset), nonzero_(LabelSet::nonzero(matrix)) {}
+
+  // The distances between the listed rows that are sent, then a zero, then those rows.
+  void write(wire::Writer& writer, std::span<const Index> list) const {
+    Indexes rows;
+    size_t distance = 0;
+    for (const Index i : list) {
+      ++distance;
+      const Index row = subset_ != nullptr ? (*subset_)[i] : i;
+      if (!nonzero_.contains(row)) continue;
+      writer.varint(std::exchange(distance, 0));
+      rows.push_back(row);
+    }
+    writer.varint(0);
+    for (size_t k = 0; k < rows.size(); ++k) {
+      fetch_ahead(matrix_, rows, k);
+      model::write_row(writer, matrix_.row(rows[k]).data(), matrix_.cols());
+    }
   }
-  writer.varint(0);
-}
 
-void add_nonzero(wire::Reader& reader, Matrix& matrix, std::span<const Index> list) {
-  std::array<float, Matrix::kMaxColumns> row;
+ private:
+  const Matrix& matrix_;
+  const Subset* subset_;
+  LabelSet nonzero_;
+};
+
+// The listed rows that were sent.
+Indexes read_indexes(wire::Reader& reader, std::span<const Index> list) {
+  Indexes rows;
   size_t passed = 0;
   while (const uint64_t distance = reader.varint()) {
     if (distance > list.size() - passed) throw Error(Code::kCorrupt, "a row was not asked for");
     passed += distance;
+    rows.push_back(list[passed - 1]);
+  }
+  return rows;
+}
+
+void add_rows(wire::Reader& reader, std::span<const Index> rows, Matrix& matrix) {
+  std::array<float, Matrix::kMaxColumns> row;
+  for (size_t k = 0; k < rows.size(); ++k) {
+    fetch_ahead(matrix, rows, k);
     model::read_row(reader, row.data(), matrix.cols());
-    const std::span<float> sum = matrix.row(list[passed - 1]);
+    const std::span<float> sum = matrix.row(rows[k]);
     for (size_t r = 0; r < sum.size(); ++r) sum[r] += row[r];
   }
+}
+
+Subset subset_of(std::span<const Indexes> lists, size_t labels) {
+  LabelSet set(labels);
+  for (const Indexes& list : lists) {
+    for (const Index i : list) set.insert(i);
+  }
+  return Subset(std::move(set));
 }
 
 std::vector<Bytes> write_each(size_t parts, absl::FunctionRef<void(wire::Writer&, size_t)> write) {
@@ -113,39 +152,49 @@ void Junction::take_requests(std::span<const Bytes> requests) {
 }
 
 void Junction::share(const std::vector<Matrix>& far, std::vector<Matrix>& near, int first_mode,
-                     int end_mode) const {
+                     int end_mode, std::optional<Subset>* subset) const {
   const Busy to(askers_, first_mode, end_mode);
   const Busy from(asked_, first_mode, end_mode);
+  const std::vector<Sender> senders(far.begin() + first_mode, far.begin() + end_mode);
   const auto write = [&](wire::Writer& writer, size_t link) {
     for (int mode = first_mode; mode < end_mode; ++mode) {
-      write_nonzero(writer, far[mode], to.links[link]->rows[mode]);
+      senders[mode - first_mode].write(writer, to.links[link]->rows[mode]);
     }
   };
   const std::vector<Bytes> incoming =
       team_.exchange_with(to.seats, write_each(to.seats.size(), write), from.seats);
+
+  std::vector<wire::Reader> readers(incoming.begin(), incoming.end());
+  std::vector<Indexes> rows(readers.size());
   for (int mode = first_mode; mode < end_mode; ++mode) {
-    near[mode].reset(near_rows_[mode], far[mode].cols());
+    parallel_for(rows.size(), [&](size_t link, int /*slot*/) {
+      rows[link] = read_indexes(readers[link], from.links[link]->rows[mode]);
+    });
+    const bool some = mode == 1 && subset != nullptr;
+    if (some) *subset = subset_of(rows, near_rows_[mode]);
+    near[mode].reset(some ? (*subset)->size() + 1 : near_rows_[mode], far[mode].cols());
+    parallel_for(rows.size(), [&](size_t link, int /*slot*/) {
+      if (some) {
+        for (Index& row : rows[link]) row = (**subset)[row];
+      }
+      add_rows(readers[link], rows[link], near[mode]);
+    });
   }
-  parallel_for(incoming.size(), [&](size_t link, int /*slot*/) {
-    wire::Reader reader(incoming[link]);
-    for (int mode = first_mode; mode < end_mode; ++mode) {
-      add_nonzero(reader, near[mode], from.links[link]->rows[mode]);
-    }
-  });
 }
 
-void Junction::sum(const Matrix& near, Matrix& far, int mode) const {
+void Junction::sum(const Matrix& near, Matrix& far, int mode, const Subset* subset) const {
   const Busy to(asked_, mode, mode + 1);
   const Busy from(askers_, mode, mode + 1);
+  const Sender sender(near, subset);
   const auto write = [&](wire::Writer& writer, size_t link) {
-    write_nonzero(writer, near, to.links[link]->rows[mode]);
+    sender.write(writer, to.links[link]->rows[mode]);
   };
   const std::vector<Bytes> incoming =
       team_.exchange_with(to.seats, write_each(to.seats.size(), write), from.seats);
   far.reset(keys_[mode].size(), near.cols());
   for (size_t link = 0; link < incoming.size(); ++link) {
     wire::Reader reader(incoming[link]);
-    add_nonzero(reader, far, from.links[link]->rows[mode]);
+    add_rows(reader, read_indexes(reader, from.links[link]->rows[mode]), far);
   }
 }
 

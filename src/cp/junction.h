@@ -6,8 +6,7 @@
 
 #include "base/team.h"
 #include "partition/placement.h"
-#include "tensor/block.h"
-#include "tensor/matrix.h"
+#include "tensor/label_set.h"
 
 namespace tidecp::cp {
 
@@ -31,10 +30,12 @@ class Junction {
   // Local: the far side's keys.
   std::span<const Key> keys(int mode) const { return keys_[mode]; }
 
-  // In both, the result may be the argument itself.
+  // In both, the result may be the argument itself. With a subset, the near side of mode 1 is as in
+  // tensor::Factors, and sharing that mode sets the subset to its nonzero rows.
   void share(const std::vector<tensor::Matrix>& far, std::vector<tensor::Matrix>& near,
-             int first_mode, int end_mode) const;
-  void sum(const tensor::Matrix& near, tensor::Matrix& far, int mode) const;
+             int first_mode, int end_mode, std::optional<tensor::Subset>* subset = nullptr) const;
+  void sum(const tensor::Matrix& near, tensor::Matrix& far, int mode,
+           const tensor::Subset* subset = nullptr) const;
 
  private:
   // The rows that this member has in common with another, by mode, in an order that both know.

@@ -7,6 +7,7 @@
 
 namespace tidecp::cp {
 
+using tensor::LabelSet;
 using tensor::Matrix;
 
 Layout::Layout(Context context, tensor::Cells cells)
@@ -56,6 +57,16 @@ model::Rows Layout::written(const model::Rows& stored, int mode, const Matrix& o
   return stored.with(mode, kept, rows);
 }
 
+// Every member names much of mode 1, and mostly rows of zeros. Dense copies of those would cost
+// more than the cells do.
+bool Layout::wants_subset() const {
+  constexpr size_t kLeastLabels = 1024;
+  constexpr size_t kMostPiecesPerLabel = 32;
+  const size_t labels = cells_.labels(1).size();
+  return !alone() && modes() > kMinModes && labels >= kLeastLabels &&
+         cells_.pieces() <= kMostPiecesPerLabel * labels;
+}
+
 void Layout::share(Spread& rows, int mode) const { share(rows, mode, mode + 1); }
 
 void Layout::share(Spread& rows) const { share(rows, 0, modes()); }
@@ -63,22 +74,29 @@ void Layout::share(Spread& rows) const { share(rows, 0, modes()); }
 void Layout::share(Spread& rows, int first_mode, int end_mode) const {
   if (alone()) return;
   rows.copies.resize(modes());
+  if (!wants_subset()) rows.subset.reset();
   std::vector<Matrix> relayed(modes());
   for (size_t hop = junctions_.size(); hop-- > 0;) {
     junctions_[hop].share(hop + 1 == junctions_.size() ? rows.own : relayed,
-                          hop == 0 ? rows.copies : relayed, first_mode, end_mode);
+                          hop == 0 ? rows.copies : relayed, first_mode, end_mode,
+                          hop == 0 && wants_subset() ? &rows.subset : nullptr);
   }
 }
 
-void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep) const {
+void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep,
+                    const Trim& trim) const {
+  const bool some = mode == 1 && wants_subset();
+  if (some) rows.subset.emplace(LabelSet::reached(cells_, LabelSet::nonzero(rows.copies[0])));
   Matrix& partial = alone() ? out : rows.copies[mode];
   if (sweep != nullptr) {
     sweep->mttkrp(cells_, for_cells(rows), mode, partial);
   } else {
     tensor::mttkrp(cells_, for_cells(rows), mode, partial);
   }
+  if (trim && !alone()) trim(partial);
   for (size_t hop = 0; hop < junctions_.size(); ++hop) {
-    junctions_[hop].sum(hop == 0 ? partial : out, out, mode);
+    junctions_[hop].sum(hop == 0 ? partial : out, out, mode,
+                        hop == 0 && some ? &*rows.subset : nullptr);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -11,8 +12,9 @@ namespace tidecp::cp {
 
 // One member's part of a matrix for each mode, over the labels that the team's cells name.
 struct Spread {
-  std::vector<tensor::Matrix> own;     // A row for each of Layout::keys(mode).
-  std::vector<tensor::Matrix> copies;  // A row for each label of this member's cells.
+  std::vector<tensor::Matrix> own;       // A row for each of Layout::keys(mode).
+  std::vector<tensor::Matrix> copies;    // A row for each label of this member's cells,
+  std::optional<tensor::Subset> subset;  // or in mode 1 only for these.
 };
 
 // Who owns and who needs each row that a team's cells name. This is all that tells one node from a
@@ -30,7 +32,9 @@ class Layout {
   std::span<const Key> keys(int mode) const {
     return alone() ? cells_.labels(mode) : junctions_.back().keys(mode);
   }
-  tensor::Factors for_cells(const Spread& rows) const { return alone() ? rows.own : rows.copies; }
+  tensor::Factors for_cells(const Spread& rows) const {
+    return {alone() ? rows.own : rows.copies, rows.subset ? &*rows.subset : nullptr};
+  }
 
   // Local: this member's own rows of a mode, from and to their stored form.
   tensor::Matrix read(const model::Rows& stored, int mode) const;
@@ -46,11 +50,14 @@ class Layout {
 
   // The MTTKRP of all the team's cells, for this member's own rows. It reads the other modes'
   // copies, and spoils those of `mode`. Calls that share a `sweep` follow its rules, and may share
-  // work.
-  void mttkrp(Spread& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr) const;
+  // work. `trim` may zero rows of this member's part before that is sent.
+  using Trim = std::function<void(tensor::Matrix& part)>;
+  void mttkrp(Spread& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr,
+              const Trim& trim = {}) const;
 
  private:
   bool alone() const { return team_.size() == 1; }
+  bool wants_subset() const;
   void share(Spread& rows, int first_mode, int end_mode) const;
 
   Team& team_;

@@ -116,19 +116,21 @@ void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
   });
 }
 
-SetAside take_faint(Matrix& rows, const Eigen::VectorXd& weights, double least) {
+void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least, SetAside* aside) {
   const Eigen::ArrayXf norms = weights.array().max(0).sqrt().cast<float>();
-  SetAside aside;
-  aside.chunks.resize(chunks(rows.rows()));
+  const tensor::LabelSet nonzero = tensor::LabelSet::nonzero(rows);
+  if (aside != nullptr) aside->chunks.resize(chunks(rows.rows()));
   in_chunks(rows.rows(), [&](size_t i, size_t chunk) {
+    if (!nonzero.contains(i)) return;
     const float energy = (row_of(rows, i) * norms).square().sum();
     if (energy == 0 || energy >= least) return;
-    for (float& entry : rows.row(i)) {
-      if (entry != 0)
-        aside.chunks[chunk].emplace_back(&entry - rows.data(), std::exchange(entry, 0));
+    if (aside != nullptr) {
+      for (const float& entry : rows.row(i)) {
+        if (entry != 0) aside->chunks[chunk].emplace_back(&entry - rows.data(), entry);
+      }
     }
+    row_of(rows, i) = 0;
   });
-  return aside;
 }
 
 void SetAside::put_back(Matrix& rows) const {

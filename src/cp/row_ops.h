@@ -52,7 +52,8 @@ struct SetAside {
   void put_back(tensor::Matrix& rows) const;
 };
 
-// Zeroes and returns the rows whose energy, as in sparsify(), is below `least`.
-SetAside take_faint(tensor::Matrix& rows, const Eigen::VectorXd& weights, double least);
+// Zeroes the rows whose energy, as in sparsify(), is below `least`. They go to `aside`, if given.
+void drop_faint(tensor::Matrix& rows, const Eigen::VectorXd& weights, double least,
+                SetAside* aside = nullptr);
 
 }  // namespace tidecp::cp

@@ -156,6 +156,7 @@ Factors Search::completed(Spread mixed, const PerMode& wide, const PerMode& mix)
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     sparsify(factors.rows.own[mode], hadamard(factors.grams, mode).diagonal(), als_.unit());
   }
+  als_.drop_faint(factors.rows, factors.grams);
   als_.layout().share(factors.rows);
   return factors;
 }

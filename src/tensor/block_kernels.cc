@@ -199,6 +199,23 @@ void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
   keep(block, modes, [&](size_t i) HWY_ATTR { return have_bits(block, mode, bits, i); });
 }
 
+void renumber_block(Block& block, const Subset& subset) {
+  const hn::CappedTag<Index, 16> d;
+  const hn::RebindToSigned<decltype(d)> di;
+  const auto one = hn::Set(d, 1);
+  for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
+    const auto index =
+        hn::IfThenElseZero(before(d, i, block.size), hn::Load(d, &block.index[1][i]));
+    const auto at = hn::BitCast(di, hn::ShiftRight<5>(index));
+    const auto word = hn::GatherIndex(d, subset.labels().words.data(), at);
+    const auto bit = one << hn::And(index, hn::Set(d, 31));
+    const auto number = hn::Add(hn::GatherIndex(d, subset.earlier(), at),
+                                hn::PopulationCount(hn::And(word, hn::Sub(bit, one))));
+    hn::Store(hn::IfThenElse(hn::TestBit(word, bit), number, hn::Set(d, subset.size())), d,
+              &block.index[1][i]);
+  }
+}
+
 void pair_indexes(Block& block, int mode, Index limit, Index count) {
   const hn::CappedTag<Index, 16> d;
   for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
@@ -265,6 +282,7 @@ HWY_EXPORT(trim_block);
 HWY_EXPORT(cells_from);
 HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
+HWY_EXPORT(renumber_block);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
 HWY_EXPORT(draw_cells);
@@ -272,9 +290,11 @@ HWY_EXPORT(draw_cells);
 Operands operands_of(const Cells& cells, Factors factors, int unread) {
   check(factors.size() == cells.modes(), "there is a factor for each mode");
   const Matrix& any = factors[unread == 0 ? 1 : 0];
-  Operands operands{cells.modes(), any.stride()};
+  check(factors.subset == nullptr || cells.modes() > kMinModes, "a subset is not of paired rows");
+  Operands operands{.modes = cells.modes(), .stride = any.stride(), .subset = factors.subset};
   for (int mode = 0; mode < cells.modes(); ++mode) {
-    operands.sizes[mode] = cells.labels(mode).size();
+    const bool some = mode == 1 && factors.subset != nullptr;
+    operands.sizes[mode] = some ? factors.subset->size() + 1 : cells.labels(mode).size();
     check(operands.sizes[mode] * any.stride() / 2 <= ~uint32_t{0}, "a factor is under 32 GiB");
     if (mode == unread) continue;
     check(factors[mode].cols() == any.cols(), "factors have one rank");
@@ -298,6 +318,10 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end) {
 
 void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
   HWY_DYNAMIC_DISPATCH(sift_block)(block, modes, mode, bits);
+}
+
+void renumber_block(Block& block, const Subset& subset) {
+  HWY_DYNAMIC_DISPATCH(renumber_block)(block, subset);
 }
 
 void pair_indexes(Block& block, int mode, Index limit, Index count) {

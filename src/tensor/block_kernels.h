@@ -13,6 +13,7 @@ struct Operands {
   size_t stride = 0;
   std::array<const float*, kMaxModes> rows{};
   std::array<size_t, kMaxModes> sizes{};  // In rows.
+  const Subset* subset = nullptr;         // As in Factors.
 };
 
 // Borrows the factors. That of the mode `unread` may have any shape.
@@ -32,6 +33,9 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end);
 
 // Keeps the cells whose index in `mode` has its bit set.
 void sift_block(Block& block, int modes, int mode, const uint32_t* bits);
+
+// Replaces each index in mode 1 by its number in `subset`.
+void renumber_block(Block& block, const Subset& subset);
 
 // Makes each index in the mode after `mode`, of which there are `count`, stand for a pair of
 // indexes. Those in `mode` count as `limit` at most.

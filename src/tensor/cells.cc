@@ -129,38 +129,37 @@ Cells Cells::narrowed() const {
 }
 
 Cells Cells::among(std::span<const std::vector<Index>> kept) const {
-  std::vector<LabelSet> sets;
-  std::vector<Buffer<Index>> numbers(modes());
+  std::vector<Subset> sets;
   std::vector<Labels> left;
   for (int mode = 0; mode < modes(); ++mode) {
-    sets.emplace_back(labels(mode).size());
-    numbers[mode].resize(labels(mode).size());
+    LabelSet set(labels(mode).size());
     std::vector<Key> keys;
     for (const Index i : kept[mode]) {
-      sets[mode].insert(i);
-      numbers[mode][i] = keys.size();
+      set.insert(i);
       keys.push_back(labels(mode)[i]);
     }
+    sets.emplace_back(std::move(set));
     left.emplace_back(std::move(keys));
   }
   const auto restrict = [&](const Run& run) {
     RunBuilder builder(kind_of(*this), 0);
     Block block{};
     Run::Pieces pieces;
-    for (size_t b = 0; (b = sets[0].next_block(run, b, run.blocks())) < run.blocks(); ++b) {
+    for (size_t b = 0; (b = sets[0].labels().next_block(run, b, run.blocks())) < run.blocks();
+         ++b) {
       run.read_ahead(b);
       run.decode_indexes(b, block);
-      Marks marks = cells_in(block, 0, sets[0].words.data());
+      Marks marks = cells_in(block, 0, sets[0].labels().words.data());
       for (int mode = 1; mode < modes() && !marks.empty(); ++mode) {
         if (kept[mode].size() == labels(mode).size()) continue;
-        marks &= cells_in(block, mode, sets[mode].words.data());
+        marks &= cells_in(block, mode, sets[mode].labels().words.data());
       }
       run.decode_counts(b, marks, pieces);
       marks.for_each([&](size_t i) {
         Piece& piece = pieces[i];
         piece.cell = {};
         for (int mode = 0; mode < modes(); ++mode) {
-          piece.cell[mode] = numbers[mode][block.index[mode][i]];
+          piece.cell[mode] = sets[mode][block.index[mode][i]];
         }
         builder.add(piece);
       });

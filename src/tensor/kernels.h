@@ -9,13 +9,21 @@
 #include <span>
 
 #include "tensor/cells.h"
+#include "tensor/label_set.h"
 #include "tensor/matrix.h"
 
 namespace tidecp::tensor {
 
 // One matrix for each mode, all of one rank, with at least a row for each of the cells' labels in
-// that mode.
-using Factors = std::span<const Matrix>;
+// that mode. It borrows them.
+struct Factors : std::span<const Matrix> {
+  Factors(const std::vector<Matrix>& matrices, const Subset* subset = nullptr)
+      : span(matrices), subset(subset) {}
+
+  // With four modes or more, mode 1 may have rows only for these labels, and then one of zeros for
+  // all the rest. So has an MTTKRP for that mode.
+  const Subset* subset;
+};
 
 // Sets out(i, r) to the sum, over the cells whose index in `mode` is i, of the cell's value times
 // its rows of the other modes' factors at r. `out` gets a row for each label, or as many as

@@ -167,6 +167,48 @@ TEST(Mttkrp, SkipsOnlyBlocksWhoseFirstRowsAreAllZeros) {
   }
 }
 
+Matrix rows_in(const Matrix& all, size_t labels, const Subset& subset) {
+  Matrix some(subset.size() + 1, all.cols());
+  for (Index i = 0; i < labels; ++i) {
+    if (subset.labels().contains(i)) std::ranges::copy(all.row(i), some.row(subset[i]).begin());
+  }
+  return some;
+}
+
+TEST_P(Kernels, RowsForASubsetOfModeOneGiveTheSameSums) {
+  static const Problem problem = flow_like_problem(4, 20);
+  const Cells& cells = problem.cells;
+  const size_t labels = cells.labels(1).size();
+  const Subset nonzero(
+      LabelSet::nonzero(problem.factors[1].data(), problem.factors[1].stride(), labels));
+  ASSERT_LT(nonzero.size(), labels);
+  std::vector<Matrix> factors = problem.factors;
+  factors[1] = rows_in(factors[1], labels, nonzero);
+  Sweep sweep;
+  Matrix out;
+  for (const int mode : {0, 3, 2}) {
+    sweep.mttkrp(cells, {factors, &nonzero}, mode, out);
+    expect_close(widened(out), problem.naive_mttkrp(mode), 1e-5);
+  }
+  const auto squares = [&](Factors given) {
+    std::vector<double> sums(thread_count());
+    predict(cells, given, [&](const Block& /*block*/, auto predicted, int slot) {
+      for (const float value : predicted) sums[slot] += value * value;
+    });
+    return std::reduce(sums.begin(), sums.end());
+  };
+  EXPECT_NEAR(squares({factors, &nonzero}) / squares(problem.factors), 1, 1e-6);
+
+  for (size_t i = 100; i < factors[0].rows(); ++i) std::ranges::fill(factors[0].row(i), 0.0F);
+  const Subset reached(LabelSet::reached(cells, LabelSet::nonzero(factors[0])));
+  ASSERT_LT(reached.size(), labels);
+  Matrix all;
+  mttkrp(cells, factors, 1, all);
+  mttkrp(cells, {factors, &reached}, 1, out);
+  expect_close(widened(out), widened(rows_in(all, labels, reached)), 1e-5);
+  EXPECT_NEAR(widened(out).norm() / widened(all).norm(), 1, 1e-5);
+}
+
 TEST_P(Kernels, PredictionsMatchTheNaiveSum) {
   for (const int modes : {3, 4, 5}) {
     const size_t rank = 20 * modes - 53;

@@ -1,5 +1,10 @@
 #include "tensor/label_set.h"
 
+#include <atomic>
+
+#include "tensor/block_kernels.h"
+#include "tensor/stretch.h"
+
 namespace tidecp::tensor {
 namespace {
 
@@ -7,6 +12,47 @@ namespace {
 constexpr Index kMostSpan = 1024;
 
 }  // namespace
+
+LabelSet LabelSet::nonzero(const float* rows, size_t stride, size_t count) {
+  constexpr size_t kChunkWords = 256;
+  LabelSet set(count);
+  parallel_for(divide_up(set.words.size(), kChunkWords), [&](size_t chunk, int /*slot*/) {
+    size_t first = chunk * kChunkWords * 32;
+    for (uint32_t& word : slice(set.words, chunk * kChunkWords, kChunkWords)) {
+      word = nonzero_rows(rows + first * stride, stride, std::min<size_t>(32, count - first));
+      first += 32;
+    }
+  });
+  return set;
+}
+
+LabelSet LabelSet::reached(const Cells& cells, const LabelSet& sources) {
+  LabelSet set(cells.labels(1).size());
+  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  parallel_if_large(cells.pieces(), stretches.size(), [&](size_t item, int /*slot*/) {
+    const auto [run, first, last] = stretches[item];
+    Block block{};
+    for (size_t b = first; (b = sources.next_block(*run, b, last)) < last; ++b) {
+      run->read_ahead(b);
+      block.size = run->block_size(b);
+      for (const int mode : {0, 1}) run->decode(b, mode, block.index[mode]);
+      cells_in(block, 0, sources.words.data()).for_each([&](size_t i) {
+        const std::atomic_ref word(set.words[block.index[1][i] / 32]);
+        const uint32_t bit = 1U << block.index[1][i] % 32;
+        if ((word.load(std::memory_order_relaxed) & bit) == 0)
+          word.fetch_or(bit, std::memory_order_relaxed);
+      });
+    }
+  });
+  return set;
+}
+
+Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
+  earlier_.reserve(labels_.words.size());
+  for (const uint32_t word : labels_.words) {
+    earlier_.push_back(std::exchange(size_, size_ + std::popcount(word)));
+  }
+}
 
 size_t LabelSet::next_block(const Run& run, size_t block, size_t end) const {
   for (; block < end; ++block) {

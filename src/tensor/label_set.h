@@ -1,9 +1,10 @@
 #pragma once
 
-#include <span>
+#include <bit>
 #include <vector>
 
-#include "tensor/run.h"
+#include "tensor/cells.h"
+#include "tensor/matrix.h"
 
 namespace tidecp::tensor {
 
@@ -14,12 +15,43 @@ struct LabelSet {
   LabelSet() = default;
   explicit LabelSet(size_t labels) : words((labels + 31) / 32) {}
 
+  // The rows that are not all zeros.
+  static LabelSet nonzero(const float* rows, size_t stride, size_t count);
+  static LabelSet nonzero(const Matrix& matrix) {
+    return nonzero(matrix.data(), matrix.stride(), matrix.rows());
+  }
+
+  // The labels in mode 1 of the cells whose label in mode 0 is in `sources`.
+  static LabelSet reached(const Cells& cells, const LabelSet& sources);
+
   void insert(Index index) { words[index / 32] |= 1U << index % 32; }
   bool contains(Index index) const { return (words[index / 32] >> index % 32 & 1) != 0; }
 
   // For a set in mode 0, by which runs are sorted: the first block from `block` to before `end`
   // that may name one of its labels, or else `end`. It reads no cells.
   size_t next_block(const Run& run, size_t block, size_t end) const;
+};
+
+// A set whose labels are numbered from zero, in their order.
+class Subset {
+ public:
+  explicit Subset(LabelSet labels);
+
+  const LabelSet& labels() const { return labels_; }
+  Index size() const { return size_; }
+
+  // A label that is not in the set gets size().
+  Index operator[](Index index) const {
+    if (!labels_.contains(index)) return size_;
+    return earlier_[index / 32] + std::popcount(labels_.words[index / 32] & ~(~0U << index % 32));
+  }
+
+  const Index* earlier() const { return earlier_.data(); }
+
+ private:
+  LabelSet labels_;
+  std::vector<Index> earlier_;  // How many bits are set before each word.
+  Index size_ = 0;
 };
 
 }  // namespace tidecp::tensor

@@ -17,8 +17,10 @@ constexpr size_t kLeastPiecesPerPair = 64;
 constexpr size_t kSetAsideOneIn = 8;
 
 void reshape(const Cells& cells, Factors factors, int mode, Matrix& out) {
-  out.reset(std::max(cells.labels(mode).size(), factors[mode].rows()),
-            factors[mode == 0 ? 1 : 0].cols());
+  const size_t rows = mode == 1 && factors.subset != nullptr
+                          ? factors.subset->size() + 1
+                          : std::max(cells.labels(mode).size(), factors[mode].rows());
+  out.reset(rows, factors[mode == 0 ? 1 : 0].cols());
 }
 
 // Adds to `out` the sum over k below `count` of pair(k) times row k of `factor`.

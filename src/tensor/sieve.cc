@@ -1,47 +1,36 @@
 #include "tensor/sieve.h"
 
 #include "tensor/loops.h"
+#include "tensor/run.h"
 
 namespace tidecp::tensor {
 namespace {
 
 constexpr size_t kLeastPieces = 100'000;
 constexpr size_t kSampledCells = 512;
-constexpr size_t kChunkWords = 256;
 
 // Sifting costs what this share of the cells would, and marking a row about what one cell does.
 constexpr double kSiftingShare = 0.15;
 
-uint32_t bits_from(const Operands& factors, int mode, size_t first, size_t rows) {
-  return nonzero_rows(factors.rows[mode] + first * factors.stride, factors.stride, rows);
+bool is_zero(const Operands& factors, int mode, Index row) {
+  return nonzero_rows(factors.rows[mode] + row * factors.stride, factors.stride, 1) == 0;
 }
 
 LabelSet nonzero_labels(const Operands& factors, int mode) {
-  const size_t rows = factors.sizes[mode];
-  LabelSet set(rows);
-  parallel_for(divide_up(set.words.size(), kChunkWords), [&](size_t chunk, int /*slot*/) {
-    size_t first = chunk * kChunkWords * 32;
-    for (uint32_t& word : slice(set.words, chunk * kChunkWords, kChunkWords)) {
-      word = bits_from(factors, mode, first, std::min<size_t>(32, rows - first));
-      first += 32;
-    }
-  });
-  return set;
+  return LabelSet::nonzero(factors.rows[mode], factors.stride, factors.sizes[mode]);
 }
 
 }  // namespace
 
 Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread)
-    : modes_(factors.modes) {
+    : modes_(factors.modes), subset_(factors.subset) {
   if (cells.pieces() < kLeastPieces) return;
   std::vector<Piece> pieces = sample(cells);
   const double cells_each = static_cast<double>(cells.pieces()) / pieces.size();
   const auto saved = [&](int mode) {
-    const auto is_zero = [&](const Piece& p) {
-      return bits_from(factors, mode, p.cell[mode], 1) == 0;
-    };
+    const auto useless = [&](const Piece& p) { return is_zero(factors, mode, p.cell[mode]); };
     const double marking = mode == 0 && !sources_.words.empty() ? 0 : factors.sizes[mode];
-    return std::ranges::count_if(pieces, is_zero) - marking / cells_each;
+    return std::ranges::count_if(pieces, useless) - marking / cells_each;
   };
   if (unread != 0 && saved(0) > kSiftingShare * pieces.size()) {
     sources_ = nonzero_labels(factors, 0);
@@ -51,7 +40,8 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
   const double least = kSiftingShare * pieces.size();
   double best = least;
   for (int mode = 0; mode < end_mode; ++mode) {
-    if (mode != unread && saved(mode) > best) std::tie(best, mode_) = std::pair(saved(mode), mode);
+    if (mode == unread || (mode == 1 && subset_ != nullptr)) continue;
+    if (saved(mode) > best) std::tie(best, mode_) = std::pair(saved(mode), mode);
   }
   if (best == least) return;
   nonzero_ = mode_ == 0 && !sources_.words.empty() ? sources_ : nonzero_labels(factors, mode_);

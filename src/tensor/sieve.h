@@ -2,6 +2,7 @@
 
 #include "tensor/block_kernels.h"
 #include "tensor/label_set.h"
+#include "tensor/piece.h"
 
 namespace tidecp::tensor {
 
@@ -18,14 +19,19 @@ class Sieve {
     return sources_.words.empty() ? block : sources_.next_block(run, block, end);
   }
 
+  // Afterwards the indexes are those of the factors' rows.
   void sift(Block& block) const {
     if (!nonzero_.words.empty()) sift_block(block, modes_, mode_, nonzero_.words.data());
+    if (subset_ == nullptr) return;
+    sift_block(block, modes_, 1, subset_->labels().words.data());
+    renumber_block(block, *subset_);
   }
 
  private:
   std::vector<Piece> sample(const Cells& cells) const;
 
   int modes_;
+  const Subset* subset_;
   LabelSet sources_;  // The nonzero rows of mode 0,
   int mode_ = 0;
   LabelSet nonzero_;  // and of that mode. Either may be left empty.
