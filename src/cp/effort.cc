@@ -25,7 +25,9 @@ constexpr uint64_t kFewCells = 10'000;
 // Gains, in shares of the gate's allowance.
 constexpr double kSomeGain = 0.02;
 constexpr double kUnsettled = 0.01;
+constexpr double kPromising = 0.15;
 constexpr double kLargeGain = 0.25;
+constexpr double kUpheaval = 5;
 
 constexpr int kMostContests = 60;
 constexpr int kMostSweeps = 8;
@@ -77,7 +79,9 @@ void improve_large(Als& als, Search& search, double growth) {
   };
   double gain = 0;
   for (int contests = 0; contests < kMostContests; ++contests) {
-    gain = search.quick_contest();
+    // A miniature shows cheaply whether a sweep would pay, unless the model is far from settled.
+    const bool ask = contests > 0 && search.has_miniature() && !worth_more(gain, kUpheaval);
+    gain = ask ? search.hopeful_contest(kPromising * search.allowance()) : search.quick_contest();
     // While there are unused columns, a contest is limited by its scouts and not by what is left.
     const bool unused = hadamard(search.incumbent().grams).diagonal().minCoeff() == 0;
     if (!worth_more(gain, unused ? kSomeGain : usually)) break;

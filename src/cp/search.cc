@@ -55,26 +55,35 @@ double Search::contest() {
 }
 
 double Search::quick_contest() {
-  const bool first = !std::exchange(swept_, true);
-  const double timely = first ? als_.solve_time(incumbent_) : 0;
-  if (std::optional<Factors> challenger = quick_challenger()) {
-    als_.quick_sweep(*challenger);
-    const double gain = judge(*std::move(challenger));
-    if (gain > 0) return timely + gain;
-    als_.layout().share(incumbent_.rows);
-    if (!first) return 0;
-  }
-  return timely + als_.quick_sweep(incumbent_);
+  const double timely = std::exchange(measured_, true) ? 0 : als_.solve_time(incumbent_);
+  const double gain = hopeful_contest(0);
+  return timely + (gain > 0 ? gain : als_.quick_sweep(incumbent_));
 }
 
-std::optional<Factors> Search::quick_challenger() {
+double Search::hopeful_contest(double least) {
+  std::optional<Factors> challenger = quick_challenger(least);
+  if (!challenger) return 0;
+  als_.quick_sweep(*challenger);
+  const double gain = judge(*std::move(challenger));
+  if (gain == 0) als_.layout().share(incumbent_.rows);
+  return gain;
+}
+
+std::optional<Factors> Search::quick_challenger(double least_promise) {
   PerMode grams = incumbent_.grams;
   Scouts scouts =
       miniature_ ? scout_miniature(grams) : scout(incumbent_.rows, quick_passes(grams.size()));
   scouts.rows.copies.clear();
-  const double bar = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
-  const size_t joining = als_.layout().team().agree(
-      std::ranges::count_if(scouts.finds, [&](const auto& find) { return find.energy > bar; }));
+  const std::vector<double> weakest = losses(incumbent_.grams);
+  const double bar = kRival * weakest.front() + kNegligible * als_.energy();
+  size_t joining = 0;
+  double promise = 0;
+  for (; joining < scouts.finds.size() && scouts.finds[joining].energy > bar; ++joining) {
+    if (joining < weakest.size()) {
+      promise += std::max(scouts.finds[joining].energy - weakest[joining], 0.0);
+    }
+  }
+  joining = als_.layout().team().agree(promise >= least_promise ? joining : 0);
   if (joining == 0) return std::nullopt;
 
   // The wide model is never built. Its Gram matrices follow from those at hand.

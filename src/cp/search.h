@@ -24,6 +24,9 @@ class Search {
   // Only scouts that rival its weakest component join, so often there is no challenger.
   double quick_contest();
 
+  // The same after one of those, but with no sweep unless the scouts promise to gain `least`.
+  double hopeful_contest(double least);
+
   // The challenger is ALS from a random start. It must win clearly: where the best model is not
   // unique, its components are arbitrary blends of patterns that scouts keep apart. Returns its
   // fit.
@@ -45,7 +48,7 @@ class Search {
  private:
   Scouts scout(const Spread& explained, int passes);
   Scouts scout_miniature(PerMode& grams);
-  std::optional<Factors> quick_challenger();
+  std::optional<Factors> quick_challenger(double least_promise);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
   PerMode agreed_pruning(const PerMode& wide) const;
   // Completes the owners' rows of a wide model times `mix`.
@@ -57,7 +60,7 @@ class Search {
   uint64_t seed_;
   std::optional<Miniature> miniature_;
   tensor::Cells sample_;
-  bool swept_ = false;  // By a quick contest.
+  bool measured_ = false;  // By a quick contest.
   double rival_ = 0;
   double other_work_ = 0;
 };
