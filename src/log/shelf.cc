@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kFilePrefix = "log-";
 constexpr Duration kDeleteInterval = 5s;
 constexpr Duration kScrubPause = 60s;
+constexpr size_t kManyFiles = 256;
 constexpr uint64_t kLeastHeadroomBytes = 512 << 20;
 constexpr uint64_t kLeastReadBytes = 16 << 10;  // What a small read costs the disk.
 
@@ -81,9 +82,7 @@ void Shelf::put(const std::vector<Record>& records, Patience patience) {
     throw Error(Code::kFull, "the disk is full");
   }
   const Era era = std::ranges::max_element(records, {}, &Record::era)->era;
-  if (!open || open->bytes >= options_.file_bytes || open->era < era) {
-    open = create_volume(era);
-  }
+  if (!open || is_complete(*open, era)) open = create_volume(era);
   const std::shared_ptr<Volume> volume = open;
   const uint64_t offset = volume->bytes;
   const auto [block, index] = unlocked(env_, [&] { return make_block(records, offset); });
@@ -97,6 +96,14 @@ void Shelf::put(const std::vector<Record>& records, Patience patience) {
   }
   volume->file->sync();
   add_to_index(volume, index);
+}
+
+// A file of one era is freed as soon as it can be. But each stays open, and a long log has many
+// thousands of eras, so then a file also has to be a fair part of the whole.
+bool Shelf::is_complete(const Volume& volume, Era next) const {
+  if (volume.bytes >= options_.file_bytes) return true;
+  return volume.era < next &&
+         (volumes_.size() < kManyFiles || volume.bytes >= used_bytes_ / kManyFiles);
 }
 
 std::shared_ptr<Shelf::Volume> Shelf::create_volume(Era era) {

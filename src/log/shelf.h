@@ -54,6 +54,7 @@ class Shelf {
 
   void load(const std::string& name);
   void add_to_index(const std::shared_ptr<Volume>& volume, const BlockIndex& block);
+  bool is_complete(const Volume& volume, Era next) const;
   std::shared_ptr<Volume> create_volume(Era era);
   void delete_unused_volumes();
   void scrub();

@@ -60,6 +60,18 @@ TEST(Shelf, KeepOnlySparesLiveObjectsAndYoungEras) {
   EXPECT_EQ(failure_of([&] { cluster.reads_back(0, {dead}); }), Code::kGone);
 }
 
+TEST(Shelf, ALongLogOfSmallStripesTakesFewFiles) {
+  TestCluster cluster(1, 1);
+  std::vector<TestObject> stripes;
+  for (Era era = 1; era <= 3000; ++era) {
+    cluster.targets().era = era;
+    stripes.push_back(cluster.write(0, {100}));
+  }
+  EXPECT_LT(cluster.machine(0).drive().save().size(), 1000);
+  cluster.restart(0);
+  EXPECT_TRUE(cluster.reads_back(0, stripes));
+}
+
 TEST(Shelf, AFullDiskRefusesStripesAndACheckpointFreesIt) {
   TestCluster cluster(1, 3, {.reserve_bytes = 10'000});
   for (NodeId id = 0; id < 3; ++id) {
