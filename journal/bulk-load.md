@@ -29,7 +29,7 @@ only if that same quantity was below the growth between sweeps. So the rule adds
 
 ## What each step gave
 
-All on the same 16 machines, whose processors differ by up to twofold. Each row is one run.
+All on the same 16 machines, whose speeds differ by up to twofold. Each row is one run.
 
 | Step | Stream | Seconds to 240M nonzeros | Best 20 s, M entries/s |
 |---|---|---|---|
