@@ -16,7 +16,7 @@ Timing::Timing(size_t nodes) : nodes(nodes) {
   heartbeat = seconds(0.1, 0.5);
   timeout = seconds(0.9, 4);
   // A candidate must first connect to every voter, which among hundreds can take seconds.
-  spread = seconds(0.5, 2) + from_seconds(8 * std::pow(scale, 4));
+  spread = seconds(0.5, 2) + from_seconds(8 * std::pow(std::min(1.0, extra / 250.0), 2));
   patience = seconds(5, 20);
   read_gap = 250us * static_cast<int64_t>(extra);
   step_gap = 4us * static_cast<int64_t>(extra);
