@@ -1,5 +1,7 @@
 #include "leader/prober.h"
 
+#include "net/topology.h"
+
 namespace tidecp::leader {
 namespace {
 
@@ -51,8 +53,19 @@ void Prober::start() {
   rpc_.env().spawn([this] { probe_forever(); });
 }
 
+// A large cluster works over its grid, and cannot afford to connect every two nodes.
 void Prober::doubt_all() {
-  for (const auto& [peer, member] : ledger_.state().roster.members) doubt(peer);
+  const ledger::State& state = ledger_.state();
+  const std::vector<NodeId>& workers = *state.workers;
+  if (state.roster.members.size() <= net::kMostFullyConnected) {
+    for (const auto& [peer, member] : state.roster.members) doubt(peer);
+  } else if (state.is_worker(rpc_.self())) {
+    const net::Grid grid(workers.size());
+    const size_t seat = std::ranges::lower_bound(workers, rpc_.self()) - workers.begin();
+    for (const Hop& hop : {grid.along_row(seat), grid.along_column(seat)}) {
+      for (const size_t peer : hop.receivers) doubt(workers[peer]);
+    }
+  }
 }
 
 std::vector<NodeId> Prober::unreachable() const {
