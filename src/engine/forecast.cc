@@ -55,7 +55,7 @@ partition::Forecast forecast(const Attempt& attempt, ledger::StripeNumber after,
     asks[stripe.writer].entries += stripe.entries;
   }
   const size_t workers = attempt.workers->size();
-  if (forecast.entries < partition::least_heavy(0, 0, workers)) return forecast;
+  if (forecast.entries < partition::kLeastHeavy) return forecast;
 
   net::Calls<AskHeavy> calls(attempt.site.rpc);
   for (auto& [writer, ask] : asks) {

@@ -115,6 +115,7 @@ uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
 Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits& limits,
                      std::span<const NodeId> hosts, Share& share) {
   const Options& options = attempt.site.options;
+  const uint64_t budget = partition::step_budget(limits, options.rebalance_cells);
   const auto survey = [&](const TileLoads& mine) {
     std::map<NodeId, TileLoads> by_owner;
     std::vector<TileLoads> all = team.gather(mine);
@@ -124,7 +125,7 @@ Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits
     return team.is_root() ? in_tile_order(*share.placement, by_owner) : TileLoads();
   };
 
-  TileLoads loads = survey(loads_with_cuts(share.store, limits, options.rebalance_cells));
+  TileLoads loads = survey(loads_with_cuts(share.store, limits, budget));
   const partition::Edits reshapes =
       team.agree(team.is_root() ? reshape(*share.placement, loads, limits) : partition::Edits());
   if (!reshapes.empty()) {
@@ -135,7 +136,7 @@ Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits
 
   const partition::Edits moves =
       team.agree(team.is_root() ? partition::rebalance(*share.placement, loads, hosts,
-                                                       options.strategy, options.rebalance_cells)
+                                                       options.strategy, budget)
                                 : partition::Edits());
   if (moves.empty()) return {.changed = !reshapes.empty()};
   share.placement = ledger::Shared(share.placement->edited(moves));

@@ -49,7 +49,7 @@ partition::Edits RebalanceSchedule::spread_for(const Share& share,
   }
   partition::Forecast coming = forecast(attempt_, share.through, through);
   coming.stored = share.model.summary.nonzeros;
-  return partition::spread(*share.placement, std::move(coming), hosts(), strategy);
+  return partition::spread(*share.placement, coming, hosts(), strategy);
 }
 
 // Spreading too gets at most a third of the time, but may save some up for a burst of new sources.

@@ -18,14 +18,25 @@ constexpr double kHeavy = 1.0 / 16;
 constexpr double kPiece = 1.0 / 16;
 constexpr double kAlarm = 1.1;
 
-// Fewer entries than these are not worth the cutting of a tile, or a tile of their own.
-constexpr double kLeastHeavy = 96;
-constexpr double kLeastPiece = 16;
+constexpr double kLeastPiece = 16;  // Entries.
+
+// A slice or an excess must also stand out from chance by this many standard deviations.
+constexpr double kLeastDeviations = 2;
 
 // A cut rewrites a whole tile. Only a source that stays for some rounds repays this many cells.
 constexpr double kCellsCutPerEntry = 6000;
 
-constexpr size_t kMostTilesCut = 3;  // By one worker in a round.
+// What one worker may cut before a round: a few tiles, or more if they are small.
+constexpr double kMostTilesCut = 3;
+constexpr double kMostCellsCut = 1e6;
+
+double tile_cells(double stored, size_t workers) {
+  return limits({stored}, workers, Strategy::kMaxMinFit).stored;
+}
+
+double least_heavy(double round_entries, size_t workers) {
+  return std::max<double>(kHeavy * round_entries / workers, kLeastHeavy);
+}
 
 double width_of(Range range) { return static_cast<double>(range.last - range.first) + 1; }
 
@@ -41,42 +52,56 @@ class Spreader {
       : placement_(placement),
         workers_(workers),
         mean_(static_cast<double>(forecast.entries) / workers.size()),
-        least_(least_heavy(forecast.entries, forecast.stored, workers.size())),
-        light_(forecast.entries),
+        tile_cells_(tile_cells(forecast.stored, workers.size())),
+        worth_(worth_cutting(forecast, workers.size())),
         loads_(kMaxNodes),
         parts_(kMaxNodes) {}
 
-  void count_slice(uint32_t slice, double entries) {
-    if (entries < least_) return;
-    light_ -= entries;
-    const Range all{(Position{slice} << 32) + 1, Position{slice} << 32 | ~kSliceMask};
-    for (auto [tile, end] = placement_.tiles_in(all); tile < end; ++tile) {
-      const Range range = overlap(all, placement_.range(tile));
-      const Part part{range, entries * width_of(range) / width_of(all)};
-      loads_[placement_.owner(tile)] += part.entries;
-      if (part.entries >= kHeavy * mean_) parts_[placement_.owner(tile)].push_back(part);
-    }
-  }
-
-  // Call it once all slices are counted.
+  // Lesser slices come and go, so they make no worker shed. They only steer the pieces.
   Edits plan(Strategy strategy) && {
-    const double density = std::max(light_, 0.0) / width_of(Range());
-    for (size_t tile = 0; tile < placement_.size(); ++tile) {
-      loads_[placement_.owner(tile)] += density * width_of(placement_.range(tile));
-    }
+    if (worth_.slices.empty()) return {};
+    add_light(mean_ * workers_.size() - add_slices(worth_.slices, true));
+    const double alarm = std::max(kAlarm * mean_, mean_ + kLeastDeviations * worth_.deviation);
     for (const NodeId worker : workers_) {
-      if (loads_[worker] > kAlarm * mean_) shed(worker);
+      if (loads_[worker] > alarm) shed(worker);
     }
+    if (pieces_.empty()) return {};
+    add_light(-add_slices(worth_.lesser, false));
     strategy == Strategy::kMaxMinFit ? give_to_lightest() : fill_in_order();
     return std::move(edits_);
   }
 
  private:
+  // Returns their entries.
+  double add_slices(std::span<const HeavySlice> slices, bool may_cut) {
+    const double least_part = std::max(1.0, tile_cells_ / kCellsCutPerEntry);
+    double total = 0;
+    for (const auto [slice, entries] : slices) {
+      total += entries;
+      const Range all{(Position{slice} << 32) + 1, Position{slice} << 32 | ~kSliceMask};
+      for (auto [tile, end] = placement_.tiles_in(all); tile < end; ++tile) {
+        const Range range = overlap(all, placement_.range(tile));
+        const Part part{range, entries * width_of(range) / width_of(all)};
+        loads_[placement_.owner(tile)] += part.entries;
+        if (may_cut && part.entries >= least_part) parts_[placement_.owner(tile)].push_back(part);
+      }
+    }
+    return total;
+  }
+
+  void add_light(double entries) {
+    const double density = entries / width_of(Range());
+    for (size_t tile = 0; tile < placement_.size(); ++tile) {
+      loads_[placement_.owner(tile)] += density * width_of(placement_.range(tile));
+    }
+  }
+
   // The hottest part is most likely the newcomer, which has the fewest cells for each entry.
   void shed(NodeId worker) {
     std::vector<Part>& parts = parts_[worker];
     std::ranges::stable_sort(parts, std::greater(), &Part::entries);
-    parts.resize(std::min(parts.size(), kMostTilesCut));
+    parts.resize(
+        std::min<size_t>(parts.size(), std::max(kMostTilesCut, kMostCellsCut / tile_cells_)));
     const double piece = std::max(kPiece * mean_, kLeastPiece);
     for (const Part& part : parts) {
       const double excess = loads_[worker] - mean_;
@@ -135,8 +160,8 @@ class Spreader {
   const Placement& placement_;
   const std::span<const NodeId> workers_;
   const double mean_;
-  const double least_;
-  double light_;                          // The entries of no heavy slice.
+  const double tile_cells_;
+  const WorthCutting worth_;
   std::vector<double> loads_;             // By node.
   std::vector<std::vector<Part>> parts_;  // By node: those worth cutting.
   std::vector<Part> pieces_;              // Cut off, and waiting for an owner.
@@ -149,8 +174,8 @@ SliceCounter::SliceCounter(uint64_t entries, size_t writers, size_t workers)
     : most_listed_(64 + 32 * workers / writers),
       stride_(1 + entries / (kSamplesPerWorker * workers)),
       // Half of this writer's part of the lightest heavy slice, were all writers alike.
-      least_(std::max<size_t>(
-          kLeastSamples, least_heavy(entries * writers, 0, workers) / (2 * writers * stride_))) {}
+      least_(std::max<size_t>(kLeastSamples,
+                              least_heavy(entries * writers, workers) / (2 * writers * stride_))) {}
 
 void SliceCounter::add(std::span<const Key> sources) {
   // Steps of uneven length, since a log may take its sources in turn.
@@ -172,23 +197,33 @@ std::vector<HeavySlice> SliceCounter::heavy() && {
   return slices;
 }
 
-double least_heavy(double round_entries, double stored, size_t workers) {
-  const double tile_cells = limits({stored}, workers, Strategy::kMaxMinFit).stored;
-  return std::max({kHeavy * round_entries / workers, kLeastHeavy, tile_cells / kCellsCutPerEntry});
+WorthCutting worth_cutting(Forecast forecast, size_t workers) {
+  std::ranges::sort(forecast.heavy, {}, &HeavySlice::slice);
+  std::vector<HeavySlice> slices;
+  for (const HeavySlice& listed : forecast.heavy) {
+    if (slices.empty() || slices.back().slice != listed.slice) slices.push_back({listed.slice});
+    slices.back().entries += listed.entries;
+  }
+  std::ranges::stable_sort(slices, {}, &HeavySlice::entries);
+
+  const double least = std::max(least_heavy(forecast.entries, workers),
+                                tile_cells(forecast.stored, workers) / kCellsCutPerEntry);
+  double squares = forecast.entries;  // Of the lighter slices. Over `workers`, it is the variance.
+  auto first = slices.begin();
+  for (; first != slices.end(); ++first) {
+    const double entries = first->entries;
+    if (entries >= std::max(least, kLeastDeviations * std::sqrt(squares / workers))) break;
+    squares += entries * entries;
+  }
+  const auto lesser = std::ranges::lower_bound(
+      slices.begin(), first, least_heavy(forecast.entries, workers), {}, &HeavySlice::entries);
+  return {{first, slices.end()}, {lesser, first}, std::sqrt(squares / workers)};
 }
 
-Edits spread(const Placement& placement, Forecast forecast, std::span<const NodeId> workers,
+Edits spread(const Placement& placement, const Forecast& forecast, std::span<const NodeId> workers,
              Strategy strategy) {
-  if (strategy == Strategy::kNaive || forecast.heavy.empty()) return {};
-  Spreader spreader(placement, workers, forecast);
-  std::ranges::sort(forecast.heavy, {}, &HeavySlice::slice);
-  for (auto next = forecast.heavy.begin(); next != forecast.heavy.end();) {
-    const uint32_t slice = next->slice;
-    double entries = 0;
-    for (; next != forecast.heavy.end() && next->slice == slice; ++next) entries += next->entries;
-    spreader.count_slice(slice, entries);
-  }
-  return std::move(spreader).plan(strategy);
+  if (strategy == Strategy::kNaive) return {};
+  return Spreader(placement, workers, forecast).plan(strategy);
 }
 
 }  // namespace tidecp::partition

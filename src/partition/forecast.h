@@ -8,6 +8,9 @@
 
 namespace tidecp::partition {
 
+// Fewer entries than these in a round are never worth the cutting of a tile.
+inline constexpr uint64_t kLeastHeavy = 96;
+
 struct HeavySlice {
   uint32_t slice = 0;  // The upper half of its positions.
   uint64_t entries = 0;
@@ -41,13 +44,19 @@ struct Forecast {
   std::vector<HeavySlice> heavy;  // In any order. A slice may be listed once for each writer.
 };
 
-// A slice with fewer entries than this in a round is left whole.
-double least_heavy(double round_entries, double stored, size_t workers);
+struct WorthCutting {
+  std::vector<HeavySlice> slices;  // Each once, lightest first.
+  std::vector<HeavySlice> lesser;  // Not worth it, but large enough to matter to their owner.
+  double deviation = 0;            // Of a worker's entries, by the chance of all other slices.
+};
+
+// Bursts that are no larger than chance are left out: cutting them would move cells in every round.
+WorthCutting worth_cutting(Forecast forecast, size_t workers);
 
 // Deals pieces of heavy slices from the workers that the round would overload to others. No piece
 // holds the first position of a slice, so no row changes its owner. A source that has just turned
 // heavy has few cells to move, and a worker cuts only a few tiles.
-Edits spread(const Placement& placement, Forecast forecast, std::span<const NodeId> workers,
+Edits spread(const Placement& placement, const Forecast& forecast, std::span<const NodeId> workers,
              Strategy strategy);
 
 }  // namespace tidecp::partition

@@ -99,6 +99,16 @@ TEST_P(Spreading, LeavesAloneWhatIsEvenSmallOrAlreadySpread) {
   EXPECT_TRUE(spread(cut, heavy, workers, GetParam()).empty());
 }
 
+TEST(Forecast, BurstsThatAreEverywhereAreNotWorthCutting) {
+  Forecast forecast{1'500'000, 0, {{1, 2000}, {1, 2000}}};
+  for (uint32_t burst = 0; burst < 8000; ++burst) {
+    forecast.heavy.push_back({2 + burst, burst % 10 == 0 ? 150U : 75U});
+  }
+  EXPECT_EQ(worth_cutting(forecast, 1000).slices, (std::vector<HeavySlice>{{1, 4000}}));
+  forecast.heavy.resize(3);
+  EXPECT_EQ(worth_cutting(forecast, 1000).slices, (std::vector<HeavySlice>{{2, 150}, {1, 4000}}));
+}
+
 TEST(SliceCounter, FindsASourceThatTakesItsTurnInALongLog) {
   SliceCounter counter(1'000'000, 1, 8);
   for (uint64_t batch = 0; batch < 1000; ++batch) {

@@ -89,18 +89,19 @@ std::vector<RoundReplay::Stripe> stripes_of(const generator::Stream& stream, uin
 
 // Max over mean if each source that is too light to cut went to a node drawn at random.
 void add_whole_sources(std::span<const RoundReplay::Stripe> stripes, const Run& run, Evenness& to) {
-  absl::flat_hash_map<Position, uint64_t> counts;
-  uint64_t entries = 0;
+  absl::flat_hash_map<uint32_t, uint64_t> counts;
+  Forecast exact{.stored = static_cast<uint64_t>(kCellsPerEntry * run.from_entry)};
   for (const RoundReplay::Stripe& stripe : stripes) {
-    for (const Position position : stripe.positions) ++counts[position & kSliceMask];
-    entries += stripe.positions.size();
+    for (const Position position : stripe.positions) ++counts[position >> 32];
+    exact.entries += stripe.positions.size();
   }
-  const double least = least_heavy(entries, kCellsPerEntry * run.from_entry, run.nodes);
+  for (const auto& [slice, count] : counts) exact.heavy.push_back({slice, count});
   std::vector<uint64_t> dealt(run.nodes);
-  for (const auto& [slice, count] : counts) {
-    const uint64_t pieces = count < least ? 1 : count;
-    for (uint64_t i = 0; i < pieces; ++i) dealt[mix(slice + i) % run.nodes] += count / pieces;
+  for (const HeavySlice& heavy : worth_cutting(exact, run.nodes).slices) {
+    counts.erase(heavy.slice);
+    for (uint64_t i = 0; i < heavy.entries; ++i) ++dealt[mix(heavy.slice + i) % run.nodes];
   }
+  for (const auto& [slice, count] : counts) dealt[mix(slice) % run.nodes] += count;
   to.add_round(dealt);
 }
 

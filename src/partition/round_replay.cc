@@ -71,7 +71,7 @@ void RoundReplay::spread_for(std::span<const Stripe> stripes) {
   }
   score_.forecast_slices += forecast.heavy.size();
   score_.spread_cells += edit(timed(score_.slowest_spread, [&] {
-    return spread(placement_, std::move(forecast), workers_, options_.strategy);
+    return spread(placement_, forecast, workers_, options_.strategy);
   }));
 }
 
@@ -115,7 +115,8 @@ bool RoundReplay::rebalance_once() {
   edit(reshapes);
   loads = measure();
   const Edits moves = timed(score_.slowest_rebalance, [&] {
-    return rebalance(placement_, loads, workers_, options_.strategy, kBudgetCells);
+    return rebalance(placement_, loads, workers_, options_.strategy,
+                     step_budget(most, kBudgetCells));
   });
   score_.rebalanced_cells += edit(moves);
   settled_tiles_ = placement_.size();
