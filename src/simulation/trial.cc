@@ -60,10 +60,14 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
   mark_if(latest.figures.window_start.has_value(), "a window was set");
   if (oldest.attempt != latest.attempt) return;
   mark_if(latest.placement->size() > oldest.placement->size(), "tiles were split");
-  const auto moved = [&](const partition::Placement::Edit& edit) {
-    return edit.owner && *edit.owner != oldest.placement->owner_at(edit.first);
+  // Only a whole tile counts, since cutting and merging tiles also give positions new owners.
+  const auto moved = [&](size_t tile) {
+    const Range range = latest.placement->range(tile);
+    const size_t before = oldest.placement->tile_at(range.first);
+    return oldest.placement->range(before) == range &&
+           oldest.placement->owner(before) != latest.placement->owner(tile);
   };
-  mark_if(std::ranges::any_of(oldest.placement->edits_to(*latest.placement), moved),
+  mark_if(std::ranges::any_of(std::views::iota(size_t{0}, latest.placement->size()), moved),
           "tiles were moved");
 }
 
