@@ -42,7 +42,7 @@ Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
   std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
                              recent.energy()};
   team.sum(sums);
-  if (sums[1] > 0) return {sums[0], false};
+  if (!watching || sums[1] > 0) return {sums[0], false};
   const double missing = frozen.summary.energy - watch->base.summary.energy - sums[2];
   return {sums[0], std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
 }
@@ -114,6 +114,7 @@ Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all
   Accounts accounts = frozen.summary.accounts;
   const Census census = take_census(team, frozen, all, recent);
   if (team.agree(census.can_probe && accounts.trusted() && !sweep_due(frozen.summary))) {
+    if (!frozen.watch) throw Error(Code::kCorrupt, "the root chose a probe that has no base");
     Watch watch = probe(context, frozen, recent, seed);
     const double room = allowance(frozen.summary);
     accounts.checked = accounts.now;
