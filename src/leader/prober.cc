@@ -13,6 +13,9 @@ constexpr size_t kSampledPeers = 8;
 // Congestion alone makes TCP resend fewer packets than one in this many.
 constexpr uint32_t kTolerableResendOdds = 16;
 
+// The leader and the root of a large cluster have much to do under the lock.
+Duration tolerable_lateness(size_t nodes) { return 15ms + nodes * 500us; }
+
 struct Probe {
   static constexpr net::MessageKind kKind = 79;
   static constexpr Lane kLane = Lane::kControl;
@@ -84,8 +87,19 @@ void Prober::probe_forever() {
       ++link.unanswered;
       rpc_.send(peer, Probe{.is_echo = false});
     }
-    rpc_.env().sleep(silence_limit(ledger_.state().roster.members.size()) / kMostUnanswered);
+    rest();
   }
+}
+
+// The gap varies, or it could keep step with a machine that pauses at a steady pace.
+void Prober::rest() {
+  Env& env = rpc_.env();
+  const size_t nodes = ledger_.state().roster.members.size();
+  const Duration usual = silence_limit(nodes) / kMostUnanswered;
+  const Duration gap = usual * 7 / 8 + Duration(env.random() % (usual / 4).count());
+  const Time due = env.now() + gap;
+  env.sleep(gap);
+  (woke_late_ <<= 1)[0] = env.now() - due > tolerable_lateness(nodes);
 }
 
 void Prober::choose_links() {

@@ -29,24 +29,27 @@ class Prober {
   // In ascending order.
   std::vector<NodeId> unreachable() const;
 
-  // See Report::loss.
+  // See Report.
   int loss() const { return loss_; }
+  int lateness() const { return woke_late_.count(); }
 
  private:
   struct Link {
     bool watched = false;  // Probed even while it answers.
     int unanswered = 0;
-    std::bitset<kLossWindow> lossy;  // After each of the latest probes, the newest first.
+    std::bitset<kProbeWindow> lossy;  // After each of the latest probes, the newest first.
   };
 
   void probe_forever();
   void choose_links();
   void measure_loss();
+  void rest();
 
   net::Rpc& rpc_;
   const ledger::Ledger& ledger_;
   std::map<NodeId, Link> links_;
   int loss_ = 0;
+  std::bitset<kProbeWindow> woke_late_;
 };
 
 }  // namespace tidecp::leader

@@ -8,8 +8,8 @@
 
 namespace tidecp::leader {
 
-// A node's loss counts, among this many probes, those after which its links had to resend packets.
-inline constexpr size_t kLossWindow = 16;
+// A node's loss and lateness are counts among this many of its latest rounds of probes.
+inline constexpr size_t kProbeWindow = 16;
 inline constexpr int kSomeLoss = 2;
 inline constexpr int kHeavyLoss = 5;
 
@@ -23,7 +23,8 @@ struct Report {
   ledger::AttemptNumber stuck_in = 0;  // The last attempt that it had to give up,
   std::optional<NodeId> suspect;       // and the node that it blames, perhaps itself.
   std::vector<NodeId> unreachable;     // See Prober.
-  int loss = 0;  // That more of its links reach than a faulty minority explains.
+  int lateness = 0;  // How often it woke late, as a machine does that is starved or keeps pausing.
+  int loss = 0;  // How often it had to resend, on more links than a faulty minority explains.
   bool recovering = false;
   bool gate_closed = false;
   bool disk_full = false;

@@ -68,6 +68,7 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (awaited.second != awaited_.second || is_up_to_date(state)) flowed_at_ = env_.now();
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(reports_, *state.workers, unchanged && !is_up_to_date(state), env_.now());
+  bar_starved_workers();
   survey_if_links_are_cut();
   choose();
   if (!is_held_back_by_own_links()) unhindered_at_ = env_.now();
@@ -114,7 +115,23 @@ bool Supervisor::is_available(NodeId node, const ledger::Member& member) const {
 }
 
 // A bar ends only while versions flow, or two slow nodes could take turns to hold them up.
-bool Supervisor::is_barred(NodeId node) const { return flowed_at_ < suspicion_.barred_until(node); }
+bool Supervisor::is_barred(NodeId node) const {
+  return flowed_at_ < suspicion_.barred_until(node) ||
+         (starved_.contains(node) && !ledger_.state().is_worker(node));
+}
+
+// A machine that keeps pausing does little work, and still delays every step. It is borne with for
+// as long as versions flow.
+void Supervisor::bar_starved_workers() {
+  const ledger::State& state = ledger_.state();
+  starved_ = find_starved(reports_, state.roster.voters(), *state.workers);
+  if (env_.now() - flowed_at_ < silence_limit(state.roster.members.size())) return;
+  for (const NodeId node : *state.workers) {
+    if (starved_.contains(node) && !is_barred(node)) {
+      suspicion_.bar(node, "is starved of the processor", env_.now());
+    }
+  }
+}
 
 void Supervisor::choose() {
   const ledger::State& state = ledger_.state();

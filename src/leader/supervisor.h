@@ -23,6 +23,7 @@ class Supervisor {
   bool is_lost(NodeId worker) const;
   bool is_available(NodeId node, const ledger::Member& member) const;
   bool is_barred(NodeId node) const;
+  void bar_starved_workers();
   void choose();
   void survey_if_links_are_cut();
   bool has_stuck_worker() const;
@@ -42,6 +43,7 @@ class Supervisor {
   ledger::Ledger& ledger_;
   Reports reports_;
   Suspicion suspicion_;
+  log::NodeSet starved_;
   log::NodeSet lossy_;
   Choice choice_;
   std::optional<Time> surveyed_at_;

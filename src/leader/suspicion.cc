@@ -16,6 +16,8 @@ constexpr int kAccuserBlame = 2;
 constexpr double kSlowRatio = 4;
 constexpr Duration kSlowRound = 1s;
 constexpr int kStallSilences = 6;
+constexpr int kOftenLate = kProbeWindow / 2;
+constexpr int kSometimesLate = kProbeWindow / 4;
 
 template <class T>
 T median(std::vector<T> values) {
@@ -23,18 +25,23 @@ T median(std::vector<T> values) {
   return values[(values.size() - 1) / 2];
 }
 
+// For any node, how far its count is above twice that of the median voter.
+auto excess_of(int Report::* count, const Reports& reports, const log::NodeSet& voters) {
+  const auto count_of = [count, &reports](NodeId node) {
+    const auto report = reports.find(node);
+    return report == reports.end() ? 0 : report->second.*count;
+  };
+  std::vector<int> counts;
+  for (const NodeId voter : voters.list()) counts.push_back(count_of(voter));
+  const int usual = counts.empty() ? 0 : median(counts);
+  return [=](NodeId node) { return count_of(node) - 2 * usual; };
+}
+
 }  // namespace
 
 log::NodeSet find_lossy(const Reports& reports, const log::NodeSet& voters,
                         std::span<const NodeId> workers) {
-  const auto loss_of = [&](NodeId node) {
-    const auto report = reports.find(node);
-    return report == reports.end() ? 0 : report->second.loss;
-  };
-  std::vector<int> losses;
-  for (const NodeId voter : voters.list()) losses.push_back(loss_of(voter));
-  const int usual = losses.empty() ? 0 : median(losses);
-  const auto excess = [&](NodeId node) { return loss_of(node) - 2 * usual; };
+  const auto excess = excess_of(&Report::loss, reports, voters);
   const bool certain =
       std::ranges::any_of(workers, [&](NodeId node) { return excess(node) >= kHeavyLoss; });
   log::NodeSet lossy;
@@ -44,6 +51,18 @@ log::NodeSet find_lossy(const Reports& reports, const log::NodeSet& voters,
     }
   }
   return lossy;
+}
+
+log::NodeSet find_starved(const Reports& reports, const log::NodeSet& voters,
+                          std::span<const NodeId> workers) {
+  const auto excess = excess_of(&Report::lateness, reports, voters);
+  log::NodeSet starved;
+  for (const auto& [node, report] : reports) {
+    if (excess(node) >= (std::ranges::binary_search(workers, node) ? kOftenLate : kSometimesLate)) {
+      starved.insert(node);
+    }
+  }
+  return starved;
 }
 
 Time Suspicion::barred_until(NodeId node) const {
@@ -117,7 +136,9 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   const Duration length = now - stall_->since;
   // Barring starts the work again. Should that be a mistake, the next try gets twice as long.
   const int doublings = now - stall_barred_at_ > 10 * kMemory ? 0 : stall_doublings_;
-  if (length < kStallSilences * silence_limit(workers.size()) * (1 << doublings)) return;
+  const Duration silence = silence_limit(workers.size());
+  if (length < silence) return;
+  const bool is_overdue = length >= kStallSilences * silence * (1 << doublings);
 
   std::vector<std::pair<Duration, NodeId>> worked;
   for (const NodeId node : workers) {
@@ -127,16 +148,20 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
       worked.emplace_back(after->second.team_work_time - before->second.team_work_time, node);
     }
   }
-  stall_.reset();
+  if (is_overdue) stall_.reset();
   if (worked.empty()) return;
   std::ranges::sort(worked, std::greater());
   const auto [most, node] = worked.front();
-  if (most > length / 4 &&
-      most > kSlowRatio * worked[std::min<size_t>(2, worked.size() / 2)].first) {
-    bar(node, "keeps all others waiting", now);
-    stall_barred_at_ = now;
-    stall_doublings_ = doublings + 1;
-  }
+  const Duration usual = worked[std::min<size_t>(2, worked.size() / 2)].first;
+  if (most <= length / 4 || most <= kSlowRatio * usual) return;
+  // Only work shows whether a barred node has recovered, so its return is watched closely.
+  const Time returned_at = barred_until(node);
+  const bool relapsed = returned_at != Time() && returned_at < now && now < returned_at + kMemory;
+  if (!is_overdue && !relapsed) return;
+  bar(node, "keeps all others waiting", now);
+  if (relapsed) return;
+  stall_barred_at_ = now;
+  stall_doublings_ = doublings + 1;
 }
 
 void Suspicion::bar(NodeId node, std::string_view cause, Time now) {

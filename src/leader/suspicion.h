@@ -11,6 +11,10 @@ namespace tidecp::leader {
 log::NodeSet find_lossy(const Reports& reports, const log::NodeSet& voters,
                         std::span<const NodeId> workers);
 
+// The nodes that wake late far more often than most `voters`. A worker gets the benefit of the doubt.
+log::NodeSet find_starved(const Reports& reports, const log::NodeSet& voters,
+                          std::span<const NodeId> workers);
+
 // Finds the nodes that answer the leader and still hold the others up, because they cannot reach
 // some peer or are much slower than the rest, and bars them from attempts for a while.
 class Suspicion {

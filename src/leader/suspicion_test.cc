@@ -83,6 +83,19 @@ TEST_F(SuspicionTest, ANodeThatWorksAloneIsBarredOnlyIfPublishingStalls) {
   EXPECT_EQ(barred(), std::vector<NodeId>{4});
 }
 
+TEST_F(SuspicionTest, ANodeThatReturnsAsSlowAsBeforeIsSoonBarredAgain) {
+  const auto work = [](NodeId node, Report& report) {
+    report.team_work_time += node == 4 ? 900ms : 10ms;
+  };
+  pass(4, true, work);
+  EXPECT_TRUE(barred().empty());
+  pass(10, true, work);
+  pass(20, false, work);
+  EXPECT_TRUE(barred().empty());
+  pass(4, true, work);
+  EXPECT_EQ(barred(), std::vector<NodeId>{4});
+}
+
 TEST_F(SuspicionTest, ALongRecoveryOnSeveralNodesBarsNobody) {
   pass(60, true, [](NodeId node, Report& report) { report.team_work_time += node < 3 ? 1s : 0s; });
   EXPECT_TRUE(barred().empty());

@@ -134,6 +134,7 @@ leader::Report Presence::compose_report() {
           .stuck_in = stuck.attempt,
           .suspect = stuck.suspect,
           .unreachable = prober_.unreachable(),
+          .lateness = prober_.lateness(),
           .loss = prober_.loss(),
           .recovering = progress.recovering,
           .gate_closed = progress.gate_closed,

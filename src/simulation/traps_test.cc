@@ -206,6 +206,22 @@ TEST_F(Traps, OneSlowNodeDoesNotSetThePace) {
   cluster().machine(slow).set_slowness(1);
 }
 
+TEST_F(Traps, AMachineThatKeepsPausingStaysOutUntilItStops) {
+  found(5);
+  clients().start();
+  const NodeId slow = (cluster().leader().value() + 1) % 5;
+  world().spawn([this, slow] {
+    for (const Time end = world().now() + 100s; world().now() < end; world().run_for(1ms)) {
+      cluster().machine(slow).pause();
+      world().run_for(200ms);
+      cluster().machine(slow).resume();
+    }
+  });
+  ASSERT_TRUE(world().run_until([&] { return !state().is_worker(slow); }, 15s));
+  EXPECT_FALSE(world().run_until([&] { return state().is_worker(slow); }, 80s));
+  EXPECT_TRUE(world().run_until([&] { return state().is_worker(slow); }, 40s));
+}
+
 TEST_F(Traps, ManyCutLinksDoNotStallALinkedMajority) {
   found(9);
   clients().start();
