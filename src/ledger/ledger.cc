@@ -7,7 +7,6 @@
 namespace tidecp::ledger {
 namespace {
 
-constexpr Duration kUnpinnedLife = 10s;
 // Covers the time between two nodes applying one record, and clocks that run at different rates.
 constexpr Duration kExpirySlack = 2s;
 

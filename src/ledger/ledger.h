@@ -5,6 +5,8 @@
 
 namespace tidecp::ledger {
 
+inline constexpr Duration kUnpinnedLife = 10s;
+
 // This node's copy of the cluster's state, and the way to change it. Use it under the node's lock.
 // References into state() last only until the next wait.
 class Ledger : private control::StateMachine {

@@ -79,7 +79,12 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
 
 std::shared_ptr<const serve::View> Reads::pin(Duration duration) {
   view({});
+  const Time asked_at = site_.rpc.env().now();
   const uint64_t index = site_.ledger.propose(ledger::Pin{duration});
+  // After a pause here its version may have expired, and an older one be taken for it.
+  if (site_.rpc.env().now() - asked_at > std::max(duration, ledger::kUnpinnedLife) * 9 / 10) {
+    throw Error(Code::kUnavailable, "the pin ran out before this node learnt of it");
+  }
   for (const auto& [version, retained] : std::views::reverse(site_.ledger.state().versions)) {
     if (retained.published->index > index) continue;
     if (retained.pinned_for >= duration) return open(version, true);
