@@ -107,7 +107,8 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
   std::map<NodeId, std::vector<Range>> by_owner;
   for (const Range range : adopted)
     by_owner[latest.placement->owner_at(range.first)].push_back(range);
-  const versions::Location location = latest.location();
+  versions::Location location = latest.location();
+  location.is_unwanted = [&] { return attempt.abandoned(); };  // The next waits for this node.
   size_t missing = 0;
   for (const auto& [owner, ranges] : by_owner) {
     const std::optional<NodeId> backup = location.backup_of(owner);
@@ -118,6 +119,7 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
       rows = rows.with(locked(attempt.env(),
                               [&] { return attempt.site.reader.fetch(location, owner, ranges); }));
     } catch (const Error& error) {
+      attempt.env().locked([&] { attempt.insist_on_current(); });
       spdlog::debug("the rows of node {} are lost: {}", owner, error.what());
       missing += ranges.size();
     }

@@ -20,6 +20,7 @@ struct Probe {
   static constexpr net::MessageKind kKind = 79;
   static constexpr Lane kLane = Lane::kControl;
   bool is_echo;
+  uint32_t cut_links = 0;  // In an echo, its sender's.
 };
 
 // A sample is spread over the cluster, and mutual, so that probes and echoes share connections.
@@ -44,10 +45,11 @@ log::NodeSet watched_by(NodeId self, const ledger::Roster& roster) {
 Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
   rpc.on<Survey>([this](NodeId, const Survey&) { doubt_all(); });
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
-    if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true});
+    if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .cut_links = cut_links_});
     const auto link = links_.find(from);
     if (link == links_.end()) return;
     link->second.unanswered = 0;
+    link->second.peers_cut_links = probe.cut_links;
     if (!link->second.watched) links_.erase(link);
   });
 }
@@ -71,12 +73,26 @@ void Prober::doubt_all() {
   }
 }
 
+bool Prober::is_unreachable(NodeId peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && link->second.unanswered > kMostUnanswered;
+}
+
 std::vector<NodeId> Prober::unreachable() const {
   std::vector<NodeId> peers;
   for (const auto& [peer, link] : links_) {
-    if (link.unanswered > kMostUnanswered) peers.push_back(peer);
+    if (is_unreachable(peer)) peers.push_back(peer);
   }
   return peers;
+}
+
+bool Prober::is_worse_linked_than_most() const {
+  if (ledger_.state().roster.members.size() > kMostFullyProbedNodes) return false;
+  int votes = 0;
+  for (const auto& [peer, link] : links_) {
+    if (!is_unreachable(peer)) votes += link.peers_cut_links < cut_links_ ? 1 : -1;
+  }
+  return votes > 0;
 }
 
 void Prober::probe_forever() {
@@ -87,6 +103,7 @@ void Prober::probe_forever() {
       ++link.unanswered;
       rpc_.send(peer, Probe{.is_echo = false});
     }
+    cut_links_ = unreachable().size();
     rest();
   }
 }

@@ -26,8 +26,13 @@ class Prober {
   void doubt(NodeId peer) { links_.try_emplace(peer); }
   void doubt_all();
 
+  bool is_unreachable(NodeId peer) const;
+
   // In ascending order.
   std::vector<NodeId> unreachable() const;
+
+  // Whether most of the peers that it reaches have fewer cut links. A sample cannot tell.
+  bool is_worse_linked_than_most() const;
 
   // See Report.
   int loss() const { return loss_; }
@@ -37,6 +42,7 @@ class Prober {
   struct Link {
     bool watched = false;  // Probed even while it answers.
     int unanswered = 0;
+    uint32_t peers_cut_links = 0;
     std::bitset<kProbeWindow> lossy;  // After each of the latest probes, the newest first.
   };
 
@@ -48,6 +54,7 @@ class Prober {
   net::Rpc& rpc_;
   const ledger::Ledger& ledger_;
   std::map<NodeId, Link> links_;
+  uint32_t cut_links_ = 0;
   int loss_ = 0;
   std::bitset<kProbeWindow> woke_late_;
 };

@@ -190,14 +190,15 @@ bool Supervisor::is_cornered() const {
          std::ranges::any_of(ledger_.state().roster.members, is_away);
 }
 
-// This leader loses packets. Or it has no sound majority to choose, and others reach a node that it
-// does not.
+// This leader's links are worse than most. Or it has no sound majority to choose, and others reach
+// a node that it does not.
 bool Supervisor::is_held_back_by_own_links() const {
   if (lossy_.contains(self_)) return true;
   const auto own = reports_.find(self_);
   const bool probed =
       ledger_.state().roster.members.size() <= kMostFullyProbedNodes || surveyed_at_;
   if (own == reports_.end() || !probed) return false;
+  if (own->second.worse_linked) return true;  // Nodes that it does not reach can serve no client.
   const auto is_reached_by_others = [this](NodeId peer) {
     return std::ranges::any_of(ledger_.state().roster.members, [&](const auto& entry) {
       const auto& [node, member] = entry;

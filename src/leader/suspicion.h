@@ -11,7 +11,8 @@ namespace tidecp::leader {
 log::NodeSet find_lossy(const Reports& reports, const log::NodeSet& voters,
                         std::span<const NodeId> workers);
 
-// The nodes that wake late far more often than most `voters`. A worker gets the benefit of the doubt.
+// The nodes that wake late far more often than most `voters`. A worker gets the benefit of the
+// doubt.
 log::NodeSet find_starved(const Reports& reports, const log::NodeSet& voters,
                           std::span<const NodeId> workers);
 

@@ -22,6 +22,7 @@ Presence::Presence(const engine::Site& site, const engine::Worker& worker, const
       boot_(boot),
       prober_(site.rpc, site.ledger) {
   site.log.on_damage([this](log::ObjectId) { damaged_ = true; });
+  site.reader.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
 }
 
 void Presence::start() {
@@ -106,7 +107,7 @@ void Presence::report_forever() {
     const auto before = urgent();
     look_into_failure();
     const leader::Report report = compose_report();
-    consensus.set_reluctant(report.loss >= leader::kSomeLoss);
+    consensus.set_reluctant(report.loss >= leader::kSomeLoss || report.worse_linked);
     if (const auto leader = consensus.leader()) site_.rpc.send(*leader, report);
     site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
   }
@@ -134,6 +135,7 @@ leader::Report Presence::compose_report() {
           .stuck_in = stuck.attempt,
           .suspect = stuck.suspect,
           .unreachable = prober_.unreachable(),
+          .worse_linked = prober_.is_worse_linked_than_most(),
           .lateness = prober_.lateness(),
           .loss = prober_.loss(),
           .recovering = progress.recovering,

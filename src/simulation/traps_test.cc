@@ -267,6 +267,28 @@ TEST_F(Traps, ASlowDiskAmongABareMajorityOfWorkersDoesNotStopIngest) {
   world().fabric().heal();
 }
 
+TEST_F(Traps, APinThatRanOutDuringAPauseNamesNoOlderVersion) {
+  found(3);
+  const NodeId leader = cluster().leader().value();
+  const NodeId paused = (leader + 1) % 3;
+  ASSERT_TRUE(clients().pin(leader, 10min));
+  // Whether the request or the ledger moves first after the pause is a matter of chance.
+  for (int i = 0; i < 8; ++i) {
+    demand_progress(cluster(), clients(), {leader});
+    for (const NodeId node : {0, 1, 2}) drive(node).conditions().sync_latency = 200ms;
+    std::optional<std::optional<serve::VersionInfo>> answer;
+    world().spawn([&] { answer = clients().pin(paused, 1s); });
+    world().run_for(20ms);
+    cluster().machine(paused).pause();
+    for (const NodeId node : {0, 1, 2}) drive(node).conditions() = {};
+    demand_progress(cluster(), clients(), {leader});
+    world().run_for(15s);
+    cluster().machine(paused).resume();
+    ASSERT_TRUE(world().run_until([&] { return answer.has_value(); }, 10s));
+    EXPECT_FALSE(*answer);
+  }
+}
+
 TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
   Plan plan = calm_plan(3);
   plan.options.queue_entries = 40;

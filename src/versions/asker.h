@@ -34,6 +34,9 @@ class Asker {
   std::vector<typename Request::Reply> ask(const Location& location,
                                            const std::vector<Request>& requests, Patience patience);
 
+  // Whether the link to a node is known to be cut, so that a read need not wait long for it.
+  std::function<bool(NodeId)> is_unreachable = [](NodeId) { return false; };
+
  private:
   // The holders of one share that have not refused it, the more promising first.
   struct Holders {
@@ -73,7 +76,8 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
   const Time start = env().now();
   const Time limit = start + patience.limit;
   const auto is_away = [&](NodeId node) {
-    return location.is_away && location.is_away(node) && rpc_.last_heard(node) < start;
+    return is_unreachable(node) ||
+           (location.is_away && location.is_away(node) && rpc_.last_heard(node) < start);
   };
   const auto is_deserted = [&](const auto& request) {
     return request.second.asked > 1 && std::ranges::all_of(request.second.nodes, is_away);
@@ -82,6 +86,7 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
     auto answer = calls.next(std::min(wake, limit));
     if (!answer) {
       if (env().now() >= limit || std::ranges::any_of(open, is_deserted)) break;
+      if (location.is_unwanted && location.is_unwanted()) break;
       for (auto& [request, holders] : open) {
         if (holders.asked == 1) doubt(holders.nodes[0]);
         // A node that is alone is asked again only when its answer may have been lost.

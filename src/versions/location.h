@@ -30,6 +30,7 @@ struct Location {
 
   // Optional: whether the cluster has found a node to be down, so that a read need not wait long.
   std::function<bool(NodeId)> is_away;
+  std::function<bool()> is_unwanted;  // If set, a read gives up soon after this holds.
 
   // For a request that names a share and its version's workers. Throws kCorrupt if they are
   // malformed. It has no placement.

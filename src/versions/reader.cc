@@ -34,6 +34,10 @@ Reader::Reader(net::Rpc& rpc, Holder& holder) : parts_(std::make_unique<Parts>(r
 
 Reader::~Reader() = default;
 
+void Reader::heed_links(std::function<bool(NodeId)> is_unreachable) {
+  parts_->asker.is_unreachable = std::move(is_unreachable);
+}
+
 Reader::Row Reader::row(const Location& location, int mode, Key key) {
   return std::move(rows(location, mode, {&key, 1})[0]);
 }

@@ -46,6 +46,9 @@ class Reader {
   Reader(const Reader&) = delete;
   ~Reader();
 
+  // See Asker::is_unreachable.
+  void heed_links(std::function<bool(NodeId)> is_unreachable);
+
   // Nothing for a key that the version has not seen.
   using Row = std::optional<std::vector<float>>;
   Row row(const Location& location, int mode, Key key);
