@@ -271,9 +271,9 @@ TEST_F(Traps, APinThatRanOutDuringAPauseNamesNoOlderVersion) {
   found(3);
   const NodeId leader = cluster().leader().value();
   const NodeId paused = (leader + 1) % 3;
-  ASSERT_TRUE(clients().pin(leader, 10min));
   // Whether the request or the ledger moves first after the pause is a matter of chance.
-  for (int i = 0; i < 8; ++i) {
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_TRUE(clients().pin(leader, 40s));
     demand_progress(cluster(), clients(), {leader});
     for (const NodeId node : {0, 1, 2}) drive(node).conditions().sync_latency = 200ms;
     std::optional<std::optional<serve::VersionInfo>> answer;
@@ -286,6 +286,7 @@ TEST_F(Traps, APinThatRanOutDuringAPauseNamesNoOlderVersion) {
     cluster().machine(paused).resume();
     ASSERT_TRUE(world().run_until([&] { return answer.has_value(); }, 10s));
     EXPECT_FALSE(*answer);
+    world().run_for(1s);
   }
 }
 
