@@ -19,7 +19,6 @@ constexpr size_t kMostRoundsAtOnce = 8;
 struct Plan {
   log::NodeSet survivors;
   partition::Edits edits;
-  Placement standbys;  // Those that survived.
 };
 
 Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
@@ -27,9 +26,6 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
   std::optional<TileLoads> mine;
   if (kept) mine = tile_loads(kept->store);
   const auto all = team.gather(mine);
-  const Bytes standbys =
-      team.reduce(kept ? wire::encode(*kept->standbys) : Bytes(),
-                  [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; });
   Plan plan;
   if (team.is_root()) {
     std::map<NodeId, TileLoads> by_owner;
@@ -38,19 +34,10 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
       plan.survivors.insert(team.members()[seat]);
       by_owner[team.members()[seat]] = *all[seat];
     }
-    if (!standbys.empty()) plan.standbys = wire::decode<Placement>(standbys);
-    partition::Edits surviving;
-    partition::Edits promotions;
     std::vector<size_t> lost;
     for (size_t tile = 0; tile < before.size(); ++tile) {
-      const Position first = before.range(tile).first;
-      const NodeId standby = plan.standbys.owner_at(first);
-      const bool stands = by_owner.contains(standby);
-      surviving.push_back({first, stands ? standby : kNoStandby});
-      if (plan.survivors.contains(before.owner(tile))) continue;
-      stands ? promotions.push_back({first, standby}) : lost.push_back(tile);
+      if (!plan.survivors.contains(before.owner(tile))) lost.push_back(tile);
     }
-    plan.standbys = Placement().edited(surviving);
     // A lost tile's load is unknown, so it is taken to be the mean of the others.
     TileLoads loads = in_tile_order(before, by_owner);
     const partition::Load total = total_load(loads);
@@ -58,9 +45,8 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
     for (const size_t tile : lost) {
       loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
     }
-    plan.edits = partition::assign_lost(before.edited(promotions), loads, lost, team.members(),
-                                        attempt.site.options.strategy);
-    std::ranges::copy(promotions, std::back_inserter(plan.edits));
+    plan.edits =
+        partition::assign_lost(before, loads, lost, team.members(), attempt.site.options.strategy);
   }
   return team.agree(plan);
 }
@@ -205,14 +191,6 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     lost.push_back(latest->placement->range(tile));
   }
   const std::vector<Range> adopted = ledger::intersection(owned, lost);
-  share.standbys = ledger::Shared(plan.standbys);
-  for (size_t tile = 0; tile < share.standby.tiles().size(); ++tile) {
-    if (ledger::contains(adopted, share.standby.tiles()[tile].range.first)) {
-      share.store.adopt(share.standby, tile);
-    }
-  }
-  std::erase_if(lost,
-                [&](Range range) { return plan.standbys.owner_at(range.first) != kNoStandby; });
 
   size_t model_place = 0;
   const auto checkpoints = locked(attempt.env(), [&] {
@@ -225,8 +203,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     model_place = catalog.model_place();
     return catalog.checkpoints;
   });
-  if (!lost.empty())
-    rebuild_cells(attempt, team, checkpoints, lost, ledger::intersection(owned, lost), share);
+  if (!lost.empty()) rebuild_cells(attempt, team, checkpoints, lost, adopted, share);
   recover_model(attempt, team, *latest, checkpoints[model_place].checkpoint, adopted, survived,
                 share);
   check_cells(attempt, team, latest->figures, share.store);

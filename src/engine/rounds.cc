@@ -8,7 +8,6 @@
 #include "engine/delivery.h"
 #include "engine/rebalance.h"
 #include "engine/retention.h"
-#include "engine/standby.h"
 
 namespace tidecp::engine {
 namespace {
@@ -72,7 +71,6 @@ void Rounds::run() {
     changed |= rebalanced.changed;
 
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
-    if (changed) mirror(team_, share_);
     if (changed && !closed) stage(step.version);
     tally_store(share_.store, tally);
     std::vector<Tally> tallies = team_.gather(tally);
@@ -235,7 +233,6 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
                      ? cp::distrust(share_.model)
                      : cp::round(attempt_.context(team_, placement), share_.model, changes);
-  follow(attempt_, team_, step.through, share_);
   share_.through = step.through;
 
   const size_t pieces = changes.pieces();

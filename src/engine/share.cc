@@ -32,11 +32,8 @@ tensor::Cells ChangeList::sum(const ledger::Settings& settings) const {
 
 Share::Share(const ledger::Settings& settings)
     : store(settings.schema.modes(), settings.values),
-      standbys(partition::Placement::even(std::array{kNoStandby}, 1)),
-      standby(store),
       model(cp::empty_model({settings.schema.modes(), static_cast<int>(settings.rank)})) {
   store.recut({});
-  standby = store;
 }
 
 std::vector<Range> ranges_of(const partition::Placement& placement, NodeId node) {

@@ -19,17 +19,13 @@ class ChangeList {
   std::vector<std::shared_ptr<const tensor::Cells>> parts_;
 };
 
-inline constexpr NodeId kNoStandby = kMaxNodes;
-
 // One worker's part of the tensor and the model. A copy is a cheap snapshot, which is all that a
 // rollback, a refresh or a checkpoint needs.
 struct Share {
   explicit Share(const ledger::Settings& settings);
 
   ledger::Shared<partition::Placement> placement;
-  tensor::CellStore store;                        // The tiles that `placement` gives this worker.
-  ledger::Shared<partition::Placement> standbys;  // Who has the second copy of each position.
-  tensor::CellStore standby;
+  tensor::CellStore store;  // The tiles that `placement` gives this worker.
   cp::Model model;
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
   std::optional<Key> window_start;   // less the cells before this time.

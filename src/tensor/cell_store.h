@@ -66,10 +66,6 @@ class CellStore {
   // kCorrupt for bad bytes, and kInvalid if a kept cell lies in no tile.
   void adopt(std::span<const Part> parts);
 
-  // Adds the cells of another store's tile, which is also an empty tile here. That copies nothing
-  // if the stores still share their dictionaries.
-  void adopt(const CellStore& other, size_t tile);
-
   // In the order of their ranges.
   const std::vector<Tile>& tiles() const { return tiles_; }
 

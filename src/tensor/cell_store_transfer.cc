@@ -76,15 +76,6 @@ Bytes CellStore::encode(size_t tile) const {
       Encoded{from.arriving, from.recent, Cells(values_, labels(), from.runs).merged()});
 }
 
-void CellStore::adopt(const CellStore& other, size_t tile) {
-  const Tile& from = other.tiles_.at(tile);
-  if (dictionaries_ == other.dictionaries_) {
-    tiles_[tile_at(tiles_, from.range.first)] = from;
-  } else {
-    adopt(std::array{Part{from.range, other.encode(tile)}});
-  }
-}
-
 void CellStore::adopt(std::span<const Part> parts) {
   std::vector<Tile> tiles = tiles_;
   const size_t at_once = kPartsPerThread * thread_count();
