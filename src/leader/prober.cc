@@ -75,7 +75,8 @@ void Prober::doubt_all() {
 
 bool Prober::is_unreachable(NodeId peer) const {
   const auto link = links_.find(peer);
-  return link != links_.end() && link->second.unanswered > kMostUnanswered;
+  const int most = kMostUnanswered * net::link_patience(ledger_.state().roster.members.size());
+  return link != links_.end() && link->second.unanswered > most;
 }
 
 std::vector<NodeId> Prober::unreachable() const {

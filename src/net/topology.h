@@ -9,6 +9,10 @@ namespace tidecp::net {
 // In a larger cluster no work may need a connection between every two nodes.
 inline constexpr size_t kMostFullyConnected = 256;
 
+// There a probe and its answer may each wait seconds for a new connection, so a link between two
+// nodes is taken for cut only after this many times the usual silence.
+constexpr int link_patience(size_t nodes) { return nodes > kMostFullyConnected ? 2 : 1; }
+
 // A seat's place in the tree of reduce and broadcast. Each subtree is a run of seats that starts at
 // its root, so merging a seat's value with its children's, in order, keeps the order of seats.
 struct TreePlace {
