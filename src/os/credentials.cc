@@ -3,10 +3,12 @@
 #include <openssl/rand.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/error.h"
 #include "os/certificates.h"
 #include "os/durable.h"
+#include "os/shared_key.h"
 
 namespace tidecp::os {
 namespace {
@@ -70,6 +72,15 @@ ssl::context Credentials::peer_context() const {
   SSL_CTX_set_min_proto_version(native, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(native, 0);  // Peers never resume a session.
+
+  // A leader may have to greet a thousand peers at once. The private key makes this a secret.
+  std::ostringstream folder;
+  for (const char* name : {"node.key", "node.pem", "ca.pem"}) {
+    if (!(folder << std::ifstream(dir_ / name).rdbuf())) {
+      throw Error(Code::kInvalid, "cannot read {}", (dir_ / name).native());
+    }
+  }
+  offer_shared_key(native, folder.str());
   return context;
 }
 
