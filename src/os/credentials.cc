@@ -3,12 +3,10 @@
 #include <openssl/rand.h>
 
 #include <fstream>
-#include <sstream>
 
 #include "base/error.h"
 #include "os/certificates.h"
 #include "os/durable.h"
-#include "os/shared_key.h"
 
 namespace tidecp::os {
 namespace {
@@ -73,14 +71,10 @@ ssl::context Credentials::peer_context() const {
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(native, 0);  // Peers never resume a session.
 
-  // A leader may have to greet a thousand peers at once. The private key makes this a secret.
-  std::ostringstream folder;
-  for (const char* name : {"node.key", "node.pem", "ca.pem"}) {
-    if (!(folder << std::ifstream(dir_ / name).rdbuf())) {
-      throw Error(Code::kInvalid, "cannot read {}", (dir_ / name).native());
-    }
-  }
-  offer_shared_key(native, folder.str());
+  // A leader may have to greet a thousand peers at once. A system may prefer P-384, which triples
+  // the cost of that, and a peer has no use for a copy of ca.pem.
+  SSL_CTX_set1_groups_list(native, "X25519:P-256:P-384");
+  SSL_CTX_set_mode(native, SSL_MODE_NO_AUTO_CHAIN);
   return context;
 }
 

@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <openssl/x509v3.h>
 
-#include <fstream>
-
 #include "os/scratch_folder.h"
 
 namespace tidecp::os {
@@ -41,45 +39,6 @@ TEST(Credentials, SecretsArePrivateDistinctAndNeverOverwritten) {
   EXPECT_THROW(create_credentials(dir, {}), Error);
   EXPECT_FALSE(fs::exists(dir / "node.key"));
   EXPECT_EQ(Credentials::load(dir).tokens().admin, tokens.admin);
-}
-
-enum class Greeting : uint8_t { kRefused, kByCertificates, kBySharedKey };
-
-Greeting greet(const fs::path& caller, const fs::path& listener) {
-  using Session = std::unique_ptr<SSL, decltype(&SSL_free)>;
-  const Session client(SSL_new(Credentials::load(caller).peer_context().native_handle()), SSL_free);
-  const Session server(SSL_new(Credentials::load(listener).peer_context().native_handle()),
-                       SSL_free);
-  BIO* near = nullptr;
-  BIO* far = nullptr;
-  BIO_new_bio_pair(&near, 0, &far, 0);
-  SSL_set_bio(client.get(), near, near);
-  SSL_set_bio(server.get(), far, far);
-  for (int turn = 0; turn < 3; ++turn) {
-    const int connected = SSL_connect(client.get());
-    if (SSL_accept(server.get()) != 1 || connected != 1) continue;
-    return SSL_session_reused(server.get()) != 0 ? Greeting::kBySharedKey
-                                                 : Greeting::kByCertificates;
-  }
-  return Greeting::kRefused;
-}
-
-TEST(Credentials, OnlyPeersWithTheSameFolderSkipTheCertificates) {
-  const ScratchFolder scratch;
-  const fs::path keys = scratch / "keys";
-  const fs::path edited = scratch / "edited";
-  const fs::path foreign = scratch / "foreign";
-  create_credentials(keys, {});
-  EXPECT_EQ(greet(keys, keys), Greeting::kBySharedKey);
-
-  fs::copy(keys, edited);
-  std::ofstream(edited / "node.key", std::ios::app) << '\n';
-  EXPECT_EQ(greet(keys, edited), Greeting::kByCertificates);
-
-  create_credentials(foreign, {});
-  fs::copy_file(keys / "ca.pem", foreign / "ca.pem", fs::copy_options::overwrite_existing);
-  EXPECT_EQ(greet(foreign, keys), Greeting::kRefused);
-  EXPECT_EQ(greet(keys, foreign), Greeting::kRefused);
 }
 
 TEST(Credentials, AFolderWithOnlyTheAuthorityLoadsButServesNoPeer) {
