@@ -2,8 +2,8 @@
 
     python3 bench/round_cost.py build/tidecp [--nodes 9] [--entries 100000000] [--batch-entries 50000]
 
-Both clusters hold the standard stream up to the same entry, the smaller only its last tenth. Batches are then sent one at
-a time, so that each makes one round. Rounds that met a refresh are left out, since a refresh's rows go with them.
+Both clusters hold the standard stream up to the same entry, the smaller only its last tenth. Batches are then sent one
+at a time, so that each makes one round. Rounds that met a refresh are left out, since a refresh's rows go with them.
 """
 
 import argparse
@@ -30,7 +30,9 @@ def get(url: str) -> Any:
 def cluster(options: argparse.Namespace) -> Iterator[str]:
     with tempfile.TemporaryDirectory() as folder:
         flags = f"up --nodes {options.nodes} --threads {options.threads} --port {options.port} --dir {folder}"
-        with subprocess.Popen([options.binary, *flags.split()], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as up:
+        with subprocess.Popen(
+            [options.binary, *flags.split()], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        ) as up:
             try:
                 while not (manifest := Path(folder, "cluster.json")).exists():
                     if up.poll() is not None:
