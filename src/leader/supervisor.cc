@@ -240,6 +240,9 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   });
   if (unsure && waited < silence_limit(nodes) * (state.attempt == 0 ? 3 : 1)) return std::nullopt;
 
+  // A survey's findings come in over two silence limits, and each would start another attempt.
+  if (surveyed_at_ && env_.now() - *surveyed_at_ < 2 * silence_limit(nodes)) return std::nullopt;
+
   const bool fruitful = is_fruitful(state);
   if (fruitful) fruitless_attempts_ = 0;
   if (broken) {

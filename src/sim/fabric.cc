@@ -151,7 +151,8 @@ void Fabric::transmit(Link& link, double loss) {
     ++link.transmissions.resent;
   }
   link.broken_until = now + kUnacknowledgedLimit;
-  for (int dial = 0; dial < kMostFailedDials && (lost() || lost()); ++dial) {
+  const double round_trip = (1 - loss) * (1 - loss);
+  for (int dial = 0; dial < kMostFailedDials && !scheduler_.random().chance(round_trip); ++dial) {
     link.broken_until += kFailedDial;
   }
 }
