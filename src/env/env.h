@@ -69,6 +69,9 @@ class Network {
   // Never waits. A message to this node itself is delivered later, like any other.
   virtual void send(NodeId to, Lane lane, Bytes message) = 0;
 
+  // A hint that messages will follow, so that the first need not wait for a connection.
+  virtual void dial(NodeId /*to*/, Lane /*lane*/) {}
+
   // Bytes that were handed to send() and have not left yet. Bulk senders pace themselves by it.
   virtual size_t queued_bytes(NodeId to, Lane lane) const = 0;
 

@@ -1,5 +1,7 @@
 #include "net/teams.h"
 
+#include <algorithm>
+
 #include "net/exchange.h"
 
 namespace tidecp::net {
@@ -15,6 +17,24 @@ std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesVi
   parcels.reserve(seats.size());
   for (const size_t seat : seats) parcels.push_back({seat, bytes});
   return parcels;
+}
+
+// Each step of a new team would otherwise wait in turn for its connections.
+void dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members) {
+  const size_t seat = std::ranges::lower_bound(members, rpc.self()) - members.begin();
+  const Grid grid(members.size());
+  const TreePlace tree(seat, members.size());
+  // A worker's rows are backed up on the next one.
+  const std::vector<size_t> ring{(seat + 1) % members.size(),
+                                 (seat + members.size() - 1) % members.size()};
+  for (const auto& seats : {grid.along_row(seat).receivers, grid.along_column(seat).receivers,
+                            tree.parent, tree.children, ring}) {
+    for (const size_t peer : seats) {
+      for (const Lane lane : {Lane::kRound, Lane::kBulk}) {
+        rpc.env().network().dial(members[peer], lane);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -74,9 +94,10 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
                                       Lane lane) {
   const bool uses_grid = members.size() >= options_.grid_members;
   const bool large = members.size() >= options_.relay_members;
-  if (attempt >= newest_attempt_) {
+  if (attempt > newest_attempt_) {
     newest_attempt_ = attempt;
     office_->rpc().relay_through(large ? members : std::vector<NodeId>());
+    if (large) dial_neighbours(office_->rpc(), members);
   }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,

@@ -58,6 +58,14 @@ void Link::send(Bytes message) {
   asio::co_spawn(context_, pump(), asio::detached);
 }
 
+void Link::open() {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(pumping_, true)) return;
+  opening_ = true;
+  lock.unlock();
+  asio::co_spawn(context_, pump(), asio::detached);
+}
+
 void Link::set_address(const std::string& address) {
   const std::lock_guard lock(mutex_);
   address_ = address;
@@ -101,7 +109,7 @@ bool Link::write_at_once() {
 
 bool Link::stop_if_idle() {
   const std::lock_guard lock(mutex_);
-  pumping_ = !queue_.empty();
+  pumping_ = (std::exchange(opening_, false) && !connection_) || !queue_.empty();
   socket_ = connection_ ? connection_->socket().native_handle() : -1;
   return !pumping_;
 }

@@ -20,6 +20,9 @@ class Link {
   void send(Bytes message);
   size_t queued_bytes() const { return queued_bytes_; }
 
+  // Dials once, if there is no connection, even with nothing to send.
+  void open();
+
   // Sets where the next dial goes, and ends any wait before it.
   void set_address(const std::string& address);
 
@@ -53,6 +56,7 @@ class Link {
   std::deque<Bytes> queue_;  // Small frames share a segment. A large message is its own.
   std::atomic<size_t> queued_bytes_ = 0;
   bool pumping_ = false;
+  bool opening_ = false;
   int socket_ = -1;      // The connection's, if it is up.
   Transmissions taken_;  // Of that connection.
 

@@ -86,6 +86,11 @@ void TcpNetwork::send(NodeId to, Lane lane, Bytes message) {
   });
 }
 
+void TcpNetwork::dial(NodeId to, Lane lane) {
+  if (to == identity_.self) return;
+  if (Link* link = this->link(to, lane)) link->open();
+}
+
 size_t TcpNetwork::queued_bytes(NodeId to, Lane lane) const {
   if (to == identity_.self) return queued_to_self_[size_t(lane)];
   const std::lock_guard lock(mutex_);

@@ -25,6 +25,7 @@ class TcpNetwork final : public Network {
   void set_receiver(Receiver receiver) override;
   void set_address(NodeId peer, const std::string& address) override;
   void send(NodeId to, Lane lane, Bytes message) override;
+  void dial(NodeId to, Lane lane) override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }

@@ -167,6 +167,17 @@ TEST_F(TcpNetworkTest, ALargeClusterKeepsMessagesForAPeerThatIsSlowToConnect) {
   asio::read_until(socket, asio::dynamic_buffer(received), frame("kept"));
 }
 
+TEST_F(TcpNetworkTest, APeerCanBeDialledWithNothingToSend) {
+  tcp::acceptor acceptor(context_, {asio::ip::address_v4::loopback(), 0});
+  Peer sender(options(0));
+  sender.env.network().set_address(1, to_address(acceptor.local_endpoint()));
+  sender.env.network().dial(1, Lane::kBulk);
+  Preamble preamble;
+  tcp::socket socket = acceptor.accept();
+  asio::read(socket, asio::buffer(&preamble, sizeof preamble));
+  EXPECT_EQ(Lane(preamble.lane), Lane::kBulk);
+}
+
 TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {
   Peer receiver(options(1, "keys"));
   const auto attempt = [&](const Options& options, NodeId to, const Bytes& message) {
