@@ -42,9 +42,9 @@ class Signal {
 
 inline constexpr Time kNever = Time::max();
 
-// Each lane is its own connection, so that bulk data never delays a vote or a round.
-enum class Lane : uint8_t { kControl, kRound, kBulk };
-inline constexpr size_t kLanes = 3;
+// Each lane is its own connection, so that bulk data never delays a vote, a round or a reader.
+enum class Lane : uint8_t { kControl, kRound, kBulk, kRead };
+inline constexpr size_t kLanes = 4;
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 
 // Packets of data, and how many of them were repeats of one that the peer had not acknowledged.

@@ -54,7 +54,8 @@ serve::NodeMetrics Census::metrics() const {
                              .disk_bytes = site_.log.used_bytes(),
                              .control_bytes_sent = env.network().sent_bytes(Lane::kControl),
                              .round_bytes_sent = env.network().sent_bytes(Lane::kRound),
-                             .bulk_bytes_sent = env.network().sent_bytes(Lane::kBulk),
+                             .bulk_bytes_sent = env.network().sent_bytes(Lane::kBulk) +
+                                                env.network().sent_bytes(Lane::kRead),
                              .round_bytes_received = env.network().received_bytes(Lane::kRound),
                              .cpu_seconds = usage.cpu_seconds,
                              .background_cpu_seconds = usage.background_cpu_seconds,

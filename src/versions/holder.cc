@@ -5,7 +5,7 @@
 namespace tidecp::versions {
 namespace {
 
-// Small enough that a read queued behind a piece is not noticeably late.
+// Small enough that a message queued behind a piece is not noticeably late.
 constexpr size_t kPieceBytes = 1 << 20;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kResend = 300ms;

@@ -36,7 +36,7 @@ struct StagePiece {
 
 struct ReadRows {
   static constexpr net::MessageKind kKind = 49;
-  static constexpr Lane kLane = Lane::kRound;
+  static constexpr Lane kLane = Lane::kRead;
   using Reply = std::vector<std::optional<std::vector<float>>>;
 
   Share share;
@@ -82,7 +82,7 @@ struct TopQuery {
 // The strongest labels of one share. The reply is an encoded std::vector<Top>.
 struct ReadTop {
   static constexpr net::MessageKind kKind = 52;
-  static constexpr Lane kLane = Lane::kRound;
+  static constexpr Lane kLane = Lane::kRead;
   using Reply = Bytes;
 
   Share share;
@@ -94,7 +94,7 @@ struct ReadTop {
 // Merges the ReadTop replies of all workers.
 struct MergeTop {
   static constexpr net::MessageKind kKind = 53;
-  static constexpr Lane kLane = Lane::kRound;
+  static constexpr Lane kLane = Lane::kRead;
   using Reply = Bytes;
 
   Share share;
@@ -105,7 +105,7 @@ struct MergeTop {
 // Merges those of one group of them. It has tasks of its own, because a MergeTop waits for it.
 struct MergeGroupTop {
   static constexpr net::MessageKind kKind = 54;
-  static constexpr Lane kLane = Lane::kRound;
+  static constexpr Lane kLane = Lane::kRead;
   using Reply = Bytes;
 
   Share share;
