@@ -56,9 +56,8 @@ After both changes, on two more cores, a join took p99 from 0.33 s to 0.57 s, an
 ## Readers after a minority is lost
 
 Their p99 was as long as the gap in publishing. When a row's owner and its backup are both lost, the row cannot be
-read until a refresh has made a new version. Each of the benchmark's readers retries a request until it is answered,
-and its later requests queue behind that one. So the figure measures that gap, even for requests that could have
-been served.
+read until a refresh has made a new version. Each of the benchmark's readers also queued its later requests behind
+one that was being retried, even those that could have been served. They are now [open loop](audit.md).
 
 ## Memory
 

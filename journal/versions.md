@@ -49,9 +49,8 @@ fallback. A test holds a stage to 22 bytes a changed row over 100 rounds.
   layer's list is read until it falls below the k-th best so far, and is deepened if newer rows hide it.
 - **At 1,000 nodes** the top 64 of 32 components and 4 modes from each would be about 120 MB a version
   (an estimate, at 15 bytes a label). Rows are dealt by hash, so each node is asked for 3k/N + 4 labels,
-  and only a node whose labels all make the cut is asked in full. The answer stays exact. Above 16
-  workers one of them, chosen by version and component, merges for all: 400 readers on 200 simulated
-  nodes send fewer than 1,000 messages.
+  and only a node whose labels all make the cut is asked in full. The answer stays exact. [Readers](readers.md)
+  says who merges them.
 - **Exports are paged by key** from all owners at once. Fetching and sorting a whole factor would hold
   gigabytes on the reading node. The price is that an export can fail midway, and can outlast its
   version, so each page keeps the version for 30 s more.
