@@ -62,6 +62,60 @@ few numbers instead, and the model only changes when all cells have confirmed it
 Raw counts were the hardest case. Their heavy tails draw seeds to single cells, and ALS converges
 slowly on them, so one sweep left up to 2.5% to gain. They get twice the scouts and extra sweeps.
 
+## Scouts read a miniature
+
+At a billion nonzeros a full refresh took 33 to 73 s, and overran the gate ([one machine](one-machine.md)). A trace at
+170 million counted, for each contest, six passes for the scouts, one to measure the incumbent and three for the sweep.
+The scouts were half of the time, and half of the refreshes ran a second contest, which gained 0.1 to 0.2 of the allowance.
+The first gained 0.4 to 0.7, nearly all of it in the open hour.
+
+| Option | Verdict |
+|---|---|
+| Scout a random share of the *cells* | Not built. A thinned block is no longer rank-1, and its energy falls with the square of the share |
+| Scout only recent cells | Not built. When an hour ends, its components are free for old patterns, which those scouts cannot see |
+| Let the model stand for settled bins, and sweep all cells rarely | Not built. The rare sweep would still overrun, unless it became a second background job |
+| **Scout a random share of the *labels*** | A sub-block of a rank-1 block is rank-1, and weights keep its energy. It needs no state, so it also serves a recovery |
+
+The scouts' rows cover only the sampled labels, and weighted they stand for all. The sweep starts with the sources, and so
+fills in each mode before the next one needs it. The incumbent's exact fit comes from solving its time mode first.
+
+Cheap scouts changed the best shape of a contest. Mean fit after one refresh of a saved state, over six seeds:
+
+| Scouts | 13.8M cells, from 0.4551 | 7.4M cells, from 0.4916 |
+|---|---|---|
+| 16 on all cells, and contests repeated | 0.4594 | 0.4947 |
+| 16 on the miniature, one contest | 0.4594 | 0.4954 |
+| **32 on the miniature, one contest** | 0.4600 | 0.4960 |
+| 64 | 0.4601 | 0.4962 |
+
+So a second contest is now rare, and sweeps only if its scouts promise a gain. In a bulk load every refresh used to end with
+a contest that gained nothing.
+
+**Seeds were worse on a cluster.** On 32 members the old refresh took the first state only to 0.4566. The fibers that show
+an open hour run along the sources, and no member has enough of one. A quarter of the seeds now go to the time bins that
+fit worst. That took 32 members from 0.4587 to 0.4599, and one from 0.4599 to 0.4603.
+
+## Noise sits out the sweep
+
+At 170 million cells, 45% of them had a source whose row was *faint*: not zero, but all such rows together held 0.0003 of the
+allowance. Zeroing them would take the row from a new client of a large service. So they are solved, set aside while the
+other modes are, and put back. Runs are sorted by source, so their blocks go unread. The fit was the same to five digits.
+
+On a cluster a refresh cost by labels and not by cells. Each member kept a dense row for every destination that it named,
+which would be 2 GB at 30 billion nonzeros, and faint rows were most of the traffic. Copies now hold only nonzero rows, and
+partial sums only those that a nonzero source reaches: 17% and 42% of the labels early in a stream of 48 billion entries.
+Very faint partial sums are not sent. Every key still travels once in each full refresh, and is now a third of its bytes.
+
+COSTS
+
+## Expiry
+
+Publishing waited for a full refresh whenever cells expired. Subtracting the expired bin from the summary would give the fit,
+but no useful bound on what a refit gains when half of a scan expires. So the refresh still runs, on a frozen share that
+it trims itself, while versions go on with the old window. The live share then takes over the runs that it rewrote. With
+`tidecp bench --nodes 1 --preload 50M --rate 500k --seconds 20 -- --retain-hours 19` on 8 busy cores, p99 freshness went from
+2.4 s to 0.56 s, in one run each.
+
 ## The newest hour
 
 The newest hour's own fit should be within 0.05 of a refit's, and is up to 0.23 below. Through the last hour of
