@@ -106,7 +106,21 @@ which would be 2 GB at 30 billion nonzeros, and faint rows were most of the traf
 partial sums only those that a nonzero source reaches: 17% and 42% of the labels early in a stream of 48 billion entries.
 Very faint partial sums are not sent. Every key still travels once in each full refresh, and is now a third of its bytes.
 
-COSTS
+Both builds refreshed the same saved states, side by side on a busy machine:
+
+| One full refresh | Before | After |
+|---|---|---|
+| 170M cells, one thread: ns a cell, four seeds | 91-103 | 25-26 |
+| The fit that it reached, from 0.4510 | 0.4561 | 0.4563 |
+| 14M cells, 32 members: MB sent, with keys now packed as well | 271-289 | 99-113 |
+| A whole stream of 20M entries in rounds of 100,000: us an entry | 1.84 | 1.57 |
+
+The last row gains little, because a million rows cost more than so few cells do. On four streams of 12M entries, 96
+versions had 0.998 to 1.018 of the old build's exact fit. At 1.1 billion nonzeros, with 400 readers, p99 freshness fell from
+40.7 s to 2.3 s. Exports were also made to yield in between, so not all of that is the refresh's.
+
+On 30 machines and a stream with 17 million destinations, sharing the destinations' nonzero rows is still over half of a refresh.
+A sweep that began with that mode would spare two of its three shares. It was not tried.
 
 ## Expiry
 
