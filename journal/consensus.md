@@ -88,7 +88,7 @@ vote above. The price is that a recovery waits for its slowest member, snapshots
 | Voters | Heartbeat | Election timeout | Poll's wait | Least gap between barrier rounds |
 |---|---|---|---|---|
 | 1-9 | 0.1 s | 0.9-1.4 s | 5 s | none |
-| 1,000 | 0.5 s | 4-6 s | 20 s | 0.25 s |
+| 1,000 | 0.5 s | 4-14 s | 20 s | 0.25 s |
 
 - Timeouts are skewed so that few nodes stand first, and a node that grants a pre-vote postpones its
   own. The best log then finds itself in a few tries.
@@ -96,7 +96,8 @@ vote above. The price is that a recovery waits for its slowest member, snapshots
   (below). It stays because it makes two histories differ, so that they cannot merge unnoticed.
 - Raft's clock skips time in which the process did not run, so a starved machine blames no peer.
 
-Failover in the fake cluster, 1,001 voters, the leader and 499 lost, delays up to 300 ms, 9 seeds:
+Failover in the fake cluster, 1,001 voters, the leader and 499 lost, delays up to 300 ms, 9 seeds,
+while the timeouts were still 4-6 s:
 
 | Variant (temporary patches) | Median / worst time | Median / worst messages |
 |---|---|---|
@@ -105,6 +106,15 @@ Failover in the fake cluster, 1,001 voters, the leader and 499 lost, delays up t
 | No random bits in terms | 6.0 / 6.2 s | 8,692 / 11,747 |
 
 The fake cluster charges nothing for processor time, so the messages are the figure to go by.
+
+That spread was too narrow for slow first packets. Median seconds to a leader, in the same set-up:
+
+| Timeouts | Delays up to 0.3 s | Up to 2 s | Up to 4 s |
+|---|---|---|---|
+| 4-6 s | 6.2 | 16.5 | none in 120 s |
+| 4-10 s | 6.8 | 16.9 | 28.2 |
+| 4-14 s, as now | 7.5 | 17.4 | 28.3 |
+| 4-22 s | 8.9 | 18.1 | 28.5 |
 
 Real sockets and disks, all nodes in one process on a busy 32-core machine, from
 `TIDECP_NODES=9 build/control_test --gtest_filter='Loopback.*'`. Commit is from any node until
@@ -115,6 +125,18 @@ applied there. The 9-node row spans five runs, and the others are one run each.
 | 9 | 1.5-3.1 ms | 0.7-1.3 ms | 0.9-1.1 s | 1.0-1.1 s |
 | 64, on one core | 12 ms | 6 ms | 1.8 s | 1.8 s |
 | 200, on two cores | 32 ms | 24 ms | 2.5 s | 2.5 s |
+
+## Relays
+
+A leader of 1,000 sent each record, its commit and each heartbeat 999 times, and read as many answers.
+A record of 100 KB was 100 MB from one node, which also computes. Above 64 members it now sends to one
+follower in each row of a grid, which passes the message on and returns the row's answers together.
+
+`Raft` knows nothing of it, since a relay can only lose, delay or reorder. Acks are passed on whole and
+never summed, so a commit rests on the same evidence as before. A follower that is silent for three
+heartbeats is addressed directly for 10 s. Choosing another relay instead was rejected on paper: each
+change dials a row anew, and slow dials would look like more silence. The workers' tree would not do
+either, because the control log must work exactly when workers have failed.
 
 ## Storage and forwarding
 

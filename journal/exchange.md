@@ -37,9 +37,10 @@ the gain is 0.05 ms, less than a second hop would cost on a real network.
 
 The grid sends nearly every byte twice, which a refresh cannot afford. So a part of 8 KiB or more
 goes directly at any team size, and only a notice of it takes the grid. That limit is an estimate
-from the 4,000 B runs, and was not tuned.
+from the 4,000 B runs, and was not tuned. Above 256 members it is 4 MiB, since a direct part may have
+to wait for a new connection.
 
-Hot rows could also be summed at the relay. That was not built: parts are opaque here.
+Parts are opaque here, so rows take another way: see [row traffic](row-traffic.md).
 
 Sums and broadcasts use a tree of fan-out 8 whose subtrees are runs of seats, so values merge in seat
 order. A sum of 8 KiB among 1,000 processes took 27 ms, and 0.16 ms of CPU a node.

@@ -38,6 +38,27 @@ and with its key, to every member (79ac2db, removed in c9478dd). Bytes an entry 
 A broadcast grows with the team. Named rows level off, since an entry names one row a mode however
 many members there are.
 
+## Merging at the relays
+
+Traffic was still 1,400 bytes an entry on 1,000 nodes. A temporary counter for each kind of message
+showed that destination rows in refreshes were 58% of all bytes on 300 nodes. The log was 4%, and R x R
+sums 5%. Those rows held about ten floats each, so zstd took only 3% off a part. It took 29% off a
+relay's bundle of solved rows, because many members name the same rows.
+
+So the relays now take part (`cp/junction.cc`, 3dc7dfe). A relay asks once for a row that its grid row
+names, and sums their partial rows. Both ends of a hop also know which modes they have rows of in
+common, so the rest cost no message. Refreshes of up to 256 members stay direct, where a byte travels once.
+
+| Messages a node sends in a round, on 32 nodes | Before | After |
+|---|---|---|
+| Entries, keys, first rows, destinations and ports | 62 | 62 |
+| Sources and hours, partial and solved | 31 | 6 |
+
+All traffic went from 1,178 to 573 bytes an entry on 300 nodes, and from 811 to 531 on 32. Those are single
+runs whose refreshes differed in number. Between the two on 300 nodes the scouts also moved to a sample of
+the cells, so the relays earn only a part of that gain. Rows of 16-bit floats would halve the solved rows
+again, but change the model, and were not tried.
+
 ## Steps
 
 A round is nine exchanges and five sums: keys, rows, the batch's totals, and then for each mode

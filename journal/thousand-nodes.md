@@ -27,10 +27,26 @@ written by all, so it opens N x N connections. Two of our rules ignored that.
   failed. In that state, silencing 499 nodes brought no acknowledgement within 170 s. Idle
   checkpoints now stop at 32 nodes.
 
-So no checkpoint has completed on 1,000 real processes. On separate machines each would hold 2,000
-sockets for it, which is ordinary, but that is an argument and not a measurement.
+Lighter connections would have cured the memory, but not a network on which each new pair of peers
+is slow to meet. So above 256 workers, a checkpoint's fragments and a recovery's reads go through one
+relay on the workers' grid (`Rpc::relay_through`). A relay only copies bytes: a receipt still counts
+the holders' own answers, sent after their syncs. A relay that dies is a worker that dies, which ends
+the checkpoint anyway. The price is that those bytes travel twice, so smaller clusters stay direct.
 
-## What 1,000 processes showed
+A read asks holders that are no workers only when the workers cannot suffice. After a cut they are
+hundreds of silent nodes, and each would cost a dial.
+
+| A checkpoint | Recorded after | The machine's memory grew by |
+|---|---|---|
+| 300 processes on 6 cores, direct (f8ccfd9) | 18.0 s | 9.2 GB |
+| The same, relayed (ca21a26) | 12.6 s | 4.1 GB |
+| 1,000 processes on 32 cores, direct (f8ccfd9, idle) | never | 79 GB |
+| The same, relayed (62c99d9) | 29.1 s | 25 GB |
+
+Each is one run, and the 300 shared their machine. What remains is probably fragments: a node holds
+one of every segment of every writer, some 80,000 in all.
+
+## What 1,000 processes showed at first
 
 The first run (35bcd08) loaded 100M entries at 666,000 a second, and was then offered 1.5M a second.
 It carried 351,000 with all 32 cores busy, so its freshness of 71 s measures the overload.
@@ -55,9 +71,54 @@ We built only the first. It met the targets that we could run, as the figures in
 Whether it meets 30 s at 30 billion nonzeros is open. The estimate is that each of 200 nodes would
 decode up to 260 MB of log, and adopt one of the lost tiles.
 
+## The cut, under load
+
+At a bare majority k is 1, so a batch is sent to 501 nodes. Reading the writer with that in mind showed
+three queues whose bounds assumed 2.2 times the bytes: a million waiting entries would have been 5.5 GB
+to send, stripes voided by the new attempt were all rewritten at once, and 64 MB could queue for each
+silent node. Waiting entries now count by their cost, a backlog that has become too dear is refused,
+rewrites take turns, and laggards share one bound.
+
+`bench/minority_cut.py D/cluster.json --preload 40000000 --rate 200000`, on 62c99d9, with 1,000
+processes alone on 32 cores. One run, with 30 million nonzeros:
+
+| Phase | Result |
+|---|---|
+| Preload | 731,000 entries/s. The release took twice as long, and its closing audit did not end |
+| Offered 200,000 entries/s | Carried 113,000, on 27 busy cores. 713 bytes an entry. p99 freshness 22 s |
+| The leader's control lane | 0.26 MB/s |
+| The leader and 498 others stop, under that load | Reads after 7.4 s, and a new version after 40.5 s |
+| The audit on the 501 | Every acknowledged batch covered, and the cells' count and digest right |
+
+A node had a thirtieth of a core, so the rates and the freshness describe the machine. While 499 were
+away, traffic was 6,800 bytes an entry, and most batches were refused at least once.
+
+## Slow first packets
+
+Loopback hides the cost of meeting a peer. So 300 processes ran with TLS on 6 cores, in a network
+namespace whose firewall ignored each new connection for its first 2.5 s. Each fault below appeared once
+the one before it was fixed.
+
+| What happened | Why | Now |
+|---|---|---|
+| No leader in 11 minutes | Timeouts spread over 2 s, so all stood before the first canvass arrived, and 90,000 handshakes timed each other out | From 260 voters they spread over more than 9 s |
+| Half the nodes were barred | One late probe started a survey of all links, which made more probes late | A survey covers the grid's links |
+| Workers changed a dozen times | A probe and its echo each waited for a connection | A link counts as cut after twice the silence |
+| Handshakes took half the processor | The system's OpenSSL preferred P-384 | X25519 first |
+| The first version took over two minutes | Each step waited in turn for its own connections, and the copy to the backup timed out | An attempt dials its neighbours at once |
+
+A dial also keeps its messages for 10 ms more for each node, and idle connections are kept warm.
+
+Both ends of a handshake cost about 6 ms, 1.9 ms with X25519, and 1.2 ms if the authority's certificate
+is not sent along. The first guess blamed certificates, so a pre-shared key was built (a6d6a7d). It
+saved little until the curve was changed, and then reached 0.3 ms. That is a second of processor time
+on a new leader, which did not seem worth a second way to be trusted.
+
 ## Still growing with N
 
-- The leader sends every record to every node. A checkpoint's record, and the first version's, are
-  over 100 KB each. Relaying them by the teams' tree would lift that.
-- A read waits for a barrier, and those are 0.25 s apart at 1,000 nodes.
-- A grid exchange sends 62 messages a node even when all are empty.
+- Barriers are 0.25 s apart at 1,000 nodes. Relays would let the leader afford 0.1 s, but every node
+  answers each of them, and the cluster's messages rose from under 20 to 28 for each barrier asked.
+- Reports and barrier requests go straight to the leader: some 1,500 messages a second at 1,000 nodes.
+- Each of the 32 stripe writers talks to every node.
+- A read of one row connects the asked node to the row's owner, so readers spread over all nodes open
+  connections without a useful bound.
