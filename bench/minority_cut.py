@@ -78,7 +78,9 @@ def bench_command(program: str, urls: list[str], flags: list[str]) -> list[str]:
 
 
 def print_traffic(cluster: Any, entries: int, seconds: float) -> None:
-    lanes = {lane: sum(node[f"{lane}_bytes_sent"] for node in cluster["nodes"]) for lane in ("control", "round", "bulk")}
+    lanes = {
+        lane: sum(node[f"{lane}_bytes_sent"] for node in cluster["nodes"]) for lane in ("control", "round", "bulk")
+    }
     leader = next(node for node in cluster["nodes"] if node["url"] == cluster["leader"])
     print(
         "bytes an entry, with the preload:",

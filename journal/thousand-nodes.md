@@ -106,6 +106,7 @@ the one before it was fixed.
 | Workers changed a dozen times | A probe and its echo each waited for a connection | A link counts as cut after twice the silence |
 | Handshakes took half the processor | The system's OpenSSL preferred P-384 | X25519 first |
 | The first version took over two minutes | Each step waited in turn for its own connections, and the copy to the backup timed out | An attempt dials its neighbours at once |
+| Reads timed out, and the audit with them | Any node asked any holder, over a new connection | A read takes the relays first, and goes directly after half a second |
 
 A dial also keeps its messages for 10 ms more for each node, and idle connections are kept warm.
 
@@ -120,5 +121,3 @@ on a new leader, which did not seem worth a second way to be trusted.
   answers each of them, and the cluster's messages rose from under 20 to 28 for each barrier asked.
 - Reports and barrier requests go straight to the leader: some 1,500 messages a second at 1,000 nodes.
 - Each of the 32 stripe writers talks to every node.
-- A read of one row connects the asked node to the row's owner, so readers spread over all nodes open
-  connections without a useful bound.

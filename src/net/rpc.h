@@ -3,8 +3,9 @@
 // Typed messages and calls between nodes. Use everything here under the node's lock.
 //
 // A message is an aggregate with `static constexpr MessageKind kKind` and `static constexpr Lane
-// kLane`. A request also names its `Reply` type, which comes back on the same lane. One that all
-// workers send to all nodes says `static constexpr bool kRelayed = true`: see Rpc::relay_through().
+// kLane`. A request also names its `Reply` type, which comes back on the same lane. One that any
+// worker may send to any node says `static constexpr bool kRelayed = true`: see
+// Rpc::relay_through().
 
 #include <absl/container/flat_hash_map.h>
 
@@ -21,6 +22,8 @@ using MessageKind = uint32_t;
 
 template <class Request>
 concept Relayed = Request::kRelayed;
+
+enum class Route : uint8_t { kUsual, kDirect };
 
 // For an id inside a message. Throws kCorrupt if no node can have it.
 NodeId checked_id(NodeId node);
@@ -191,8 +194,8 @@ class Calls {
     for (const uint64_t id : ids_) rpc_.waiting_.erase(id);
   }
 
-  void add(NodeId to, const Request& request) {
-    Draft draft = begin(to);
+  void add(NodeId to, const Request& request, Route route = Route::kUsual) {
+    Draft draft = begin(to, route);
     draft.writer.put(request);
     send(std::move(draft));
   }
@@ -201,7 +204,7 @@ class Calls {
   void add_all(std::vector<std::pair<NodeId, Request>> requests) {
     std::vector<Draft> drafts;
     drafts.reserve(requests.size());
-    for (const auto& [to, request] : requests) drafts.push_back(begin(to));
+    for (const auto& [to, request] : requests) drafts.push_back(begin(to, Route::kUsual));
     rpc_.env().unlocked([&] {
       for (size_t i = 0; i < drafts.size(); ++i) {
         drafts[i].writer.put(std::exchange(requests[i].second, {}));
@@ -228,7 +231,7 @@ class Calls {
     wire::Writer writer;
   };
 
-  Draft begin(NodeId to) {
+  Draft begin(NodeId to, Route route) {
     const uint64_t id = rpc_.next_call_++;
     rpc_.waiting_[id] = [this, to, call = ids_.size()](Rpc::Outcome outcome) {
       if (const auto* error = std::get_if<Error>(&outcome)) {
@@ -239,7 +242,8 @@ class Calls {
       arrived_->notify();
     };
     ids_.push_back(id);
-    const auto relay = Relayed<Request> ? rpc_.relay_to(to) : std::nullopt;
+    const auto relay =
+        Relayed<Request> && route == Route::kUsual ? rpc_.relay_to(to) : std::nullopt;
     Draft draft{relay.value_or(to), Rpc::address(to, relay)};
     draft.writer.put(std::pair(Request::kKind, id));
     return draft;

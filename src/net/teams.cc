@@ -30,7 +30,7 @@ void dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members) {
   for (const auto& seats : {grid.along_row(seat).receivers, grid.along_column(seat).receivers,
                             tree.parent, tree.children, ring}) {
     for (const size_t peer : seats) {
-      for (const Lane lane : {Lane::kRound, Lane::kBulk}) {
+      for (const Lane lane : {Lane::kRound, Lane::kBulk, Lane::kRead}) {
         rpc.env().network().dial(members[peer], lane);
       }
     }
@@ -107,7 +107,10 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
                         .hops_on_grid = lane == Lane::kBulk ? large : uses_grid});
 }
 
-void Teams::drop_before(uint64_t attempt) { office_->drop_before(attempt); }
+void Teams::drop_before(uint64_t attempt) {
+  if (attempt > newest_attempt_) office_->rpc().relay_through({});
+  office_->drop_before(attempt);
+}
 
 std::optional<Failure> Teams::failure(uint64_t attempt) const {
   const auto& newest = office_->failure();

@@ -66,7 +66,9 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
   net::Calls<Request> calls(rpc_);
   std::vector<size_t> request_of_call;
   const auto ask_next = [&](size_t request, Holders& holders) {
-    calls.add(holders.nodes[holders.asked++ % holders.nodes.size()], requests[request]);
+    // The relays to both holders may be down.
+    const auto route = holders.asked < 2 ? net::Route::kUsual : net::Route::kDirect;
+    calls.add(holders.nodes[holders.asked++ % holders.nodes.size()], requests[request], route);
     request_of_call.push_back(request);
   };
   for (size_t i = 0; i < requests.size(); ++i) {

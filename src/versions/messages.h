@@ -37,6 +37,7 @@ struct StagePiece {
 struct ReadRows {
   static constexpr net::MessageKind kKind = 49;
   static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
   using Reply = std::vector<std::optional<std::vector<float>>>;
 
   Share share;
@@ -83,6 +84,7 @@ struct TopQuery {
 struct ReadTop {
   static constexpr net::MessageKind kKind = 52;
   static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
   using Reply = Bytes;
 
   Share share;
@@ -95,6 +97,7 @@ struct ReadTop {
 struct MergeTop {
   static constexpr net::MessageKind kKind = 53;
   static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
   using Reply = Bytes;
 
   Share share;
@@ -106,6 +109,7 @@ struct MergeTop {
 struct MergeGroupTop {
   static constexpr net::MessageKind kKind = 54;
   static constexpr Lane kLane = Lane::kRead;
+  static constexpr bool kRelayed = true;
   using Reply = Bytes;
 
   Share share;
