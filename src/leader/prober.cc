@@ -43,7 +43,8 @@ log::NodeSet watched_by(NodeId self, const ledger::Roster& roster) {
 }  // namespace
 
 Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
-  rpc.on<Survey>([this](NodeId, const Survey&) { doubt_all(); });
+  rpc.on<Survey>(
+      [this](NodeId, const Survey& survey) { survey.paced ? begin_paced_survey() : doubt_all(); });
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
     if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .cut_links = cut_links_});
     const auto link = links_.find(from);
@@ -113,14 +114,24 @@ void Prober::probe_forever() {
 void Prober::rest() {
   Env& env = rpc_.env();
   const size_t nodes = ledger_.state().roster.members.size();
-  const Duration usual = silence_limit(nodes) / kMostUnanswered;
+  const Duration usual = probe_gap(nodes);
   const Duration gap = usual * 7 / 8 + Duration(env.random() % (usual / 4).count());
   const Time due = env.now() + gap;
   env.sleep(gap);
   (woke_late_ <<= 1)[0] = env.now() - due > tolerable_lateness(nodes);
 }
 
+// Each node begins at itself, so that no peer is dialled by all at once.
+void Prober::begin_paced_survey() {
+  const auto members = std::views::keys(ledger_.state().roster.members);
+  unsurveyed_.assign(members.begin(), members.end());
+  std::ranges::rotate(unsurveyed_, std::ranges::lower_bound(unsurveyed_, rpc_.self()));
+}
+
 void Prober::choose_links() {
+  for (size_t i = 0; i < kPacedPeers && !unsurveyed_.empty(); ++i, unsurveyed_.pop_back()) {
+    doubt(unsurveyed_.back());
+  }
   const ledger::Roster& roster = ledger_.state().roster;
   const log::NodeSet watched = watched_by(rpc_.self(), roster);
   for (const NodeId peer : watched.list()) doubt(peer);

@@ -10,10 +10,16 @@ namespace tidecp::leader {
 // Up to this size every node probes every other. Above it, each probes a few, and those in doubt.
 inline constexpr size_t kMostFullyProbedNodes = 64;
 
-// From the leader of a larger cluster: doubt every link.
+inline Duration probe_gap(size_t nodes) { return silence_limit(nodes) / 4; }
+
+// A paced survey dials this many more peers with each round of probes.
+inline constexpr size_t kPacedPeers = 32;
+
+// From the leader of a larger cluster: doubt the links in use, or one by one those to every peer.
 struct Survey {
   static constexpr net::MessageKind kKind = 78;
   static constexpr Lane kLane = Lane::kControl;
+  bool paced = false;
 };
 
 // Finds this node's cut and lossy links. Use it under the lock. It lives as long as the node.
@@ -47,6 +53,7 @@ class Prober {
   };
 
   void probe_forever();
+  void begin_paced_survey();
   void choose_links();
   void measure_loss();
   void rest();
@@ -54,6 +61,7 @@ class Prober {
   net::Rpc& rpc_;
   const ledger::Ledger& ledger_;
   std::map<NodeId, Link> links_;
+  std::vector<NodeId> unsurveyed_;
   uint32_t cut_links_ = 0;
   int loss_ = 0;
   std::bitset<kProbeWindow> woke_late_;

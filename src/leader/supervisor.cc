@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "leader/prober.h"
+#include "net/topology.h"
 
 namespace tidecp::leader {
 namespace {
@@ -17,8 +18,10 @@ constexpr Duration kJoinPatience = 60s;
 // The nodes notice a silent peer at slightly different times.
 constexpr Duration kLinkPatience = 2s;
 
-// A survey of the links is current for this many silence limits.
-constexpr int kSurveySilences = 4;
+// How long a survey's findings take to come in. They are current for as long again.
+Duration survey_time(size_t nodes) {
+  return silence_limit(nodes) * (3 * net::link_patience(nodes) + 1) / 2;
+}
 
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
@@ -65,7 +68,10 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (!state.settings) return std::nullopt;
   suspicion_.watch_pace(reports_, *state.workers, ledger_.consensus().applied_index(), env_.now());
   const std::pair awaited(state.attempt, state.latest_version() + 1);
-  if (awaited.second != awaited_.second || is_up_to_date(state)) flowed_at_ = env_.now();
+  if (awaited.second != awaited_.second || is_up_to_date(state)) {
+    flowed_at_ = env_.now();
+    fruitless_surveys_ = 0;
+  }
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(reports_, *state.workers, unchanged && !is_up_to_date(state), env_.now());
   bar_starved_workers();
@@ -157,7 +163,7 @@ void Supervisor::choose() {
 void Supervisor::survey_if_links_are_cut() {
   const ledger::State& state = ledger_.state();
   const size_t nodes = state.roster.members.size();
-  if (surveyed_at_ && env_.now() - *surveyed_at_ > kSurveySilences * silence_limit(nodes)) {
+  if (surveyed_at_ && env_.now() - *surveyed_at_ > survey_time(nodes)) {
     surveyed_at_.reset();
   }
   if (nodes <= kMostFullyProbedNodes || surveyed_at_) return;
@@ -169,9 +175,12 @@ void Supervisor::survey_if_links_are_cut() {
     return is_at_work(node) && std::ranges::any_of(reports_.at(node).unreachable, is_at_work);
   };
   if (std::ranges::none_of(*state.workers, has_cut_link)) return;
-  spdlog::warn("some workers do not reach each other, so every link is probed");
-  surveyed_at_ = env_.now();
-  for (const auto& [node, member] : state.roster.members) rpc_.send(node, Survey());
+  spdlog::warn("some workers do not reach each other, so more links are probed");
+  // A very large cluster surveys only its grid, until that has twice brought no version.
+  const Survey survey{.paced = nodes > net::kMostFullyConnected && ++fruitless_surveys_ > 2};
+  const int64_t rounds = survey.paced ? nodes / kPacedPeers + 1 : 0;
+  surveyed_at_ = env_.now() + survey_time(nodes) + rounds * probe_gap(nodes);
+  for (const auto& [node, member] : state.roster.members) rpc_.send(node, survey);
 }
 
 bool Supervisor::has_stuck_worker() const {
@@ -240,8 +249,8 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   });
   if (unsure && waited < silence_limit(nodes) * (state.attempt == 0 ? 3 : 1)) return std::nullopt;
 
-  // A survey's findings come in over two silence limits, and each would start another attempt.
-  if (surveyed_at_ && env_.now() - *surveyed_at_ < 2 * silence_limit(nodes)) return std::nullopt;
+  // Each of a survey's findings would start another attempt.
+  if (surveyed_at_ && env_.now() < *surveyed_at_) return std::nullopt;
 
   const bool fruitful = is_fruitful(state);
   if (fruitful) fruitless_attempts_ = 0;

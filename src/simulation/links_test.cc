@@ -1,12 +1,13 @@
 // Episodes of bad links, whose faults depend only on their numbers, so that two commits compare.
 
+#include "net/topology.h"
 #include "simulation/scenario_test.h"
 
 namespace tidecp::simulation {
 namespace {
 
 constexpr auto kBarredForLoss = "node loses packets, so it gets no tiles for s";
-constexpr auto kSurveyed = "some workers do not reach each other, so every link is probed";
+constexpr auto kSurveyed = "some workers do not reach each other, so more links are probed";
 
 uint64_t setting(const char* name, uint64_t otherwise) {
   const char* wanted = std::getenv(name);
@@ -40,7 +41,7 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
     const uint64_t before = attempts();
     Duration worst{};
     for (const Time end = world().now() + length; world().now() < end; world().run_for(500ms)) {
-      worst = std::max(worst, demand_progress(cluster(), clients(), healthy, 300s));
+      worst = std::max(worst, demand_progress(cluster(), clients(), healthy, 600s));
     }
     attempts_ = attempts() - before;
     fmt::print("the worst wait was {:.1f} s, with {} attempts\n", to_seconds(worst), attempts_);
@@ -59,7 +60,7 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
   }
 
   static NodeId large() { return setting("TIDECP_NODES", 70); }
-  static Duration large_limit() { return large() <= 128 ? 30s : 90s; }
+  static Duration large_limit() { return large() <= net::kMostFullyConnected ? 30s : 400s; }
 
   void cut_three_links_each(size_t count) {
     found_under_load(large());
@@ -67,7 +68,7 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
     for (const NodeId node : few) {
       for (int i = 0; i < 3; ++i) world().fabric().cut(node, random_.below(large()));
     }
-    EXPECT_LT(worst_wait(all_but(few), large_limit()), large_limit());
+    EXPECT_LT(worst_wait(all_but(few), 30s), large_limit());
   }
 
   sim::Random random_{GetParam()};
@@ -104,7 +105,7 @@ TEST_P(Links, TwoRacksOfALargeClusterLoseEachOther) {
   for (const NodeId from : one) {
     for (const NodeId to : racks | std::views::drop(one.size())) world().fabric().cut(from, to);
   }
-  EXPECT_LT(worst_wait(all_but(racks), large_limit()), large_limit());
+  EXPECT_LT(worst_wait(all_but(racks), 30s), large_limit());
 }
 
 TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {
