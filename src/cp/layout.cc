@@ -17,6 +17,7 @@ Layout::Layout(Context context, tensor::Cells cells)
   for (int mode = 0; mode < modes(); ++mode) named_.push_back(cells_.named(mode));
   if (alone()) return;
   std::vector<Junction::Wanted> wanted;
+  wanted.reserve(modes());
   for (int mode = 0; mode < modes(); ++mode) wanted.push_back({cells_.labels(mode), named_[mode]});
   for (const Hop& hop : team_.hops()) {
     junctions_.emplace_back(team_, hop, context.placement, wanted);
