@@ -62,7 +62,7 @@ blame. Publishing stalled for 40 to 99 s in the first soak runs, against a targe
 
 Now each node probes every other twice a second, and reports those that left four probes unanswered.
 The leader chooses workers that all reach each other, and a new leader has the same evidence at once.
-Above 64 nodes the probes rest, since they cover every pair, and only accusations remain.
+That covers every pair, so clusters of more than 64 nodes do otherwise (below).
 
 - **Probing only after a failure** was rejected on paper. It saves a few tiny messages, but the
   evidence would come seconds after the attempt fails, and not before.
@@ -84,10 +84,83 @@ The worst freshness in each episode, on real processes and a busy machine, from
 
 The links that are cut depend on who leads, so the rows do not hold the same episodes.
 
-## Packet loss is not solved
+Over 240 simulated episodes, four still took over 20 s. A worker's fetch of rows outlived its attempt
+by 20 s while the next attempt waited for it. A read waited as long for holders behind cut links. And
+a leader with a sound majority stayed, although the sound nodes that it could not reach served no
+client. The waits now end early. An echo carries its sender's count of cut links, and a node with more
+than most of its peers stands last and does not stay leader. The worst episode fell from 27.5 to
+18.3 s. Standing last alone changed only the 90th percentile, from 10.8 to 9.2 s.
 
-With 10-50% loss at 4 of 9 nodes, 2 of 7 episodes took over 30 s, and the worst 42 s. Four episodes
-before the link probes took 9-19 s, so the probes may have made it worse; the episodes differ, and we
-have not compared like with like. No promise was broken. The logs show leaders changing workers and
-stepping down again and again. A node that falls silent is dropped but not barred, so it comes back
-with its next answer. The next thing to try is barring a node that is lost twice in one boot.
+## Packet loss
+
+With 10-50% loss at 4 of 9 nodes, real episodes took 11 to 66 s. We had guessed that dropped nodes
+came back too soon, and meant to bar a node that is lost twice. Then the simulated network learnt to
+resend as TCP does, and showed that *less* loss is worse. At 50% a node is as good as cut off. At 10%
+nothing fails: each of a refresh's hundreds of steps waits 200 ms or more for a resend, and nobody
+looks busy or silent. At 25% links go silent at random, which blames sound nodes as often as bad ones,
+and the lossy side keeps winning elections.
+
+- **Timing the probes** was rejected on paper. A late echo may as well come from a busy machine, and
+  those must not be accused.
+- **The kernel's count of resent packets** has no such doubt, since a busy process's kernel still
+  acknowledges. Each node notes after each probe whether a link had to resend.
+- **Each end of a lossy link sees the loss.** But at most f nodes are faulty, so a node with more than
+  f lossy links is itself at fault. It can tell that alone, and so stands last in elections without
+  needing a leader's word.
+- **The leader compares that count with the median's**, so that loss everywhere bars nobody.
+
+The worst wait in each of the same 40 simulated episodes, as median / worst, and the median number
+of attempts in the minute that the fault lasts:
+
+| Loss | Before | Attempts | After | Attempts |
+|---|---|---|---|---|
+| 10% | 23.6 / 46.9 s | 9.5 | 6.9 / 13.5 s | 6 |
+| 25% | 10.6 / 45.8 s | 16 | 6.8 / 9.5 s | 3 |
+| 50% | 3.7 / 6.2 s | 1 | 3.5 / 8.1 s | 1 |
+
+Other work landed between those columns. Straight after this change the worst were 13.6, 10.1 and 6.0 s.
+On real processes the soak's first six episodes went from 66, 59, 33, 11, 14 and 11 s to 8, 9, 11, 11,
+7 and 8 s. At 10% an idle node sometimes looks clean when its bar ends, and is dropped again.
+
+## Cut links in a large cluster
+
+Probing only the links in use was rejected on paper. A change of workers deals the grid anew, so
+each attempt would find a few more cut links and put others to use.
+
+So each node probes 8 peers, and whomever it has accused. When probes confirm a cut between two
+workers that both answer the leader, the leader orders a *survey*: every node probes every other
+once, and goes on only with those that do not answer. A dead or starved node is silent to the leader
+too, and starts none. The search for linked workers had to become greedy first, and to begin with the
+present workers, or it would not have given the same answer twice.
+
+The worst wait in the same four simulated episodes on 128 nodes, with the attempts that each took:
+
+| Cut | Accusations alone | Survey | Survey, and no attempt until it ends |
+|---|---|---|---|
+| 3 links each at 8 nodes | 38-47 s, 7-8 | 7.0-7.5 s, 4-7 | 9.4-10.1 s, 1 |
+| 3 links each at 63 nodes | Over 300 s | 7.1-11.3 s, 18-21 | 9.4-9.6 s, 1 |
+| Between two groups of 16, without the leader | 170-196 s, 22-25 | 6.7-6.9 s, 8-19 | 9.3-9.5 s, 1 |
+
+We kept the last. It is slower where a recovery costs nothing, as here, but a real one takes seconds
+and may lose rows. The middle column is commit 35efe3c.
+
+That took 1,001 simulated nodes 24 to 67 s. But real processes that all dial each other at once do not recover
+(`thousand-nodes.md`), so above 256 nodes a survey covers only the grid. As feared, 300 nodes with cuts at a
+minority then published nothing for 300 s. So the third survey without a new version covers every link, 32
+peers at a time, and that episode takes 103 s, or 297 s on 1,001 nodes. A paced survey has not run on real processes.
+
+## A machine that keeps pausing
+
+One of five real nodes was stopped for 90 ms of every 100. It was barred only after freshness had reached 24 s,
+and did it again on each return. Both rules for slow nodes look at work, and this node lost its time
+while it *waited*.
+
+| Rule | Worst freshness in each 20 s |
+|---|---|
+| Work alone | 24.2, 13.8, 7.3 |
+| A node that returns is barred again after a stall of 2 s | 24.2, 9.5, 1.5, 4.8, 12.4, 0.7 |
+| Also, each node counts how often its timer is late | 7.5, 3.1, 1.2, 0.4, 0.3, 0.4 |
+
+Lateness can be measured while idle, so it keeps a node out without a trial. It takes tiles away only
+while a version is overdue and the median node is on time. The second rule stays, for a node under a
+processor quota, which should wake on time when idle. We did not measure that case.

@@ -53,4 +53,10 @@ To see whether finding nothing means anything, bounds checks were removed:
 | Fragments belong together | `segment` | 2,827 |
 | A parcel names only rows that were asked for | `cluster` | Not in 786 (150 s) |
 
-So `cluster` is weak evidence at these run lengths. Not fuzzed: the peer handshake, TLS and HTTP framing.
+So `cluster` is weak evidence at these run lengths, and parcels now have a target of their own. `parcel` records what
+each of three members receives in a round and a refresh, and replays one alone with one parcel replaced. It runs 450
+inputs a second. It found the removed check after 41 to 312 executions in five runs, and one real bug after 1,750: a
+damaged sum led a refresh to follow a null pointer. With that fixed, 116,000 executions (7,972 edges) found no more.
+It does not cover the grid's relays, or the engine's own parcels.
+
+Not fuzzed: the peer handshake, TLS and HTTP framing.

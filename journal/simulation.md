@@ -60,17 +60,39 @@ restarting the refresh. So idleness is left out, and each such bar doubles the p
 At commit eacdf1f, `simulate` ran 100,000 seeds, or 1,243 simulated hours. No promise was broken. Three
 seeds missed the demand for progress within 90 s:
 
-- 44,824, open: a node stayed unable to commit after its slowness had ended. We suspect the simulator,
-  where a sync that began slow stays slow, but have not shown it.
+- 44,824 was the simulator's fault. A sync that began at 1,024 times its latency was given 129 s, and
+  kept them after the slowness had ended, so two of four nodes were down. Slow work is now spent in slices.
 - 51,599: a leader with cut links kept its majority only through a very slow node, and did not step
   down. It now does, in clusters of up to 64 nodes (`attempts.md`), and a named trap holds the case.
-- 56,586, open: no leader was elected after a blackout of eight nodes, with one still down, one
-  emptied and one with cut links. We have not found the cause.
+- 56,586 was a real bug. After a blackout, a node with cut links began a poll that could never end,
+  since the silent and the emptied nodes were more than f. A poll outranks other canvasses, so the nodes
+  that heard enough never stood. Now only a poll that can end does, and a named trap holds the case.
 
 Any change to the messages gives a seed another course, so replay these at that commit. That they pass
 on a later one shows nothing.
 
 Shortly after eacdf1f, 170 seeds also passed under the address and undefined-behaviour sanitizers.
+
+## Later runs
+
+Packet loss joined the faults. The next 89,000 seeds, on two commits, had five failures with three causes:
+
+| Symptom | Cause | Remedy |
+|---|---|---|
+| The same attempt failed for ever | Both ends of a cut link were barred, and the lower id always stayed. It could not reach the only copy of a stripe | The one that was barred later goes |
+| Nothing was acknowledged | The workers were a bare majority with one slow disk. Nothing was admitted, so no stall showed | A stripe that fails is offered to idle nodes too |
+| A pin was refused for a false cause | Its node had paused until the pinned version expired | It answers 503 |
+
+The last hid a broken promise. If an older version was pinned too, the node answered with that one, so
+`latest` went backward. No seed had met that, and a named trap now does. The next 53,000 seeds passed.
+
+**The mark "tiles were moved"** had been widened from the first tile to any position that changed its
+owner. Since then hot tiles are also cut and spread, and with the rebalance's moves switched off, 7 of 200
+seeds still earned it. It now needs a whole tile: 8 seeds earn it, and none without moves.
+
+**A disk rolled back while f others are silent** is not injected. Every record is on f + 1 nodes, so
+losing one takes f + 1 faults at once. It also looks just like a power loss that f nodes did not
+survive, after which the cluster must resume.
 
 ## Planted bugs
 
