@@ -61,6 +61,20 @@ one that was being retried, even those that could have been served. They are now
 
 ## Memory
 
-Cells take 5.9 bytes. Under load the process grew from 7.4 to 11.4 bytes a nonzero. Snapshots for a checkpoint and a
-refresh keep merged runs alive, versions keep 12 s of row layers, and freed pages are kept for 5 s; their shares were
-not measured. Some gigabytes of this follow the rate and not the tensor, so small tensors show 40 bytes or more.
+Cells take 5.9 bytes. Under load the process grew from 7.4 to 11.4 bytes a nonzero, and we blamed the snapshots of
+checkpoints and refreshes. jemalloc's heap profile (`MALLOC_CONF=prof:true`) said otherwise. One node on four cores, from
+273M nonzeros, at 500k entries/s for 70 s; idle it takes 2.1 GB. One run each, with the range of six profiles:
+
+| GB | Before | Rows merge later, and a checkpoint frees what it has saved | Freed pages also go back after 1 s, not 5 |
+|---|---|---|---|
+| Row layers, of which the live ones are 0.1 | 1.7-2.6 | 1.3-1.7 | 0.7-1.3 |
+| Runs of cells, of which the live ones are 1.8 | 2.0-3.4 | 1.9-2.2 | 2.0-2.2 |
+| Resident and not allocated, mean | 0.64 | 0.56 | 0.24 |
+| Peak of the process | 6.0 | 5.4 | 4.6 |
+
+The last two runs have the same rule for rows, so their difference there is the spread between runs. The first also saved
+the tensor more often. Processor time did not rise.
+
+Every version stays readable for 12 s, and keeps each layer that a merge made for it. That follows the rate and not the
+tensor, so small tensors show 40 bytes a nonzero or more. It is still the largest share. Keeping old versions as a base and
+their unmerged layers would by our estimate save a third of it, and would slow their readers; that was not built.

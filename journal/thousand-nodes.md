@@ -64,13 +64,6 @@ acknowledged after 16.7 s and published after 28.0 s, with every cell intact. Of
 took about 6 s, and 10 s were the new leader waiting to be sure who was silent. Rebuilding 37,620
 tiles and solving the lost rows again took the rest.
 
-## Lost tiles: checkpoints alone, or standby copies
-
-We built only the first. It met the targets that we could run, as the figures in
-`docs/performance.md` show, and a standby copy doubles the memory that is the product's main cost.
-Whether it meets 30 s at 30 billion nonzeros is open. The estimate is that each of 200 nodes would
-decode up to 260 MB of log, and adopt one of the lost tiles.
-
 ## The cut, under load
 
 At a bare majority k is 1, so a batch is sent to 501 nodes. Reading the writer with that in mind showed

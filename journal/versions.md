@@ -25,12 +25,17 @@ nanoseconds a key, as the range of three runs.
 |---|---|---|---|
 | Growth 4, patch by comparing layers | 131-136 | 615-669 | 301-335 |
 | Growth 4, patch from the merge's origin | 107-153 | 561-851 | 22-32 |
-| **Growth 2** | 139-171 | 493-578 | 44-54 |
+| Growth 2 | 139-171 | 493-578 | 44-54 |
 | Growth 1 | 154-170 | 358-406 | 36-38 |
 
 A round pays `with` twice, on the owner and on the backup, so a lower growth is faster. Growth 1 lets
-hidden rows take as much memory as live ones, and growth 2 half as much, which decided it. Such a row
+hidden rows take as much memory as live ones, and growth 2 half as much, which decided it at first. Such a row
 takes 48 bytes, against 144 for a dense row and its key.
+
+That counted the wrong memory. Recent versions keep every merged layer, which came to twenty times the
+live rows ([measured](one-machine.md#memory)). Now a layer waits until the newer ones are three times its
+size, and the oldest until they equal it. In one run, that took `gather` from 131 to 185 ns and `with`
+from 354 to 239.
 
 The merge into the largest layer is in the round's path: 0.6 s for 5 million rows on one thread, and it
 runs on all threads. If that shows in p99 freshness, merging in the background is the next step.
