@@ -133,7 +133,7 @@ void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
 
 void Mailbox::ping_awaited() {
   for (auto& [peer, unanswered] : box_->awaited) {
-    if (++unanswered > kPingsBeforeSuspicion * link_patience(members_.size())) {
+    if (++unanswered > kPingsBeforeSuspicion) {
       suspect_ = peer;
       return box_->end(fmt::format("node {} is silent", peer));
     }

@@ -97,7 +97,7 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
   if (attempt > newest_attempt_) {
     newest_attempt_ = attempt;
     office_->rpc().relay_through(large ? members : std::vector<NodeId>());
-    if (large) dial_neighbours(office_->rpc(), members);
+    if (uses_grid) dial_neighbours(office_->rpc(), members);
   }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,

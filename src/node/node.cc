@@ -56,7 +56,8 @@ void Node::start() {
 
 // The leader gives up on a silent node first, so that its loss blames nobody else.
 Duration Node::team_silence() const {
-  return leader::silence_limit(ledger_.state().roster.members.size()) + 1s;
+  const size_t nodes = ledger_.state().roster.members.size();
+  return (leader::silence_limit(nodes) + 1s) * net::link_patience(nodes);
 }
 
 void Node::await_arrival() {
