@@ -15,6 +15,8 @@ Zipf's law with exponent 0.9, and 15% of them trade rates every hour. Then a nod
 
 It is a model of the load, not a cluster. The planner sees a new rate at once and its moves take no
 time, so the table leaves out the seconds after a new heavy host appears.
+[Balancing each round](arriving-balance.md) deals with those, and tries time spans on real processes. Since
+then hot tiles are cut less finely, which left max-min fit at 1,000 nodes with 1.061, 1.195 and 50,435 tiles.
 
 Stored and Arriving are the worst max over mean after the first hour, the second for a one-second
 round with its Poisson noise. Cells moved is a share of all cells. Each pair is the cells moved over

@@ -55,7 +55,7 @@ It carried 351,000 with all 32 cores busy, so its freshness of 71 s measures the
 - Arriving entries were not: 7.7. Each of the four rounds held more than a whole hour of the stream,
   whose heavy sources change, and tiles are cut only between rounds. A source's first round lands on
   one node however long that round is. Cutting tiles from a sample of the admitted stripes, before
-  they are routed, would fix that. It is not built.
+  they are routed, [was built later](arriving-balance.md).
 - All traffic was 1,400 bytes an entry. Every round closed the gate, since each added a tenth to so
   small a tensor, and a refresh's R x R sums cost the same however few cells a node has.
 
