@@ -84,7 +84,7 @@ Packet loss joined the faults. The next 89,000 seeds, on two commits, had five f
 | A pin was refused for a false cause | Its node had paused until the pinned version expired | It answers 503 |
 
 The last hid a broken promise. If an older version was pinned too, the node answered with that one, so
-`latest` went backward. No seed had met that, and a named trap now does. The next 53,000 seeds passed.
+`latest` went backward. No seed had met that, and a named trap now does. The next 78,000 seeds passed.
 
 **The mark "tiles were moved"** had been widened from the first tile to any position that changed its
 owner. Since then hot tiles are also cut and spread, and with the rebalance's moves switched off, 7 of 200
