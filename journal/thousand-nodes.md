@@ -100,8 +100,15 @@ the one before it was fixed.
 | Handshakes took half the processor | The system's OpenSSL preferred P-384 | X25519 first |
 | The first version took over two minutes | Each step waited in turn for its own connections, and the copy to the backup timed out | An attempt dials its neighbours at once |
 | Reads timed out, and the audit with them | Any node asked any holder, over a new connection | A read takes the relays first, and goes directly after half a second |
+| After a cut of 149, attempts failed for two minutes | The 151 counted as a small team, with no patience | Patience follows the cluster's size, and all teams on a grid dial ahead |
 
 A dial also keeps its messages for 10 ms more for each node, and idle connections are kept warm.
+
+On df5486c, with 3.4 million nonzeros, that cluster passed its audit and wrote a checkpoint, and published
+52.6 s after the cut. Two faults remain. The audit after the cut could not read the rows, because a team of
+151 reads directly and a new connection outlasts a read; so that run does not show that nothing was lost.
+And about 8 s after the first attempt began, the leader briefly left out most nodes. Fifty processes a core
+were all dialling then, which is the likely cause.
 
 Both ends of a handshake cost about 6 ms, 1.9 ms with X25519, and 1.2 ms if the authority's certificate
 is not sent along. The first guess blamed certificates, so a pre-shared key was built (a6d6a7d). It
