@@ -67,6 +67,8 @@ void NodeFlags::add_to(CLI::App& command) {
   tuning_->add_option("--partitioning", partitioning_, "How tiles are assigned to nodes")
       ->check(CLI::IsMember(strategy_names()))
       ->capture_default_str();
+  tuning_->add_flag("--bulk-load", bulk_load_,
+                    "Under a lasting backlog, load faster and publish seldom");
   tuning_->add_option("--log-level", log_level_)
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
       ->capture_default_str();
@@ -79,7 +81,9 @@ std::vector<std::string> NodeFlags::arguments(int nodes) const {
   };
   for (const CLI::App* group : {settings_, tuning_}) {
     for (const CLI::Option* option : group->get_options()) {
-      if (option->count() > 0) add(option->get_name(), option->as<std::string>());
+      if (option->count() == 0) continue;
+      arguments.push_back(option->get_name());
+      if (option->get_expected_min() > 0) arguments.push_back(option->as<std::string>());
     }
   }
   if (threads_ == 0) add("--threads", std::to_string(std::max(1, machine_cores() / nodes)));
@@ -104,7 +108,8 @@ node::Options NodeFlags::options() const {
           .queue_entries = std::max<uint64_t>(1'000'000, 2 * round_entries),
           .engine = {.strategy = strategy_names().at(partitioning_),
                      .round_entries = round_entries,
-                     .rebalance_cells = 2 * round_entries},
+                     .rebalance_cells = 2 * round_entries,
+                     .bulk_load = bulk_load_},
           .usage = process_usage};
 }
 

@@ -34,6 +34,7 @@ class NodeFlags {
 
   std::string partitioning_ = "max-min-fit";
   double retain_hours_ = 0;
+  bool bulk_load_ = false;
   int threads_ = 0;
   uint64_t memory_limit_mb_ = 0;
   uint64_t disk_limit_mb_ = 0;

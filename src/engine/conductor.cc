@@ -58,11 +58,12 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (!now.refreshing && !step.retain_bins && !behind) {
     step.start_refresh = refreshes_.take_start(summary);
   }
-  const bool ahead = closed && !now.refreshing && !step.start_refresh;
-  if (!closed || step.finish_refresh || ahead) step.through = take_round(now.share.through);
-  if (ahead && refreshes_.yields_to_backlog(summary)) {
+  const bool between = !now.refreshing && !step.start_refresh && !step.retain_bins;
+  if (!closed || step.finish_refresh || between) step.through = take_round(now.share.through);
+  const bool loading = refreshes_.is_bulk_loading();
+  if (between && (closed || loading) && refreshes_.yields_to_backlog(summary)) {
     ask_for_more(step.through);
-    step.cells_only = cp::sweep_due(summary);
+    step.cells_only = loading || cp::sweep_due(summary);
   }
   step.spread = rebalances_.spread_for(now.share, step.through);
   step.rebalance = rebalances_.wanted(tallies_);

@@ -8,8 +8,17 @@ namespace {
 // A quick refresh is not worth putting off.
 constexpr Duration kLeastRest = 2s;
 
-// A backlog has ended if no admission follows a step for this long.
-constexpr Duration kAdmissionPatience = 1s;
+// What counts as a backlog, and how far rounds may then run ahead.
+struct Lead {
+  double admission;   // The least share of a full one.
+  Duration patience;  // It has ended if no admission follows a step for this long.
+  double growth;      // The most entries between refreshes, for each stored nonzero.
+};
+constexpr Lead kUsualLead{0.5, 1s, 0.25};
+constexpr Lead kBulkLead{0.125, 10s, 3};
+
+// A stall leaves a large admission or two. This many in a row are a load.
+constexpr int kBulkAdmissions = 3;
 
 }  // namespace
 
@@ -27,8 +36,14 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
 // Each must be followed by a version, or none might ever be published.
 bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
-  return backlog_ && now < std::min(rests_until_, last_step_at_ + kAdmissionPatience) &&
-         attempt_.state().latest_version() > finished_in_ && entries_ < summary.nonzeros / 2;
+  const Lead lead = is_bulk_loading() ? kBulkLead : kUsualLead;
+  return large_admissions_ > 0 && (is_bulk_loading() || now < rests_until_) &&
+         now < last_step_at_ + lead.patience && entries_ < lead.growth * summary.nonzeros &&
+         attempt_.state().latest_version() > finished_in_;
+}
+
+bool RefreshSchedule::is_bulk_loading() const {
+  return attempt_.site.options.bulk_load && large_admissions_ >= kBulkAdmissions;
 }
 
 void RefreshSchedule::note_admissions() {
@@ -36,7 +51,10 @@ void RefreshSchedule::note_admissions() {
   if (admitted_ == catalog.last()) return;
   uint64_t entries = 0;
   while (admitted_ < catalog.last()) entries += catalog.stripe(++admitted_).entries;
-  backlog_ = 2 * entries >= attempt_.site.options.round_entries * attempt_.workers->size();
+  const Options& options = attempt_.site.options;
+  const double large = (options.bulk_load ? kBulkLead : kUsualLead).admission *
+                       options.round_entries * attempt_.workers->size();
+  large_admissions_ = entries >= large ? std::min(large_admissions_ + 1, kBulkAdmissions) : 0;
 }
 
 void RefreshSchedule::note_finish() {

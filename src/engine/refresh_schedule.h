@@ -16,6 +16,7 @@ class RefreshSchedule {
 
   // Whether refreshes are put off for now, even behind a closed gate.
   bool yields_to_backlog(const cp::Summary& summary) const;
+  bool is_bulk_loading() const;
 
   // Whether a refresh's new model should replay what it missed in the background.
   bool take_replay();
@@ -40,7 +41,7 @@ class RefreshSchedule {
   Time rests_until_;
   Version finished_in_ = 0;  // The latest version when the last refresh finished.
   ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
-  bool backlog_ = false;  // The last admission was half as large as one may be, or more.
+  int large_admissions_ = 0;  // The last ones, in a row.
   Time last_step_at_;
 };
 

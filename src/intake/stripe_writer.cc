@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kCodedStripeBytes = size_t{12} << 20;
 constexpr int kConcurrentWrites = 3;
+constexpr Duration kMostCached = 60s;  // After that, a round reads a stripe from the log.
 constexpr double kMostUsualExpansion = 9;
 constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
@@ -121,7 +122,8 @@ void StripeWriter::carry(const Tickets& tickets) {
 
   const ledger::StripeNumber last = ledger_.state().catalog.last();
   if (cache_.contains(receipt.id)) {
-    ledger_.wait_until(kNever, [&] { return ledger_.state().published_through() >= last; });
+    ledger_.wait_until(env_.now() + kMostCached,
+                       [&] { return ledger_.state().published_through() >= last; });
     cache_.erase(receipt.id);
   }
 }

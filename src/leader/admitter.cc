@@ -108,7 +108,9 @@ bool Admitter::may_admit(bool publishing) const {
   if (state.attempt == 0) return false;
   if (env_.now() < next_admission_ && offered_entries_ < version_entries() / 4) return false;
   if (publishing || state.catalog.last() == state.published_through()) return true;
-  if (more_.attempt == state.attempt && more_.after == state.catalog.last()) return true;
+  if (more_.attempt == state.attempt && more_.after == state.catalog.last()) {
+    return 8 * offered_entries_ >= version_entries();  // Less would seem to end the backlog.
+  }
   const auto root = reports_.find(state.workers->front());
   const bool published = state.latest() != nullptr && state.latest()->attempt == state.attempt;
   return !published && root != reports_.end() && root->second.recovering &&

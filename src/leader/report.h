@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "ledger/records.h"
+#include "ledger/state.h"
 #include "net/rpc.h"
 
 namespace tidecp::leader {
@@ -46,5 +46,12 @@ inline Duration report_period(size_t nodes) { return std::clamp<Duration>(nodes 
 
 // A node that has not answered the leader for this long is left out of the next attempt.
 inline Duration silence_limit(size_t nodes) { return 2s + nodes * 8ms; }
+
+// A new attempt does again all that is not published. So the more that is, the longer the workers
+// are borne with: a second for each million entries that each would repeat.
+inline Duration forbearance(const ledger::State& state) {
+  const uint64_t each = state.pending_entries / std::max<size_t>(state.workers->size(), 1);
+  return std::min<Duration>(each * 1us, 30s);
+}
 
 }  // namespace tidecp::leader

@@ -83,6 +83,7 @@ std::optional<ledger::Record> Supervisor::decide() {
     return std::nullopt;
   }
   if (auto attempt = next_attempt()) {
+    explain_departures(attempt->workers);
     spdlog::info("computing on {} of {} nodes", attempt->workers.size(),
                  state.roster.members.size());
     return attempt;
@@ -100,6 +101,20 @@ std::optional<ledger::Record> Supervisor::decide() {
   return std::nullopt;
 }
 
+void Supervisor::explain_departures(std::span<const NodeId> staying) const {
+  std::map<std::string_view, std::vector<NodeId>> by_cause;
+  for (const NodeId node : *ledger_.state().workers) {
+    if (std::ranges::binary_search(staying, node) || is_barred(node)) continue;
+    by_cause[is_lost(node)           ? "silent or restarted"
+             : lossy_.contains(node) ? "losing packets"
+                                     : "badly linked"]
+        .push_back(node);
+  }
+  for (const auto& [cause, nodes] : by_cause) {
+    spdlog::info("leaving out nodes that are {}: {}", cause, fmt::join(nodes, " "));
+  }
+}
+
 bool Supervisor::is_heard(NodeId node, Duration within) const {
   return node == self_ || ledger_.consensus().silence(node) < within;
 }
@@ -110,7 +125,7 @@ bool Supervisor::is_lost(NodeId worker) const {
   if (member == nullptr || member->booted_at > state.attempt) return true;
   const auto report = reports_.find(worker);
   return (report != reports_.end() && report->second.boot != member->boot) ||
-         !is_heard(worker, silence_limit(state.roster.members.size()));
+         !is_heard(worker, silence_limit(state.roster.members.size()) + forbearance(state));
 }
 
 // Nodes that fail together fall silent at slightly different times, hence the shorter limit.
@@ -242,6 +257,7 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   }
   if (!wanted_since_) wanted_since_ = env_.now();
   const Duration waited = env_.now() - *wanted_since_;
+  if (!broken && waited < forbearance(state)) return std::nullopt;
 
   // A node that answers but has not reported yet is starting, or about to be found silent.
   const bool unsure = std::ranges::any_of(state.roster.members, [&](const auto& entry) {

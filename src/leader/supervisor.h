@@ -19,6 +19,7 @@ class Supervisor {
   void supervise_forever();
   std::optional<ledger::Record> decide();
 
+  void explain_departures(std::span<const NodeId> staying) const;
   bool is_heard(NodeId node, Duration within) const;
   bool is_lost(NodeId worker) const;
   bool is_available(NodeId node, const ledger::Member& member) const;

@@ -25,14 +25,14 @@ Bytes join_chunks(std::vector<Payload> chunks) {
 }  // namespace
 
 Mailbox::Mailbox(PostOffice& office, TeamId team, std::vector<NodeId> members, Lane lane,
-                 Duration silence)
+                 std::function<Duration()> silence)
     : office_(office),
       env_(office.rpc().env()),
       team_(team),
       members_(std::move(members)),
       seat_(std::ranges::find(members_, office.rpc().self()) - members_.begin()),
       lane_(lane),
-      ping_gap_(silence / kPingsBeforeSuspicion),
+      silence_(std::move(silence)),
       box_(office.join(team)) {
   check(seat_ < members_.size() && std::ranges::is_sorted(members_),
         "a team's members ascend, and include this node");
@@ -98,7 +98,7 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
     for (const size_t seat : seats) {
       if (!box_->parcels[{step, members_[seat]}].whole) box_->awaited[members_[seat]] = 0;
     }
-    watch(step, ping_gap_, [this] { return box_->awaited.empty(); });
+    watch(step, ping_gap(), [this] { return box_->awaited.empty(); });
     for (const size_t seat : seats) {
       parcels.push_back(std::move(box_->parcels.extract({step, members_[seat]}).mapped()));
     }
@@ -116,10 +116,10 @@ void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
   box_->awaited_step = step;
   Time now = env_.now();
   office_.note_work(std::min(now - resumed_at_, kLongestWork));
-  for (Time next_ping = now + ping_gap_; !ended() && !ready();) {
+  for (Time next_ping = now + ping_gap(); !ended() && !ready();) {
     if (now >= next_ping) {
       ping_awaited();
-      next_ping = now + ping_gap_;
+      next_ping = now + ping_gap();
       continue;
     }
     box_->changed->wait(std::min(next_ping, now + poll));
@@ -146,5 +146,7 @@ void Mailbox::throw_if_ended() const {
   office_.note_failure({team_.attempt, suspect_});
   throw Error(Code::kUnavailable, "the team has ended: {}", *box_->ended);
 }
+
+Duration Mailbox::ping_gap() const { return silence_() / kPingsBeforeSuspicion; }
 
 }  // namespace tidecp::net

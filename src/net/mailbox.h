@@ -14,7 +14,7 @@ class Mailbox {
   };
 
   Mailbox(PostOffice& office, TeamId team, std::vector<NodeId> members, Lane lane,
-          Duration silence);
+          std::function<Duration()> silence);
   Mailbox(const Mailbox&) = delete;
   ~Mailbox();  // With or without the lock.
 
@@ -37,6 +37,7 @@ class Mailbox {
   Duration waited() const { return waited_; }
 
  private:
+  Duration ping_gap() const;
   struct Transfer {
     NodeId to;
     BytesView rest;
@@ -58,7 +59,7 @@ class Mailbox {
   const std::vector<NodeId> members_;
   const size_t seat_;
   const Lane lane_;
-  const Duration ping_gap_;
+  std::function<Duration()> silence_;
   const std::shared_ptr<Box> box_;
   Step next_step_ = 0;
   std::optional<NodeId> suspect_;

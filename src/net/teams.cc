@@ -101,7 +101,7 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
   }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
-                                options_.silence()),
+                                options_.silence),
       PeerTeam::Routing{.parts_on_grid = uses_grid,
                         .large_bytes = large ? kWorthAConnectionBytes : kWorthAMessageBytes,
                         .hops_on_grid = lane == Lane::kBulk ? large : uses_grid});

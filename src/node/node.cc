@@ -57,7 +57,8 @@ void Node::start() {
 // The leader gives up on a silent node first, so that its loss blames nobody else.
 Duration Node::team_silence() const {
   const size_t nodes = ledger_.state().roster.members.size();
-  return (leader::silence_limit(nodes) + 1s) * net::link_patience(nodes);
+  return (leader::silence_limit(nodes) + 1s) * net::link_patience(nodes) +
+         leader::forbearance(ledger_.state());
 }
 
 void Node::await_arrival() {

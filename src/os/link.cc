@@ -85,6 +85,7 @@ void Link::take_transmissions(Transmissions& total) {
   const std::lock_guard lock(mutex_);
   if (socket_ < 0) return;
   const Transmissions before = std::exchange(taken_, transmissions_of(socket_));
+  taken_.resent = std::max(taken_.resent, before.resent);  // One may prove needless later.
   total.sent += taken_.sent - before.sent;
   total.resent += taken_.resent - before.resent;
 }
