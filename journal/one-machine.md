@@ -34,7 +34,8 @@ probably did more work too. Two cures were rejected without a trial:
 - **Close the gate later.** The reported fit was already seen to drift past its tolerance at 10% growth
   ([the gate](gate.md)).
 
-What is left is a cheaper sweep, or more cores.
+What was left was [a cheaper refresh](refresh.md#scouts-read-a-miniature). With it, and exports that yield, one run of
+f939361 with the readers gave a p99 of 2.3 s, which still misses 2 s. What makes up that tail was not traced.
 
 ## Moving the cache, or dropping it
 
