@@ -3,25 +3,18 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "leader/prober.h"
-#include "net/topology.h"
+#include "leader/limits.h"
 
 namespace tidecp::leader {
 namespace {
 
 constexpr Duration kLeastTick = 50ms;
-constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
 
 // A node that could join waits this long at most for a refresh that publishing depends on.
 constexpr Duration kJoinPatience = 60s;
 
 // The nodes notice a silent peer at slightly different times.
 constexpr Duration kLinkPatience = 2s;
-
-// How long a survey's findings take to come in. They are current for as long again.
-Duration survey_time(size_t nodes) {
-  return silence_limit(nodes) * (3 * net::link_patience(nodes) + 1) / 2;
-}
 
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
@@ -90,12 +83,12 @@ std::optional<ledger::Record> Supervisor::decide() {
   }
   const auto reported = [&](NodeId worker) { return reports_.contains(worker); };
   if (state.workers->empty() || !std::ranges::all_of(*state.workers, reported)) return std::nullopt;
-  if (const std::string cause = refusal(); cause != state.refusing) {
+  if (const std::string cause = refusal(state, reports_); cause != state.refusing) {
     cause.empty() ? spdlog::info("taking batches again")
                   : spdlog::warn("refusing batches: {}", cause);
     return ledger::Refuse{cause};
   }
-  if (const auto bins = agreed_retention(); bins && *bins != state.retained_bins) {
+  if (const auto bins = agreed_retention(state, reports_); bins && *bins != state.retained_bins) {
     return ledger::Retain{*bins};
   }
   return std::nullopt;
@@ -173,71 +166,10 @@ void Supervisor::choose() {
   choice_ = choose_workers(candidates, reports_, voters.size());
 }
 
-// Each change of workers puts other links to use, so one cut link is a reason to look for all. A
-// node that is merely slow or down is silent to the leader too, and starts no survey.
-void Supervisor::survey_if_links_are_cut() {
-  const ledger::State& state = ledger_.state();
-  const size_t nodes = state.roster.members.size();
-  if (surveyed_at_ && env_.now() - *surveyed_at_ > survey_time(nodes)) {
-    surveyed_at_.reset();
-  }
-  if (nodes <= kMostFullyProbedNodes || surveyed_at_) return;
-  const auto is_at_work = [&](NodeId node) {
-    const ledger::Member* member = state.roster.find(node);
-    return member != nullptr && state.is_worker(node) && is_available(node, *member);
-  };
-  const auto has_cut_link = [&](NodeId node) {
-    return is_at_work(node) && std::ranges::any_of(reports_.at(node).unreachable, is_at_work);
-  };
-  if (std::ranges::none_of(*state.workers, has_cut_link)) return;
-  spdlog::warn("some workers do not reach each other, so more links are probed");
-  // A very large cluster surveys only its grid, until that has twice brought no version.
-  const Survey survey{.paced = nodes > net::kMostFullyConnected && ++fruitless_surveys_ > 2};
-  const int64_t rounds = survey.paced ? nodes / kPacedPeers + 1 : 0;
-  surveyed_at_ = env_.now() + survey_time(nodes) + rounds * probe_gap(nodes);
-  for (const auto& [node, member] : state.roster.members) rpc_.send(node, survey);
-}
-
 bool Supervisor::has_stuck_worker() const {
   return std::ranges::any_of(reports_, [&](const auto& report) {
     return report.second.stuck_in == ledger_.state().attempt;
   });
-}
-
-// Attempts keep failing for a node that is needed only because others seem to be away. The fault
-// may lie in this leader's own links.
-bool Supervisor::is_cornered() const {
-  const auto is_away = [this](const auto& entry) {
-    return !is_available(entry.first, entry.second);
-  };
-  return fruitless_attempts_ >= 3 && choice_.needs_unsound &&
-         std::ranges::any_of(ledger_.state().roster.members, is_away);
-}
-
-// This leader's links are worse than most. Or it has no sound majority to choose, and others reach
-// a node that it does not.
-bool Supervisor::is_held_back_by_own_links() const {
-  if (lossy_.contains(self_)) return true;
-  const auto own = reports_.find(self_);
-  const bool probed =
-      ledger_.state().roster.members.size() <= kMostFullyProbedNodes || surveyed_at_;
-  if (own == reports_.end() || !probed) return false;
-  if (own->second.worse_linked) return true;  // Nodes that it does not reach can serve no client.
-  const auto is_reached_by_others = [this](NodeId peer) {
-    return std::ranges::any_of(ledger_.state().roster.members, [&](const auto& entry) {
-      const auto& [node, member] = entry;
-      return node != peer && is_available(node, member) &&
-             !std::ranges::binary_search(reports_.at(node).unreachable, peer);
-    });
-  };
-  return (!choice_.linked_majority || choice_.needs_unsound) &&
-         std::ranges::any_of(own->second.unreachable, is_reached_by_others);
-}
-
-void Supervisor::step_down() {
-  spdlog::warn("stepping down, in case another leader reaches more nodes");
-  fruitless_attempts_ = 0;
-  ledger_.consensus().resign();
 }
 
 std::optional<ledger::Attempt> Supervisor::next_attempt() {
@@ -301,46 +233,6 @@ void Supervisor::weigh_accusations() {
     }
   }
   suspicion_.weigh_accusations(accusations, env_.now());
-}
-
-// Without a bar, a link that comes and goes would end an attempt each time.
-void Supervisor::bar_badly_linked_workers() {
-  for (const NodeId node : *ledger_.state().workers) {
-    if (is_lost(node) || is_barred(node)) continue;
-    if (lossy_.contains(node)) {
-      suspicion_.bar(node, "loses packets", env_.now());
-    } else if (std::ranges::binary_search(choice_.badly_linked, node)) {
-      suspicion_.bar(node, "does not reach all other workers", env_.now());
-    }
-  }
-}
-
-std::string Supervisor::refusal() const {
-  const ledger::State& state = ledger_.state();
-  std::vector<NodeId> full_disks;
-  for (const NodeId worker : *state.workers) {
-    const Report& report = reports_.at(worker);
-    if (report.memory_full) return fmt::format("node {} is near its memory limit", worker);
-    if (report.disk_full) full_disks.push_back(worker);
-  }
-  // Writing around many full disks would only fill the others faster.
-  const size_t tolerated = largest_minority(state.roster.voters().size());
-  if (!full_disks.empty() && (2 * full_disks.size() > tolerated ||
-                              state.workers->size() - full_disks.size() <= tolerated)) {
-    return fmt::format("the disk of node {} is full", full_disks.front());
-  }
-  if (state.is_degraded() && state.catalog.degraded_bytes_per_node > kMostDegradedBytesPerNode) {
-    return "too much was written while many nodes were down";
-  }
-  return {};
-}
-
-// Expiry cannot be undone, so one node started with the wrong flag must not cause it.
-std::optional<uint64_t> Supervisor::agreed_retention() const {
-  const std::vector<NodeId>& workers = *ledger_.state().workers;
-  const uint64_t bins = reports_.at(workers.front()).retain_bins;
-  const auto agrees = [&](NodeId worker) { return reports_.at(worker).retain_bins == bins; };
-  return std::ranges::all_of(workers, agrees) ? std::optional(bins) : std::nullopt;
 }
 
 }  // namespace tidecp::leader

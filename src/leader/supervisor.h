@@ -26,17 +26,16 @@ class Supervisor {
   bool is_barred(NodeId node) const;
   void bar_starved_workers();
   void choose();
-  void survey_if_links_are_cut();
   bool has_stuck_worker() const;
+  std::optional<ledger::Attempt> next_attempt();
+  void weigh_accusations();
+
+  // In supervisor_links.cc.
+  void survey_if_links_are_cut();
   bool is_cornered() const;
   bool is_held_back_by_own_links() const;
   void step_down();
-  std::optional<ledger::Attempt> next_attempt();
-  void weigh_accusations();
   void bar_badly_linked_workers();
-
-  std::string refusal() const;
-  std::optional<uint64_t> agreed_retention() const;
 
   net::Rpc& rpc_;
   Env& env_;
