@@ -14,7 +14,8 @@ constexpr size_t kQueueBatches = 4096;
 // makes large fragments by itself, as in a bulk load, is written where it arrives, unless the
 // cluster is too large for all nodes to be connected.
 constexpr size_t kLeastWriters = 16;
-constexpr size_t kMostDeposits = 256;  // At a writer, each waiting for its admission.
+constexpr size_t kMostDeposits = 256;      // At a writer, each waiting for its admission.
+constexpr uint64_t kFewWritersQueues = 4;  // Or they could not fill a round between them.
 constexpr size_t kLargeFragmentBytes = 1024;
 
 struct Deposit {
@@ -57,8 +58,10 @@ std::optional<Version> Intake::outcome(const ledger::BatchStub& stub) const {
 
 std::string Intake::refusal(uint64_t entries) const {
   if (!ledger_.state().refusing.empty()) return ledger_.state().refusing;
+  const bool few_write = ledger_.state().workers->size() > net::kMostFullyConnected;
+  const uint64_t most = queue_entries_ * (few_write ? kFewWritersQueues : 1);
   const bool full = writer_.waiting_batches() >= kQueueBatches ||
-                    (writer_.waiting_entries() + entries) * writer_.surcharge() > queue_entries_;
+                    (writer_.waiting_entries() + entries) * writer_.surcharge() > most;
   if (writer_.waiting_batches() > 0 && full) return "batches arrive faster than they are published";
   return {};
 }
