@@ -7,7 +7,6 @@
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 #include "engine/rebalance.h"
-#include "engine/retention.h"
 
 namespace tidecp::engine {
 namespace {
@@ -145,67 +144,6 @@ void Rounds::start_jobs(const Step& step) {
     };
     verify_.emplace(attempt_, ++jobs_started_, verify);
   }
-}
-
-// Returns whether it has moved already. If cells expire, it moves when a refresh without them ends.
-bool Rounds::move_window(uint64_t bins, uint64_t seed) {
-  const auto later = later_window(attempt_, team_, bins, share_);
-  if (!later) return false;
-  const auto [start, drops] = *later;
-  if (drops) {
-    expiry_ = std::make_shared<Expiry>(start);
-    start_refresh(seed);
-  } else {
-    share_.window_start = start;
-  }
-  return !drops;
-}
-
-void Rounds::start_refresh(uint64_t seed) {
-  share_.settling.append(std::exchange(share_.recent, {}));
-  auto refresh = [frozen = share_, expiry = expiry_, seed](const Attempt& attempt,
-                                                           Team& team) mutable {
-    if (expiry) expiry->apply(frozen);
-    return cp::refresh(attempt.context(team, *frozen.placement), frozen.model, frozen.store.cells(),
-                       frozen.settling.sum(attempt.settings), seed);
-  };
-  env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
-}
-
-void Rounds::replay_refresh() {
-  auto replay = [refreshed = take_refresh(), placement = share_.placement,
-                 live = expiry_ ? cp::distrust(share_.model) : share_.model, expiry = expiry_,
-                 missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) {
-    const tensor::Cells changes = missed.sum(attempt.settings);
-    cp::Refreshed replayed = refreshed;
-    replayed.model = cp::catch_up(attempt.context(team, *placement), refreshed, live,
-                                  expiry ? expiry->kept(changes) : changes);
-    return replayed;
-  };
-  env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(replay)); });
-}
-
-void Rounds::finish_refresh() {
-  const cp::Refreshed refreshed = take_refresh();
-  tensor::Cells missed = std::exchange(missed_, {}).sum(attempt_.settings);
-  if (const auto expiry = std::exchange(expiry_, {})) {
-    expiry->apply(share_);
-    missed = expiry->kept(missed);
-    const ChangeList recent = std::exchange(share_.recent, {});
-    share_.recent.push(expiry->kept(recent.sum(attempt_.settings)));
-  }
-  share_.model =
-      cp::catch_up(attempt_.context(team_, *share_.placement), refreshed, share_.model, missed);
-  share_.settling = {};
-  env_.locked([&] { ++progress_.refreshes; });
-}
-
-cp::Refreshed Rounds::take_refresh() {
-  return locked(env_, [&] {
-    cp::Refreshed result = refresh_->take(attempt_);
-    progress_.refresh_time += std::exchange(refresh_, {})->took();
-    return result;
-  });
 }
 
 void Rounds::spread_heavy_sources(const partition::Edits& edits) {

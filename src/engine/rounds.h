@@ -19,15 +19,17 @@ class Rounds {
   Step await_step();
   void collect_jobs();
   void start_jobs(const Step& step);
+  void spread_heavy_sources(const partition::Edits& edits);
+  size_t absorb(const Step& step, Tally& tally);
+  void stage(Version version);
+  void keep(Version version);
+
+  // In rounds_refresh.cc.
   bool move_window(uint64_t bins, uint64_t seed);
   void start_refresh(uint64_t seed);
   void replay_refresh();
   void finish_refresh();
   cp::Refreshed take_refresh();
-  void spread_heavy_sources(const partition::Edits& edits);
-  size_t absorb(const Step& step, Tally& tally);
-  void stage(Version version);
-  void keep(Version version);
 
   const Attempt& attempt_;
   Env& env_;
