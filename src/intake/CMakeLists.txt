@@ -1,1 +1,1 @@
-tidecp_folder(intake USES ledger tensor)
+tidecp_folder(intake USES ledger tensor TEST_USES sim)
