@@ -41,7 +41,7 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
     const uint64_t before = attempts();
     Duration worst{};
     for (const Time end = world().now() + length; world().now() < end; world().run_for(500ms)) {
-      worst = std::max(worst, demand_progress(cluster(), clients(), healthy, 600s));
+      worst = std::max(worst, demand_progress(cluster(), clients(), healthy, 300s));
     }
     attempts_ = attempts() - before;
     fmt::print("the worst wait was {:.1f} s, with {} attempts\n", to_seconds(worst), attempts_);
@@ -60,7 +60,7 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
   }
 
   static NodeId large() { return setting("TIDECP_NODES", 70); }
-  static Duration large_limit() { return large() <= net::kMostFullyConnected ? 30s : 400s; }
+  static Duration large_limit() { return large() <= net::kMostFullyConnected ? 30s : 90s; }
 
   void cut_three_links_each(size_t count) {
     found_under_load(large());
@@ -68,7 +68,7 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
     for (const NodeId node : few) {
       for (int i = 0; i < 3; ++i) world().fabric().cut(node, random_.below(large()));
     }
-    EXPECT_LT(worst_wait(all_but(few), 30s), large_limit());
+    EXPECT_LT(worst_wait(all_but(few), large_limit()), large_limit());
   }
 
   sim::Random random_{GetParam()};
@@ -88,7 +88,8 @@ TEST_P(Links, SlightLossEverywhereBlamesNobody) {
   for (const NodeId one : cluster().members()) {
     for (const NodeId other : all_but({one})) world().fabric().lose_packets(one, other, 0.02);
   }
-  worst_wait(cluster().members(), 60s);
+  EXPECT_LT(worst_wait(cluster().members(), 60s), 15s);
+  EXPECT_EQ(attempts_, 0);
   EXPECT_EQ(cluster().marks()[kBarredForLoss], 0);
 }
 
@@ -105,7 +106,7 @@ TEST_P(Links, TwoRacksOfALargeClusterLoseEachOther) {
   for (const NodeId from : one) {
     for (const NodeId to : racks | std::views::drop(one.size())) world().fabric().cut(from, to);
   }
-  EXPECT_LT(worst_wait(all_but(racks), 30s), large_limit());
+  EXPECT_LT(worst_wait(all_but(racks), large_limit()), large_limit());
 }
 
 TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {

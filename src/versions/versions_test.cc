@@ -254,6 +254,27 @@ TEST(Versions, WhatIsNotHeldIsAnErrorAndNeverOtherNumbers) {
   }
 }
 
+TEST(Versions, AKeptAnswerServesOnlyItsOwnVersion) {
+  for (const size_t workers : {4, 20}) {
+    Cluster cluster(workers);
+    cluster.fill(1000);
+    const Location first = cluster.location;
+    const Top before = cluster.expected_top(2, 10);
+    const auto top = [&](const Location& location) {
+      return cluster.read([&](Reader& reader) { return reader.top(location, 2, 10); });
+    };
+    EXPECT_EQ(top(first), before);
+    cluster.fill(1000);
+    ASSERT_NE(cluster.expected_top(2, 10), before);
+
+    cluster.world.fabric().partition({1, 2});
+    EXPECT_EQ(top(first), before);
+    EXPECT_EQ(failure([&] { top(cluster.location); }), Code::kUnavailable);
+    cluster.world.fabric().heal();
+    EXPECT_EQ(top(cluster.location), cluster.expected_top(2, 10));
+  }
+}
+
 TEST(Versions, OnlyTheFirstReadWaitsForADeadOwner) {
   Cluster cluster(3);
   cluster.fill(1000);
@@ -294,8 +315,25 @@ TEST(Versions, TopIsExactWhenOneWorkerHasAllTheStrongest) {
   cluster.expect_readable();
 }
 
-// Each of 400 readers, spread over all nodes, reads a component's labels and a short factor.
 TEST(Versions, ReadersOnAllNodesShareOneMerge) {
+  constexpr size_t kWorkers = 200;
+  Cluster cluster(kWorkers);
+  cluster.fill(20000);
+  const uint64_t before = cluster.world.fabric().sent_messages();
+  size_t done = 0;
+  for (size_t i = 0; i < 2 * kWorkers; ++i) {
+    cluster.world.spawn([&, i] {
+      const auto top = [&](Reader& reader) { return reader.top(cluster.location, 3, 10); };
+      EXPECT_EQ(cluster.read(top, i % kWorkers), cluster.expected_top(3, 10));
+      ++done;
+    });
+  }
+  ASSERT_TRUE(cluster.world.run_until([&] { return done == 2 * kWorkers; }, 10s));
+  EXPECT_LT(cluster.world.fabric().sent_messages() - before, 5 * kWorkers);
+}
+
+// Each of 400 readers, spread over all nodes, reads a component's labels and a short factor.
+TEST(Versions, AllComponentsAndAShortFactorTakeOneMergeEach) {
   constexpr size_t kReaders = 400;
   for (const size_t workers : {128, 1000}) {
     Cluster cluster(workers);
