@@ -110,6 +110,7 @@ node::Options NodeFlags::options() const {
                      .round_entries = round_entries,
                      .rebalance_cells = 2 * round_entries,
                      .bulk_load = bulk_load_},
+          .log = {.long_log = bulk_load_},
           .usage = process_usage};
 }
 

@@ -14,7 +14,6 @@ constexpr std::string_view kFilePrefix = "log-";
 constexpr Duration kDeleteInterval = 5s;
 constexpr Duration kScrubPause = 60s;
 constexpr size_t kManyFiles = 256;
-constexpr uint64_t kLeastHeadroomBytes = 512 << 20;
 constexpr uint64_t kLeastReadBytes = 16 << 10;  // What a small read costs the disk.
 
 }  // namespace
@@ -118,7 +117,9 @@ std::shared_ptr<Shelf::Volume> Shelf::create_volume(Era era) {
 // large tensor is saved in parts, each of which frees an older one.
 bool Shelf::has_room(uint64_t bytes, Patience patience) {
   const uint64_t free = env_.disk().free_bytes();
-  const uint64_t for_checkpoints = std::min(used_bytes_, used_bytes_ / 3 + kLeastHeadroomBytes);
+  const uint64_t for_checkpoints =
+      options_.long_log ? used_bytes_
+                        : std::min(used_bytes_, used_bytes_ / 3 + options_.least_headroom_bytes);
   const uint64_t headroom =
       patience == Patience::kQuick ? for_checkpoints + bytes + options_.reserve_bytes : 0;
   return free >= bytes + headroom + options_.reserve_bytes;

@@ -95,6 +95,21 @@ TEST(Shelf, AFullDiskRefusesStripesAndACheckpointFreesIt) {
   EXPECT_TRUE(cluster.reads_back(1, {checkpoint, cluster.write(0, {10'000})}));
 }
 
+TEST(Shelf, ALongLogLeavesRoomForACheckpointOfItsOwnSize) {
+  const auto saves_after_filling = [](bool long_log) {
+    TestCluster cluster(1, 1,
+                        {.reserve_bytes = 10'000, .least_headroom_bytes = 0, .long_log = long_log});
+    cluster.machine(0).drive().conditions().capacity_bytes = 1'000'000;
+    size_t bytes = 0;
+    failure_of([&] {
+      for (;; bytes += 9000) cluster.write(0, {10'000});
+    });
+    return failure_of([&] { cluster.write(0, {bytes}, Patience::kThorough); }) != Code::kFull;
+  };
+  EXPECT_FALSE(saves_after_filling(false));
+  EXPECT_TRUE(saves_after_filling(true));
+}
+
 TEST(Shelf, ATruncatedFileKeepsItsWholeBlocks) {
   TestCluster cluster(1, 1);
   const TestObject first = cluster.write(0, {50});
