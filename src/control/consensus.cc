@@ -72,7 +72,7 @@ uint64_t Consensus::propose(Bytes record, Time deadline) {
 
 uint64_t Consensus::propose_as_leader(uint64_t term, Bytes record, Time deadline) {
   if (!is_leader() || this->term() != term) {
-    throw Error(Code::kUnavailable, "this node does not lead in term {:#x}", term);
+    throw Error(Code::kUnavailable, "this node does not lead in term {}", term);
   }
   return await_commit(*driver_, {term, driver_->serving()->propose(pack_record(record))}, deadline);
 }

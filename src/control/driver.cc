@@ -111,7 +111,7 @@ void Driver::announce() {
   const Leader* leader = raft_->leading();
   if (leader != nullptr && leader->established() && serving_term_ != raft_->term()) {
     serving_term_ = raft_->term();
-    spdlog::info("node {} leads in term {:#x}", rpc_.self(), raft_->term());
+    spdlog::info("node {} leads in term {}", rpc_.self(), raft_->term());
   }
   const std::tuple state(raft_->leader(), raft_->term(), applied(), caught_up_, serving_term_);
   if (std::exchange(announced_, state) != state) changed_->notify();

@@ -45,7 +45,6 @@ void Supervisor::supervise_forever() {
       reports_.clear();
       wanted_since_.reset();
       ledger_.wait_until(kNever, [&] { return consensus.is_leader(); });
-      spdlog::info("leading in term {}", consensus.term());
       unhindered_at_ = env_.now();
     }
     try {
