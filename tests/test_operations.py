@@ -107,3 +107,12 @@ def test_an_export_covers_what_was_just_acknowledged(start_cluster: StartCluster
         deliver(client, ("p", seq), Workload(batch_entries=20_000).batch(seq))
         tidecp("export", "--url", cluster.urls[0], tmp_path / "out")
         assert json.loads((tmp_path / "out" / "version.json").read_text())["covers"] == {"p": [[0, seq]]}
+
+
+def test_bulk_load_reaches_every_node_and_still_publishes_a_trickle(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, "--bulk-load", "--log-level", "debug")
+    for node in cluster.nodes:
+        assert node.argv[node.argv.index("--bulk-load") + 1].startswith("--")
+    client = Client(cluster.urls, cluster.transport)
+    publish(client, "p", map(WORKLOAD.batch, range(6)))
+    judge(cluster, client.record)
