@@ -14,14 +14,15 @@ alone would have taken over 600 core-hours.
 
 | Option | Outcome |
 |---|---|
-| A flag for bulk loads, with no versions until the end | Rejected on paper. The same backlog follows any outage, and nobody would set the flag then. |
+| A flag for bulk loads, with no versions until the end | Not as the cure. The same backlog follows any outage, and nobody would set the flag then. It came back [later](#on-200-machines-the-network-decides). |
 | Refresh less often, and publish in between | Rejected on paper. Those versions would break the fit promise. |
 | **Admit more to the pending version while the gate is closed** | Built. [Admission](admission.md) had rejected it, because it can starve publishing. |
 
 The rule is about time. While admissions are at least half full, a refresh that took T is followed by 2T without one.
 So refreshes take a third of the time at most, and staleness under overload is about three refreshes and not one. It
 cannot starve, because no more is asked for until a version has followed the last refresh. The pending entries are also
-bounded, by half the stored nonzeros. A refresh of under a second is never put off.
+bounded, by a quarter of the stored nonzeros. That was half at first, which took the disk's peak past 30 bytes a nonzero.
+A refresh of under a second is never put off.
 
 We feared a cycle, where one stall builds a backlog that puts off the next refresh, which stalls again. With arrival
 rate a, round rate r and refresh time T, the growth over one such cycle is T a r / (r - a). The old schedule kept up
@@ -43,6 +44,38 @@ The second step disappointed, and a timer on each phase said why. A round of 500
 0.6 s of that got entries to their cells. The rest exchanged, solved and staged rows that the coming refresh would solve
 again. Once a full refresh is certain, a round now only applies its entries, and marks the model as a mere warm start,
 as a recovery does. Such a round takes 1.0 s, of which the network's 70 MB/s a node is the largest part.
+
+## On 200 machines the network decides
+
+From 16 machines we expected 50M entries/s on 200, and about 25 minutes. The first six minutes (8cfe6ea) averaged 4.5M.
+The processors were three quarters idle, and no node lagged. These machines' traffic goes through tunnels that use their
+own cores, and with every node talking to every other it levelled off at 15 to 30 MB/s a node.
+
+So bytes were the cost. An entry needs about 31 for the coded log and 14 to reach its tile. A refresh at every third of
+growth sent more than that in rows, and the checkpoint after each version as much again. No schedule that also keeps
+readers' versions a few refreshes old could avoid those, so this is a choice for the operator: `--bulk-load` publishes
+only when the tensor has tripled, and skips the model's rounds at once.
+
+| On 200 machines | M entries/s | Bytes an entry |
+|---|---|---|
+| Without the flag, refreshes included, to 1.1 billion nonzeros | 4.5 | about 340 |
+| With it, between refreshes | 35 to 49 | 50 to 60 |
+| The same, while a checkpoint is written | 23 to 31 | 110 to 140 |
+
+[The manual](../docs/performance.md) has the whole load.
+
+### One busy node threw away a minute
+
+Those six minutes included a restart of the attempt. The leader left out one healthy node, and all that was unpublished
+was done again; a minute later the node was taken back, and it was done a third time. With ten minutes between versions,
+one such event in four minutes would have meant no progress at all.
+
+The log did not say why, so now it does. There were two candidates, and we mended both without knowing which it was.
+
+- Of 3,026 packets that one node had resent, 2,985 were reported back as duplicates: a busy peer had only answered late.
+  Those no longer count as loss.
+- The limit on silence was 3.6 s, whatever a restart would cost. It now grows by a second for each million entries that
+  a worker would have to repeat, up to 30 s more.
 
 ## Wrong guesses
 
