@@ -51,6 +51,17 @@ def publish(record: Record, model: Factors, x: Tensor = X, fit_error: float = 0)
         record.reads[-1] = replace(record.reads[-1], content=record.keep("\n".join([mode, *rows])))
 
 
+def read_component(record: Record, ranks: tuple[int, int], scale: float = 1) -> None:
+    """Asks for the two strongest labels of version 4's first component, and gets those of these ranks."""
+    top = {}
+    for mode, labels, factor in zip(MODES, X.labels, GOOD_MODEL, strict=True):
+        order = np.argsort(-abs(factor[0]))
+        top[mode] = [
+            {"label": labels[i], "value": scale * factor[0, i]} for i in order[[r % len(order) for r in ranks]]
+        ]
+    read(record, 52, 4, {"id": 0, "top": top}, part="/components/0?top=2", asked=4)
+
+
 def true_history() -> Record:
     """Batch n is acknowledged at 10n + 0.1 s, and version n + 1 is read 5 s later. Batch 3 is refused."""
     record = Record(SETTINGS)
@@ -74,6 +85,7 @@ def test_a_true_history_passes_every_check(tmp_path: Path) -> None:
     fail(record, 47, 410, asked=3)
     publish(record, GOOD_MODEL)
     fail(record, 52, 404, asked=4, part="/rows/port/65535")
+    read_component(record, (0, 1))
     record.save(tmp_path / "record.gz")
     report = check(Record.load(tmp_path / "record.gz"), refits=1)
     assert report.violations == {}
@@ -98,6 +110,14 @@ def model_of(bodies: list[str]) -> Callable[[Record], None]:
     """The cluster claims the right coverage, but fits and measures other cells."""
     x = Entries([(1, body) for body in bodies], SETTINGS).tensor(1)
     return lambda record: publish(record, Refitter(x).seeded(SETTINGS.rank)[0], x)
+
+
+def wrong_labels(ranks: tuple[int, int], scale: float = 1) -> Callable[[Record], None]:
+    def doctor(record: Record) -> None:
+        publish(record, GOOD_MODEL)
+        read_component(record, ranks, scale)
+
+    return doctor
 
 
 def wrong_row(status: int) -> Callable[[Record], None]:
@@ -166,6 +186,9 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("factors_have_the_labels_sent", model_of(BODIES)),
     ("rows_match_factors", wrong_row(200)),
     ("rows_match_factors", wrong_row(404)),
+    ("components_match_factors", wrong_labels((0, 2))),
+    ("components_match_factors", wrong_labels((1, 0))),
+    ("components_match_factors", wrong_labels((0, 1), scale=-1)),
     ("reported_fit_is_true", lambda r: publish(r, GOOD_MODEL, fit_error=0.006)),
     ("reported_fit_is_true", model_of([*BODIES[:3], BODIES[0]])),
     ("within_two_percent", lambda r: publish(r, [0.93 * factor for factor in GOOD_MODEL])),

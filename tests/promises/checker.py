@@ -30,6 +30,7 @@ MODEL_CHECKS = (
     model.Models.counts_are_exact,
     model.Models.factors_have_the_labels_sent,
     model.Models.rows_match_factors,
+    model.Models.components_match_factors,
     model.Models.reported_fit_is_true,
 )
 FIT_CHECKS = (model.within_two_percent, model.near_the_seeded_refit)

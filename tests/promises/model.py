@@ -1,5 +1,6 @@
 """The promises about cells, factors and fit. They hold the cluster to the client's batches, not to its own claims."""
 
+import heapq
 import json
 import math
 import random
@@ -117,6 +118,22 @@ class Models:
                 expected = self.rows[read.asked][MODES.index(mode)].get(label)
                 found = json.loads(record.texts[read.content])["values"] if read.status == 200 else None
                 yield unless(found == expected, "the factor has", expected, "but the row is", found, read)
+
+    def components_match_factors(self) -> Verdicts:
+        """Labels of equal strength may come in any order, and those of none may be left out."""
+        record = self._history.record
+        for read in self._history.answers:
+            if read.part.startswith("/components") and read.asked in self.rows:
+                ids = [component["id"] for component in self._history.documents[read.asked]["components"]]
+                reply, depth = json.loads(record.texts[read.content]), int(read.part.rpartition("=")[2])
+                for component in reply.get("components", [reply]):
+                    column = ids.index(component["id"])
+                    for mode, rows in zip(MODES, self.rows[read.asked], strict=True):
+                        values = {label: row[column] for label, row in rows.items() if row[column]}
+                        top = {str(item["label"]): item["value"] for item in component["top"][mode] if item["value"]}
+                        strongest = heapq.nlargest(depth, (abs(value) for value in values.values()))
+                        held = top.items() <= values.items() and list(map(abs, top.values())) == strongest
+                        yield unless(held, f"the strongest {mode} values are", strongest[:5], "but it lists", top, read)
 
     def reported_fit_is_true(self) -> Verdicts:
         for version in self.rows:

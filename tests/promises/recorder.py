@@ -1,6 +1,7 @@
 """Plays collectors and analysts against a cluster, and keeps what they saw. It judges nothing."""
 
 import itertools
+import json
 import random
 import threading
 import time
@@ -166,12 +167,17 @@ class Recorder:
 
 
 def read_details(client: Client, node: str, version: int, factors: list[str]) -> None:
-    """Reads a row of each mode, a row that does not exist, and the findings."""
+    """Reads a row of each mode, a row that does not exist, the findings, and some components' strongest labels."""
     for mode, factor in zip(MODES, factors, strict=True):
         if rows := factor.splitlines()[1:]:
             client.read(node, f"/rows/{mode}/{random.choice(rows).partition(',')[0]}", version)
     client.read(node, f"/rows/src/{UNSEEN_HOST}", version)
     client.read(node, "/findings", version)
+    _, text = client.read(node, f"/components?top={random.choice((1, 3))}", version)
+    if components := text and json.loads(text)["components"]:
+        client.read(
+            node, f"/components/{random.choice(components)['id']}?top={random.choice((2, 10, 30, 100))}", version
+        )
 
 
 def keep_latest(client: Client) -> bool:
