@@ -95,6 +95,16 @@ StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber 
   return after;
 }
 
+uint64_t entries_written_here(const Attempt& attempt, StripeNumber after, StripeNumber through) {
+  attempt.insist_on_current();  // A newer attempt may have dropped them.
+  uint64_t entries = 0;
+  while (after < through) {
+    const ledger::Stripe& stripe = attempt.state().catalog.stripe(++after);
+    if (stripe.writer == attempt.self()) entries += stripe.entries;
+  }
+  return entries;
+}
+
 std::vector<Entries> deliver(const Attempt& attempt, Team& team, StripeNumber after,
                              StripeNumber through, std::optional<Key> window_start,
                              SeatAt seat_at) {

@@ -18,4 +18,8 @@ std::vector<tensor::Entries> deliver(const Attempt& attempt, Team& team, ledger:
                                      ledger::StripeNumber through, std::optional<Key> window_start,
                                      SeatAt seat_at);
 
+// The entries of those stripes that this node wrote, and so delivers. Call it under the lock.
+uint64_t entries_written_here(const Attempt& attempt, ledger::StripeNumber after,
+                              ledger::StripeNumber through);
+
 }  // namespace tidecp::engine

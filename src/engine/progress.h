@@ -26,6 +26,7 @@ struct Progress {
   bool gate_closed = false;
 
   uint64_t entries_applied = 0;
+  uint64_t entries_routed = 0;  // To their tiles, from the stripes that it wrote.
   uint64_t rounds = 0;
   uint64_t refreshes = 0;
   uint64_t checkpoints = 0;

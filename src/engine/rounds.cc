@@ -171,7 +171,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
                      ? cp::distrust(share_.model)
                      : cp::round(attempt_.context(team_, placement), share_.model, changes);
-  share_.through = step.through;
+  const ledger::StripeNumber after = std::exchange(share_.through, step.through);
 
   const size_t pieces = changes.pieces();
   if (refresh_) missed_.push(changes);
@@ -182,6 +182,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   env_.locked([&] {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;
+    progress_.entries_routed += entries_written_here(attempt_, after, step.through);
   });
   return pieces;
 }

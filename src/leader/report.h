@@ -35,6 +35,7 @@ struct Report {
   // These count from its boot.
   uint64_t rounds = 0;
   uint64_t entries_applied = 0;
+  uint64_t entries_routed = 0;
   Duration busy_time{};       // In rounds.
   Duration team_work_time{};  // See net::Teams::worked().
 };

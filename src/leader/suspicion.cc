@@ -15,6 +15,9 @@ constexpr int kAccuserBlame = 2;
 // makes rounds take long enough to matter.
 constexpr double kSlowRatio = 4;
 constexpr Duration kSlowRound = 1s;
+
+// In a large cluster a few writers route every entry, which is work and not slowness.
+constexpr uint64_t kRoutedPerApplied = 10;
 constexpr int kStallSilences = 6;
 constexpr int kOftenLate = kProbeWindow / 2;
 constexpr int kSometimesLate = kProbeWindow / 4;
@@ -108,7 +111,9 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
     if (before.boot != report->second.boot) continue;
     seen.push_back(node);
     busy.push_back(report->second.busy_time - before.busy_time);
-    entries.push_back(report->second.entries_applied - before.entries_applied);
+    const uint64_t routed = report->second.entries_routed - before.entries_routed;
+    entries.push_back(report->second.entries_applied - before.entries_applied +
+                      routed / kRoutedPerApplied);
     rounds.push_back(std::max<uint64_t>(report->second.rounds - before.rounds, 1));
   }
   if (!seen.empty()) {

@@ -145,6 +145,7 @@ leader::Report Presence::compose_report() {
           .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,
           .rounds = progress.rounds,
           .entries_applied = progress.entries_applied,
+          .entries_routed = progress.entries_routed,
           .busy_time = progress.busy_time,
           .team_work_time = site_.teams.worked()};
 }
