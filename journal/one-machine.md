@@ -1,7 +1,7 @@
 # What bounds one machine
 
-The figures and their commands are in [the manual](../docs/performance-one-machine.md). These runs also logged the
-time of each part of each step.
+The current figures and their commands are in [the manual](../docs/performance-one-machine.md). The runs here led up to
+them, and also logged the time of each part of each step.
 
 ## A refresh's replay left the round thread
 
@@ -35,7 +35,26 @@ probably did more work too. Two cures were rejected without a trial:
   ([the gate](gate.md)).
 
 What was left was [a cheaper refresh](refresh.md#scouts-read-a-miniature). With it, and exports that yield, one run of
-f939361 with the readers gave a p99 of 2.3 s, which still misses 2 s. What makes up that tail was not traced.
+f939361 with the readers gave a p99 of 2.3 s, which still misses 2 s.
+
+## The tail at a billion nonzeros
+
+Three traced runs with the readers, on a busy machine, had a p99 of 1.5, 2.0 and 2.1 s. In the first, which we read step by
+step, the gate never closed under load. Finishing a refresh held up a round for at most 0.24 s, and so did a rebalance. The slow
+rounds came in trains, beside the long refreshes. Those slowed every part of a round, to about 0.7 us an entry, where
+an entry arrives every 0.67 us. So each round left a larger one, up to 1.6M entries and a second, and a batch waits for two.
+The tensor was also being saved throughout, as it is after a restart with a long log.
+
+We tried the background at niceness 12 in place of 5, side by side from one folder:
+
+| Niceness | p99 freshness, s | Longest step, s | Seconds of rounds beside a refresh | Readers' p99, ms |
+|---|---|---|---|---|
+| 5 | 2.02, 2.12 | 1.23, 1.53 | 58, 52 | 27, 26 |
+| 12 | 1.73, 1.39 | 1.06, 0.91 | 71, 67 | 29, 24 |
+
+That is promising, and was not adopted. It is two runs with the cores not swapped, and it lengthens refreshes by a quarter.
+On the idle machine two runs of six then stalled for 6 and 14 s, with refusals. We have no trace of those. They had fewer
+refreshes and more background time, which suggests a long refresh that met the gate, and a lower priority would make that worse.
 
 ## Moving the cache, or dropping it
 
@@ -53,6 +72,8 @@ Normal p99 was 0.63 s, so moving missed its target too, for two reasons. One ste
 cells and took 0.9 s; the bound is now two. And no step of the removal took over 0.5 s, but requests timed out on the
 removed node, which hears nothing once it has left. A leaving node now turns batches away at once.
 After both changes, on two more cores, a join took p99 from 0.33 s to 0.57 s, and a removal to 0.44 s.
+On an idle machine, and with later code, those two are much the same but normal is 0.17 s, so both miss 2x again.
+What a join spends that time on is still not traced.
 
 ## Readers after a minority is lost
 
