@@ -3,8 +3,9 @@
 ## The problem
 
 Refreshes are most of a node's work, and MTTKRP is their largest part. The target was an exact ALS sweep three times as
-fast as ALTO's float build. **It is not firmly met.** At rank 32 the medians give 3.2 on one core and 3.6 on eight, but
-the fastest runs give 2.6 and 3.0 ([docs/peers.md](../docs/peers.md)). The first kernel gave 2.0 to 2.5.
+fast as ALTO's float build. **It is not met.** On a busy machine, the medians at rank 32 gave 3.2 on one core and 3.6 on
+eight, and the fastest runs 2.6 and 3.0. Later runs, some on a quiet machine, give about 2 ([docs/peers.md](../docs/peers.md)).
+We did not find out how much of that fall is the machine, and how much the code. The first kernel gave 2.0 to 2.5.
 
 Every figure here is from an AMD EPYC (Zen 5) virtual machine with 32 cores that was busy with other work. Runs
 alternated, and all are listed.
