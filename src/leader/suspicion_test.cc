@@ -73,6 +73,15 @@ TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {
   EXPECT_EQ(barred(), std::vector<NodeId>{1});
 }
 
+TEST_F(SuspicionTest, AWriterThatRoutesForManyIsNotSlow) {
+  pass(18, false, [](NodeId node, Report& report) {
+    report.busy_time += node < 2 ? 900ms : 10ms;
+    report.entries_applied += 100;
+    report.entries_routed += node == 0 ? 3000 : node == 1 ? 500 : 0;
+  });
+  EXPECT_EQ(barred(), std::vector<NodeId>{1});
+}
+
 TEST_F(SuspicionTest, ANodeThatWorksAloneIsBarredOnlyIfPublishingStalls) {
   const auto work = [](NodeId node, Report& report) {
     report.team_work_time += node == 4 ? 900ms : 10ms;
