@@ -1,8 +1,8 @@
 # Towards a thousand nodes
 
-No separate machines could be had, so every run here is processes on one machine with 32 cores. That
-tests the protocol, its message counts and its bytes. It says little about time, since 1,000 nodes
-had a thirtieth of a core each.
+Separate machines came late, so most runs here are processes on one machine with 32 cores. That tests
+the protocol, its message counts and its bytes. It says little about time, since 1,000 nodes had a
+thirtieth of a core each. [The last section but one](#on-separate-machines) has what real machines added.
 
 ## A thread for each request
 
@@ -114,6 +114,32 @@ Both ends of a handshake cost about 6 ms, 1.9 ms with X25519, and 1.2 ms if the 
 is not sent along. The first guess blamed certificates, so a pre-shared key was built (a6d6a7d). It
 saved little until the curve was changed, and then reached 0.3 ms. That is a second of processor time
 on a new leader, which did not seem worth a second way to be trusted.
+
+## On separate machines
+
+[The manual](../docs/performance.md) has the figures. One machine had hidden four things.
+
+- **A refresh cost by labels, and not by cells.** In a stream sized for 30 billion nonzeros, 20M cells
+  already name 5.4M destinations, so every node names most of them. On 16 machines a full refresh took
+  43 s at 28M nonzeros a node, and memory reached 4 GB at 56M. A profile put the kernels at a tenth of
+  its processor time. Nodes now keep [only the rows in use](refresh.md). At 155M nonzeros a node a
+  refresh takes 96 s, and sharing the destinations' rows was over half of it when last timed. Solving
+  that mode first might save two of those shares, and is untried.
+- **Reads queued behind rounds** on a slow link. They have [a lane of their own](readers.md).
+- **The load** needed [a different schedule](bulk-load.md).
+- **Writers looked slow.** At 1,000 nodes, 32 write all stripes and route their entries. In a load they
+  worked four times as long as the median on the same number of entries applied, which was our
+  definition of a slow node. The leader barred all 32, their successors would have been next, and each
+  change threw away the work so far. Routed entries now count. Light loads never showed it, because
+  a round must also take over a second.
+
+[Our estimate](lost-tiles.md) for a lost node at this size had been 10 to 12 s. Tiles were back
+10 s after the machine was destroyed, and the worst freshness was 19.9 s.
+
+We ran 1,000 nodes as five on each of 200 machines. A thousand machines would have cost some 400 core-hours, which
+we no longer had. A round took 2.7 s against 0.5 s on
+200 nodes, with the processes using under a fifth of the cores. We did not profile it. The likely cause is some
+60,000 messages for each exchange, through tunnels that five nodes share.
 
 ## Still growing with N
 
