@@ -17,6 +17,9 @@ struct Lead {
 constexpr Lead kUsualLead{0.5, 1s, 0.25};
 constexpr Lead kBulkLead{0.125, 10s, 3};
 
+// However slowly a load grows the tensor, a version is due after this many refreshes' time.
+constexpr int kBulkRest = 20;
+
 // A stall leaves a large admission or two. This many in a row are a load.
 constexpr int kBulkAdmissions = 3;
 
@@ -37,7 +40,7 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
 bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
   const Lead lead = is_bulk_loading() ? kBulkLead : kUsualLead;
-  return large_admissions_ > 0 && (is_bulk_loading() || now < rests_until_) &&
+  return large_admissions_ > 0 && now < (is_bulk_loading() ? loads_until_ : rests_until_) &&
          now < last_step_at_ + lead.patience && entries_ < lead.growth * summary.nonzeros &&
          attempt_.state().latest_version() > finished_in_;
 }
@@ -61,6 +64,7 @@ void RefreshSchedule::note_finish() {
   const Time now = attempt_.env().now();
   const Duration rest = attempt_.site.options.refresh_rest * (now - started_at_);
   rests_until_ = rest < kLeastRest ? now : now + rest;
+  loads_until_ = now + std::max(kBulkRest * (now - started_at_), kBulkLead.patience);
   finished_in_ = attempt_.state().latest_version();
 }
 

@@ -39,6 +39,7 @@ class RefreshSchedule {
 
   Time started_at_;
   Time rests_until_;
+  Time loads_until_;         // The same, in a bulk load.
   Version finished_in_ = 0;  // The latest version when the last refresh finished.
   ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
   int large_admissions_ = 0;  // The last ones, in a row.
