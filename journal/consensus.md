@@ -22,7 +22,7 @@ caught up. A crash or a power loss is not damage. Nodes do not lie, and safety u
    delay.
 2. Without such a majority there is a poll. It is safe if **the voters that are silent, plus those
    that are damaged at any time during it, number at most f**. A poll lasts until a majority is
-   caught up again. It is complete at once if all answer. Otherwise it waits 5 s (20 s at 1,000
+   caught up again. It is complete at once if all answer. Otherwise it waits 8 s (20 s at 1,000
    nodes) from when a majority first answered. It refuses if more than f are silent. It also refuses
    if some are silent, and those plus the visibly empty disks exceed f.
 

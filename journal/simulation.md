@@ -144,3 +144,17 @@ With two tiles a node, and the backup asked first, the outage was 15.8 s. That r
 cut, and again after all nodes lost power and 500 their disks. It ended on the control file's bound.
 With the shorter audit the same test passed whole, in 351 s of real time. The outage was 15.3 s, and
 every promise was kept.
+
+## 100,000 seeds on the code of 0.2.0
+
+Seeds 2,000,000 to 2,099,999 ran on 65a6124, and twelve failed.
+
+- **Eleven missed the demand for progress.** With `--bulk-load`, a steady stream counted as a load, and grew the tensor too
+  slowly ever to triple it. A version is now also due after twenty refreshes' time. The eleven pass.
+- **In 2035359 a node stopped, because a new leader contradicted a committed record.** One of three nodes came back with a
+  disk rolled back below the file system, while the only other holder was cut off for up to 4 s. That is two faults of three
+  nodes, and a limit that the guarantees state. But the poll's wait of 5 s was meant to outlast such a cut, and it did not,
+  probably because the link took over a second more to come back. The wait is now 8 s, which costs 3 s when a cluster restarts with
+  nodes missing. That is more slack and not a proof: a longer silence still loses the record.
+
+The 100,000 were not run again after these two changes. Those twelve were, and 1,500 new seeds.
