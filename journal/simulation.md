@@ -157,4 +157,13 @@ Seeds 2,000,000 to 2,099,999 ran on 65a6124, and twelve failed.
   probably because the link took over a second more to come back. The wait is now 8 s, which costs 3 s when a cluster restarts with
   nodes missing. That is more slack and not a proof: a longer silence still loses the record.
 
-The 100,000 were not run again after these two changes. Those twelve were, and 1,500 new seeds.
+The same 100,000 then ran on 56b33fd. No safety promise broke, and those twelve pass. **Four others now miss the demand for
+progress**, with nothing acknowledged for 90 s, and they are not fixed:
+
+- 2014393, 2040970 and 2066726 have five nodes with no leader yet, after a blackout or at the first start. Two of them lose
+  packets, or one does and another is paused. No leader is ever elected. Our guess is that a lossy candidate's poll holds the
+  others back and then fails, again and again, and that the longer wait made this likelier.
+- In 2022614, with 29 nodes, one leader after another steps down.
+
+We kept the 8 s, since it trades a rare stall for a rarer loss. The next step is for a candidate whose poll failed to defer to its
+rivals, as a leader that resigns already does.
