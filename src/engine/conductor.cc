@@ -78,9 +78,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
   const auto& catalog = attempt_.state().catalog;
   const ledger::StripeNumber through = round_end(attempt_, after, catalog.last());
-  for (auto stripe = after + 1; stripe <= through; ++stripe) {
-    refreshes_.note_entries(catalog.stripe(stripe).entries);
-  }
+  refreshes_.note_entries(catalog.entries(after, through));
   if (through > after) last_round_at_ = attempt_.env().now();
   return through;
 }

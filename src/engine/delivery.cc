@@ -88,30 +88,21 @@ std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
 
 StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
   // The slack keeps the end of a full admission from becoming a round of its own.
-  const uint64_t most = attempt.site.options.round_entries * attempt.workers->size() * 9 / 8;
+  const uint64_t most = attempt.version_entries() * 9 / 8;
   for (uint64_t entries = 0; after < limit && entries < most;) {
     entries += attempt.state().catalog.stripe(++after).entries + kStripeOverheadEntries;
   }
   return after;
 }
 
-uint64_t entries_written_here(const Attempt& attempt, StripeNumber after, StripeNumber through) {
-  attempt.insist_on_current();  // A newer attempt may have dropped them.
-  uint64_t entries = 0;
-  while (after < through) {
-    const ledger::Stripe& stripe = attempt.state().catalog.stripe(++after);
-    if (stripe.writer == attempt.self()) entries += stripe.entries;
-  }
-  return entries;
-}
-
-std::vector<Entries> deliver(const Attempt& attempt, Team& team, StripeNumber after,
-                             StripeNumber through, std::optional<Key> window_start,
-                             SeatAt seat_at) {
+Delivery deliver(const Attempt& attempt, Team& team, StripeNumber after, StripeNumber through,
+                 std::optional<Key> window_start, SeatAt seat_at) {
   const std::vector<Fetched> own =
       locked(attempt.env(), [&] { return fetch_own_stripes(attempt, team, after, through); });
   std::vector<BytesView> batches;
+  uint64_t routed = 0;
   for (const Fetched& fetched : own) {
+    routed += fetched.stripe.entries;
     std::ranges::copy(intake::unpack_stripe(*fetched.bytes, fetched.stripe),
                       std::back_inserter(batches));
   }
@@ -138,7 +129,7 @@ std::vector<Entries> deliver(const Attempt& attempt, Team& team, StripeNumber af
   }
   std::ranges::move(decode_all(team.exchange(std::move(outgoing))), std::back_inserter(mine));
   std::erase_if(mine, [](const Entries& entries) { return entries.empty(); });
-  return mine;
+  return {std::move(mine), routed};
 }
 
 }  // namespace tidecp::engine

@@ -12,14 +12,14 @@ using SeatAt = absl::FunctionRef<size_t(Position)>;
 ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
                                ledger::StripeNumber limit);
 
+struct Delivery {
+  std::vector<tensor::Entries> entries;
+  uint64_t routed = 0;  // The entries of the stripes that this member read.
+};
+
 // Collective. Reads the admitted stripes after `after` up to `through`, each on one member, and
 // returns the entries that `seat_at` sends here, less those before `window_start`.
-std::vector<tensor::Entries> deliver(const Attempt& attempt, Team& team, ledger::StripeNumber after,
-                                     ledger::StripeNumber through, std::optional<Key> window_start,
-                                     SeatAt seat_at);
-
-// The entries of those stripes that this node wrote, and so delivers. Call it under the lock.
-uint64_t entries_written_here(const Attempt& attempt, ledger::StripeNumber after,
-                              ledger::StripeNumber through);
+Delivery deliver(const Attempt& attempt, Team& team, ledger::StripeNumber after,
+                 ledger::StripeNumber through, std::optional<Key> window_start, SeatAt seat_at);
 
 }  // namespace tidecp::engine

@@ -68,7 +68,8 @@ void replay(const Attempt& attempt, Team& team, ledger::StripeNumber after,
       for (size_t i = 0; i < rounds_at_once; ++i) end = round_end(attempt, end, last);
       return end;
     }));
-    const auto entries = deliver(attempt, team, after, through, share.window_start, seat_at);
+    const auto entries =
+        deliver(attempt, team, after, through, share.window_start, seat_at).entries;
     share.store.compact(10 * share.store.apply(entries).pieces());
     after = through;
   }

@@ -1,6 +1,7 @@
 #include "engine/refresh_schedule.h"
 
 #include "cp/gate.h"
+#include "ledger/messages.h"
 
 namespace tidecp::engine {
 namespace {
@@ -15,7 +16,7 @@ struct Lead {
   double growth;      // The most entries between refreshes, for each stored nonzero.
 };
 constexpr Lead kUsualLead{0.5, 1s, 0.25};
-constexpr Lead kBulkLead{0.125, 10s, 3};
+constexpr Lead kBulkLead{ledger::PleaseAdmitMore::kLeastShare, 10s, 3};
 
 // However slowly a load grows the tensor, a version is due after this many refreshes' time.
 constexpr int kBulkRest = 20;
@@ -40,9 +41,16 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
 bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
   const Lead lead = is_bulk_loading() ? kBulkLead : kUsualLead;
-  return large_admissions_ > 0 && now < (is_bulk_loading() ? loads_until_ : rests_until_) &&
+  return large_admissions_ > 0 && now < finished_at_ + rest() &&
          now < last_step_at_ + lead.patience && entries_ < lead.growth * summary.nonzeros &&
          attempt_.state().latest_version() > finished_in_;
+}
+
+// For how long after a refresh the next may be put off.
+Duration RefreshSchedule::rest() const {
+  if (is_bulk_loading()) return std::max(kBulkRest * took_, kBulkLead.patience);
+  const Duration usual = attempt_.site.options.refresh_rest * took_;
+  return usual < kLeastRest ? Duration::zero() : usual;
 }
 
 bool RefreshSchedule::is_bulk_loading() const {
@@ -52,19 +60,16 @@ bool RefreshSchedule::is_bulk_loading() const {
 void RefreshSchedule::note_admissions() {
   const ledger::Catalog& catalog = attempt_.state().catalog;
   if (admitted_ == catalog.last()) return;
-  uint64_t entries = 0;
-  while (admitted_ < catalog.last()) entries += catalog.stripe(++admitted_).entries;
-  const Options& options = attempt_.site.options;
-  const double large = (options.bulk_load ? kBulkLead : kUsualLead).admission *
-                       options.round_entries * attempt_.workers->size();
+  const uint64_t entries =
+      catalog.entries(std::exchange(admitted_, catalog.last()), catalog.last());
+  const Lead lead = attempt_.site.options.bulk_load ? kBulkLead : kUsualLead;
+  const double large = lead.admission * attempt_.version_entries();
   large_admissions_ = entries >= large ? std::min(large_admissions_ + 1, kBulkAdmissions) : 0;
 }
 
 void RefreshSchedule::note_finish() {
-  const Time now = attempt_.env().now();
-  const Duration rest = attempt_.site.options.refresh_rest * (now - started_at_);
-  rests_until_ = rest < kLeastRest ? now : now + rest;
-  loads_until_ = now + std::max(kBulkRest * (now - started_at_), kBulkLead.patience);
+  finished_at_ = attempt_.env().now();
+  took_ = finished_at_ - started_at_;
   finished_in_ = attempt_.state().latest_version();
 }
 
@@ -76,7 +81,7 @@ void RefreshSchedule::note_none_running() {
 // Finishing a refresh holds up the rounds while it replays what it missed. So more than a round's
 // worth is replayed in the background first, for as long as that gains on the stream.
 bool RefreshSchedule::take_replay() {
-  if (missed_ <= attempt_.site.options.round_entries * attempt_.workers->size()) return false;
+  if (missed_ <= attempt_.version_entries()) return false;
   if (last_replay_ > 0 && 2 * missed_ >= last_replay_) return false;
   last_replay_ = std::exchange(missed_, 0);
   return true;

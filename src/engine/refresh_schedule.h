@@ -32,15 +32,17 @@ class RefreshSchedule {
   void note_none_running();  // Though this step may start one.
 
  private:
+  Duration rest() const;
+
   const Attempt& attempt_;
   uint64_t entries_ = 0;      // Since the last refresh was started.
   uint64_t missed_ = 0;       // By the refresh in the background,
   uint64_t last_replay_ = 0;  // and before its last replay.
 
   Time started_at_;
-  Time rests_until_;
-  Time loads_until_;         // The same, in a bulk load.
-  Version finished_in_ = 0;  // The latest version when the last refresh finished.
+  Time finished_at_ = Time::min();  // Of the last refresh,
+  Duration took_{};                 // with its length
+  Version finished_in_ = 0;         // and the latest version then.
   ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
   int large_admissions_ = 0;  // The last ones, in a row.
   Time last_step_at_;

@@ -159,19 +159,19 @@ void Rounds::spread_heavy_sources(const partition::Edits& edits) {
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(const Step& step, Tally& tally) {
   const partition::Placement& placement = *share_.placement;
-  std::vector<tensor::Entries> entries =
+  Delivery delivery =
       deliver(attempt_, team_, share_.through, step.through, share_.window_start,
               [&](Position position) { return team_.seat_of(placement.owner_at(position)); });
 
-  for (const tensor::Entries& part : entries) {
+  for (const tensor::Entries& part : delivery.entries) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
-  tensor::Cells changes = share_.store.apply(std::exchange(entries, {}));
+  tensor::Cells changes = share_.store.apply(std::exchange(delivery.entries, {}));
   share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
                      ? cp::distrust(share_.model)
                      : cp::round(attempt_.context(team_, placement), share_.model, changes);
-  const ledger::StripeNumber after = std::exchange(share_.through, step.through);
+  share_.through = step.through;
 
   const size_t pieces = changes.pieces();
   if (refresh_) missed_.push(changes);
@@ -182,7 +182,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   env_.locked([&] {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;
-    progress_.entries_routed += entries_written_here(attempt_, after, step.through);
+    progress_.entries_routed += delivery.routed;
   });
   return pieces;
 }

@@ -32,6 +32,9 @@ struct Attempt {
   Env& env() const { return site.rpc.env(); }
   NodeId self() const { return site.rpc.self(); }
 
+  // The most that one round should bring all workers together.
+  uint64_t version_entries() const { return site.options.round_entries * workers->size(); }
+
   cp::Context context(Team& team, const partition::Placement& placement) const {
     return {
         team,

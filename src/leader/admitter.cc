@@ -109,7 +109,7 @@ bool Admitter::may_admit(bool publishing) const {
   if (env_.now() < next_admission_ && offered_entries_ < version_entries() / 4) return false;
   if (publishing || state.catalog.last() == state.published_through()) return true;
   if (more_.attempt == state.attempt && more_.after == state.catalog.last()) {
-    return 8 * offered_entries_ >= version_entries();  // Less would seem to end the backlog.
+    return offered_entries_ >= ledger::PleaseAdmitMore::kLeastShare * version_entries();
   }
   const auto root = reports_.find(state.workers->front());
   const bool published = state.latest() != nullptr && state.latest()->attempt == state.attempt;

@@ -18,6 +18,12 @@ size_t Catalog::model_place() const {
   return place;
 }
 
+uint64_t Catalog::entries(StripeNumber after, StripeNumber through) const {
+  uint64_t sum = 0;
+  while (after < through) sum += stripe(++after).entries;
+  return sum;
+}
+
 uint64_t Catalog::checkpoint_bytes() const {
   uint64_t bytes = 0;
   for (const Saved& saved : checkpoints) {

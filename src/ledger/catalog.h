@@ -40,6 +40,7 @@ struct Catalog {
   const Stripe& stripe(StripeNumber number) const {
     return stripes.at(number - oldest().through - 1);
   }
+  uint64_t entries(StripeNumber after, StripeNumber through) const;
   uint64_t checkpoint_bytes() const;
   std::vector<log::Receipt> receipts() const;
 

@@ -24,6 +24,9 @@ struct PleasePublish {
 struct PleaseAdmitMore {
   static constexpr net::MessageKind kKind = 63;
   static constexpr Lane kLane = Lane::kControl;
+  // Of a full admission. The leader waits for this much, since less would seem to end a backlog.
+  static constexpr double kLeastShare = 0.125;
+
   AttemptNumber attempt = 0;
   StripeNumber after = 0;  // Only while this is the last stripe admitted.
 };
