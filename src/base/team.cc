@@ -5,6 +5,12 @@
 
 namespace tidecp {
 
+std::vector<NodeId> first_nodes(size_t count) {
+  std::vector<NodeId> nodes(count);
+  std::iota(nodes.begin(), nodes.end(), 0);
+  return nodes;
+}
+
 Team::Team(std::vector<NodeId> members, size_t seat)
     : members_(std::move(members)), seats_(members_.back() + 1, size()), seat_(seat) {
   for (uint32_t place = 0; place < size(); ++place) seats_[members_[place]] = place;

@@ -10,6 +10,9 @@
 
 namespace tidecp {
 
+// The ids from 0 to count - 1.
+std::vector<NodeId> first_nodes(size_t count);
+
 // One leg of the way from a member to all others. Both lists of seats include the member itself.
 struct Hop {
   std::vector<size_t> receivers;

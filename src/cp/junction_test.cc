@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
-
 #include "net/teams.h"
 #include "sim/world.h"
 
@@ -55,8 +53,7 @@ uint64_t run(NodeId size, int mode) {
     net::Rpc rpc;
     net::Teams teams{rpc};
   };
-  std::vector<NodeId> members(size);
-  std::iota(members.begin(), members.end(), 0);
+  const std::vector<NodeId> members = first_nodes(size);
   size_t finished = 0;
   sim::World world(size);
   for (const NodeId id : members) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/team.h"
 #include "log/test_cluster.h"
 
 namespace tidecp::log {
@@ -93,8 +94,7 @@ TEST(Store, RelaysKeepCheckpointsAndReadsToAFewConnections) {
     if (from == 0 || to == 0) called.insert(from + to);
     return true;
   });
-  std::vector<NodeId> workers(101);
-  std::iota(workers.begin(), workers.end(), 0);
+  std::vector<NodeId> workers = first_nodes(101);
   cluster.rpc(0).relay_through(workers);
   const TestObject object = cluster.write(0, {100'000, 50'000}, Patience::kThorough);
   EXPECT_EQ(object.receipt.holders.size(), 101);

@@ -6,7 +6,6 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <numeric>
 #include <thread>
 
 #include "net/teams.h"
@@ -71,8 +70,7 @@ void run_node(NodeId self, const Settings& settings, const os::ScratchFolder& sc
   if (settings.tls) options.credentials = scratch / "keys";
   os::RealEnv env(options);
   env.address().copy(board.addresses[self].data(), board.addresses[self].size() - 1);
-  std::vector<NodeId> members(settings.nodes);
-  std::iota(members.begin(), members.end(), 0);
+  const std::vector<NodeId> members = first_nodes(settings.nodes);
 
   Rpc rpc(env, self);
   Teams teams(rpc, {.silence = [] { return 60s; },

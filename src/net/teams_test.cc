@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
-
 #include "net/post_office.h"
 #include "sim/world.h"
 
@@ -29,8 +27,7 @@ using Job = std::function<void(Env& env, PeerTeam& team)>;
 class Cluster {
  public:
   Cluster(uint64_t seed, NodeId size, TeamOptions options = {})
-      : nodes(size), members(size), world(seed) {
-    std::iota(members.begin(), members.end(), 0);
+      : nodes(size), members(first_nodes(size)), world(seed) {
     for (const NodeId id : members) {
       world.machine(id).start([this, id, options](Env& env) {
         auto node = std::make_shared<Node>(env, id, options);

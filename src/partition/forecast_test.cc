@@ -3,19 +3,13 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <numeric>
 #include <random>
 
+#include "base/team.h"
 #include "partition/round_replay.h"
 
 namespace tidecp::partition {
 namespace {
-
-std::vector<NodeId> first_nodes(size_t count) {
-  std::vector<NodeId> nodes(count);
-  std::iota(nodes.begin(), nodes.end(), 0);
-  return nodes;
-}
 
 // Two sources send 5% each, and they are new in every third round.
 std::vector<RoundReplay::Stripe> round_of(uint64_t round, size_t entries, std::mt19937_64& random) {

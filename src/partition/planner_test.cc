@@ -5,16 +5,11 @@
 #include <map>
 #include <numeric>
 
+#include "base/team.h"
 #include "partition/replay.h"
 
 namespace tidecp::partition {
 namespace {
-
-std::vector<NodeId> first_nodes(size_t count) {
-  std::vector<NodeId> nodes(count);
-  std::iota(nodes.begin(), nodes.end(), 0);
-  return nodes;
-}
 
 std::map<NodeId, size_t> count_by_owner(const Edits& edits) {
   std::map<NodeId, size_t> counts;

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/team.h"
+
 namespace tidecp::partition {
 namespace {
 
@@ -39,9 +41,8 @@ Replay::Replay(Options options)
     : options_(options),
       stream_(options.seed, options.source_bits, kEntriesPerNodeSecond * options.nodes),
       random_(options.seed),
-      workers_(options.nodes),
+      workers_(first_nodes(options.nodes)),
       past_cells_(kMaxNodes) {
-  std::iota(workers_.begin(), workers_.end(), 0);
   placement_ = Placement::even(workers_, kFirstTilesPerNode);
 }
 

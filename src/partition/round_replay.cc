@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/team.h"
+
 namespace tidecp::partition {
 namespace {
 
@@ -21,8 +23,8 @@ Edits timed(Duration& slowest, Plan plan) {
 
 }  // namespace
 
-RoundReplay::RoundReplay(Options options) : options_(options), workers_(options.nodes) {
-  std::iota(workers_.begin(), workers_.end(), 0);
+RoundReplay::RoundReplay(Options options)
+    : options_(options), workers_(first_nodes(options.nodes)) {
   placement_ = Placement::even(workers_, kFirstTilesPerNode);
 }
 

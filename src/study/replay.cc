@@ -1,7 +1,6 @@
 #include "study/replay.h"
 
 #include <ctime>
-#include <numeric>
 
 #include "cp/gate.h"
 #include "cp/round.h"
@@ -20,8 +19,7 @@ void operator+=(Cost& total, const Cost& more) {
 }  // namespace
 
 Replay::Replay(const Setup& setup) : setup_(setup) {
-  std::vector<NodeId> nodes(setup.members);
-  std::iota(nodes.begin(), nodes.end(), 0);
+  const std::vector<NodeId> nodes = first_nodes(setup.members);
   placement_ = partition::Placement::even(nodes, 1);
   for (size_t i = 0; i < setup.members; ++i) {
     members_.push_back({{setup.settings.modes, setup.values}, cp::empty_model(setup.settings)});

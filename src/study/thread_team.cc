@@ -2,16 +2,13 @@
 
 #include <atomic>
 #include <barrier>
-#include <numeric>
 #include <thread>
 
 namespace tidecp::study {
 namespace {
 
 struct Table {
-  explicit Table(size_t size) : members(size), posted(size), barrier(size) {
-    std::iota(members.begin(), members.end(), 0);
-  }
+  explicit Table(size_t size) : members(first_nodes(size)), posted(size), barrier(size) {}
 
   std::vector<NodeId> members;
   std::vector<std::vector<Bytes>> posted;  // posted[from][to]
