@@ -67,6 +67,21 @@ TEST_F(FormatTest, FlagsNameColumnsAndTimes) {
   EXPECT_THROW(parse_mapping({{"source=a"}}), Error);
 }
 
+TEST_F(FormatTest, ACountThatZeekLeftUnsetIsZeroInJsonToo) {
+  const std::string_view text =
+      R"({"ts":1,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":80}
+         {"ts":2,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":81,"orig_bytes":null}
+         {"ts":3,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":82,"orig_bytes":7})";
+  plan_.options.mapping = parse_mapping({{"count=orig_bytes"}});
+  EXPECT_EQ(read(text), "::1,::2,82,0,7\n");
+  EXPECT_EQ(totals_.tally.zeros, 2);
+  EXPECT_EQ(messages_, "");
+
+  plan_.options.mapping = parse_mapping({{"count=orig_byte"}});
+  EXPECT_EQ(read(text), "");
+  EXPECT_THAT(messages_, HasSubstr("no column"));
+}
+
 TEST_F(FormatTest, IcmpTypesAreNeverPorts) {
   const std::string_view text = "src,dst,port,ts,proto\n::1,::2,3.3,7200,1\n::1,::2,8,7200,ICMP6\n";
   EXPECT_EQ(read(text), "");

@@ -13,6 +13,11 @@ namespace dom = simdjson::dom;
 constexpr size_t kMaxShapes = 1024;
 constexpr int kMaxDepth = 3;
 
+// Zeek leaves these unset for a connection of one packet. Its JSON then lacks the member.
+bool is_optional_in_zeek(std::string_view name) {
+  return name == "orig_bytes" || name == "resp_bytes" || name == "duration";
+}
+
 class JsonFormat final : public Format {
  public:
   explicit JsonFormat(const Options& options) : options_(options) {}
@@ -38,6 +43,10 @@ class JsonFormat final : public Format {
       if (const auto at = columns.index[role]) fields_[*at] = text_of(values_[*at], numbers_[role]);
     }
     Row row = parse_flow(fields_, columns, options_);
+    if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
+        is_optional_in_zeek(options_.mapping[kCount])) {
+      return {.kind = Row::Kind::kZero};
+    }
     // An ICMP flow may well have no port.
     if (columns.fault.empty() || row.kind == Row::Kind::kPortless) return row;
     if (row.kind == Row::Kind::kEntry && !columns.index[kPort]) return row;
@@ -72,6 +81,7 @@ class JsonFormat final : public Format {
 
   static std::string_view text_of(dom::element value, std::string& text) {
     if (value.is_string()) return trimmed(value.get_string().value());
+    if (value.is_null()) return "-";  // As Zeek's tables write it.
     text.clear();
     if (value.is_int64()) {
       flows::append_number(text, value.get_int64().value());
