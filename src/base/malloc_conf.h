@@ -1,11 +1,17 @@
 #pragma once
 
 // The settings of jemalloc. A program that links it includes this once, beside its main().
-//
+
+#include <jemalloc/jemalloc.h>
+
 // A page fault costs more than filling the page, so large pages speed up every bulk path. Few
-// arenas keep them from inflating a small node, and freed memory goes back even while the node is
-// idle.
-extern "C" const char* const malloc_conf;
-const char* const malloc_conf =  // NOLINT(misc-definitions-in-headers)
-    "thp:always,narenas:4,oversize_threshold:0,background_thread:true,max_background_threads:1,"
-    "dirty_decay_ms:1000";
+// arenas keep them from inflating a small node.
+const char* malloc_conf =  // NOLINT(misc-definitions-in-headers)
+    "thp:always,narenas:4,oversize_threshold:0,max_background_threads:1,dirty_decay_ms:1000";
+
+// A thread gives freed memory back even while the node is idle. jemalloc's manual warns that asking
+// for it in the settings may deadlock the first allocation.
+inline const bool kPurgesWhileIdle = [] {
+  bool enabled = true;
+  return mallctl("background_thread", nullptr, nullptr, &enabled, sizeof enabled) == 0;
+}();
