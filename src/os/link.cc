@@ -10,7 +10,6 @@
 #include <boost/asio/write.hpp>
 
 #include "base/wire.h"
-#include "os/transmissions.h"
 
 namespace tidecp::os {
 namespace {
@@ -84,10 +83,9 @@ void Link::hang_up() {
 void Link::take_transmissions(Transmissions& total) {
   const std::lock_guard lock(mutex_);
   if (socket_ < 0) return;
-  const Transmissions before = std::exchange(taken_, transmissions_of(socket_));
-  taken_.resent = std::max(taken_.resent, before.resent);  // One may prove needless later.
-  total.sent += taken_.sent - before.sent;
-  total.resent += taken_.resent - before.resent;
+  const auto [sent, resent] = meter_.take(packet_counts_of(socket_));
+  total.sent += sent;
+  total.resent += resent;
 }
 
 void Link::enqueue(BytesView bytes) {
@@ -220,7 +218,7 @@ void Link::disconnect() {
   const std::lock_guard lock(mutex_);
   for (const Bytes& segment : std::exchange(queue_, {})) queued_bytes_ -= segment.size();
   socket_ = -1;
-  taken_ = {};
+  meter_ = {};
   if (connection_) std::exchange(connection_, nullptr)->close();
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "os/connection.h"
+#include "os/transmissions.h"
 
 namespace tidecp::os {
 
@@ -57,8 +58,8 @@ class Link {
   std::atomic<size_t> queued_bytes_ = 0;
   bool pumping_ = false;
   bool opening_ = false;
-  int socket_ = -1;      // The connection's, if it is up.
-  Transmissions taken_;  // Of that connection.
+  int socket_ = -1;          // The connection's, if it is up.
+  TransmissionMeter meter_;  // Of that connection.
 
   std::shared_ptr<Connection> connection_;
   asio::steady_timer pause_;
