@@ -209,12 +209,15 @@ Cells Cells::sample(double share, uint64_t seed) const {
 
 void Cells::visit(Visitor visitor) const {
   const std::vector<Stretch> stretches = stretches_of(runs_);
-  parallel_if_large(pieces(), stretches.size(), [&](size_t item, int slot) {
-    const auto [run, first, last] = stretches[item];
+  const size_t slots = std::min<size_t>(thread_count(), stretches.size());
+  parallel_if_large(pieces(), slots, [&](size_t slot, int /*thread*/) {
     Block block;
-    for (size_t b = first; b < last; ++b) {
-      run->decode(b, block);
-      visitor(block, slot);
+    for (size_t i = slot; i < stretches.size(); i += slots) {
+      const auto [run, first, last] = stretches[i];
+      for (size_t b = first; b < last; ++b) {
+        run->decode(b, block);
+        visitor(block, slot);
+      }
     }
   });
 }

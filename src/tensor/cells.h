@@ -74,7 +74,8 @@ class Cells {
   // About `share` of the cells, each with all of its pieces, merged, with the same labels.
   Cells sample(double share, uint64_t seed) const;
 
-  // Calls visitor(block, slot) for every block, inside a parallel_for.
+  // Calls visitor(block, slot) for every block, inside a parallel_for. Which blocks a slot gets,
+  // and in what order, does not depend on timing.
   void visit(Visitor visitor) const;
 
   // Each piece with its keys, and its new count less its old.
