@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <mutex>
+
+#include "base/parallel.h"
 
 namespace tidecp::cp {
 namespace {
@@ -28,20 +29,20 @@ using Races = std::array<Race, 3>;
 uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
 
 std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
-  std::vector<Missed> cells;
-  std::mutex mutex;
-  tensor::predict(sample, explained, [&](const tensor::Block& block, auto predicted, int /*slot*/) {
-    const std::scoped_lock lock(mutex);
+  std::vector<std::vector<Missed>> by_slot(thread_count());
+  tensor::predict(sample, explained, [&](const tensor::Block& block, auto predicted, int slot) {
     for (size_t i = 0; i < block.size; ++i) {
       const double residual = block.value[i] - predicted[i];
       if (residual * block.value[i] <= 0) continue;
-      Missed& cell = cells.emplace_back(Missed{{}, 0, residual * residual});
+      Missed& cell = by_slot[slot].emplace_back(Missed{{}, 0, residual * residual});
       for (int mode = 0; mode < sample.modes(); ++mode) {
         cell.index[mode] = block.index[mode][i];
         cell.hash += hash_in(mode, cell.index[mode]);
       }
     }
   });
+  std::vector<Missed> cells;
+  for (const auto& part : by_slot) cells.insert(cells.end(), part.begin(), part.end());
   return cells;
 }
 
