@@ -1,7 +1,6 @@
 #include "control/campaign.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace tidecp::control {
@@ -22,50 +21,50 @@ Campaign::Campaign(Replica& replica)
       voters_(count_voters(replica.log.members())),
       id_(replica.random()),
       deadline_(replica.now + timing_.election_timeout(replica.random())),
-      highest_term_(replica.term) {
+      highest_term_(replica.term),
+      best_last_(replica.log.last()) {
   ask();
 }
 
 void Campaign::receive(NodeId from, const Opinion& opinion) {
   if (voting_ || opinion.campaign != id_ || !is_voter(replica_.log.members(), from)) return;
   highest_term_ = std::max(highest_term_, opinion.term);
-  answers_[from] = {opinion.granted, opinion.abstaining, opinion.damaged};
+  answers_[from] = {opinion.willing, opinion.abstaining, opinion.damaged, opinion.last};
+  if (!opinion.willing || opinion.last <= best_last_) return;
+  best_last_ = opinion.last;
+  replica_.send(from, TailRequest{replica_.log.last(), replica_.commit});
 }
 
 void Campaign::receive(NodeId from, const Vote& vote) {
   if (!voting_ || vote.term != replica_.term || !is_voter(replica_.log.members(), from)) return;
-  answers_.try_emplace(from, Answer{vote.granted, vote.abstaining, false});
+  answers_.try_emplace(from, Answer{vote.granted, vote.abstaining});
 }
 
 void Campaign::step() {
   const Time now = replica_.now;
   if (!voting_ && has_majority()) return start_vote();
-  if (polling()) {
-    if (!polling_since_) {
-      polling_since_ = now;
-      deadline_ = now + timing_.patience + timing_.election_timeout(replica_.random());
-    }
-    if (poll_is_complete()) {
-      polled_ = answered();
-      damaged_ = count_damaged();
-      return start_vote();
-    }
-  } else if (std::exchange(polling_since_, std::nullopt)) {
-    deadline_ = now + timing_.election_timeout(replica_.random());
+  if (polling() != was_polling_) {
+    was_polling_ = polling();
+    polling_since_ = polling_since_.value_or(now);
+    const Time waited = was_polling_ ? std::max(now, *polling_since_ + timing_.patience) : now;
+    deadline_ = waited + timing_.election_timeout(replica_.random());
+  }
+  if (was_polling_ && poll_is_complete()) {
+    poll_ = poll_of_answers();
+    return start_vote();
   }
   // A node with a slow disk may answer every canvass, and never vote in time. The vote is a poll as
   // well, and goes on without it on the same terms.
-  if (!polled_.empty() && now >= voting_since_ + timing_.patience && may_leave_out(damaged_)) {
-    polled_ = answered();
+  if (voting_ && now >= voting_since_ + timing_.patience) {
+    poll_.narrow_to([this](NodeId id) { return has_answered(id); });
   }
   if ((voting_ || polling_since_) && now >= asked_at_ + timing_.resend()) ask();
 }
 
 bool Campaign::won() const {
   if (!voting_) return false;
-  const auto answered = [this](NodeId id) { return answers_.contains(id); };
-  return has_majority() ||
-         (!polled_.empty() && unopposed() && std::ranges::all_of(polled_, answered));
+  const auto voted = [this](NodeId id) { return has_answered(id); };
+  return has_majority() || (!poll_.empty() && unopposed() && poll_.all(voted));
 }
 
 // A vote is sent once it is on the disk. Standing again would only give a slow disk more to write.
@@ -75,52 +74,53 @@ bool Campaign::expired() const {
 }
 
 bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {
-  // A rival that hears nobody must not be able to spoil every poll, so polling outranks the rest.
-  // One that does hear, and has the better log, ends the poll by its opinion.
-  return !voting_ && std::tuple(canvass.polling, canvass.last, replica_.self) >
-                         std::tuple(has_hopeful_poll(), replica_.log.last(), rival);
+  // A faulty rival must not be able to spoil every poll, so one that can end yields to nobody.
+  if (voting_ || has_hopeful_poll()) return false;
+  return canvass.polling ||
+         std::tuple(canvass.last, replica_.self) > std::tuple(replica_.log.last(), rival);
+}
+
+bool Campaign::agrees(const Answer& answer) const {
+  return answer.willing && answer.last <= replica_.log.last();
 }
 
 bool Campaign::has_majority() const {
-  return answers_.size() >= majority() && std::ranges::count_if(answers_, [](const auto& answer) {
-                                            return answer.second.granted &&
-                                                   !answer.second.abstaining;
-                                          }) >= majority();
+  const auto counts = [this](const auto& answer) {
+    return agrees(answer.second) && !answer.second.abstaining;
+  };
+  return answers_.size() >= majority() && std::ranges::count_if(answers_, counts) >= majority();
 }
 
 bool Campaign::unopposed() const {
-  return std::ranges::all_of(answers_, [](const auto& answer) { return answer.second.granted; });
-}
-
-std::vector<NodeId> Campaign::answered() const {
-  const auto ids = std::views::keys(answers_);
-  return {ids.begin(), ids.end()};
+  return std::ranges::all_of(answers_,
+                             [this](const auto& answer) { return agrees(answer.second); });
 }
 
 // Damage that shows counts against f too, unless there is no history to lose.
-size_t Campaign::count_damaged() const {
-  if (!replica_.log.has_records()) return 0;
-  return std::ranges::count_if(answers_, [](const auto& answer) { return answer.second.damaged; });
-}
-
-bool Campaign::may_leave_out(size_t damaged) const {
-  return voters_ - answers_.size() + damaged <= largest_minority(voters_);
+Poll Campaign::poll_of_answers() const {
+  const bool has_history = replica_.log.has_records();
+  std::vector<Poll::Voter> polled;
+  polled.reserve(answers_.size());
+  for (const auto& [id, answer] : answers_) polled.push_back({id, has_history && answer.damaged});
+  return {std::move(polled), majority()};
 }
 
 // A poll that needs more answers may never get them, where a rival with better links would.
-bool Campaign::has_hopeful_poll() const { return polling_since_ && may_leave_out(count_damaged()); }
+bool Campaign::has_hopeful_poll() const {
+  return polling() && poll_of_answers().can_do_with([](NodeId) { return true; });
+}
 
 bool Campaign::poll_is_complete() const {
   if (answers_.size() == voters_) return true;
-  return replica_.now >= *polling_since_ + timing_.patience && may_leave_out(count_damaged());
+  return replica_.now >= *polling_since_ + timing_.patience && has_hopeful_poll();
 }
 
 void Campaign::start_vote() {
   voting_ = true;
   voting_since_ = replica_.now;
-  polling_since_.reset();
+  was_polling_ = false;
   answers_.clear();
-  replica_.term = term_after(highest_term_, replica_.random());
+  replica_.term = term_after(std::max(highest_term_, replica_.term), replica_.random());
   deadline_ = replica_.now + timing_.election_timeout(replica_.random());
   ask();
 }
@@ -130,13 +130,14 @@ void Campaign::ask() {
   const EntryId last = replica_.log.last();
   const bool unopposed_now = unopposed();
   const bool hopeful = has_hopeful_poll();
+  const auto poll = poll_.empty() ? std::nullopt : std::optional(id_);
   for (const Member& member : replica_.log.members()) {
     if (!member.voter) continue;
     // Those who have answered are asked again, which keeps them from standing too.
     if (!voting_) {
       replica_.send(member.id, Canvass{id_, last, hopeful});
-    } else if (!answers_.contains(member.id) || unopposed_now) {
-      replica_.send(member.id, VoteRequest{replica_.term, last});
+    } else if (!has_answered(member.id) || unopposed_now) {
+      replica_.send(member.id, VoteRequest{replica_.term, last, poll});
     }
   }
 }

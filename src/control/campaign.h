@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "control/poll.h"
 #include "control/replica.h"
 
 namespace tidecp::control {
@@ -13,7 +14,8 @@ namespace tidecp::control {
 // include a majority with sound disks, although nobody knows which they are.
 class Campaign {
  public:
-  // `replica` must outlive it, and its log must not change meanwhile.
+  // `replica` must outlive it, and meanwhile its log may only improve, during the canvass, with the
+  // same members.
   explicit Campaign(Replica& replica);
 
   void receive(NodeId from, const Opinion& opinion);
@@ -27,23 +29,23 @@ class Campaign {
   bool expired() const;
   bool yields_to(NodeId rival, const Canvass& canvass) const;
 
-  // The voters that a poll heard from, in order of id. Empty in an ordinary election.
-  const std::vector<NodeId>& polled() const { return polled_; }
+  const Poll& poll() const { return poll_; }  // Empty in an ordinary election.
 
  private:
   struct Answer {
-    bool granted;
+    bool willing;
     bool abstaining;
     bool damaged;
+    EntryId last;
   };
 
   size_t majority() const { return voters_ / 2 + 1; }
+  bool agrees(const Answer& answer) const;
   bool has_majority() const;
   bool unopposed() const;
   bool polling() const { return !voting_ && answers_.size() >= majority() && unopposed(); }
-  std::vector<NodeId> answered() const;
-  size_t count_damaged() const;
-  bool may_leave_out(size_t damaged) const;  // Those who have not answered.
+  bool has_answered(NodeId id) const { return answers_.contains(id); }
+  Poll poll_of_answers() const;
   bool has_hopeful_poll() const;
   bool poll_is_complete() const;
   void start_vote();
@@ -55,13 +57,14 @@ class Campaign {
   const uint64_t id_;
   Time deadline_;
   Time asked_at_;
-  std::optional<Time> polling_since_;
+  std::optional<Time> polling_since_;  // The wait goes on while a better log is fetched.
+  bool was_polling_ = false;
   bool voting_ = false;
   Time voting_since_;
-  size_t damaged_ = 0;  // Among the polled.
   Term highest_term_;
   std::map<NodeId, Answer> answers_;
-  std::vector<NodeId> polled_;
+  Poll poll_;
+  EntryId best_last_;  // Of this node's log, and those that it has asked for.
 };
 
 }  // namespace tidecp::control

@@ -35,6 +35,8 @@ class FakeCluster {
   void run(Duration duration);
   bool run_until(Duration limit, const std::function<bool()>& done);
 
+  void after(Duration delay, std::function<void()> event) { at(now_ + delay, std::move(event)); }
+
   // Runs until one leader has brought all its members that are up to its last entry.
   bool settle(Duration limit = 60s);
 
@@ -75,6 +77,7 @@ class FakeCluster {
     size_t elections = 0;
     size_t polls = 0;
     size_t installs = 0;
+    size_t tails = 0;
     size_t barriers = 0;
   } counts;
 

@@ -157,6 +157,7 @@ void FakeCluster::transmit(NodeId from, Envelope envelope) {
 
 void FakeCluster::deliver(NodeId from, const Envelope& envelope) {
   if (!is_up(envelope.to)) return;
+  counts.tails += std::holds_alternative<Tail>(envelope.message);
   counts.installs += std::holds_alternative<Install>(envelope.message);
   raft(envelope.to).set_time(now_);
   try {
@@ -191,9 +192,9 @@ void FakeCluster::store(Node& node) {
 
 bool FakeCluster::breaks_assumption(NodeId id) {
   const Leader* leader = raft(id).leading();
-  if (!enforces_assumption || leader == nullptr || leader->polled().empty()) return false;
-  const size_t sound = std::ranges::count_if(leader->polled(), [&](NodeId voter) {
-    return nodes_[voter].sound_since <= nodes_[id].term_since;
+  if (!enforces_assumption || leader == nullptr || leader->poll().empty()) return false;
+  const size_t sound = std::ranges::count_if(leader->poll().voters(), [&](const auto& voter) {
+    return nodes_[voter.id].sound_since <= nodes_[id].term_since;
   });
   return sound <= count_voters(raft(id).log().members()) / 2;
 }
@@ -203,7 +204,7 @@ void FakeCluster::check_leader(NodeId id) {
   const auto [known, is_new] = leaders_.emplace(raft(id).term(), id);
   expect(known->second == id, "a term has one leader");
   counts.elections += is_new;
-  counts.polls += is_new && !raft(id).leading()->polled().empty();
+  counts.polls += is_new && !raft(id).leading()->poll().empty();
 }
 
 void FakeCluster::check_commits(NodeId id) {

@@ -15,8 +15,7 @@ void Follower::receive(Append append) {
   for (Entry& entry : append.entries) {
     if (agrees_with({entry.term, ++index})) continue;
     if (index <= matched_) throw Error(Code::kConflict, "leader {} changed its log", leader_);
-    if (index <= log.last().index) log.truncate(index);
-    log.append(std::move(entry));
+    log.replace_from(index, std::move(entry));
   }
   matched_ = std::max(matched_, index);
   replica_.commit = std::max(replica_.commit, std::min(append.commit, matched_));

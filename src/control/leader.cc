@@ -12,12 +12,13 @@ constexpr double kSlowestSnapshotBytesPerSecond = 1e6;
 
 }  // namespace
 
-Leader::Leader(Replica& replica, std::vector<NodeId> polled)
+Leader::Leader(Replica& replica, Poll poll)
     : replica_(replica),
       timing_(replica.timing()),
       elected_at_(replica.now),
       first_index_(replica.log.last().index + 1),
-      polled_(std::move(polled)),
+      poll_(std::move(poll)),
+      awaited_{first_index_, 0, replica.now},
       beat_at_(replica.now - timing_.heartbeat) {
   add_peers();
   // The founders go into the log, so that later nodes need no other source for them.
@@ -67,14 +68,16 @@ bool Leader::step() {
 
   // Those who leave are fed until they have been told that their removal is committed.
   if (replica_.commit >= std::max(log.members_index(), first_index_)) {
-    if (!is_voter(log.members(), replica_.self) && polled_.empty()) return false;
+    if (!is_voter(log.members(), replica_.self) && poll_.empty()) return false;
     if (peers_.size() > log.members().size()) {
       std::erase_if(peers_,
                     [&](const auto& peer) { return !find_member(log.members(), peer.first); });
     }
   }
-  if (!heartbeat || now < elected_at_ + timing_.longest_election_timeout()) return true;
-  return !replica_.disk_lags() && agreed([this](const Peer& peer) { return is_responsive(peer); });
+  if (!heartbeat) return true;
+  leave_out_laggards();
+  if (now < elected_at_ + timing_.longest_election_timeout()) return true;
+  return !replica_.disk_lags() && hears_quorum();
 }
 
 Time Leader::wake_at() const {
@@ -95,7 +98,7 @@ Index Leader::propose(Bytes record) {
 
 Index Leader::change_members(Members members) {
   const Members& current = replica_.log.members();
-  if (replica_.log.members_index() > replica_.commit || !polled_.empty()) {
+  if (replica_.log.members_index() > replica_.commit || !poll_.empty()) {
     throw Error(Code::kBusy, "another change of members, or a recovery, is under way");
   }
   size_t changes = 0;
@@ -133,14 +136,20 @@ uint64_t Leader::agreed(absl::FunctionRef<uint64_t(const Peer&)> value) const {
   }
   const auto by_majority = values.begin() + largest_minority(values.size());
   std::nth_element(values.begin(), by_majority, values.end());
-  if (polled_.empty()) return *by_majority;
+  if (poll_.empty()) return *by_majority;
   uint64_t by_poll = UINT64_MAX;
-  for (const NodeId id : polled_) by_poll = std::min(by_poll, value(peers_.at(id)));
+  for (const auto& voter : poll_.voters()) by_poll = std::min(by_poll, value(peers_.at(voter.id)));
   return std::max(*by_majority, by_poll);
 }
 
 bool Leader::is_responsive(const Peer& peer) const {
   return replica_.now < peer.heard + timing_.longest_election_timeout();
+}
+
+bool Leader::hears_quorum() const {
+  if (agreed([this](const Peer& peer) { return is_responsive(peer); }) > 0) return true;
+  return !poll_.empty() &&
+         poll_.can_do_with([this](NodeId id) { return is_responsive(peers_.at(id)); });
 }
 
 bool Leader::has_live_majority(const Members& members) const {
@@ -179,13 +188,24 @@ void Leader::advance() {
     replica_.abstaining = false;
     return advance();  // This node counts from now on.
   }
-  if (!polled_.empty() && has_live_majority(replica_.log.members())) polled_.clear();
+  if (!poll_.empty() && has_live_majority(replica_.log.members())) poll_ = {};
 
   confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; });
   for (; !reads_.empty() && reads_.front().beat <= confirmed_beat_; reads_.pop_front()) {
     if (reads_.front().reply.index > replica_.commit) break;
     replica_.send(reads_.front().from, reads_.front().reply);
   }
+}
+
+// A node whose links come and go may answer every poll, and never store an entry in time. The poll
+// goes on without it as it would have without its vote.
+void Leader::leave_out_laggards() {
+  const auto keeps_up = [this](NodeId id) {
+    const Peer& peer = peers_.at(id);
+    return peer.durable >= awaited_.index && peer.beat >= awaited_.beat;
+  };
+  if (replica_.now >= awaited_.since + timing_.patience) poll_.narrow_to(keeps_up);
+  if (poll_.all(keeps_up)) awaited_ = {replica_.log.last().index, beat_, replica_.now};
 }
 
 void Leader::replicate(bool heartbeat) {

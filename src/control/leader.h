@@ -3,14 +3,15 @@
 #include <map>
 
 #include "control/feed.h"
+#include "control/poll.h"
 
 namespace tidecp::control {
 
 // Leads for one term: commits entries, confirms barriers, and welcomes nodes that have started.
 class Leader {
  public:
-  // `replica` must outlive it. `polled` is the winning campaign's.
-  Leader(Replica& replica, std::vector<NodeId> polled);
+  // `replica` must outlive it. `poll` is the winning campaign's.
+  Leader(Replica& replica, Poll poll);
 
   void receive(NodeId from, const Ack& ack);
   void receive(NodeId from, const ReadRequest& request);
@@ -27,7 +28,7 @@ class Leader {
   Index change_members(Members members);
 
   // Not empty while this leader relies on the poll that elected it.
-  const std::vector<NodeId>& polled() const { return polled_; }
+  const Poll& poll() const { return poll_; }
 
   Duration silence(NodeId node) const;
   bool is_caught_up(NodeId node) const;
@@ -52,15 +53,24 @@ class Leader {
     uint64_t beat;  // The first heartbeat after the request.
   };
 
+  // What all who were polled must reach next.
+  struct Awaited {
+    Index index;
+    uint64_t beat;
+    Time since;
+  };
+
   // The greatest value that a quorum has reached: a majority that counts, or all who were polled.
   uint64_t agreed(absl::FunctionRef<uint64_t(const Peer&)> value) const;
   bool is_responsive(const Peer& peer) const;
+  bool hears_quorum() const;
   bool has_live_majority(const Members& members) const;
   bool read_needs_beat() const;
 
   Index append(Entry::Payload payload);
   void add_peers();
   void advance();
+  void leave_out_laggards();
   void replicate(bool heartbeat);
   void send_snapshots();
 
@@ -68,7 +78,8 @@ class Leader {
   Timing timing_;
   const Time elected_at_;
   const Index first_index_;
-  std::vector<NodeId> polled_;
+  Poll poll_;
+  Awaited awaited_;
   std::map<NodeId, Peer> peers_;
   Index newest_welcome_ = 0;
 

@@ -24,6 +24,13 @@ bool is_well_formed(const Members& members) {
          (members.empty() || members.back().id < kMaxNodes);
 }
 
+bool is_well_formed(const std::vector<Entry>& entries) {
+  return std::ranges::all_of(entries, [](const Entry& entry) {
+    const auto* members = std::get_if<Members>(&entry.payload);
+    return members == nullptr || is_well_formed(*members);
+  });
+}
+
 const Member* find_member(const Members& members, NodeId id) {
   const auto found = std::lower_bound(members.begin(), members.end(), id,
                                       [](const Member& member, NodeId x) { return member.id < x; });
@@ -100,6 +107,11 @@ void Log::append(Entry entry) {
   if (std::holds_alternative<Members>(entry.payload)) configurations_.push_back(last().index + 1);
   const size_t end_bytes = bytes_through(last().index) + size_bytes(entry);
   slots_.push_back({std::move(entry), end_bytes});
+}
+
+void Log::replace_from(Index first, Entry entry) {
+  if (first <= last().index) truncate(first);
+  append(std::move(entry));
 }
 
 void Log::truncate(Index first) {

@@ -40,6 +40,9 @@ struct Entry {
   friend bool operator==(const Entry&, const Entry&) = default;
 };
 
+// Whether every configuration among them is.
+bool is_well_formed(const std::vector<Entry>& entries);
+
 struct Snapshot {
   EntryId last;
   Members members;
@@ -91,7 +94,7 @@ class Log {
   bool has_records() const;
 
   void append(Entry entry);
-  void truncate(Index first);
+  void replace_from(Index first, Entry entry);  // It may also come straight after the last.
 
   // Adopts a newer snapshot. If it is of this log, the entries since the one before stay in memory
   // for followers that lag a little. Otherwise all entries go.
@@ -110,6 +113,7 @@ class Log {
   };
 
   size_t bytes_through(Index index) const;
+  void truncate(Index first);
 
   Members founders_;
   std::shared_ptr<const Snapshot> snapshot_;

@@ -23,9 +23,10 @@ struct Opinion {
 
   uint64_t campaign = 0;
   Term term = 0;
-  bool granted = false;
+  bool willing = false;  // To vote for a log that is as good as `last`.
   bool abstaining = false;
   bool damaged = false;  // The sender's disk is empty, or is known to be a copy.
+  EntryId last;
 };
 
 struct VoteRequest {
@@ -34,6 +35,7 @@ struct VoteRequest {
 
   Term term = 0;
   EntryId last;
+  std::optional<uint64_t> poll;  // The campaign, if it is one.
 };
 
 struct Vote {
@@ -43,6 +45,29 @@ struct Vote {
   Term term = 0;
   bool granted = false;
   bool abstaining = false;
+};
+
+// From a candidate, to a voter whose log is the better.
+struct TailRequest {
+  static constexpr net::MessageKind kKind = 30;
+  static constexpr Lane kLane = Lane::kControl;
+
+  EntryId last;
+  Index commit = 0;
+};
+
+// The sender's log after `previous`, and up to there as well if the candidate may lack that.
+struct Tail {
+  static constexpr net::MessageKind kKind = 31;
+  static constexpr Lane kLane = Lane::kBulk;
+
+  EntryId last() const {
+    return {entries.empty() ? previous.term : entries.back().term, previous.index + entries.size()};
+  }
+
+  std::optional<Snapshot> snapshot;
+  EntryId previous;
+  std::vector<Entry> entries;
 };
 
 // The entry at `index` was appended after `boot` began. Its commit ends that boot's abstention.
@@ -110,8 +135,8 @@ struct ReadReply {
   Index index = 0;
 };
 
-using Message =
-    std::variant<Canvass, Opinion, VoteRequest, Vote, Append, Install, Ack, ReadRequest, ReadReply>;
+using Message = std::variant<Canvass, Opinion, VoteRequest, Vote, TailRequest, Tail, Append,
+                             Install, Ack, ReadRequest, ReadReply>;
 
 struct Envelope {
   NodeId to = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/tail.h"
+
 namespace tidecp::control {
 namespace {
 
@@ -18,8 +20,10 @@ Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
                .term = stored.update.term,
                .log = Log(std::move(stored), std::move(founders)),
                .now = now},
+      first_term_(replica_.term),
       written_term_(replica_.term) {
   replica_.commit = replica_.log.base().index;
+  replica_.doubts_disk = replica_.log.last().index == 0;
   postpone_election();
   // An old disk may name only a few of today's voters, and a poll of those would miss the rest.
   // The smallest configurations have nobody else to object, so they listen for longer first.
@@ -77,8 +81,10 @@ std::optional<NodeId> Raft::leader() const {
 
 void Raft::handle(NodeId from, const Canvass& canvass) {
   const EntryId last = replica_.log.last();
-  const bool granted = !leader() && canvass.last >= last;
-  if (!leader() && !granted) drafted_ = true;
+  const bool willing = !leader() && turns_.allows(from, canvass);
+  const bool granted = willing && canvass.last >= last;
+  if (!leader() && canvass.last < last) drafted_ = true;
+  if (granted && canvass.polling) turns_.note_poll(from, canvass.campaign);
   if (granted && from != replica_.self) {
     // Making way keeps a thousand nodes from all asking each other.
     const auto* campaign = std::get_if<Campaign>(&role_);
@@ -89,9 +95,9 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
     }
   }
   // A node that cannot write stays silent, or a poll would wait for its vote for ever.
-  const bool damaged = last.index == 0 || (replica_.copied_disk && replica_.abstaining);
+  const bool damaged = replica_.doubts_disk && replica_.abstaining;
   replica_.send_when_durable(
-      from, Opinion{canvass.campaign, replica_.term, granted, replica_.abstaining, damaged});
+      from, Opinion{canvass.campaign, replica_.term, willing, replica_.abstaining, damaged, last});
 }
 
 void Raft::handle(NodeId from, const Opinion& opinion) {
@@ -99,6 +105,8 @@ void Raft::handle(NodeId from, const Opinion& opinion) {
 }
 
 void Raft::handle(NodeId from, const VoteRequest& request) {
+  // It cannot vote in the term that it started with, but to say no would end a poll.
+  if (request.term == first_term_ && request.last >= replica_.log.last()) return;
   const auto* campaign = std::get_if<Campaign>(&role_);
   const bool own =
       from == replica_.self && campaign && campaign->voting() && request.term == replica_.term;
@@ -107,6 +115,7 @@ void Raft::handle(NodeId from, const VoteRequest& request) {
   if (fresh && request.last >= replica_.log.last()) vote_ = {request.term, from};
   const bool granted = vote_ == std::pair(replica_.term, from) && request.term == replica_.term;
   if (granted && !own) postpone_election();
+  if (granted && request.poll) turns_.note_poll(from, *request.poll);
   replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.abstaining});
 }
 
@@ -115,11 +124,23 @@ void Raft::handle(NodeId from, const Vote& vote) {
   if (auto* campaign = std::get_if<Campaign>(&role_)) campaign->receive(from, vote);
 }
 
+// A stranger gets nothing, or a founder that began a second history could replace the first.
+void Raft::handle(NodeId from, const TailRequest& request) {
+  if (leader() || find_member(replica_.log.members(), from) == nullptr) return;
+  if (auto tail = tail_of(replica_.log, request)) replica_.send(from, *std::move(tail));
+}
+
+void Raft::handle(NodeId /*from*/, Tail tail) {
+  const auto* campaign = std::get_if<Campaign>(&role_);
+  if (leader() || (campaign != nullptr && campaign->voting()) || !improves(tail, replica_)) return;
+  const Members before = replica_.log.members();
+  replica_.term = std::max(replica_.term, tail.last().term);
+  adopt(std::move(tail), replica_);
+  if (campaign == nullptr || replica_.log.members() != before) stand_back();
+}
+
 void Raft::handle(NodeId from, Append append) {
-  for (const Entry& entry : append.entries) {
-    const auto* members = std::get_if<Members>(&entry.payload);
-    if (members != nullptr && !is_well_formed(*members)) return;
-  }
+  if (!is_well_formed(append.entries)) return;
   if (Follower* follower = follow(from, append.term)) follower->receive(std::move(append));
 }
 
@@ -153,6 +174,7 @@ Follower* Raft::follow(NodeId from, Term term) {
   observe(term);
   if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
   leader_heard_ = replica_.now;
+  turns_.note_leader();
   drafted_ = false;
   postpone_election();
   return &std::get<Follower>(role_);
@@ -182,8 +204,8 @@ void Raft::step_election() {
   if (campaign != nullptr) {
     campaign->step();
     if (campaign->won()) {
-      std::vector<NodeId> polled = campaign->polled();
-      role_.emplace<Leader>(replica_, std::move(polled));
+      Poll poll = campaign->poll();
+      role_.emplace<Leader>(replica_, std::move(poll));
       return;
     }
   }

@@ -6,6 +6,7 @@
 #include "control/campaign.h"
 #include "control/follower.h"
 #include "control/leader.h"
+#include "control/turns.h"
 
 namespace tidecp::control {
 
@@ -19,7 +20,7 @@ class Raft {
   Raft(const Raft&) = delete;
 
   // Says that `stored` comes from a copy of the disk, which may be old.
-  void note_copied_disk() { replica_.copied_disk = true; }
+  void note_copied_disk() { replica_.doubts_disk = true; }
 
   void set_time(Time now) { replica_.now = now; }
 
@@ -61,6 +62,8 @@ class Raft {
   void handle(NodeId from, const Opinion& opinion);
   void handle(NodeId from, const VoteRequest& request);
   void handle(NodeId from, const Vote& vote);
+  void handle(NodeId from, const TailRequest& request);
+  void handle(NodeId from, Tail tail);
   void handle(NodeId from, Append append);
   void handle(NodeId from, Install install);
   void handle(NodeId from, const Ack& ack);
@@ -77,9 +80,11 @@ class Raft {
   Replica replica_;
   std::variant<Idle, Follower, Campaign, Leader> role_;
   Barriers barriers_{replica_};
+  Turns turns_{replica_};
 
   // Not stored: a node votes only as it enters a term, so it never votes in the one it starts with.
   std::optional<std::pair<Term, NodeId>> vote_;
+  const Term first_term_;
   Time leader_heard_;
   Time election_at_;
   Time stand_by_;         // Making way does not postpone the election past this.

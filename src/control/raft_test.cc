@@ -91,7 +91,7 @@ class RaftTest : public testing::Test {
     std::optional<Envelope> late;
     filter_ = [&](NodeId, Envelope& envelope) {
       // A pre-vote binds nobody. Granting it saves waiting until node 0 has stepped down.
-      if (auto* opinion = std::get_if<Opinion>(&envelope.message)) opinion->granted = true;
+      if (auto* opinion = std::get_if<Opinion>(&envelope.message)) opinion->willing = true;
       if (envelope.to != 4 || !std::holds_alternative<VoteRequest>(envelope.message)) return true;
       late = envelope;
       return false;
@@ -274,6 +274,42 @@ TEST_F(RaftTest, APollCountsTheSilentAndTheWipedAgainstF) {
   EXPECT_FALSE(commit("two are silent and one is wiped"));
   cluster_->start(3);
   EXPECT_TRUE(commit("one is silent and one is wiped"));
+}
+
+TEST_F(RaftTest, APollGoesOnWithoutALaggardOnlyOnTheTermsOfASilentVoter) {
+  found(3);
+  ASSERT_TRUE(commit("first"));
+  filter_ = [](NodeId from, Envelope& envelope) {
+    return from != 2 || !std::holds_alternative<Ack>(envelope.message);
+  };
+  for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
+  elect(0, {});
+  cluster_->run(Timing(3).patience - 100ms);
+  EXPECT_EQ(cluster_->leader(), std::nullopt);
+  cluster_->run(300ms);
+  EXPECT_EQ(cluster_->leader(), 0);
+
+  cluster_->replace_disk(1, {});
+  for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
+  candidate_ = 0;
+  EXPECT_FALSE(commit("one lags and one is wiped"));
+}
+
+TEST_F(RaftTest, AWipedNodeThatTookABetterLogStillCountsAgainstF) {
+  found(3);
+  ASSERT_TRUE(commit("first"));
+  side_ = {0, 1};
+  ASSERT_TRUE(commit("acknowledged"));
+  cluster_->crash(0);
+  cluster_->replace_disk(1, {});
+  cluster_->start(1);
+  side_.clear();
+  candidate_ = 1;
+  EXPECT_FALSE(commit("too early"));
+  EXPECT_TRUE(holds(1, "first"));
+  candidate_.reset();
+  heal();
+  EXPECT_TRUE(holds(1, "acknowledged"));
 }
 
 TEST_F(RaftTest, AWipedFounderDoesNotFoundTheClusterAgain) {

@@ -18,7 +18,9 @@ void plant(Bug bug, Message& message) {
         if constexpr (requires { chosen.abstaining; }) {
           if (bug == Bug::kSkippedAbstention) chosen.abstaining = false;
         }
-        if constexpr (requires { chosen.last; }) {
+        if constexpr (std::is_same_v<Kind, Opinion>) {
+          if (bug == Bug::kIgnoredLog) chosen.last.index = 0;
+        } else if constexpr (requires { chosen.last.index; }) {
           if (bug == Bug::kIgnoredLog) chosen.last.index += 1000;
         }
       },
@@ -230,14 +232,16 @@ TEST(RandomFaults, BreakNoProperty) {
     total.elections += scenario.counts().elections;
     total.polls += scenario.counts().polls;
     total.installs += scenario.counts().installs;
+    total.tails += scenario.counts().tails;
     total.barriers += scenario.counts().barriers;
   }
-  fmt::print("{} seeds: {} elections, {} by poll, {} snapshots sent, {} barriers\n", count,
-             total.elections, total.polls, total.installs, total.barriers);
+  fmt::print("{} seeds: {} elections, {} by poll, {} snapshots and {} tails sent, {} barriers\n",
+             count, total.elections, total.polls, total.installs, total.tails, total.barriers);
   if (count < 100) return;
   EXPECT_GT(total.elections, total.polls);
   EXPECT_GT(total.polls, count);
   EXPECT_GT(total.installs, count);
+  EXPECT_GT(total.tails, count / 4);
 }
 
 // A peer that lies can break any property, but must not make a node misbehave in memory.

@@ -32,7 +32,7 @@ struct Replica {
   // A node cannot tell whether its disk has gone backward. So from its start until it is welcomed
   // it takes part in everything, but is left out of every majority.
   bool abstaining = true;
-  bool copied_disk = false;  // Sometimes it can tell that it may have.
+  bool doubts_disk = false;  // Sometimes it can tell: the disk was empty, or a copy.
 
   Time now;
   uint64_t draws = 0;
