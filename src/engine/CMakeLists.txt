@@ -1,1 +1,1 @@
-tidecp_folder(engine USES cp intake ledger versions)
+tidecp_folder(engine USES cp intake ledger versions TEST_USES study)

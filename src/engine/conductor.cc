@@ -65,20 +65,23 @@ std::optional<Step> Conductor::decide(const Situation& now) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
   }
-  step.spread = rebalances_.spread_for(now.share, step.through);
-  step.rebalance = rebalances_.wanted(tallies_);
+  step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
+  step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
+  step.start_rebalance = rebalances_.take_start(tallies_);
 
   const bool busy = step.start_checkpoint || step.start_verify || step.replay_refresh ||
                     step.finish_refresh || step.retain_bins || step.start_refresh ||
-                    step.through > now.share.through || step.rebalance ||
-                    (now.unpublished && !closed);
+                    step.through > now.share.through || step.finish_rebalance ||
+                    step.start_rebalance || (now.unpublished && !closed);
   return busy ? std::optional(step) : std::nullopt;
 }
 
 ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
   const auto& catalog = attempt_.state().catalog;
   const ledger::StripeNumber through = round_end(attempt_, after, catalog.last());
-  refreshes_.note_entries(catalog.entries(after, through));
+  const uint64_t entries = catalog.entries(after, through);
+  refreshes_.note_entries(entries);
+  rebalances_.note_entries(entries);
   if (through > after) last_round_at_ = attempt_.env().now();
   return through;
 }
@@ -99,8 +102,7 @@ bool Conductor::is_idle() const {
          attempt_.env().now() > last_round_at_ + kIdle;
 }
 
-void Conductor::note(const Step& step, std::vector<Tally> tallies, bool rebalanced,
-                     Duration rebalancing) {
+void Conductor::note(const Step& step, std::vector<Tally> tallies) {
   for (size_t seat = 0; seat < tallies.size(); ++seat) {
     window_.note_time(tallies[seat].newest_time);
     if (tallies_.empty() || tallies[seat].digest != tallies_[seat].digest)
@@ -108,7 +110,7 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies, bool rebalanc
   }
   tallies_ = std::move(tallies);
   refreshes_.note_step();
-  if (step.rebalance) rebalances_.note_rebalance(rebalanced, rebalancing, tallies_);
+  if (step.finish_rebalance) rebalances_.note_tiles(tallies_);
 }
 
 void Conductor::note_failed_checkpoint() { next_checkpoint_ = attempt_.env().now() + 5s; }

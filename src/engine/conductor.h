@@ -16,6 +16,7 @@ struct Situation {
   bool refreshing = false;
   bool refresh_done = false;
   bool refresh_has_model = false;
+  bool rebalance_done = false;
   bool checkpointing = false;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
 };
@@ -31,7 +32,8 @@ class Conductor {
   std::optional<Step> decide(const Situation& now);
 
   // Notes what a step came to, on all workers.
-  void note(const Step& step, std::vector<Tally> tallies, bool rebalanced, Duration rebalancing);
+  void note(const Step& step, std::vector<Tally> tallies);
+  void note_rebalance(bool changed, Duration took) { rebalances_.note_finish(changed, took); }
   void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_failed_checkpoint();
 

@@ -1,7 +1,6 @@
 #include "engine/rebalance.h"
 
 #include "base/parallel.h"
-#include "model/redeal.h"
 
 namespace tidecp::engine {
 namespace {
@@ -112,10 +111,10 @@ uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
   return move_tiles(team, self, target, share.store);
 }
 
-Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits& limits,
-                     std::span<const NodeId> hosts, Share& share) {
-  const Options& options = attempt.site.options;
-  const uint64_t budget = partition::step_budget(limits, options.rebalance_cells);
+Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
+                     std::span<const NodeId> hosts, Share share) {
+  const NodeId self = team.members()[team.seat()];
+  const uint64_t budget = options.rebalance_cells;
   const auto survey = [&](const TileLoads& mine) {
     std::map<NodeId, TileLoads> by_owner;
     std::vector<TileLoads> all = team.gather(mine);
@@ -130,7 +129,7 @@ Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits
       team.agree(team.is_root() ? reshape(*share.placement, loads, limits) : partition::Edits());
   if (!reshapes.empty()) {
     share.placement = ledger::Shared(share.placement->edited(reshapes));
-    share.store.recut(ranges_of(*share.placement, attempt.self()));
+    share.store.recut(ranges_of(*share.placement, self));
     loads = survey(tile_loads(share.store));
   }
 
@@ -138,11 +137,11 @@ Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits
       team.agree(team.is_root() ? partition::rebalance(*share.placement, loads, hosts,
                                                        options.strategy, budget)
                                 : partition::Edits());
-  if (moves.empty()) return {.changed = !reshapes.empty()};
+  if (moves.empty()) return {std::move(share), !reshapes.empty()};
   share.placement = ledger::Shared(share.placement->edited(moves));
-  const uint64_t sent_bytes = move_tiles(team, attempt.self(), *share.placement, share.store);
-  share.model.rows = model::redeal(team, share.model.rows, *share.placement);
-  return {true, sent_bytes};
+  const uint64_t sent_bytes = move_tiles(team, self, *share.placement, share.store);
+  team.gather(true);  // So that the root is the last to be done.
+  return {std::move(share), true, sent_bytes};
 }
 
 }  // namespace tidecp::engine

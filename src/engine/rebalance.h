@@ -21,14 +21,15 @@ TileLoads in_tile_order(const partition::Placement& placement,
 uint64_t spread(Team& team, const partition::Edits& edits, Share& share);
 
 struct Rebalanced {
+  Share share;
   bool changed = false;
   uint64_t sent_bytes = 0;
 };
 
-// Collective. One bounded step towards balance: it splits the tiles that are over `limits`, or else
-// moves some, each with its rows, which are its cache. `hosts` are the nodes that should own tiles;
-// only the root's matter.
-Rebalanced rebalance(const Attempt& attempt, Team& team, const partition::Limits& limits,
-                     std::span<const NodeId> hosts, Share& share);
+// Collective. One bounded step towards balance: it splits the tiles that are over `limits`, and
+// moves some, but leaves their rows to HandOver. `hosts` are the nodes that should own tiles; only
+// the root's matter.
+Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
+                     std::span<const NodeId> hosts, Share share);
 
 }  // namespace tidecp::engine

@@ -5,6 +5,12 @@
 namespace tidecp::engine {
 namespace {
 
+// A rebalance keeps the entries that it misses, up to this many full rounds.
+constexpr uint64_t kMostRoundsMissed = 4;
+
+// A host with less than this share of the mean is still being filled.
+constexpr double kFilled = 0.75;
+
 size_t count_tiles(std::span<const Tally> tallies) {
   size_t tiles = 0;
   for (const Tally& tally : tallies) tiles += tally.tiles;
@@ -12,6 +18,20 @@ size_t count_tiles(std::span<const Tally> tallies) {
 }
 
 }  // namespace
+
+std::optional<partition::Limits> RebalanceSchedule::take_start(std::span<const Tally> tallies) {
+  const auto limits = running_ ? std::nullopt : wanted(tallies);
+  if (!limits) return std::nullopt;
+  running_ = settled_ = true;
+  settled_hosts_ = hosts().size();
+  missed_ = 0;
+  started_at_ = attempt_.env().now();
+  return limits;
+}
+
+bool RebalanceSchedule::must_finish(bool done) const {
+  return running_ && (done || missed_ > kMostRoundsMissed * attempt_.version_entries());
+}
 
 std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {
   if (tallies.empty() || attempt_.env().now() < next_) return std::nullopt;
@@ -40,16 +60,29 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
   return needed || continuing_ ? std::optional(limits) : std::nullopt;
 }
 
-partition::Edits RebalanceSchedule::spread_for(const Share& share,
-                                               ledger::StripeNumber through) const {
+partition::Edits RebalanceSchedule::spread_for(const Share& share, ledger::StripeNumber through,
+                                               std::span<const Tally> tallies) const {
   const partition::Strategy strategy = attempt_.site.options.strategy;
   if (through == share.through || attempt_.workers->size() == 1 ||
       strategy == partition::Strategy::kNaive || attempt_.env().now() < next_spread_) {
     return {};
   }
+  if (tallies.empty() && share.model.summary.nonzeros > 0) return {};
   partition::Forecast coming = forecast(attempt_, share.through, through);
   coming.stored = share.model.summary.nonzeros;
-  return partition::spread(*share.placement, coming, hosts(), strategy);
+  return partition::spread(*share.placement, coming, filled_hosts(tallies), strategy);
+}
+
+// Beside an empty host all others look overloaded. They would hand it sources that have long been
+// heavy, with all their cells, while the round waits.
+std::vector<NodeId> RebalanceSchedule::filled_hosts(std::span<const Tally> tallies) const {
+  double mean = 0;
+  for (const Tally& tally : tallies) mean += tally.load.stored / tallies.size();
+  std::vector<NodeId> filled = hosts();
+  for (size_t seat = 0; seat < tallies.size() && filled.size() > 1; ++seat) {
+    if (tallies[seat].load.stored < kFilled * mean) std::erase(filled, (*attempt_.workers)[seat]);
+  }
+  return filled;
 }
 
 // Spreading too gets at most a third of the time, but may save some up for a burst of new sources.
@@ -57,14 +90,17 @@ void RebalanceSchedule::note_spread(Duration took) {
   next_spread_ = std::max(next_spread_, attempt_.env().now() - 2s) + 3 * took;
 }
 
-void RebalanceSchedule::note_rebalance(bool changed, Duration took,
-                                       std::span<const Tally> tallies) {
-  tiles_ = count_tiles(tallies);
-  // Rebalancing delays a round, so it gets at most a third of the time.
-  next_ = attempt_.env().now() + (changed ? 2 * took : 1s + 20 * took);
+// A hand-over delays a round, so those get at most a third of the time.
+void RebalanceSchedule::note_finish(bool changed, Duration hand_over_took) {
+  const Time now = attempt_.env().now();
+  next_ = now + (changed ? 2 * hand_over_took : 1s + 2 * (now - started_at_));
+  running_ = false;
   continuing_ = changed;
-  settled_ = !changed;
-  settled_hosts_ = hosts().size();
+  settled_ &= !changed;
+}
+
+void RebalanceSchedule::note_tiles(std::span<const Tally> tallies) {
+  tiles_ = count_tiles(tallies);
 }
 
 std::vector<NodeId> RebalanceSchedule::hosts() const {

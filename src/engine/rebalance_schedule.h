@@ -9,22 +9,34 @@ class RebalanceSchedule {
  public:
   explicit RebalanceSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // The limits for a rebalance, if the workers' latest tallies call for one now.
-  std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;
+  // The limits for a rebalance, if the workers' latest tallies call for one now. It must start.
+  std::optional<partition::Limits> take_start(std::span<const Tally> tallies);
+
+  // Whether one is running, and is `done` or has fallen so far behind that the rounds wait for it.
+  bool must_finish(bool done) const;
 
   // The edits that should come before a round on the stripes after the share's, up to `through`.
   // It waits for their writers.
-  partition::Edits spread_for(const Share& share, ledger::StripeNumber through) const;
+  partition::Edits spread_for(const Share& share, ledger::StripeNumber through,
+                              std::span<const Tally> tallies) const;
   void note_spread(Duration took);
 
   void note_change() { settled_ = false; }  // Some worker's cells have changed.
-  void note_rebalance(bool changed, Duration took, std::span<const Tally> tallies);
+  void note_entries(uint64_t entries) { missed_ += entries; }
+  void note_finish(bool changed, Duration hand_over_took);
+  void note_tiles(std::span<const Tally> tallies);  // After that step.
 
   // The workers that should own tiles.
   std::vector<NodeId> hosts() const;
 
  private:
+  std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;
+  std::vector<NodeId> filled_hosts(std::span<const Tally> tallies) const;
+
   const Attempt& attempt_;
+  bool running_ = false;
+  uint64_t missed_ = 0;  // The entries since it started.
+  Time started_at_;
   Time next_;
   Time next_spread_;
   size_t tiles_ = 0;         // After the last rebalance.

@@ -6,7 +6,6 @@
 #include "cp/round.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
-#include "engine/rebalance.h"
 
 namespace tidecp::engine {
 namespace {
@@ -59,15 +58,8 @@ void Rounds::run() {
     if (step.start_refresh) start_refresh(*step.start_refresh);
     if (!step.spread.empty()) spread_heavy_sources(step.spread);
     const size_t pieces = step.through > share_.through ? absorb(step, tally) : 0;
-
-    const Time rebalance_at = env_.now();
-    Rebalanced rebalanced;
-    if (step.rebalance) {
-      const auto hosts = locked(env_, [&] { return conductor_.hosts(); });
-      rebalanced = rebalance(attempt_, team_, *step.rebalance, hosts, share_);
-    }
-    const Duration rebalancing = env_.now() - rebalance_at;
-    changed |= rebalanced.changed;
+    if (step.finish_rebalance) changed |= finish_rebalance();
+    if (step.start_rebalance) start_rebalance(*step.start_rebalance);
 
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
     if (changed && !closed) stage(step.version);
@@ -77,11 +69,10 @@ void Rounds::run() {
       const Duration took = env_.now() - started_at;
       progress_.round_time += took;
       progress_.busy_time += took - (team_.waited() - waited_before);
-      progress_.moved_bytes += rebalanced.sent_bytes;
       progress_.gate_closed = closed;
       if (!team_.is_root()) return;
       note_evenness(tallies, progress_.evenness);
-      conductor_.note(step, std::move(tallies), rebalanced.changed, rebalancing);
+      conductor_.note(step, std::move(tallies));
       if (changed || unpublished_) unpublished_ = !conductor_.publish(share_);
     });
 
@@ -100,6 +91,7 @@ Step Rounds::await_step() {
         .refreshing = refresh_.has_value(),
         .refresh_done = refresh_ && refresh_->done(),
         .refresh_has_model = refresh_ && refresh_->result() && refresh_->result()->model,
+        .rebalance_done = rebalance_ && rebalance_->done(),
         .checkpointing = checkpoint_.has_value(),
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
@@ -150,6 +142,7 @@ void Rounds::spread_heavy_sources(const partition::Edits& edits) {
   const Time started_at = env_.now();
   if (team_.is_root()) spdlog::debug("spreading heavy sources by {} edits", edits.size());
   const uint64_t sent_bytes = spread(team_, edits, share_);
+  if (hand_over_) hand_over_->note_spread(edits);
   env_.locked([&] {
     progress_.moved_bytes += sent_bytes;
     conductor_.note_spread(env_.now() - started_at);
@@ -167,7 +160,9 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
-  tensor::Cells changes = share_.store.apply(std::exchange(delivery.entries, {}));
+  tensor::Cells changes = share_.store.apply(delivery.entries);
+  if (hand_over_) hand_over_->note_round(std::move(delivery.entries));
+  delivery.entries = {};
   share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
                      ? cp::distrust(share_.model)
                      : cp::round(attempt_.context(team_, placement), share_.model, changes);
@@ -185,6 +180,30 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     progress_.entries_routed += delivery.routed;
   });
   return pieces;
+}
+
+void Rounds::start_rebalance(const partition::Limits& limits) {
+  hand_over_.emplace(share_);
+  env_.locked([&] {
+    auto job = [limits, hosts = conductor_.hosts(), share = share_](const Attempt& attempt,
+                                                                    Team& team) mutable {
+      return rebalance(team, attempt.site.options, limits, hosts, std::move(share));
+    };
+    rebalance_.emplace(attempt_, ++jobs_started_, std::move(job));
+  });
+}
+
+// Returns whether the share may have changed.
+bool Rounds::finish_rebalance() {
+  const Time started_at = env_.now();
+  Rebalanced planned = locked(env_, [&] { return std::exchange(rebalance_, {})->take(attempt_); });
+  if (planned.changed) hand_over_->finish(team_, std::move(planned.share), share_);
+  hand_over_.reset();
+  env_.locked([&] {
+    progress_.moved_bytes += planned.sent_bytes;
+    conductor_.note_rebalance(planned.changed, env_.now() - started_at);
+  });
+  return planned.changed;
 }
 
 // Puts the rows on two nodes, and keeps the share to fall back on should this version be published.

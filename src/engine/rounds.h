@@ -2,7 +2,9 @@
 
 #include "cp/refresh.h"
 #include "engine/conductor.h"
+#include "engine/hand_over.h"
 #include "engine/progress.h"
+#include "engine/rebalance.h"
 
 namespace tidecp::engine {
 
@@ -21,6 +23,8 @@ class Rounds {
   void start_jobs(const Step& step);
   void spread_heavy_sources(const partition::Edits& edits);
   size_t absorb(const Step& step, Tally& tally);
+  void start_rebalance(const partition::Limits& limits);
+  bool finish_rebalance();
   void stage(Version version);
   void keep(Version version);
 
@@ -43,6 +47,8 @@ class Rounds {
   std::optional<Job<cp::Refreshed>> refresh_;
   ChangeList missed_;               // Since that job was started.
   std::shared_ptr<Expiry> expiry_;  // If that job leaves out expired cells.
+  std::optional<Job<Rebalanced>> rebalance_;
+  std::optional<HandOver> hand_over_;  // Of that job.
   std::optional<Job<bool>> checkpoint_;
   std::optional<Job<cp::Verification>> verify_;
 };

@@ -17,7 +17,8 @@ struct Step {
   partition::Edits spread;                // Cut the sources that the round will find heavy.
   ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
   bool cells_only = false;                // It leaves the model to the next refresh.
-  std::optional<partition::Limits> rebalance;
+  bool finish_rebalance = false;
+  std::optional<partition::Limits> start_rebalance;
 };
 
 // What each worker tells the root after a step.

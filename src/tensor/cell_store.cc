@@ -79,6 +79,24 @@ void CellStore::recut(std::span<const Range> ranges) {
   shed_dead_labels(pieces);
 }
 
+void CellStore::graft(const CellStore& other, std::span<const Range> ranges) {
+  const auto is_within = [&](const Tile& tile) { return !overlapping(ranges, tile.range).empty(); };
+  const size_t pieces = cells().pieces();
+  std::erase_if(tiles_, is_within);
+  for (size_t i = 0; i < other.tiles_.size(); ++i) {
+    const Tile& tile = other.tiles_[i];
+    if (!is_within(tile)) continue;
+    const auto place = std::ranges::lower_bound(tiles_, tile.range, {}, &Tile::range);
+    if (dictionaries_ == other.dictionaries_) {
+      tiles_.insert(place, tile);
+    } else {
+      tiles_.insert(place, {.range = tile.range});
+      adopt(std::array{Part{tile.range, other.encode(i)}});
+    }
+  }
+  shed_dead_labels(std::max(pieces, cells().pieces()));
+}
+
 Trimmings CellStore::drop_before(Key first_kept, const Trimmings& known) {
   const size_t pieces = cells().pieces();
   const int time = modes() - 1;

@@ -66,6 +66,10 @@ class CellStore {
   // kCorrupt for bad bytes, and kInvalid if a kept cell lies in no tile.
   void adopt(std::span<const Part> parts);
 
+  // Within `ranges`, holds the tiles of `other` in place of its own. The ranges ascend, and cut no
+  // tile of either. It copies no cells if one store is a copy of the other, with the same labels.
+  void graft(const CellStore& other, std::span<const Range> ranges);
+
   // In the order of their ranges.
   const std::vector<Tile>& tiles() const { return tiles_; }
 

@@ -103,6 +103,24 @@ struct Trial {
     store = fresh;
   }
 
+  // The other store is a copy, or has dictionaries of its own.
+  void graft_a_tile() {
+    const Range range = store.tiles()[random()() % store.tiles().size()].range;
+    Trial other = *this;
+    if (random()() % 2 == 0) other.move_to_a_new_store();
+    std::set<Position> cuts{range.first + (range.last - range.first) / 2, range.first,
+                            range.last + 1};
+    cuts.erase(0);
+    other.store.recut(ranges_cut_at(cuts));
+    other.apply();
+    store.graft(other.store, {&range, 1});
+    const auto is_within = [&](const auto& cell) {
+      return range.contains(position_of(cell.first));
+    };
+    std::erase_if(counts, is_within);
+    std::ranges::copy_if(other.counts, std::inserter(counts, counts.end()), is_within);
+  }
+
   void expire() {
     const Key first_kept{0, random()() % 5};
     const Trimmings known = CellStore(store).drop_before(first_kept);
@@ -165,6 +183,9 @@ TEST(CellStore, MatchesAMapUnderRandomOperations) {
           break;
         case 6:
           std::swap(trial, snapshot);
+          break;
+        case 7:
+          trial.graft_a_tile();
           break;
         default:
           continue;
