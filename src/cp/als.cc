@@ -114,10 +114,10 @@ bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_
 
 // A member's part of a row is not sent if it is very faint. Even if the parts of all members that
 // are lost were to add up in the same rows, they would be worth a small share of the energy.
-void Als::trim(tensor::Matrix& part, const Small& normal) const {
+void Als::trim(tensor::Matrix& part, size_t rows, const Small& normal) const {
   const double members = layout_.team().size();
   const double least =
-      std::min(kTrimmedShare * energy_ / (members * members * part.rows()), kMostTrimmed * unit());
+      std::min(kTrimmedShare * energy_ / (members * members * rows), kMostTrimmed * unit());
   cp::drop_faint(part, inverse_norms(normal).cwiseAbs2(), least);
 }
 
@@ -175,8 +175,8 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
     tensor::Matrix kept;
     tensor::Matrix& mttkrp = mode == order.front() || mode == order.back() ? kept : own;
     layout_.mttkrp(factors.rows, mode, mttkrp, order.size() > 1 ? &passes : nullptr,
-                   [&](tensor::Matrix& part) {
-                     if (spares && mode > 0) trim(part, normal);
+                   [&](tensor::Matrix& part, size_t rows) {
+                     if (spares && mode > 0) trim(part, rows, normal);
                    });
     if (mode == order.front()) inners(0) = dot(mttkrp, own);
     tensor::multiply(mttkrp, inverse(factors.grams, mode, restraint), own);

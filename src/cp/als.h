@@ -67,7 +67,7 @@ class Als {
  private:
   double solve(Factors& factors, std::span<const int> order, Restraint restraint) const;
   bool may_be_faint(int mode) const;
-  void trim(tensor::Matrix& part, const Small& normal) const;
+  void trim(tensor::Matrix& part, size_t rows, const Small& normal) const;
   double most_charge(const Small& overlap) const;
   Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
 

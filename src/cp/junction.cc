@@ -1,7 +1,5 @@
 #include "cp/junction.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <array>
 
@@ -76,12 +74,16 @@ void add_rows(wire::Reader& reader, std::span<const Index> rows, Matrix& matrix)
   }
 }
 
-Subset subset_of(std::span<const Indexes> lists, size_t labels) {
-  LabelSet set(labels);
-  for (const Indexes& list : lists) {
-    for (const Index i : list) set.insert(i);
+Parcel read_parcel(wire::Reader& reader, std::span<const Index> list, size_t cols) {
+  Parcel parcel{read_indexes(reader, list)};
+  parcel.rows.resize(std::min(parcel.labels.size() * (model::mask_words(cols) + cols),
+                              reader.rest().size() / sizeof(model::Word)));
+  size_t words = 0;
+  for (size_t left = parcel.labels.size(); left > 0; --left) {
+    words += model::read_packed_row(reader, cols, parcel.rows.data() + words);
   }
-  return Subset(std::move(set));
+  parcel.rows.resize(words);
+  return parcel;
 }
 
 std::vector<Bytes> write_each(size_t parts, absl::FunctionRef<void(wire::Writer&, size_t)> write) {
@@ -136,23 +138,22 @@ Junction::Junction(Team& team, const Hop& hop, const partition::Placement& place
 }
 
 void Junction::take_requests(std::span<const Bytes> requests) {
-  std::vector<absl::flat_hash_map<Key, Index>> numbers(keys_.size());
+  std::vector<tensor::Dictionary> numbers(keys_.size());
   for (size_t link = 0; link < requests.size(); ++link) {
     for (wire::Reader reader(requests[link]); !reader.rest().empty();) {
       const size_t mode = reader.varint();
       if (mode >= keys_.size()) throw Error(Code::kCorrupt, "there is no mode {}", mode);
-      if (numbers[mode].empty()) numbers[mode].reserve(near_rows_[mode] / 2);
-      for (const Key key : tensor::read_keys(reader)) {
-        const auto [at, is_new] = numbers[mode].try_emplace(key, keys_[mode].size());
-        if (is_new) keys_[mode].push_back(key);
-        askers_[link].rows[mode].push_back(at->second);
-      }
+      askers_[link].rows[mode] = numbers[mode].add(tensor::read_keys(reader));
     }
+  }
+  for (size_t mode = 0; mode < keys_.size(); ++mode) {
+    const tensor::Labels labels = numbers[mode].labels();
+    keys_[mode].assign(labels.keys().begin(), labels.keys().end());
   }
 }
 
 void Junction::share(const std::vector<Matrix>& far, std::vector<Matrix>& near, int first_mode,
-                     int end_mode, std::optional<Subset>* subset) const {
+                     int end_mode, Copies* packed) const {
   const Busy to(askers_, first_mode, end_mode);
   const Busy from(asked_, first_mode, end_mode);
   const std::vector<Sender> senders(far.begin() + first_mode, far.begin() + end_mode);
@@ -165,36 +166,46 @@ void Junction::share(const std::vector<Matrix>& far, std::vector<Matrix>& near, 
       team_.exchange_with(to.seats, write_each(to.seats.size(), write), from.seats);
 
   std::vector<wire::Reader> readers(incoming.begin(), incoming.end());
-  std::vector<Indexes> rows(readers.size());
   for (int mode = first_mode; mode < end_mode; ++mode) {
-    parallel_for(rows.size(), [&](size_t link, int /*slot*/) {
-      rows[link] = read_indexes(readers[link], from.links[link]->rows[mode]);
-    });
-    const bool some = mode == 1 && subset != nullptr;
-    if (some) *subset = subset_of(rows, near_rows_[mode]);
-    near[mode].reset(some ? (*subset)->size() + 1 : near_rows_[mode], far[mode].cols());
-    parallel_for(rows.size(), [&](size_t link, int /*slot*/) {
-      if (some) {
-        for (Index& row : rows[link]) row = (**subset)[row];
-      }
-      add_rows(readers[link], rows[link], near[mode]);
+    const size_t cols = far[mode].cols();
+    if (mode == 1 && packed != nullptr) {
+      std::vector<Parcel> parcels(readers.size());
+      parallel_for(readers.size(), [&](size_t link, int /*slot*/) {
+        parcels[link] = read_parcel(readers[link], from.links[link]->rows[mode], cols);
+      });
+      packed->keep_packed(std::move(parcels), near_rows_[mode], cols);
+      continue;
+    }
+    near[mode].reset(near_rows_[mode], cols);
+    parallel_for(readers.size(), [&](size_t link, int /*slot*/) {
+      add_rows(readers[link], read_indexes(readers[link], from.links[link]->rows[mode]),
+               near[mode]);
     });
   }
 }
 
-void Junction::sum(const Matrix& near, Matrix& far, int mode, const Subset* subset) const {
+void Junction::pack(const Matrix& near, int mode, Terms& terms, const Subset* subset) const {
+  const Busy to(asked_, mode, mode + 1);
+  const Sender sender(near, subset);
+  terms.cols = near.cols();
+  terms.by_link.resize(to.links.size());
+  parallel_for(to.links.size(), [&](size_t link, int /*slot*/) {
+    sender.write(terms.by_link[link], to.links[link]->rows[mode]);
+  });
+}
+
+void Junction::sum(Terms terms, Matrix& far, int mode) const {
   const Busy to(asked_, mode, mode + 1);
   const Busy from(askers_, mode, mode + 1);
-  const Sender sender(near, subset);
-  const auto write = [&](wire::Writer& writer, size_t link) {
-    sender.write(writer, to.links[link]->rows[mode]);
-  };
+  std::vector<Bytes> outgoing(terms.by_link.size());
+  std::ranges::transform(terms.by_link, outgoing.begin(), &wire::Writer::take);
   const std::vector<Bytes> incoming =
-      team_.exchange_with(to.seats, write_each(to.seats.size(), write), from.seats);
-  far.reset(keys_[mode].size(), near.cols());
+      team_.exchange_with(to.seats, std::move(outgoing), from.seats);
+  far.reset(keys_[mode].size(), terms.cols);
   for (size_t link = 0; link < incoming.size(); ++link) {
-    wire::Reader reader(incoming[link]);
-    add_rows(reader, read_indexes(reader, from.links[link]->rows[mode]), far);
+    for (wire::Reader reader(incoming[link]); !reader.rest().empty();) {
+      add_rows(reader, read_indexes(reader, from.links[link]->rows[mode]), far);
+    }
   }
 }
 

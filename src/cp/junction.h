@@ -5,12 +5,10 @@
 #include <vector>
 
 #include "base/team.h"
+#include "cp/copies.h"
 #include "partition/placement.h"
-#include "tensor/label_set.h"
 
 namespace tidecp::cp {
-
-using Indexes = std::vector<tensor::Index>;
 
 // One hop on the way from the members that name rows to their owners. A member has the rows that it
 // asks for, its near side, and those that it is asked for, its far side. The far side has each row
@@ -30,12 +28,20 @@ class Junction {
   // Local: the far side's keys.
   std::span<const Key> keys(int mode) const { return keys_[mode]; }
 
-  // In both, the result may be the argument itself. With a subset, the near side of mode 1 is as in
-  // tensor::Factors, and sharing that mode sets the subset to its nonzero rows.
+  // The result may be the argument itself. Given `packed`, mode 1 goes there instead.
   void share(const std::vector<tensor::Matrix>& far, std::vector<tensor::Matrix>& near,
-             int first_mode, int end_mode, std::optional<tensor::Subset>* subset = nullptr) const;
-  void sum(const tensor::Matrix& near, tensor::Matrix& far, int mode,
-           const tensor::Subset* subset = nullptr) const;
+             int first_mode, int end_mode, Copies* packed = nullptr) const;
+
+  // What this member adds to a sum, ready to send.
+  struct Terms {
+    size_t cols = 0;
+    std::vector<wire::Writer> by_link;
+  };
+
+  // Local: adds the rows of the near side to `terms`. A subset is as in tensor::Factors.
+  void pack(const tensor::Matrix& near, int mode, Terms& terms,
+            const tensor::Subset* subset = nullptr) const;
+  void sum(Terms terms, tensor::Matrix& far, int mode) const;
 
  private:
   // The rows that this member has in common with another, by mode, in an order that both know.

@@ -37,7 +37,11 @@ void count_names(Team& team, int mode, absl::FunctionRef<void()> linked) {
 
   std::vector<Matrix> rows(2, Matrix(keys[mode].size(), 3));
   for (size_t i = 0; i < keys[mode].size(); ++i) rows[mode](i, 1) = 1;
-  for (const Junction& junction : junctions) junction.sum(rows[mode], rows[mode], mode);
+  for (const Junction& junction : junctions) {
+    Junction::Terms terms;
+    junction.pack(rows[mode], mode, terms);
+    junction.sum(std::move(terms), rows[mode], mode);
+  }
   for (const Junction& junction : junctions | std::views::reverse) {
     junction.share(rows, rows, mode, mode + 1);
   }

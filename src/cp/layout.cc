@@ -10,8 +10,20 @@ namespace tidecp::cp {
 using tensor::LabelSet;
 using tensor::Matrix;
 
-Layout::Layout(Context context, tensor::Cells cells)
-    : team_(context.team), cells_(std::move(cells)) {
+namespace {
+
+void run_kernel(const tensor::Cells& cells, tensor::Factors factors, int mode, Matrix& out,
+                tensor::Sweep* sweep) {
+  if (sweep != nullptr) return sweep->mttkrp(cells, factors, mode, out);
+  tensor::mttkrp(cells, factors, mode, out);
+}
+
+}  // namespace
+
+Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
+    : team_(context.team),
+      cells_(std::move(cells)),
+      slab_bytes_(std::max(slab_bytes, cells_.pieces())) {
   if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
   for (int mode = 0; mode < modes(); ++mode) named_.push_back(cells_.named(mode));
@@ -23,6 +35,14 @@ Layout::Layout(Context context, tensor::Cells cells)
     junctions_.emplace_back(team_, hop, context.placement, wanted);
     for (int mode = 0; mode < modes(); ++mode) wanted[mode] = {junctions_.back().keys(mode)};
   }
+  named_.clear();
+}
+
+tensor::Factors Layout::for_cells(const Spread& rows, const tensor::Cells& some) const {
+  if (rows.copies.packed() == nullptr) return for_cells(rows);
+  LabelSet labels(cells_.labels(1).size());
+  for (const tensor::Index label : some.named(1)) labels.insert(label);
+  return rows.copies.factors(std::move(labels));
 }
 
 Matrix Layout::read(const model::Rows& stored, int mode) const {
@@ -44,10 +64,10 @@ Spread Layout::read(const Model& model) const {
 }
 
 model::Rows Layout::written(const model::Rows& stored, int mode, const Matrix& own) const {
-  const Indexes& named = named_[mode];
-  if (!alone() || named.size() == own.rows()) return stored.with(mode, keys(mode), own);
+  if (!alone() || named_[mode].size() == own.rows()) return stored.with(mode, keys(mode), own);
 
   // A store's labels include some that no cell names. They get no row.
+  const Indexes& named = named_[mode];
   const std::span<const Key> labels = keys(mode);
   std::vector<Key> kept(named.size());
   Matrix rows(named.size(), own.cols());
@@ -74,31 +94,67 @@ void Layout::share(Spread& rows) const { share(rows, 0, modes()); }
 
 void Layout::share(Spread& rows, int first_mode, int end_mode) const {
   if (alone()) return;
-  rows.copies.resize(modes());
-  if (!wants_subset()) rows.subset.reset();
+  rows.copies.dense().resize(modes());
   std::vector<Matrix> relayed(modes());
   for (size_t hop = junctions_.size(); hop-- > 0;) {
     junctions_[hop].share(hop + 1 == junctions_.size() ? rows.own : relayed,
-                          hop == 0 ? rows.copies : relayed, first_mode, end_mode,
-                          hop == 0 && wants_subset() ? &rows.subset : nullptr);
+                          hop == 0 ? rows.copies.dense() : relayed, first_mode, end_mode,
+                          hop == 0 && wants_subset() ? &rows.copies : nullptr);
   }
+}
+
+std::vector<LabelSet> Layout::slabs_of(const LabelSet& labels, const Spread& rows) const {
+  return labels.split(slab_bytes_ / (sizeof(float) * std::max<size_t>(rows.own[0].stride(), 1)));
+}
+
+// A cell whose row is in another slab counts as zero, so the slabs' MTTKRPs add up.
+void Layout::local_mttkrp(const Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep) const {
+  const LabelSet* packed = rows.copies.packed();
+  std::vector<LabelSet> slabs = packed ? slabs_of(*packed, rows) : std::vector<LabelSet>();
+  if (slabs.size() < 2) return run_kernel(cells_, for_cells(rows), mode, out, sweep);
+  Matrix sum(cells_.labels(mode).size(), rows.own[0].cols());
+  for (LabelSet& slab : slabs) {
+    tensor::mttkrp(cells_, rows.copies.factors(std::move(slab)), mode, out);
+    for_each_row(sum.rows(), [&](size_t i) {
+      std::ranges::transform(sum.row(i), out.row(i), sum.row(i).begin(), std::plus());
+    });
+  }
+  out = std::move(sum);
+}
+
+Junction::Terms Layout::terms_in_mode_1(Spread& rows, tensor::Sweep* sweep,
+                                        const Trim& trim) const {
+  std::vector<Matrix>& dense = rows.copies.dense();
+  const LabelSet reached = LabelSet::reached(cells_, LabelSet::nonzero(dense[0]));
+  Junction::Terms terms;
+  for (LabelSet& slab : slabs_of(reached, rows)) {
+    const tensor::Factors factors = rows.copies.make_way(std::move(slab));
+    run_kernel(cells_, factors, 1, dense[1], sweep);
+    if (trim) trim(dense[1], reached.size() + 1);
+    junctions_[0].pack(dense[1], 1, terms, factors.subset);
+  }
+  dense[1] = {};
+  return terms;
 }
 
 void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep,
                     const Trim& trim) const {
-  const bool some = mode == 1 && wants_subset();
-  if (some) rows.subset.emplace(LabelSet::reached(cells_, LabelSet::nonzero(rows.copies[0])));
-  Matrix& partial = alone() ? out : rows.copies[mode];
-  if (sweep != nullptr) {
-    sweep->mttkrp(cells_, for_cells(rows), mode, partial);
+  if (alone()) return run_kernel(cells_, rows.own, mode, out, sweep);
+  Junction::Terms terms;
+  if (mode == 1 && wants_subset()) {
+    terms = terms_in_mode_1(rows, sweep, trim);
   } else {
-    tensor::mttkrp(cells_, for_cells(rows), mode, partial);
+    Matrix& part = rows.copies.dense()[mode];
+    local_mttkrp(rows, mode, part, sweep);
+    if (trim) trim(part, part.rows());
+    junctions_[0].pack(part, mode, terms);
   }
-  if (trim && !alone()) trim(partial);
-  for (size_t hop = 0; hop < junctions_.size(); ++hop) {
-    junctions_[hop].sum(hop == 0 ? partial : out, out, mode,
-                        hop == 0 && some ? &*rows.subset : nullptr);
+  for (size_t hop = 1; hop < junctions_.size(); ++hop) {
+    Matrix relayed;
+    junctions_[hop - 1].sum(std::exchange(terms, {}), relayed, mode);
+    junctions_[hop].pack(relayed, mode, terms);
   }
+  junctions_.back().sum(std::move(terms), out, mode);
 }
 
 }  // namespace tidecp::cp

@@ -12,9 +12,8 @@ namespace tidecp::cp {
 
 // One member's part of a matrix for each mode, over the labels that the team's cells name.
 struct Spread {
-  std::vector<tensor::Matrix> own;       // A row for each of Layout::keys(mode).
-  std::vector<tensor::Matrix> copies;    // A row for each label of this member's cells,
-  std::optional<tensor::Subset> subset;  // or in mode 1 only for these.
+  std::vector<tensor::Matrix> own;  // A row for each of Layout::keys(mode).
+  Copies copies;
 };
 
 // Who owns and who needs each row that a team's cells name. This is all that tells one node from a
@@ -23,7 +22,8 @@ struct Spread {
 // Methods are collective unless they say otherwise. One thread per member.
 class Layout {
  public:
-  Layout(Context context, tensor::Cells cells);
+  // Mode 1 is worked on in *slabs* of labels, whose rows may take `slab_bytes` or one byte a cell.
+  Layout(Context context, tensor::Cells cells, size_t slab_bytes = size_t{64} << 20);
 
   // Local.
   Team& team() const { return team_; }
@@ -32,9 +32,12 @@ class Layout {
   std::span<const Key> keys(int mode) const {
     return alone() ? cells_.labels(mode) : junctions_.back().keys(mode);
   }
+
+  // Local: the rows for kernels on cells(), or on only `some` of them, which may take less memory.
   tensor::Factors for_cells(const Spread& rows) const {
-    return {alone() ? rows.own : rows.copies, rows.subset ? &*rows.subset : nullptr};
+    return alone() ? rows.own : rows.copies.factors();
   }
+  tensor::Factors for_cells(const Spread& rows, const tensor::Cells& some) const;
 
   // Local: this member's own rows of a mode, from and to their stored form.
   tensor::Matrix read(const model::Rows& stored, int mode) const;
@@ -50,8 +53,8 @@ class Layout {
 
   // The MTTKRP of all the team's cells, for this member's own rows. It reads the other modes'
   // copies, and spoils those of `mode`. Calls that share a `sweep` follow its rules, and may share
-  // work. `trim` may zero rows of this member's part before that is sent.
-  using Trim = std::function<void(tensor::Matrix& part)>;
+  // work. `trim` may zero some of the `rows` rows of this member's part before they are sent.
+  using Trim = std::function<void(tensor::Matrix& some, size_t rows)>;
   void mttkrp(Spread& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr,
               const Trim& trim = {}) const;
 
@@ -59,10 +62,14 @@ class Layout {
   bool alone() const { return team_.size() == 1; }
   bool wants_subset() const;
   void share(Spread& rows, int first_mode, int end_mode) const;
+  std::vector<tensor::LabelSet> slabs_of(const tensor::LabelSet& labels, const Spread& rows) const;
+  Junction::Terms terms_in_mode_1(Spread& rows, tensor::Sweep* sweep, const Trim& trim) const;
+  void local_mttkrp(const Spread& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep) const;
 
   Team& team_;
   tensor::Cells cells_;
-  std::vector<Indexes> named_;
+  size_t slab_bytes_;
+  std::vector<Indexes> named_;       // Kept only by a team of one.
   std::vector<Junction> junctions_;  // One for each hop, from the cells to the owners.
 };
 

@@ -141,7 +141,7 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
                              const Spread& explained, size_t count, uint64_t seed) {
   const int modes = layout.modes();
   Team& team = layout.team();
-  const std::vector<Missed> cells = missed_cells(sample, layout.for_cells(explained));
+  const std::vector<Missed> cells = missed_cells(sample, layout.for_cells(explained, sample));
   const std::vector<double> fibers = worst_fibers(cells, modes);
   const auto by_fiber = [&](size_t i) { return cells[i].energy * fibers[i] * fibers[i]; };
   const std::vector<double> bins = bin_weights(sample, cells);

@@ -47,6 +47,21 @@ LabelSet LabelSet::reached(const Cells& cells, const LabelSet& sources) {
   return set;
 }
 
+size_t LabelSet::size() const {
+  size_t sum = 0;
+  for (const uint32_t word : words) sum += std::popcount(word);
+  return sum;
+}
+
+std::vector<LabelSet> LabelSet::split(size_t most) const {
+  const size_t all = size();
+  std::vector parts(std::max<size_t>(divide_up(all, most), 1), LabelSet(32 * words.size()));
+  for (size_t word = 0, earlier = 0; earlier < all; earlier += std::popcount(words[word++])) {
+    parts[earlier * parts.size() / all].words[word] = words[word];
+  }
+  return parts;
+}
+
 Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
   earlier_.reserve(labels_.words.size());
   for (const uint32_t word : labels_.words) {

@@ -24,6 +24,12 @@ struct LabelSet {
   // The labels in mode 1 of the cells whose label in mode 0 is in `sources`.
   static LabelSet reached(const Cells& cells, const LabelSet& sources);
 
+  size_t size() const;
+
+  // The fewest sets of about equal size, and about `most` at most, that follow each other in order.
+  // There is at least one.
+  std::vector<LabelSet> split(size_t most) const;
+
   void insert(Index index) { words[index / 32] |= 1U << index % 32; }
   bool contains(Index index) const { return (words[index / 32] >> index % 32 & 1) != 0; }
 

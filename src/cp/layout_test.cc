@@ -1,0 +1,61 @@
+#include "cp/layout.h"
+
+#include "cp/als.h"
+#include "cp/fixtures_test.h"
+#include "study/thread_team.h"
+
+namespace tidecp::cp {
+namespace {
+
+using tensor::Matrix;
+
+void expect_near(const Matrix& a, const Matrix& b) {
+  ASSERT_EQ(a.rows(), b.rows());
+  for (size_t i = 0; i < a.rows(); ++i) {
+    for (size_t r = 0; r < a.cols(); ++r) ASSERT_NEAR(a(i, r), b(i, r), 1e-5 * b(i, r));
+  }
+}
+
+std::vector<float> predictions(const tensor::Cells& cells, tensor::Factors factors) {
+  std::vector<float> all;
+  tensor::predict(cells, factors, [&](const tensor::Block& /*block*/, auto some, int /*slot*/) {
+    all.insert(all.end(), some.begin(), some.end());
+  });
+  return all;
+}
+
+void compare_slabs_with_whole(Team& team) {
+  const auto placement = partition::Placement::even(team.members(), 2);
+  const Context context{team, placement, {}};
+  const auto cells = tensor::Cells::of(noise(6000, 0, 4000, team.seat()), {});
+  const Als als(context, cells);
+  const Layout& whole = als.layout();
+  const Layout slabs(context, cells, 20'000);
+  Spread rows = als.random(5, 1).rows;
+  for (size_t i = 0; i < rows.own[1].rows(); i += 3) std::ranges::fill(rows.own[1].row(i), 0);
+  Spread in_slabs{rows.own};
+  whole.share(rows);
+  slabs.share(in_slabs);
+
+  const tensor::Cells sample = cells.sample(0.01, 1);
+  const std::vector<float> predicted = predictions(sample, slabs.for_cells(in_slabs, sample));
+  EXPECT_EQ(predicted, predictions(sample, whole.for_cells(rows)));
+
+  for (int mode = 0; mode < whole.modes(); ++mode) {
+    Matrix expected;
+    Matrix found;
+    whole.mttkrp(rows, mode, expected);
+    slabs.mttkrp(in_slabs, mode, found);
+    expect_near(found, expected);
+    EXPECT_LT(in_slabs.copies.dense()[1].rows(), cells.labels(1).size() / 8);
+    whole.share(rows, mode);
+    slabs.share(in_slabs, mode);
+  }
+}
+
+TEST(Layout, SlabsGiveTheSameSumsInOneHopAndInTwo) {
+  for (const size_t members : {3, 17}) study::run_team(members, compare_slabs_with_whole);
+}
+
+}  // namespace
+}  // namespace tidecp::cp
