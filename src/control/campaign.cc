@@ -130,6 +130,7 @@ void Campaign::ask() {
   const EntryId last = replica_.log.last();
   const bool unopposed_now = unopposed();
   const bool hopeful = has_hopeful_poll();
+  const bool founding = !replica_.log.has_records();
   const auto poll = poll_.empty() ? std::nullopt : std::optional(id_);
   for (const Member& member : replica_.log.members()) {
     if (!member.voter) continue;
@@ -137,7 +138,7 @@ void Campaign::ask() {
     if (!voting_) {
       replica_.send(member.id, Canvass{id_, last, hopeful});
     } else if (!has_answered(member.id) || unopposed_now) {
-      replica_.send(member.id, VoteRequest{replica_.term, last, poll});
+      replica_.send(member.id, VoteRequest{replica_.term, last, poll, founding});
     }
   }
 }

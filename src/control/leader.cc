@@ -75,9 +75,9 @@ bool Leader::step() {
     }
   }
   if (!heartbeat) return true;
-  leave_out_laggards();
+  watch_laggards();
   if (now < elected_at_ + timing_.longest_election_timeout()) return true;
-  return !replica_.disk_lags() && hears_quorum();
+  return !replica_.disk_lags() && hears_quorum() && !needs_poll();
 }
 
 Time Leader::wake_at() const {
@@ -128,7 +128,7 @@ bool Leader::is_caught_up(NodeId node) const {
   return found != peers_.end() && found->second.counts;
 }
 
-uint64_t Leader::agreed(absl::FunctionRef<uint64_t(const Peer&)> value) const {
+uint64_t Leader::agreed_by_majority(Measure value) const {
   std::vector<uint64_t> values;
   values.reserve(peers_.size());
   for (const auto& [id, peer] : peers_) {
@@ -136,10 +136,14 @@ uint64_t Leader::agreed(absl::FunctionRef<uint64_t(const Peer&)> value) const {
   }
   const auto by_majority = values.begin() + largest_minority(values.size());
   std::nth_element(values.begin(), by_majority, values.end());
-  if (poll_.empty()) return *by_majority;
+  return *by_majority;
+}
+
+uint64_t Leader::agreed(Measure value) const {
+  if (poll_.empty()) return agreed_by_majority(value);
   uint64_t by_poll = UINT64_MAX;
   for (const auto& voter : poll_.voters()) by_poll = std::min(by_poll, value(peers_.at(voter.id)));
-  return std::max(*by_majority, by_poll);
+  return std::max(agreed_by_majority(value), by_poll);
 }
 
 bool Leader::is_responsive(const Peer& peer) const {
@@ -150,6 +154,16 @@ bool Leader::hears_quorum() const {
   if (agreed([this](const Peer& peer) { return is_responsive(peer); }) > 0) return true;
   return !poll_.empty() &&
          poll_.can_do_with([this](NodeId id) { return is_responsive(peers_.at(id)); });
+}
+
+// A majority has long had the next entry, but some of them abstain, and a node that counts is too
+// slow to store their welcome. Only a poll can go on without it.
+bool Leader::needs_poll() const {
+  if (!poll_.empty() || replica_.now < awaited_.since + timing_.patience) return false;
+  const size_t holders = std::ranges::count_if(peers_, [this](const auto& entry) {
+    return entry.second.voter && entry.second.durable >= awaited_.index;
+  });
+  return holders > count_voters(replica_.log.members()) / 2;
 }
 
 bool Leader::has_live_majority(const Members& members) const {
@@ -182,13 +196,17 @@ void Leader::advance() {
     own.beat = beat_;
   }
   // Copies of an older term's entry prove nothing: a later leader may still replace it.
-  const Index stored = agreed([](const Peer& peer) { return peer.durable; });
+  const auto durable = [](const Peer& peer) { return peer.durable; };
+  const Index stored = agreed(durable);
   if (stored >= first_index_) replica_.commit = std::max(replica_.commit, stored);
   if (replica_.abstaining && established() && replica_.log.durable() >= first_index_) {
     replica_.abstaining = false;
     return advance();  // This node counts from now on.
   }
-  if (!poll_.empty() && has_live_majority(replica_.log.members())) poll_ = {};
+  if (!poll_.empty() && has_live_majority(replica_.log.members()) &&
+      agreed_by_majority(durable) >= first_index_) {
+    poll_ = {};
+  }
 
   confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; });
   for (; !reads_.empty() && reads_.front().beat <= confirmed_beat_; reads_.pop_front()) {
@@ -199,13 +217,14 @@ void Leader::advance() {
 
 // A node whose links come and go may answer every poll, and never store an entry in time. The poll
 // goes on without it as it would have without its vote.
-void Leader::leave_out_laggards() {
+void Leader::watch_laggards() {
   const auto keeps_up = [this](NodeId id) {
     const Peer& peer = peers_.at(id);
     return peer.durable >= awaited_.index && peer.beat >= awaited_.beat;
   };
   if (replica_.now >= awaited_.since + timing_.patience) poll_.narrow_to(keeps_up);
-  if (poll_.all(keeps_up)) awaited_ = {replica_.log.last().index, beat_, replica_.now};
+  if (replica_.commit < awaited_.index || !poll_.all(keeps_up)) return;
+  awaited_ = {replica_.log.last().index, beat_, replica_.now};
 }
 
 void Leader::replicate(bool heartbeat) {

@@ -53,7 +53,7 @@ class Leader {
     uint64_t beat;  // The first heartbeat after the request.
   };
 
-  // What all who were polled must reach next.
+  // What must be committed next, and reached by all who were polled.
   struct Awaited {
     Index index;
     uint64_t beat;
@@ -61,16 +61,19 @@ class Leader {
   };
 
   // The greatest value that a quorum has reached: a majority that counts, or all who were polled.
-  uint64_t agreed(absl::FunctionRef<uint64_t(const Peer&)> value) const;
+  using Measure = absl::FunctionRef<uint64_t(const Peer&)>;
+  uint64_t agreed(Measure value) const;
+  uint64_t agreed_by_majority(Measure value) const;
   bool is_responsive(const Peer& peer) const;
   bool hears_quorum() const;
+  bool needs_poll() const;
   bool has_live_majority(const Members& members) const;
   bool read_needs_beat() const;
 
   Index append(Entry::Payload payload);
   void add_peers();
   void advance();
-  void leave_out_laggards();
+  void watch_laggards();
   void replicate(bool heartbeat);
   void send_snapshots();
 

@@ -36,6 +36,7 @@ struct VoteRequest {
   Term term = 0;
   EntryId last;
   std::optional<uint64_t> poll;  // The campaign, if it is one.
+  bool founding = false;         // The candidate knows of no history.
 };
 
 struct Vote {

@@ -116,6 +116,7 @@ void Raft::handle(NodeId from, const VoteRequest& request) {
   const bool granted = vote_ == std::pair(replica_.term, from) && request.term == replica_.term;
   if (granted && !own) postpone_election();
   if (granted && request.poll) turns_.note_poll(from, *request.poll);
+  if (granted && request.founding) replica_.doubts_disk = false;  // There was nothing to lose.
   replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.abstaining});
 }
 

@@ -312,6 +312,17 @@ TEST_F(RaftTest, AWipedNodeThatTookABetterLogStillCountsAgainstF) {
   EXPECT_TRUE(holds(1, "acknowledged"));
 }
 
+TEST_F(RaftTest, FoundersThatVotedGoOnWithoutTheirFirstLeader) {
+  FakeCluster& cluster = cluster_.emplace(1, 3, 3);
+  cluster.filter = [](NodeId, Envelope& envelope) {
+    if (auto* append = std::get_if<Append>(&envelope.message)) append->welcome.reset();
+    return true;
+  };
+  ASSERT_TRUE(commit("before any welcome"));
+  cluster.crash(*cluster.leader());
+  EXPECT_TRUE(commit("after"));
+}
+
 TEST_F(RaftTest, AWipedFounderDoesNotFoundTheClusterAgain) {
   found(1, 4);
   for (NodeId id = 1; id < 5; ++id) {

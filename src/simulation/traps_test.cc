@@ -131,6 +131,20 @@ TEST_F(Traps, OneSlowDiskDoesNotKeepAClusterFromRestarting) {
   }
 }
 
+TEST_F(Traps, OneSlowDiskDoesNotKeepARestartedNodeAbstaining) {
+  found(3);
+  for (const NodeId offset : {0, 1}) {
+    const NodeId leader = cluster().leader().value();
+    const NodeId slow = (leader + offset) % 3;
+    drive(slow).conditions().sync_latency = 200s;
+    cluster().stop((leader + 2) % 3);
+    cluster().start((leader + 2) % 3);
+    demand_progress(cluster(), clients(), all_but({slow}), 40s);
+    drive(slow).conditions() = {};
+    demand_convergence(cluster(), clients());
+  }
+}
+
 TEST_F(Traps, APollThatCannotEndDoesNotSilenceOneThatCan) {
   found(7);
   for (const NodeId node : cluster().members()) cluster().stop(node, true);
