@@ -78,8 +78,9 @@ uint64_t run(NodeId size, int mode) {
   return world.fabric().sent_messages() - before;
 }
 
-TEST(Junction, SumsAndSharesAreRightInOneHopAndInTwo) {
+TEST(Junction, SumsAndSharesAreRightInOneHopOrSeveral) {
   for (NodeId size = 2; size <= 40; ++size) run(size, 0);
+  run(263, 0);
 }
 
 TEST(Junction, ARowThatAllNameCostsEachMemberOneMessageEachWay) { EXPECT_EQ(run(100, 1), 2 * 99); }

@@ -4,6 +4,7 @@
 
 #include "base/team.h"
 #include "log/test_cluster.h"
+#include "net/topology.h"
 
 namespace tidecp::log {
 namespace {
@@ -85,6 +86,35 @@ TEST(Store, ReadsHedgeOnceAroundASilentHolder) {
   cluster.machine(1).pause();
   EXPECT_LT(cluster.time([&] { EXPECT_TRUE(cluster.reads_back(8, {object})); }), 300ms);
   EXPECT_LT(cluster.time([&] { EXPECT_TRUE(cluster.reads_back(8, {object})); }), 50ms);
+}
+
+TEST(Store, HubsPoolTheFragmentsOfSeveralWriters) {
+  TestCluster cluster(1, 300);
+  size_t written = 0;
+  const uint64_t before = cluster.world().fabric().sent_messages();
+  for (NodeId writer = 290; writer < 300; ++writer) {
+    cluster.rpc(writer).relay_through(first_nodes(300));
+    cluster.machine(writer).spawn([&, writer] {
+      const auto produce = [](size_t) { return Bytes(50'000, 'x'); };
+      const Receipt receipt =
+          cluster.store(writer).write(cluster.targets(), 1, produce, Patience::kQuick);
+      written += receipt.k > 100;
+    });
+  }
+  cluster.world().run_for(1s);
+  EXPECT_EQ(written, 10);
+  EXPECT_LT(cluster.world().fabric().sent_messages() - before, 10 * 2 * 300 / 3);
+}
+
+TEST(Store, AWriterThatCannotReachTheHubsGoesDirectly) {
+  TestCluster cluster(1, 300);
+  cluster.rpc(299).relay_through(first_nodes(300));
+  const net::Grid grid(300);
+  for (size_t seat = 0; seat < 300; ++seat) cluster.machine(grid.hub(seat)).crash();
+  EXPECT_EQ(failure_of([&] { cluster.write(299, {50'000}); }), Code::kUnavailable);
+  const TestObject object = cluster.write(299, {50'000});
+  EXPECT_GT(object.receipt.k, 100);
+  EXPECT_TRUE(cluster.reads_back(298, {object}));
 }
 
 TEST(Store, RelaysKeepCheckpointsAndReadsToAFewConnections) {

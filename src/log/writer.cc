@@ -16,6 +16,11 @@ constexpr size_t kMaxQueuedBytesForLaggards = size_t{256} << 20;  // If all node
 // A smaller fragment is mostly headers, and only makes readers ask more nodes.
 constexpr uint64_t kLeastFragmentBytes = 128;
 
+// Up to this size a fragment's cost is its message, so in a large cluster it goes by a hub. But not
+// for a while after a write that was left wanting, since hubs may be down.
+constexpr uint64_t kMostPooledBytes = 4096;
+constexpr Duration kDirectFor = 10s;
+
 constexpr double kSlowestBytesPerSecond = 4e6;
 
 // All nodes write their checkpoints at once, so each has a part from every other to store.
@@ -144,7 +149,9 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
     puts.push_back({target.node, {target.boot, std::move(records[target.node])}});
   }
   net::Calls<Put<kPatience>> calls(rpc_);
-  calls.add_all(std::move(puts));
+  const bool by_hubs = kPatience == Patience::kQuick && rpc_.env().now() >= direct_until_ &&
+                       part.bytes <= kMostPooledBytes * receipt.k;
+  calls.add_all(std::move(puts), by_hubs ? net::Route::kByHub : net::Route::kUsual);
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
   receipt.holders =
       collect(calls, targets, receipt, majority_timeout(kPatience, nodes.size()) + transfer);
@@ -187,6 +194,7 @@ NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, const Targets& target
     if (done) deadline = std::min(deadline, now + (now - start) / 4);
   }
 
+  if (!done) direct_until_ = env.now() + kDirectFor;
   if (!majority) {
     const bool full = is_majority(synced_or_full, targets);
     throw Error(full ? Code::kFull : Code::kUnavailable, "only {} of {} nodes {}",

@@ -44,6 +44,7 @@ class Writer {
 
   net::Rpc& rpc_;
   Laggards laggards_;
+  Time direct_until_;
 };
 
 }  // namespace tidecp::log

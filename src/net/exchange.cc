@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <numeric>
 
-#include "net/topology.h"
-
 namespace tidecp::net {
 namespace {
 
-// A part on its way over the grid.
+// A part on its way over the hops.
 struct Item {
   size_t from;
   size_t to;
@@ -73,41 +71,39 @@ std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoi
   return hop(mailbox, everyone, std::move(outgoing), everyone);
 }
 
-std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoing,
-                                    size_t large_bytes) {
+std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hops,
+                                      std::vector<Bytes> outgoing, size_t large_bytes) {
   const size_t self = mailbox.seat();
   const size_t seats = outgoing.size();
-  const Grid grid(seats);
   std::vector<Bytes> incoming(seats);
   incoming[self] = std::exchange(outgoing[self], {});
 
   std::vector<Mailbox::Outgoing> large;
-  std::vector<wire::Writer> by_column(grid.columns());
+  std::vector<wire::Writer> by_receiver(hops.front().receivers.size());
   for (size_t turn = 1; turn < seats; ++turn) {
     const size_t to = (self + turn) % seats;
     const BytesView part = outgoing[to];
     if (part.empty()) continue;
     const bool is_large = part.size() >= large_bytes;
     if (is_large) large.push_back({to, part});
-    by_column[grid.column_of(to)].put(Item{self, to, is_large ? "" : part});
+    by_receiver[hops.front().toward[to]].put(Item{self, to, is_large ? "" : part});
   }
   const Step direct_step = mailbox.send(large);
   outgoing.clear();
 
-  const Hop first = grid.along_row(self);
-  std::vector<Bytes> bundles =
-      hop(mailbox, first.receivers, take_all(std::move(by_column)), first.senders);
-
-  const std::vector<size_t> mates = grid.along_column(self).receivers;
-  std::vector<wire::Writer> by_row(mates.size());
-  for_each_item(bundles, seats, [&](const Item& item) {
-    if (grid.column_of(item.to) != grid.column_of(self)) throw Error(Code::kCorrupt, "wrong relay");
-    by_row[grid.row_of(item.to)].put(item);
-  });
-  bundles = hop(mailbox, mates, take_all(std::move(by_row)), mates);
+  std::vector<Bytes> bundles;
+  for (const Hop& leg : hops) {
+    by_receiver.resize(leg.receivers.size());
+    for_each_item(bundles, seats, [&](const Item& item) {
+      if (leg.toward[item.to] >= by_receiver.size()) throw Error(Code::kCorrupt, "wrong relay");
+      by_receiver[leg.toward[item.to]].put(item);
+    });
+    bundles = hop(mailbox, leg.receivers, take_all(std::exchange(by_receiver, {})), leg.senders);
+  }
 
   std::vector<bool> announced(seats);
   for_each_item(bundles, seats, [&](const Item& item) {
+    if (item.to != self) throw Error(Code::kCorrupt, "wrong relay");
     incoming[item.from] = item.bytes;
     announced[item.from] = item.bytes.empty();
   });

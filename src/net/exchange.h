@@ -13,9 +13,9 @@ std::vector<Bytes> hop(Mailbox& mailbox, std::span<const size_t> receivers,
 // One hop, and a message to every other seat.
 std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoing);
 
-// Two hops, and about 2 sqrt(seats) messages, which carry the small parts in bundles. A large part
-// still goes directly, and only a notice of it takes the grid.
-std::vector<Bytes> exchange_on_grid(Mailbox& mailbox, std::vector<Bytes> outgoing,
-                                    size_t large_bytes);
+// A message to each receiver of each hop, which carries the small parts in a bundle. A large part
+// still goes directly, and only a notice of it takes the hops.
+std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hops,
+                                      std::vector<Bytes> outgoing, size_t large_bytes);
 
 }  // namespace tidecp::net

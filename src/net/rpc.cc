@@ -13,6 +13,9 @@ constexpr MessageKind kReply = 0;
 constexpr MessageKind kFailure = 1;
 constexpr MessageKind kToRelay = 2;    // Then its receiver, and a message.
 constexpr MessageKind kFromRelay = 3;  // Then its sender, and the message.
+constexpr MessageKind kPooled = 6;     // Then some messages.
+
+constexpr Duration kHubHold = 100ms;
 
 // Of each kind. This lets every node have two requests here at once.
 constexpr size_t kMostRequests = 2 * kMaxNodes;
@@ -36,7 +39,12 @@ struct Rpc::Service {
 };
 
 // Call ids start at random, so that a reply meant for an earlier boot matches nothing.
-Rpc::Rpc(Env& env, NodeId self) : env_(env), self_(self), next_call_(env.random() >> 8) {
+Rpc::Rpc(Env& env, NodeId self)
+    : env_(env),
+      self_(self),
+      next_call_(env.random() >> 8),
+      own_pool_(env, 0s, pool_sender()),
+      hub_pool_(env, kHubHold, pool_sender()) {
   const auto finish = [this](uint64_t call, Outcome outcome) {
     if (auto waiter = waiting_.extract(call)) waiter.mapped()(std::move(outcome));
   };
@@ -51,11 +59,18 @@ Rpc::Rpc(Env& env, NodeId self) : env_(env), self_(self), next_call_(env.random(
   });
   add_handler(kToRelay, [this](NodeId from, Path path, Payload body) {
     const NodeId to = checked_id(body.take<NodeId>());
-    env_.network().send(to, path.lane,
-                        wire::encode(std::pair(kFromRelay, from)).append(body.view()));
+    Bytes message = wire::encode(std::pair(kFromRelay, from)).append(body.view());
+    if (path.pooled) return hub_pool_.add(to, path.lane, message);
+    env_.network().send(to, path.lane, std::move(message));
+  });
+  add_handler(kPooled, [this](NodeId from, Path path, Payload body) {
+    if (path.pooled) throw Error(Code::kCorrupt, "a pool holds another");
+    for (wire::Reader reader(body.view()); !reader.rest().empty();) {
+      receive(from, {.lane = path.lane, .pooled = true}, reader.get<Bytes>());
+    }
   });
   env.network().set_receiver(
-      [this](NodeId from, Lane lane, Bytes message) { receive(from, lane, std::move(message)); });
+      [this](NodeId from, Lane lane, Bytes message) { receive(from, {lane}, std::move(message)); });
 }
 
 void Rpc::add_handler(MessageKind kind, RawHandler handler) {
@@ -108,11 +123,21 @@ void Rpc::fail(const Incoming& incoming, const Error& error) {
 }
 
 void Rpc::send_back(const Incoming& incoming, MessageKind kind, BytesView body) {
-  const auto [lane, relay] = incoming.path;
-  wire::Writer writer = address(incoming.from, relay);
+  wire::Writer writer = address(incoming.from, incoming.path.relay);
   writer.put(std::pair(kind, incoming.call));
   writer.raw(body.data(), body.size());
-  env_.network().send(relay.value_or(incoming.from), lane, writer.take());
+  send_by(incoming.path, incoming.from, writer.take());
+}
+
+void Rpc::send_by(const Path& path, NodeId to, Bytes message) {
+  if (path.pooled) return own_pool_.add(path.relay.value_or(to), path.lane, message);
+  env_.network().send(path.relay.value_or(to), path.lane, std::move(message));
+}
+
+Pool::Send Rpc::pool_sender() {
+  return [this](NodeId to, Lane lane, BytesView messages) {
+    env_.network().send(to, lane, wire::encode(kPooled).append(messages));
+  };
 }
 
 void Rpc::relay_through(std::vector<NodeId> ascending) {
@@ -124,14 +149,16 @@ bool Rpc::is_off_grid(NodeId peer) const {
   return !relays_.empty() && !std::ranges::binary_search(relays_, peer);
 }
 
-std::optional<NodeId> Rpc::relay_to(NodeId peer) const {
-  if (relays_.empty() || is_off_grid(peer)) return std::nullopt;
+Rpc::Path Rpc::path_to(NodeId peer, Lane lane, Route route) const {
+  if (route == Route::kDirect || relays_.empty() || is_off_grid(peer)) return {lane};
   const auto seat = [this](NodeId node) {
     return std::ranges::lower_bound(relays_, node) - relays_.begin();
   };
   const Grid grid(relays_.size());
-  const NodeId relay = relays_[grid.relay(seat(self_), grid.column_of(seat(peer)))];
-  return relay == self_ || relay == peer ? std::nullopt : std::optional(relay);
+  const bool pooled = route == Route::kByHub;
+  const NodeId relay =
+      relays_[pooled ? grid.hub(seat(peer)) : grid.relay(seat(self_), grid.column_of(seat(peer)))];
+  return {lane, relay == self_ || relay == peer ? std::nullopt : std::optional(relay), pooled};
 }
 
 wire::Writer Rpc::address(NodeId to, std::optional<NodeId> relay) {
@@ -140,12 +167,11 @@ wire::Writer Rpc::address(NodeId to, std::optional<NodeId> relay) {
   return writer;
 }
 
-void Rpc::receive(NodeId from, Lane lane, Bytes message) {
+void Rpc::receive(NodeId from, Path path, Bytes message) {
   if (from >= kMaxNodes) return;
   heard_[from] = env_.now();
   try {
     Payload body(std::move(message));
-    Path path{lane};
     auto kind = body.take<MessageKind>();
     if (kind == kFromRelay) {
       path.relay = std::exchange(from, checked_id(body.take<NodeId>()));

@@ -13,17 +13,21 @@
 
 #include "base/wire.h"
 #include "env/env.h"
+#include "net/pool.h"
 
 namespace tidecp::net {
 
-// 0 to 3 are replies and relayed messages. Each folder numbers its own from its base: net 8,
-// control 16, log 32, versions 48, node 64.
+// 0 to 7 are replies, and relayed and pooled messages. Each folder numbers its own from its base:
+// net 8, control 16, log 32, versions 48, node 64.
 using MessageKind = uint32_t;
 
 template <class Request>
 concept Relayed = Request::kRelayed;
 
-enum class Route : uint8_t { kUsual, kDirect };
+// kByHub is for small requests that a few nodes each send to all. It applies while there are
+// relays. All senders use the same hub for one receiver, and the hub pools requests, and then
+// replies, for a tenth of a second. A hub that is down loses those of about sqrt(N) nodes.
+enum class Route : uint8_t { kUsual, kDirect, kByHub };
 
 // For an id inside a message. Throws kCorrupt if no node can have it.
 NodeId checked_id(NodeId node);
@@ -143,6 +147,7 @@ class Rpc {
   struct Path {
     Lane lane;
     std::optional<NodeId> relay;
+    bool pooled = false;
   };
   using RawHandler = std::function<void(NodeId from, Path path, Payload body)>;
   using Outcome = std::variant<Payload, Error>;
@@ -161,16 +166,20 @@ class Rpc {
   void drain(Service& service);
   void answer(const Incoming& incoming, const Bytes& reply);
   void fail(const Incoming& incoming, const Error& error);
-  std::optional<NodeId> relay_to(NodeId peer) const;
+  Path path_to(NodeId peer, Lane lane, Route route) const;
+  void send_by(const Path& path, NodeId to, Bytes message);
+  Pool::Send pool_sender();
   static wire::Writer address(NodeId to, std::optional<NodeId> relay);
   void send_back(const Incoming& incoming, MessageKind kind, BytesView body);
-  void receive(NodeId from, Lane lane, Bytes message);
+  void receive(NodeId from, Path path, Bytes message);
 
   Env& env_;
   const NodeId self_;
   uint64_t next_call_;
   std::vector<Time> heard_ = std::vector<Time>(kMaxNodes);
   std::vector<NodeId> relays_;
+  Pool own_pool_;
+  Pool hub_pool_;
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
 };
@@ -201,10 +210,10 @@ class Calls {
   }
 
   // For large requests, which it encodes and frees without the lock.
-  void add_all(std::vector<std::pair<NodeId, Request>> requests) {
+  void add_all(std::vector<std::pair<NodeId, Request>> requests, Route route = Route::kUsual) {
     std::vector<Draft> drafts;
     drafts.reserve(requests.size());
-    for (const auto& [to, request] : requests) drafts.push_back(begin(to, Route::kUsual));
+    for (const auto& [to, request] : requests) drafts.push_back(begin(to, route));
     rpc_.env().unlocked([&] {
       for (size_t i = 0; i < drafts.size(); ++i) {
         drafts[i].writer.put(std::exchange(requests[i].second, {}));
@@ -227,7 +236,8 @@ class Calls {
 
  private:
   struct Draft {
-    NodeId first_hop;
+    NodeId to;
+    Rpc::Path path;
     wire::Writer writer;
   };
 
@@ -242,16 +252,14 @@ class Calls {
       arrived_->notify();
     };
     ids_.push_back(id);
-    const auto relay =
-        Relayed<Request> && route == Route::kUsual ? rpc_.relay_to(to) : std::nullopt;
-    Draft draft{relay.value_or(to), Rpc::address(to, relay)};
+    if (route == Route::kUsual && !Relayed<Request>) route = Route::kDirect;
+    const Rpc::Path path = rpc_.path_to(to, Request::kLane, route);
+    Draft draft{to, path, Rpc::address(to, path.relay)};
     draft.writer.put(std::pair(Request::kKind, id));
     return draft;
   }
 
-  void send(Draft draft) {
-    rpc_.env().network().send(draft.first_hop, Request::kLane, draft.writer.take());
-  }
+  void send(Draft draft) { rpc_.send_by(draft.path, draft.to, draft.writer.take()); }
 
   Rpc& rpc_;
   std::unique_ptr<Signal> arrived_;

@@ -19,22 +19,20 @@ std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesVi
   return parcels;
 }
 
+// In a large team messages cost more than bytes, and each further dimension trades one for the
+// other. Rounds have the smaller parts.
+int dimensions(bool large, Lane lane) { return !large ? 2 : lane == Lane::kBulk ? 3 : 4; }
+
 // Each step of a new team would otherwise wait in turn for its connections.
-void dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members) {
+void dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members, bool large) {
   const size_t seat = std::ranges::lower_bound(members, rpc.self()) - members.begin();
-  const Grid grid(members.size());
-  const TreePlace tree(seat, members.size());
-  // A worker's rows are backed up on the next one.
-  const std::vector<size_t> ring{(seat + 1) % members.size(),
-                                 (seat + members.size() - 1) % members.size()};
-  for (const auto& seats : {grid.along_row(seat).receivers, grid.along_column(seat).receivers,
-                            tree.parent, tree.children, ring}) {
-    for (const size_t peer : seats) {
-      for (const Lane lane : {Lane::kRound, Lane::kBulk, Lane::kRead}) {
-        rpc.env().network().dial(members[peer], lane);
-      }
+  const auto dial = [&](Lane lane, int dimensions) {
+    for (const size_t peer : neighbours(seat, members.size(), dimensions)) {
+      rpc.env().network().dial(members[peer], lane);
     }
-  }
+  };
+  for (const Lane lane : {Lane::kRound, Lane::kBulk}) dial(lane, dimensions(large, lane));
+  for (const Lane lane : {Lane::kBulk, Lane::kRead}) dial(lane, 2);  // For relayed requests.
 }
 
 }  // namespace
@@ -43,21 +41,18 @@ PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, Routing routing)
     : Team(mailbox->members(), mailbox->seat()),
       mailbox_(std::move(mailbox)),
       routing_(routing),
-      tree_(seat(), size()) {}
+      tree_(seat(), size()),
+      hops_(lattice_hops(seat(), size(), routing.dimensions)) {}
 
 PeerTeam::~PeerTeam() = default;
 
 std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
   check(outgoing.size() == size(), "an exchange has a part for each seat");
   if (!routing_.parts_on_grid) return exchange_directly(*mailbox_, std::move(outgoing));
-  return exchange_on_grid(*mailbox_, std::move(outgoing), routing_.large_bytes);
+  return exchange_by_relays(*mailbox_, hops_, std::move(outgoing), routing_.large_bytes);
 }
 
-std::vector<Hop> PeerTeam::hops() const {
-  if (!routing_.hops_on_grid) return Team::hops();
-  const Grid grid(size());
-  return {grid.along_row(seat()), grid.along_column(seat())};
-}
+std::vector<Hop> PeerTeam::hops() const { return routing_.hops_on_grid ? hops_ : Team::hops(); }
 
 std::vector<Bytes> PeerTeam::exchange_with(std::span<const size_t> receivers,
                                            std::vector<Bytes> parts,
@@ -97,14 +92,15 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
   if (attempt > newest_attempt_) {
     newest_attempt_ = attempt;
     office_->rpc().relay_through(large ? members : std::vector<NodeId>());
-    if (uses_grid) dial_neighbours(office_->rpc(), members);
+    if (uses_grid) dial_neighbours(office_->rpc(), members, large);
   }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
                                 options_.silence),
       PeerTeam::Routing{.parts_on_grid = uses_grid,
                         .large_bytes = large ? kWorthAConnectionBytes : kWorthAMessageBytes,
-                        .hops_on_grid = lane == Lane::kBulk ? large : uses_grid});
+                        .hops_on_grid = lane == Lane::kBulk ? large : uses_grid,
+                        .dimensions = dimensions(large, lane)});
 }
 
 void Teams::drop_before(uint64_t attempt) {

@@ -13,7 +13,7 @@ struct TeamOptions {
   std::function<Duration()> silence = [] { return 3s; };
   // Teams of this size or more exchange small parts in two hops on a grid.
   size_t grid_members = 16;
-  // Teams of this size or more keep to the grid for bulk data too, at the cost of more bytes.
+  // Teams of this size or more take more hops, for bulk data too: fewer messages, and more bytes.
   size_t relay_members = kMostFullyConnected + 1;
   // A bound on what is kept for teams that this node has not joined yet.
   size_t early_bytes = size_t{1} << 30;
@@ -36,6 +36,7 @@ class PeerTeam final : public Team {
     bool parts_on_grid;  // For exchange(), unless they have `large_bytes`.
     size_t large_bytes;
     bool hops_on_grid;
+    int dimensions;
   };
 
   PeerTeam(std::unique_ptr<Mailbox> mailbox, Routing routing);
@@ -67,6 +68,7 @@ class PeerTeam final : public Team {
   std::unique_ptr<Mailbox> mailbox_;
   const Routing routing_;
   const TreePlace tree_;
+  const std::vector<Hop> hops_;
 };
 
 // A node has one, which outlives its teams. Use it under the lock.

@@ -104,10 +104,12 @@ Job endless_sums(size_t slow = 0, Duration delay = 10ms) {
   };
 }
 
-TEST(Teams, EveryCallIsRightAtEverySizeOnBothTopologies) {
-  for (const size_t grid_members : {size_t{0}, size_t{kMaxNodes}}) {
+TEST(Teams, EveryCallIsRightAtEverySizeOnEveryTopology) {
+  for (const TeamOptions& options :
+       {TeamOptions{.grid_members = kMaxNodes}, TeamOptions{.grid_members = 0},
+        TeamOptions{.grid_members = 0, .relay_members = 0}}) {
     for (NodeId size = 1; size <= 40; ++size) {
-      Cluster cluster(size, size, {.grid_members = grid_members});
+      Cluster cluster(size, size, options);
       const auto& round = cluster.start(every_call(20'000));
       const auto& refresh = cluster.start(every_call(100), Lane::kBulk);
       cluster.world.run_for(1s);
@@ -117,12 +119,12 @@ TEST(Teams, EveryCallIsRightAtEverySizeOnBothTopologies) {
   }
 }
 
-TEST(Teams, AThousandMembersSendAFewDozenMessagesEach) {
+TEST(Teams, AThousandMembersSendAboutTwentyMessagesEach) {
   Cluster cluster(1, 1001);
   const auto& outcomes = cluster.start(every_call(100));
   cluster.world.run_for(1s);
   EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
-  EXPECT_LE(cluster.world.fabric().sent_messages(), 1001 * 64);
+  EXPECT_LE(cluster.world.fabric().sent_messages(), 1001 * 21);
 }
 
 TEST(Teams, ALargeParcelIsPacedOverASlowLink) {

@@ -31,6 +31,39 @@ size_t Grid::relay(size_t sender, size_t column) const {
   return seat < seats_ ? seat : seat - columns_;
 }
 
+std::vector<Hop> lattice_hops(size_t seat, size_t seats, int dimensions) {
+  std::vector<Hop> hops;
+  for (size_t stride = 1; dimensions > 0; --dimensions) {
+    size_t radix = 1;
+    while (stride * std::pow(radix, dimensions) < seats) ++radix;
+    const size_t block = stride * radix;
+    const auto next = [&](size_t from, size_t digit) {
+      const size_t to = from - from % block + digit * stride + from % stride;
+      return to < seats || to < block ? to : to - block;
+    };
+    Hop& hop = hops.emplace_back();
+    for (size_t digit = 0; digit < radix && next(seat, digit) < seats; ++digit) {
+      hop.receivers.push_back(next(seat, digit));
+    }
+    for (size_t from = seat % stride; from < seats; from += stride) {
+      if (next(from, seat % block / stride) == seat) hop.senders.push_back(from);
+    }
+    for (size_t last = 0; last < seats; ++last) hop.toward.push_back(last % block / stride);
+    stride = block;
+  }
+  return hops;
+}
+
+std::vector<size_t> neighbours(size_t seat, size_t seats, int dimensions) {
+  const TreePlace tree(seat, seats);
+  std::vector<size_t> peers{(seat + 1) % seats, (seat + seats - 1) % seats};
+  const auto add = [&](const auto& more) { peers.insert(peers.end(), more.begin(), more.end()); };
+  add(tree.parent);
+  add(tree.children);
+  for (const Hop& hop : lattice_hops(seat, seats, dimensions)) add(hop.receivers);
+  return peers;
+}
+
 Hop Grid::along_row(size_t seat) const {
   Hop hop;
   for (size_t column = 0; column < columns_; ++column) hop.receivers.push_back(relay(seat, column));

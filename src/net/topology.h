@@ -35,6 +35,10 @@ class Grid {
   // Where the short row has no seat in that column, the row before it stands in.
   size_t relay(size_t sender, size_t column) const;
 
+  // One seat for all of this seat's row. Hubs lie apart in the first half, and stripes' writers in
+  // the second.
+  size_t hub(size_t seat) const { return (2 * row_of(seat) + 1) * seats_ / (4 * columns_); }
+
   Hop along_row(size_t seat) const;
   Hop along_column(size_t seat) const;
 
@@ -42,5 +46,13 @@ class Grid {
   size_t seats_;
   size_t columns_;
 };
+
+// The legs of the way from `seat` to all others, on a lattice with this many dimensions. Each leg
+// puts right one digit of the seat's number, lowest first. Two dimensions make the Grid.
+std::vector<Hop> lattice_hops(size_t seat, size_t seats, int dimensions);
+
+// The seats that one in a team on that lattice sends to: by its hops, the tree, and the ring on
+// which rows are backed up. Some are listed twice.
+std::vector<size_t> neighbours(size_t seat, size_t seats, int dimensions);
 
 }  // namespace tidecp::net
