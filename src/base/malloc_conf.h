@@ -15,3 +15,10 @@ inline const bool kPurgesWhileIdle = [] {
   bool enabled = true;
   return mallctl("background_thread", nullptr, nullptr, &enabled, sizeof enabled) == 0;
 }();
+
+// jemalloc 5.3 makes its first arena before it applies oversize_threshold, so that arena would
+// still unmap every block of 8 MiB or more as it is freed, and fault it in again on the next use.
+inline const bool kReusesLargeBlocks = [] {
+  size_t never = ~size_t{0};
+  return mallctl("arena.0.oversize_threshold", nullptr, nullptr, &never, sizeof never) == 0;
+}();
