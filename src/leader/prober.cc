@@ -8,10 +8,10 @@ namespace {
 // Silence is counted in probes and not in time, so a node that was itself paused blames nobody.
 constexpr int kMostUnanswered = 4;
 
-constexpr size_t kSampledPeers = 8;
+// Enough for a connection to time out and be dialled again.
+constexpr int kMostStalled = 16;
 
-// Congestion alone makes TCP resend fewer packets than one in this many.
-constexpr uint32_t kTolerableResendOdds = 16;
+constexpr size_t kSampledPeers = 8;
 
 // The leader and the root of a large cluster have much to do under the lock.
 Duration tolerable_lateness(size_t nodes) { return 15ms + nodes * 500us; }
@@ -20,7 +20,14 @@ struct Probe {
   static constexpr net::MessageKind kKind = 79;
   static constexpr Lane kLane = Lane::kControl;
   bool is_echo;
-  uint32_t cut_links = 0;  // In an echo, its sender's.
+  Prober::Outlook outlook;  // In an echo, its sender's.
+};
+
+// Follows a probe that went unanswered, on another connection.
+struct ProbeAside {
+  static constexpr net::MessageKind kKind = 80;
+  static constexpr Lane kLane = Lane::kRead;
+  bool is_echo;
 };
 
 // A sample is spread over the cluster, and mutual, so that probes and echoes share connections.
@@ -46,12 +53,18 @@ Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_
   rpc.on<Survey>(
       [this](NodeId, const Survey& survey) { survey.paced ? begin_paced_survey() : doubt_all(); });
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
-    if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .cut_links = cut_links_});
+    if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_});
     const auto link = links_.find(from);
     if (link == links_.end()) return;
     link->second.unanswered = 0;
-    link->second.peers_cut_links = probe.cut_links;
+    link->second.unanswered_aside.reset();
+    link->second.peers_outlook = probe.outlook;
     if (!link->second.watched) links_.erase(link);
+  });
+  rpc.on<ProbeAside>([this](NodeId from, const ProbeAside& probe) {
+    if (!probe.is_echo) return rpc_.send(from, ProbeAside{.is_echo = true});
+    const auto link = links_.find(from);
+    if (link != links_.end() && link->second.unanswered > 0) link->second.unanswered_aside = 0;
   });
 }
 
@@ -74,25 +87,60 @@ void Prober::doubt_all() {
   }
 }
 
-bool Prober::is_unreachable(NodeId peer) const {
-  const auto link = links_.find(peer);
-  const int most = kMostUnanswered * net::link_patience(ledger_.state().roster.members.size());
-  return link != links_.end() && link->second.unanswered > most;
+bool Prober::is_fully_probed() const {
+  return ledger_.state().roster.members.size() <= kMostFullyProbedNodes;
 }
 
-std::vector<NodeId> Prober::unreachable() const {
+bool Prober::is_silent(const Link& link) const {
+  const size_t nodes = ledger_.state().roster.members.size();
+  return link.unanswered > kMostUnanswered * net::link_patience(nodes);
+}
+
+bool Prober::is_stalled(NodeId peer, const Link& link) const {
+  return link.unanswered_aside && *link.unanswered_aside <= kMostUnanswered &&
+         link.unanswered <= kMostStalled && !is_at_fault(peer);
+}
+
+// At most a minority is faulty, so a peer that more nodes have trouble with, this one among them,
+// is itself at fault.
+bool Prober::is_at_fault(NodeId peer) const {
+  const auto witnesses = peers_where([&](NodeId, const Link& link) {
+    return link.peers_outlook.troubled.contains(peer) && !is_silent(link);
+  });
+  return 1 + witnesses.size() > largest_minority(ledger_.state().roster.voters().size());
+}
+
+std::vector<NodeId> Prober::peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const {
   std::vector<NodeId> peers;
   for (const auto& [peer, link] : links_) {
-    if (is_unreachable(peer)) peers.push_back(peer);
+    if (holds(peer, link)) peers.push_back(peer);
   }
   return peers;
 }
 
+bool Prober::is_unreachable(NodeId peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && is_silent(link->second) && !is_stalled(peer, link->second);
+}
+
+std::vector<NodeId> Prober::unreachable() const {
+  return peers_where([this](NodeId peer, const Link&) { return is_unreachable(peer); });
+}
+
+std::vector<NodeId> Prober::disputed() const {
+  return peers_where(
+      [this](NodeId peer, const Link&) { return is_unreachable(peer) && !is_at_fault(peer); });
+}
+
+std::vector<NodeId> Prober::stalled() const {
+  return peers_where([this](NodeId peer, const Link& link) { return is_stalled(peer, link); });
+}
+
 bool Prober::is_worse_linked_than_most() const {
-  if (ledger_.state().roster.members.size() > kMostFullyProbedNodes) return false;
+  if (!is_fully_probed()) return false;
   int votes = 0;
   for (const auto& [peer, link] : links_) {
-    if (!is_unreachable(peer)) votes += link.peers_cut_links < cut_links_ ? 1 : -1;
+    if (!is_unreachable(peer)) votes += link.peers_outlook.disputed < outlook_.disputed ? 1 : -1;
   }
   return votes > 0;
 }
@@ -102,12 +150,25 @@ void Prober::probe_forever() {
     choose_links();
     measure_loss();
     for (auto& [peer, link] : links_) {
+      if (link.unanswered > 0 && link.unanswered < kMostStalled && is_fully_probed()) {
+        rpc_.send(peer, ProbeAside{.is_echo = false});
+      }
+      if (link.unanswered_aside) ++*link.unanswered_aside;
       ++link.unanswered;
       rpc_.send(peer, Probe{.is_echo = false});
     }
-    cut_links_ = unreachable().size();
+    update_outlook();
     rest();
   }
+}
+
+void Prober::update_outlook() {
+  outlook_ = {};
+  if (!is_fully_probed()) return;
+  for (const auto& [peer, link] : links_) {
+    if (link.loss.level() >= kSomeLoss || is_silent(link)) outlook_.troubled.insert(peer);
+  }
+  outlook_.disputed = disputed().size();
 }
 
 // The gap varies, or it could keep step with a machine that pauses at a steady pace.
@@ -142,19 +203,19 @@ void Prober::choose_links() {
 }
 
 // At most a minority is faulty, so a node with more lossy links than that is itself at fault. A
-// sample may fall mostly among that minority, so there every link must be lossy.
+// sample may fall mostly among that minority, so there every link must be lossy, and one that
+// answers must show that they do not all lead to dead machines.
 void Prober::measure_loss() {
   const log::NodeSet voters = ledger_.state().roster.voters();
   std::vector<int> losses;
+  bool telling = is_fully_probed();
   for (auto& [peer, link] : links_) {
     if (!link.watched || !voters.contains(peer)) continue;
-    const auto [sent, resent] = rpc_.env().network().take_transmissions(peer);
-    // TCP resends at ever longer gaps, so a link stays lossy until it answers.
-    const bool lossy =
-        resent * kTolerableResendOdds > sent || (link.lossy[0] && link.unanswered > 0);
-    (link.lossy <<= 1)[0] = lossy;
-    losses.push_back(link.lossy.count());
+    link.loss.note(rpc_.env().network().take_transmissions(peer), link.unanswered == 0);
+    losses.push_back(link.loss.level());
+    telling |= link.unanswered == 0;
   }
+  if (!telling) losses.clear();
   std::ranges::sort(losses, std::greater());
   loss_ = losses.empty() ? 0 : losses[std::min(largest_minority(voters.size()), losses.size() - 1)];
 }

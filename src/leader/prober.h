@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "leader/loss_gauge.h"
 #include "leader/report.h"
 #include "ledger/ledger.h"
 
@@ -25,6 +26,12 @@ struct Survey {
 // Finds this node's cut and lossy links. Use it under the lock. It lives as long as the node.
 class Prober {
  public:
+  // What a node tells its peers about its links.
+  struct Outlook {
+    log::NodeSet troubled;  // Lossy or cut.
+    uint32_t disputed = 0;
+  };
+
   Prober(net::Rpc& rpc, const ledger::Ledger& ledger);
   void start();
 
@@ -37,7 +44,14 @@ class Prober {
   // In ascending order.
   std::vector<NodeId> unreachable() const;
 
-  // Whether most of the peers that it reaches have fewer cut links. A sample cannot tell.
+  // Those of them whose silence may be this node's own fault.
+  std::vector<NodeId> disputed() const;
+
+  // The peers whose control connection waits for a resend, while another connection shows that the
+  // link is sound. With slight loss that can take seconds, by bad luck alone.
+  std::vector<NodeId> stalled() const;
+
+  // Whether most of the peers that it reaches have fewer disputed links. A sample cannot tell.
   bool is_worse_linked_than_most() const;
 
   // See Report.
@@ -48,21 +62,29 @@ class Prober {
   struct Link {
     bool watched = false;  // Probed even while it answers.
     int unanswered = 0;
-    uint32_t peers_cut_links = 0;
-    std::bitset<kProbeWindow> lossy;  // After each of the latest probes, the newest first.
+    std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
+    LossGauge loss;
+    Outlook peers_outlook;
   };
+
+  bool is_fully_probed() const;
+  bool is_silent(const Link& link) const;
+  bool is_stalled(NodeId peer, const Link& link) const;
+  bool is_at_fault(NodeId peer) const;
+  std::vector<NodeId> peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const;
 
   void probe_forever();
   void begin_paced_survey();
   void choose_links();
   void measure_loss();
+  void update_outlook();
   void rest();
 
   net::Rpc& rpc_;
   const ledger::Ledger& ledger_;
   std::map<NodeId, Link> links_;
   std::vector<NodeId> unsurveyed_;
-  uint32_t cut_links_ = 0;
+  Outlook outlook_;
   int loss_ = 0;
   std::bitset<kProbeWindow> woke_late_;
 };

@@ -108,7 +108,7 @@ void Supervisor::explain_departures(std::span<const NodeId> staying) const {
 }
 
 bool Supervisor::is_heard(NodeId node, Duration within) const {
-  return node == self_ || ledger_.consensus().silence(node) < within;
+  return node == self_ || ledger_.consensus().silence(node) < within || is_stalled(node);
 }
 
 bool Supervisor::is_lost(NodeId worker) const {

@@ -41,13 +41,19 @@ void Supervisor::survey_if_links_are_cut() {
   for (const auto& [node, member] : state.roster.members) rpc_.send(node, survey);
 }
 
+bool Supervisor::is_stalled(NodeId node) const {
+  const auto own = reports_.find(self_);
+  return own != reports_.end() && std::ranges::binary_search(own->second.stalled, node);
+}
+
 // Attempts keep failing for a node that is needed only because others seem to be away. The fault
-// may lie in this leader's own links.
+// may lie in this leader's own links. Attempts that merely follow news of more links come faster.
 bool Supervisor::is_cornered() const {
   const auto is_away = [this](const auto& entry) {
     return !is_available(entry.first, entry.second);
   };
   return fruitless_attempts_ >= 3 && choice_.needs_unsound &&
+         env_.now() - flowed_at_ > 4 * silence_limit(ledger_.state().roster.members.size()) &&
          std::ranges::any_of(ledger_.state().roster.members, is_away);
 }
 
@@ -68,7 +74,7 @@ bool Supervisor::is_held_back_by_own_links() const {
     });
   };
   return (!choice_.linked_majority || choice_.needs_unsound) &&
-         std::ranges::any_of(own->second.unreachable, is_reached_by_others);
+         std::ranges::any_of(own->second.disputed, is_reached_by_others);
 }
 
 void Supervisor::step_down() {

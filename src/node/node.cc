@@ -54,11 +54,12 @@ void Node::start() {
   presence_.start();
 }
 
-// The leader gives up on a silent node first, so that its loss blames nobody else.
+// The leader gives up on a silent node first, so that its loss blames nobody else. A team's pings
+// may be held up in a stalled connection.
 Duration Node::team_silence() const {
   const size_t nodes = ledger_.state().roster.members.size();
-  return (leader::silence_limit(nodes) + 1s) * net::link_patience(nodes) +
-         leader::forbearance(ledger_.state());
+  const int patience = presence_.has_stalled_link() ? 4 : net::link_patience(nodes);
+  return (leader::silence_limit(nodes) + 1s) * patience + leader::forbearance(ledger_.state());
 }
 
 void Node::await_arrival() {

@@ -135,6 +135,8 @@ leader::Report Presence::compose_report() {
           .stuck_in = stuck.attempt,
           .suspect = stuck.suspect,
           .unreachable = prober_.unreachable(),
+          .disputed = prober_.disputed(),
+          .stalled = prober_.stalled(),
           .worse_linked = prober_.is_worse_linked_than_most(),
           .lateness = prober_.lateness(),
           .loss = prober_.loss(),

@@ -21,6 +21,8 @@ class Presence {
   // Whether it loses so many packets that it was given no tiles.
   bool is_sidelined() const;
 
+  bool has_stalled_link() const { return !prober_.stalled().empty(); }
+
  private:
   Duration period() const;
   void register_forever();

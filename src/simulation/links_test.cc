@@ -8,6 +8,7 @@ namespace {
 
 constexpr auto kBarredForLoss = "node loses packets, so it gets no tiles for s";
 constexpr auto kSurveyed = "some workers do not reach each other, so more links are probed";
+constexpr auto kSteppedDown = "stepping down, in case another leader reaches more nodes";
 
 uint64_t setting(const char* name, uint64_t otherwise) {
   const char* wanted = std::getenv(name);
@@ -59,6 +60,23 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
     EXPECT_LT(worst_wait(all_but(few), 60s), 15s);
   }
 
+  // The leader is sound, and so is only a bare majority.
+  void surround_the_leader(NodeId nodes, size_t dead, double chance) {
+    found_under_load(nodes);
+    const std::set<NodeId> followers = all_but({cluster().leader().value()});
+    std::vector<NodeId> few(followers.begin(), followers.end());
+    random_.shuffle(few);
+    few.resize(largest_minority(nodes));
+    const auto stopped = few | std::views::take(dead);
+    for (const NodeId one : stopped) cluster().stop(one, true);
+    for (const NodeId one : few) {
+      for (const NodeId other : all_but({one})) world().fabric().lose_packets(one, other, chance);
+    }
+    EXPECT_LT(worst_wait(all_but(few), 70s), 15s);
+    EXPECT_EQ(cluster().marks()[kSteppedDown], 0);
+    for (const NodeId one : stopped) cluster().start(one);
+  }
+
   static NodeId large() { return setting("TIDECP_NODES", 70); }
   static Duration large_limit() { return large() <= net::kMostFullyConnected ? 30s : 90s; }
 
@@ -82,6 +100,9 @@ TEST_P(Links, AMinorityLosesATenthOfItsPackets) {
 
 TEST_P(Links, AMinorityLosesAQuarterOfItsPackets) { lose_packets_at_a_minority(0.25); }
 TEST_P(Links, AMinorityLosesHalfItsPackets) { lose_packets_at_a_minority(0.5); }
+
+TEST_P(Links, ASoundLeaderStaysAmongLossyAndDeadNodes) { surround_the_leader(9, 1, 0.25); }
+TEST_P(Links, ASoundLeaderStaysAmongManyThatLoseNearlyHalf) { surround_the_leader(29, 7, 0.45); }
 
 TEST_P(Links, SlightLossEverywhereBlamesNobody) {
   found_under_load(9);
