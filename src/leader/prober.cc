@@ -13,6 +13,9 @@ constexpr int kMostStalled = 16;
 
 constexpr size_t kSampledPeers = 8;
 
+// Congestion alone makes TCP resend fewer packets than one in this many.
+constexpr uint32_t kTolerableResendOdds = 16;
+
 // The leader and the root of a large cluster have much to do under the lock.
 Duration tolerable_lateness(size_t nodes) { return 15ms + nodes * 500us; }
 
@@ -166,7 +169,10 @@ void Prober::update_outlook() {
   outlook_ = {};
   if (!is_fully_probed()) return;
   for (const auto& [peer, link] : links_) {
-    if (link.loss.level() >= kSomeLoss || is_silent(link)) outlook_.troubled.insert(peer);
+    // This node's own loss is what most of its links show.
+    if (std::cmp_greater_equal(link.lossy.count(), kSomeLoss + 2 * loss_) || is_silent(link)) {
+      outlook_.troubled.insert(peer);
+    }
   }
   outlook_.disputed = disputed().size();
 }
@@ -211,8 +217,12 @@ void Prober::measure_loss() {
   bool telling = is_fully_probed();
   for (auto& [peer, link] : links_) {
     if (!link.watched || !voters.contains(peer)) continue;
-    link.loss.note(rpc_.env().network().take_transmissions(peer), link.unanswered == 0);
-    losses.push_back(link.loss.level());
+    const auto [sent, resent] = rpc_.env().network().take_transmissions(peer);
+    // TCP resends at ever longer gaps, so a link stays lossy until it answers.
+    const bool lossy =
+        resent * kTolerableResendOdds > sent || (link.lossy[0] && link.unanswered > 0);
+    (link.lossy <<= 1)[0] = lossy;
+    losses.push_back(link.lossy.count());
     telling |= link.unanswered == 0;
   }
   if (!telling) losses.clear();

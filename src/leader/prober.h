@@ -2,7 +2,6 @@
 
 #include <bitset>
 
-#include "leader/loss_gauge.h"
 #include "leader/report.h"
 #include "ledger/ledger.h"
 
@@ -28,7 +27,7 @@ class Prober {
  public:
   // What a node tells its peers about its links.
   struct Outlook {
-    log::NodeSet troubled;  // Lossy or cut.
+    log::NodeSet troubled;  // Cut, or far lossier than most.
     uint32_t disputed = 0;
   };
 
@@ -63,7 +62,7 @@ class Prober {
     bool watched = false;  // Probed even while it answers.
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
-    LossGauge loss;
+    std::bitset<kProbeWindow> lossy;      // After each of the latest probes, the newest first.
     Outlook peers_outlook;
   };
 

@@ -8,8 +8,7 @@
 
 namespace tidecp::leader {
 
-// A node's lateness is a count among this many of its latest rounds of probes, and its loss is on
-// the same scale.
+// A node's loss and lateness are counts among this many of its latest rounds of probes.
 inline constexpr size_t kProbeWindow = 16;
 inline constexpr int kSomeLoss = 2;
 inline constexpr int kHeavyLoss = 5;
@@ -28,7 +27,7 @@ struct Report {
   std::vector<NodeId> stalled;
   bool worse_linked = false;  // Than most of its peers, so that another would lead better.
   int lateness = 0;  // How often it woke late, as a machine does that is starved or keeps pausing.
-  int loss = 0;      // See LossGauge. On more links than a faulty minority explains.
+  int loss = 0;      // How often it had to resend, on more links than a faulty minority explains.
   bool recovering = false;
   bool gate_closed = false;
   bool disk_full = false;

@@ -58,7 +58,9 @@ void Supervisor::supervise_forever() {
 std::optional<ledger::Record> Supervisor::decide() {
   const ledger::State& state = ledger_.state();
   if (!state.settings) return std::nullopt;
-  suspicion_.watch_pace(reports_, *state.workers, ledger_.consensus().applied_index(), env_.now());
+  std::vector<NodeId> in_touch = *state.workers;
+  std::erase_if(in_touch, [this](NodeId node) { return is_stalled(node); });
+  suspicion_.watch_pace(reports_, in_touch, ledger_.consensus().applied_index(), env_.now());
   const std::pair awaited(state.attempt, state.latest_version() + 1);
   if (awaited.second != awaited_.second || is_up_to_date(state)) {
     flowed_at_ = env_.now();
