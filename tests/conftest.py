@@ -23,6 +23,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--soak-hold", type=float, default=0, help="seconds that a fault stays after publishing resumes")
     parser.addoption("--pressure-seconds", type=float, default=0, help="the length of each phase in test_pressure.py")
     parser.addoption("--soak-heavy", action="store_true", help="rank 32, and enough cells that refreshes only scout")
+    parser.addoption("--relay-nodes", type=int, default=0, help="the size of the long test's cluster in test_relays.py")
     parser.addoption("--backlog-entries", type=int, default=0, help="the size of each load in test_backlog.py")
     parser.addoption("--backlog-refits", type=int, default=0, help="how many of its versions to refit, at minutes each")
 

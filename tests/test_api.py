@@ -115,6 +115,32 @@ def test_findings_have_their_fields_and_come_best_first(api: Api, version: str) 
     assert [it["score"] for it in findings] == sorted((it["score"] for it in findings), reverse=True)
 
 
+def test_findings_are_filtered_as_asked(api: Api, document: Json, version: str) -> None:
+    def found(query: str) -> list[Json]:
+        return list(api.get(f"{version}/findings?{query}").json()["findings"])
+
+    scans = [finding for finding in found("") if finding["kind"] == "port_scan"]
+    assert found("kind=port_scan") == scans != []
+    assert found(f"since={document['version']}") == []
+    assert scans[0] not in found(f"hide={','.join(scans[0]['src'])}")
+    assert scans[0] in found(f"hide={scans[0]['dst'][0]}")
+
+
+def test_a_lookup_gives_a_labels_components_by_strength(api: Api, document: Json, version: str) -> None:
+    rows = parse_factor(api.get(f"{version}/factors/src?format=csv").text)
+    host = max(rows, key=lambda label: sum(map(bool, rows[label])))
+    strengths = {it["id"]: abs(it["weight"] * x) for it, x in zip(document["components"], rows[host], strict=True) if x}
+    found = [it for it in api.get(f"{version}/lookup/{host}").json()["modes"]["src"] if it["strength"]]
+    assert [it["id"] for it in found] == sorted(strengths, key=strengths.__getitem__, reverse=True)
+    assert {it["id"]: it["strength"] for it in found} == pytest.approx(strengths, rel=1e-5)
+
+
+@pytest.mark.usefixtures("document")
+def test_only_a_stale_read_is_unconfirmed(api: Api) -> None:
+    assert api.get("/v1/versions/latest").json()["staleness"]["confirmed"]
+    assert not api.get("/v1/versions/latest?allow_stale=true").json()["staleness"]["confirmed"]
+
+
 def test_the_cluster_document(api: Api, document: Json) -> None:
     api.cluster.await_repair()
     described = api.get("/v1/cluster").json()
@@ -240,6 +266,34 @@ def test_a_bad_request_gets_its_status_and_a_cause(api: Api, method: str, path: 
     assert reply.json()["error"]
 
 
+@pytest.mark.parametrize(
+    ("headers", "content_type", "status"),
+    [
+        ({}, "application/json", 415),
+        ({"Content-Encoding": "gzip"}, "text/csv", 415),
+        ({"Padding": "x" * 33_000}, "text/csv", 431),
+        ({"Origin": "https://elsewhere.example"}, "text/csv", 403),
+        ({"Host": "elsewhere.example"}, "text/csv", 403),
+    ],
+    ids=["json", "encoded", "long header", "foreign origin", "foreign host"],
+)
+def test_a_refused_header_stores_nothing(api: Api, headers: dict[str, str], content_type: str, status: int) -> None:
+    transport, url = api.cluster.transport.with_headers(headers), api.cluster.urls[0]
+    assert transport.request("PUT", f"{url}/v1/batches/header/0", csv(NEVER_STORED), content_type).status == status
+    assert api.get("/v1/producers/header").json()["admitted"] == []
+
+
+def test_a_batch_holds_a_million_entries_and_no_more(api: Api) -> None:
+    def body(entries: int) -> bytes:
+        columns = (bytes([10, 6, 0, 1]), bytes([10, 6, 0, 2]), struct.pack("<H", 1), struct.pack("<I", FIRST_HOUR))
+        return struct.pack("<4s3B5BI", b"\x89TCB", 1, 0, 4, 4, 4, 2, 4, 0, entries) + b"".join(
+            column * entries for column in columns
+        )
+
+    assert api.put("million/0", body(1_000_001)).status in (400, 413)
+    assert api.put("million/0", body(1_000_000)).json()["entries"] == 1_000_000
+
+
 def send_raw(api: Api, batch: str, length: int, body: str) -> bytes:
     """Sends a PUT that claims this length, hangs up, and returns the start of the reply."""
     node = urlsplit(api.cluster.urls[0])
@@ -281,3 +335,13 @@ def test_a_version_expires_unless_it_is_pinned(start_cluster: StartCluster) -> N
     assert all(client.factors(url, pinned) for url in cluster.urls)
     publish(client, "last", [workload.batch(seq)])
     judge(cluster, client.record)
+
+
+def test_a_pin_too_many_gets_429_and_the_others_stay(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    api = Api(cluster)
+    *pinned, refusal = (api.publish(f"p/{seq}", csv(GOOD)) for seq in range(65))
+    assert len({document["version"] for document in pinned}) == 64
+    assert "pinned" in refusal["error"]
+    assert api.request("POST", "/v1/versions/latest/pin?seconds=1").status == 429
+    assert all(api.get(f"/v1/versions/{document['version']}/factors/src").status == 200 for document in pinned)

@@ -43,7 +43,7 @@ def fail(record: Record, start: float, status: int, **changes: Any) -> None:
 
 def publish(record: Record, model: Factors, x: Tensor = X, fit_error: float = 0) -> None:
     """Version 4, which has the cells of version 3, with its factors."""
-    components = [{"id": number, "weight": 1} for number in range(len(model[0]))]
+    components = [{"id": number, "weight": 1, "born": 4} for number in range(len(model[0]))]
     read(record, 50, 4, {"components": components, "fit": Refitter(x).fit(model) + fit_error})
     for mode, labels, factor in zip(MODES, x.labels, model, strict=True):
         rows = [",".join([label, *map(str, row)]) for label, row in zip(labels, factor.T.tolist(), strict=True)]
@@ -144,6 +144,16 @@ def counted_twice(record: Record) -> None:
     read(record, 40, 4, {"cell_digest": f"{doubled.digests({1: 0})[1]:016x}"})
 
 
+def components_of(*versions: dict[int, int]) -> Callable[[Record], None]:
+    """From version 4 on, each one's ids with their births."""
+
+    def doctor(record: Record) -> None:
+        for version, births in enumerate(versions, 4):
+            read(record, 10 * version, version, {"components": [{"id": i, "born": v} for i, v in births.items()]})
+
+    return doctor
+
+
 DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("acknowledged_means_included", late_inclusion),
     ("acknowledged_is_published", lambda r: put(r, 40, 200, 3)),
@@ -169,6 +179,9 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("versions_never_go_backward", lambda r: read(r, 40, 3, asked=2)),
     ("versions_never_go_backward", lambda r: fail(r, 40, 404)),
     ("versions_never_go_backward", lambda r: fail(r, 40, 404, asked=3, part=factor_part("src"))),
+    ("component_ids_are_never_reused", components_of({0: 4}, {1: 5}, {0: 4})),
+    ("component_ids_are_never_reused", components_of({0: 4}, {0: 5})),
+    ("component_ids_are_never_reused", components_of(dict.fromkeys(range(7), 4))),
     ("identical_bytes", lambda r: read(r, 40, 3, {"fit": 0.5})),
     ("identical_bytes", other_factor_bytes),
     ("reads_answer_or_fail_cleanly", lambda r: fail(r, 40, 500)),

@@ -52,6 +52,23 @@ def test_a_dead_node_is_replaced_and_another_dies(start_cluster: StartCluster, s
     trial.finish(versions_may_be_lost=True)
 
 
+def test_a_running_node_is_not_replaced(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    cluster = start_cluster(3)
+    trial = start_trial(cluster)
+    follower = cluster.followers()[0]
+    address = cluster.entry_of(follower)["address"]
+    usurper = cluster.join(replaces=cluster.id_of(follower))
+    cluster.disown(usurper)
+    try:
+        eventually("the new node to stop", lambda: not usurper.is_running())
+    finally:
+        kill([usurper])
+    assert "still running" in usurper.log.read_text()
+    assert cluster.entry_of(follower)["address"] == address
+    cluster.await_repair()
+    trial.finish(refits=0)
+
+
 def test_five_shrink_to_three_and_lose_one(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     cluster = start_cluster(5)
     trial = start_trial(cluster)

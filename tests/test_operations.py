@@ -12,7 +12,7 @@ from promises.client import Client
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import MODES, factor_part
 from promises.tensor import Entries, parse_factor
-from promises.workload import Workload
+from promises.workload import FIRST_HOUR, HEADER, Workload
 from trial import StartCluster, StartTrial, deliver, judge, publish, tidecp
 
 WORKLOAD = Workload(batch_entries=2000)
@@ -58,6 +58,18 @@ def test_a_drill_down_gives_the_counts_that_were_sent(cluster: Cluster, client: 
         for cell in found:
             value = sent[tuple(str(cell[mode]) for mode in MODES)]
             assert [np.log1p(cell["count"]), cell["value"]] == pytest.approx([value] * 2)
+
+
+def test_an_export_has_the_versions_own_numbers(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    tidecp("export", "--url", cluster.urls[1], tmp_path)
+    document = json.loads((tmp_path / "version.json").read_text())
+    assert np.load(tmp_path / "weights.npy").tolist() == [component["weight"] for component in document["components"]]
+    for mode in MODES:
+        text = client.read(cluster.urls[2], factor_part(mode), document["version"])[1]
+        rows = parse_factor(text)
+        assert (tmp_path / f"{mode}.csv").read_text() == text
+        assert (tmp_path / f"{mode}.labels.txt").read_text().splitlines() == list(rows)
+        assert np.array_equal(np.load(tmp_path / f"{mode}.npy"), np.array(list(rows.values()), dtype=np.float32))
 
 
 def test_the_metrics_to_watch_exist(cluster: Cluster, client: Client) -> None:
@@ -116,3 +128,43 @@ def test_bulk_load_reaches_every_node_and_still_publishes_a_trickle(start_cluste
     client = Client(cluster.urls, cluster.transport)
     publish(client, "p", map(WORKLOAD.batch, range(6)))
     judge(cluster, client.record)
+
+
+def test_a_heavy_source_is_split_and_a_pin_outlives_the_moves(start_cluster: StartCluster) -> None:
+    """One source comes to hold four fifths of the cells, which no placement of whole sources could balance."""
+    cluster = start_cluster(5)
+    client = Client(cluster.urls, cluster.transport)
+    publish(client, "p", map(WORKLOAD.batch, range(20)))
+    pinned = eventually("a pin", lambda: client.read(client.any_node(), pin_seconds=600)[0].version)
+    factors = client.factors(client.any_node(), pinned)
+    for seq in range(10):
+        scan = [f"172.16.0.1,172.17.{seq}.{n % 200},{n // 200},{FIRST_HOUR},1" for n in range(10_000)]
+        publish(client, "scan", ["\n".join([HEADER, *scan, ""])], first_seq=seq)
+
+    def is_balanced() -> bool:
+        cells = [node["nonzeros"] for node in cluster.describe()["nodes"]]
+        return bool(cells and max(cells) < 1.25 * np.mean(cells))
+
+    eventually("the cells to be balanced", is_balanced)
+    assert all(client.factors(url, pinned) == factors for url in cluster.urls)
+    judge(cluster, client.record, refits=1)
+
+
+@pytest.mark.parametrize(("flag", "cause"), [("--dir", "belongs to node 1"), ("--rank", "other settings")])
+def test_a_node_with_anothers_folder_or_rank_stops(start_cluster: StartCluster, flag: str, cause: str) -> None:
+    cluster = start_cluster(3)
+    client = Client(cluster.urls, cluster.transport)
+    publish(client, "p", [WORKLOAD.batch(0)])
+    node, other = cluster.nodes[:2]
+    argv = list(node.argv)
+    kill([node, other])
+    node.set_flag(flag, other.folder if flag == "--dir" else 9)
+    node.start()
+    eventually(f"{node} to stop", lambda: not node.is_running())
+    assert cause in node.log.read_text()
+    kill([node])
+    node.argv = argv
+    start([node, other])
+    cluster.await_repair()
+    publish(client, "q", [WORKLOAD.batch(1)])
+    judge(cluster, client.record, versions_may_be_lost=True)

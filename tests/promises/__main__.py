@@ -17,7 +17,8 @@ def record(options: argparse.Namespace) -> int:
     token = options.token_file.read_text().strip() if options.token_file else None
     nodes = [url.rstrip("/") for urls in options.url for url in urls.split(",")]
     client = Client(nodes, Transport(token, options.ca_file, options.timeout))
-    recorder = Recorder(client, Load(Workload(options.seed, options.batch_entries), options.batches_per_second))
+    workload, poll_seconds = Workload(options.seed, options.batch_entries), len(nodes) / options.polls_per_second
+    recorder = Recorder(client, Load(workload, options.batches_per_second, poll_seconds=poll_seconds))
     recorder.note(f"started at {time.time():.3f} by the wall clock")
     recorder.start()
     with contextlib.suppress(KeyboardInterrupt):
@@ -61,6 +62,7 @@ def main() -> int:
     add("--seed", type=int, default=1)
     add("--batches-per-second", type=float, default=20)
     add("--batch-entries", type=int, default=100)
+    add("--polls-per-second", type=float, default=180, help="reads of the latest version, over all nodes")
     add("--timeout", type=float, default=5, help="seconds before a silent node is given up for another")
     add("--patience", type=float, default=120, help="seconds to wait at the end for the last batch's version")
 

@@ -20,7 +20,11 @@ from .transport import Transport
 T = TypeVar("T")
 
 PATIENCE = 120  # Seconds. It only tells a stuck cluster from a slow machine.
-PORTS = range(29000, 30000, 40)  # Below the ephemeral range, so no outgoing connection takes a stopped node's port.
+# Below the ephemeral range, so no outgoing connection takes a stopped node's port.
+PORTS = range(29000, 30000, 40)
+LARGE_CLUSTER_PORTS = range(24000, 29000, 1000)
+MOST_WITNESSES = 10  # In a cluster of hundreds, each takes a second to answer.
+SPARE_PORTS = 16  # At least, for nodes that join.
 
 
 def eventually(what: str, attempt: Callable[[], T | None], patience: float = PATIENCE) -> T:
@@ -33,14 +37,14 @@ def eventually(what: str, attempt: Callable[[], T | None], patience: float = PAT
     return result
 
 
-def _reserve_ports() -> socket.socket:
+def _reserve_ports(blocks: range) -> socket.socket:
     """Holding a block's first port keeps the whole block from other tests."""
-    for first in random.sample(PORTS, len(PORTS)):
+    for first in random.sample(blocks, len(blocks)) if blocks is PORTS else blocks:
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            for port in range(first + 1, first + PORTS.step):
+            for port in range(first + 1, first + blocks.step):
                 held.enter_context(socket.create_server(("127.0.0.1", port)))
             return socket.create_server(("127.0.0.1", first))
-    raise OSError(f"no block of ports is free in {PORTS}")
+    raise OSError(f"no block of ports is free in {blocks}")
 
 
 class Node:
@@ -154,9 +158,10 @@ class Cluster:
         self.transport = transport
         self.nodes: list[Node] = []
         self.former_nodes: list[Node] = []
-        self._reservation = _reserve_ports()
+        blocks = PORTS if 2 * size + SPARE_PORTS < PORTS.step else LARGE_CLUSTER_PORTS
+        self._reservation = _reserve_ports(blocks)
         port = self._reservation.getsockname()[1] + 1
-        self._spare_ports = iter(range(port + 2 * size, port + PORTS.step - 1))
+        self._spare_ports = iter(range(port + 2 * size, port + blocks.step - 1))
         self._argv = [*map(str, (binary, "up", "--nodes", size, "--dir", folder, "--port", port, *flags))]
         self._up: subprocess.Popen[bytes] | None = None
 
@@ -243,11 +248,12 @@ class Cluster:
         return [self.leader(), *self.followers()][: (len(self.nodes) - 1) // 2]
 
     def await_repair(self) -> None:
-        """Waits until each running node says that exactly the running nodes are up."""
+        """Waits until each running node, or a sample in a large cluster, says that exactly the running nodes are up."""
 
         def agrees(node: Node) -> bool:
             assert not self.crashed(), f"{self.crashed()} crashed"
             up = {entry["url"] for entry in self.describe(node)["nodes"] if entry["up"]}
             return up == {other.url for other in self.running()}
 
-        eventually("the running nodes to be up", lambda: all(map(agrees, self.running())))
+        witnesses = random.sample(self.running(), min(len(self.running()), MOST_WITNESSES))
+        eventually("the running nodes to be up", lambda: all(map(agrees, witnesses)))

@@ -130,6 +130,20 @@ def versions_never_go_backward(history: History) -> Verdicts:
             yield unless(known < (read.asked or 0), f"404 after version {known} was seen:", read)
 
 
+def component_ids_are_never_reused(history: History) -> Verdicts:
+    """Nor does a component's birth change. A version has at most as many as the rank."""
+    births: dict[int, int] = {}
+    previous: set[int] = set()
+    for version in history.versions:
+        components = history.documents[version].get("components", [])
+        ids = {component["id"] for component in components}
+        returned = (ids & births.keys()) - previous
+        reborn = [it for it in components if births.setdefault(it["id"], it["born"]) != it["born"]]
+        held = not returned and not reborn and len(components) == len(ids) <= history.record.settings.rank
+        yield unless(held, f"version {version} has the ids {sorted(ids)}. Returned: {returned}. Born anew: {reborn}")
+        previous = ids
+
+
 def identical_bytes(history: History) -> Verdicts:
     first: dict[tuple[int | None, str], Read] = {}
     for read in history.answers:

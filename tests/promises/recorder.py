@@ -123,6 +123,7 @@ class Recorder:
             self._stop.wait(RETRY_SECONDS * (3 if put.status == 429 else 1))
 
     def _watch(self, node: str) -> None:
+        self._stop.wait(random.random() * self._load.poll_seconds)  # So that the nodes are not all asked at once.
         while node in self.client.nodes and not self._stop.wait(self._load.poll_seconds):
             read, _ = self.client.read(node)
             self.newest_version = max(self.newest_version, read.version or 0)

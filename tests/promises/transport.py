@@ -1,5 +1,6 @@
 """Plain HTTP requests that never retry and never raise, so that each one is exactly one event."""
 
+import copy
 import functools
 import http.client
 import json
@@ -36,6 +37,11 @@ class Transport:
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._timeout = timeout
+
+    def with_headers(self, headers: dict[str, str]) -> "Transport":
+        other = copy.copy(self)
+        other._headers = self._headers | headers
+        return other
 
     def request(self, method: str, url: str, body: str | bytes | None = None, content_type: str = "text/csv") -> Reply:
         parts = urlsplit(url)
