@@ -1,5 +1,7 @@
 #include "bench/audit.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/json.hpp>
 #include <future>
 
@@ -110,28 +112,43 @@ void check_against_refit(const std::string& url, const client::Credentials& cred
     record.note_fault(fmt::format("the fit is only {:.3f} of a refit's", ratio));
 }
 
+// Returns the URL of a node that answered.
+std::string check_last_version(client::Cluster& cluster, const Expected& expected, Record& record,
+                               json::object& found) {
+  std::vector<client::Connection> nodes = three_nodes(cluster);
+  const client::Response pinned = nodes[0].post("/v1/versions/latest/pin?seconds=900");
+  pinned.require_success();
+  const auto version = VersionDocument::parse(pinned.json(), expected.producer);
+  found = {{"version", version.version}, {"nonzeros", version.nonzeros}, {"fit", version.fit}};
+  check_contents(version, expected, record);
+
+  std::vector<Factor> factors(flows::kFlowModes);
+  for (int mode = 0; mode < flows::kFlowModes; ++mode) {
+    factors[mode] = download_factor(std::span(nodes).first<3>(), version, mode);
+  }
+  found["bytes_compared"] = "all factors";
+  compare_rows(nodes[0].url(), cluster.credentials(), version.version, factors, record);
+  check_fit(version, factors, expected, record, found);
+  return nodes[0].url();
+}
+
 }  // namespace
 
 json::object audit(client::Cluster& cluster, const Expected& expected, bool refit, Record& record) {
   const Time start = now();
   json::object found;
   try {
-    std::vector<client::Connection> nodes = three_nodes(cluster);
-    const client::Response pinned = nodes[0].post("/v1/versions/latest/pin?seconds=900");
-    pinned.require_success();
-    const auto version = VersionDocument::parse(pinned.json(), expected.producer);
-    found = {{"version", version.version}, {"nonzeros", version.nonzeros}, {"fit", version.fit}};
-    check_contents(version, expected, record);
-
-    std::vector<Factor> factors(flows::kFlowModes);
-    for (int mode = 0; mode < flows::kFlowModes; ++mode) {
-      factors[mode] = download_factor(std::span(nodes).first<3>(), version, mode);
+    std::string url;
+    try {
+      url = check_last_version(cluster, expected, record, found);
+    } catch (const Error& error) {
+      if (error.code() != Code::kUnavailable) throw;
+      // One of the three may have left the cluster since it was chosen.
+      spdlog::warn("checking again, through other nodes: {}", error.what());
+      url = check_last_version(cluster, expected, record, found);
     }
-    found["bytes_compared"] = "all factors";
-    compare_rows(nodes[0].url(), cluster.credentials(), version.version, factors, record);
-    check_fit(version, factors, expected, record, found);
     found["seconds"] = to_seconds(now() - start);
-    if (refit) check_against_refit(nodes[0].url(), cluster.credentials(), record, found);
+    if (refit) check_against_refit(url, cluster.credentials(), record, found);
   } catch (const std::exception& error) {
     record.note_fault(fmt::format("the last version could not be checked: {}", error.what()));
   }

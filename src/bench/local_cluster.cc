@@ -6,7 +6,6 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/json.hpp>
 #include <fstream>
@@ -14,6 +13,7 @@
 
 #include "base/error.h"
 #include "bench/clock.h"
+#include "bench/port_claim.h"
 #include "flows/number.h"
 
 namespace tidecp::bench {
@@ -23,7 +23,6 @@ namespace asio = boost::asio;
 namespace fs = std::filesystem;
 
 constexpr Duration kStartPatience = 5min;
-constexpr int kFirstPortTried = 7000;
 
 std::string read_file(const fs::path& path) {
   std::ifstream file(path);
@@ -41,22 +40,7 @@ fs::path make_dir(const std::string& chosen) {
   return name;
 }
 
-int free_ports(int count) {
-  asio::io_context io;
-  for (int port = kFirstPortTried, first = port; port < 32768; ++port) {
-    try {
-      const asio::ip::tcp::acceptor probe(
-          io, {asio::ip::address_v4::loopback(), static_cast<uint16_t>(port)});
-      if (port + 1 - first == count) return first;
-    } catch (const boost::system::system_error&) {
-      first = port + 1;
-    }
-  }
-  throw Error(Code::kUnavailable, "no {} ports in a row are free", count);
-}
-
-std::vector<std::string> up_arguments(const LocalOptions& options, const fs::path& dir) {
-  const int port = options.port != 0 ? options.port : free_ports(2 * options.nodes);
+std::vector<std::string> up_arguments(const LocalOptions& options, const fs::path& dir, int port) {
   std::vector<std::string> arguments = {fs::read_symlink("/proc/self/exe"),
                                         "up",
                                         "--nodes",
@@ -147,7 +131,9 @@ LocalCluster::LocalCluster(const LocalOptions& options)
     : dir_(make_dir(options.dir)), temporary_(options.dir.empty()) {
   try {
     fs::remove(dir_ / "cluster.json");
-    up_ = spawn(up_arguments(options, dir_), dir_ / "up.log", give_away(options.cpus));
+    if (options.port == 0) ports_ = std::make_unique<PortClaim>(2 * options.nodes);
+    const int port = ports_ ? ports_->first() : options.port;
+    up_ = spawn(up_arguments(options, dir_, port), dir_ / "up.log", give_away(options.cpus));
     signals_ = std::make_unique<SignalWatch>(*this);
     await_ready();
   } catch (...) {

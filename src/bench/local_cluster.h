@@ -23,6 +23,8 @@ struct LocalOptions {
 // As in "0-3,8". Throws kInvalid.
 std::vector<int> parse_cpus(std::string_view list);
 
+class PortClaim;
+
 // A cluster that this program's own `up` command runs in a child process, for as long as this
 // object lives. SIGINT or SIGTERM cleans it up and ends the process. Create it on the main thread.
 class LocalCluster {
@@ -46,6 +48,7 @@ class LocalCluster {
 
   std::filesystem::path dir_;
   bool temporary_;
+  std::unique_ptr<PortClaim> ports_;
   std::mutex stopping_;
   pid_t up_ = 0;
   std::vector<std::string> urls_;
