@@ -146,10 +146,7 @@ void Junction::take_requests(std::span<const Bytes> requests) {
       askers_[link].rows[mode] = numbers[mode].add(tensor::read_keys(reader));
     }
   }
-  for (size_t mode = 0; mode < keys_.size(); ++mode) {
-    const tensor::Labels labels = numbers[mode].labels();
-    keys_[mode].assign(labels.keys().begin(), labels.keys().end());
-  }
+  std::ranges::transform(numbers, keys_.begin(), &tensor::Dictionary::labels);
 }
 
 void Junction::share(const std::vector<Matrix>& far, std::vector<Matrix>& near, int first_mode,

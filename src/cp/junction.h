@@ -18,7 +18,7 @@ class Junction {
  public:
   // The near side of one mode: a row for each key, of which only some may be in use.
   struct Wanted {
-    std::span<const Key> keys;
+    tensor::Labels keys;
     std::optional<std::span<const tensor::Index>> used;
   };
 
@@ -26,7 +26,7 @@ class Junction {
            std::span<const Wanted> by_mode);
 
   // Local: the far side's keys.
-  std::span<const Key> keys(int mode) const { return keys_[mode]; }
+  const tensor::Labels& keys(int mode) const { return keys_[mode]; }
 
   // The result may be the argument itself. Given `packed`, mode 1 goes there instead.
   void share(const std::vector<tensor::Matrix>& far, std::vector<tensor::Matrix>& near,
@@ -62,7 +62,7 @@ class Junction {
 
   Team& team_;
   std::vector<size_t> near_rows_;
-  std::vector<std::vector<Key>> keys_;
+  std::vector<tensor::Labels> keys_;
   std::vector<Link> asked_;   // Into the near side.
   std::vector<Link> askers_;  // Into the far side.
 };

@@ -24,13 +24,13 @@ std::vector<Key> named_by(size_t seat, int mode) {
 void count_names(Team& team, int mode, absl::FunctionRef<void()> linked) {
   const auto placement = partition::Placement::even(team.members(), 2);
   const std::vector<std::vector<Key>> keys{named_by(team.seat(), 0), named_by(team.seat(), 1)};
-  std::vector<Junction::Wanted> wanted{{keys[0]}, {keys[1]}};
+  std::vector<Junction::Wanted> wanted{{tensor::Labels(keys[0])}, {tensor::Labels(keys[1])}};
   std::vector<Junction> junctions;
   for (const Hop& hop : team.hops()) {
     junctions.emplace_back(team, hop, placement, wanted);
     wanted = {{junctions.back().keys(0)}, {junctions.back().keys(1)}};
   }
-  for (const Key key : junctions.back().keys(mode)) {
+  for (const Key key : junctions.back().keys(mode).to_vector()) {
     EXPECT_EQ(placement.owner_at(row_position(mode, key)), team.members()[team.seat()]);
   }
   linked();

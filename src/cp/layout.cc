@@ -27,15 +27,15 @@ Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
   if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
   for (int mode = 0; mode < modes(); ++mode) named_.push_back(cells_.named(mode));
-  if (alone()) return;
   std::vector<Junction::Wanted> wanted;
   wanted.reserve(modes());
   for (int mode = 0; mode < modes(); ++mode) wanted.push_back({cells_.labels(mode), named_[mode]});
-  for (const Hop& hop : team_.hops()) {
+  for (const Hop& hop : alone() ? std::vector<Hop>() : team_.hops()) {
     junctions_.emplace_back(team_, hop, context.placement, wanted);
     for (int mode = 0; mode < modes(); ++mode) wanted[mode] = {junctions_.back().keys(mode)};
   }
-  named_.clear();
+  for (const Junction::Wanted& own : wanted) keys_.push_back(own.keys.to_vector());
+  if (!alone()) named_.clear();
 }
 
 tensor::Factors Layout::for_cells(const Spread& rows, const tensor::Cells& some) const {

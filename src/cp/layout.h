@@ -29,9 +29,7 @@ class Layout {
   Team& team() const { return team_; }
   int modes() const { return cells_.modes(); }
   const tensor::Cells& cells() const { return cells_; }
-  std::span<const Key> keys(int mode) const {
-    return alone() ? cells_.labels(mode) : junctions_.back().keys(mode);
-  }
+  std::span<const Key> keys(int mode) const { return keys_[mode]; }
 
   // Local: the rows for kernels on cells(), or on only `some` of them, which may take less memory.
   tensor::Factors for_cells(const Spread& rows) const {
@@ -69,6 +67,7 @@ class Layout {
   Team& team_;
   tensor::Cells cells_;
   size_t slab_bytes_;
+  std::vector<std::vector<Key>> keys_;
   std::vector<Indexes> named_;       // Kept only by a team of one.
   std::vector<Junction> junctions_;  // One for each hop, from the cells to the owners.
 };

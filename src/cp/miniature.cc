@@ -115,7 +115,7 @@ class Miniature::Choice {
     return true;
   }
 
-  std::vector<Index> kept(int mode, std::span<const Key> keys) const {
+  std::vector<Index> kept(int mode, const auto& keys) const {
     std::vector<Index> indexes;
     for (size_t i = 0; i < keys.size(); ++i) {
       if (weight(mode, keys[i]) > 0) indexes.push_back(i);

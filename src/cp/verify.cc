@@ -16,7 +16,7 @@ class NewestBin {
   explicit NewestBin(const Als& als) : als_(als), time_(als.layout().modes() - 1) {
     const tensor::Cells& cells = als.layout().cells();
     Team& team = als.layout().team();
-    const std::span<const Key> bins = cells.labels(time_);
+    const tensor::Labels& bins = cells.labels(time_);
     for (const tensor::Index i : cells.named(time_)) key_ = std::max(key_, bins[i]);
     for (const Key& other : team.gather(key_)) key_ = std::max(key_, other);
     key_ = team.agree(key_);

@@ -50,7 +50,7 @@ void Expiry::apply(Share& share) {
 
 tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
   const int time = changes.modes() - 1;
-  const std::span<const Key> bins = changes.labels(time);
+  const tensor::Labels& bins = changes.labels(time);
   return changes.filter(
       [&](const tensor::Block& block, size_t i) { return bins[block.index[time][i]] >= start_; });
 }

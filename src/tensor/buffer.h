@@ -33,4 +33,22 @@ struct BufferAllocator {
 template <class T>
 using Buffer = std::vector<T, BufferAllocator<T>>;
 
+// Uninitialised bytes that are to live long, aligned to a cache line. A large block is a mapping of
+// its own. Among the allocator's huge pages it would leave a hole when freed, which counts as free
+// memory until the kernel makes those pages whole again.
+class Pages {
+ public:
+  explicit Pages(size_t bytes);
+  Pages(const Pages&) = delete;
+  ~Pages();
+
+  std::byte* data() const { return data_; }
+  size_t size() const { return size_; }
+
+ private:
+  std::byte* data_ = nullptr;
+  size_t size_;
+  bool mapped_ = false;
+};
+
 }  // namespace tidecp::tensor

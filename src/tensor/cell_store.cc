@@ -101,7 +101,7 @@ Trimmings CellStore::drop_before(Key first_kept, const Trimmings& known) {
   const size_t pieces = cells().pieces();
   const int time = modes() - 1;
   const std::vector<Labels> labels = this->labels();
-  const auto is_kept = [&](Index index) { return labels[time].keys()[index] >= first_kept; };
+  const auto is_kept = [&](Index index) { return labels[time][index] >= first_kept; };
   const auto trim = [&](const RunPointer& run) {
     if (const auto found = known.find(run); found != known.end()) return found->second;
     uint64_t lost = 0;
@@ -142,14 +142,14 @@ void CellStore::shed_dead_labels(size_t pieces_before) {
     size_t known = 0;
     size_t live = 0;
     for (int mode = 0; mode < modes(); ++mode) {
-      known += old[mode].keys().size();
-      live += renumberings.emplace_back(all.runs(), mode, old[mode].keys().size()).named().size();
+      known += old[mode].size();
+      live += renumberings.emplace_back(all.runs(), mode, old[mode].size()).named().size();
     }
     if (2 * live > known) return;
   }
   parallel_for(modes(), [&](size_t mode, int /*slot*/) {
     dictionaries_[mode] = std::make_shared<Dictionary>();
-    dictionaries_[mode]->add(renumberings[mode].keys(old[mode].keys()));
+    dictionaries_[mode]->add(renumberings[mode].keys(old[mode]));
   });
   parallel_for(tiles_.size(), [&](size_t i, int /*slot*/) {
     tiles_[i].merges.clear();

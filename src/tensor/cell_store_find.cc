@@ -39,7 +39,7 @@ class Strongest {
   bool is_stronger(const Piece& a, const Piece& b) const {
     if (a.after != b.after) return a.after > b.after;
     for (size_t mode = 0; mode < labels_.size(); ++mode) {
-      const auto keys = labels_[mode].keys();
+      const Labels& keys = labels_[mode];
       if (a.cell[mode] != b.cell[mode]) return keys[a.cell[mode]] < keys[b.cell[mode]];
     }
     return false;
@@ -60,7 +60,7 @@ void search(const Tile& tile, const Allowed& allowed, const Labels& sources, Str
   };
   if (!allowed[0]) return scan(0, ~Index{0});
   for (const Index source : *allowed[0]) {
-    const Position slice = row_position(0, sources.keys()[source]);
+    const Position slice = row_position(0, sources[source]);
     if (slice <= tile.range.last && tile.range.first <= (slice | ~kSliceMask)) scan(source, source);
   }
 }
@@ -94,7 +94,7 @@ std::vector<CellStore::Found> CellStore::find(std::span<const std::vector<Key>> 
   for (const Piece& piece : overall.best()) {
     found.push_back({{}, piece.after});
     for (int mode = 0; mode < modes(); ++mode)
-      found.back().keys.push_back(labels[mode].keys()[piece.cell[mode]]);
+      found.back().keys.push_back(labels[mode][piece.cell[mode]]);
   }
   return found;
 }

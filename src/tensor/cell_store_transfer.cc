@@ -98,8 +98,7 @@ void CellStore::adopt(std::span<const Part> parts) {
     }
     parallel_for(modes(), [&](size_t mode, int /*slot*/) {
       for (Share* share : shares) {
-        share->indexes[mode] =
-            dictionaries_[mode]->add(share->cells.labels(static_cast<int>(mode)));
+        share->indexes[mode] = dictionaries_[mode]->add(share->cells.labels()[mode].to_vector());
       }
     });
     const std::vector<Labels> labels = this->labels();

@@ -31,7 +31,7 @@ Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
     const Cells part = wide.narrowed();
     std::vector<std::vector<Index>> indexes(kind.modes);
     for (int mode = 0; mode < kind.modes; ++mode) {
-      indexes[mode] = dictionaries[mode].add(part.labels(mode));
+      indexes[mode] = dictionaries[mode].add(part.labels(mode).to_vector());
     }
     const Runs translated = map_runs(part, [&](const Run& run) {
       std::vector<Piece> pieces = translate(run, indexes);

@@ -46,7 +46,7 @@ class Cells {
   bool empty() const { return runs_.empty(); }
 
   // Keys by index, in no particular order. Unless narrowed, it has keys that no cell names.
-  std::span<const Key> labels(int mode) const { return labels_[mode].keys(); }
+  const Labels& labels(int mode) const { return labels_[mode]; }
   const std::vector<Labels>& labels() const { return labels_; }
 
   // The indexes that some cell names, ascending.

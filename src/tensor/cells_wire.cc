@@ -32,8 +32,7 @@ void read_block(wire::Reader& reader, std::span<const Labels> labels, std::span<
   for (size_t mode = 0; mode < labels.size(); ++mode) {
     read_numbers(reader, {indexes.data(), pieces.size()});
     for (size_t i = 0; i < pieces.size(); ++i) {
-      if (indexes[i] >= labels[mode].keys().size())
-        throw Error(Code::kCorrupt, "a cell has no key");
+      if (indexes[i] >= labels[mode].size()) throw Error(Code::kCorrupt, "a cell has no key");
       pieces[i].cell[mode] = indexes[i];
     }
   }
@@ -70,7 +69,7 @@ void Cells::write(wire::Writer& writer) const {
   writer.put(kFormat);
   writer.put(values_);
   writer.put(labels_.size());
-  for (const Labels& labels : narrow.labels_) write_keys(writer, labels.keys());
+  for (const Labels& labels : narrow.labels_) write_keys(writer, labels.to_vector());
   writer.put(narrow.runs_.size());
   for (const RunPointer& run : narrow.runs_) write_run(writer, *run);
 }

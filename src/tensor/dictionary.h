@@ -6,28 +6,9 @@
 
 #include "base/key.h"
 #include "tensor/block.h"
-#include "tensor/buffer.h"
+#include "tensor/labels.h"
 
 namespace tidecp::tensor {
-
-// The keys of one mode by index. Immutable and cheap to copy.
-class Labels {
- public:
-  Labels() = default;
-  explicit Labels(std::vector<Key> keys);
-
-  std::span<const Key> keys() const { return keys_; }
-
-  // Whether one list is known to be a prefix of the other, so that indexes mean the same in both.
-  bool agrees_with(const Labels& other) const { return lineage_ == other.lineage_; }
-
- private:
-  friend class Dictionary;
-
-  std::span<const Key> keys_;
-  std::shared_ptr<const void> storage_;
-  std::shared_ptr<const void> lineage_;
-};
 
 // Numbers the keys of one mode in the order in which they first come. It only grows, so every
 // snapshot of a store can share it. Thread-safe.
@@ -50,14 +31,23 @@ class Dictionary {
   size_t bytes() const;
 
  private:
-  size_t home(Key key) const;
-  size_t slot_of(Key key, size_t slot) const;
-  void grow();
+  Index tag(uint64_t hash) const { return static_cast<Index>(hash) & ~index_mask_; }
+  Index index_at(size_t slot) const {
+    return slots_[slot] == kAbsent ? kAbsent : slots_[slot] & index_mask_;
+  }
+  size_t home(uint64_t hash) const;
+  size_t after(size_t slot) const;
+
+  // Both stop at a free slot. The second starts from what the first found.
+  size_t next_tagged(uint64_t hash, size_t slot) const;
+  size_t slot_of(Key key, uint64_t hash, size_t slot) const;
+
+  void make_room(size_t labels);
 
   mutable std::shared_mutex mutex_;
-  std::shared_ptr<Buffer<Key>> keys_;  // Replaced when full, so that Labels keep the old one.
-  Buffer<Index> slots_;                // Open addressing, at most half full.
-  std::shared_ptr<const void> lineage_;
+  Labels labels_;
+  Buffer<Index> slots_;  // Open addressing. The bits that an index does not need hold a tag.
+  Index index_mask_ = 0;
 };
 
 }  // namespace tidecp::tensor

@@ -54,7 +54,8 @@ struct Problem {
     cells = store.cells();
     std::vector<std::map<Key, Index>> indexes(modes);
     for (int mode = 0; mode < modes; ++mode) {
-      for (Index index = 0; const Key key : cells.labels(mode)) indexes[mode][key] = index++;
+      for (Index index = 0; const Key key : cells.labels(mode).to_vector())
+        indexes[mode][key] = index++;
       factors.push_back(random_matrix(random, indexes[mode].size() + 2, rank));
     }
     for (const auto& [keys, count] : counts) {

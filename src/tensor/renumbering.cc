@@ -72,7 +72,7 @@ void Renumbering::mark(std::span<const RunPointer> runs, int mode) {
   }
 }
 
-std::vector<Key> Renumbering::keys(std::span<const Key> old_keys) const {
+std::vector<Key> Renumbering::keys(const Labels& old_keys) const {
   std::vector<Key> kept(named_.size());
   for (size_t i = 0; i < kept.size(); ++i) kept[i] = old_keys[named_[i]];
   return kept;

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "tensor/labels.h"
 #include "tensor/run.h"
 
 namespace tidecp::tensor {
@@ -18,7 +19,7 @@ class Renumbering {
   const std::vector<Index>& named() const { return named_; }
 
   // The keys that are left, by new index.
-  std::vector<Key> keys(std::span<const Key> old_keys) const;
+  std::vector<Key> keys(const Labels& old_keys) const;
 
   Index operator()(Index old) const {
     if (marks_.empty()) return std::ranges::lower_bound(named_, old) - named_.begin();

@@ -45,10 +45,7 @@ std::array<Run::Column, Run::kColumns> Run::columns(size_t block) const {
   return found;
 }
 
-size_t Run::bytes() const {
-  return sizeof *this + headers_.capacity() * sizeof(Header) + packed_.capacity() +
-         (heads_.capacity() + filter_.capacity()) * sizeof(uint64_t);
-}
+size_t Run::bytes() const { return sizeof *this + memory_->size(); }
 
 const std::map<Index, int64_t>& Run::nonzeros_by_time() const {
   std::call_once(tallied_, [this] {

@@ -5,8 +5,10 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
+#include "tensor/buffer.h"
 #include "tensor/packing.h"
 #include "tensor/piece.h"
 #include "tensor/value_table.h"
@@ -131,10 +133,11 @@ class Run {
   Tuple last_cell_{};
   Index first_time_ = ~Index{0};  // Bounds on the indexes in the last mode.
   Index last_time_ = 0;
-  std::vector<Header> headers_;
-  std::vector<uint64_t> heads_;  // Of each block's first cell: what a search reads first.
-  std::vector<uint8_t> packed_;
-  std::vector<uint64_t> filter_;
+  std::optional<Pages> memory_;  // Holds these four. Those that lookups read come first.
+  std::span<Header> headers_;
+  std::span<uint64_t> heads_;  // Of each block's first cell: what a search reads first.
+  std::span<uint64_t> filter_;
+  std::span<uint8_t> packed_;
 
   mutable std::once_flag tallied_;
   mutable std::map<Index, int64_t> nonzeros_by_time_;

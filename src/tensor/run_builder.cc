@@ -3,13 +3,21 @@
 #include "tensor/loops.h"
 
 namespace tidecp::tensor {
+namespace {
 
 // About 2% of the cells that a run lacks pass its filter.
 constexpr size_t kFilterBitsPerCell = 10;
 constexpr size_t kUsualBytesPerCell = 10;
 
+template <class T>
+std::span<T> take(std::byte*& next, size_t items) {
+  return {reinterpret_cast<T*>(std::exchange(next, next + items * sizeof(T))), items};
+}
+
+}  // namespace
+
 RunBuilder::RunBuilder(Run::Kind kind, size_t most_pieces) : run_(std::make_shared<Run>(kind)) {
-  run_->headers_.reserve(divide_up(most_pieces, kBlockCells));
+  headers_.reserve(divide_up(most_pieces, kBlockCells));
   packed_.reserve(most_pieces * kUsualBytesPerCell + kPackingSlack);
   if (kind.stored) hashes_.reserve(most_pieces);
 }
@@ -63,7 +71,7 @@ void RunBuilder::seal_block() {
   }
   append_counts(before_.data(), Run::kBefore, header);
   append_counts(after_.data(), Run::kAfter, header);
-  run.headers_.push_back(header);
+  headers_.push_back(header);
 
   Index last_time = run.last_time_;
   for (const Index time : slice(index_[run.kind_.modes - 1], 0, size_)) {
@@ -86,15 +94,22 @@ RunPointer RunBuilder::finish() {
   Run& run = *run_;
   if (run.size_ == 0) return nullptr;
 
-  run.packed_.reserve(packed_.size() + kPackingSlack);
-  run.packed_.assign(packed_.begin(), packed_.end());
-  run.packed_.resize(packed_.size() + kPackingSlack);
+  const size_t filter_words = divide_up(hashes_.size() * kFilterBitsPerCell, 64);
+  packed_.resize(packed_.size() + kPackingSlack, 0);
+  const size_t bytes = headers_.size() * (sizeof(Run::Header) + sizeof(uint64_t)) +
+                       filter_words * sizeof(uint64_t) + packed_.size();
+  std::byte* next = run.memory_.emplace(bytes).data();
+  run.headers_ = take<Run::Header>(next, headers_.size());
+  run.heads_ = take<uint64_t>(next, headers_.size());
+  run.filter_ = take<uint64_t>(next, filter_words);
+  run.packed_ = take<uint8_t>(next, packed_.size());
+
+  std::ranges::copy(headers_, run.headers_.begin());
+  std::ranges::transform(headers_, run.heads_.begin(), head, &Run::Header::first);
+  std::ranges::copy(packed_, run.packed_.begin());
   run.first_cell_ = run.headers_.front().first;
   run.last_cell_ = run.at(run.size_ - 1).cell;
-  run.headers_.shrink_to_fit();
-  run.heads_.reserve(run.blocks());
-  for (const Run::Header& header : run.headers_) run.heads_.push_back(head(header.first));
-  run.filter_.resize(divide_up(hashes_.size() * kFilterBitsPerCell, 64));
+  std::ranges::fill(run.filter_, 0);
   for (const uint64_t hash : hashes_) run.filter_[run.filter_word(hash)] |= Run::filter_bits(hash);
   return std::move(run_);
 }

@@ -30,6 +30,7 @@ class RunBuilder {
   uint8_t* extend(size_t bytes);
 
   std::shared_ptr<Run> run_;
+  Buffer<Run::Header> headers_;
   Buffer<uint8_t> packed_;
   Buffer<uint64_t> hashes_;  // The filter can be sized only at the end.
 

@@ -53,7 +53,7 @@ size_t tile_at(std::span<const Tile> tiles, Position position) {
 
 Position position_of(const Tuple& cell, std::span<const Labels> labels) {
   return cell_position(static_cast<int>(labels.size()),
-                       [&](int mode) { return labels[mode].keys()[cell[mode]]; });
+                       [&](int mode) { return labels[mode][cell[mode]]; });
 }
 
 std::map<size_t, RunPointer> deal(const Run& run, std::span<const Range> ranges,
@@ -71,7 +71,7 @@ std::map<size_t, RunPointer> deal(const Run& run, std::span<const Range> ranges,
   run.for_each([&](const Piece& piece) {
     if (piece.cell[0] != source) {
       source = piece.cell[0];
-      const Range slice = slice_of(labels[0].keys()[source]);
+      const Range slice = slice_of(labels[0][source]);
       const auto next = std::ranges::lower_bound(ranges, slice.first, {}, &Range::last);
       is_whole = next == ranges.end() || next->first > slice.last || overlap(*next, slice) == slice;
       if (is_whole) builder = builder_at(slice.first);
