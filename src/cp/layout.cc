@@ -26,7 +26,7 @@ Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
       slab_bytes_(std::max(slab_bytes, cells_.pieces())) {
   if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
-  for (int mode = 0; mode < modes(); ++mode) named_.push_back(cells_.named(mode));
+  named_ = cells_.named();
   std::vector<Junction::Wanted> wanted;
   wanted.reserve(modes());
   for (int mode = 0; mode < modes(); ++mode) wanted.push_back({cells_.labels(mode), named_[mode]});

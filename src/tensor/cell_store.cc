@@ -139,11 +139,12 @@ void CellStore::shed_dead_labels(size_t pieces_before) {
     forgotten_ += pieces_before - all.pieces();
     if (forgotten_ <= all.pieces() / 4) return;
     forgotten_ = 0;
+    renumberings = Renumbering::of(all.runs(), old);
     size_t known = 0;
     size_t live = 0;
     for (int mode = 0; mode < modes(); ++mode) {
       known += old[mode].size();
-      live += renumberings.emplace_back(all.runs(), mode, old[mode].size()).named().size();
+      live += renumberings[mode].named().size();
     }
     if (2 * live > known) return;
   }

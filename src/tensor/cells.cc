@@ -84,6 +84,7 @@ bool Cells::share_runs(const Cells& later) {
   }
   if (later.empty()) return true;
   if (!std::ranges::equal(labels_, later.labels_, &Labels::agrees_with)) return false;
+  narrow_ = false;
   for (int mode = 0; mode < modes(); ++mode) {
     if (later.labels(mode).size() > labels(mode).size()) labels_[mode] = later.labels_[mode];
   }
@@ -92,7 +93,22 @@ bool Cells::share_runs(const Cells& later) {
 }
 
 std::vector<Index> Cells::named(int mode) const {
-  return Renumbering(runs_, mode, labels(mode).size()).named();
+  std::vector<Labels> just_one(modes());
+  just_one[mode] = labels_[mode];
+  return std::move(Renumbering::of(runs_, just_one)[mode]).named();
+}
+
+std::vector<std::vector<Index>> Cells::named() const {
+  std::vector<std::vector<Index>> all;
+  if (narrow_) {
+    for (const Labels& labels : labels_) {
+      std::vector<Index>& indexes = all.emplace_back(labels.size());
+      std::iota(indexes.begin(), indexes.end(), 0);
+    }
+    return all;
+  }
+  for (Renumbering& mode : Renumbering::of(runs_, labels_)) all.push_back(std::move(mode).named());
+  return all;
 }
 
 size_t Cells::pieces() const { return count_pieces(runs_); }
@@ -117,15 +133,16 @@ uint64_t Cells::digest() const {
 }
 
 Cells Cells::narrowed() const {
-  std::vector<Renumbering> renumberings;
-  std::vector<Labels> kept;
-  for (int mode = 0; mode < modes(); ++mode) {
-    renumberings.emplace_back(runs_, mode, labels(mode).size());
-    kept.emplace_back(renumberings.back().keys(labels(mode)));
-  }
-  return {values_, std::move(kept), map_runs(*this, [&](const Run& run) {
-            return renumber(run, kind_of(*this), renumberings);
-          })};
+  const std::vector<Renumbering> renumberings = Renumbering::of(runs_, labels_);
+  std::vector<Labels> kept(modes());
+  parallel_if_large(pieces(), modes(), [&](size_t mode, int /*slot*/) {
+    kept[mode] = Labels(renumberings[mode].keys(labels_[mode]));
+  });
+  Cells narrow(values_, std::move(kept), map_runs(*this, [&](const Run& run) {
+                 return renumber(run, kind_of(*this), renumberings);
+               }));
+  narrow.narrow_ = true;
+  return narrow;
 }
 
 Cells Cells::among(std::span<const std::vector<Index>> kept) const {

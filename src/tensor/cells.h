@@ -51,6 +51,7 @@ class Cells {
 
   // The indexes that some cell names, ascending.
   std::vector<Index> named(int mode) const;
+  std::vector<std::vector<Index>> named() const;  // For each mode, in one pass.
 
   size_t pieces() const;     // What a kernel's time follows.
   int64_t nonzeros() const;  // What these cells add to the number of nonzeros,
@@ -91,7 +92,8 @@ class Cells {
 
   Values values_;
   std::vector<Labels> labels_;
-  Runs runs_;  // None is empty.
+  Runs runs_;            // None is empty.
+  bool narrow_ = false;  // Every label is known to be named.
 };
 
 }  // namespace tidecp::tensor

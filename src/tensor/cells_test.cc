@@ -56,6 +56,8 @@ TEST_F(CellsTest, NarrowingKeepsOnlyNamedLabels) {
     EXPECT_EQ(counts_of(narrow.entries()), counts_of(batch));
     for (int mode = 0; mode < 4; ++mode) {
       const std::vector<Index> named = wide.named(mode);
+      EXPECT_EQ(wide.named()[mode], named);
+      EXPECT_EQ(narrow.named()[mode], narrow.named(mode));
       ASSERT_EQ(named.size(), std::set(batch.keys[mode].begin(), batch.keys[mode].end()).size());
       ASSERT_EQ(narrow.labels(mode).size(), named.size());
       for (size_t i = 0; i < named.size(); ++i)

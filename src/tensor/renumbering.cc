@@ -5,6 +5,7 @@
 #include "tensor/stretch.h"
 
 namespace tidecp::tensor {
+namespace {
 
 // A word of marks costs about half of what it costs to sort and search for one piece.
 constexpr size_t kMostWordsPerPiece = 2;
@@ -14,14 +15,56 @@ constexpr size_t kLeastPartPieces = 32768;
 // Multiplying by this puts the low bit of each of eight bytes in the top byte.
 constexpr uint64_t kGatherLowBits = 0x0102040810204080;
 
-Renumbering::Renumbering(std::span<const RunPointer> runs, int mode, size_t labels) {
-  const size_t words = divide_up(labels, 64);
-  if (words > kMostWordsPerPiece * count_pieces(runs)) {
-    list(runs, mode);
-  } else {
-    marks_.resize(words);
-    mark(runs, mode);
+// By mode, a byte for each label, which takes no branch and no lock to set. Some modes have none.
+using Seen = std::array<std::vector<uint8_t>, kMaxModes>;
+
+void see(Stretch stretch, Seen& seen) {
+  const auto [run, first, last] = stretch;
+  std::array<Index, kBlockCells> column;
+  for (size_t block = first; block < last; ++block) {
+    run->read_ahead(block);
+    for (int mode = 0; mode < kMaxModes; ++mode) {
+      if (seen[mode].empty()) continue;
+      uint8_t* const bytes = seen[mode].data();
+      if (const auto [least, most] = run->span_of(block); mode == 0 && least == most) {
+        bytes[least] = 1;
+        continue;
+      }
+      run->decode(block, mode, column);
+      for (const Index index : slice(column, 0, run->block_size(block))) bytes[index] = 1;
+    }
   }
+}
+
+}  // namespace
+
+std::vector<Renumbering> Renumbering::of(std::span<const RunPointer> runs,
+                                         std::span<const Labels> labels) {
+  const size_t pieces = count_pieces(runs);
+  std::vector<Renumbering> all(labels.size());
+  size_t marked = 0;
+  for (size_t mode = 0; mode < all.size(); ++mode) {
+    const size_t words = divide_up(labels[mode].size(), 64);
+    if (words > kMostWordsPerPiece * pieces) {
+      all[mode].list(runs, static_cast<int>(mode));
+    } else {
+      all[mode].marks_.resize(words);
+      marked += 64 * words;
+    }
+  }
+  const std::vector<Stretch> stretches = stretches_of(runs);
+  std::vector<Seen> parts(
+      std::clamp<size_t>(all.size() * pieces / (marked + kLeastPartPieces), 1, thread_count()));
+  parallel_for(parts.size(), [&](size_t part, int /*slot*/) {
+    for (size_t mode = 0; mode < all.size(); ++mode)
+      parts[part][mode].resize(64 * all[mode].marks_.size());
+    for (size_t i = part; i < stretches.size(); i += parts.size()) see(stretches[i], parts[part]);
+  });
+  parallel_if_large(pieces, all.size(), [&](size_t mode, int /*slot*/) {
+    for (const Seen& seen : parts) all[mode].mark(seen[mode]);
+    all[mode].list_marks();
+  });
+  return all;
 }
 
 void Renumbering::list(std::span<const RunPointer> runs, int mode) {
@@ -36,33 +79,15 @@ void Renumbering::list(std::span<const RunPointer> runs, int mode) {
   named_.erase(std::unique(named_.begin(), named_.end()), named_.end());
 }
 
-void Renumbering::mark(std::span<const RunPointer> runs, int mode) {
-  // Each part marks bytes of its own, which takes no branch and no lock.
-  const std::vector<Stretch> stretches = stretches_of(runs);
-  const size_t labels = 64 * marks_.size();
-  const size_t parts =
-      std::clamp<size_t>(count_pieces(runs) / (labels + kLeastPartPieces), 1, thread_count());
-  std::vector<std::vector<uint8_t>> seen(parts);
-  parallel_for(parts, [&](size_t part, int /*slot*/) {
-    seen[part].resize(labels);
-    uint8_t* const bytes = seen[part].data();
-    std::array<Index, kBlockCells> column;
-    for (size_t i = part; i < stretches.size(); i += parts) {
-      const auto [run, first, last] = stretches[i];
-      for (size_t block = first; block < last; ++block) {
-        run->read_ahead(block);
-        run->decode(block, mode, column);
-        for (const Index index : slice(column, 0, run->block_size(block))) bytes[index] = 1;
-      }
-    }
-  });
-  for (const std::vector<uint8_t>& bytes : seen) {
-    for (size_t i = 0; i < labels; i += 8) {
-      uint64_t eight = 0;
-      std::memcpy(&eight, &bytes[i], sizeof eight);
-      marks_[i / 64] |= (eight * kGatherLowBits >> 56) << i % 64;
-    }
+void Renumbering::mark(std::span<const uint8_t> seen) {
+  for (size_t i = 0; i < seen.size(); i += 8) {
+    uint64_t eight = 0;
+    std::memcpy(&eight, &seen[i], sizeof eight);
+    marks_[i / 64] |= (eight * kGatherLowBits >> 56) << i % 64;
   }
+}
+
+void Renumbering::list_marks() {
   earlier_.reserve(marks_.size());
   for (size_t word = 0; word < marks_.size(); ++word) {
     earlier_.push_back(named_.size());
@@ -74,7 +99,11 @@ void Renumbering::mark(std::span<const RunPointer> runs, int mode) {
 
 std::vector<Key> Renumbering::keys(const Labels& old_keys) const {
   std::vector<Key> kept(named_.size());
-  for (size_t i = 0; i < kept.size(); ++i) kept[i] = old_keys[named_[i]];
+  for (size_t i = 0; i < kept.size(); ++i) {
+    old_keys.prefetch(named_[std::min(i + 32, kept.size() - 1)]);
+    old_keys.prefetch_rest(named_[std::min(i + 16, kept.size() - 1)]);
+    kept[i] = old_keys[named_[i]];
+  }
   return kept;
 }
 

@@ -13,10 +13,13 @@ namespace tidecp::tensor {
 // follow the runs' size, however many labels the mode has. Any thread may read it.
 class Renumbering {
  public:
-  Renumbering(std::span<const RunPointer> runs, int mode, size_t labels);
+  // One for each mode, from one pass over the runs. A mode whose labels are left empty is skipped.
+  static std::vector<Renumbering> of(std::span<const RunPointer> runs,
+                                     std::span<const Labels> labels);
 
   // The old indexes, ascending.
-  const std::vector<Index>& named() const { return named_; }
+  const std::vector<Index>& named() const& { return named_; }
+  std::vector<Index> named() && { return std::move(named_); }
 
   // The keys that are left, by new index.
   std::vector<Key> keys(const Labels& old_keys) const;
@@ -28,7 +31,8 @@ class Renumbering {
 
  private:
   void list(std::span<const RunPointer> runs, int mode);
-  void mark(std::span<const RunPointer> runs, int mode);
+  void mark(std::span<const uint8_t> seen);
+  void list_marks();
 
   std::vector<Index> named_;
   std::vector<uint64_t> marks_;  // A bit for each label, unless they far outnumber the pieces.
