@@ -74,7 +74,7 @@ double Als::cost(const Factors& factors) const {
 
 Small Als::inverse(const PerMode& grams, int mode, Restraint restraint) const {
   Small normal = hadamard(grams, mode);
-  if (restraint == Restraint::kNone) return ridge_inverse(normal, kSlightRidge);
+  if (restraint != Restraint::kReadable) return ridge_inverse(normal, kSlightRidge);
   const Small overlap = hadamard(grams);
   const Eigen::ArrayXd charges = kCancelPrice * cancelled(overlap);
   if (charges.sum() < most_charge(overlap)) {
@@ -173,16 +173,17 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
     const Small normal = hadamard(factors.grams, mode);
     tensor::Matrix& own = factors.rows.own[mode];
     tensor::Matrix kept;
-    tensor::Matrix& mttkrp = mode == order.front() || mode == order.back() ? kept : own;
+    tensor::Matrix& mttkrp = mode == order.front() ? kept : own;
     layout_.mttkrp(factors.rows, mode, mttkrp, order.size() > 1 ? &passes : nullptr,
                    [&](tensor::Matrix& part, size_t rows) {
                      if (spares && mode > 0) trim(part, rows, normal);
                    });
-    if (mode == order.front()) inners(0) = dot(mttkrp, own);
-    tensor::multiply(mttkrp, inverse(factors.grams, mode, restraint), own);
-    sparsify(own, normal.diagonal(), unit());
+    const tensor::Negligible slight = negligible(normal.diagonal(), unit());
+    tensor::Solved solved = tensor::solve(mttkrp, inverse(factors.grams, mode, restraint),
+                                          restraint == Restraint::kExact ? nullptr : &slight, own);
+    if (mode == order.front()) inners(0) = solved.inner_before;
 
-    factors.grams[mode] = tensor::gram(own);
+    factors.grams[mode] = std::move(solved.gram);
     std::vector<Small*> sums{&factors.grams[mode]};
     if (spares) {
       cp::drop_faint(own, normal.diagonal(), faint_, &faint[mode]);
@@ -191,7 +192,7 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
       sums.push_back(&faint_grams[mode]);
     }
     if (mode == order.back()) {
-      inners(1) = dot(mttkrp, own);
+      inners(1) = solved.inner;
       sums.push_back(&inners);
     }
     layout_.share(factors.rows, mode);

@@ -15,7 +15,8 @@ struct Factors {
 };
 
 enum class Restraint : uint8_t {
-  kNone,      // Plain ALS, for references.
+  kExact,  // Textbook ALS, which keeps even negligible entries: for comparison with other programs.
+  kNone,   // Plain ALS, for references.
   kReadable,  // Holds back components that cancel one another: they fit, but mean nothing.
 };
 

@@ -5,13 +5,11 @@
 #include <vector>
 
 #include "base/parallel.h"
-#include "tensor/kernels.h"
 
 namespace tidecp::cp {
 namespace {
 
 using tensor::Matrix;
-using Lanes = Eigen::Array<float, Matrix::kPadding, 1>;
 
 constexpr size_t kChunkRows = 2048;
 constexpr double kAlways = 1e-8;
@@ -97,23 +95,18 @@ double unit_energy(double energy, double nonzeros) {
   return std::clamp(energy / std::max(nonzeros, 1.0), 0.0, 1.0);
 }
 
-void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
+tensor::Negligible negligible(const Eigen::VectorXd& weights, double unit) {
   // In amplitudes, the square roots of energies, which cannot overflow a float.
-  const auto always = static_cast<float>(std::sqrt(kAlways * unit));
-  const auto never = static_cast<float>(std::sqrt(1e-2 * unit));
-  const size_t stride = rows.stride();
-  Eigen::ArrayXf norms = Eigen::ArrayXf::Zero(stride);
-  norms.head(rows.cols()) = weights.array().max(0).sqrt().cast<float>();
-  in_chunks(rows.rows(), [&](size_t i, size_t) {
-    float* __restrict row = rows.data() + i * stride;
-    const float* __restrict norm = norms.data();
-    Lanes largest = Lanes::Zero();
-    for (size_t r = 0; r < stride; r += Matrix::kPadding) {
-      largest = largest.max(Lanes::Map(row + r).abs() * Lanes::Map(norm + r));
-    }
-    const float least = std::clamp(1e-2F * largest.maxCoeff(), always, never);
-    for (size_t r = 0; r < stride; ++r) row[r] = std::abs(row[r]) * norm[r] > least ? row[r] : 0;
-  });
+  Matrix norms(1, weights.size());
+  row_of(norms, 0) = weights.array().max(0).sqrt().cast<float>();
+  return {.norms = std::move(norms),
+          .share = 1e-2F,
+          .always = static_cast<float>(std::sqrt(kAlways * unit)),
+          .never = static_cast<float>(std::sqrt(1e-2 * unit))};
+}
+
+void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
+  tensor::sparsify(rows, negligible(weights, unit));
 }
 
 void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least, SetAside* aside) {

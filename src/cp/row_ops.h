@@ -6,7 +6,7 @@
 
 #include <Eigen/Core>
 
-#include "tensor/matrix.h"
+#include "tensor/kernels.h"
 
 namespace tidecp::cp {
 
@@ -44,6 +44,7 @@ double unit_energy(double energy, double nonzeros);
 // energy row[r]^2 weights[r] into the model. It goes if that is below 1e-8 `unit`, or below both
 // 1e-4 of the row's largest and 1e-2 `unit`. So even a faint new row keeps its strong entries.
 void sparsify(tensor::Matrix& rows, const Eigen::VectorXd& weights, double unit);
+tensor::Negligible negligible(const Eigen::VectorXd& weights, double unit);  // What it zeroes.
 
 // Some rows of a matrix, taken out of it.
 struct SetAside {

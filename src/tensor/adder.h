@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "tensor/block_kernels.h"
+#include "tensor/term_kernels.h"
 
 namespace tidecp::tensor {
 
@@ -19,23 +19,24 @@ class Adder {
   Adder(const Operands& factors, int mode, float* out)
       : factors_(factors), mode_(mode), out_(out) {}
 
-  // Fill this, and then push it. It may be left empty.
-  Block& next() { return blocks_[pushed_ % 2]; }
-  void push();
+  void add(const Block& block);
 
   // The rows are right only after this.
   void finish();
 
  private:
   static constexpr size_t kSpillPeriod = 2048;
+  static constexpr size_t kNowhere = ~size_t{0};
 
-  void add_waiting_block();
+  Terms& next() { return terms_[steps_ % 2]; }
+  void step();
+  void spill(float* row);
 
-  std::array<Block, 2> blocks_{};
+  std::array<Terms, 2> terms_{};
   Operands factors_;
   int mode_;
   float* out_;
-  uint64_t pushed_ = 0;
+  uint64_t steps_ = 0;
   absl::flat_hash_map<float*, size_t> places_;  // Where in `spilled_` a row's doubles are.
   std::vector<double> spilled_;
 };

@@ -25,6 +25,11 @@ struct alignas(64) Block {
 struct Marks {
   std::array<uint64_t, kBlockCells / 64> words{};
 
+  static Marks first(size_t cells) {
+    const auto low = [](size_t bits) { return bits < 64 ? ~(~uint64_t{0} << bits) : ~uint64_t{0}; };
+    return {{low(cells), cells > 64 ? low(cells - 64) : 0}};
+  }
+
   bool empty() const { return words == Marks().words; }
   size_t count() const { return std::popcount(words[0]) + std::popcount(words[1]); }
 

@@ -17,6 +17,12 @@ HWY_INLINE auto before(D d, size_t first, size_t end) {
   return hn::Lt(hn::Add(hn::Iota(d, 0), hn::Set(d, first)), hn::Set(d, end));
 }
 
+// A vector of indexes from cell `i` on, with zeros past the last cell.
+template <class D>
+HWY_INLINE auto indexes(D d, const Block& block, int mode, size_t i) {
+  return hn::IfThenElseZero(before(d, i, block.size), hn::Load(d, &block.index[mode][i]));
+}
+
 // The cells, among the first `size`, that chosen(i) picks from each vector.
 template <class Chosen>
 HWY_INLINE Marks mark(size_t size, Chosen chosen) {
@@ -32,118 +38,6 @@ HWY_INLINE Marks mark(size_t size, Chosen chosen) {
     marks.words[word] = size - first < 64 ? all & ~(~uint64_t{0} << (size - first)) : all;
   }
   return marks;
-}
-
-// Two blocks laid out for the inner loop. Offsets count pairs of floats, which an address can scale
-// for free.
-template <int kModes>
-struct Terms {
-  using Column = std::array<uint32_t, kBlockCells>;
-
-  alignas(64) std::array<Column, kModes> offsets;    // Of the inputs, and then of the output.
-  alignas(64) std::array<Column, kModes - 1> ahead;  // Of the next block. The last mode is small.
-  std::array<const float*, kModes - 1> inputs;
-  std::array<const float*, kModes - 1> ahead_rows;
-  float* out;
-  const float* values;
-  size_t size;
-  size_t ahead_size;
-};
-
-// Works on a panel of columns one or two vectors wide. With kHold, the sum stays in registers while
-// cells share their output row, which pays only if that seldom changes.
-template <int kVectors, bool kHold, int kModes>
-void add_panel(const Terms<kModes>& terms, size_t column) {
-  constexpr int kInputs = kModes - 1;
-  const hn::CappedTag<float, kLineFloats> d;
-  // With one vector, `high` is never stored, and compiles to nothing.
-  const size_t second = (kVectors - 1) * hn::Lanes(d);
-  std::array<const float*, kInputs> inputs;
-  std::array<const float*, kInputs> ahead_rows;
-  for (int k = 0; k < kInputs; ++k) {
-    inputs[k] = terms.inputs[k] + column;
-    ahead_rows[k] = terms.ahead_rows[k] + column;
-  }
-  float* const out = terms.out + column;
-  const float* const values = terms.values;
-  const size_t size = terms.size;
-
-  const auto fetch = [&](size_t i) HWY_ATTR {
-    for (int k = 0; k < kInputs; ++k) {
-      const float* row = ahead_rows[k] + size_t{2} * terms.ahead[k][i];
-      for (size_t at = 0; at <= second; at += kLineFloats) __builtin_prefetch(row + at, 0, 2);
-    }
-  };
-  float* target = out + size_t{2} * terms.offsets[kInputs][0];
-  auto low = hn::Load(d, target);
-  auto high = hn::Load(d, target + second);
-  HWY_UNROLL(4) for (size_t i = 0; i < size; ++i) {
-    fetch(i);
-    float* const row_out = out + size_t{2} * terms.offsets[kInputs][i];
-    if (!kHold || row_out != target) {
-      target = row_out;
-      low = hn::Load(d, target);
-      high = hn::Load(d, target + second);
-    }
-    auto term_low = hn::Set(d, values[i]);
-    auto term_high = term_low;
-    for (int k = 1; k < kInputs; ++k) {
-      const float* row = inputs[k] + size_t{2} * terms.offsets[k][i];
-      term_low = hn::Mul(term_low, hn::Load(d, row));
-      term_high = hn::Mul(term_high, hn::Load(d, row + second));
-    }
-    const float* row = inputs[0] + size_t{2} * terms.offsets[0][i];
-    low = hn::MulAdd(term_low, hn::Load(d, row), low);
-    high = hn::MulAdd(term_high, hn::Load(d, row + second), high);
-    hn::Store(low, d, target);
-    if (kVectors == 2) hn::Store(high, d, target + second);
-  }
-  for (size_t i = size; i < terms.ahead_size; ++i) fetch(i);
-}
-
-template <int kModes>
-void add_panels(const Block& block, const Block& next, const Operands& factors, int mode,
-                float* out) {
-  const hn::CappedTag<Index, 16> d;
-  const size_t stride = factors.stride;
-  const auto scale = [&](const auto& indexes, auto& offsets) HWY_ATTR {
-    for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
-      hn::Store(hn::Mul(hn::Load(d, &indexes[i]), hn::Set(d, stride / 2)), d, &offsets[i]);
-    }
-  };
-  Terms<kModes> terms;
-  terms.out = out;
-  terms.values = block.value.data();
-  terms.size = block.size;
-  terms.ahead_size = next.size;
-  scale(block.index[mode], terms.offsets[kModes - 1]);
-  for (int k = 0; k < kModes - 1; ++k) {
-    const int input = k + (k >= mode);
-    terms.inputs[k] = factors.rows[input];
-    scale(block.index[input], terms.offsets[k]);
-    terms.ahead_rows[k] = k == mode ? out : factors.rows[k];
-    scale(next.index[k], terms.ahead[k]);
-  }
-  // The last index is compared with what follows the column, which does not matter.
-  const Index* outputs = block.index[mode].data();
-  const Marks repeats = mark(block.size, [&](size_t i) HWY_ATTR {
-    return hn::Eq(hn::Load(d, outputs + i), hn::LoadU(d, outputs + i + 1));
-  });
-
-  const bool hold = 4 * repeats.count() > 3 * block.size;
-  size_t column = 0;
-  for (; column + 2 * hn::Lanes(d) <= stride; column += 2 * hn::Lanes(d)) {
-    (hold ? add_panel<2, true, kModes> : add_panel<2, false, kModes>)(terms, column);
-  }
-  if (column == stride) return;
-  (hold ? add_panel<1, true, kModes> : add_panel<1, false, kModes>)(terms, column);
-}
-
-void add_products(const Block& block, const Block& next, const Operands& factors, int mode,
-                  float* out) {
-  if (factors.modes == 3) return add_panels<3>(block, next, factors, mode, out);
-  if (factors.modes == 4) return add_panels<4>(block, next, factors, mode, out);
-  add_panels<5>(block, next, factors, mode, out);
 }
 
 // Keeps the cells that chosen(i) picks from each vector.
@@ -173,30 +67,35 @@ Marks cells_from(const Block& block, int mode, Index limit) {
   });
 }
 
-void trim_block(Block& block, int modes, int mode, Index first, Index end) {
+Marks cells_within(const Index* indexes, const Rows& rows) {
   const hn::CappedTag<Index, 16> d;
-  keep(block, modes, [&](size_t i) HWY_ATTR {
-    return hn::Lt(hn::Sub(hn::Load(d, &block.index[mode][i]), hn::Set(d, first)),
-                  hn::Set(d, end - first));
+  return mark(kBlockCells, [&](size_t i) HWY_ATTR {
+    // Rows are dealt 16 at a time, so that a processor fetching ahead takes no other share's.
+    const auto index = hn::Load(d, indexes + i);
+    const auto hash = hn::ShiftRight<16>(hn::Mul(hn::ShiftRight<4>(index), hn::Set(d, 0x9e3779b9)));
+    const auto share = hn::ShiftRight<16>(hn::Mul(hash, hn::Set(d, rows.shares)));
+    return hn::And(
+        hn::Eq(share, hn::Set(d, rows.share)),
+        hn::Lt(hn::Sub(index, hn::Set(d, rows.first)), hn::Set(d, rows.end - rows.first)));
   });
 }
 
-// Which cells of the vector that starts at `i` have the bit of their index in `mode` set.
-HWY_INLINE auto have_bits(const Block& block, int mode, const uint32_t* bits, size_t i) {
+Marks cells_in(const Block& block, int mode, const uint32_t* bits) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToSigned<decltype(d)> di;
-  const auto index =
-      hn::IfThenElseZero(before(d, i, block.size), hn::Load(d, &block.index[mode][i]));
-  const auto words = hn::GatherIndex(d, bits, hn::BitCast(di, hn::ShiftRight<5>(index)));
-  return hn::TestBit(words >> hn::And(index, hn::Set(d, 31)), hn::Set(d, 1));
+  return mark(block.size, [&](size_t i) HWY_ATTR {
+    const auto index = indexes(d, block, mode, i);
+    const auto words = hn::GatherIndex(d, bits, hn::BitCast(di, hn::ShiftRight<5>(index)));
+    return hn::TestBit(words >> hn::And(index, hn::Set(d, 31)), hn::Set(d, 1));
+  });
 }
 
-Marks cells_in(const Block& block, int mode, const uint32_t* bits) {
-  return mark(block.size, [&](size_t i) HWY_ATTR { return have_bits(block, mode, bits, i); });
-}
-
-void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
-  keep(block, modes, [&](size_t i) HWY_ATTR { return have_bits(block, mode, bits, i); });
+void sift_block(Block& block, int modes, const Marks& cells) {
+  const hn::CappedTag<Index, 16> d;
+  keep(block, modes, [&](size_t i) HWY_ATTR {
+    const uint64_t bits = cells.words[i / 64] >> i % 64;
+    return hn::LoadMaskBits(d, reinterpret_cast<const uint8_t*>(&bits));
+  });
 }
 
 void renumber_block(Block& block, const Subset& subset) {
@@ -204,8 +103,7 @@ void renumber_block(Block& block, const Subset& subset) {
   const hn::RebindToSigned<decltype(d)> di;
   const auto one = hn::Set(d, 1);
   for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
-    const auto index =
-        hn::IfThenElseZero(before(d, i, block.size), hn::Load(d, &block.index[1][i]));
+    const auto index = indexes(d, block, 1, i);
     const auto at = hn::BitCast(di, hn::ShiftRight<5>(index));
     const auto word = hn::GatherIndex(d, subset.labels().words.data(), at);
     const auto bit = one << hn::And(index, hn::Set(d, 31));
@@ -216,12 +114,13 @@ void renumber_block(Block& block, const Subset& subset) {
   }
 }
 
-void pair_indexes(Block& block, int mode, Index limit, Index count) {
+void pair_indexes(Block& block, int mode, const Index* shifts) {
   const hn::CappedTag<Index, 16> d;
-  for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
-    const auto first = hn::Min(hn::Load(d, &block.index[mode][i]), hn::Set(d, limit));
+  const hn::RebindToSigned<decltype(d)> di;
+  for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
+    const auto shift = hn::GatherIndex(d, shifts, hn::BitCast(di, indexes(d, block, mode, i)));
     Index* second = &block.index[mode + 1][i];
-    hn::Store(hn::Add(hn::Mul(first, hn::Set(d, count)), hn::Load(d, second)), d, second);
+    hn::Store(hn::Add(shift, hn::Load(d, second)), d, second);
   }
 }
 
@@ -276,9 +175,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tidecp::tensor {
 
-HWY_EXPORT(add_products);
 HWY_EXPORT(predict_block);
-HWY_EXPORT(trim_block);
+HWY_EXPORT(cells_within);
 HWY_EXPORT(cells_from);
 HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
@@ -312,20 +210,20 @@ Marks cells_in(const Block& block, int mode, const uint32_t* bits) {
   return HWY_DYNAMIC_DISPATCH(cells_in)(block, mode, bits);
 }
 
-void trim_block(Block& block, int modes, int mode, Index first, Index end) {
-  HWY_DYNAMIC_DISPATCH(trim_block)(block, modes, mode, first, end);
+Marks cells_within(const Index* indexes, const Rows& rows) {
+  return HWY_DYNAMIC_DISPATCH(cells_within)(indexes, rows);
 }
 
-void sift_block(Block& block, int modes, int mode, const uint32_t* bits) {
-  HWY_DYNAMIC_DISPATCH(sift_block)(block, modes, mode, bits);
+void sift_block(Block& block, int modes, const Marks& cells) {
+  HWY_DYNAMIC_DISPATCH(sift_block)(block, modes, cells);
 }
 
 void renumber_block(Block& block, const Subset& subset) {
   HWY_DYNAMIC_DISPATCH(renumber_block)(block, subset);
 }
 
-void pair_indexes(Block& block, int mode, Index limit, Index count) {
-  HWY_DYNAMIC_DISPATCH(pair_indexes)(block, mode, limit, count);
+void pair_indexes(Block& block, int mode, const Index* shifts) {
+  HWY_DYNAMIC_DISPATCH(pair_indexes)(block, mode, shifts);
 }
 
 Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below) {
@@ -334,11 +232,6 @@ Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below) {
 
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {
   return HWY_DYNAMIC_DISPATCH(nonzero_rows)(rows, stride, count);
-}
-
-void add_products(const Block& block, const Block& next, const Operands& factors, int mode,
-                  float* out) {
-  HWY_DYNAMIC_DISPATCH(add_products)(block, next, factors, mode, out);
 }
 
 void predict_block(const Block& block, const Operands& factors, float* predicted) {

@@ -28,26 +28,28 @@ Marks cells_in(const Block& block, int mode, const uint32_t* bits);
 // The cells whose salted hash is less than `below`.
 Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below);
 
-// Keeps the cells whose index in `mode` is from `first` to before `end`.
-void trim_block(Block& block, int modes, int mode, Index first, Index end);
+// One of `shares` scattered shares of the indexes from `first` to before `end`.
+struct Rows {
+  Index first;
+  Index end;
+  uint32_t share = 0;
+  uint32_t shares = 1;
+};
 
-// Keeps the cells whose index in `mode` has its bit set.
-void sift_block(Block& block, int modes, int mode, const uint32_t* bits);
+// Which of a block's worth of indexes are among `rows`.
+Marks cells_within(const Index* indexes, const Rows& rows);
+
+// Keeps the marked cells.
+void sift_block(Block& block, int modes, const Marks& cells);
 
 // Replaces each index in mode 1 by its number in `subset`.
 void renumber_block(Block& block, const Subset& subset);
 
-// Makes each index in the mode after `mode`, of which there are `count`, stand for a pair of
-// indexes. Those in `mode` count as `limit` at most.
-void pair_indexes(Block& block, int mode, Index limit, Index count);
+// Makes each index in the mode after `mode` stand for a pair, by adding shifts[index in `mode`].
+void pair_indexes(Block& block, int mode, const Index* shifts);
 
 // A bit for each of at most 32 rows, set unless it is all zeros.
 uint32_t nonzero_rows(const float* rows, size_t stride, size_t count);
-
-// Adds to each cell's row of `out` its value times its rows in the modes other than `mode`. It
-// fetches the rows of `next` meanwhile.
-void add_products(const Block& block, const Block& next, const Operands& factors, int mode,
-                  float* out);
 
 // Sets predicted[i] to the sum over components of the product of cell i's rows.
 void predict_block(const Block& block, const Operands& factors, float* predicted);

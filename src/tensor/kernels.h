@@ -68,4 +68,27 @@ void multiply(const Matrix& a, const Eigen::MatrixXd& b, Matrix& out);
 // out += A B. `out` may be `a`.
 void multiply_add(const Matrix& a, const Eigen::MatrixXd& b, Matrix& out);
 
+// The size of entry r of a row is |row[r]| norms(0, r). It is negligible if that is at most `share`
+// of the row's largest, with the bound kept between `always` and `never`.
+struct Negligible {
+  Matrix norms;
+  float share;
+  float always;
+  float never;
+};
+
+// Zeroes the negligible entries.
+void sparsify(Matrix& a, const Negligible& negligible);
+
+struct Solved {
+  Eigen::MatrixXd gram;     // Of the new rows.
+  double inner = 0;         // The sum of the elementwise product of `sums` and the new rows,
+  double inner_before = 0;  // and of the old. This is 0 if `out` is `sums`.
+};
+
+// multiply(), sparsify() unless `negligible` is null, and gram(), in one pass over the rows. `out`
+// has the shape of `sums`, and may be it.
+Solved solve(const Matrix& sums, const Eigen::MatrixXd& inverse, const Negligible* negligible,
+             Matrix& out);
+
 }  // namespace tidecp::tensor

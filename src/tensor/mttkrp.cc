@@ -1,8 +1,11 @@
-#include <atomic>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <numeric>
 
 #include "tensor/kernels.h"
 #include "tensor/loops.h"
-#include "tensor/post.h"
+#include "tensor/merge.h"
 #include "tensor/scatter.h"
 #include "tensor/sieve.h"
 
@@ -13,9 +16,6 @@ namespace {
 constexpr size_t kMostPairs = 8192;
 constexpr size_t kLeastPiecesPerPair = 64;
 
-// The cells that are set aside take 24 bytes each, so they may be one in this many at most.
-constexpr size_t kSetAsideOneIn = 8;
-
 void reshape(const Cells& cells, Factors factors, int mode, Matrix& out) {
   const size_t rows = mode == 1 && factors.subset != nullptr
                           ? factors.subset->size() + 1
@@ -23,16 +23,37 @@ void reshape(const Cells& cells, Factors factors, int mode, Matrix& out) {
   out.reset(rows, factors[mode == 0 ? 1 : 0].cols());
 }
 
-// Adds to `out` the sum over k below `count` of pair(k) times row k of `factor`.
-template <class Pair>
-void contract(Pair pair, const Matrix& factor, size_t count, std::span<float> out) {
+// Adds to `out` the sum over k below `count` of the product of the two rows(k).
+template <class Rows>
+void contract(Rows rows, size_t count, std::span<float> out) {
   std::array<double, Matrix::kMaxColumns> sums;
   std::copy_n(out.begin(), out.size(), sums.begin());
   for (size_t k = 0; k < count; ++k) {
-    const std::span<const float> sum = pair(k);
-    for (size_t r = 0; r < out.size(); ++r) sums[r] += sum[r] * factor(k, r);
+    const auto [left, right] = rows(k);
+    for (size_t r = 0; r < out.size(); ++r) sums[r] += left[r] * right[r];
   }
   std::copy_n(sums.begin(), out.size(), out.begin());
+}
+
+// The `count` indexes of a mode that a sample names most often, or those that it names twice.
+std::vector<Index> commonest(const Cells& cells, int mode, size_t count) {
+  constexpr size_t kSamplesEach = 4;
+  const size_t labels = cells.labels(mode).size();
+  std::vector<Index> indexes;
+  if (labels <= count) {
+    indexes.resize(labels);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    return indexes;
+  }
+  std::map<Index, size_t> seen;
+  const size_t step = std::max<size_t>(cells.pieces() / kSamplesEach / count, 1);
+  for (const Piece& piece : sample_evenly(cells.runs(), step)) ++seen[piece.cell[mode]];
+  for (const auto& [index, times] : seen) {
+    if (times > 1) indexes.push_back(index);
+  }
+  std::ranges::stable_sort(indexes, std::greater(), [&](Index index) { return seen[index]; });
+  indexes.resize(std::min(count, indexes.size()));
+  return indexes;
 }
 
 }  // namespace
@@ -42,70 +63,82 @@ void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   reshape(cells, factors, mode, out);
   if (out.cols() == 0) return;
   const Sieve sieve(cells, operands, cells.modes(), mode);
-  scatter(cells, sieve, [](Block& /*block*/, size_t /*lane*/) {}, operands, mode, out);
+  const auto choose = [&](const Run& run, size_t number) { return sieve.choose(run, number); };
+  const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
+    keep_cells(sieve.sift(block, operands.subset), operands, block);
+  };
+  scatter(cells, {choose, edit}, operands, mode, out);
 }
 
 // Call the last two modes port and time. A few ports have most cells, and for those one pass sums
 // the other modes' products by (port, time). Either MTTKRP then follows from the sums. The cells of
-// the other ports are set aside, so that only they are read twice.
+// the other ports are marked, with a bit for each piece, so that only they are worked on twice.
 struct Sweep::Pairs {
-  size_t ports;
+  std::vector<Index> ports;  // The common ones.
   size_t times;
   Matrix sums;  // By port and then time. All other ports come last as one, already multiplied.
-  Post aside;
+  absl::flat_hash_map<const Run*, Buffer<Marks>> others;  // By block.
 
   std::span<const float> at(size_t port, size_t time) const {
     return sums.row(port * times + time);
   }
 
-  // Returns false if there were too many cells to set aside. The sums are right even so.
-  bool read(const Cells& cells, Factors factors);
+  void read(const Cells& cells, Factors factors);
 
   // The two MTTKRPs. `out` starts as zeros.
   void add_by_time(const Matrix& port_factor, Matrix& out) const;
-  void add_by_port(const Operands& operands, const Matrix& time_factor, Matrix& out) const;
+  void add_by_port(const Cells& cells, const Operands& operands, const Matrix& time_factor,
+                   Matrix& out) const;
 };
 
-bool Sweep::Pairs::read(const Cells& cells, Factors factors) {
+void Sweep::Pairs::read(const Cells& cells, Factors factors) {
   const int time = cells.modes() - 1;
   const int port = time - 1;
   Operands operands = operands_of(cells, factors, time);
   const Sieve sieve(cells, operands, port, time);
-  Matrix later_ports = factors[port];
-  for (size_t i = 0; i < ports; ++i) std::ranges::fill(later_ports.row(i), 1.0F);
-  operands.rows[port] = later_ports.data();
+  const Index first_other = ports.size() * times;
+  std::vector<Index> shifts(cells.labels(port).size(), first_other);
+  Matrix other_ports = factors[port];
+  for (size_t i = 0; i < ports.size(); ++i) {
+    shifts[ports[i]] = i * times;
+    std::ranges::fill(other_ports.row(ports[i]), 1.0F);
+  }
+  operands.rows[port] = other_ports.data();
 
-  const size_t most_aside = cells.pieces() / aside.lanes() / kSetAsideOneIn;
-  aside.reserve(most_aside);
-  std::atomic<bool> fits = true;
-  const auto edit = [&](Block& block, size_t lane) {
-    if (aside.sent(lane) <= most_aside) {
-      aside.send(lane, block, cells_from(block, port, ports));
-    } else {
-      fits.store(false, std::memory_order_relaxed);
-    }
-    pair_indexes(block, port, ports, times);
+  sums.reset(first_other + times, other_ports.cols());
+  for (const RunPointer& run : cells.runs()) others[run.get()].assign(run->blocks(), {});
+  const auto choose = [&](const Run& run, size_t number) { return sieve.choose(run, number); };
+  const auto edit = [&](const Run& run, size_t number, Block& block) {
+    Marks passed = sieve.sift(block, operands.subset);
+    pair_indexes(block, port, shifts.data());
+    const Marks rare = cells_from(block, time, first_other);
+    keep_cells(passed, operands, block);
+    passed &= rare;
+    others.at(&run)[number] = passed;
   };
-  scatter(cells, sieve, edit, operands, time, sums);
-  return fits;
+  scatter(cells, {choose, edit}, operands, time, sums);
 }
 
 void Sweep::Pairs::add_by_time(const Matrix& port_factor, Matrix& out) const {
   for (size_t time = 0; time < times; ++time) {
-    std::ranges::copy(at(ports, time), out.row(time).begin());
-    contract([&](size_t port) { return at(port, time); }, port_factor, ports, out.row(time));
+    std::ranges::copy(at(ports.size(), time), out.row(time).begin());
+    const auto rows = [&](size_t i) { return std::pair(at(i, time), port_factor.row(ports[i])); };
+    contract(rows, ports.size(), out.row(time));
   }
 }
 
-void Sweep::Pairs::add_by_port(const Operands& operands, const Matrix& time_factor,
-                               Matrix& out) const {
-  parallel_for(aside.lanes(), [&](size_t lane, int /*slot*/) {
-    Adder adder(operands, operands.modes - 2, out.data());
-    aside.deliver(lane, adder);
-    adder.finish();
-  });
-  for (size_t port = 0; port < ports; ++port) {
-    contract([&](size_t time) { return at(port, time); }, time_factor, times, out.row(port));
+void Sweep::Pairs::add_by_port(const Cells& cells, const Operands& operands,
+                               const Matrix& time_factor, Matrix& out) const {
+  const auto choose = [&](const Run& run, size_t number) { return others.at(&run)[number]; };
+  const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
+    if (operands.subset != nullptr) renumber_block(block, *operands.subset);
+  };
+  if (ports.size() < cells.labels(operands.modes - 2).size()) {
+    scatter(cells, {choose, edit}, operands, operands.modes - 2, out);
+  }
+  for (size_t i = 0; i < ports.size(); ++i) {
+    const auto rows = [&](size_t time) { return std::pair(at(i, time), time_factor.row(time)); };
+    contract(rows, times, out.row(ports[i]));
   }
 }
 
@@ -118,22 +151,19 @@ void Sweep::mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   if (const std::unique_ptr<Pairs> pairs = std::move(pairs_); pairs && mode == port) {
     const Operands operands = operands_of(cells, factors, mode);
     reshape(cells, factors, mode, out);
-    return pairs->add_by_port(operands, factors[time], out);
+    return pairs->add_by_port(cells, operands, factors[time], out);
   }
 
   const size_t times = cells.labels(time).size();
-  const size_t lanes = lanes_for(cells);
-  const size_t most = std::min(kMostPairs, cells.pieces() / lanes / kLeastPiecesPerPair);
+  const size_t most = std::min(kMostPairs, cells.pieces() / thread_count() / kLeastPiecesPerPair);
   const size_t rank = factors[0].cols();
   if (mode != time || times == 0 || most < times || rank == 0) {
     return tensor::mttkrp(cells, factors, mode, out);
   }
-  const size_t ports = std::min(most / times, cells.labels(port).size());
-  Pairs pairs{ports, times, Matrix((ports + 1) * times, rank), Post(lanes, port)};
-  const bool fits = pairs.read(cells, factors);
+  pairs_ = std::make_unique<Pairs>(Pairs{commonest(cells, port, most / times), times});
+  pairs_->read(cells, factors);
   reshape(cells, factors, mode, out);
-  pairs.add_by_time(factors[port], out);
-  if (fits) pairs_ = std::make_unique<Pairs>(std::move(pairs));
+  pairs_->add_by_time(factors[port], out);
 }
 
 }  // namespace tidecp::tensor

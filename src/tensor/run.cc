@@ -1,5 +1,6 @@
 #include "tensor/run.h"
 
+#include "tensor/block_kernels.h"
 #include "tensor/loops.h"
 
 namespace tidecp::tensor {
@@ -87,6 +88,29 @@ void Run::decode(size_t block, Block& out) const {
   if (before.frame.width == 0 && before.frame.base == 0) return;
   unpack(before.packed, before.frame, size, counts.data());
   for (size_t i = 0; i < size; ++i) out.value[i] -= value[counts[i]];
+}
+
+void Run::decode(size_t block, const Marks& marks, Block& out) const {
+  constexpr size_t kFew = 24;  // With more cells, it is quicker to unpack all.
+  const size_t size = marks.count();
+  if (size > kFew) {
+    decode(block, out);
+    if (size < out.size) sift_block(out, kind_.modes, marks);
+    return;
+  }
+  const auto column = columns(block);
+  const ValueTable& value = ValueTable::of(kind_.values);
+  const Column before = column[kBefore];
+  const Column after = column[kAfter];
+  const float* table = before.is_tabulated() && after.is_tabulated() ? value.floats() : nullptr;
+  size_t at = 0;
+  marks.for_each([&](size_t i) {
+    for (int mode = 0; mode < kMaxModes; ++mode) out.index[mode][at] = column[mode].number(i);
+    out.value[at++] = table != nullptr
+                          ? table[after.number(i)] - table[before.number(i)]
+                          : static_cast<float>(value(after.count(i)) - value(before.count(i)));
+  });
+  out.size = size;
 }
 
 void Run::decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const {

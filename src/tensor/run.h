@@ -58,6 +58,7 @@ class Run {
   const std::map<Index, int64_t>& nonzeros_by_time() const;
 
   void decode(size_t block, Block& out) const;
+  void decode(size_t block, const Marks& marks, Block& out) const;  // Only those marked.
   void decode_indexes(size_t block, Block& out) const;
   void decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const;
   std::span<Piece> decode(size_t block, Pieces& out) const;

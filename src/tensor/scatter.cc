@@ -4,32 +4,36 @@
 // Runs are sorted by mode 0, so there each thread takes a range of rows. Otherwise the work is
 // split into *lanes*, one a thread. Each lane has its own copy of the first rows, which are the
 // hottest, since labels are numbered as they first appear. Every later row has one owning lane.
-// Work goes in waves: lanes read their cells and post those for later rows, and then the owners add
-// them.
+// That lane looks at every block, and unpacks only its own cells.
 
 #include "tensor/scatter.h"
 
+#include "tensor/adder.h"
 #include "tensor/merge.h"
-#include "tensor/post.h"
 #include "tensor/stretch.h"
 
 namespace tidecp::tensor {
 namespace {
 
 constexpr size_t kLeastLanePieces = 8192;
-constexpr size_t kWavePiecesPerLane = size_t{1} << 19;
+constexpr size_t kCellsPerCopiedRow = 32;
 constexpr size_t kUsualOwnFloats = size_t{1} << 21;
 constexpr size_t kRangesPerLane = 8;
 
-template <class Edit>
-void add_stretch(Stretch stretch, const Sieve& sieve, Adder& adder, Edit edit) {
+// Adds the chosen cells that are also among those of narrow(number).
+template <class Narrow>
+void add_stretch(Stretch stretch, Reading reading, Adder& adder, Narrow narrow) {
   const auto [run, first, last] = stretch;
-  for (size_t block = first; (block = sieve.next_block(*run, block, last)) < last; ++block) {
-    run->read_ahead(block);
-    run->decode(block, adder.next());
-    sieve.sift(adder.next());
-    edit(adder.next(), block);
-    adder.push();
+  Block block{};
+  for (size_t number = first; number < last; ++number) {
+    Marks cells = reading.choose(*run, number);
+    if (cells.empty()) continue;
+    run->read_ahead(number);
+    narrow(number, block, cells);
+    if (cells.empty()) continue;
+    run->decode(number, cells, block);
+    reading.edit(*run, number, block);
+    adder.add(block);
   }
 }
 
@@ -54,13 +58,14 @@ std::vector<Index> range_bounds(const Cells& cells, size_t lanes) {
   return bounds;
 }
 
-void add_range(const Cells& cells, Index from, Index end, const Sieve& sieve, Adder& adder) {
+void add_range(const Cells& cells, Index from, Index end, Reading reading, Adder& adder) {
   for (const RunPointer& run : cells.runs()) {
     if (!run->overlaps({from}, {end})) continue;
     const Stretch stretch{run.get(), run->block_of({from}), run->block_of({end}) + 1};
-    add_stretch(stretch, sieve, adder, [&](Block& block, size_t number) {
-      if (number == stretch.first || number + 1 == stretch.last)
-        trim_block(block, cells.modes(), 0, from, end);
+    add_stretch(stretch, reading, adder, [&](size_t number, Block& block, Marks& chosen) {
+      if (number != stretch.first && number + 1 != stretch.last) return;
+      run->decode(number, 0, block.index[0]);
+      chosen &= cells_within(block.index[0].data(), {.first = from, .end = end});
     });
   }
   adder.finish();
@@ -81,86 +86,66 @@ std::vector<std::vector<Stretch>> deal(std::span<const Stretch>& left, size_t la
   return shares;
 }
 
-struct alignas(64) Lane {
-  Lane(const Operands& factors, int mode, size_t own_rows, Matrix& out)
-      : own(own_rows, out.cols()),
-        own_adder(factors, mode, own.data()),
-        out_adder(factors, mode, out.data()) {}
-
-  Matrix own;
-  Adder own_adder;
-  Adder out_adder;
-};
-
-void add_in_lanes(std::span<const Stretch> left, size_t pieces, size_t count, const Sieve& sieve,
-                  BlockEdit edit, const Operands& factors, int mode, Matrix& out) {
-  // The copies must cost little beside the cells: in time, and beyond the usual size in memory.
-  const size_t own_floats = std::max(kUsualOwnFloats, pieces / count / sizeof(float));
-  const size_t own_rows = std::min({out.rows(), own_floats / out.stride(), pieces / count / 8});
-  std::vector<std::unique_ptr<Lane>> lanes(count);
-  parallel_for(count, [&](size_t lane, int /*slot*/) {
-    lanes[lane] = std::make_unique<Lane>(factors, mode, own_rows, out);
-  });
-
-  Post post(count, mode);
-  const bool posts = own_rows < out.rows();
-  const size_t waves = posts ? divide_up(pieces, count * kWavePiecesPerLane) : 1;
-  while (!left.empty()) {
-    const auto shares = deal(left, count, divide_up(pieces, count * waves));
-    parallel_for(count, [&](size_t lane, int /*slot*/) {
-      post.forget(lane);
-      for (const Stretch& stretch : shares[lane]) {
-        add_stretch(stretch, sieve, lanes[lane]->own_adder, [&](Block& block, size_t /*number*/) {
-          edit(block, lane);
-          const Marks later = posts ? cells_from(block, mode, own_rows) : Marks();
-          if (later.empty()) return;
-          post.send(lane, block, later);
-          trim_block(block, factors.modes, mode, 0, own_rows);
-        });
-      }
-    });
-    parallel_for(count, [&](size_t lane, int /*slot*/) {
-      post.deliver(lane, lanes[lane]->out_adder);
-      if (!left.empty()) return;
-      lanes[lane]->own_adder.finish();
-      lanes[lane]->out_adder.finish();
-    });
-  }
-
+// Adds each lane's copy of the first rows to `out`.
+void add_copies(const Matrix& copies, size_t lanes, Matrix& out) {
   constexpr size_t kChunkFloats = 8192;
-  const std::span<float> sums(out.data(), own_rows * out.stride());
+  const std::span<float> sums(out.data(), copies.rows() / lanes * out.stride());
   parallel_for(divide_up(sums.size(), kChunkFloats), [&](size_t chunk, int /*slot*/) {
     const std::span<float> part = slice(sums, chunk * kChunkFloats, kChunkFloats);
-    for (const auto& lane : lanes) {
-      const float* own = lane->own.data() + chunk * kChunkFloats;
+    for (size_t lane = 0; lane < lanes; ++lane) {
+      const float* own = copies.data() + lane * sums.size() + chunk * kChunkFloats;
       for (size_t i = 0; i < part.size(); ++i) part[i] += own[i];
     }
   });
 }
 
-}  // namespace
-
-size_t lanes_for(const Cells& cells) {
-  return std::clamp<size_t>(cells.pieces() / kLeastLanePieces, 1, thread_count());
+void add_in_lanes(const Cells& cells, Reading reading, size_t threads, const Operands& factors,
+                  int mode, Matrix& out) {
+  // The copies must cost little beside the cells: in time, and beyond the usual size in memory.
+  const size_t pieces = cells.pieces();
+  const size_t most_floats = std::max(kUsualOwnFloats * threads, pieces / sizeof(float));
+  const size_t most_rows = std::min(most_floats / out.stride(), pieces / kCellsPerCopiedRow);
+  const size_t lanes = threads * std::clamp<size_t>(most_rows / threads / out.rows() / 4, 1, 4);
+  const Index own_rows = std::min(out.rows(), most_rows / lanes);
+  Matrix copies(lanes * own_rows, out.cols());
+  const size_t owners = own_rows < out.rows() ? threads : 0;
+  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  std::span left(stretches);
+  const auto shares = deal(left, lanes, pieces);
+  parallel_for(owners + lanes, [&](size_t item, int /*slot*/) {
+    const bool owns = item < owners;
+    const size_t lane = item - owners;
+    Adder adder(factors, mode, owns ? out.data() : copies.row(lane * own_rows).data());
+    const Rows rows =
+        owns ? Rows{own_rows, ~Index{0}, uint32_t(item), uint32_t(owners)} : Rows{0, own_rows};
+    for (const Stretch& stretch : owns ? stretches : shares[lane]) {
+      add_stretch(stretch, reading, adder, [&](size_t number, Block& block, Marks& chosen) {
+        if (owners == 0) return;
+        stretch.run->decode(number, mode, block.index[mode]);
+        chosen &= cells_within(block.index[mode].data(), rows);
+      });
+    }
+    adder.finish();
+  });
+  add_copies(copies, lanes, out);
 }
 
-void scatter(const Cells& cells, const Sieve& sieve, BlockEdit edit, const Operands& factors,
-             int mode, Matrix& out) {
-  const std::vector<Stretch> stretches = stretches_of(cells.runs());
-  const size_t lanes = lanes_for(cells);
+}  // namespace
+
+void scatter(const Cells& cells, Reading reading, const Operands& factors, int mode, Matrix& out) {
+  const size_t lanes = std::clamp<size_t>(cells.pieces() / kLeastLanePieces, 1, thread_count());
   if (lanes == 1) {
     Adder adder(factors, mode, out.data());
-    for (const Stretch& stretch : stretches) {
-      add_stretch(stretch, sieve, adder, [&](Block& block, size_t /*number*/) { edit(block, 0); });
+    for (const Stretch& stretch : stretches_of(cells.runs())) {
+      add_stretch(stretch, reading, adder, [](size_t, Block&, Marks&) {});
     }
     return adder.finish();
   }
   const auto bounds = mode == 0 ? range_bounds(cells, lanes) : std::vector<Index>();
-  if (bounds.empty())
-    return add_in_lanes(stretches, cells.pieces(), lanes, sieve, edit, factors, mode, out);
+  if (bounds.empty()) return add_in_lanes(cells, reading, lanes, factors, mode, out);
   parallel_for(bounds.size() - 1, [&](size_t range, int /*slot*/) {
     Adder adder(factors, mode, out.data());
-    add_range(cells, bounds[range], bounds[range + 1], sieve, adder);
+    add_range(cells, bounds[range], bounds[range + 1], reading, adder);
   });
 }
 

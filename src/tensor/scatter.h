@@ -1,18 +1,19 @@
 #pragma once
 
-#include "tensor/sieve.h"
+#include "tensor/block_kernels.h"
+#include "tensor/run.h"
 
 namespace tidecp::tensor {
 
-// How many lanes, each on a thread, share these cells.
-size_t lanes_for(const Cells& cells);
+// Which cells' terms count. Calls come from all threads, and may be repeated for a block.
+struct Reading {
+  // The cells of a run's block that are worth unpacking.
+  absl::FunctionRef<Marks(const Run& run, size_t number)> choose;
+  // Gets the chosen cells, or some of them. It leaves those that count, with their rows' indexes.
+  absl::FunctionRef<void(const Run& run, size_t number, Block& block)> edit;
+};
 
-// Changes a block before its terms are added. A lane's blocks come in a fixed order, one at a time.
-using BlockEdit = absl::FunctionRef<void(Block& block, size_t lane)>;
-
-// Adds the MTTKRP term of each cell that passes the sieve to its row of `out`. For mode 0, `edit`
-// must do nothing.
-void scatter(const Cells& cells, const Sieve& sieve, BlockEdit edit, const Operands& factors,
-             int mode, Matrix& out);
+// Adds the MTTKRP term of each cell that is read to its row of `out`.
+void scatter(const Cells& cells, Reading reading, const Operands& factors, int mode, Matrix& out);
 
 }  // namespace tidecp::tensor

@@ -22,8 +22,7 @@ LabelSet nonzero_labels(const Operands& factors, int mode) {
 
 }  // namespace
 
-Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread)
-    : modes_(factors.modes), subset_(factors.subset) {
+Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread) {
   if (cells.pieces() < kLeastPieces) return;
   std::vector<Piece> pieces = sample(cells);
   const double cells_each = static_cast<double>(cells.pieces()) / pieces.size();
@@ -40,11 +39,22 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
   const double least = kSiftingShare * pieces.size();
   double best = least;
   for (int mode = 0; mode < end_mode; ++mode) {
-    if (mode == unread || (mode == 1 && subset_ != nullptr)) continue;
+    if (mode == unread || (mode == 1 && factors.subset != nullptr)) continue;
     if (saved(mode) > best) std::tie(best, mode_) = std::pair(saved(mode), mode);
   }
   if (best == least) return;
   nonzero_ = mode_ == 0 && !sources_.words.empty() ? sources_ : nonzero_labels(factors, mode_);
+}
+
+bool Sieve::is_worth_reading(const Run& run, size_t block) const {
+  return sources_.words.empty() || sources_.next_block(run, block, block + 1) == block;
+}
+
+Marks Sieve::sift(const Block& block, const Subset* subset) const {
+  Marks cells = Marks::first(block.size);
+  if (!nonzero_.words.empty()) cells &= cells_in(block, mode_, nonzero_.words.data());
+  if (subset != nullptr) cells &= cells_in(block, 1, subset->labels().words.data());
+  return cells;
 }
 
 // Evenly spaced pieces, less those of the blocks that go unread.
@@ -54,12 +64,17 @@ std::vector<Piece> Sieve::sample(const Cells& cells) const {
   size_t i = step / 2;
   for (const RunPointer& run : cells.runs()) {
     for (; i < run->size(); i += step) {
-      const size_t block = i / kBlockCells;
-      if (next_block(*run, block, block + 1) == block) pieces.push_back(run->at(i));
+      if (is_worth_reading(*run, i / kBlockCells)) pieces.push_back(run->at(i));
     }
     i -= run->size();
   }
   return pieces;
+}
+
+void keep_cells(const Marks& cells, const Operands& factors, Block& block) {
+  if (cells.empty()) block.size = 0;
+  if (cells.words != Marks::first(block.size).words) sift_block(block, factors.modes, cells);
+  if (factors.subset != nullptr) renumber_block(block, *factors.subset);
 }
 
 }  // namespace tidecp::tensor

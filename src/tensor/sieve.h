@@ -2,7 +2,7 @@
 
 #include "tensor/block_kernels.h"
 #include "tensor/label_set.h"
-#include "tensor/piece.h"
+#include "tensor/run.h"
 
 namespace tidecp::tensor {
 
@@ -14,27 +14,24 @@ class Sieve {
   // Looks at the modes before `end_mode`, except `unread`.
   Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread);
 
-  // The first block worth reading from `block` to before `end`, or else `end`.
-  size_t next_block(const Run& run, size_t block, size_t end) const {
-    return sources_.words.empty() ? block : sources_.next_block(run, block, end);
+  // All of a block's cells, or none if it is not worth reading.
+  Marks choose(const Run& run, size_t block) const {
+    return Marks::first(is_worth_reading(run, block) ? run.block_size(block) : 0);
   }
 
-  // Afterwards the indexes are those of the factors' rows.
-  void sift(Block& block) const {
-    if (!nonzero_.words.empty()) sift_block(block, modes_, mode_, nonzero_.words.data());
-    if (subset_ == nullptr) return;
-    sift_block(block, modes_, 1, subset_->labels().words.data());
-    renumber_block(block, *subset_);
-  }
+  // The cells that pass.
+  Marks sift(const Block& block, const Subset* subset) const;
 
  private:
+  bool is_worth_reading(const Run& run, size_t block) const;
   std::vector<Piece> sample(const Cells& cells) const;
 
-  int modes_;
-  const Subset* subset_;
   LabelSet sources_;  // The nonzero rows of mode 0,
   int mode_ = 0;
   LabelSet nonzero_;  // and of that mode. Either may be left empty.
 };
+
+// Keeps the marked cells, with the indexes of the factors' rows.
+void keep_cells(const Marks& cells, const Operands& factors, Block& block);
 
 }  // namespace tidecp::tensor

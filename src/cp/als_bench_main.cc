@@ -1,28 +1,31 @@
 // Times exact ALS sweeps on a FROSTT .tns file, as the peers do. bench/peers/ drives it.
 
 #include <CLI/CLI.hpp>
-#include <Eigen/Cholesky>
 #include <charconv>
 #include <fstream>
 
 #include "base/malloc_conf.h"
 #include "base/parallel.h"
-#include "partition/placement.h"
+#include "cp/als.h"
 #include "tensor/cell_store.h"
-#include "tensor/kernels.h"
 
-namespace tidecp::tensor {
+namespace tidecp::cp {
 namespace {
+
+using tensor::CellStore;
+using tensor::Entries;
+using tensor::Values;
 
 constexpr size_t kBatchEntries = 1'000'000;
 constexpr size_t kTiles = 16;
 
 struct Options {
   std::string path;
-  size_t rank = 32;
+  int rank = 32;
   int threads = 1;
   int sweeps = 5;
   bool log1p = false;
+  bool sparse = false;
 };
 
 void parse_line(const std::string& line, Entries& entries) {
@@ -51,12 +54,11 @@ Entries read_batch(std::istream& in) {
 }
 
 // The store is left as ingest leaves it, with several runs in a tile.
-CellStore load(const std::string& path, bool log1p) {
+CellStore load(const std::string& path, bool log1p, const partition::Placement& placement) {
   std::ifstream in(path);
   Entries batch = read_batch(in);
   if (batch.empty()) throw Error(Code::kInvalid, "{} has no cells", path);
   CellStore store(batch.modes(), log1p ? Values::kLog1p : Values::kCount);
-  const auto placement = partition::Placement::even(std::array{NodeId{0}}, kTiles);
   std::vector<Range> ranges(kTiles);
   for (size_t tile = 0; tile < kTiles; ++tile) ranges[tile] = placement.range(tile);
   store.recut(ranges);
@@ -68,79 +70,43 @@ CellStore load(const std::string& path, bool log1p) {
   return store;
 }
 
-double seconds_since(Time start) { return to_seconds(std::chrono::steady_clock::now() - start); }
-
-// Solves each mode from the last to the first, A = MTTKRP (* of the others' Grams)^-1, and returns
-// the fit.
-double sweep(const Cells& cells, std::vector<Matrix>& factors, std::vector<Eigen::MatrixXd>& grams,
-             std::vector<double>& mttkrp_seconds) {
-  const auto rank = grams[0].rows();
-  double model_energy = 0;
-  double inner = 0;
-  Sweep products_of;
-  for (int mode = cells.modes(); mode-- > 0;) {
-    Eigen::MatrixXd others = Eigen::MatrixXd::Ones(rank, rank);
-    for (int k = 0; k < cells.modes(); ++k) {
-      if (k != mode) others = others.cwiseProduct(grams[k]);
-    }
-    const Time start = std::chrono::steady_clock::now();
-    products_of.mttkrp(cells, factors, mode, factors[mode]);
-    mttkrp_seconds[mode] = seconds_since(start);
-
-    Eigen::MatrixXd ridged = others;
-    ridged.diagonal() *= 1 + 1e-7;
-    multiply(factors[mode], ridged.ldlt().solve(Eigen::MatrixXd::Identity(rank, rank)),
-             factors[mode]);
-    grams[mode] = gram(factors[mode]);
-    model_energy = others.cwiseProduct(grams[mode]).sum();
-    inner = ridged.cwiseProduct(grams[mode]).sum();  // A'MTTKRP is A'A times the normal matrix.
-  }
-  return 1 - std::sqrt(std::max(0.0, 1 + (model_energy - 2 * inner) / cells.energy()));
-}
-
 void run(const Options& options) {
   set_thread_count(options.threads);
-  const CellStore store = load(options.path, options.log1p);
-  const Cells cells = store.cells();
+  const auto placement = partition::Placement::even(std::array{NodeId{0}}, kTiles);
+  const CellStore store = load(options.path, options.log1p, placement);
+  const tensor::Cells cells = store.cells();
   fmt::print("nonzeros {} runs {} bytes/nonzero {:.2f}\n", cells.nonzeros(), cells.runs().size(),
              static_cast<double>(store.bytes()) / cells.nonzeros());
 
-  uint64_t drawn = 0;
-  std::vector<Matrix> factors;
-  std::vector<Eigen::MatrixXd> grams;
-  for (int mode = 0; mode < cells.modes(); ++mode) {
-    Matrix& factor = factors.emplace_back(cells.labels(mode).size(), options.rank);
-    const float scale = 1 / std::sqrt(static_cast<float>(factor.rows()));
-    for (size_t i = 0; i < factor.rows(); ++i) {
-      for (float& value : factor.row(i))
-        value = scale * 0x1p-24F * static_cast<float>(mix(++drawn) >> 40);
-    }
-    grams.push_back(gram(factor));
-  }
-
-  std::vector<double> mttkrp_seconds(cells.modes());
+  SoloTeam team;
+  Als als({team, placement, {cells.modes(), options.rank}}, cells);
+  Factors factors = als.random(options.rank, 1);
   for (int i = 0; i < options.sweeps; ++i) {
     const Time start = std::chrono::steady_clock::now();
-    const double fit = sweep(cells, factors, grams, mttkrp_seconds);
-    fmt::print("sweep {} seconds {:.4f} fit {:.6f} mttkrp {:.4f}\n", i, seconds_since(start), fit,
-               fmt::join(mttkrp_seconds, " "));
+    als.sweep(factors, options.sparse ? Restraint::kNone : Restraint::kExact);
+    const double fit = als.fit(factors);
+    const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
+    fmt::print("sweep {} seconds {:.4f} fit {:.6f}\n", i, seconds, fit);
   }
+  als.measure(factors);
+  fmt::print("recomputed fit {:.6f}\n", als.fit(factors));
 }
 
 }  // namespace
-}  // namespace tidecp::tensor
+}  // namespace tidecp::cp
 
 int main(int argc, char** argv) {
-  tidecp::tensor::Options options;
+  tidecp::cp::Options options;
   CLI::App app("Times exact ALS sweeps on a .tns file");
   app.add_option("file", options.path)->required()->check(CLI::ExistingFile);
   app.add_option("--rank", options.rank)->check(CLI::Range(1, 256));
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--sweeps", options.sweeps);
   app.add_flag("--log1p", options.log1p, "The values are log1p of whole counts: store the counts");
+  app.add_flag("--sparse", options.sparse, "Zero negligible entries, as a refresh does");
   CLI11_PARSE(app, argc, argv);
   try {
-    tidecp::tensor::run(options);
+    tidecp::cp::run(options);
   } catch (const tidecp::Error& error) {
     fmt::print(stderr, "{}\n", error.what());
     return 1;
