@@ -67,16 +67,11 @@ Marks cells_from(const Block& block, int mode, Index limit) {
   });
 }
 
-Marks cells_within(const Index* indexes, const Rows& rows) {
+void trim_block(Block& block, int modes, int mode, Index first, Index end) {
   const hn::CappedTag<Index, 16> d;
-  return mark(kBlockCells, [&](size_t i) HWY_ATTR {
-    // Rows are dealt 16 at a time, so that a processor fetching ahead takes no other share's.
-    const auto index = hn::Load(d, indexes + i);
-    const auto hash = hn::ShiftRight<16>(hn::Mul(hn::ShiftRight<4>(index), hn::Set(d, 0x9e3779b9)));
-    const auto share = hn::ShiftRight<16>(hn::Mul(hash, hn::Set(d, rows.shares)));
-    return hn::And(
-        hn::Eq(share, hn::Set(d, rows.share)),
-        hn::Lt(hn::Sub(index, hn::Set(d, rows.first)), hn::Set(d, rows.end - rows.first)));
+  keep(block, modes, [&](size_t i) HWY_ATTR {
+    return hn::Lt(hn::Sub(hn::Load(d, &block.index[mode][i]), hn::Set(d, first)),
+                  hn::Set(d, end - first));
   });
 }
 
@@ -176,7 +171,7 @@ HWY_AFTER_NAMESPACE();
 namespace tidecp::tensor {
 
 HWY_EXPORT(predict_block);
-HWY_EXPORT(cells_within);
+HWY_EXPORT(trim_block);
 HWY_EXPORT(cells_from);
 HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
@@ -210,8 +205,8 @@ Marks cells_in(const Block& block, int mode, const uint32_t* bits) {
   return HWY_DYNAMIC_DISPATCH(cells_in)(block, mode, bits);
 }
 
-Marks cells_within(const Index* indexes, const Rows& rows) {
-  return HWY_DYNAMIC_DISPATCH(cells_within)(indexes, rows);
+void trim_block(Block& block, int modes, int mode, Index first, Index end) {
+  HWY_DYNAMIC_DISPATCH(trim_block)(block, modes, mode, first, end);
 }
 
 void sift_block(Block& block, int modes, const Marks& cells) {

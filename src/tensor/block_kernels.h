@@ -28,16 +28,8 @@ Marks cells_in(const Block& block, int mode, const uint32_t* bits);
 // The cells whose salted hash is less than `below`.
 Marks draw_cells(const Block& block, int modes, uint32_t salt, uint32_t below);
 
-// One of `shares` scattered shares of the indexes from `first` to before `end`.
-struct Rows {
-  Index first;
-  Index end;
-  uint32_t share = 0;
-  uint32_t shares = 1;
-};
-
-// Which of a block's worth of indexes are among `rows`.
-Marks cells_within(const Index* indexes, const Rows& rows);
+// Keeps the cells whose index in `mode` is from `first` to before `end`.
+void trim_block(Block& block, int modes, int mode, Index first, Index end);
 
 // Keeps the marked cells.
 void sift_block(Block& block, int modes, const Marks& cells);

@@ -117,8 +117,8 @@ TEST_P(Kernels, MttkrpMatchesTheNaiveSum) {
 }
 
 // Large enough to sift cells, and to give threads ranges of mode 0. One cell in `rare_one_in` keeps
-// its port, the mode before the last: with few such cells a sweep sets them aside, with many it
-// cannot.
+// its port, the mode before the last: a sweep unpacks few such cells one by one, and many by the
+// block.
 Problem flow_like_problem(int modes, size_t rare_one_in) {
   Problem problem(modes, 240'000, 5, [&](Entries& entries) {
     for (size_t i = 0; i < entries.size(); ++i) {
@@ -145,6 +145,28 @@ TEST(Mttkrp, ASweepMatchesTheNaiveSumsWhileFactorsChange) {
       expect_close(widened(factor), expected, 1e-5);
       factor = random_matrix(random, factor.rows(), factor.cols());
     }
+  }
+}
+
+// Most cells are in long fibers, and there are enough for many waves of posts.
+TEST(Mttkrp, RepeatsBitForBitOnManyThreads) {
+  const Problem problem(4, 1'500'000, 5, [](Entries& entries) {
+    for (size_t i = 0; i < entries.size(); ++i) {
+      const uint64_t fiber = mix(i < entries.size() / 3 ? i : i / 12);
+      entries.keys[0][i] = {0, fiber % 3000 + (i < entries.size() / 3 ? 3000 : 0)};
+      entries.keys[1][i] = {0, (fiber >> 16) % 100'000};
+      entries.keys[2][i] = {0, fiber >> 61};
+      entries.keys[3][i].low %= 40;
+      entries.keys[3][i].high = 0;
+    }
+  });
+  for (int mode = 0; mode < 4; ++mode) {
+    Matrix out;
+    Matrix again;
+    mttkrp(problem.cells, problem.factors, mode, out);
+    mttkrp(problem.cells, problem.factors, mode, again);
+    expect_close(widened(out), problem.naive_mttkrp(mode), 1e-5);
+    EXPECT_TRUE(out == again);
   }
 }
 
@@ -248,6 +270,39 @@ TEST_P(Kernels, DenseProductsMatchEigen) {
     multiply(a, small, a);
     expect_close(widened(a), wide_a * small, 1e-6);
     EXPECT_TRUE(wire::decode<Matrix>(wire::encode(a)) == a);
+  }
+}
+
+TEST_P(Kernels, SolvingInOnePassMatchesTheSeparateSteps) {
+  std::mt19937_64 random(2);
+  for (const auto [rows, cols] : {std::array{0, 3}, {37, 17}, {4100, 32}, {70, 100}}) {
+    const Matrix sums = random_matrix(random, rows, cols);
+    const Matrix before = random_matrix(random, rows, cols);
+    const Eigen::MatrixXd inverse = widened(random_matrix(random, cols, cols));
+    Negligible negligible{Matrix(1, cols), 0.3F, 0.1F, 0.5F};
+    std::ranges::fill(negligible.norms.row(0), 2.0F);
+
+    Matrix expected;
+    multiply(sums, inverse, expected);
+    Matrix out = sums;
+    solve(out, inverse, nullptr, out);
+    EXPECT_TRUE(out == expected);
+
+    for (size_t i = 0; i < expected.rows(); ++i) {
+      const float largest =
+          std::abs(std::ranges::max(expected.row(i), {}, [](float x) { return std::abs(x); }));
+      const float least = std::clamp(0.3F * 2 * largest, 0.1F, 0.5F);
+      for (float& entry : expected.row(i)) entry = 2 * std::abs(entry) > least ? entry : 0;
+    }
+    sparsify(out, negligible);
+    EXPECT_TRUE(out == expected);
+
+    out = before;
+    const Solved solved = solve(sums, inverse, &negligible, out);
+    EXPECT_TRUE(out == expected);
+    expect_close(solved.gram, widened(out).transpose() * widened(out), 1e-13);
+    EXPECT_NEAR(solved.inner, widened(sums).cwiseProduct(widened(out)).sum(), 1e-8);
+    EXPECT_NEAR(solved.inner_before, widened(sums).cwiseProduct(widened(before)).sum(), 1e-8);
   }
 }
 
