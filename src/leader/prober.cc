@@ -53,13 +53,13 @@ log::NodeSet watched_by(NodeId self, const ledger::Roster& roster) {
 }  // namespace
 
 Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
-  rpc.on<Survey>(
-      [this](NodeId, const Survey& survey) { survey.paced ? begin_paced_survey() : doubt_all(); });
+  rpc.on<Survey>([this](NodeId, const Survey&) { doubt_all(); });
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
     if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_});
     const auto link = links_.find(from);
     if (link == links_.end()) return;
     link->second.unanswered = 0;
+    link->second.missed = false;
     link->second.unanswered_aside.reset();
     link->second.peers_outlook = probe.outlook;
     if (!link->second.watched) links_.erase(link);
@@ -75,19 +75,11 @@ void Prober::start() {
   rpc_.env().spawn([this] { probe_forever(); });
 }
 
-// A large cluster works over its grid, and cannot afford to connect every two nodes.
+// A larger cluster cannot afford to connect every two nodes.
 void Prober::doubt_all() {
-  const ledger::State& state = ledger_.state();
-  const std::vector<NodeId>& workers = *state.workers;
-  if (state.roster.members.size() <= net::kMostFullyConnected) {
-    for (const auto& [peer, member] : state.roster.members) doubt(peer);
-  } else if (state.is_worker(rpc_.self())) {
-    const net::Grid grid(workers.size());
-    const size_t seat = std::ranges::lower_bound(workers, rpc_.self()) - workers.begin();
-    for (const Hop& hop : {grid.along_row(seat), grid.along_column(seat)}) {
-      for (const size_t peer : hop.receivers) doubt(workers[peer]);
-    }
-  }
+  const auto& members = ledger_.state().roster.members;
+  if (members.size() > net::kMostFullyConnected) return;
+  for (const auto& [peer, member] : members) doubt(peer);
 }
 
 bool Prober::is_fully_probed() const {
@@ -127,7 +119,10 @@ bool Prober::is_unreachable(NodeId peer) const {
 }
 
 std::vector<NodeId> Prober::unreachable() const {
-  return peers_where([this](NodeId peer, const Link&) { return is_unreachable(peer); });
+  const bool detoured = net::takes_detours(ledger_.state().roster.members.size());
+  return peers_where([&](NodeId peer, const Link& link) {
+    return detoured ? link.missed && link.unanswered > 1 : is_unreachable(peer);
+  });
 }
 
 std::vector<NodeId> Prober::disputed() const {
@@ -188,17 +183,8 @@ void Prober::rest() {
   (woke_late_ <<= 1)[0] = env.now() - due > tolerable_lateness(nodes);
 }
 
-// Each node begins at itself, so that no peer is dialled by all at once.
-void Prober::begin_paced_survey() {
-  const auto members = std::views::keys(ledger_.state().roster.members);
-  unsurveyed_.assign(members.begin(), members.end());
-  std::ranges::rotate(unsurveyed_, std::ranges::lower_bound(unsurveyed_, rpc_.self()));
-}
-
 void Prober::choose_links() {
-  for (size_t i = 0; i < kPacedPeers && !unsurveyed_.empty(); ++i, unsurveyed_.pop_back()) {
-    doubt(unsurveyed_.back());
-  }
+  for (const NodeId peer : rpc_.detours().missing()) links_[peer].missed = true;
   const ledger::Roster& roster = ledger_.state().roster;
   const log::NodeSet watched = watched_by(rpc_.self(), roster);
   for (const NodeId peer : watched.list()) doubt(peer);

@@ -12,14 +12,10 @@ inline constexpr size_t kMostFullyProbedNodes = 64;
 
 inline Duration probe_gap(size_t nodes) { return silence_limit(nodes) / 4; }
 
-// A paced survey dials this many more peers with each round of probes.
-inline constexpr size_t kPacedPeers = 32;
-
-// From the leader of a larger cluster: doubt the links in use, or one by one those to every peer.
+// From the leader of a larger cluster: doubt the links to every peer.
 struct Survey {
   static constexpr net::MessageKind kKind = 78;
   static constexpr Lane kLane = Lane::kControl;
-  bool paced = false;
 };
 
 // Finds this node's cut and lossy links. Use it under the lock. It lives as long as the node.
@@ -40,7 +36,7 @@ class Prober {
 
   bool is_unreachable(NodeId peer) const;
 
-  // In ascending order.
+  // In ascending order. Where teams go round cut links, only those that they found no way to.
   std::vector<NodeId> unreachable() const;
 
   // Those of them whose silence may be this node's own fault.
@@ -60,6 +56,7 @@ class Prober {
  private:
   struct Link {
     bool watched = false;  // Probed even while it answers.
+    bool missed = false;   // See net::Detours::missing().
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     std::bitset<kProbeWindow> lossy;      // After each of the latest probes, the newest first.
@@ -73,7 +70,6 @@ class Prober {
   std::vector<NodeId> peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const;
 
   void probe_forever();
-  void begin_paced_survey();
   void choose_links();
   void measure_loss();
   void update_outlook();
@@ -82,7 +78,6 @@ class Prober {
   net::Rpc& rpc_;
   const ledger::Ledger& ledger_;
   std::map<NodeId, Link> links_;
-  std::vector<NodeId> unsurveyed_;
   Outlook outlook_;
   int loss_ = 0;
   std::bitset<kProbeWindow> woke_late_;

@@ -62,10 +62,7 @@ std::optional<ledger::Record> Supervisor::decide() {
   std::erase_if(in_touch, [this](NodeId node) { return is_stalled(node); });
   suspicion_.watch_pace(reports_, in_touch, ledger_.consensus().applied_index(), env_.now());
   const std::pair awaited(state.attempt, state.latest_version() + 1);
-  if (awaited.second != awaited_.second || is_up_to_date(state)) {
-    flowed_at_ = env_.now();
-    fruitless_surveys_ = 0;
-  }
+  if (awaited.second != awaited_.second || is_up_to_date(state)) flowed_at_ = env_.now();
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(reports_, *state.workers, unchanged && !is_up_to_date(state), env_.now());
   bar_starved_workers();

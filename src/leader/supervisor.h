@@ -47,8 +47,7 @@ class Supervisor {
   log::NodeSet starved_;
   log::NodeSet lossy_;
   Choice choice_;
-  std::optional<Time> surveyed_at_;  // When the current survey has all its findings.
-  int fruitless_surveys_ = 0;
+  std::optional<Time> surveyed_at_;   // When the current survey has all its findings.
   std::optional<Time> wanted_since_;  // When a new attempt became due.
   std::pair<ledger::AttemptNumber, Version> awaited_;
   Time flowed_at_;      // When a version last appeared, or none was awaited.

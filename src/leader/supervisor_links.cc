@@ -11,7 +11,7 @@ namespace {
 
 // How long a survey's findings take to come in. They are current for as long again.
 Duration survey_time(size_t nodes) {
-  return silence_limit(nodes) * (3 * net::link_patience(nodes) + 1) / 2;
+  return net::takes_detours(nodes) ? 3 * probe_gap(nodes) : 2 * silence_limit(nodes);
 }
 
 }  // namespace
@@ -33,12 +33,10 @@ void Supervisor::survey_if_links_are_cut() {
     return is_at_work(node) && std::ranges::any_of(reports_.at(node).unreachable, is_at_work);
   };
   if (std::ranges::none_of(*state.workers, has_cut_link)) return;
+  surveyed_at_ = env_.now() + survey_time(nodes);
+  if (net::takes_detours(nodes)) return;  // The team is surveying its own links already.
   spdlog::warn("some workers do not reach each other, so more links are probed");
-  // A very large cluster surveys only its grid, until that has twice brought no version.
-  const Survey survey{.paced = nodes > net::kMostFullyConnected && ++fruitless_surveys_ > 2};
-  const int64_t rounds = survey.paced ? nodes / kPacedPeers + 1 : 0;
-  surveyed_at_ = env_.now() + survey_time(nodes) + rounds * probe_gap(nodes);
-  for (const auto& [node, member] : state.roster.members) rpc_.send(node, survey);
+  for (const auto& [node, member] : state.roster.members) rpc_.send(node, Survey{});
 }
 
 bool Supervisor::is_stalled(NodeId node) const {

@@ -17,7 +17,7 @@ constexpr double kSlowRatio = 4;
 constexpr Duration kSlowRound = 1s;
 
 // In a large cluster a few writers route every entry, which is work and not slowness.
-constexpr uint64_t kRoutedPerApplied = 10;
+constexpr uint64_t kRoutedPerApplied = 5;
 constexpr int kStallSilences = 6;
 constexpr int kOftenLate = kProbeWindow / 2;
 constexpr int kSometimesLate = kProbeWindow / 4;

@@ -48,8 +48,13 @@ Step Mailbox::send(const std::vector<Outgoing>& parcels) {
   std::vector<Transfer> transfers;
   transfers.reserve(parcels.size());
   for (const auto& [seat, bytes] : parcels) transfers.push_back({members_[seat], bytes});
+  // A large part may take a link that the team has not used yet.
+  std::vector<Detours::Way> ways;
+  ways.reserve(transfers.size());
+  for (const Transfer& transfer : transfers) ways.emplace_back(transfer.to, lane_);
   env_.locked([&] {
     throw_if_ended();
+    office_.rpc().detours().find(ways);
     while (!transfers.empty()) {
       wait_for_room(transfers);
       send_chunks(step, transfers);
@@ -61,7 +66,7 @@ Step Mailbox::send(const std::vector<Outgoing>& parcels) {
 }
 
 bool Mailbox::has_room(const Transfer& transfer) const {
-  return env_.network().queued_bytes(transfer.to, lane_) < kWindowBytes;
+  return office_.rpc().detours().queued_bytes(transfer.to, lane_) < kWindowBytes;
 }
 
 void Mailbox::wait_for_room(const std::vector<Transfer>& transfers) {
@@ -87,7 +92,7 @@ void Mailbox::send_chunks(Step step, std::vector<Transfer>& transfers) {
   });
   throw_if_ended();
   for (auto& [transfer, message] : chunks) {
-    env_.network().send(transfer->to, lane_, std::move(message));
+    office_.rpc().detours().send(transfer->to, lane_, std::move(message));
   }
 }
 

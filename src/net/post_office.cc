@@ -108,7 +108,7 @@ void PostOffice::answer(NodeId from, const Ping& ping) {
   rpc_.send(from, Alive{ping.team, joined});
   const bool finished = joined ? box->ended || ping.step < box->sent_before
                                : ping.seen_in_team || ping.team.attempt < first_attempt_;
-  if (finished) rpc_.env().network().send(from, ping.lane, pack(Finished{ping.team, ping.step}));
+  if (finished) rpc_.detours().send(from, ping.lane, pack(Finished{ping.team, ping.step}));
 }
 
 }  // namespace tidecp::net

@@ -43,6 +43,7 @@ Rpc::Rpc(Env& env, NodeId self)
     : env_(env),
       self_(self),
       next_call_(env.random() >> 8),
+      detours_(env),
       own_pool_(env, 0s, pool_sender()),
       hub_pool_(env, kHubHold, pool_sender()) {
   const auto finish = [this](uint64_t call, Outcome outcome) {
@@ -61,7 +62,7 @@ Rpc::Rpc(Env& env, NodeId self)
     const NodeId to = checked_id(body.take<NodeId>());
     Bytes message = wire::encode(std::pair(kFromRelay, from)).append(body.view());
     if (path.pooled) return hub_pool_.add(to, path.lane, message);
-    env_.network().send(to, path.lane, std::move(message));
+    detours_.send(to, path.lane, std::move(message));
   });
   add_handler(kPooled, [this](NodeId from, Path path, Payload body) {
     if (path.pooled) throw Error(Code::kCorrupt, "a pool holds another");
@@ -131,12 +132,12 @@ void Rpc::send_back(const Incoming& incoming, MessageKind kind, BytesView body) 
 
 void Rpc::send_by(const Path& path, NodeId to, Bytes message) {
   if (path.pooled) return own_pool_.add(path.relay.value_or(to), path.lane, message);
-  env_.network().send(path.relay.value_or(to), path.lane, std::move(message));
+  detours_.send(path.relay.value_or(to), path.lane, std::move(message));
 }
 
 Pool::Send Rpc::pool_sender() {
   return [this](NodeId to, Lane lane, BytesView messages) {
-    env_.network().send(to, lane, wire::encode(kPooled).append(messages));
+    detours_.send(to, lane, wire::encode(kPooled).append(messages));
   };
 }
 
@@ -171,6 +172,9 @@ void Rpc::receive(NodeId from, Path path, Bytes message) {
   if (from >= kMaxNodes) return;
   heard_[from] = env_.now();
   try {
+    const std::optional<NodeId> sender = detours_.receive(from, path.lane, message);
+    if (!sender) return;
+    heard_[from = *sender] = env_.now();
     Payload body(std::move(message));
     auto kind = body.take<MessageKind>();
     if (kind == kFromRelay) {

@@ -13,12 +13,13 @@
 
 #include "base/wire.h"
 #include "env/env.h"
+#include "net/detours.h"
 #include "net/pool.h"
 
 namespace tidecp::net {
 
-// 0 to 7 are replies, and relayed and pooled messages. Each folder numbers its own from its base:
-// net 8, control 16, log 32, versions 48, node 64.
+// 0 to 7 are replies, and relayed, detoured and pooled messages. Each folder numbers its own from
+// its base: net 8, control 16, log 32, versions 48, node 64.
 using MessageKind = uint32_t;
 
 template <class Request>
@@ -69,6 +70,7 @@ class Rpc {
 
   Env& env() const { return env_; }
   NodeId self() const { return self_; }
+  Detours& detours() { return detours_; }
 
   // `handler(from, message)` must not wait.
   template <class Message, class Handler>
@@ -79,7 +81,7 @@ class Rpc {
   }
 
   // For a message that is a header and then bulk bytes, which `handler(from, header, payload)` may
-  // keep without a copy. The sender makes it with pack(), and gives it to the network itself.
+  // keep without a copy. The sender makes it with pack(), and gives it to detours() itself.
   template <class Header, class Handler>
   void on_packed(Handler handler) {
     add_handler(Header::kKind, [handler](NodeId from, Path, Payload body) mutable {
@@ -120,7 +122,7 @@ class Rpc {
 
   template <class Message>
   void send(NodeId to, const Message& message) {
-    env_.network().send(to, Message::kLane, pack(message));
+    detours_.send(to, Message::kLane, pack(message));
   }
 
   // Throws what the handler threw, or kUnavailable after `timeout` or soon after `hopeless()`
@@ -178,6 +180,7 @@ class Rpc {
   uint64_t next_call_;
   std::vector<Time> heard_ = std::vector<Time>(kMaxNodes);
   std::vector<NodeId> relays_;
+  Detours detours_;
   Pool own_pool_;
   Pool hub_pool_;
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;

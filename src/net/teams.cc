@@ -23,16 +23,20 @@ std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesVi
 // other. Rounds have the smaller parts.
 int dimensions(bool large, Lane lane) { return !large ? 2 : lane == Lane::kBulk ? 3 : 4; }
 
-// Each step of a new team would otherwise wait in turn for its connections.
-void dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members, bool large) {
+// Each step of a new team would otherwise wait in turn for its connections. Returns the peers.
+std::vector<Detours::Way> dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members,
+                                          bool large) {
+  std::map<NodeId, Lane> ways;
   const size_t seat = std::ranges::lower_bound(members, rpc.self()) - members.begin();
   const auto dial = [&](Lane lane, int dimensions) {
     for (const size_t peer : neighbours(seat, members.size(), dimensions)) {
       rpc.env().network().dial(members[peer], lane);
+      if (peer != seat) ways.emplace(members[peer], lane);
     }
   };
   for (const Lane lane : {Lane::kRound, Lane::kBulk}) dial(lane, dimensions(large, lane));
   for (const Lane lane : {Lane::kBulk, Lane::kRead}) dial(lane, 2);  // For relayed requests.
+  return {ways.begin(), ways.end()};
 }
 
 }  // namespace
@@ -92,7 +96,9 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
   if (attempt > newest_attempt_) {
     newest_attempt_ = attempt;
     office_->rpc().relay_through(large ? members : std::vector<NodeId>());
-    if (uses_grid) dial_neighbours(office_->rpc(), members, large);
+    Detours& detours = office_->rpc().detours();
+    detours.reset(options_.takes_detours() ? std::optional(options_.silence()) : std::nullopt);
+    if (uses_grid) detours.find(dial_neighbours(office_->rpc(), members, large));
   }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
@@ -104,7 +110,10 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
 }
 
 void Teams::drop_before(uint64_t attempt) {
-  if (attempt > newest_attempt_) office_->rpc().relay_through({});
+  if (attempt > newest_attempt_) {
+    office_->rpc().relay_through({});
+    office_->rpc().detours().reset();
+  }
   office_->drop_before(attempt);
 }
 

@@ -11,6 +11,8 @@ namespace tidecp::net {
 struct TeamOptions {
   // A member that is waited for, and answers no ping for this long, is suspected. Each join asks.
   std::function<Duration()> silence = [] { return 3s; };
+  // Whether teams go round cut links. Each attempt asks.
+  std::function<bool()> takes_detours = [] { return false; };
   // Teams of this size or more exchange small parts in two hops on a grid.
   size_t grid_members = 16;
   // Teams of this size or more take more hops, for bulk data too: fewer messages, and more bytes.
@@ -78,7 +80,8 @@ class Teams {
   ~Teams();
 
   // Every member gives the same arguments, and joins each (attempt, job) at most once. `members`
-  // ascend and include this node. A team of a dropped attempt starts out abandoned.
+  // ascend and include this node. A team of a dropped attempt starts out abandoned. With detours,
+  // an attempt's first team waits here until it has a way to each neighbour.
   std::unique_ptr<PeerTeam> join(uint64_t attempt, uint32_t job, std::vector<NodeId> members,
                                  Lane lane);
 

@@ -119,6 +119,41 @@ TEST(Teams, EveryCallIsRightAtEverySizeOnEveryTopology) {
   }
 }
 
+// Some teams have large parts, which go to seats that are no neighbours.
+TEST(Teams, EveryCallGoesRoundCutLinks) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Cluster cluster(seed, 40,
+                    {.takes_detours = [] { return true; }, .relay_members = seed % 2 * kMaxNodes});
+    sim::Random& random = cluster.world.random();
+    for (int i = 0; i < 60; ++i) cluster.world.fabric().cut(random.below(40), random.below(40));
+    const auto& round = cluster.start(every_call(20'000));
+    const auto& refresh = cluster.start(every_call(100), Lane::kBulk);
+    cluster.world.run_for(10s);
+    ASSERT_TRUE(std::ranges::all_of(round, succeeded)) << seed;
+    ASSERT_TRUE(std::ranges::all_of(refresh, succeeded)) << seed;
+  }
+}
+
+TEST(Teams, AMemberThatNoDetourReachesIsMissedAndSuspected) {
+  Cluster cluster(1, 20, {.takes_detours = [] { return true; }});
+  cluster.world.fabric().partition({1});
+  const auto& outcomes = cluster.start(endless_sums());
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.nodes[0]->rpc.detours().missing(), std::vector<NodeId>{1});
+  EXPECT_EQ(outcomes[0].suspect, 1);
+  EXPECT_TRUE(cluster.nodes[1]->rpc.detours().missing().empty());
+}
+
+TEST(Teams, ANewAttemptEndsTheSearchForDetours) {
+  Cluster cluster(1, 20, {.silence = [] { return 1h; }, .takes_detours = [] { return true; }});
+  cluster.world.fabric().partition({1});
+  const auto& outcomes = cluster.start(endless_sums());
+  cluster.world.run_for(1s);
+  cluster.world.call(0, [&] { cluster.nodes[0]->teams.drop_before(2); });
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(outcomes[0].failed);
+}
+
 TEST(Teams, AThousandMembersSendAboutTwentyMessagesEach) {
   Cluster cluster(1, 1001);
   const auto& outcomes = cluster.start(every_call(100));

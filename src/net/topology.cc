@@ -60,27 +60,11 @@ std::vector<size_t> neighbours(size_t seat, size_t seats, int dimensions) {
   const auto add = [&](const auto& more) { peers.insert(peers.end(), more.begin(), more.end()); };
   add(tree.parent);
   add(tree.children);
-  for (const Hop& hop : lattice_hops(seat, seats, dimensions)) add(hop.receivers);
-  return peers;
-}
-
-Hop Grid::along_row(size_t seat) const {
-  Hop hop;
-  for (size_t column = 0; column < columns_; ++column) hop.receivers.push_back(relay(seat, column));
-  const size_t first = row_of(seat) * columns_;
-  for (size_t sender = first; sender < std::min(seats_, first + 2 * columns_); ++sender) {
-    if (relay(sender, column_of(seat)) == seat) hop.senders.push_back(sender);
+  for (const Hop& hop : lattice_hops(seat, seats, dimensions)) {
+    add(hop.receivers);
+    add(hop.senders);
   }
-  for (size_t last = 0; last < seats_; ++last) hop.toward.push_back(column_of(last));
-  return hop;
-}
-
-Hop Grid::along_column(size_t seat) const {
-  Hop hop;
-  for (size_t mate = column_of(seat); mate < seats_; mate += columns_) hop.senders.push_back(mate);
-  hop.receivers = hop.senders;
-  for (size_t last = 0; last < seats_; ++last) hop.toward.push_back(row_of(last));
-  return hop;
+  return peers;
 }
 
 }  // namespace tidecp::net

@@ -9,6 +9,9 @@ namespace tidecp::net {
 // In a larger cluster no work may need a connection between every two nodes.
 inline constexpr size_t kMostFullyConnected = 256;
 
+// So nobody can know all its cut links. Its teams go round them, and leave no node out.
+constexpr bool takes_detours(size_t nodes) { return nodes > kMostFullyConnected; }
+
 // There a probe and its answer may each wait seconds for a new connection, so a link between two
 // nodes is taken for cut only after this many times the usual silence.
 constexpr int link_patience(size_t nodes) { return nodes > kMostFullyConnected ? 2 : 1; }
@@ -39,9 +42,6 @@ class Grid {
   // the second.
   size_t hub(size_t seat) const { return (2 * row_of(seat) + 1) * seats_ / (4 * columns_); }
 
-  Hop along_row(size_t seat) const;
-  Hop along_column(size_t seat) const;
-
  private:
   size_t seats_;
   size_t columns_;
@@ -51,7 +51,7 @@ class Grid {
 // puts right one digit of the seat's number, lowest first. Two dimensions make the Grid.
 std::vector<Hop> lattice_hops(size_t seat, size_t seats, int dimensions);
 
-// The seats that one in a team on that lattice sends to: by its hops, the tree, and the ring on
+// The seats that one in a team on that lattice talks to: by its hops, the tree, and the ring on
 // which rows are backed up. Some are listed twice.
 std::vector<size_t> neighbours(size_t seat, size_t seats, int dimensions);
 

@@ -19,7 +19,10 @@ Node::Node(Env& env, Options options)
       options_(std::move(options)),
       boot_(env.random() | 1),
       rpc_(env, options_.self),
-      teams_(rpc_, {.silence = [this] { return team_silence(); }}),
+      teams_(rpc_,
+             {.silence = [this] { return team_silence(); },
+              .takes_detours =
+                  [this] { return net::takes_detours(ledger_.state().roster.members.size()); }}),
       ledger_(rpc_, options_.founders, options_.least_control_log_bytes),
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),

@@ -8,6 +8,7 @@ namespace {
 
 constexpr auto kBarredForLoss = "node loses packets, so it gets no tiles for s";
 constexpr auto kSurveyed = "some workers do not reach each other, so more links are probed";
+constexpr auto kDetoured = "reaching node by way of node";
 constexpr auto kSteppedDown = "stepping down, in case another leader reaches more nodes";
 
 uint64_t setting(const char* name, uint64_t otherwise) {
@@ -117,7 +118,7 @@ TEST_P(Links, SlightLossEverywhereBlamesNobody) {
 TEST_P(Links, AFewNodesOfALargeClusterLoseLinks) { cut_three_links_each(8); }
 TEST_P(Links, AMinorityOfALargeClusterLosesLinks) {
   cut_three_links_each(largest_minority(large()));
-  EXPECT_GT(cluster().marks()[kSurveyed], 0);
+  EXPECT_GT(cluster().marks()[net::takes_detours(large()) ? kDetoured : kSurveyed], 0);
 }
 
 TEST_P(Links, TwoRacksOfALargeClusterLoseEachOther) {
@@ -128,6 +129,17 @@ TEST_P(Links, TwoRacksOfALargeClusterLoseEachOther) {
     for (const NodeId to : racks | std::views::drop(one.size())) world().fabric().cut(from, to);
   }
   EXPECT_LT(worst_wait(all_but(racks), large_limit()), large_limit());
+}
+
+TEST_P(Links, AnEighthOfALargeClusterReachesOnlyTheLeader) {
+  found_under_load(large());
+  const NodeId leader = cluster().leader().value();
+  std::vector<NodeId> few = pick(large() / 8);
+  std::erase(few, leader);
+  for (const NodeId from : few) {
+    for (const NodeId to : all_but({leader})) world().fabric().cut(from, to);
+  }
+  EXPECT_LT(worst_wait(all_but(few), large_limit()), large_limit());
 }
 
 TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {

@@ -63,6 +63,7 @@ struct ReadPage {
 struct ReadRange {
   static constexpr net::MessageKind kKind = 51;
   static constexpr Lane kLane = Lane::kBulk;
+  static constexpr bool kRelayed = true;
   struct Reply {
     Bytes rows;
     Position last = 0;  // The rows cover the ranges up to here.

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+
+#include "base/wire.h"
+#include "env/env.h"
+
+namespace tidecp::net {
+
+// Lies between a node's messages and the network, and takes them round cut links by a *helper*, a
+// third node that reaches both ends. A helper only copies bytes, and never detours them again. Use
+// it under the lock.
+class Detours {
+ public:
+  // A peer, and a lane on which it is needed.
+  using Way = std::pair<NodeId, Lane>;
+
+  explicit Detours(Env& env) : env_(env), changed_(env.make_signal()) {}
+
+  void send(NodeId to, Lane lane, Bytes message);
+  size_t queued_bytes(NodeId to, Lane lane) const;
+
+  // Sees each message that arrives. Returns its true sender and leaves the message as that node
+  // sent it, or returns nothing if it was not for the layers above. Throws kCorrupt.
+  std::optional<NodeId> receive(NodeId from, Lane lane, Bytes& message);
+
+  // Forgets all ways. A helper that is down loses messages, so they last only for one attempt.
+  // With no `patience`, find() does nothing until the next reset.
+  void reset(std::optional<Duration> patience = std::nullopt);
+
+  // Knocks on those of these peers that are new since the reset, and tries helpers for those that
+  // do not answer. Returns when each has a way or the patience is over, or on a reset.
+  void find(std::span<const Way> ways);
+
+  // The peers that have answered by no way, although helpers were tried.
+  std::vector<NodeId> missing() const;
+
+ private:
+  struct Knock;
+
+  // The first way that answers is kept, since a change would reorder messages.
+  struct Peer {
+    bool found = false;
+    std::optional<NodeId> helper;
+    int helped_rounds = 0;
+    bool given_up = false;
+  };
+
+  std::optional<NodeId> helper_of(NodeId peer) const;
+  void knock(Way way, std::optional<NodeId> helper);
+  void knock_by_helpers(std::span<const Way> silent);
+  void hear(NodeId from, Lane lane, const Knock& knock);
+  void send_by(std::optional<NodeId> helper, NodeId to, Lane lane, Bytes message);
+
+  Env& env_;
+  const std::unique_ptr<Signal> changed_;
+  absl::btree_map<NodeId, Peer> peers_;
+  std::optional<Duration> patience_;
+  uint64_t resets_ = 0;
+};
+
+}  // namespace tidecp::net
