@@ -24,6 +24,7 @@ struct Progress {
 
   bool recovering = false;
   bool gate_closed = false;
+  std::optional<Time> refreshing_since;
 
   uint64_t entries_applied = 0;
   uint64_t entries_routed = 0;  // To their tiles, from the stripes that it wrote.

@@ -70,6 +70,8 @@ void Rounds::run() {
       progress_.round_time += took;
       progress_.busy_time += took - (team_.waited() - waited_before);
       progress_.gate_closed = closed;
+      if (!refresh_ || step.finish_refresh) progress_.refreshing_since.reset();
+      if (refresh_ && !progress_.refreshing_since) progress_.refreshing_since = started_at;
       if (!team_.is_root()) return;
       note_evenness(tallies, progress_.evenness);
       conductor_.note(step, std::move(tallies));

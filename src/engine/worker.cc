@@ -12,6 +12,7 @@ void Worker::start() {
   serve_forecasts(site_);
   site_.rpc.env().spawn([this] { work_forever(); });
   site_.rpc.env().spawn([this] { tidy_forever(); });
+  site_.rpc.env().spawn([this] { collect_garbage_forever(); });
 }
 
 // An attempt that began before this boot meant the process that ran here then.
@@ -47,6 +48,7 @@ void Worker::work_forever() {
     stuck_ = {attempt.number, failure ? failure->suspect : site_.rpc.self()};
     progress_.recovering = true;
     progress_.gate_closed = false;
+    progress_.refreshing_since.reset();
     attempt.wake();
   }
 }
@@ -82,6 +84,24 @@ void Worker::tidy_forever() {
     if (!is_named() && !published_share()) progress_.staged.clear();
     site_.ledger.wait_until(site_.rpc.env().now() + 500ms,
                             [&] { return state.attempt != attempt; });
+  }
+}
+
+// Frees the fragments that a checkpoint has replaced, at once, since the next is being written. One
+// may also arrive after its era was collected, hence the deadline.
+void Worker::collect_garbage_forever() {
+  const ledger::State& state = site_.ledger.state();
+  const auto stage = [&] {
+    const std::vector<log::Receipt>& newest = state.catalog.newest().receipts;
+    return std::pair(state.oldest_era, newest.empty() ? log::ObjectId() : newest[0].id);
+  };
+  for (;;) {
+    site_.ledger.wait_until(kNever, [&] { return site_.ledger.consensus().caught_up(); });
+    std::vector<log::ObjectId> live;
+    for (const log::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);
+    site_.log.keep_only(live, state.oldest_era);
+    const auto collected = stage();
+    site_.ledger.wait_until(site_.rpc.env().now() + 60s, [&] { return stage() != collected; });
   }
 }
 

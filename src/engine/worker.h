@@ -32,6 +32,7 @@ class Worker {
   void work_forever();
   void work(const Attempt& attempt, net::PeerTeam& team);
   void tidy_forever();
+  void collect_garbage_forever();
 
   const Site site_;
   const BootId boot_;

@@ -35,7 +35,8 @@ bool is_drained(const ledger::State& state, NodeId node) {
 
 }  // namespace
 
-Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
+Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports)
+    : rpc_(rpc), ledger_(ledger), reports_(reports) {
   rpc.serve<Enrol>(
       [this](NodeId, const Enrol& request) { return enrol(request.address, request.replaces); });
 }
@@ -102,6 +103,7 @@ void Membership::step() {
   const ledger::State& state = ledger_.state();
   if (state.roster.changing) return finish(*state.roster.changing);
   cancelled_in_.reset();
+  unready_at_ = rpc_.env().now();
   for (const auto& [node, member] : state.roster.members) {
     if (member.leaving ? !is_drained(state, node) : member.voter) continue;
     if (member.leaving && !member.voter) return commit(node, std::nullopt);
@@ -120,8 +122,12 @@ void Membership::finish(NodeId node) {
     cancelled_in_ = term;
     spdlog::info("too few nodes are up to change the vote of node {} now", node);
     ledger_.propose_as_leader(term, ledger::Prepare{});
-  } else if (state.catalog.is_safe(state.roster.configurations())) {
+  } else if (!state.catalog.is_safe(state.roster.configurations())) {
+    unready_at_ = rpc_.env().now();
+  } else {
     const bool leaves = member.voter;
+    const bool interrupts = leaves && state.is_worker(node) && is_refreshing(state, reports_);
+    if (interrupts && rpc_.env().now() < unready_at_ + kRefreshPatience) return;
     // The change itself may need the newcomer's vote, and cannot be taken back.
     if (!leaves && ledger_.consensus().silence(node) >= kStepPeriod / 2) return;
     commit(node, leaves ? std::nullopt : std::optional(control::Member{node, member.address}));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "leader/report.h"
 #include "ledger/ledger.h"
 
 namespace tidecp::leader {
@@ -8,7 +9,7 @@ namespace tidecp::leader {
 // membership. It runs on every node, and acts while that node leads. Use it under the node's lock.
 class Membership {
  public:
-  Membership(net::Rpc& rpc, ledger::Ledger& ledger);
+  Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports);
   void start();
 
   // On any node. Returns the id of the node at `address`, which joins without a vote.
@@ -23,6 +24,8 @@ class Membership {
 
   net::Rpc& rpc_;
   ledger::Ledger& ledger_;
+  const Reports& reports_;
+  Time unready_at_;                       // When a change last waited for more than a refresh.
   std::optional<uint64_t> cancelled_in_;  // The term in which the prepared change was given up.
 };
 

@@ -29,7 +29,7 @@ struct Report {
   int lateness = 0;  // How often it woke late, as a machine does that is starved or keeps pausing.
   int loss = 0;      // How often it had to resend, on more links than a faulty minority explains.
   bool recovering = false;
-  bool gate_closed = false;
+  bool refreshing = false;  // For a while already, or behind a closed gate.
   bool disk_full = false;
   bool memory_full = false;
   uint64_t retain_bins = 0;  // What its operator asked for.
@@ -44,6 +44,13 @@ struct Report {
 
 // The newest from each node.
 using Reports = std::map<NodeId, Report>;
+
+// A new attempt starts a refresh again. So a node that joins or leaves waits for it, up to a limit.
+inline constexpr Duration kRefreshPatience = 60s;
+inline bool is_refreshing(const ledger::State& state, const Reports& reports) {
+  const auto root = state.workers->empty() ? reports.end() : reports.find(state.workers->front());
+  return root != reports.end() && root->second.refreshing;
+}
 
 inline Duration report_period(size_t nodes) { return std::clamp<Duration>(nodes * 2ms, 200ms, 2s); }
 

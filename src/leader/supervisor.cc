@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kLeastTick = 50ms;
 
-// A node that could join waits this long at most for a refresh that publishing depends on.
-constexpr Duration kJoinPatience = 60s;
-
 // The nodes notice a silent peer at slightly different times.
 constexpr Duration kLinkPatience = 2s;
 
@@ -211,9 +208,8 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
       return std::nullopt;
     }
   } else if (std::ranges::includes(chosen, *state.workers)) {
-    const auto root = reports_.find(state.workers->front());
-    const bool busy = !fruitful || (root != reports_.end() && root->second.gate_closed);
-    if (busy && waited < kJoinPatience) return std::nullopt;
+    const bool busy = !fruitful || is_refreshing(state, reports_);
+    if (busy && waited < kRefreshPatience) return std::nullopt;
   }
   bar_badly_linked_workers();
   ++fruitless_attempts_;

@@ -33,7 +33,7 @@ Node::Node(Env& env, Options options)
       worker_(site_, boot_),
       supervisor_(rpc_, ledger_),
       admitter_(rpc_, ledger_, supervisor_.reports(), options_.engine.round_entries),
-      membership_(rpc_, ledger_),
+      membership_(rpc_, ledger_, supervisor_.reports()),
       presence_(site_, worker_, options_, boot_),
       census_(site_, worker_, intake_, options_, boot_),
       reads_(site_, worker_, intake_) {

@@ -9,7 +9,7 @@ namespace {
 constexpr double kMemoryFullShare = 0.85;
 constexpr double kMemoryFreeShare = 0.80;
 
-constexpr Duration kCollectionInterval = 60s;
+constexpr Duration kLongRefresh = 500ms;
 
 }  // namespace
 
@@ -50,7 +50,6 @@ void Presence::register_forever() {
     site_.ledger.wait_until(kNever, [&] { return consensus.caught_up() && consensus.leader(); });
     try {
       register_once();
-      collect_garbage();
       site_.ledger.confirm();  // Each confirmation tightens the bound on staleness.
     } catch (const Error& error) {
       spdlog::debug("could not reach the leader: {}", error.what());
@@ -83,18 +82,6 @@ void Presence::register_once() {
   audit.emptied = damaged_ && audit.missing == state.inherited(options_.self);
   if (audit.emptied) audit.missing.clear();
   ledger.propose(audit);
-}
-
-void Presence::collect_garbage() {
-  const ledger::State& state = site_.ledger.state();
-  const std::vector<log::Receipt>& checkpoint = state.catalog.newest().receipts;
-  const std::pair now(state.oldest_era, checkpoint.empty() ? log::ObjectId() : checkpoint[0].id);
-  // A fragment may arrive after its era was collected, hence the interval.
-  if (std::exchange(collected_, now) == now && env_.now() < next_collection_) return;
-  next_collection_ = env_.now() + kCollectionInterval;
-  std::vector<log::ObjectId> live;
-  for (const log::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);
-  site_.log.keep_only(live, state.oldest_era);
 }
 
 void Presence::report_forever() {
@@ -141,7 +128,8 @@ leader::Report Presence::compose_report() {
           .lateness = prober_.lateness(),
           .loss = prober_.loss(),
           .recovering = progress.recovering,
-          .gate_closed = progress.gate_closed,
+          .refreshing = progress.gate_closed ||
+                        progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh,
           .disk_full = disk_full,
           .memory_full = memory_full_,
           .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,

@@ -27,7 +27,6 @@ class Presence {
   Duration period() const;
   void register_forever();
   void register_once();
-  void collect_garbage();
   void report_forever();
   void look_into_failure();
   leader::Report compose_report();
@@ -41,8 +40,6 @@ class Presence {
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool memory_full_ = false;
-  std::pair<log::Era, log::ObjectId> collected_;
-  Time next_collection_;
 };
 
 }  // namespace tidecp::node
