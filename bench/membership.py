@@ -80,14 +80,18 @@ class Run:
         samples = []
 
         def sample() -> None:
-            latest = get(self.url + "/v1/cluster")
-            samples.append((disk_bytes(self.folder), sum(node.get("nonzeros", 0) for node in latest["nodes"])))
+            size, nodes = disk_bytes(self.folder), get(self.url + "/v1/cluster")["nodes"]
+            samples.append((size, *(sum(node[name] for node in nodes) for name in ("nonzeros", "entries_applied"))))
 
         rate = self.bench(self.options.preload - self.options.rate, 1, sample)["preload"]["entries_per_second"]
-        ratios = [size / nonzeros for size, nonzeros in samples if nonzeros >= LEAST_NONZEROS] or [0]
+        last_size, last_nonzeros, last_entries = samples[-1]
+        sizes = [(size, nonzeros, entries * last_nonzeros / last_entries) for size, nonzeros, entries in samples]
+        published = max((size / nonzeros for size, nonzeros, _ in sizes if nonzeros >= LEAST_NONZEROS), default=0)
+        applied = max((size / nonzeros for size, _, nonzeros in sizes if nonzeros >= LEAST_NONZEROS), default=0)
         print(
-            f"load: {rate / 1e6:.2f}M entries/s. Bytes of disk a nonzero: {max(ratios):.1f} at the peak,"
-            f" {ratios[-1]:.1f} at the end; the largest size is {max(samples)[0] / samples[-1][1]:.1f} for each final one"
+            f"load: {rate / 1e6:.2f}M entries/s. Bytes of disk at the peak: {published:.1f} for each published nonzero,"
+            f" and about {applied:.1f} for each in the tiles. At the end: {last_size / last_nonzeros:.1f}",
+            flush=True,
         )
 
     def join(self) -> None:

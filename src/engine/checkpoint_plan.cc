@@ -8,6 +8,14 @@ namespace {
 constexpr double kLogShare = 0.25;
 constexpr double kMostLogBytesPerWorker = 192 << 20;
 
+// The disks must stay under 30 bytes a nonzero, with the checkpoint that is being written. Fewer
+// nodes code less efficiently, and have no such bound.
+constexpr double kMostBytesPerNonzero = 26;
+constexpr size_t kLeastBoundedWorkers = 9;
+
+// Under a backlog, this many more full admissions reach the disks whatever the rounds do.
+constexpr double kAdmissionsToCome = 3;
+
 constexpr uint64_t kMostParts = 16;
 constexpr uint64_t kStripeOverheadBytes = 8 << 10;
 constexpr uint64_t kMostDegradedBytesPerNode = 1ULL << 30;
@@ -21,6 +29,10 @@ double most_log_bytes(const Attempt& attempt, bool idle) {
   const double saved = attempt.state().catalog.checkpoint_bytes();
   const double quick_to_read = std::max(kMostLogBytesPerWorker * nodes, saved / nodes);
   return std::max(least, std::min(kLogShare * saved, quick_to_read));
+}
+
+bool is_wasteful(const ledger::Catalog& catalog) {
+  return catalog.has_degraded_checkpoint() || catalog.degraded_bytes_per_node > 0;
 }
 
 struct Turn {
@@ -58,7 +70,7 @@ bool checkpoint_is_due(const Attempt& attempt, bool idle) {
     const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
     const uint64_t bytes = catalog.checkpoint_bytes() + catalog.stripe_bytes;
     if (bytes / std::max<size_t>(k, 1) > kMostDegradedBytesPerNode) return false;
-  } else if (catalog.has_degraded_checkpoint() || catalog.degraded_bytes_per_node > 0) {
+  } else if (is_wasteful(catalog)) {
     return true;
   }
   const ledger::Checkpoint& oldest = catalog.oldest();
@@ -69,6 +81,26 @@ bool checkpoint_is_due(const Attempt& attempt, bool idle) {
       catalog.stripes.size() * (kStripeOverheadBytes + 64 * state.workers->size());
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
   return !state.refusing.empty() || log_bytes > most_log_bytes(attempt, idle);
+}
+
+bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {
+  if (state.latest() == nullptr || state.workers->size() < kLeastBoundedWorkers ||
+      2 * state.pending_entries < version_entries) {
+    return false;
+  }
+  const ledger::Catalog& catalog = state.catalog;
+  // After a failure versions come first.
+  if (state.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
+  double saved = 0;
+  for (const ledger::Saved& one : catalog.checkpoints) {
+    for (const log::Receipt& receipt : one.checkpoint.receipts) saved += receipt.coded_bytes();
+  }
+  double logged = 0;
+  for (const ledger::Stripe& stripe : catalog.stripes) logged += stripe.receipt.coded_bytes();
+  const double to_come = kAdmissionsToCome * version_entries * logged /
+                         catalog.entries(catalog.oldest().through, catalog.last());
+  return logged > kLogShare * saved &&
+         saved + logged + to_come > kMostBytesPerNonzero * state.latest()->figures.nonzeros;
 }
 
 std::vector<ledger::Checkpoint> plan_checkpoints(const ledger::Catalog& catalog,

@@ -11,6 +11,9 @@ namespace tidecp::engine {
 // An `idle` cluster also saves a short log, so that its model outlives a restart of every node.
 bool checkpoint_is_due(const Attempt& attempt, bool idle);
 
+// Whether a backlog has made the log so long that the disks need a checkpoint before more batches.
+bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries);
+
 // Checkpoints that together save every tile and the model, what is oldest first. Only `tiles` and
 // `has_model` are filled in. Each should come to `least_bytes` or more.
 std::vector<ledger::Checkpoint> plan_checkpoints(const ledger::Catalog& catalog,

@@ -59,8 +59,12 @@ std::optional<Step> Conductor::decide(const Situation& now) {
     step.start_refresh = refreshes_.take_start(summary);
   }
   const bool between = !now.refreshing && !step.start_refresh && !step.retain_bins;
-  if (!closed || step.finish_refresh || between) step.through = take_round(now.share.through);
   const bool loading = refreshes_.is_bulk_loading();
+  const bool held =
+      now.checkpointing && !closed && log_outruns_checkpoints(state, attempt_.version_entries());
+  if (!held && (!closed || step.finish_refresh || between)) {
+    step.through = take_round(now.share.through);
+  }
   if (between && (closed || loading) && refreshes_.yields_to_backlog(summary)) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
@@ -72,7 +76,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   const bool busy = step.start_checkpoint || step.start_verify || step.replay_refresh ||
                     step.finish_refresh || step.retain_bins || step.start_refresh ||
                     step.through > now.share.through || step.finish_rebalance ||
-                    step.start_rebalance || (now.unpublished && !closed);
+                    step.start_rebalance || (now.unpublished && !closed && !held);
   return busy ? std::optional(step) : std::nullopt;
 }
 

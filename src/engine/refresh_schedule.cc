@@ -1,6 +1,7 @@
 #include "engine/refresh_schedule.h"
 
 #include "cp/gate.h"
+#include "engine/checkpoint_plan.h"
 #include "ledger/messages.h"
 
 namespace tidecp::engine {
@@ -43,7 +44,8 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Lead lead = is_bulk_loading() ? kBulkLead : kUsualLead;
   return large_admissions_ > 0 && now < finished_at_ + rest() &&
          now < last_step_at_ + lead.patience && entries_ < lead.growth * summary.nonzeros &&
-         attempt_.state().latest_version() > finished_in_;
+         attempt_.state().latest_version() > finished_in_ &&
+         !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries());
 }
 
 // For how long after a refresh the next may be put off.
