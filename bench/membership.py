@@ -124,7 +124,7 @@ class Run:
         freshness, after = report["load"]["freshness"], get(self.url + "/v1/cluster")["nodes"]
         stored = [node["nonzeros"] for node in after]
         print(
-            f"{name}: freshness p50 {freshness['p50']:.2f}, p99 {freshness['p99']:.2f}, worst {freshness['worst']:.2f} s."
+            f"{name}: p50 {freshness['p50']:.2f}, p99 {freshness['p99']:.2f}, worst {freshness['worst']:.2f} s."
             f" Moved {(sum(moved.values()) - moved_before) / 1e6:.0f} MB by {last_moved - due:.0f} s after the change."
             f" {len(after)} nodes hold {min(stored) / 1e6:.1f} to {max(stored) / 1e6:.1f}M nonzeros",
             flush=True,

@@ -60,8 +60,8 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   }
   const bool between = !now.refreshing && !step.start_refresh && !step.retain_bins;
   const bool loading = refreshes_.is_bulk_loading();
-  const bool held =
-      now.checkpointing && !closed && log_outruns_checkpoints(state, attempt_.version_entries());
+  const bool held = now.checkpointing && !closed && !loading &&
+                    log_outruns_checkpoints(state, attempt_.version_entries());
   if (!held && (!closed || step.finish_refresh || between)) {
     step.through = take_round(now.share.through);
   }

@@ -45,7 +45,8 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   return large_admissions_ > 0 && now < finished_at_ + rest() &&
          now < last_step_at_ + lead.patience && entries_ < lead.growth * summary.nonzeros &&
          attempt_.state().latest_version() > finished_in_ &&
-         !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries());
+         (is_bulk_loading() ||
+          !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries()));
 }
 
 // For how long after a refresh the next may be put off.
