@@ -13,7 +13,7 @@ using Indexes = std::vector<tensor::Index>;
 // The nonzero rows of one mode that one member sent, packed end to end.
 struct Parcel {
   Indexes labels;
-  std::vector<model::Word> rows;
+  tensor::Buffer<model::Word> rows;
 };
 
 // A member's copies of the rows that its cells name. In a large cluster it names most labels of

@@ -1,7 +1,7 @@
 #include "cp/junction.h"
 
 #include <algorithm>
-#include <array>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "model/packing.h"
@@ -64,13 +64,11 @@ Indexes read_indexes(wire::Reader& reader, std::span<const Index> list) {
   return rows;
 }
 
-void add_rows(wire::Reader& reader, std::span<const Index> rows, Matrix& matrix) {
-  std::array<float, Matrix::kMaxColumns> row;
-  for (size_t k = 0; k < rows.size(); ++k) {
-    fetch_ahead(matrix, rows, k);
-    model::read_row(reader, row.data(), matrix.cols());
-    const std::span<float> sum = matrix.row(rows[k]);
-    for (size_t r = 0; r < sum.size(); ++r) sum[r] += row[r];
+void add_rows(const Parcel& parcel, Matrix& matrix) {
+  const model::Word* row = parcel.rows.data();
+  for (size_t k = 0; k < parcel.labels.size(); ++k) {
+    fetch_ahead(matrix, parcel.labels, k);
+    row += model::add_row(row, matrix.cols(), matrix.row(parcel.labels[k]).data());
   }
 }
 
@@ -149,11 +147,14 @@ void Junction::take_requests(std::span<const Bytes> requests) {
   std::ranges::transform(numbers, keys_.begin(), &tensor::Dictionary::labels);
 }
 
-void Junction::share(const std::vector<Matrix>& far, std::vector<Matrix>& near, int first_mode,
-                     int end_mode, Copies* packed) const {
+void Junction::share(tensor::Factors far, std::vector<Matrix>& near, int first_mode, int end_mode,
+                     Copies* packed) const {
   const Busy to(askers_, first_mode, end_mode);
   const Busy from(asked_, first_mode, end_mode);
-  const std::vector<Sender> senders(far.begin() + first_mode, far.begin() + end_mode);
+  std::vector<Sender> senders;
+  for (int mode = first_mode; mode < end_mode; ++mode) {
+    senders.emplace_back(far[mode], mode == 1 ? far.subset : nullptr);
+  }
   const auto write = [&](wire::Writer& writer, size_t link) {
     for (int mode = first_mode; mode < end_mode; ++mode) {
       senders[mode - first_mode].write(writer, to.links[link]->rows[mode]);
@@ -165,19 +166,14 @@ void Junction::share(const std::vector<Matrix>& far, std::vector<Matrix>& near, 
   std::vector<wire::Reader> readers(incoming.begin(), incoming.end());
   for (int mode = first_mode; mode < end_mode; ++mode) {
     const size_t cols = far[mode].cols();
-    if (mode == 1 && packed != nullptr) {
-      std::vector<Parcel> parcels(readers.size());
-      parallel_for(readers.size(), [&](size_t link, int /*slot*/) {
-        parcels[link] = read_parcel(readers[link], from.links[link]->rows[mode], cols);
-      });
-      packed->keep_packed(std::move(parcels), near_rows_[mode], cols);
-      continue;
-    }
-    near[mode].reset(near_rows_[mode], cols);
+    std::vector<Parcel> parcels(readers.size());
+    const bool keep = mode == 1 && packed != nullptr;
+    if (!keep) near[mode].reset(near_rows_[mode], cols);
     parallel_for(readers.size(), [&](size_t link, int /*slot*/) {
-      add_rows(readers[link], read_indexes(readers[link], from.links[link]->rows[mode]),
-               near[mode]);
+      parcels[link] = read_parcel(readers[link], from.links[link]->rows[mode], cols);
+      if (!keep) add_rows(parcels[link], near[mode]);
     });
+    if (keep) packed->keep_packed(std::move(parcels), near_rows_[mode], cols);
   }
 }
 
@@ -191,18 +187,32 @@ void Junction::pack(const Matrix& near, int mode, Terms& terms, const Subset* su
   });
 }
 
-void Junction::sum(Terms terms, Matrix& far, int mode) const {
+void Junction::sum(Terms terms, Matrix& far, int mode, std::optional<Subset>* subset) const {
   const Busy to(asked_, mode, mode + 1);
   const Busy from(askers_, mode, mode + 1);
   std::vector<Bytes> outgoing(terms.by_link.size());
   std::ranges::transform(terms.by_link, outgoing.begin(), &wire::Writer::take);
   const std::vector<Bytes> incoming =
       team_.exchange_with(to.seats, std::move(outgoing), from.seats);
-  far.reset(keys_[mode].size(), terms.cols);
-  for (size_t link = 0; link < incoming.size(); ++link) {
+  std::vector<std::vector<Parcel>> parcels(incoming.size());
+  parallel_for(incoming.size(), [&](size_t link, int /*slot*/) {
     for (wire::Reader reader(incoming[link]); !reader.rest().empty();) {
-      add_rows(reader, read_indexes(reader, from.links[link]->rows[mode]), far);
+      parcels[link].push_back(read_parcel(reader, from.links[link]->rows[mode], terms.cols));
     }
+  });
+  if (subset != nullptr) {
+    LabelSet labels(keys_[mode].size());
+    for (const Parcel& parcel : std::views::join(parcels)) {
+      for (const Index label : parcel.labels) labels.insert(label);
+    }
+    subset->emplace(std::move(labels));
+  }
+  far.reset(subset != nullptr ? (*subset)->size() + 1 : keys_[mode].size(), terms.cols);
+  for (Parcel& parcel : std::views::join(parcels)) {
+    if (subset != nullptr) {
+      for (Index& label : parcel.labels) label = (**subset)[label];
+    }
+    add_rows(parcel, far);
   }
 }
 

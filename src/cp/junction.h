@@ -29,8 +29,8 @@ class Junction {
   const tensor::Labels& keys(int mode) const { return keys_[mode]; }
 
   // The result may be the argument itself. Given `packed`, mode 1 goes there instead.
-  void share(const std::vector<tensor::Matrix>& far, std::vector<tensor::Matrix>& near,
-             int first_mode, int end_mode, Copies* packed = nullptr) const;
+  void share(tensor::Factors far, std::vector<tensor::Matrix>& near, int first_mode, int end_mode,
+             Copies* packed = nullptr) const;
 
   // What this member adds to a sum, ready to send.
   struct Terms {
@@ -41,7 +41,10 @@ class Junction {
   // Local: adds the rows of the near side to `terms`. A subset is as in tensor::Factors.
   void pack(const tensor::Matrix& near, int mode, Terms& terms,
             const tensor::Subset* subset = nullptr) const;
-  void sum(Terms terms, tensor::Matrix& far, int mode) const;
+
+  // Given `subset`, it sets that to the labels that got a term, and `far` has rows only for those.
+  void sum(Terms terms, tensor::Matrix& far, int mode,
+           std::optional<tensor::Subset>* subset = nullptr) const;
 
  private:
   // The rows that this member has in common with another, by mode, in an order that both know.

@@ -95,11 +95,12 @@ void Layout::share(Spread& rows) const { share(rows, 0, modes()); }
 void Layout::share(Spread& rows, int first_mode, int end_mode) const {
   if (alone()) return;
   rows.copies.dense().resize(modes());
-  std::vector<Matrix> relayed(modes());
+  Copies relayed;
+  relayed.dense().resize(modes());
   for (size_t hop = junctions_.size(); hop-- > 0;) {
-    junctions_[hop].share(hop + 1 == junctions_.size() ? rows.own : relayed,
-                          hop == 0 ? rows.copies.dense() : relayed, first_mode, end_mode,
-                          hop == 0 && wants_subset() ? &rows.copies : nullptr);
+    Copies& near = hop == 0 ? rows.copies : relayed;
+    junctions_[hop].share(hop + 1 == junctions_.size() ? rows.own : relayed.factors(), near.dense(),
+                          first_mode, end_mode, hop > 0 || wants_subset() ? &near : nullptr);
   }
 }
 
@@ -151,8 +152,9 @@ void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep,
   }
   for (size_t hop = 1; hop < junctions_.size(); ++hop) {
     Matrix relayed;
-    junctions_[hop - 1].sum(std::exchange(terms, {}), relayed, mode);
-    junctions_[hop].pack(relayed, mode, terms);
+    std::optional<tensor::Subset> subset;
+    junctions_[hop - 1].sum(std::exchange(terms, {}), relayed, mode, &subset);
+    junctions_[hop].pack(relayed, mode, terms, &*subset);
   }
   junctions_.back().sum(std::move(terms), out, mode);
 }

@@ -41,6 +41,21 @@ void unpack_row(const Word* packed, size_t width, float* row) {
   }
 }
 
+size_t add_row(const Word* packed, size_t width, float* row) {
+  const Word* value = packed + mask_words(width);
+  for (size_t first = 0; first < width; first += 32) {
+    Word mask = packed[first / 32];
+    if (mask == ~Word{0}) {
+      for (size_t i = 0; i < 32; ++i) row[first + i] += std::bit_cast<float>(*value++);
+      continue;
+    }
+    for (; mask != 0; mask &= mask - 1) {
+      row[first + std::countr_zero(mask)] += std::bit_cast<float>(*value++);
+    }
+  }
+  return value - packed;
+}
+
 size_t read_packed_row(wire::Reader& reader, size_t width, Word* out) {
   const size_t masks = mask_words(width);
   std::memcpy(out, reader.raw(masks * sizeof(Word)).data(), masks * sizeof(Word));

@@ -32,6 +32,9 @@ size_t pack_row(const float* row, size_t width, Word* out);
 // Sets all `width` floats of `row`.
 void unpack_row(const Word* packed, size_t width, float* row);
 
+// Adds a packed row to `row`, and returns its words.
+size_t add_row(const Word* packed, size_t width, float* row);
+
 // Copies one row from untrusted bytes to `out`, which needs room as in pack_row().
 size_t read_packed_row(wire::Reader& reader, size_t width, Word* out);
 
