@@ -83,18 +83,38 @@ void unpack(const uint8_t* packed, Frame frame, size_t size, uint32_t* numbers) 
   HWY_DYNAMIC_DISPATCH(unpack)(packed, frame, size, numbers);
 }
 
-void pack(std::span<const uint32_t> numbers, Frame frame, uint8_t* packed) {
-  if (frame.width == 0) return;
+namespace {
+
+// Each step depends on the last, so it takes as many numbers as fit in a word. Returns how many it
+// has packed, which fill whole bytes if kGroup is over 1.
+template <size_t kGroup>
+size_t pack_groups(std::span<const uint32_t> numbers, Frame frame, uint8_t* packed) {
+  const size_t size = kGroup > 1 ? numbers.size() / 8 * 8 : numbers.size();
   uint64_t word = 0;
   size_t bits = 0;
-  for (const uint32_t number : numbers) {
-    word |= uint64_t{number - frame.base} << bits;
-    bits += frame.width;
+  for (size_t i = 0; i < size; i += kGroup) {
+    uint64_t group = 0;
+    for (size_t k = 0; k < kGroup; ++k)
+      group |= uint64_t{numbers[i + k] - frame.base} << k * frame.width;
+    word |= group << bits;
+    bits += kGroup * frame.width;
     std::memcpy(packed, &word, sizeof word);
     packed += bits / 8;
     word >>= bits / 8 * 8;
     bits %= 8;
   }
+  return size;
+}
+
+}  // namespace
+
+void pack(std::span<const uint32_t> numbers, Frame frame, uint8_t* packed) {
+  if (frame.width == 0) return;
+  const size_t done = frame.width <= 7    ? pack_groups<8>(numbers, frame, packed)
+                      : frame.width <= 14 ? pack_groups<4>(numbers, frame, packed)
+                      : frame.width <= 28 ? pack_groups<2>(numbers, frame, packed)
+                                          : 0;
+  pack_groups<1>(numbers.subspan(done), frame, packed + done / 8 * frame.width);
 }
 
 using PackedBlock = std::array<uint8_t, packed_bytes(kBlockCells, 32) + kPackingSlack>;
