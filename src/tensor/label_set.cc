@@ -66,6 +66,8 @@ Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
   earlier_.reserve(labels_.words.size());
   for (const uint32_t word : labels_.words) {
     earlier_.push_back(std::exchange(size_, size_ + std::popcount(word)));
+    if (size_ == 0) first_ = 32 * earlier_.size();
+    if (word != 0) end_ = 32 * earlier_.size();
   }
 }
 

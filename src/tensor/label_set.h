@@ -5,6 +5,7 @@
 
 #include "tensor/cells.h"
 #include "tensor/matrix.h"
+#include "tensor/run.h"
 
 namespace tidecp::tensor {
 
@@ -52,12 +53,17 @@ class Subset {
     return earlier_[index / 32] + std::popcount(labels_.words[index / 32] & ~(~0U << index % 32));
   }
 
+  // Whether a block's indexes in mode 1 may be in the set. It reads no cells.
+  bool may_meet(const Run& run, size_t block) const { return run.may_name(block, 1, first_, end_); }
+
   const Index* earlier() const { return earlier_.data(); }
 
  private:
   LabelSet labels_;
   std::vector<Index> earlier_;  // How many bits are set before each word.
   Index size_ = 0;
+  size_t first_ = 0;  // Bounds on the labels.
+  size_t end_ = 0;
 };
 
 }  // namespace tidecp::tensor

@@ -48,6 +48,12 @@ class Run {
     return {heads_[block] >> 32, block + 1 < blocks() ? heads_[block + 1] >> 32 : last_cell_[0]};
   }
 
+  // Whether a block may have an index in `mode` from `first` to before `end`.
+  bool may_name(size_t block, int mode, size_t first, size_t end) const {
+    const Frame frame{headers_[block].base[mode], headers_[block].width[mode]};
+    return frame.base < end && frame.base + frame.mask() >= first;
+  }
+
   // Whether it may have a cell from `from` to before `end`.
   bool overlaps(const Tuple& from, const Tuple& end) const {
     return !precedes(last_cell_, from) && precedes(first_cell_, end);

@@ -22,10 +22,11 @@ LabelSet nonzero_labels(const Operands& factors, int mode) {
 
 }  // namespace
 
-Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread) {
+Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread)
+    : subset_(factors.subset) {
   if (cells.pieces() < kLeastPieces) return;
   std::vector<Piece> pieces = sample(cells);
-  const double cells_each = static_cast<double>(cells.pieces()) / pieces.size();
+  const double cells_each = static_cast<double>(cells.pieces()) / kSampledCells;
   const auto saved = [&](int mode) {
     const auto useless = [&](const Piece& p) { return is_zero(factors, mode, p.cell[mode]); };
     const double marking = mode == 0 && !sources_.words.empty() ? 0 : factors.sizes[mode];
@@ -47,7 +48,8 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
 }
 
 bool Sieve::is_worth_reading(const Run& run, size_t block) const {
-  return sources_.words.empty() || sources_.next_block(run, block, block + 1) == block;
+  return (sources_.words.empty() || sources_.next_block(run, block, block + 1) == block) &&
+         (subset_ == nullptr || subset_->may_meet(run, block));
 }
 
 Marks Sieve::sift(const Block& block, const Subset* subset) const {

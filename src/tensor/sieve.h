@@ -26,6 +26,7 @@ class Sieve {
   bool is_worth_reading(const Run& run, size_t block) const;
   std::vector<Piece> sample(const Cells& cells) const;
 
+  const Subset* subset_;
   LabelSet sources_;  // The nonzero rows of mode 0,
   int mode_ = 0;
   LabelSet nonzero_;  // and of that mode. Either may be left empty.
