@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/site.h"
+#include "engine/step.h"
 #include "partition/forecast.h"
 
 namespace tidecp::engine {
@@ -8,9 +8,10 @@ namespace tidecp::engine {
 // Lets the root ask this node about the stripes that it wrote. Needs the lock; borrows the site.
 void serve_forecasts(const Site& site);
 
-// On the root, under the lock: asks the writers of the stripes after `after` up to `through` for
-// their heavy sources. It is only advice, so a writer that is slow or has forgotten is left out.
-partition::Forecast forecast(const Attempt& attempt, ledger::StripeNumber after,
-                             ledger::StripeNumber through);
+// On the root, under the lock: asks the writers of the stripes after the share's up to `through`
+// for their heavy sources. It is only advice, so a writer that is slow or has forgotten is left
+// out.
+partition::Forecast forecast(const Attempt& attempt, const Share& share,
+                             ledger::StripeNumber through, std::span<const Tally> tallies);
 
 }  // namespace tidecp::engine

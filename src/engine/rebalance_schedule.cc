@@ -68,8 +68,7 @@ partition::Edits RebalanceSchedule::spread_for(const Share& share, ledger::Strip
     return {};
   }
   if (tallies.empty() && share.model.summary.nonzeros > 0) return {};
-  partition::Forecast coming = forecast(attempt_, share.through, through);
-  coming.stored = share.model.summary.nonzeros;
+  const partition::Forecast coming = forecast(attempt_, share, through, tallies);
   return partition::spread(*share.placement, coming, filled_hosts(tallies), strategy);
 }
 

@@ -18,6 +18,9 @@ constexpr double kHeavy = 1.0 / 16;
 constexpr double kPiece = 1.0 / 16;
 constexpr double kAlarm = 1.1;
 
+// Every burst that moves takes its history along, so only just enough do.
+constexpr double kBurstAlarm = 1.22;
+
 constexpr double kLeastPiece = 16;  // Entries.
 
 // A slice or an excess must also stand out from chance by this many standard deviations.
@@ -54,24 +57,60 @@ class Spreader {
         mean_(static_cast<double>(forecast.entries) / workers.size()),
         tile_cells_(tile_cells(forecast.stored, workers.size())),
         worth_(worth_cutting(forecast, workers.size())),
+        counted_(forecast.counted),
         loads_(kMaxNodes),
         parts_(kMaxNodes) {}
 
-  // Lesser slices come and go, so they make no worker shed. They only steer the pieces.
   Edits plan(Strategy strategy) && {
-    if (worth_.slices.empty()) return {};
+    if (!worth_.slices.empty()) cut_heavy();
+    if (!counted_.empty()) {
+      take_counts();
+    } else if (!pieces_.empty()) {
+      add_light(-add_slices(worth_.lesser, false));
+    }
+    strategy == Strategy::kMaxMinFit ? give_to_lightest() : fill_in_order();
+    if (!counted_.empty()) pass_bursts();
+    return std::move(edits_);
+  }
+
+ private:
+  // Lesser slices come and go, so they make no worker shed. They only steer the pieces.
+  void cut_heavy() {
     add_light(mean_ * workers_.size() - add_slices(worth_.slices, true));
     const double alarm = std::max(kAlarm * mean_, mean_ + kLeastDeviations * worth_.deviation);
     for (const NodeId worker : workers_) {
       if (loads_[worker] > alarm) shed(worker);
     }
-    if (pieces_.empty()) return {};
-    add_light(-add_slices(worth_.lesser, false));
-    strategy == Strategy::kMaxMinFit ? give_to_lightest() : fill_in_order();
-    return std::move(edits_);
   }
 
- private:
+  // Replaces the estimated loads, and the heavy parts by the bursts.
+  void take_counts() {
+    for (std::vector<Part>& parts : parts_) parts.clear();
+    add_slices(worth_.bursts, true);
+    for (const NodeId worker : workers_) loads_[worker] = counted_[worker].arriving;
+    for (const Part& piece : pieces_) {
+      loads_[placement_.owner_at(piece.range.first)] -= piece.entries;
+    }
+  }
+
+  // One to each of the workers with the fewest cells, since the lightest are often the same ones.
+  void pass_bursts() {
+    std::vector<NodeId> takers(workers_.begin(), workers_.end());
+    std::ranges::stable_sort(takers, {}, [&](NodeId node) { return counted_[node].stored; });
+    for (const NodeId worker : workers_) {
+      for (const Part& burst : hottest_parts(worker)) {
+        if (loads_[worker] <= kBurstAlarm * mean_ || burst.entries < kLeastPiece) break;
+        const auto taker = std::ranges::find_if(
+            takers, [&](NodeId node) { return loads_[node] + burst.entries <= kAlarm * mean_; });
+        if (taker == takers.end()) continue;
+        end_tile_with(burst);
+        loads_[worker] -= burst.entries;
+        give(burst, *taker);
+        takers.erase(taker);
+      }
+    }
+  }
+
   // Returns their entries.
   double add_slices(std::span<const HeavySlice> slices, bool may_cut) {
     const double least_part = std::max(1.0, tile_cells_ / kCellsCutPerEntry);
@@ -96,14 +135,19 @@ class Spreader {
     }
   }
 
-  // The hottest part is most likely the newcomer, which has the fewest cells for each entry.
-  void shed(NodeId worker) {
+  // As many as it may cut.
+  std::span<const Part> hottest_parts(NodeId worker) {
     std::vector<Part>& parts = parts_[worker];
     std::ranges::stable_sort(parts, std::greater(), &Part::entries);
     parts.resize(
         std::min<size_t>(parts.size(), std::max(kMostTilesCut, kMostCellsCut / tile_cells_)));
+    return parts;
+  }
+
+  // The hottest part is most likely the newcomer, which has the fewest cells for each entry.
+  void shed(NodeId worker) {
     const double piece = std::max(kPiece * mean_, kLeastPiece);
-    for (const Part& part : parts) {
+    for (const Part& part : hottest_parts(worker)) {
       const double excess = loads_[worker] - mean_;
       if (excess < piece / 2) break;
       // A crumb is not left behind.
@@ -122,6 +166,10 @@ class Spreader {
         pieces_.push_back({range, entries / pieces});
       }
     }
+    end_tile_with(part);
+  }
+
+  void end_tile_with(const Part& part) {
     const size_t tile = placement_.tile_at(part.range.last);
     if (part.range.last < placement_.range(tile).last) {
       edits_.push_back({part.range.last + 1, placement_.owner(tile)});
@@ -162,6 +210,7 @@ class Spreader {
   const double mean_;
   const double tile_cells_;
   const WorthCutting worth_;
+  const std::span<const Load> counted_;
   std::vector<double> loads_;             // By node.
   std::vector<std::vector<Part>> parts_;  // By node: those worth cutting.
   std::vector<Part> pieces_;              // Cut off, and waiting for an owner.
@@ -197,11 +246,23 @@ std::vector<HeavySlice> SliceCounter::heavy() && {
   return slices;
 }
 
+// In a small cluster a round is so quick that one more exchange would show. And among fewer entries
+// the chance of single ones would move bursts everywhere.
+bool bursts_matter(uint64_t round_entries, size_t workers) {
+  return workers > 256 && round_entries >= 400 * workers && round_entries <= 16'000 * workers;
+}
+
 WorthCutting worth_cutting(Forecast forecast, size_t workers) {
   std::ranges::sort(forecast.heavy, {}, &HeavySlice::slice);
   std::vector<HeavySlice> slices;
+  std::vector<HeavySlice> bursts;
   for (const HeavySlice& listed : forecast.heavy) {
-    if (slices.empty() || slices.back().slice != listed.slice) slices.push_back({listed.slice});
+    if (slices.empty() || slices.back().slice != listed.slice) {
+      slices.push_back({listed.slice});
+      bursts.push_back(listed);
+    } else if (!bursts.empty() && bursts.back().slice == listed.slice) {
+      bursts.pop_back();
+    }
     slices.back().entries += listed.entries;
   }
   std::ranges::stable_sort(slices, {}, &HeavySlice::entries);
@@ -217,7 +278,10 @@ WorthCutting worth_cutting(Forecast forecast, size_t workers) {
   }
   const auto lesser = std::ranges::lower_bound(
       slices.begin(), first, least_heavy(forecast.entries, workers), {}, &HeavySlice::entries);
-  return {{first, slices.end()}, {lesser, first}, std::sqrt(squares / workers)};
+  if (first != slices.end()) {
+    std::erase_if(bursts, [&](const HeavySlice& burst) { return burst.entries >= first->entries; });
+  }
+  return {{first, slices.end()}, {lesser, first}, std::move(bursts), std::sqrt(squares / workers)};
 }
 
 Edits spread(const Placement& placement, const Forecast& forecast, std::span<const NodeId> workers,

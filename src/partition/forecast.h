@@ -42,20 +42,29 @@ struct Forecast {
   uint64_t entries = 0;           // Of the whole round.
   uint64_t stored = 0;            // The cells of the tensor before it.
   std::vector<HeavySlice> heavy;  // In any order. A slice may be listed once for each writer.
+  // By node: its cells, and exactly the entries that the placement would bring it. Or empty.
+  std::vector<Load> counted;
 };
+
+// Whether a worker's part of a round is so small that bursts unbalance it, and they are worth the
+// counting and the moving.
+bool bursts_matter(uint64_t round_entries, size_t workers);
 
 struct WorthCutting {
   std::vector<HeavySlice> slices;  // Each once, lightest first.
   std::vector<HeavySlice> lesser;  // Not worth it, but large enough to matter to their owner.
+  std::vector<HeavySlice> bursts;  // Not worth it, and listed by one writer only.
   double deviation = 0;            // Of a worker's entries, by the chance of all other slices.
 };
 
-// Bursts that are no larger than chance are left out: cutting them would move cells in every round.
+// Slices that are no larger than chance are left out.
 WorthCutting worth_cutting(Forecast forecast, size_t workers);
 
 // Deals pieces of heavy slices from the workers that the round would overload to others. No piece
 // holds the first position of a slice, so no row changes its owner. A source that has just turned
-// heavy has few cells to move, and a worker cuts only a few tiles.
+// heavy has few cells to move, and a worker cuts only a few tiles. If the forecast is `counted`,
+// workers that are still overloaded then pass on whole bursts: a source that sends seldom has few
+// cells too.
 Edits spread(const Placement& placement, const Forecast& forecast, std::span<const NodeId> workers,
              Strategy strategy);
 

@@ -103,6 +103,27 @@ TEST(Forecast, BurstsThatAreEverywhereAreNotWorthCutting) {
   EXPECT_EQ(worth_cutting(forecast, 1000).slices, (std::vector<HeavySlice>{{2, 150}, {1, 4000}}));
 }
 
+TEST_P(Spreading, AnOverloadedWorkerPassesJustEnoughBurstsToThoseWithFewestCells) {
+  const std::vector<NodeId> workers = first_nodes(300);
+  const Placement even = Placement::even(workers, 4);
+  // Node 0 has the first slices. Slice 4 sends all the time, since two writers list it.
+  Forecast forecast{300'000, 0, {{1, 90}, {2, 80}, {3, 70}, {4, 47}, {4, 48}}};
+  forecast.counted.assign(300, {.stored = 9000, .arriving = 1000});
+  EXPECT_TRUE(spread(even, forecast, workers, GetParam()).empty());
+
+  forecast.counted[0].arriving = 1350;
+  forecast.counted[7] = {.stored = 8000, .arriving = 1050};
+  forecast.counted[8].stored = 8100;
+  forecast.counted[9].stored = 8200;
+  const Placement cut = even.edited(spread(even, forecast, workers, GetParam()));
+  std::vector<NodeId> owners;
+  for (Position slice = 1; slice <= 4; ++slice) {
+    EXPECT_EQ(cut.owner_at(slice << 32), 0);
+    owners.push_back(cut.owner_at((slice << 32) + 1));
+  }
+  EXPECT_EQ(owners, (std::vector<NodeId>{8, 9, 0, 0}));
+}
+
 TEST(SliceCounter, FindsASourceThatTakesItsTurnInALongLog) {
   SliceCounter counter(1'000'000, 1, 8);
   for (uint64_t batch = 0; batch < 1000; ++batch) {

@@ -16,7 +16,6 @@
 namespace tidecp::partition {
 namespace {
 
-constexpr size_t kWriters = 16;
 constexpr size_t kWarmRounds = 20;
 constexpr double kCellsPerEntry = 0.68;
 
@@ -73,8 +72,9 @@ std::vector<Position> sample_before(const Run& run) {
 }
 
 std::vector<RoundReplay::Stripe> stripes_of(const generator::Stream& stream, uint64_t first,
-                                            uint64_t end) {
-  std::vector<RoundReplay::Stripe> stripes(std::min<size_t>(kWriters, end - first));
+                                            uint64_t end, size_t nodes) {
+  const size_t writers = std::max(16.0, std::ceil(std::sqrt(nodes)));
+  std::vector<RoundReplay::Stripe> stripes(std::min<size_t>(writers, end - first));
   parallel_for(stripes.size(), [&](size_t writer, int) {
     for (uint64_t batch = first + writer; batch < end; batch += stripes.size()) {
       const tensor::Entries entries = stream.batch(batch);
@@ -118,10 +118,12 @@ void print_row(std::string_view name, const RoundReplay::Score& score) {
 
 void replay_rounds(const Run& run) {
   const generator::Stream stream(run.spec);
-  const std::array names = {"naive", "max-min fit, no forecast", "greedy-target", "max-min fit"};
+  const std::array names = {"naive", "max-min fit, no forecast", "greedy-target",
+                            "max-min fit, bursts stay", "max-min fit"};
   std::array replays = {RoundReplay({run.nodes, Strategy::kNaive, false, kCellsPerEntry}),
                         RoundReplay({run.nodes, Strategy::kMaxMinFit, false, kCellsPerEntry}),
                         RoundReplay({run.nodes, Strategy::kGreedyTarget, true, kCellsPerEntry}),
+                        RoundReplay({run.nodes, Strategy::kMaxMinFit, true, kCellsPerEntry, false}),
                         RoundReplay({run.nodes, Strategy::kMaxMinFit, true, kCellsPerEntry})};
   const std::vector<Position> sample = sample_before(run);
   parallel_for(replays.size(), [&](size_t i, int) { replays[i].preload(sample, run.from_entry); });
@@ -131,7 +133,7 @@ void replay_rounds(const Run& run) {
   for (size_t round = 0; round < kWarmRounds + run.rounds; ++round) {
     const uint64_t first = stream.batches_holding(run.from_entry) + round * batches;
     if (first + batches > stream.batches()) throw Error(Code::kInvalid, "the stream is too short");
-    const auto stripes = stripes_of(stream, first, first + batches);
+    const auto stripes = stripes_of(stream, first, first + batches, run.nodes);
     if (round >= kWarmRounds) add_whole_sources(stripes, run, whole_sources);
     parallel_for(replays.size(), [&](size_t i, int) {
       if (round == kWarmRounds) {
@@ -159,7 +161,7 @@ void replay_rounds(const Run& run) {
 int main(int argc, char** argv) try {
   using namespace tidecp;
   const auto number = [&](int i) { return static_cast<uint64_t>(std::stod(argv[i])); };
-  set_thread_count(4);
+  set_thread_count(5);
   if (argc == 1) {
     partition::replay_hours();
   } else if (argc >= 6) {

@@ -89,10 +89,6 @@ bool is_balanced(std::span<const Load> totals);
 // Whether so many tiles were cut since the last rebalance that slivers may be worth gathering.
 bool is_crowded(size_t tiles, size_t tiles_then, size_t workers);
 
-// The cells that one node should split or move in one step: about a round's worth of time, so that
-// freshness at most doubles, and never more than `most`.
-uint64_t step_budget(const Limits& limits, uint64_t most);
-
 // One step towards balance, which also drains owners that are not in `workers`, and brings cold
 // slivers together for reshape() to join. A tile with cuts waits to be split, so do not mix the two
 // functions' edits. A node sends and receives at most `budget_cells` each, or one tile. Repeat

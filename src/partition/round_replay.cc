@@ -9,7 +9,7 @@ namespace tidecp::partition {
 namespace {
 
 constexpr size_t kFirstTilesPerNode = 32;
-constexpr uint64_t kBudgetCells = 1'000'000;
+constexpr uint64_t kBudgetCells = 2'000'000;
 constexpr size_t kSamplesPerNodeRound = 128;
 constexpr size_t kSamplesPerCut = 32;
 
@@ -71,6 +71,13 @@ void RoundReplay::spread_for(std::span<const Stripe> stripes) {
     forecast.entries += stripe.sources.size();
     std::ranges::copy(std::move(counter).heavy(), std::back_inserter(forecast.heavy));
   }
+  if (options_.passes_bursts && bursts_matter(forecast.entries, workers_.size())) {
+    for (const Load total : totals(measure())) forecast.counted.push_back({.stored = total.stored});
+    for (const Stripe& stripe : stripes) {
+      for (const Position at : stripe.positions)
+        ++forecast.counted[placement_.owner_at(at)].arriving;
+    }
+  }
   score_.forecast_slices += forecast.heavy.size();
   score_.spread_cells += edit(timed(score_.slowest_spread, [&] {
     return spread(placement_, forecast, workers_, options_.strategy);
@@ -117,8 +124,7 @@ bool RoundReplay::rebalance_once() {
   edit(reshapes);
   loads = measure();
   const Edits moves = timed(score_.slowest_rebalance, [&] {
-    return rebalance(placement_, loads, workers_, options_.strategy,
-                     step_budget(most, kBudgetCells));
+    return rebalance(placement_, loads, workers_, options_.strategy, kBudgetCells);
   });
   score_.rebalanced_cells += edit(moves);
   settled_tiles_ = placement_.size();

@@ -14,6 +14,7 @@ class RoundReplay {
     Strategy strategy = Strategy::kMaxMinFit;
     bool forecasts = true;
     double cells_per_entry = 1;
+    bool passes_bursts = true;
   };
 
   // The entries that one writer took.

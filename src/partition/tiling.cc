@@ -21,10 +21,6 @@ constexpr double kJoinedFill = 0.5;
 constexpr double kSlack = 1.2;
 constexpr double kMostPieces = 2048;
 
-// Moving this many cells takes about as long as a round spends on one entry.
-constexpr double kCellsMovedPerEntry = 16;
-constexpr double kLeastBudget = 50'000;
-
 }  // namespace
 
 Limits limits(Load total, size_t workers, Strategy strategy) {
@@ -49,11 +45,6 @@ Split wants_split(const TileLoad& load, const Limits& limits) {
 
 bool needs_split(Load tile, const Limits& limits) {
   return tile.stored > kSlack * limits.stored || tile.arriving > kSlack * limits.arriving;
-}
-
-uint64_t step_budget(const Limits& limits, uint64_t most) {
-  const double round_entries = limits.arriving / kTileShare.arriving * (1 - arrival_decay(true));
-  return std::min<double>(most, std::max(kLeastBudget, kCellsMovedPerEntry * round_entries));
 }
 
 std::vector<Position> choose_cuts(std::vector<Position> sample, size_t pieces) {
