@@ -6,13 +6,15 @@
 namespace tidecp::net {
 namespace {
 
-constexpr size_t kFanOut = 8;
+// Three levels reach 585 seats with the first, and 1,111 with the second.
+constexpr size_t fan_out(size_t seats) { return seats <= 585 ? 8 : 10; }
 
 }  // namespace
 
 TreePlace::TreePlace(size_t seat, size_t seats) {
+  const size_t width = fan_out(seats);
   for (size_t root = 0, end = seats;;) {
-    const size_t span = (end - root - 1 + kFanOut - 1) / kFanOut;  // The seats under each child.
+    const size_t span = (end - root - 1 + width - 1) / width;  // The seats under each child.
     if (root == seat) {
       for (size_t child = root + 1; child < end; child += span) children.push_back(child);
       return;
