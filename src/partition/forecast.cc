@@ -1,6 +1,7 @@
 #include "partition/forecast.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cmath>
@@ -19,7 +20,7 @@ constexpr double kPiece = 1.0 / 16;
 constexpr double kAlarm = 1.1;
 
 // Every burst that moves takes its history along, so only just enough do.
-constexpr double kBurstAlarm = 1.22;
+constexpr double kBurstAlarm = 1.2;
 
 constexpr double kLeastPiece = 16;  // Entries.
 
@@ -43,6 +44,11 @@ double least_heavy(double round_entries, size_t workers) {
 
 double width_of(Range range) { return static_cast<double>(range.last - range.first) + 1; }
 
+// All of a slice but the position of its row.
+Range cells_of(uint32_t slice) {
+  return {(Position{slice} << 32) + 1, Position{slice} << 32 | ~kSliceMask};
+}
+
 // The positions of a heavy slice in one tile.
 struct Part {
   Range range;
@@ -57,6 +63,7 @@ class Spreader {
         mean_(static_cast<double>(forecast.entries) / workers.size()),
         tile_cells_(tile_cells(forecast.stored, workers.size())),
         worth_(worth_cutting(forecast, workers.size())),
+        listed_(forecast.heavy),
         counted_(forecast.counted),
         loads_(kMaxNodes),
         parts_(kMaxNodes) {}
@@ -70,6 +77,7 @@ class Spreader {
     }
     strategy == Strategy::kMaxMinFit ? give_to_lightest() : fill_in_order();
     if (!counted_.empty()) pass_bursts();
+    if (!counted_.empty()) return_bursts();
     return std::move(edits_);
   }
 
@@ -111,13 +119,27 @@ class Spreader {
     }
   }
 
+  // One that has ended goes back to its row, where it can be joined. Or tiles would pile up.
+  void return_bursts() {
+    absl::flat_hash_set<uint32_t> sending;
+    for (const HeavySlice& listed : listed_) sending.insert(listed.slice);
+    for (size_t tile = 1; tile < placement_.size(); ++tile) {
+      const Range range = placement_.range(tile);
+      const auto slice = static_cast<uint32_t>(range.first >> 32);
+      const NodeId home = placement_.owner(tile - 1);
+      if (range == cells_of(slice) && placement_.owner(tile) != home && !sending.contains(slice)) {
+        edits_.push_back({range.first, home});
+      }
+    }
+  }
+
   // Returns their entries.
   double add_slices(std::span<const HeavySlice> slices, bool may_cut) {
     const double least_part = std::max(1.0, tile_cells_ / kCellsCutPerEntry);
     double total = 0;
     for (const auto [slice, entries] : slices) {
       total += entries;
-      const Range all{(Position{slice} << 32) + 1, Position{slice} << 32 | ~kSliceMask};
+      const Range all = cells_of(slice);
       for (auto [tile, end] = placement_.tiles_in(all); tile < end; ++tile) {
         const Range range = overlap(all, placement_.range(tile));
         const Part part{range, entries * width_of(range) / width_of(all)};
@@ -210,6 +232,7 @@ class Spreader {
   const double mean_;
   const double tile_cells_;
   const WorthCutting worth_;
+  const std::span<const HeavySlice> listed_;
   const std::span<const Load> counted_;
   std::vector<double> loads_;             // By node.
   std::vector<std::vector<Part>> parts_;  // By node: those worth cutting.

@@ -103,7 +103,7 @@ TEST(Forecast, BurstsThatAreEverywhereAreNotWorthCutting) {
   EXPECT_EQ(worth_cutting(forecast, 1000).slices, (std::vector<HeavySlice>{{2, 150}, {1, 4000}}));
 }
 
-TEST_P(Spreading, AnOverloadedWorkerPassesJustEnoughBurstsToThoseWithFewestCells) {
+TEST_P(Spreading, AnOverloadedWorkerLendsJustEnoughBurstsUntilTheyEnd) {
   const std::vector<NodeId> workers = first_nodes(300);
   const Placement even = Placement::even(workers, 4);
   // Node 0 has the first slices. Slice 4 sends all the time, since two writers list it.
@@ -122,6 +122,12 @@ TEST_P(Spreading, AnOverloadedWorkerPassesJustEnoughBurstsToThoseWithFewestCells
     owners.push_back(cut.owner_at((slice << 32) + 1));
   }
   EXPECT_EQ(owners, (std::vector<NodeId>{8, 9, 0, 0}));
+
+  forecast.heavy = {{2, 10}};
+  forecast.counted[0].arriving = 1000;
+  const Placement later = cut.edited(spread(cut, forecast, workers, GetParam()));
+  EXPECT_EQ(later.owner_at((Position{1} << 32) + 1), 0);
+  EXPECT_EQ(later.owner_at((Position{2} << 32) + 1), 9);
 }
 
 TEST(SliceCounter, FindsASourceThatTakesItsTurnInALongLog) {
