@@ -211,7 +211,12 @@ void Prober::measure_loss() {
     losses.push_back(link.lossy.count());
     telling |= link.unanswered == 0;
   }
-  if (!telling) losses.clear();
+  if (!telling) {
+    losses.clear();
+    for (auto& [peer, link] : links_) {
+      if (is_silent(link)) link.lossy.reset();
+    }
+  }
   std::ranges::sort(losses, std::greater());
   loss_ = losses.empty() ? 0 : losses[std::min(largest_minority(voters.size()), losses.size() - 1)];
 }

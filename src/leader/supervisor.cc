@@ -176,7 +176,8 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   const bool reshuffled = std::ranges::any_of(state.roster.members, [&](const auto& entry) {
     const auto& [node, member] = entry;
     const bool wanted = std::ranges::binary_search(chosen, node);
-    return state.is_worker(node) ? !wanted && is_available(node, member) : wanted;
+    return state.is_worker(node) ? !wanted && is_available(node, member) && !is_borne_with(node)
+                                 : wanted;
   });
   if (chosen.empty() || (!broken && !reshuffled)) {
     wanted_since_.reset();

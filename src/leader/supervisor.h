@@ -32,6 +32,7 @@ class Supervisor {
 
   // In supervisor_links.cc.
   void survey_if_links_are_cut();
+  bool is_borne_with(NodeId worker) const;
   bool is_stalled(NodeId node) const;
   bool is_cornered() const;
   bool is_held_back_by_own_links() const;

@@ -10,9 +10,7 @@ namespace tidecp::leader {
 namespace {
 
 // How long a survey's findings take to come in. They are current for as long again.
-Duration survey_time(size_t nodes) {
-  return net::takes_detours(nodes) ? 3 * probe_gap(nodes) : 2 * silence_limit(nodes);
-}
+Duration survey_time(size_t nodes) { return 2 * silence_limit(nodes); }
 
 }  // namespace
 
@@ -24,7 +22,7 @@ void Supervisor::survey_if_links_are_cut() {
   if (surveyed_at_ && env_.now() - *surveyed_at_ > survey_time(nodes)) {
     surveyed_at_.reset();
   }
-  if (nodes <= kMostFullyProbedNodes || surveyed_at_) return;
+  if (nodes <= kMostFullyProbedNodes || net::takes_detours(nodes) || surveyed_at_) return;
   const auto is_at_work = [&](NodeId node) {
     const ledger::Member* member = state.roster.find(node);
     return member != nullptr && state.is_worker(node) && is_available(node, *member);
@@ -33,10 +31,16 @@ void Supervisor::survey_if_links_are_cut() {
     return is_at_work(node) && std::ranges::any_of(reports_.at(node).unreachable, is_at_work);
   };
   if (std::ranges::none_of(*state.workers, has_cut_link)) return;
-  surveyed_at_ = env_.now() + survey_time(nodes);
-  if (net::takes_detours(nodes)) return;  // The team is surveying its own links already.
   spdlog::warn("some workers do not reach each other, so more links are probed");
+  surveyed_at_ = env_.now() + survey_time(nodes);
   for (const auto& [node, member] : state.roster.members) rpc_.send(node, Survey{});
+}
+
+// In a very large cluster a link may only be slow to connect, and a change of workers would have
+// all dial again. So there a bad link counts only once the attempt has failed.
+bool Supervisor::is_borne_with(NodeId worker) const {
+  return net::takes_detours(ledger_.state().roster.members.size()) &&
+         std::ranges::binary_search(choice_.badly_linked, worker);
 }
 
 bool Supervisor::is_stalled(NodeId node) const {

@@ -12,41 +12,36 @@ namespace {
 constexpr MessageKind kToHelper = 4;    // Then its receiver, and a message.
 constexpr MessageKind kFromHelper = 5;  // Then its sender, and the message.
 
-// A search has this many rounds. The first two only wait, since new connections may be slow.
-constexpr int kRounds = 8;
-constexpr int kDirectRounds = 2;
-constexpr int kHelpedRounds = 3;  // After these, a peer is missing.
-
-// Each knock by a helper may cost that node a connection, so a round has few.
-constexpr size_t kHelpersTried = 4;
-constexpr size_t kMostHelpedKnocks = 64;
+constexpr int kKnocksInAPatience = 8;
 
 }  // namespace
 
 // The echo retraces its way, which is thus known to work in both directions.
 struct Detours::Knock {
   static constexpr MessageKind kKind = 12;
+  NodeId sender;
+  NodeId receiver;
   uint64_t resets;  // Of the node that knocks.
-  std::optional<NodeId> helper;
-  bool is_echo;
+  bool is_echo = false;
 };
 
-std::optional<NodeId> Detours::helper_of(NodeId peer) const {
-  const auto known = peers_.find(peer);
-  return known == peers_.end() ? std::nullopt : known->second.helper;
-}
-
 void Detours::send(NodeId to, Lane lane, Bytes message) {
-  send_by(helper_of(to), to, lane, std::move(message));
-}
-
-void Detours::send_by(std::optional<NodeId> helper, NodeId to, Lane lane, Bytes message) {
-  if (helper) message.insert(0, wire::encode(std::pair(kToHelper, to)));
-  env_.network().send(helper.value_or(to), lane, std::move(message));
+  const auto peer = peers_.find(to);
+  if (peer != peers_.end() && peer->second.helper) {
+    const NodeId helper = *peer->second.helper;
+    if (!std::exchange(peer->second.used, true)) {
+      spdlog::info("reaching node {} by way of node {}", to, helper);
+    }
+    message.insert(0, wire::encode(std::pair(kToHelper, to)));
+    to = helper;
+  }
+  env_.network().send(to, lane, std::move(message));
 }
 
 size_t Detours::queued_bytes(NodeId to, Lane lane) const {
-  return env_.network().queued_bytes(helper_of(to).value_or(to), lane);
+  const auto peer = peers_.find(to);
+  if (peer != peers_.end()) to = peer->second.helper.value_or(to);
+  return env_.network().queued_bytes(to, lane);
 }
 
 std::optional<NodeId> Detours::receive(NodeId from, Lane lane, Bytes& message) {
@@ -68,62 +63,70 @@ std::optional<NodeId> Detours::receive(NodeId from, Lane lane, Bytes& message) {
   return std::nullopt;
 }
 
+// A helper passes knocks on only over connections that it has, so a search adds no dials.
 void Detours::hear(NodeId from, Lane lane, const Knock& knock) {
-  if (knock.helper) checked_id(*knock.helper);
-  if (!knock.is_echo) {
-    return send_by(knock.helper, from, lane, pack(Knock{knock.resets, knock.helper, true}));
+  if (knock.receiver != self_) {
+    const auto next = peers_.find(knock.receiver);
+    if (next == peers_.end() || !next->second.is_direct()) return;
+    return env_.network().send(knock.receiver, next->second.lane, pack(knock));
   }
-  const auto peer = peers_.find(from);
-  if (knock.resets != resets_ || peer == peers_.end() || peer->second.found) return;
-  peer->second = {.found = true, .helper = knock.helper};
-  if (knock.helper) spdlog::info("reaching node {} by way of node {}", from, *knock.helper);
+  if (!knock.is_echo) {
+    return env_.network().send(from, lane, pack(Knock{self_, knock.sender, knock.resets, true}));
+  }
+  const auto known = peers_.find(knock.sender);
+  if (knock.resets != resets_ || known == peers_.end()) return;
+  Peer& peer = known->second;
+  const bool direct = from == knock.sender;
+  if (peer.found && (peer.is_direct() || peer.used || !direct)) return;
+  peer.found = true;
+  peer.helper = direct ? std::nullopt : std::optional(from);
+  if (direct) connected_at_ = env_.now();
   changed_->notify();
 }
 
-void Detours::knock(Way way, std::optional<NodeId> helper) {
-  send_by(helper, way.first, way.second, pack(Knock{resets_, helper, false}));
-}
-
 void Detours::knock_by_helpers(std::span<const Way> silent) {
-  std::vector<NodeId> helpers;
-  for (const auto& [node, peer] : peers_) {
-    if (peer.found && !peer.helper) helpers.push_back(node);
-  }
-  // If most are silent, the fault is here, or the cluster is overloaded.
-  if (helpers.size() < silent.size()) return;
-  for (const Way& way : silent) ++peers_[way.first].helped_rounds;
-  for (size_t i = 0; i < std::min(kHelpersTried * silent.size(), kMostHelpedKnocks); ++i) {
-    knock(silent[i % silent.size()], helpers[env_.random() % helpers.size()]);
+  for (const auto& [helper, peer] : peers_) {
+    if (!peer.is_direct()) continue;
+    for (const Way& way : silent) {
+      env_.network().send(helper, peer.lane, pack(Knock{self_, way.first, resets_}));
+    }
   }
 }
 
 void Detours::find(std::span<const Way> ways) {
   if (!patience_) return;
   const uint64_t resets = resets_;
+  const Time began = env_.now();
   std::vector<Way> silent(ways.begin(), ways.end());
   const auto over = [&] {
     if (resets_ != resets) return true;
     std::erase_if(silent, [this](const Way& way) {
-      const Peer& peer = peers_[way.first];
+      const Peer& peer = peers_.try_emplace(way.first, Peer{way.second}).first->second;
       return peer.found || peer.given_up;
     });
     return silent.empty();
   };
-  for (int round = 0; !over(); ++round) {
-    if (round == kRounds) {
-      for (const Way& way : silent) peers_[way.first].given_up = true;
+  while (!over()) {
+    // When a large cluster dials all at once, that may take a minute. So the longer the others took
+    // to answer, the longer the silent are waited for.
+    const Duration took = std::max(connected_at_, began) - began;
+    const Duration overdue = env_.now() - began - 2 * took;
+    if (overdue >= *patience_) {
+      for (const Way& way : silent) peers_.at(way.first).given_up = true;
       return;
     }
-    for (const Way& way : silent) knock(way, std::nullopt);
-    if (round >= kDirectRounds) knock_by_helpers(silent);
-    changed_->wait_until(env_.now() + *patience_ / kRounds, over);
+    for (const auto& [to, lane] : silent) {
+      env_.network().send(to, lane, pack(Knock{self_, to, resets_}));
+    }
+    if (overdue >= *patience_ / 5) knock_by_helpers(silent);
+    changed_->wait_until(env_.now() + *patience_ / kKnocksInAPatience, over);
   }
 }
 
 std::vector<NodeId> Detours::missing() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, peer] : peers_) {
-    if (peer.helped_rounds > kHelpedRounds) nodes.push_back(node);
+    if (peer.given_up && !peer.found) nodes.push_back(node);
   }
   return nodes;
 }

@@ -17,7 +17,7 @@ class Detours {
   // A peer, and a lane on which it is needed.
   using Way = std::pair<NodeId, Lane>;
 
-  explicit Detours(Env& env) : env_(env), changed_(env.make_signal()) {}
+  Detours(Env& env, NodeId self) : env_(env), self_(self), changed_(env.make_signal()) {}
 
   void send(NodeId to, Lane lane, Bytes message);
   size_t queued_bytes(NodeId to, Lane lane) const;
@@ -31,34 +31,36 @@ class Detours {
   void reset(std::optional<Duration> patience = std::nullopt);
 
   // Knocks on those of these peers that are new since the reset, and tries helpers for those that
-  // do not answer. Returns when each has a way or the patience is over, or on a reset.
+  // do not answer. Returns when each has a way, or none has answered for the patience, or on a
+  // reset.
   void find(std::span<const Way> ways);
 
-  // The peers that have answered by no way, although helpers were tried.
+  // The peers that find() gave up on, and that still have no way.
   std::vector<NodeId> missing() const;
 
  private:
   struct Knock;
 
-  // The first way that answers is kept, since a change would reorder messages.
   struct Peer {
+    Lane lane;  // Of the knocks.
     bool found = false;
     std::optional<NodeId> helper;
-    int helped_rounds = 0;
+    bool used = false;  // From then on, a change of way would reorder messages.
     bool given_up = false;
+
+    bool is_direct() const { return found && !helper; }
   };
 
-  std::optional<NodeId> helper_of(NodeId peer) const;
-  void knock(Way way, std::optional<NodeId> helper);
   void knock_by_helpers(std::span<const Way> silent);
   void hear(NodeId from, Lane lane, const Knock& knock);
-  void send_by(std::optional<NodeId> helper, NodeId to, Lane lane, Bytes message);
 
   Env& env_;
+  const NodeId self_;
   const std::unique_ptr<Signal> changed_;
   absl::btree_map<NodeId, Peer> peers_;
   std::optional<Duration> patience_;
   uint64_t resets_ = 0;
+  Time connected_at_;  // When a peer last answered directly.
 };
 
 }  // namespace tidecp::net

@@ -43,7 +43,7 @@ Rpc::Rpc(Env& env, NodeId self)
     : env_(env),
       self_(self),
       next_call_(env.random() >> 8),
-      detours_(env),
+      detours_(env, self),
       own_pool_(env, 0s, pool_sender()),
       hub_pool_(env, kHubHold, pool_sender()) {
   const auto finish = [this](uint64_t call, Outcome outcome) {

@@ -141,7 +141,26 @@ TEST(Teams, AMemberThatNoDetourReachesIsMissedAndSuspected) {
   cluster.world.run_for(10s);
   EXPECT_EQ(cluster.nodes[0]->rpc.detours().missing(), std::vector<NodeId>{1});
   EXPECT_EQ(outcomes[0].suspect, 1);
-  EXPECT_TRUE(cluster.nodes[1]->rpc.detours().missing().empty());
+}
+
+TEST(Teams, ConnectionsThatTakeLongToOpenMakeFewDetoursAndNobodyMissed) {
+  Cluster cluster(1, 100, {.silence = [] { return 22s; }, .takes_detours = [] { return true; }});
+  std::map<std::pair<NodeId, NodeId>, Time> opens_at;
+  std::set<std::pair<NodeId, NodeId>> helped;
+  const Time began = cluster.world.now();
+  cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
+    wire::Reader reader(message);
+    if (reader.get<MessageKind>() == 4) helped.emplace(from, reader.get<NodeId>());
+    const Time some_time = began + cluster.world.random().between(0s, 40s);
+    return cluster.world.now() >= opens_at.emplace(std::minmax(from, to), some_time).first->second;
+  });
+  const auto& outcomes = cluster.start(every_call(100));
+  for (int second = 0; second < 60; ++second) {
+    cluster.world.run_for(1s);
+    for (Node* node : cluster.nodes) ASSERT_TRUE(node->rpc.detours().missing().empty());
+  }
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+  EXPECT_LT(helped.size(), opens_at.size() / 20);
 }
 
 TEST(Teams, ANewAttemptEndsTheSearchForDetours) {
