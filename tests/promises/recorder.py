@@ -14,6 +14,7 @@ from .record import MODES, BatchId, Read, Record, factor_part
 from .workload import Workload
 
 UNSEEN_HOST = "198.51.100.1"
+MOST_WHOLE_READS = 20  # In a cluster of hundreds, each takes a second.
 
 
 @dataclass(frozen=True)
@@ -59,7 +60,7 @@ class Recorder:
         self.client.record.notes.append((time.monotonic(), text))
 
     def finish(self, patience: float = 120) -> Record:
-        """Stops new batches, lets the rest be published, and reads the last version from every node that answers."""
+        """Stops new batches, lets the rest be published, and reads the last version whole."""
         deadline = time.monotonic() + patience
         self._stop_sending.set()
         self._scheduler.join()
@@ -182,12 +183,12 @@ def read_details(client: Client, node: str, version: int, factors: list[str]) ->
 
 
 def keep_latest(client: Client) -> bool:
-    """Reads the latest version whole through every node, and keeps its factors. False if no node gave them."""
+    """Reads the latest version whole through every node or a sample, and keeps its factors. False if none gave them."""
     pin, _ = client.read(client.good_node(), pin_seconds=60)
     if pin.version is None:
         return False
     kept = False
-    for node in client.nodes:
+    for node in random.sample(client.nodes, min(len(client.nodes), MOST_WHOLE_READS)):
         if client.read(node, version=pin.version)[0].status == 200 and (factors := client.factors(node, pin.version)):
             read_details(client, node, pin.version, factors)
             for text in factors:
