@@ -41,13 +41,14 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   Step step{.version = state.latest_version() + 1, .through = now.share.through};
 
   refreshes_.note_admissions();
+  refreshes_.note_model(summary);
   if (!now.unpublished) {
     step.start_checkpoint = !now.checkpointing && wants_checkpoint();
     step.start_verify = now.verify_seed;
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  if (step.finish_refresh) refreshes_.note_finish();
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, closed);
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
     // Expiry takes a refresh of its own.

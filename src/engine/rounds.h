@@ -30,7 +30,7 @@ class Rounds {
 
   // In rounds_refresh.cc.
   bool move_window(uint64_t bins, uint64_t seed);
-  void start_refresh(uint64_t seed);
+  void start_refresh(RefreshOrder order);
   void replay_refresh();
   void finish_refresh();
   cp::Refreshed take_refresh();

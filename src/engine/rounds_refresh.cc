@@ -12,20 +12,21 @@ bool Rounds::move_window(uint64_t bins, uint64_t seed) {
   const auto [start, drops] = *later;
   if (drops) {
     expiry_ = std::make_shared<Expiry>(start);
-    start_refresh(seed);
+    start_refresh({seed});
   } else {
     share_.window_start = start;
   }
   return !drops;
 }
 
-void Rounds::start_refresh(uint64_t seed) {
+void Rounds::start_refresh(RefreshOrder order) {
   share_.settling.append(std::exchange(share_.recent, {}));
-  auto refresh = [frozen = share_, expiry = expiry_, seed](const Attempt& attempt,
-                                                           Team& team) mutable {
+  auto refresh = [frozen = share_, expiry = expiry_, order](const Attempt& attempt,
+                                                            Team& team) mutable {
     if (expiry) expiry->apply(frozen);
+    if (order.full) frozen.model.watch.reset();  // A probe needs it.
     return cp::refresh(attempt.context(team, *frozen.placement), frozen.model, frozen.store.cells(),
-                       frozen.settling.sum(attempt.settings), seed);
+                       frozen.settling.sum(attempt.settings), order.seed);
   };
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
 }
