@@ -17,9 +17,27 @@ constexpr double kOverdue = 2;
 // The uncertainty of the reported fit that calls for a sweep.
 constexpr double kUncertain = 0.002;
 
+// The share of a limit from which the gate is nearly closed.
+constexpr double kNear = 0.8;
+
+double room(const Summary& summary) {
+  return std::max(allowance(summary) - summary.accounts.owed, 0.0);
+}
+
+// Whether more than `share` of one of the gate's limits is used.
+bool exceeds(const Summary& summary, double share) {
+  const Accounts& accounts = summary.accounts;
+  return !accounts.trusted() ||
+         accounts.now.unfamiliar - accounts.checked.unfamiliar > share * room(summary) ||
+         unswept(accounts) > share * kOverdue * accounts.sweep_after ||
+         uncertainty(summary) > share * kTooUncertain;
+}
+
 }  // namespace
 
 double unswept(const Accounts& accounts) { return accounts.now.changed - accounts.swept.changed; }
+
+double drift(const Accounts& accounts) { return accounts.now.drift - accounts.swept.drift; }
 
 double allowance(double fit, double energy) {
   // A refit may be better by `lead`, which takes misfit^2 - (misfit - lead)^2 of the energy: about
@@ -31,8 +49,7 @@ double allowance(double fit, double energy) {
 double allowance(const Summary& summary) { return allowance(fit(summary), summary.energy); }
 
 double uncertainty(const Summary& summary) {
-  const double drift = summary.accounts.now.drift - summary.accounts.swept.drift;
-  return fit(residual_energy(summary) - 2 * drift, summary.energy) - fit(summary);
+  return fit(residual_energy(summary) - 2 * drift(summary.accounts), summary.energy) - fit(summary);
 }
 
 bool sweep_due(const Summary& summary) {
@@ -40,14 +57,12 @@ bool sweep_due(const Summary& summary) {
          uncertainty(summary) > kUncertain;
 }
 
+bool nearly_closed(const Summary& summary) { return exceeds(summary, kNear); }
+
 Need need(const Summary& summary) {
+  if (exceeds(summary, 1)) return Need::kRefreshNow;
   const Accounts& accounts = summary.accounts;
-  const double room = std::max(allowance(summary) - accounts.owed, 0.0);
-  if (!accounts.trusted() || accounts.now.unfamiliar - accounts.checked.unfamiliar > room ||
-      unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
-    return Need::kRefreshNow;
-  }
-  const bool soon = accounts.now.unexplained - accounts.checked.unexplained > kSoon * room;
+  const bool soon = accounts.now.unexplained - accounts.checked.unexplained > kSoon * room(summary);
   return soon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
 }
 

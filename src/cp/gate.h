@@ -15,12 +15,18 @@ enum class Need : uint8_t {
 
 Need need(const Summary& summary);
 
+// Whether the gate is closed, or has little room left.
+bool nearly_closed(const Summary& summary);
+
 // The energy that a refit could explain beyond the model before the promise breaks, less a margin.
 double allowance(double fit, double energy);
 double allowance(const Summary& summary);
 
 // The energy that has changed since all cells were last read.
 double unswept(const Accounts& accounts);
+
+// How far <X, M> may have strayed since then.
+double drift(const Accounts& accounts);
 
 // How far the reported fit may be from the exact one.
 double uncertainty(const Summary& summary);

@@ -73,5 +73,28 @@ TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
   }
 }
 
+// The estimate is too high by all of its doubt, so only a measurement shows who wins.
+TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
+  study::Replay replay = large_tensor(1);
+  refresh_now(replay);
+  tensor::Entries scan(4);
+  for (uint64_t host = 0; host < 300'000; ++host) {
+    scan.append({key(2'000'001), key(host), key(23), key(kHours - 1)}, 1);
+  }
+  replay.round(scan);
+
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  Als als(context, replay.members()[0].store.cells());
+  Factors start = als.warm_start(replay.members()[0].model);
+  als.measure(start);
+  for (const double doubt : {0.0, 1e5}) {
+    Search search(als, start, 5, Miniature::of(context, als.layout(), 5));
+    search.estimate_incumbent(start.inner + doubt, doubt);
+    EXPECT_NEAR(search.quick_contest(), 300'000 - kClients * kHours, 5000) << doubt;
+  }
+}
+
 }  // namespace
 }  // namespace tidecp::cp

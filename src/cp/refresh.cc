@@ -27,6 +27,9 @@ constexpr double kMatureBins = 10;
 // Once probes find this share of the gate's allowance owed, all cells are read to collect it.
 constexpr double kMostOwed = 0.4;
 
+// Below this uncertainty of the fit, a challenger's lead usually exceeds it.
+constexpr double kNearlySure = 0.001;
+
 // What the members must know of each other to choose the kind of refresh.
 struct Census {
   double pieces;
@@ -57,6 +60,10 @@ Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, 
   Als als(context, all);
   auto miniature = effort.small() ? std::nullopt : Miniature::of(context, als.layout(), seed);
   Search search(als, als.warm_start(frozen), seed, std::move(miniature));
+  const Summary& summary = frozen.summary;
+  if (search.has_miniature() && summary.accounts.trusted() && uncertainty(summary) < kNearlySure) {
+    search.estimate_incumbent(summary.inner, drift(summary.accounts));
+  }
   improve(als, search, effort);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(search.incumbent().grams).front());

@@ -33,6 +33,11 @@ Search::Search(Als& als, Factors start, uint64_t seed, std::optional<Miniature> 
       miniature_(std::move(miniature)),
       sample_(seed_sample(scouted(), seed)) {}
 
+void Search::estimate_incumbent(double inner, double doubt) {
+  incumbent_.inner = inner;
+  doubt_ = doubt;
+}
+
 double Search::contest() {
   Scouts scouts = scout(incumbent_.rows, 2 * als_.layout().modes());
   if (scouts.finds.empty()) return 0;
@@ -55,8 +60,9 @@ double Search::contest() {
 }
 
 double Search::quick_contest() {
-  const double timely = std::exchange(measured_, true) ? 0 : als_.solve_time(incumbent_);
+  const double timely = doubt_ ? 0 : als_.solve_time(incumbent_);
   const double gain = hopeful_contest(0);
+  doubt_ = 0;
   return timely + (gain > 0 ? gain : als_.quick_sweep(incumbent_));
 }
 
@@ -64,8 +70,14 @@ double Search::hopeful_contest(double least) {
   std::optional<Factors> challenger = quick_challenger(least);
   if (!challenger) return 0;
   als_.quick_sweep(*challenger);
+  const double lead = als_.cost(incumbent_) - als_.cost(*challenger);
+  const bool unsure = als_.layout().team().agree(doubt_ > 0 && lead <= 2 * *doubt_);
+  if (unsure) {
+    als_.layout().share(incumbent_.rows);
+    als_.solve_time(incumbent_);
+  }
   const double gain = judge(*std::move(challenger));
-  if (gain == 0) als_.layout().share(incumbent_.rows);
+  if (gain == 0 && !unsure) als_.layout().share(incumbent_.rows);
   return gain;
 }
 

@@ -17,6 +17,10 @@ class Search {
 
   Factors& incumbent() { return incumbent_; }
 
+  // The incumbent's <X, M> is within `doubt` of `inner`. A quick contest then reads the cells to
+  // measure it only if the challenger's lead is within that doubt.
+  void estimate_incumbent(double inner, double doubt);
+
   // Scouts widen the incumbent, which is swept already. The wide model is swept, pruned, and swept.
   double contest();
 
@@ -60,7 +64,7 @@ class Search {
   uint64_t seed_;
   std::optional<Miniature> miniature_;
   tensor::Cells sample_;
-  bool measured_ = false;  // By a quick contest.
+  std::optional<double> doubt_;  // Of the incumbent's `inner`, once it has one.
   double rival_ = 0;
   double other_work_ = 0;
 };
