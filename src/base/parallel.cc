@@ -13,9 +13,12 @@
 namespace tidecp {
 namespace {
 
+// The thread that starts a background loop may take locks, so only its helpers go lower.
 constexpr int kBackgroundNice = 5;
+constexpr int kLeisureNice = 19;
 
 std::atomic<int> threads = 1;
+std::atomic<bool> hurried = true;
 thread_local bool in_background = false;
 thread_local bool in_loop = false;
 
@@ -80,13 +83,23 @@ struct Loop {
   std::exception_ptr failure;
 };
 
-boost::asio::thread_pool& pool() {
-  if (in_background) {
-    static auto* background = new boost::asio::thread_pool(threads - 1);
-    return *background;
+void lower_priority(int nice) {
+  if (std::exchange(in_background, true)) return;
+  thread_local const BackgroundClock clock;
+  // From the main thread's value, since a pool's thread inherits one that is raised already.
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice);
+}
+
+// A thread cannot take back its priority, so each has a pool of its own.
+template <int kNice>
+void add_helpers(const std::shared_ptr<Loop>& loop, int slots) {
+  static auto* pool = new boost::asio::thread_pool(threads - 1);
+  for (int slot = 1; slot < slots; ++slot) {
+    boost::asio::post(*pool, [loop, slot] {
+      if (kNice > 0) lower_priority(kNice);
+      loop->work(slot);
+    });
   }
-  static auto* foreground = new boost::asio::thread_pool(threads - 1);
-  return *foreground;
 }
 
 }  // namespace
@@ -95,12 +108,9 @@ void set_thread_count(int count) { threads = std::max(count, 1); }
 
 int thread_count() { return threads; }
 
-void enter_background() {
-  if (std::exchange(in_background, true)) return;
-  thread_local const BackgroundClock clock;
-  // From the main thread's value, since a pool's thread inherits one that is raised already.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBackgroundNice);
-}
+void enter_background() { lower_priority(kBackgroundNice); }
+
+void hurry_background(bool hurry) { hurried = hurry; }
 
 double background_cpu_seconds() { return BackgroundClock::total_seconds(); }
 
@@ -111,11 +121,12 @@ void parallel_for(size_t items, absl::FunctionRef<void(size_t, int)> body) {
     return;
   }
   const auto loop = std::make_shared<Loop>(items, body);
-  for (int slot = 1; slot < slots; ++slot) {
-    boost::asio::post(pool(), [loop, slot, background = in_background] {
-      if (background) enter_background();
-      loop->work(slot);
-    });
+  if (!in_background) {
+    add_helpers<0>(loop, slots);
+  } else if (hurried) {
+    add_helpers<kBackgroundNice>(loop, slots);
+  } else {
+    add_helpers<kLeisureNice>(loop, slots);
   }
   loop->work(0);
   for (size_t done = loop->done; done < items; done = loop->done) loop->done.wait(done);

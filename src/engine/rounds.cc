@@ -62,6 +62,7 @@ void Rounds::run() {
     if (step.start_rebalance) start_rebalance(*step.start_rebalance);
 
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
+    if (closed || pieces > 0) set_refresh_priority(tally.arrived);
     if (changed && !closed) stage(step.version);
     tally_store(share_.store, tally);
     std::vector<Tally> tallies = team_.gather(tally);

@@ -31,6 +31,7 @@ class Rounds {
   // In rounds_refresh.cc.
   bool move_window(uint64_t bins, uint64_t seed);
   void start_refresh(RefreshOrder order);
+  void set_refresh_priority(uint64_t round_entries) const;
   void replay_refresh();
   void finish_refresh();
   cp::Refreshed take_refresh();

@@ -1,5 +1,7 @@
 // The refresh that runs beside the rounds, from its start until its model is taken over.
 
+#include "base/parallel.h"
+#include "cp/gate.h"
 #include "engine/retention.h"
 #include "engine/rounds.h"
 
@@ -29,6 +31,14 @@ void Rounds::start_refresh(RefreshOrder order) {
                        frozen.settling.sum(attempt.settings), order.seed);
   };
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
+}
+
+// Large rounds need the processors, unless the gate is about to stop them anyway. Beside small ones
+// a refresh has no reason to risk being starved by other programs.
+void Rounds::set_refresh_priority(uint64_t round_entries) const {
+  constexpr uint64_t kLargeOneIn = 32;
+  hurry_background(kLargeOneIn * round_entries < attempt_.site.options.round_entries ||
+                   cp::nearly_closed(share_.model.summary));
 }
 
 void Rounds::replay_refresh() {
