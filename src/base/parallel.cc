@@ -1,5 +1,6 @@
 #include "base/parallel.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -13,9 +14,7 @@
 namespace tidecp {
 namespace {
 
-// The thread that starts a background loop may take locks, so only its helpers go lower.
 constexpr int kBackgroundNice = 5;
-constexpr int kLeisureNice = 19;
 
 std::atomic<int> threads = 1;
 std::atomic<bool> hurried = true;
@@ -83,20 +82,25 @@ struct Loop {
   std::exception_ptr failure;
 };
 
-void lower_priority(int nice) {
-  if (std::exchange(in_background, true)) return;
-  thread_local const BackgroundClock clock;
-  // From the main thread's value, since a pool's thread inherits one that is raised already.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice);
+enum class Helpers : uint8_t { kForeground, kBackground, kIdle };
+
+// Any other thread that wakes takes the processor from this one at once, which no niceness ensures.
+// It must hold no lock that they need, so this is not for a task's own thread.
+void enter_idle_class() {
+  if (in_background) return;
+  enter_background();
+  const sched_param none{};
+  sched_setscheduler(0, SCHED_IDLE, &none);
 }
 
-// A thread cannot take back its priority, so each has a pool of its own.
-template <int kNice>
+// A thread cannot take back its priority, so each kind has a pool of its own.
+template <Helpers kKind>
 void add_helpers(const std::shared_ptr<Loop>& loop, int slots) {
   static auto* pool = new boost::asio::thread_pool(threads - 1);
   for (int slot = 1; slot < slots; ++slot) {
     boost::asio::post(*pool, [loop, slot] {
-      if (kNice > 0) lower_priority(kNice);
+      if (kKind == Helpers::kBackground) enter_background();
+      if (kKind == Helpers::kIdle) enter_idle_class();
       loop->work(slot);
     });
   }
@@ -108,7 +112,12 @@ void set_thread_count(int count) { threads = std::max(count, 1); }
 
 int thread_count() { return threads; }
 
-void enter_background() { lower_priority(kBackgroundNice); }
+void enter_background() {
+  if (std::exchange(in_background, true)) return;
+  thread_local const BackgroundClock clock;
+  // From the main thread's value, since a pool's thread inherits one that is raised already.
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBackgroundNice);
+}
 
 void hurry_background(bool hurry) { hurried = hurry; }
 
@@ -122,11 +131,11 @@ void parallel_for(size_t items, absl::FunctionRef<void(size_t, int)> body) {
   }
   const auto loop = std::make_shared<Loop>(items, body);
   if (!in_background) {
-    add_helpers<0>(loop, slots);
+    add_helpers<Helpers::kForeground>(loop, slots);
   } else if (hurried) {
-    add_helpers<kBackgroundNice>(loop, slots);
+    add_helpers<Helpers::kBackground>(loop, slots);
   } else {
-    add_helpers<kLeisureNice>(loop, slots);
+    add_helpers<Helpers::kIdle>(loop, slots);
   }
   loop->work(0);
   for (size_t done = loop->done; done < items; done = loop->done) loop->done.wait(done);

@@ -14,8 +14,8 @@ int thread_count();
 // process. It cannot be undone, so give such work a thread of its own.
 void enter_background();
 
-// Unless they are hurried, the threads that help with such loops take only time that is left over.
-// It applies from the next loop on.
+// Unless they are hurried, as they are at first, the threads that help with such loops take only
+// time that no other thread wants. It applies from the next loop on.
 void hurry_background(bool hurry);
 
 // The processor time that all such threads have used.

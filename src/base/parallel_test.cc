@@ -1,0 +1,39 @@
+#include "base/parallel.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <array>
+#include <latch>
+#include <thread>
+
+namespace tidecp {
+namespace {
+
+// The scheduling classes of a loop's own thread and of its helper.
+std::array<int, 2> classes(bool background) {
+  std::array<int, 2> seen{};
+  std::jthread([&] {
+    if (background) enter_background();
+    std::latch both(2);
+    parallel_for(2, [&](size_t /*item*/, int slot) {
+      seen.at(slot) = sched_getscheduler(0);
+      both.arrive_and_wait();
+    });
+  }).join();
+  return seen;
+}
+
+TEST(Parallel, OnlyTheHelpersOfAnUnhurriedBackgroundLoopAreIdle) {
+  set_thread_count(2);
+  const int usual = sched_getscheduler(0);
+  hurry_background(false);
+  EXPECT_EQ(classes(true), (std::array{usual, SCHED_IDLE}));
+  EXPECT_EQ(classes(false), (std::array{usual, usual}));
+  hurry_background(true);
+  EXPECT_EQ(classes(true), (std::array{usual, usual}));
+  set_thread_count(1);
+}
+
+}  // namespace
+}  // namespace tidecp
