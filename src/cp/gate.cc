@@ -17,22 +17,6 @@ constexpr double kOverdue = 2;
 // The uncertainty of the reported fit that calls for a sweep.
 constexpr double kUncertain = 0.002;
 
-// The share of a limit from which the gate is nearly closed.
-constexpr double kNear = 0.8;
-
-double room(const Summary& summary) {
-  return std::max(allowance(summary) - summary.accounts.owed, 0.0);
-}
-
-// Whether more than `share` of one of the gate's limits is used.
-bool exceeds(const Summary& summary, double share) {
-  const Accounts& accounts = summary.accounts;
-  return !accounts.trusted() ||
-         accounts.now.unfamiliar - accounts.checked.unfamiliar > share * room(summary) ||
-         unswept(accounts) > share * kOverdue * accounts.sweep_after ||
-         uncertainty(summary) > share * kTooUncertain;
-}
-
 }  // namespace
 
 double unswept(const Accounts& accounts) { return accounts.now.changed - accounts.swept.changed; }
@@ -57,12 +41,14 @@ bool sweep_due(const Summary& summary) {
          uncertainty(summary) > kUncertain;
 }
 
-bool nearly_closed(const Summary& summary) { return exceeds(summary, kNear); }
-
 Need need(const Summary& summary) {
-  if (exceeds(summary, 1)) return Need::kRefreshNow;
   const Accounts& accounts = summary.accounts;
-  const bool soon = accounts.now.unexplained - accounts.checked.unexplained > kSoon * room(summary);
+  const double room = std::max(allowance(summary) - accounts.owed, 0.0);
+  if (!accounts.trusted() || accounts.now.unfamiliar - accounts.checked.unfamiliar > room ||
+      unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
+    return Need::kRefreshNow;
+  }
+  const bool soon = accounts.now.unexplained - accounts.checked.unexplained > kSoon * room;
   return soon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
 }
 

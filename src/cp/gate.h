@@ -15,9 +15,6 @@ enum class Need : uint8_t {
 
 Need need(const Summary& summary);
 
-// Whether the gate is closed, or has little room left.
-bool nearly_closed(const Summary& summary);
-
 // The energy that a refit could explain beyond the model before the promise breaks, less a margin.
 double allowance(double fit, double energy);
 double allowance(const Summary& summary);

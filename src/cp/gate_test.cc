@@ -58,16 +58,5 @@ TEST(Gate, AnUncertainFitCallsForASweep) {
   EXPECT_EQ(after({.drift = 1.75}), Need::kRefreshNow);
 }
 
-TEST(Gate, IsNearlyClosedJustBelowEachLimit) {
-  for (const Accounts::Totals totals :
-       {Accounts::Totals{.unfamiliar = 6.5}, {.changed = 90}, {.drift = 1.4}}) {
-    Summary summary = just_swept();
-    EXPECT_FALSE(nearly_closed(summary));
-    summary.accounts.now = totals;
-    EXPECT_TRUE(nearly_closed(summary));
-    EXPECT_NE(need(summary), Need::kRefreshNow);
-  }
-}
-
 }  // namespace
 }  // namespace tidecp::cp

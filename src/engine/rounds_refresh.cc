@@ -33,12 +33,12 @@ void Rounds::start_refresh(RefreshOrder order) {
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
 }
 
-// Large rounds need the processors, unless the gate is about to stop them anyway. Beside small ones
-// a refresh has no reason to risk being starved by other programs.
+// Large rounds need the processors, unless the gate has stopped them. Beside small ones a refresh
+// has no reason to risk being starved by other programs.
 void Rounds::set_refresh_priority(uint64_t round_entries) const {
   constexpr uint64_t kLargeOneIn = 32;
   hurry_background(kLargeOneIn * round_entries < attempt_.site.options.round_entries ||
-                   cp::nearly_closed(share_.model.summary));
+                   cp::need(share_.model.summary) == cp::Need::kRefreshNow);
 }
 
 void Rounds::replay_refresh() {
