@@ -36,6 +36,11 @@ double uncertainty(const Summary& summary) {
   return fit(residual_energy(summary) - 2 * drift(summary.accounts), summary.energy) - fit(summary);
 }
 
+void correct(Summary& summary, Reading reading) {
+  summary.inner += reading.error;
+  summary.accounts.swept.drift = reading.drift;
+}
+
 bool sweep_due(const Summary& summary) {
   return unswept(summary.accounts) > summary.accounts.sweep_after ||
          uncertainty(summary) > kUncertain;

@@ -29,6 +29,15 @@ double drift(const Accounts& accounts);
 double uncertainty(const Summary& summary);
 inline constexpr double kTooUncertain = 0.003;  // The gate closes.
 
+// A measurement of an earlier model, from which rounds alone have led to the present one.
+struct Reading {
+  double error = 0;  // Its exact <X, M> less its estimate.
+  double drift = 0;  // Its running total.
+};
+
+// Leaves only the later rounds' part of the uncertainty.
+void correct(Summary& summary, Reading reading);
+
 // Whether so much has changed since all cells were last read that the next refresh reads them.
 bool sweep_due(const Summary& summary);
 

@@ -96,5 +96,20 @@ TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
   }
 }
 
+TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
+  study::Replay replay = large_tensor(1);
+  refresh_now(replay);
+  Summary& summary = replay.members()[0].model.summary;
+  const double exact = replay.exact_fit();
+  summary.accounts.now.drift += 0.002 * summary.energy;
+  summary.inner -= 0.001 * summary.energy;
+  ASSERT_EQ(need(summary), Need::kRefreshSoon);
+  ASSERT_GT(exact - fit(summary), 0.001);
+
+  replay.start_refresh();
+  EXPECT_EQ(uncertainty(summary), 0);
+  EXPECT_NEAR(fit(summary), exact, 2e-4);
+}
+
 }  // namespace
 }  // namespace tidecp::cp

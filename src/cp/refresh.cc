@@ -28,7 +28,7 @@ constexpr double kMatureBins = 10;
 constexpr double kMostOwed = 0.4;
 
 // Below this uncertainty of the fit, a challenger's lead usually exceeds it.
-constexpr double kNearlySure = 0.001;
+constexpr double kNearlySure = 0.0005;
 
 // What the members must know of each other to choose the kind of refresh.
 struct Census {
@@ -55,14 +55,27 @@ struct Swept {
   double rival = 0;
 };
 
+// The live model's uncertainty rises while the search runs, so the part that it shares with the
+// frozen one is cleared first. If that is slight, the pass over the cells may not be needed at all.
+void appraise(const Als& als, Search& search, const Summary& frozen, Report report) {
+  if (als.layout().team().agree(uncertainty(frozen) < kNearlySure)) {
+    return search.estimate_incumbent(frozen.inner, drift(frozen.accounts));
+  }
+  Factors& incumbent = search.incumbent();
+  const double gain = als.solve_time(incumbent);
+  const double residual = als.residual_energy(incumbent) + gain;
+  report({(residual_energy(frozen) - residual) / 2, frozen.accounts.now.drift});
+  search.estimate_incumbent(incumbent.inner, 0);
+}
+
 Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, Effort effort,
-                uint64_t seed) {
+                uint64_t seed, Report report) {
   Als als(context, all);
   auto miniature = effort.small() ? std::nullopt : Miniature::of(context, als.layout(), seed);
   Search search(als, als.warm_start(frozen), seed, std::move(miniature));
-  const Summary& summary = frozen.summary;
-  if (search.has_miniature() && summary.accounts.trusted() && uncertainty(summary) < kNearlySure) {
-    search.estimate_incumbent(summary.inner, drift(summary.accounts));
+  if (search.has_miniature() &&
+      als.layout().team().agree(need(frozen.summary) != Need::kRefreshNow)) {
+    appraise(als, search, frozen.summary, report);
   }
   improve(als, search, effort);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
@@ -92,17 +105,17 @@ void settle(Summary& summary, double rival, bool small) {
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
-                       double pieces, uint64_t seed) {
+                       double pieces, uint64_t seed, Report report) {
   Team& team = context.team;
   const Effort effort = effort_for(context.settings, frozen.summary, pieces, seed);
   Swept swept{empty_model(context.settings)};
   if (worth_gathering(team, pieces)) {
     on_root(context, frozen, all, [&](Context solo, const Model& model, const auto& cells) {
-      swept = sweep_all(solo, model, cells, effort, seed);
+      swept = sweep_all(solo, model, cells, effort, seed, report);
     });
     swept.model.rows = model::redeal(team, swept.model.rows, context.placement);
   } else {
-    swept = sweep_all(context, frozen, all, effort, seed);
+    swept = sweep_all(context, frozen, all, effort, seed, report);
   }
 
   Summary& summary = swept.model.summary;
@@ -116,7 +129,7 @@ Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells
 }  // namespace
 
 Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
-                  const tensor::Cells& recent, uint64_t seed) {
+                  const tensor::Cells& recent, uint64_t seed, Report report) {
   Team& team = context.team;
   Accounts accounts = frozen.summary.accounts;
   const Census census = take_census(team, frozen, all, recent);
@@ -130,7 +143,7 @@ Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all
       return {std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
     }
   }
-  return full_refresh(context, frozen, all, census.pieces, seed);
+  return full_refresh(context, frozen, all, census.pieces, seed, report);
 }
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
-#include "cp/model.h"
+#include "cp/gate.h"
 #include "tensor/cells.h"
 
 namespace tidecp::cp {
@@ -15,11 +17,15 @@ struct Refreshed {
   std::shared_ptr<const Watch> watch;
 };
 
+using Report = absl::FunctionRef<void(Reading)>;
+
 // Checks the frozen model against its cells, and improves it if that pays. `all` are this member's
 // cells as of that model, and `recent` its changes since the previous refresh's frozen model. If
-// some of those are missing, it reads `all` instead. `seed` is the same on every member.
-Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
-                  const tensor::Cells& recent, uint64_t seed);
+// some of those are missing, it reads `all` instead. `seed` is the same on every member. If it
+// measures the frozen model on its way, it reports that at once, for the live model's sake.
+Refreshed refresh(
+    Context context, const Model& frozen, const tensor::Cells& all, const tensor::Cells& recent,
+    uint64_t seed, Report report = [](Reading) {});
 
 // Brings a refresh's result up to date, in at most one round. `live` is the frozen model after
 // rounds on `changes_since_frozen`. The members are the refresh's, but the placement may be newer.

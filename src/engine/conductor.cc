@@ -38,17 +38,17 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
   const cp::Summary& summary = now.share.model.summary;
   const bool closed = cp::need(summary) == cp::Need::kRefreshNow;
-  Step step{.version = state.latest_version() + 1, .through = now.share.through};
+  Step step{
+      .version = state.latest_version() + 1, .reading = now.reading, .through = now.share.through};
 
   refreshes_.note_admissions();
-  refreshes_.note_model(summary);
   if (!now.unpublished) {
     step.start_checkpoint = !now.checkpointing && wants_checkpoint();
     step.start_verify = now.verify_seed;
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, closed);
+  if (step.finish_refresh) refreshes_.note_finish();
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
     // Expiry takes a refresh of its own.
@@ -74,10 +74,11 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
   step.start_rebalance = rebalances_.take_start(tallies_);
 
-  const bool busy = step.start_checkpoint || step.start_verify || step.replay_refresh ||
-                    step.finish_refresh || step.retain_bins || step.start_refresh ||
-                    step.through > now.share.through || step.finish_rebalance ||
-                    step.start_rebalance || (now.unpublished && !closed && !held);
+  const bool busy = step.start_checkpoint || step.start_verify || step.reading ||
+                    step.replay_refresh || step.finish_refresh || step.retain_bins ||
+                    step.start_refresh || step.through > now.share.through ||
+                    step.finish_rebalance || step.start_rebalance ||
+                    (now.unpublished && !closed && !held);
   return busy ? std::optional(step) : std::nullopt;
 }
 

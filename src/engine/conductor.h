@@ -16,6 +16,7 @@ struct Situation {
   bool refreshing = false;
   bool refresh_done = false;
   bool refresh_has_model = false;
+  std::optional<cp::Reading> reading;  // It comes only once.
   bool rebalance_done = false;
   bool checkpointing = false;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.

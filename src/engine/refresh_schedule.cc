@@ -27,14 +27,14 @@ constexpr int kBulkAdmissions = 3;
 
 }  // namespace
 
-std::optional<RefreshOrder> RefreshSchedule::take_start(const cp::Summary& summary) {
+std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {
   const cp::Need need = cp::need(summary);
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
-                      (entries_ > 0 && (need == cp::Need::kRefreshSoon || lead_time_.is_up()));
+                      (entries_ > 0 && need == cp::Need::kRefreshSoon);
   if (!wanted || yields_to_backlog(summary)) return std::nullopt;
   entries_ = 0;
-  return RefreshOrder{attempt_.env().random(), lead_time_.is_up()};
+  return attempt_.env().random();
 }
 
 // A refresh costs much the same however much is new, so a backlog clears sooner with fewer of them.
@@ -70,15 +70,9 @@ void RefreshSchedule::note_admissions() {
   large_admissions_ = entries >= large ? std::min(large_admissions_ + 1, kBulkAdmissions) : 0;
 }
 
-void RefreshSchedule::note_model(const cp::Summary& summary) {
-  lead_time_.note_uncertainty(attempt_.env().now(), cp::uncertainty(summary));
-}
-
-void RefreshSchedule::note_finish(bool full, bool gate_closed) {
+void RefreshSchedule::note_finish() {
   finished_at_ = attempt_.env().now();
   took_ = finished_at_ - started_at_;
-  // Behind a closed gate it had the processors to itself.
-  if (full) lead_time_.note_full_refresh(gate_closed ? 2 * took_ : took_);
   finished_in_ = attempt_.state().latest_version();
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
 #include "cp/model.h"
-#include "engine/lead_time.h"
 #include "engine/site.h"
-#include "engine/step.h"
 
 namespace tidecp::engine {
 
@@ -13,8 +11,8 @@ class RefreshSchedule {
  public:
   explicit RefreshSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // A refresh, if one should start now.
-  std::optional<RefreshOrder> take_start(const cp::Summary& summary);
+  // The seed of a refresh, if one should start now.
+  std::optional<uint64_t> take_start(const cp::Summary& summary);
 
   // Whether refreshes are put off for now, even behind a closed gate.
   bool yields_to_backlog(const cp::Summary& summary) const;
@@ -29,9 +27,8 @@ class RefreshSchedule {
   }
 
   void note_admissions();
-  void note_model(const cp::Summary& summary);
   void note_step() { last_step_at_ = attempt_.env().now(); }
-  void note_finish(bool full, bool gate_closed);
+  void note_finish();
   void note_none_running();  // Though this step may start one.
 
  private:
@@ -42,7 +39,6 @@ class RefreshSchedule {
   uint64_t missed_ = 0;       // By the refresh in the background,
   uint64_t last_replay_ = 0;  // and before its last replay.
 
-  LeadTime lead_time_;
   Time started_at_;
   Time finished_at_ = Time::min();  // Of the last refresh,
   Duration took_{};                 // with its length

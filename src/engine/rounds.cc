@@ -50,8 +50,9 @@ void Rounds::run() {
       return team_.waited();
     });
 
-    bool changed = first || step.finish_refresh || step.through > share_.through;
+    bool changed = first || step.reading || step.finish_refresh || step.through > share_.through;
     Tally tally;
+    if (step.reading) cp::correct(share_.model.summary, *step.reading);
     if (step.replay_refresh) replay_refresh();
     if (step.finish_refresh) finish_refresh();
     if (step.retain_bins) changed |= move_window(*step.retain_bins, mix(step.version));
@@ -94,6 +95,7 @@ Step Rounds::await_step() {
         .refreshing = refresh_.has_value(),
         .refresh_done = refresh_ && refresh_->done(),
         .refresh_has_model = refresh_ && refresh_->result() && refresh_->result()->model,
+        .reading = std::exchange(*reading_, {}),
         .rebalance_done = rebalance_ && rebalance_->done(),
         .checkpointing = checkpoint_.has_value(),
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,

@@ -30,7 +30,7 @@ class Rounds {
 
   // In rounds_refresh.cc.
   bool move_window(uint64_t bins, uint64_t seed);
-  void start_refresh(RefreshOrder order);
+  void start_refresh(uint64_t seed);
   void set_refresh_priority(uint64_t round_entries) const;
   void replay_refresh();
   void finish_refresh();
@@ -48,6 +48,9 @@ class Rounds {
   std::optional<Job<cp::Refreshed>> refresh_;
   ChangeList missed_;               // Since that job was started.
   std::shared_ptr<Expiry> expiry_;  // If that job leaves out expired cells.
+  // What that job has measured, until a step takes it.
+  std::shared_ptr<std::optional<cp::Reading>> reading_ =
+      std::make_shared<std::optional<cp::Reading>>();
   std::optional<Job<Rebalanced>> rebalance_;
   std::optional<HandOver> hand_over_;  // Of that job.
   std::optional<Job<bool>> checkpoint_;

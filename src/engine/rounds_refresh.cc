@@ -14,21 +14,26 @@ bool Rounds::move_window(uint64_t bins, uint64_t seed) {
   const auto [start, drops] = *later;
   if (drops) {
     expiry_ = std::make_shared<Expiry>(start);
-    start_refresh({seed});
+    start_refresh(seed);
   } else {
     share_.window_start = start;
   }
   return !drops;
 }
 
-void Rounds::start_refresh(RefreshOrder order) {
+void Rounds::start_refresh(uint64_t seed) {
   share_.settling.append(std::exchange(share_.recent, {}));
-  auto refresh = [frozen = share_, expiry = expiry_, order](const Attempt& attempt,
-                                                            Team& team) mutable {
+  auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, seed](
+                     const Attempt& attempt, Team& team) mutable {
     if (expiry) expiry->apply(frozen);
-    if (order.full) frozen.model.watch.reset();  // A probe needs it.
+    const auto report = [&](cp::Reading measured) {
+      attempt.env().locked([&] {
+        *reading = measured;
+        attempt.wake();
+      });
+    };
     return cp::refresh(attempt.context(team, *frozen.placement), frozen.model, frozen.store.cells(),
-                       frozen.settling.sum(attempt.settings), order.seed);
+                       frozen.settling.sum(attempt.settings), seed, report);
   };
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
 }

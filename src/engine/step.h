@@ -1,27 +1,24 @@
 #pragma once
 
+#include "cp/gate.h"
 #include "engine/share.h"
 #include "engine/site.h"
 
 namespace tidecp::engine {
-
-struct RefreshOrder {
-  uint64_t seed = 0;
-  bool full = false;  // Even if a probe would do.
-};
 
 // What all workers do next, in the order of these fields. The root decides, and broadcasts it.
 struct Step {
   Version version = 0;  // The one being computed.
   bool start_checkpoint = false;
   std::optional<uint64_t> start_verify;  // With this seed.
+  std::optional<cp::Reading> reading;    // Correct the fit by what the refresh has measured.
   bool replay_refresh = false;           // Bring its model up to date, still in the background.
   bool finish_refresh = false;
-  std::optional<uint64_t> retain_bins;  // Move the retention window, if the data says so.
-  std::optional<RefreshOrder> start_refresh;
-  partition::Edits spread;           // Cut the sources that the round will find heavy.
-  ledger::StripeNumber through = 0;  // Run a round on the stripes up to this one.
-  bool cells_only = false;           // It leaves the model to the next refresh.
+  std::optional<uint64_t> retain_bins;    // Move the retention window, if the data says so.
+  std::optional<uint64_t> start_refresh;  // With this seed.
+  partition::Edits spread;                // Cut the sources that the round will find heavy.
+  ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
+  bool cells_only = false;                // It leaves the model to the next refresh.
   bool finish_rebalance = false;
   std::optional<partition::Limits> start_rebalance;
 };

@@ -53,8 +53,12 @@ void Replay::round(const tensor::Entries& batch) {
 
 void Replay::start_refresh() {
   const Cost cost = run([&](cp::Context context, Member& member) {
-    member.refreshed = cp::refresh(context, member.model, member.store.cells(), recent(member),
-                                   mix(setup_.seed) + costs_.rounds.calls);
+    std::optional<cp::Reading> reading;
+    member.refreshed =
+        cp::refresh(context, member.model, member.store.cells(), recent(member),
+                    mix(setup_.seed) + costs_.rounds.calls, [&](cp::Reading it) { reading = it; });
+    reading = context.team.agree(reading);
+    if (reading) cp::correct(member.model.summary, *reading);
     member.recent.clear();
   });
   (members_[0].refreshed.model ? costs_.sweeps : costs_.probes) += cost;
