@@ -30,7 +30,7 @@ struct Marks {
     return {{low(cells), cells > 64 ? low(cells - 64) : 0}};
   }
 
-  bool empty() const { return words == Marks().words; }
+  bool empty() const { return (words[0] | words[1]) == 0; }
   size_t count() const { return std::popcount(words[0]) + std::popcount(words[1]); }
 
   void operator&=(const Marks& other) {

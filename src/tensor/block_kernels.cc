@@ -77,11 +77,14 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end) {
 
 Marks cells_in(const Block& block, int mode, const uint32_t* bits) {
   const hn::CappedTag<Index, 16> d;
-  const hn::RebindToSigned<decltype(d)> di;
+  // Plain loads beat a vector's gather.
+  alignas(64) std::array<uint32_t, kBlockCells> words{};
+  const Index* index = block.index[mode].data();
+#pragma clang loop vectorize(disable) unroll_count(8)
+  for (size_t i = 0; i < block.size; ++i) words[i] = bits[index[i] / 32];
   return mark(block.size, [&](size_t i) HWY_ATTR {
-    const auto index = indexes(d, block, mode, i);
-    const auto words = hn::GatherIndex(d, bits, hn::BitCast(di, hn::ShiftRight<5>(index)));
-    return hn::TestBit(words >> hn::And(index, hn::Set(d, 31)), hn::Set(d, 1));
+    const auto bit = hn::And(hn::Load(d, index + i), hn::Set(d, 31));
+    return hn::TestBit(hn::Load(d, &words[i]) >> bit, hn::Set(d, 1));
   });
 }
 

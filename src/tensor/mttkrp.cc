@@ -37,7 +37,7 @@ void contract(Rows rows, size_t count, std::span<float> out) {
 
 // The `count` indexes of a mode that a sample names most often, or those that it names twice.
 std::vector<Index> commonest(const Cells& cells, int mode, size_t count) {
-  constexpr size_t kSamplesEach = 4;
+  constexpr size_t kSamplesEach = 2;
   const size_t labels = cells.labels(mode).size();
   std::vector<Index> indexes;
   if (labels <= count) {

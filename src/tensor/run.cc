@@ -224,8 +224,9 @@ void Run::look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
 
 void Run::read_ahead(size_t block) const {
   constexpr size_t kHeadersAhead = 8;
+  constexpr size_t kBlocksAhead = 3;
   if (block + kHeadersAhead < blocks()) __builtin_prefetch(&headers_[block + kHeadersAhead]);
-  if (block + 1 < blocks()) prefetch(block + 1);
+  if (block + kBlocksAhead < blocks()) prefetch(block + kBlocksAhead);
 }
 
 void Run::prefetch(size_t block) const {

@@ -1,5 +1,7 @@
 #include "tensor/term_kernels.h"
 
+// Rows are held in arrays of vectors, which must have a fixed size.
+#define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "tensor/term_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -10,6 +12,8 @@ namespace tidecp::tensor::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kLineFloats = 16;
+using Floats = hn::CappedTag<float, kLineFloats>;
+constexpr size_t kLanes = hn::MaxLanes(Floats());
 
 template <int kModes>
 void append(const Block& block, uint32_t stride, Terms& terms) {
@@ -32,12 +36,12 @@ void append(const Block& block, uint32_t stride, Terms& terms) {
       const Index* at = &block.index[k][i];
       hn::StoreU(hn::Mul(hn::Load(d, at), hn::Set(d, stride / 2)), d, &terms.offsets[k][held + i]);
       if (k + 1 < kModes) same = hn::And(same, hn::Eq(hn::Load(d, at), hn::LoadU(d, at + 1)));
-      if (k == 0) list(same, terms.slices.lasts, slices);
+      if (k == 0) list(same, terms.slices.ends, slices);
     }
-    list(same, terms.fibers.lasts, fibers);
+    list(same, terms.fibers.ends, fibers);
     hn::StoreU(hn::Load(df, &block.value[i]), df, &terms.values[held + i]);
   }
-  terms.slices.lasts[slices] = terms.fibers.lasts[fibers] = held + size - 1;
+  terms.slices.ends[slices] = terms.fibers.ends[fibers] = held + size - 1;
   terms.slices.size = slices + 1;
   terms.fibers.size = fibers + 1;
   terms.size = held + size;
@@ -49,7 +53,7 @@ void append_terms(const Block& block, const Operands& factors, Terms& terms) {
   append<5>(block, factors.stride, terms);
 }
 
-// Columns of every mode's rows, one or two vectors wide. Those of `kMode` are the output.
+// Columns of every mode's rows, some vectors wide. Those of `kMode` are the output.
 template <int kVectors, int kModes, int kMode>
 class Panel {
  public:
@@ -57,81 +61,76 @@ class Panel {
     for (int k = 0; k < kModes; ++k) rows_[k] = k == kMode ? out_ : factors.rows[k] + column;
   }
 
-  // A row that is not fetched ahead stalls all that follows it. The last mode's are few.
+  // The end of a group is hard to predict, so only long groups pay. A row that is not fetched ahead
+  // stalls all that follows it; those of the last mode are few, and stay in the cache.
   HWY_INLINE void add(const Terms& terms, const Terms& next) const {
-    const auto fetch_cell = [&](size_t i) HWY_ATTR {
-      for (int k = 1; k + 1 < kModes; ++k) fetch(next, k, i);
-    };
-    for (size_t i = 0; i < next.slices.size; ++i) fetch(next, 0, next.slices.lasts[i]);
+    const auto nothing = [](size_t /*i*/) {};
+    for (const uint32_t i : next.slices.lasts()) fetch<0, 1>(next, i);
+    const auto fetch_cell = [&](size_t i) HWY_ATTR { fetch<1, kModes - 1>(next, i); };
     if (2 * terms.fibers.size < terms.size) {
-      const auto fetch_fiber = [&](size_t i) HWY_ATTR { fetch_cell(next.fibers.lasts[i]); };
-      add_groups<kModes - 1>(terms, terms.fibers, fetch_fiber, [](size_t /*i*/) {});
+      const auto fetch_fiber = [&](size_t i) HWY_ATTR { fetch_cell(next.fibers.ends[i]); };
+      add_groups<kModes - 1>(terms, terms.fibers.lasts(), fetch_fiber, nothing);
       for (size_t i = terms.fibers.size; i < next.fibers.size; ++i) fetch_fiber(i);
     } else {
-      add_groups<1>(terms, terms.slices, [](size_t /*i*/) {}, fetch_cell);
+      add_groups<1>(terms, terms.slices.lasts(), nothing, fetch_cell);
       for (size_t i = terms.size; i < next.size; ++i) fetch_cell(i);
     }
   }
 
  private:
-  using D = hn::CappedTag<float, kLineFloats>;
-  using V = hn::Vec<D>;
+  using Row = std::array<hn::Vec<Floats>, kVectors>;
 
-  // With one vector, `high` repeats `low`, and compiles to nothing.
-  static HWY_INLINE size_t second() { return (kVectors - 1) * hn::Lanes(D()); }
-
-  HWY_INLINE void fetch(const Terms& terms, int k, size_t i) const {
-    const float* row = rows_[k] + size_t{2} * terms.offsets[k][i];
-    for (size_t at = 0; at <= second(); at += kLineFloats) __builtin_prefetch(row + at);
-  }
-
-  // By cell i's input rows, in the modes from `kFirst` to before `kEnd`.
+  // Cell i's rows in the modes from `kFirst` to before `kEnd`.
   template <int kFirst, int kEnd>
-  HWY_INLINE void multiply(const Terms& terms, size_t i, V& low, V& high) const {
+  HWY_INLINE void fetch(const Terms& terms, size_t i) const {
     for (int k = kFirst; k < kEnd; ++k) {
-      if (k == kMode) continue;
       const float* row = rows_[k] + size_t{2} * terms.offsets[k][i];
-      low = hn::Mul(low, hn::Load(D(), row));
-      high = hn::Mul(high, hn::Load(D(), row + second()));
+      for (size_t at = 0; at < kVectors * kLanes; at += kLineFloats) __builtin_prefetch(row + at);
     }
   }
 
-  HWY_INLINE void add_to_row(const Terms& terms, size_t i, V low, V high) const {
+  // By those of the same rows that are inputs.
+  template <int kFirst, int kEnd>
+  HWY_INLINE void multiply(const Terms& terms, size_t i, Row& product) const {
+    for (int k = kFirst; k < kEnd; ++k) {
+      if (k == kMode) continue;
+      const float* row = rows_[k] + size_t{2} * terms.offsets[k][i];
+      for (int v = 0; v < kVectors; ++v)
+        product[v] = hn::Mul(product[v], hn::Load(Floats(), row + v * kLanes));
+    }
+  }
+
+  HWY_INLINE void add_to_row(const Terms& terms, size_t i, Row sum) const {
     float* row = out_ + size_t{2} * terms.offsets[kMode][i];
-    high = hn::Add(high, hn::Load(D(), row + second()));
-    hn::Store(hn::Add(low, hn::Load(D(), row)), D(), row);
-    if (kVectors == 2) hn::Store(high, D(), row + second());
+    for (int v = 0; v < kVectors; ++v) sum[v] = hn::Add(sum[v], hn::Load(Floats(), row + v * kLanes));
+    for (int v = 0; v < kVectors; ++v) hn::Store(sum[v], Floats(), row + v * kLanes);
   }
 
   // The cells of a group share the first `kShared` modes.
   template <int kShared, class EachGroup, class EachCell>
-  HWY_INLINE void add_groups(const Terms& terms, const Terms::Groups& groups, EachGroup each_group,
-                             EachCell each_cell) const {
+  HWY_INLINE void add_groups(const Terms& terms, std::span<const uint32_t> lasts,
+                             EachGroup each_group, EachCell each_cell) const {
     constexpr bool kOneRow = kMode < kShared;
-    for (size_t group = 0, count = groups.size, i = 0; group < count; ++group) {
-      each_group(group);
-      const size_t last = groups.lasts[group];
+    for (size_t number = 0, i = 0; number < lasts.size(); ++number) {
+      each_group(number);
+      const size_t last = lasts[number];
       // The sum of the cells' own products if they go to one row, or else the shared product.
-      V group_low = hn::Set(D(), kOneRow ? 0 : 1);
-      V group_high = group_low;
-      if (!kOneRow) multiply<0, kShared>(terms, last, group_low, group_high);
+      Row group;
+      for (auto& part : group) part = hn::Set(Floats(), kOneRow ? 0 : 1);
+      if (!kOneRow) multiply<0, kShared>(terms, last, group);
       HWY_UNROLL(1) do {
         each_cell(i);
-        const V value = hn::Set(D(), terms.values[i]);
-        V low = kOneRow ? value : hn::Mul(value, group_low);
-        V high = kOneRow ? value : hn::Mul(value, group_high);
-        multiply<kShared, kModes>(terms, i, low, high);
-        if (kOneRow) {
-          group_low = hn::Add(group_low, low);
-          group_high = hn::Add(group_high, high);
-        } else {
-          add_to_row(terms, i, low, high);
-        }
+        const auto value = hn::Set(Floats(), terms.values[i]);
+        Row term;
+        for (int v = 0; v < kVectors; ++v) term[v] = kOneRow ? value : hn::Mul(value, group[v]);
+        multiply<kShared, kModes>(terms, i, term);
+        if (!kOneRow) add_to_row(terms, i, term);
+        for (int v = 0; kOneRow && v < kVectors; ++v) group[v] = hn::Add(group[v], term[v]);
       }
       while (i++ < last);
       if (!kOneRow) continue;
-      multiply<0, kShared>(terms, last, group_low, group_high);
-      add_to_row(terms, last, group_low, group_high);
+      multiply<0, kShared>(terms, last, group);
+      add_to_row(terms, last, group);
     }
   }
 
@@ -145,12 +144,14 @@ void add_panels(const Terms& terms, const Terms& next, const Operands& factors, 
   if constexpr (kMode + 1 < kModes) {
     if (mode != kMode) return add_panels<kModes, kMode + 1>(terms, next, factors, mode, out);
   }
-  const size_t width = 2 * hn::Lanes(hn::CappedTag<float, kLineFloats>());
+  // Two lines are fetched faster together than apart, if the registers can hold them.
+  constexpr int kWide = std::min<int>(2 * kLineFloats / kLanes, 4);
+  constexpr int kNarrow = std::min<int>(kLineFloats / kLanes, 4);
   size_t column = 0;
-  for (; column + width <= factors.stride; column += width) {
-    Panel<2, kModes, kMode>(factors, out, column).add(terms, next);
+  for (; column + kWide * kLanes <= factors.stride; column += kWide * kLanes) {
+    Panel<kWide, kModes, kMode>(factors, out, column).add(terms, next);
   }
-  if (column < factors.stride) Panel<1, kModes, kMode>(factors, out, column).add(terms, next);
+  if (column < factors.stride) Panel<kNarrow, kModes, kMode>(factors, out, column).add(terms, next);
 }
 
 void add_terms(const Terms& terms, const Terms& next, const Operands& factors, int mode,

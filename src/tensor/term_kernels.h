@@ -15,8 +15,10 @@ struct alignas(64) Terms {
   using Column = std::array<uint32_t, 2 * kBlockCells>;
 
   struct Groups {
-    Column lasts;  // The last cell of each.
+    Column ends;  // The last cell of each.
     size_t size = 0;
+
+    std::span<const uint32_t> lasts() const { return {ends.data(), size}; }
   };
 
   // Of rows, in pairs of floats, which an address can scale for free.
