@@ -68,20 +68,25 @@ HWY_INLINE void for_each_bit(uint32_t bits, Visitor visitor) {
 class Band {
  public:
   explicit Band(const Matrix& shape)
-      : stride_(shape.stride()), places_(kBandRows * stride_), values_(places_.size()) {}
+      : cols_(shape.cols()),
+        stride_(shape.stride()),
+        places_(kBandRows * stride_),
+        values_(places_.size()) {}
 
   // Returns whether they were few enough to list. Only the rows with a bit in `nonzero` are read.
   bool scan(const float* first, size_t rows, uint32_t nonzero) {
     const hn::CappedTag<float, Matrix::kPadding> d;
     const hn::RebindToUnsigned<decltype(d)> du;
+    const size_t cols = cols_;
     const size_t stride = stride_;
     const size_t most = rows * stride / kSparseOneIn;
     size_t size = 0;
     for (uint32_t left = nonzero; left != 0 && size <= most; left &= left - 1) {
       const size_t i = std::countr_zero(left);
-      for (size_t j = 0; j < stride; j += hn::Lanes(d)) {
+      for (size_t j = 0; j < cols; j += hn::Lanes(d)) {
         const auto values = hn::Load(d, first + i * stride + j);
-        const auto kept = hn::Not(hn::Eq(values, hn::Zero(d)));
+        // The padding is not zero if its row was once multiplied by infinity.
+        const auto kept = hn::AndNot(hn::Eq(values, hn::Zero(d)), hn::FirstN(d, cols - j));
         const auto places = hn::Add(hn::Iota(du, 0), hn::Set(du, i * Matrix::kMaxColumns + j));
         hn::StoreU(hn::Compress(places, hn::RebindMask(du, kept)), du, &places_[size]);
         hn::StoreU(hn::Compress(values, kept), d, &values_[size]);
@@ -98,6 +103,7 @@ class Band {
   float value(size_t k) const { return values_[k]; }
 
  private:
+  size_t cols_;
   size_t stride_;
   Buffer<uint32_t> places_;
   Buffer<float> values_;

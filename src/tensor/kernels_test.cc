@@ -273,6 +273,16 @@ TEST_P(Kernels, DenseProductsMatchEigen) {
   }
 }
 
+TEST_P(Kernels, ProductsDoNotFollowThePadding) {
+  Matrix a(32, 3);
+  a(0, 1) = 2;
+  std::fill_n(a.data() + a.cols(), a.stride() - a.cols(), NAN);
+  Matrix out;
+  multiply(a, Eigen::MatrixXd::Ones(3, 2), out);
+  EXPECT_EQ(out(0, 0), 2);
+  EXPECT_EQ(out(0, 1), 2);
+}
+
 TEST_P(Kernels, SolvingInOnePassMatchesTheSeparateSteps) {
   std::mt19937_64 random(2);
   for (const auto [rows, cols] : {std::array{0, 3}, {37, 17}, {4100, 32}, {70, 100}}) {

@@ -102,7 +102,8 @@ class Panel {
 
   HWY_INLINE void add_to_row(const Terms& terms, size_t i, Row sum) const {
     float* row = out_ + size_t{2} * terms.offsets[kMode][i];
-    for (int v = 0; v < kVectors; ++v) sum[v] = hn::Add(sum[v], hn::Load(Floats(), row + v * kLanes));
+    for (int v = 0; v < kVectors; ++v)
+      sum[v] = hn::Add(sum[v], hn::Load(Floats(), row + v * kLanes));
     for (int v = 0; v < kVectors; ++v) hn::Store(sum[v], Floats(), row + v * kLanes);
   }
 
