@@ -1,0 +1,118 @@
+# Checking the promises from outside
+
+[The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
+
+## Clusters with relays
+
+The check had never run above ten nodes, so only the simulation had seen the relays. The same recorder and checker now ran on 19, 70
+and 261 real nodes, with largest minorities killed, wiped and paused. No promise was broken.
+
+| Commit | Nodes | Where | Batches | Versions with exact cells | Freshness: median, worst |
+|---|---|---|---|---|---|
+| 55c7e63 | 19, seeds 1 and 2 | One busy machine | 484; 309 | 62; 135 | 2.9 s, 11 s; 0.9 s, 7.4 s |
+| 55c7e63 | 70, seed 1 | The same | 607 | 56 | 3.7 s, 15 s |
+| 2596c54 | 70, seed 3 | The same | 1,094 | 37 | 9.7 s, 31 s |
+| 2596c54 | 261 | Nine machines of four cores | 2,773 | 70 | 12 s, 49 s |
+| f7d3a8d | 260, seed 4 | One machine of 32 cores, at the lowest priority under a load of 500 to 670 | 2,796 | 29 | 84 s, 169 s |
+
+**The last of those failed.** It passed four episodes. After all nodes were killed and 129 wiped, the cluster published again, but did
+not list every node as `up` within the test's 120 s. Versions were 40 to 75 s apart by then. The same fault took under 40 s to repair on separate
+machines, so starvation is the likely cause, but that is not shown. The record ends there, so its last 62 batches are in no version and no factors were refitted.
+One batch got 408, after the recorder took 23 s over it. The other checks held.
+
+A largest minority of 19 leaves 10 workers, and one of 260 leaves 131, both below the size at which their relays start. So each test also
+fails just one node, and just three, which keeps the relays at work through the recovery.
+
+Two habits of the tests did not scale. Reading the last version whole through every node takes a second a node, and so does asking each
+who is `up`. Both now take a sample.
+
+With 261 nodes and only 65,000 cells, reading the checkpoints took 4 to 11 s in six recoveries of seven. The cause was not traced.
+
+One false alarm: ten reads on a cut-off side seemed to have been confirmed. They had waited, and ended 1 s after the cut was healed. The judge had
+put the healing 2 s too late. It now leaves out a cut's last 4 s as well as its first.
+
+## Two runs on nine machines, four times apart in freshness
+
+Commit 55c7e63 had nearly the faults of the manual's run of f7d3a8d, with `--seed 480510`. Every check held, on 9,964 batches and 1,111 versions. Its
+median freshness was 1.0 s, against 4.4 s, on other machines of the same kind.
+
+The tensor is so small that it grows by a refresh's worth in about a second. Once a refresh takes longer than that, every version waits for one, so
+a slightly slower machine gives much staler versions. The second run's first versions were already 0.38 s apart, against 0.28 s.
+
+To tell the code from the machines, both commits and e0763c8 ran side by side on one overloaded machine, with nine nodes each and the same load, for 75 s:
+
+| | 55c7e63 | f7d3a8d | e0763c8 |
+|---|---|---|---|
+| Versions, on two seeds | 39, 43 | 36, 44 | 41, 45 |
+| Seconds a refresh | 0.71, 0.79 | 0.72, 0.74 | 0.69, 0.65 |
+| Processor seconds | 30, 34 | 29, 36 | 31, 35 |
+
+So the code is unlikely to be the cause, although loopback would hide a cost in round trips.
+
+## Release 0.2.0
+
+Release 0.2.0 (commit 56b33fd) ran on nine virtual machines with one core each, all AMD EPYC, with TLS and `--rank 16`. Their traffic
+went through tunnels, whose speed varies. There were two records, of 20 batches a second with `--batch-entries` 250 and 120 and `--seed` 501 and 502.
+The first had `--retain-hours 60`. They ended at 165,000 and 310,000 cells.
+
+**Every check that they exercised held**: 10,180 acknowledged batches, the exact cells of 1,601 versions, 45,179 answered reads and 13,056 lists of strongest labels.
+In 10 refitted versions the fit was at least 0.998 of both references. No node on a cut-off side acknowledged a new batch between 4 and 13 s into a cut.
+
+| Fault | Worst freshness on 56b33fd |
+|---|---|
+| None | 2.2 s |
+| Power loss of one node, of the leader, of four, or of all nine, also with four disks wiped; two wiped and two old disks | 5.4 s |
+| Power loss of all nine, and only five come back. They now wait 8 s for the rest, where the earlier commits waited 5 s. | 16.6 s |
+| Partition of four from five, both ways or one way, with the leader on either side | 7.1 s |
+| Three sides of three for 12 s | 14.7 s |
+| Pause of the leader and its successor, or of four others; of all for 6 s | 6.4 s; 8.0 s |
+| Delay and reordering everywhere; 3% loss everywhere; four with the leader lose 25% for 30 s | 6.1 s; 9.6 s; 7.1 s |
+
+Not repeated on 56b33fd: wrong clocks, slow and full disks (so no 429 was checked), removing, joining and replacing nodes,
+a power loss during a partition, and heavy loss beside a dead node.
+
+## Before 0.2.0
+
+Commit 65a6124 ran in the same setting. There were three records, of 20 batches a second with `--batch-entries` 250, 120 and 200 and `--seed` 401 to 403.
+The first and the third had `--retain-hours 60`. The tensors were small, ending at 166,000 to 355,000 cells, and refreshes, checkpoints and tile moves ran throughout.
+
+**Every check held**: 17,286 acknowledged batches, the exact cells of 2,361 versions, 79,141 answered reads, 20,192 lists of strongest labels and 1,329 refusals. In 15 refitted
+versions the fit was at least 0.998 of both references. No node on a cut-off side acknowledged a new batch between 4 and 13 s into a cut.
+
+Every check also held on the earlier commits 1967430 (`--seed` 301 to 303) and 39f3cc7 (201 to 203, with no lists of labels). Only on 1967430 was a machine
+destroyed and replaced. Which node leads is left to chance, so the runs do not have quite the same faults. Each figure is the worst freshness in one or two trials.
+The median freshness of a record was 0.5 to 1.2 s on 65a6124, and 0.4 to 0.6 s on 1967430. The machines' speed varies, and the runs do not tell that apart from the code's.
+
+| Fault | 65a6124 | 1967430 | 39f3cc7 |
+|---|---|---|---|
+| None | 2.7 s | 1.6 s | 2.0 s |
+| Power loss of one node; of the leader | 3.9 s; 6.3 s | 4.8 s; 4.8 s | 3.6 s; 4.8 s |
+| Power loss of four; of four with the leader | Not run; 5.3 s | 4.1 s; 5.2 s | Not run; 7.3 s |
+| Power loss of all nine, back within 2 s: as it is; with slow disks; with wrong clocks; with four disks wiped | 4.7 s; 5.9 s; 4.6 s; 5.7 s | 5.3 s; 5.6 s; 4.1 s; 5.4 s | 4.6 s; 5.0 s; 4.3 s; 6.5 s |
+| The same, and only five come back | 13.1 s | 13.0 s | 12.7 s |
+| Four are cut off, all lose power, and four of the other five are wiped | 10.7 s | 8.8 s | 7.7 s |
+| Two wiped and two old disks at once | 2.0 s | 2.2 s | 2.5 s |
+| Partition of four from five, with the leader among the four; among the five | 7.4 s; 4.5 s | 4.5 s; 8.8 s | 5.7 s; 8.1 s |
+| One-way partition of four, in either direction. One of the two has the leader. | 4.8 s, both with the leader | 6.4 s | 6.5 s |
+| Three sides of three for 12 s | 13.9 s | 13.3 s | 14.8 s |
+| Pause of the leader; of four with the leader; of all for 6 s | 5.8 s; 4.7 s, without the leader; 8.7 s | 5.1 s; 4.8 s; 7.4 s | 5.9 s; 6.5 s; 7.6 s |
+| Every node adds 20 to 30 ms, reorders 10% and duplicates 2% | 5.0 s | 6.0 s | 6.3 s |
+| Every node loses 3% of what it sends | 9.0 s | 9.6 s | 9.2 s |
+| Four with the leader lose 25% for 30 s | 5.1 s, without the leader | 6.2 s | 6.6 s |
+| Three lose 25% for 70 s, and a fourth is dead | 6.3 s, with the leader among them | 4.9 s | 9.6 s, with the leader among them |
+| One disk at 20 operations a second; all at 100 | 2.0 s; 1.9 s | 1.6 s; 1.7 s | 1.5 s; 1.9 s |
+| One full disk; all full for 15 s, with 429s | 2.6 s; 16.7 s | 3.6 s; 16.7 s | 1.5 s; 17.1 s |
+| Clocks from 8 minutes behind to 8 ahead, then reversed | 2.5 s | 2.0 s | 1.8 s |
+| The leader is removed; it joins again | 1.9 s; 3.8 s, of another node | 1.8 s; 1.1 s | 2.4 s; 1.7 s |
+| A machine is destroyed; a new one joins with `--replace` | Not run; 1.9 s, on a wiped one | 4.1 s; 0.9 s | Not run; 1.5 s, on a wiped one |
+
+Commit 1967430 also passed these on one busy machine:
+
+| Test | Checked | Worst freshness |
+|---|---|---|
+| The soak, with `--soak-seconds 300 --soak-seed 23`: 23 episodes of all 17 kinds | 6,328 batches, 1,030 versions, and 8 refits at 0.999 or more | 15.5 s, in a blackout that only five return from |
+| `test_backlog.py`, with `--backlog-entries 3000000 --backlog-refits 2 --soak-seed 23` | 662 batches, 25 versions of up to 2.1M cells, and 3 refits at 0.998 or more | 5.9 s |
+| The same, with `--backlog-entries 8000000 --soak-seed 24` | 1,737 batches, and 27 versions of up to 5.5M cells | 14.8 s |
+
+The loads lost their leader's disk, or all three nodes and one disk, while 111 to 146 batches of 10,000 entries waited for one version.
+Their freshness counts from when a batch was first sent, not from a schedule.
