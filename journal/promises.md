@@ -2,6 +2,13 @@
 
 [The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
 
+## A component's id came back
+
+Listing the manual's promises again showed one that no record was held to: ids are never reused. Its new check passed the runs below that had it, and
+then failed on e0763c8 in `test_a_minority_returns_with_old_disks`. Id 17 retired in version 21, all nodes restarted, and version 24 had it again,
+with a new `born`. With most rows gone, a recovery starts from the checkpoint's model, which still had that id. It takes a retirement between the
+last checkpoint and the failure, so the 83 other tests of that run passed.
+
 ## Clusters with relays
 
 The check had never run above ten nodes, so only the simulation had seen the relays. The same recorder and checker now ran on 19, 70
