@@ -128,6 +128,14 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
   return missing;
 }
 
+// A checkpoint's model may have components that have since been retired. They return as new ones.
+void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
+  for (cp::ComponentId& id : summary.ids) {
+    const bool published = std::ranges::count(latest.columns, id, &ledger::Column::id) > 0;
+    if (id != cp::kNoComponent && !published) id = summary.next_id++;
+  }
+}
+
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
                    const ledger::Checkpoint& checkpoint, std::span<const Range> adopted,
                    bool survived, Share& share) {
@@ -147,6 +155,7 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
     share.model = restore_model(attempt, checkpoint, ranges_of(*share.placement, attempt.self()));
   }
   share.model = cp::distrust(share.model, latest.figures.next_component_id);
+  renew_retired_ids(latest.figures, share.model.summary);
 }
 
 // The last line of defence: never build on cells that differ from those of the published version.

@@ -52,6 +52,18 @@ void check_never_backward(const History& history) {
   }
 }
 
+// An id that returned after it was retired would be born again.
+void check_ids_are_not_reused(const History& history) {
+  std::map<uint64_t, Version> births;
+  for (const Read& read : history.reads) {
+    for (const serve::Component& component : read.info.components) {
+      const Version born = births.try_emplace(component.id, component.born).first->second;
+      require(born == component.born, "component {} was born in versions {} and {}", component.id,
+              born, component.born);
+    }
+  }
+}
+
 // Without a window, a factor has exactly the labels of the cells.
 void check_labels(const FactorRead& factor, const CellCounts& cells, bool windowed) {
   std::set<Key> labels;
@@ -117,6 +129,7 @@ void check_identical_factors(const History& history) {
     require(wire::encode(read.info) == wire::encode(*versions.at(read.info.version)),
             "version {} has two documents", read.info.version);
   }
+  check_ids_are_not_reused(history);
   std::map<std::tuple<Version, int, Key>, Bytes> rows;
   for (const RowRead& row : history.rows) {
     const Bytes bytes = wire::encode(row.values);
