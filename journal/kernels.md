@@ -3,9 +3,8 @@
 ## The problem
 
 Refreshes are most of a node's work, and MTTKRP is their largest part. The target was an exact ALS sweep three times as
-fast as ALTO's float build. **It is not met.** On a busy machine, the medians at rank 32 gave 3.2 on one core and 3.6 on
-eight, and the fastest runs 2.6 and 3.0. Later runs, some on a quiet machine, give about 2 ([docs/peers.md](../docs/peers.md)).
-We did not find out how much of that fall is the machine, and how much the code. The first kernel gave 2.0 to 2.5.
+fast as ALTO's float build. The first kernel gave 2.0 to 2.5, and the second 2.1 to 2.4 on a quiet machine.
+[The third round](#the-third-round) made today's code, and [docs/peers.md](../docs/peers.md) has its figures.
 
 Every figure here is from an AMD EPYC (Zen 5) virtual machine with 32 cores that was busy with other work. Runs
 alternated, and all are listed.
@@ -16,17 +15,16 @@ alternated, and all are listed.
 was the slowest here. An earlier study had measured a plain loop over sorted coordinates at 10-13 ns a nonzero a mode, against
 ALTO's 18-22. Our first took 6-7 ns at rank 32, of which unpacking is about 1.
 
-**Lanes, not locks or whole copies.** Each thread copies only the first 8 MB of output rows, which are the hottest
-because labels are numbered as they appear. Cells of later rows are posted to the one thread that owns the row. The order
+**Lanes, not locks or whole copies.** Each lane copies only the first 8 MB of output rows, which are the hottest
+because labels are numbered as they appear. Cells of later rows are posted to the row's one owner. The order
 of every sum is fixed, so a result repeats bit for bit.
 
 **Mode 0 by ranges.** Runs are sorted by source, so there each thread takes ranges of rows, and nothing is copied or
 posted. That pass became 3.5 times as fast on 8 threads. Lanes remain for when one slice is too heavy for a range.
 
-**One pass for port and time.** The first few hundred ports have nine cells in ten. For those, the time mode's pass sums
-by (port, time), and both MTTKRPs follow from the sums. Other ports' cells are set aside in memory, up to an eighth of all,
-because 75-95% of blocks hold some and reading them again would cost a whole decode. A sweep reads the cells three times,
-not four.
+**One pass for port and time.** The commonest 16 ports have nine cells in ten. For the ports that a sample names twice, the
+time mode's pass sums by (port, time), and both MTTKRPs follow from the sums. Other ports' cells are marked, with a bit
+each, and only they are unpacked again. A sweep reads the cells three times, not four.
 
 **A sieve on one mode.** A bit for each row of the mode with most zero rows, chosen from a sample, drops 27-50% of the
 cells of real refreshes. They are the ones that miss the cache. Dense factors pay only for the sample.
@@ -90,6 +88,56 @@ on eight. Rank 128 on one thread is the weakest case, at 1.8.
 Not tried, and the likeliest ways to the target: sorting cells in blocks of destinations, as ALTO's order does in effect;
 solving each source within the pass of another mode; and numbering labels by frequency, which by a count of the standard
 tensor would spare a third of the cold fetches. Each changes how cells are stored or how a sweep is shared among nodes.
+
+## The third round
+
+**Had the code become slower?** bdcd528 had measured 2.6 to 3.6 times ALTO, and release 0.2.0 only 2.1 to 2.4. Run at the
+same time on two cores, the first took 0.63, 0.86 and 0.92 s a sweep and the second 0.73, 0.72 and 0.78 s, with the same
+fits. So it had not. A busy machine slows ALTO more than it slows us, and flattered the first figures.
+
+**What the profile showed**, at rank 32 on the standard tensor:
+
+| Found | How | Remedy |
+|---|---|---|
+| The shared pass was never used. The port mode cost a whole pass, in both commits. | Times by mode. Labels are numbered in the file's order, in which the first 340 ports have only 77% of the cells, and the rest overflowed the room for those set aside. In a stream's order it is 90%, still near the limit. | Choose ports from a sample, and mark the other cells. There is no limit to overflow, and a bit a cell replaces up to 3 bytes. |
+| The loop was bound by loads more than by cold rows, against the second round's guess. | With every row in the first cache it still took 3.5-4 ns of 5.5. A row of 32 floats costs about 2.6 cycles to read. | Read a source's row once for its cells (it changes at 4% of cells). Where fibers are long, as in 44% of cells, read only the time row for each cell. |
+| The benchmark had its own sweep, without the product's passes over the rows. | Through `Als::sweep`, sparsifying, the inner products and a spare matrix cost 36 ms more. | The benchmark now calls `Als::sweep`. One pass over a band of 32 rows solves, sparsifies, and adds to the Gram matrix and both inner products. |
+| Page faults took 20-46 ms of CPU in each destination pass on 8 threads. | `perf`. jemalloc 5.3 makes arena 0 before it applies `oversize_threshold:0`, so that arena unmapped each block of 8 MiB or more as it was freed. | Set that arena's threshold by `mallctl` (6142b6f). Nodes had the same fault. |
+| With AVX2 a row's two lines were fetched in separate loops. | A quiet AVX2 machine gained only 1.3 times from the rest (1.36 1.58 1.56 s to 1.24 1.10 1.27 on one core; 0.35 0.33 0.35 to 0.26 0.23 0.26 on eight). | Panels of four vectors: 8% off the MTTKRPs, with AVX2 forced on the usual machine. |
+
+Old and new kernels were linked into one program and called in turn. Medians in ms, at load averages of 100 to 350:
+
+| Factors | Threads | Source | Destination | Port | Time | All |
+|---|---|---|---|---|---|---|
+| Dense | 1 | 124, 115 | 137, 121 | 133, 36 | 167, 142 | 565, 414 |
+| Dense | 8 | 32, 33 | 99, 88 | 45, 21 | 59, 41 | 227, 182 |
+| 15 in 16 later host rows zero | 1 | 112, 97 | 71, 64 | 8, 17 | 83, 74 | 278, 250 |
+| 15 in 16 later host rows zero | 8 | 28, 25 | 43, 35 | 5, 10 | 30, 21 | 106, 89 |
+
+So a refresh, whose factors are sparse, gains much less than the benchmark. There the sieve left few cells to set aside, and
+reading them again is the slower way. We kept it for its memory, and because it has no cliff.
+
+**The destination mode on 8 threads** is still the weak part: 2 to 3.5 times as fast as on one, where the source mode is 4 to 6.
+Posting adds about as much CPU time as the pass itself takes: to send, to unpack again, and to fetch a source's row in most of
+the 8 owners. Milliseconds for the pass, each design beside the one that was kept, which is in brackets:
+
+| Design | ms | Verdict |
+|---|---|---|
+| Waves with a barrier after each, of 128K cells a lane | 87, 81 (68, 69) | One slow thread holds up each wave |
+| No posts: every owner scans every block, and unpacks its own cells | 62, 78 (50, 64 with waves of 256K) | Less code, but its cost does not fall with more threads. Added in 06a373a, removed in 5c4ab35 |
+| Copies of four times as many rows | 76, 89 (55, 56) | With barriers |
+| A whole copy for each thread, as in ALTO | 89, 119 (55, 56) | 660 MB to zero and add up |
+| Waves of 16K and of 256K cells a lane, not 64K | 89, 74 and 63, 65 (68, 69) | The larger needs four times the memory |
+
+**These gained under 3%, and were dropped:** values by shuffles in place of table look-ups; a table of bytes in place of the
+gather for ports; prefetching into the second cache, or without keeping; a third loop for cells with no shared source; choosing more
+ports by votes of blocks; reducing fibers without branches; and alternating hot and cold blocks. Lists of cold rows to prefetch
+took twice as long. Prefetching one line of each row, not both, also doubled the time, and leaving out the ports' rows added a third.
+Plain loads in place of the sieve's gather now do gain, 14% on sparse factors.
+
+**Not built.** Solving each source within the time pass would spare one of three fetches of each cold row. But a source's cells
+lie in several runs, so a range small enough for the cache is a few dozen cells of each. Storing cells in blocks of destinations
+would spare most of the fetches and all the posts. It would cost the order by source that look-ups and mode 0's ranges rely on.
 
 ## The first kernel beside the peers
 
