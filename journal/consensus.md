@@ -23,7 +23,8 @@ caught up. A crash or a power loss is not damage. Nodes do not lie, and safety u
 2. Without such a majority there is a poll. It is safe if **the voters that are silent, plus those
    that are damaged at any time during it, number at most f**. A poll lasts until a majority is
    caught up again. It is complete at once if all answer. Otherwise it waits 8 s (20 s at 1,000
-   nodes) from when a majority first answered. It refuses if more than f are silent. It also refuses
+   nodes) from when a majority first answered, and as long again for one that then fails to vote,
+   or to store an entry. That one counts as silent from then on. It refuses if more than f are silent. It also refuses
    if some are silent, and those plus the visibly empty disks exceed f.
 
 Two cases lie outside this, and no protocol that resumes with f nodes silent can see them coming:
@@ -81,7 +82,66 @@ sound disks, so this is an ordinary Raft election whose true voters nobody can n
 for commits: until a majority counts again, an entry commits when *all* who were polled have it.
 
 Counting a mere majority of the polled was rejected on paper, because it brings back the forgotten
-vote above. The price is that a recovery waits for its slowest member, snapshots included.
+vote above. The price is that a recovery waits for its slowest member, for up to the poll's wait.
+
+## A poll that always ends
+
+Three of 100,000 simulated runs had no leader for 90 s, with two faulty nodes of five. We guessed that
+a lossy candidate's poll kept failing. A trace of the votes showed otherwise: in those runs six, seven
+and four polls were *won*, in the first by sound nodes only. Each leader then needed every polled voter to store its
+first entry, and stepped down when a lossy one was silent for 1.4 s. That node answered the next poll
+too, and a try cost 8 to 16 s.
+
+So we listed all that a faulty node can do to a poll, and wrote a test for each before any fix.
+
+| It can | Remedy |
+|---|---|
+| Answer, and then not vote or not store | The poll goes on without it after the same wait, and on the same terms, as without a silent voter. The leader stays while the voters that it hears would do (`poll.h`). |
+| Have the best log, and reach too few nodes to lead | The candidate takes that log, and goes on with the same poll (`tail.h`). |
+| Restart during the vote, and refuse a term that it has stored | It stays silent, since it has no objection. |
+| Begin a poll that others yield to | A poll that can end yields to nobody. |
+| Win and fail, again and again | Each poll that a node has had makes it wait 2.8 s longer for the next (`turns.h`). |
+| Count, answer heartbeats, and store nothing, so that a restarted node is never welcomed | The leader steps down after the wait, and a poll goes on without it. |
+
+The argument: a sound candidate hears a majority with sound disks, so its poll ends after at most four
+waits (answers, votes, and two entries) unless it is opposed or deposed. A refusal for a better log ends
+once that log is fetched, and a faulty node's log improves only in a poll that some faulty node wins. To
+depose or to win takes a turn. Sound voters outnumber faulty ones, and those with the fewest turns come
+first, so a sound one gets a turn that no faulty one spoils. Two gaps are left to chance. A link could
+carry every refusal and never the log. And turns are counted only up to eight, to bound the wait after a
+long outage.
+
+Taking a log is safe because Raft's proof needs only that a voter's last entry gets no worse between its
+ack and its vote. The taker's disk still counts as damaged if it began empty. To ignore a lasting refusal
+instead would have been shorter, and was rejected: the refuser may be the last holder of a record.
+
+Seeds of 1,000 with no recovery in 90 s, from `TIDECP_EPISODES=1000 build/control_test --gtest_filter='Poll.*'`.
+Half of the seeds are a first start, which some of these faults cannot hurt.
+
+| Faulty nodes | Before | Without taking logs | Without leaving out | As built | Its median / worst |
+|---|---|---|---|---|---|
+| Store nothing | 1,000 | 500 | 1,000 | 0 | 9 / 9 s |
+| Are wiped and never vote | 500 | 0 | 0 | 0 | 9 / 10 s |
+| Win and cannot lead | 688 | 688 | 0 | 0 | 1 / 6 s |
+| Have a longer log and few links | 500 | 500 | 0 | 0 | 9 / 20 s |
+| Restart at every vote | 500 | 500 | 0 | 0 | 10 / 13 s |
+| Come and go for up to 13 s: 1 of 3 | 0 | 1 | 0 | 0 | 6 / 40 s |
+| 2 of 5 | 34 | 49 | 2 | 0 | 11 / 62 s |
+| 4 of 9 | 339 | 203 | 5 | 0 | 18 / 66 s |
+
+With whole nodes, and 4 of 9 losing half their packets from a restart on, 32 of 300 restarts acknowledged
+nothing for 90 s. Then none of 300 did, and on later code none of 600: the first version came after a
+median of 21 s, and 62 s at worst.
+
+Two things did less than we expected. Turns, the remedy that we had guessed, matter only for the node that
+restarts at every vote: in 20,000 seeds the worst is 14 s with them, and over 90 s without. Elsewhere they
+change nothing, and they stay for that bound. And a first design fetched the better log only once the poll
+had failed, and began again. It still stalled in 23 and 138 of the last two rows' seeds, since by then the
+link was often down, and the wait was paid anew.
+
+One more stall showed once a simulated empty disk counted as damaged until its welcome, as a real one
+does. The first leader failed after its first record, and the other founders all looked wiped. A founder
+that has voted for a candidate with no history now counts as sound.
 
 ## A thousand voters
 
@@ -154,7 +214,8 @@ request is repeated within the term, and the leader appends it once.
 `TIDECP_SEEDS=0:102000 build/control_test --gtest_filter='*BreakNoProperty'` passed, run in three
 parts: about a million elections, four in ten of them by poll. A seed has 1-7 founders and 40 faults:
 crashes, power loss, old and empty disks, one-way and partial cuts, loss, duplicates, stragglers and
-changes of members. The harness crashes any leader whose poll broke the assumption, so the faults
+changes of members. After the changes to the poll, 60,000 seeds passed, in which candidates were sent
+half a million logs. The harness crashes any leader whose poll broke the assumption, so the faults
 need no other limit than that damage stays a minority.
 
 The tests plant a skipped abstention, a skipped sync, a forgotten vote and a vote that ignores the

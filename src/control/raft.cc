@@ -12,6 +12,8 @@ void move_all(std::vector<Envelope>& from, std::vector<Envelope>& to) {
   from.clear();
 }
 
+bool is_tiny(const Members& members) { return count_voters(members) <= 2; }
+
 }  // namespace
 
 Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
@@ -27,7 +29,7 @@ Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
   postpone_election();
   // An old disk may name only a few of today's voters, and a poll of those would miss the rest.
   // The smallest configurations have nobody else to object, so they listen for longer first.
-  if (count_voters(replica_.log.members()) <= 2) election_at_ += replica_.timing().spread;
+  if (is_tiny(replica_.log.members())) election_at_ += replica_.timing().spread;
 }
 
 void Raft::receive(NodeId from, Message message) {
@@ -84,6 +86,7 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
   const bool willing = !leader() && turns_.allows(from, canvass);
   const bool granted = willing && canvass.last >= last;
   if (!leader() && canvass.last < last) drafted_ = true;
+  if (canvass.last > last) note_better_log(from);
   if (granted && canvass.polling) turns_.note_poll(from, canvass.campaign);
   if (granted && from != replica_.self) {
     // Making way keeps a thousand nodes from all asking each other.
@@ -176,9 +179,18 @@ Follower* Raft::follow(NodeId from, Term term) {
   if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
   leader_heard_ = replica_.now;
   turns_.note_leader();
+  note_better_log(from);
   drafted_ = false;
   postpone_election();
   return &std::get<Follower>(role_);
+}
+
+// From a stranger, it suggests that the cluster has outgrown this disk. A poll of the few voters
+// that the disk names would begin a second history, so the stranger is waited for like one of them.
+void Raft::note_better_log(NodeId owner) {
+  const Members& members = replica_.log.members();
+  if (!replica_.abstaining || !is_voter(members, replica_.self) || !is_tiny(members)) return;
+  if (!is_voter(members, owner)) listen_until_ = replica_.now + replica_.timing().patience;
 }
 
 void Raft::stand_back() {
@@ -216,7 +228,7 @@ void Raft::step_election() {
   // A node that is no voter in its own log may be one in another's, and block it unless it stands.
   const Members& members = replica_.log.members();
   const bool drafted = std::exchange(drafted_, false) && count_voters(members) > 0;
-  if (drafted || is_voter(members, replica_.self)) {
+  if (replica_.now >= listen_until_ && (drafted || is_voter(members, replica_.self))) {
     role_.emplace<Campaign>(replica_);
   } else {
     stand_back();

@@ -72,6 +72,7 @@ class Raft {
 
   void observe(Term term);
   Follower* follow(NodeId from, Term term);
+  void note_better_log(NodeId owner);
   void stand_back();
   void postpone_election();
   void make_way();
@@ -88,6 +89,7 @@ class Raft {
   Time leader_heard_;
   Time election_at_;
   Time stand_by_;         // Making way does not postpone the election past this.
+  Time listen_until_;     // Nor does it stand before this.
   bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
   bool reluctant_ = false;
 

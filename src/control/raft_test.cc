@@ -336,6 +336,23 @@ TEST_F(RaftTest, AWipedFounderDoesNotFoundTheClusterAgain) {
   EXPECT_TRUE(holds(0, "grown"));
 }
 
+TEST_F(RaftTest, ADiskFromWhenItsNodeWasAloneDoesNotLeadAfterHearingOfOthers) {
+  found(1, 4);
+  const Write alone = cluster_->disk(0);
+  for (NodeId id = 1; id < 5; ++id) {
+    change(id, false);
+    change(id, true);
+  }
+  cluster_->replace_disk(0, alone);
+  cluster_->start(0);
+  filter_ = [](NodeId, Envelope& envelope) {
+    return envelope.to != 0 || !std::holds_alternative<Append>(envelope.message);
+  };
+  EXPECT_FALSE(cluster_->run_until(6s, [&] { return raft(0).leading() != nullptr; }));
+  heal();
+  EXPECT_TRUE(commit("after"));
+}
+
 TEST_F(RaftTest, ALeaderRemovesItself) {
   found(3);
   change(0, std::nullopt);
