@@ -16,13 +16,13 @@ node that believes a well-formed lie is not.
   xxHash to return zero, which needs neither a switch in the product nor a second writer of each format.
 - **A target uses what it decoded.** A tile is adopted, merged and run through MTTKRP, and a record is applied. An index out
   of range does no harm until something follows it.
-- **Messages have two targets.** `message` gives any bytes to one restarted node. It cannot reach replies or a team's
-  parcels, which are decoded only when awaited, so `cluster` replays the three nodes and damages one message in flight.
-  That runs about 5 inputs a second, too few to waste on noise, so its input is a list of bits to flip in a real message.
+- **Messages have four targets.** `message` gives any bytes to one restarted node. It cannot reach replies or a team's
+  parcels, which are decoded only when awaited. `parcel` replays one member of a round and a refresh. `cluster` and `grid`
+  replace one message among 3 or 17 whole nodes, and are described below.
 
 ## Results
 
-Each ran on one core for 3 minutes; `message` on two for 4 minutes, and `cluster` on three or four for 9. Edges are
+These are of the first version. Each ran on one core for 3 minutes; `message` on two for 4 minutes, and `cluster` on three or four for 9. Edges are
 libFuzzer's count, and include the simulation that a target runs.
 
 | Target | Input | Executions | Edges |
@@ -57,6 +57,42 @@ So `cluster` is weak evidence at these run lengths, and parcels now have a targe
 each of three members receives in a round and a refresh, and replays one alone with one parcel replaced. It runs 450
 inputs a second. It found the removed check after 41 to 312 executions in five runs, and one real bug after 1,750: a
 damaged sum led a refresh to follow a null pointer. With that fixed, 116,000 executions (7,972 edges) found no more.
-It does not cover the grid's relays, or the engine's own parcels.
 
-Not fuzzed: the peer handshake, TLS and HTTP framing.
+## Freezing the cluster
+
+`parcel` left out the grid's relays, the engine's own parcels and every reply. A target for each would copy the engine's
+wiring, and break with every change to it. So we kept whole nodes, and removed the replay. The scene runs once, and forks
+at the first message of each kind and size. An input names one of those frozen processes, which forks again, sends the
+input in place of its message, runs for 5 simulated ms, and hands its coverage back through shared memory.
+
+An input now costs the same however late its message is, so the scene could grow. It has a recovery, a snapshot of the
+control log, a heavy source, retention, a newcomer and a restart: some 370 moments. The input is the whole message, so
+libFuzzer can also change its length.
+
+It is still the slowest target. On a machine with 100 to 600 runnable threads for its 32 cores, `cluster` ran 15 inputs a
+second and `grid` 11, where `message` ran 100. The old `cluster` ran about 4 on a quieter one. Three quarters of the time is
+the fork of a sanitized process. With 65 nodes it ran 2 a second, so `grid` has 17.
+
+| Check removed | Target | Found after |
+|---|---|---|
+| A parcel names only rows that were asked for, which the old target missed | `cluster` | About 470 executions, of which 370 were the seeds |
+| A part on the grid names a seat that exists | `grid` | About 450 |
+| A sum has the right size | `cluster` | Not in 2,600, when a real bug ended the run |
+| A reply has as many rows as were asked for | `cluster` | Not in 6,200, likewise |
+
+In about 80,000 executions they found five real bugs. Four were of one kind: a decoder checked a value's form, and members
+then followed it because the root or the leader had chosen it.
+
+| Input | Effect |
+|---|---|
+| A find names a scout that does not exist | A read past a matrix |
+| A tile's limit is not a number | An undefined cast |
+| An attempt's workers are out of order | A failed `check` |
+| A step finishes a job that never started | An empty `optional` was read |
+| A row holds infinity | Its padding became NaN, and a kernel took that for columns and read past a matrix |
+
+The last could also come of arithmetic. The shapes of a refresh's other decisions are now checked as well.
+
+No seed reaches the slices of a miniature, which needs two million cells, or the replies of merged pages and a large
+census. Requests that only large clusters send are left to `message`, which has a blank seed of every kind. Not fuzzed: the
+peer handshake, TLS and HTTP framing.

@@ -1,9 +1,13 @@
 // What a node finds on its disk.
 
+#include <absl/strings/escaping.h>
+
 #include "control/applier.h"
+#include "control/messages.h"
 #include "control/storage.h"
 #include "fuzz/scene.h"
 #include "fuzz/target.h"
+#include "ledger/upgrade.h"
 #include "log/code.h"
 #include "log/shelf.h"
 
@@ -92,14 +96,39 @@ void apply_record(BytesView bytes) {
 
 std::vector<Bytes> recorded_records() {
   std::vector<Bytes> records;
-  for (const Bytes& file : recorded_files("control-")) {
-    for (const control::Entry& entry : load_control_file(file).update.entries) {
+  for (const Bytes& message : recording().messages) {
+    wire::Reader reader(message);
+    if (reader.get<net::MessageKind>() != control::Append::kKind) continue;
+    for (const control::Entry& entry : reader.get<control::Append>().entries) {
       if (const auto* record = std::get_if<Bytes>(&entry.payload)) {
         records.push_back(control::unpack(*record).substr(wire::encode(ledger::kFormat).size()));
       }
     }
   }
   return records;
+}
+
+// What 0.1.0 wrote: a record, or after a letter, the ledger's state.
+void upgrade(BytesView bytes) {
+  if (bytes.starts_with('s')) {
+    wire::decode<ledger::State>(ledger::upgrade_snapshot(bytes.substr(1)));
+  } else {
+    apply_record(ledger::upgrade_record(bytes));
+  }
+}
+
+std::vector<Bytes> old_samples() {
+  const Bytes checkpoint = absl::HexStringToBytes(
+      "030100018080808080808080800101010200010203050101030a010304050101030a0103");
+  // The state began and ended as it does now, and had that checkpoint in place of a list of them.
+  const ledger::State& state = recording().state;
+  const Bytes start = wire::encode(state.settings) + wire::encode(state.roster) +
+                      wire::encode(state.attempt) + wire::encode(state.workers) +
+                      wire::encode(state.book);
+  const Bytes end =
+      wire::encode(state).substr(start.size() + wire::encode(state.catalog.checkpoints).size());
+  return {wire::encode(ledger::Record(ledger::Checkpoint()).index()) + checkpoint,
+          "s" + start + checkpoint + wire::encode(std::pair(false, false)) + end};
 }
 
 }  // namespace
@@ -110,6 +139,7 @@ Targets file_targets() {
       {"fragment_file", read_fragments, [] { return recorded_files("log-"); }},
       {"segment", decode_segment, sample_segments},
       {"record", apply_record, recorded_records},
+      {"old_ledger", upgrade, old_samples},
       {"snapshot", [](BytesView bytes) { wire::encode(wire::decode<ledger::State>(bytes)); },
        [] { return std::vector{wire::encode(recording().state)}; }},
   };

@@ -26,9 +26,9 @@ std::string_view flag(std::span<char*> arguments, std::string_view prefix) {
   return {};
 }
 
-void write_seeds(const std::filesystem::path& dir) {
+void write_seeds(const std::vector<Bytes>& seeds, const std::filesystem::path& dir) {
   std::filesystem::create_directories(dir);
-  for (size_t number = 0; const Bytes& seed : chosen.seeds()) {
+  for (size_t number = 0; const Bytes& seed : seeds) {
     std::ofstream(dir / fmt::format("seed-{}", number++), std::ios::binary) << seed;
   }
 }
@@ -43,14 +43,22 @@ void choose_target(std::span<char*> arguments) {
     std::exit(name.empty() ? 0 : 2);
   }
   chosen = *found;
+  // A target may fork as it makes them, which it must do before libFuzzer has threads and handlers.
+  const std::vector<Bytes> seeds = chosen.seeds();
   if (const std::string_view dir = flag(arguments, "--seed-into="); !dir.empty()) {
-    write_seeds(dir);
+    write_seeds(seeds, dir);
     std::exit(0);
   }
 }
 
 }  // namespace
 }  // namespace tidecp::fuzz
+
+// libFuzzer does not watch a forked copy, and a fork's cost grows with the quarantine.
+// NOLINTNEXTLINE(bugprone-reserved-identifier): the sanitizer fixes the name.
+extern "C" const char* __asan_default_options() {
+  return "handle_abort=1:max_allocation_size_mb=2048:quarantine_size_mb=8";
+}
 
 extern "C" int LLVMFuzzerInitialize(int* argc, char*** argv) {
   tidecp::fuzz::choose_target(std::span(*argv, *argc));

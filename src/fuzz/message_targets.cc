@@ -1,7 +1,6 @@
 // Bytes from a peer, at a whole node's receiver.
 
-#include <set>
-
+#include "control/messages.h"
 #include "fuzz/scene.h"
 #include "fuzz/target.h"
 
@@ -13,7 +12,7 @@ void deliver(BytesView message) {
   const sim::Drive::Image& disk = recording().disk;
   sim::World world(1);
   world.machine(0).drive().restore(disk);
-  start_node(world, 0);
+  world.machine(0).start([](Env& env) { return make_node(env, 0); });
   world.machine(1).start([](Env&) { return nullptr; });
   world.run_for(50ms);
   world.machine(1).network().send(0, Lane::kControl, Bytes(message));
@@ -25,43 +24,19 @@ void deliver(BytesView message) {
   }
 }
 
-// The recording's first message of each kind and size.
-std::vector<size_t> sample_numbers() {
-  const std::vector<Bytes>& messages = recording().messages;
-  std::set<std::pair<char, size_t>> seen;
-  std::vector<size_t> numbers;
-  for (size_t i = 0; i < messages.size(); ++i) {
-    if (seen.emplace(messages[i].front(), messages[i].size()).second) numbers.push_back(i);
-  }
-  return numbers;
-}
-
+// Some kinds are sent only after rare faults, or in large clusters.
 std::vector<Bytes> sample_messages() {
-  std::vector<Bytes> samples;
-  for (const size_t number : sample_numbers()) samples.push_back(recording().messages[number]);
-  return samples;
-}
-
-// Replies and a team's parcels are decoded only by a node that awaits them. A replay is slow, so
-// no input is wasted on noise: it picks a sample, and then pairs of a place and bits to flip there.
-void damage(BytesView input) {
-  static const std::vector<size_t> kNumbers = sample_numbers();
-  wire::Reader reader(input);
-  const auto next = [&] { return static_cast<uint8_t>(reader.raw(1)[0]); };
-  const size_t number = kNumbers[next() % kNumbers.size()];
-  Bytes message = recording().messages[number];
-  while (reader.rest().size() >= 2) {
-    char& byte = message[next() % message.size()];
-    byte = static_cast<char>(byte ^ next());
+  std::vector<Bytes> samples = recording().messages;
+  for (net::MessageKind kind = 0; kind < 100; ++kind) {
+    samples.push_back(wire::encode(kind) + Bytes(4, '\0'));
   }
-  replay_with(number, message);
+  const control::Snapshot snapshot{{1 << 30, 1000}, {{0}, {1}}};
+  samples.push_back(net::pack(control::Tail{snapshot, snapshot.last, {{1 << 30}}}));
+  return samples;
 }
 
 }  // namespace
 
-Targets message_targets() {
-  return {{"message", deliver, sample_messages},
-          {"cluster", damage, [] { return std::vector<Bytes>{"abc"}; }}};
-}
+Targets message_targets() { return {{"message", deliver, sample_messages}}; }
 
 }  // namespace tidecp::fuzz

@@ -22,6 +22,7 @@ struct Target {
 using Targets = std::vector<Target>;
 
 Targets message_targets();
+Targets cluster_targets();
 Targets parcel_targets();
 Targets file_targets();
 Targets value_targets();
