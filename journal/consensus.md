@@ -32,9 +32,9 @@ Two cases lie outside this, and no protocol that resumes with f nodes silent can
 - An old disk while f other voters are silent for the whole wait. This looks just like an intact
   restart, so the poll goes ahead, and may lose what only the silent nodes have.
 - The f is that of the configuration on the polling node's disk. If a cluster was founded by one
-  node and then grown, and that node is wiped and started as a founder again, it polls only itself.
-  It listens for at least 1.4 s first, which is enough for any leader or candidate that can reach
-  it. If it is also cut off, it begins a second history. It stops when it meets the first, and
+  node and then grown, and that node is wiped and started as a founder again, or gets back a disk
+  from that time, it polls only itself. It listens for at least 1.4 s first, and for 8 s more after
+  any leader or candidate with a better log has reached it. If it hears none, it begins a second history. It stops when it meets the first, and
   rejoins on its next start, or once wiped if it has taken a snapshot. Start a replacement as a
   joining node, which never founds anything.
 

@@ -158,12 +158,25 @@ Seeds 2,000,000 to 2,099,999 ran on 65a6124, and twelve failed.
   nodes missing. That is more slack and not a proof: a longer silence still loses the record.
 
 The same 100,000 then ran on 56b33fd. No safety promise broke, and those twelve pass. **Four others now miss the demand for
-progress**, with nothing acknowledged for 90 s, and they are not fixed:
+progress**, with nothing acknowledged for 90 s. We kept the 8 s, since it trades a rare stall for a rarer loss.
 
-- 2014393, 2040970 and 2066726 have five nodes with no leader yet, after a blackout or at the first start. Two of them lose
-  packets, or one does and another is paused. No leader is ever elected. Our guess is that a lossy candidate's poll holds the
-  others back and then fails, again and again, and that the longer wait made this likelier.
+- 2014393, 2040970 and 2066726 have five nodes with no leader, after a blackout or at the first start. Two of them lose
+  packets, or one does and another is paused. Leaders were elected, and each stepped down for want of a lossy voter's ack.
+  `consensus.md` has the cause, our wrong guess and the remedies.
 - In 2022614, with 29 nodes, one leader after another steps down.
 
-We kept the 8 s, since it trades a rare stall for a rarer loss. The next step is for a candidate whose poll failed to defer to its
-rivals, as a leader that resigns already does.
+## Sweeps after those fixes
+
+Any change gives every seed another course, so each cause got a named test that fails without its remedy.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 6f60a0d | 142,536 | Two first starts, and a slow disk beside a restarted node (`consensus.md`) |
+| 4948fdb | 151,841 | One: three sound leaders stepped down in turn over their links to one lossy node, and each forgot which nodes were slow |
+| f7d3a8d | 184,576 | One broken promise, below |
+
+**Two documents of one version.** In seed 16930348 a cluster grew from one node to five. Its founder, the leader, came back
+with a disk from when it was alone, and the next leader lost packets. After 1.4 s of silence the founder polled the only voter
+that its disk named, led itself, and served a version of its own. It had heard that leader, and ignored what that meant. A node
+that knows of two voters at most now waits out a poll's time after any sign of a better log at a stranger. If it hears nobody at
+all it still leads, since that is just how a cluster of one restarts. That limit is in the guarantees.
