@@ -14,6 +14,21 @@ Model empty_model(Settings settings) {
   return {std::move(summary), model::Rows(settings.modes, rank)};
 }
 
+void expect_shape(std::span<const std::vector<double>> parts, size_t count, size_t size) {
+  const auto fits = [size](const std::vector<double>& part) { return part.size() == size; };
+  if (parts.size() != count || !std::ranges::all_of(parts, fits)) {
+    throw Error(Code::kCorrupt, "a peer's matrices have the wrong shape");
+  }
+}
+
+void expect_shape(const Summary& summary, Settings settings) {
+  const size_t rank = settings.rank;
+  expect_shape(summary.grams, settings.modes, rank * rank);
+  expect_shape(summary.scales, settings.modes, rank);
+  if (!summary.usual_bin.empty()) expect_shape({&summary.usual_bin, 1}, 1, rank);
+  if (summary.ids.size() != rank) throw Error(Code::kCorrupt, "a summary has the wrong rank");
+}
+
 Model distrust(Model model, ComponentId least_new_id) {
   ++model.summary.accounts.now.doubts;
   model.summary.next_id = std::max(model.summary.next_id, least_new_id);

@@ -80,6 +80,10 @@ struct Model {
 
 Model empty_model(Settings settings);
 
+// For what a peer has sent. Throws kCorrupt unless there are `count` parts, each of `size`.
+void expect_shape(std::span<const std::vector<double>> parts, size_t count, size_t size);
+void expect_shape(const Summary& summary, Settings settings);
+
 // Declares the rows to be only a warm start, as when some were lost or cells have expired. That
 // closes the gate. The next refresh recomputes the summary from the cells, keeps exactly the rows
 // that they name, and gives new components ids of `least_new_id` or more.

@@ -121,6 +121,7 @@ Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells
   Summary& summary = swept.model.summary;
   if (team.is_root()) settle(summary, swept.rival, effort.small());
   std::tie(summary, swept.rival) = team.agree(std::pair(summary, swept.rival));
+  expect_shape(summary, context.settings);
   if (effort.small()) return {swept.model, summary.accounts};
   return {swept.model, summary.accounts,
           std::make_shared<Watch>(Watch{team.members(), swept.model, swept.rival})};

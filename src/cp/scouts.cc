@@ -89,6 +89,9 @@ Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<cons
     sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
   }
   scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit));
+  for (const Scouts::Find& find : scouts.finds) {
+    if (find.column >= seeds.size()) throw Error(Code::kCorrupt, "there is no such scout");
+  }
   return scouts;
 }
 

@@ -97,6 +97,7 @@ std::optional<Factors> Search::quick_challenger(double least_promise) {
   }
   joining = als_.layout().team().agree(promise >= least_promise ? joining : 0);
   if (joining == 0) return std::nullopt;
+  if (joining > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
 
   // The wide model is never built. Its Gram matrices follow from those at hand.
   const PerMode choice = scouts.choice(joining);
@@ -166,7 +167,9 @@ PerMode Search::agreed_pruning(const PerMode& wide) const {
   Team& team = als_.layout().team();
   PerMode mix;
   if (team.is_root()) mix = prune(wide, incumbent_.width(), kNegligible * als_.energy());
-  return unflattened(team.agree(flattened(mix)), wide[0].cols());
+  const auto agreed = team.agree(flattened(mix));
+  expect_shape(agreed, wide.size(), wide[0].cols() * incumbent_.width());
+  return unflattened(agreed, wide[0].cols());
 }
 
 Factors Search::completed(Spread mixed, const PerMode& wide, const PerMode& mix) {

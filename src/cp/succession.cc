@@ -94,6 +94,7 @@ std::vector<double> usual_row(const Layout& layout, const tensor::Matrix& rows,
     keep_newest(bins);
   }
   for (const auto& theirs : layout.team().gather(std::exchange(bins, {}))) {
+    for (const Bin& bin : theirs) expect_shape({&bin.second, 1}, 1, rows.cols());
     bins.insert(bins.end(), theirs.begin(), theirs.end());
   }
   keep_newest(bins);
@@ -111,6 +112,7 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
   factors.rows.copies.clear();
   const Resemblance resemblance = compare(previous, layout, factors);
   Plan plan = layout.team().agree(make_plan(previous.summary, factors.grams, resemblance));
+  expect_shape(plan.mix, layout.modes(), factors.width() * factors.width());
   const PerMode mix = unflattened(plan.mix, factors.width());
 
   std::vector<double> usual_bin;

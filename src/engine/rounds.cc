@@ -44,6 +44,10 @@ void Rounds::run() {
   for (bool first = true;; first = false) {
     const Step step =
         team_.agree(team_.is_root() ? locked(env_, [&] { return await_step(); }) : Step());
+    if (((step.replay_refresh || step.finish_refresh) && !refresh_) ||
+        (step.finish_rebalance && !rebalance_)) {
+      throw Error(Code::kCorrupt, "the root would finish a job that was not started");
+    }
     const Time started_at = env_.now();
     const Duration waited_before = locked(env_, [&] {
       start_jobs(step);

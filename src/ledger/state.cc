@@ -102,6 +102,9 @@ void State::on(uint64_t /*index*/, const Audit& audit) {
 }
 
 void State::on(uint64_t index, const Attempt& next) {
+  const std::vector<NodeId>& ids = next.workers;
+  if (std::ranges::adjacent_find(ids, std::greater_equal()) != ids.end()) return;
+  if (!ids.empty() && ids.back() >= kMaxNodes) return;
   attempt = index;
   workers = Shared(next.workers);
   oldest_era = index;  // An abandoned checkpoint would otherwise fill the disks.

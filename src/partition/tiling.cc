@@ -38,7 +38,7 @@ Split wants_split(const TileLoad& load, const Limits& limits) {
   const double stored = load.stored / limits.stored;
   const double arriving = load.arriving / limits.arriving;
   const double fill = std::max(stored, arriving);
-  if (fill <= 1) return {};
+  if (fill <= 1 || std::isnan(fill)) return {};
   return {static_cast<size_t>(std::min(std::ceil(fill / kPieceFill), kMostPieces)),
           arriving > stored};
 }
