@@ -80,7 +80,7 @@ the fork of a sanitized process. With 65 nodes it ran 2 a second, so `grid` has 
 | A sum has the right size | `cluster` | Not in 2,600, when a real bug ended the run |
 | A reply has as many rows as were asked for | `cluster` | Not in 6,200, likewise |
 
-In about 80,000 executions they found five real bugs. Four were of one kind: a decoder checked a value's form, and members
+In about 120,000 executions they found five real bugs. Four were of one kind: a decoder checked a value's form, and members
 then followed it because the root or the leader had chosen it.
 
 | Input | Effect |
@@ -91,7 +91,8 @@ then followed it because the root or the leader had chosen it.
 | A step finishes a job that never started | An empty `optional` was read |
 | A row holds infinity | Its padding became NaN, and a kernel took that for columns and read past a matrix |
 
-The last could also come of arithmetic. The shapes of a refresh's other decisions are now checked as well.
+The last could also come of arithmetic. The final 49,000 executions, with the other four fixed, met only the job, once.
+The shapes of a refresh's other decisions are now checked as well.
 
 No seed reaches the slices of a miniature, which needs two million cells, or the replies of merged pages and a large
 census. Requests that only large clusters send are left to `message`, which has a blank seed of every kind. Not fuzzed: the
