@@ -102,9 +102,10 @@ bool write_part(const Attempt& attempt, Team& team, const Share& share,
   };
   std::optional<log::Receipt> mine;
   env.locked([&] {
+    log::Targets targets = attempt.site.ledger.targets();
+    targets.can_wait = [&] { return checkpoint_can_wait(attempt); };
     try {
-      mine = attempt.site.log.write(attempt.site.ledger.targets(), segments.size(), produce,
-                                    log::Patience::kThorough);
+      mine = attempt.site.log.write(targets, segments.size(), produce, log::Patience::kThorough);
     } catch (const Error& error) {
       spdlog::warn("could not write a checkpoint: {}", error.what());
     }

@@ -8,6 +8,9 @@ namespace {
 constexpr double kLogShare = 0.25;
 constexpr double kMostLogBytesPerWorker = 192 << 20;
 
+// A checkpoint that yields to the rounds lets the log grow to this many times that.
+constexpr double kLogOverrun = 1.4;
+
 // The disks must stay under 30 bytes a nonzero, with the checkpoint that is being written. Fewer
 // nodes code less efficiently, and have no such bound.
 constexpr double kMostBytesPerNonzero = 26;
@@ -19,6 +22,11 @@ constexpr double kAdmissionsToCome = 3;
 constexpr uint64_t kMostParts = 16;
 constexpr uint64_t kStripeOverheadBytes = 8 << 10;
 constexpr uint64_t kMostDegradedBytesPerNode = 1ULL << 30;
+
+uint64_t log_bytes(const ledger::State& state) {
+  return state.catalog.stripe_bytes +
+         state.catalog.stripes.size() * (kStripeOverheadBytes + 64 * state.workers->size());
+}
 
 double most_log_bytes(const Attempt& attempt, bool idle) {
   // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
@@ -76,11 +84,17 @@ bool checkpoint_is_due(const Attempt& attempt, bool idle) {
   const ledger::Checkpoint& oldest = catalog.oldest();
   if (state.latest()->figures.window_start != oldest.window_start) return true;
   if (state.published_through() == oldest.through) return false;
-  const uint64_t log_bytes =
-      catalog.stripe_bytes +
-      catalog.stripes.size() * (kStripeOverheadBytes + 64 * state.workers->size());
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
-  return !state.refusing.empty() || log_bytes > most_log_bytes(attempt, idle);
+  return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, idle);
+}
+
+bool checkpoint_can_wait(const Attempt& attempt) {
+  const ledger::State& state = attempt.state();
+  const bool streaming =
+      state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
+  return state.workers->size() > net::kMostFullyConnected && streaming && !attempt.abandoned() &&
+         !state.needs_repair && state.refusing.empty() &&
+         log_bytes(state) < kLogOverrun * most_log_bytes(attempt, false);
 }
 
 bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "log/node_set.h"
@@ -47,6 +48,8 @@ struct Targets {
   std::vector<Target> nodes;
   std::vector<NodeSet> configurations;  // One, or two while membership changes.
   Era era = 0;
+  // While this holds, fragments leave at a pace that leaves the network to others.
+  std::function<bool()> can_wait;
 };
 
 enum class Patience : uint8_t {

@@ -21,6 +21,10 @@ constexpr uint64_t kLeastFragmentBytes = 128;
 constexpr uint64_t kMostPooledBytes = 4096;
 constexpr Duration kDirectFor = 10s;
 
+// The pace of a write that can wait.
+constexpr uint64_t kWaveBytes = 512 << 10;
+constexpr Duration kWaveGap = 750ms;
+
 constexpr double kSlowestBytesPerSecond = 4e6;
 
 // All nodes write their checkpoints at once, so each has a part from every other to store.
@@ -43,6 +47,24 @@ bool is_majority(const NodeSet& nodes, const Targets& targets) {
   return std::ranges::all_of(targets.configurations, [&](const NodeSet& members) {
     return 2 * nodes.count_in(members) > members.size();
   });
+}
+
+// Takes from `puts` for as long as it `can_wait()`. Each writer starts at itself, so that no node
+// hears from all at once, while neighbours' fragments still share packets.
+template <class Request>
+void add_in_waves(net::Rpc& rpc, net::Calls<Request>& calls,
+                  std::vector<std::pair<NodeId, Request>>& puts, uint64_t bytes,
+                  const std::function<bool()>& can_wait) {
+  const size_t wave = 1 + puts.size() * kWaveBytes / std::max(bytes, kWaveBytes);
+  if (!can_wait()) return;
+  std::ranges::rotate(puts,
+                      std::ranges::find(puts, rpc.self(), &std::pair<NodeId, Request>::first));
+  while (!puts.empty() && can_wait()) {
+    const auto first = puts.end() - std::min(wave, puts.size());
+    calls.add_all({std::move_iterator(first), std::move_iterator(puts.end())});
+    puts.erase(first, puts.end());
+    rpc.env().sleep(kWaveGap);
+  }
 }
 
 }  // namespace
@@ -151,6 +173,7 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
   net::Calls<Put<kPatience>> calls(rpc_);
   const bool by_hubs = kPatience == Patience::kQuick && rpc_.env().now() >= direct_until_ &&
                        part.bytes <= kMostPooledBytes * receipt.k;
+  if (targets.can_wait) add_in_waves(rpc_, calls, puts, coded_bytes, targets.can_wait);
   calls.add_all(std::move(puts), by_hubs ? net::Route::kByHub : net::Route::kUsual);
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
   receipt.holders =
