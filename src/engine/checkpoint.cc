@@ -103,7 +103,9 @@ bool write_part(const Attempt& attempt, Team& team, const Share& share,
   std::optional<log::Receipt> mine;
   env.locked([&] {
     log::Targets targets = attempt.site.ledger.targets();
-    targets.can_wait = [&] { return checkpoint_can_wait(attempt); };
+    if (team.size() > net::kMostFullyConnected) {
+      targets.await_wave = [&] { return await_checkpoint_wave(attempt); };
+    }
     try {
       mine = attempt.site.log.write(targets, segments.size(), produce, log::Patience::kThorough);
     } catch (const Error& error) {

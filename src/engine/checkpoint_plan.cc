@@ -8,8 +8,12 @@ namespace {
 constexpr double kLogShare = 0.25;
 constexpr double kMostLogBytesPerWorker = 192 << 20;
 
-// A checkpoint that yields to the rounds lets the log grow to this many times that.
-constexpr double kLogOverrun = 1.4;
+// A paced checkpoint sends this much for each entry admitted, from all workers together. It then
+// ends when the log is about 1.6 times as long as it may grow, and hurries past the second number.
+constexpr double kWaveBytesPerEntry = 200;
+constexpr double kLogOverrun = 1.8;
+constexpr double kLeastWaveBytes = 128 << 10;
+constexpr Duration kLongestWaveGap = 3s;
 
 // The disks must stay under 30 bytes a nonzero, with the checkpoint that is being written. Fewer
 // nodes code less efficiently, and have no such bound.
@@ -88,13 +92,20 @@ bool checkpoint_is_due(const Attempt& attempt, bool idle) {
   return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, idle);
 }
 
-bool checkpoint_can_wait(const Attempt& attempt) {
+double await_checkpoint_wave(const Attempt& attempt) {
   const ledger::State& state = attempt.state();
-  const bool streaming =
-      state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
-  return state.workers->size() > net::kMostFullyConnected && streaming && !attempt.abandoned() &&
-         !state.needs_repair && state.refusing.empty() &&
-         log_bytes(state) < kLogOverrun * most_log_bytes(attempt, false);
+  const auto can_wait = [&] {
+    const bool streaming =
+        state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
+    return streaming && !attempt.abandoned() && !state.needs_repair && state.refusing.empty() &&
+           log_bytes(state) < kLogOverrun * most_log_bytes(attempt, false);
+  };
+  const ledger::StripeNumber last = state.catalog.last();
+  attempt.site.ledger.wait_until(attempt.env().now() + kLongestWaveGap,
+                                 [&] { return !can_wait() || state.catalog.last() > last; });
+  if (!can_wait()) return std::numeric_limits<double>::infinity();
+  return std::max(kLeastWaveBytes,
+                  kWaveBytesPerEntry * state.pending_entries / attempt.workers->size());
 }
 
 bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {

@@ -11,9 +11,10 @@ namespace tidecp::engine {
 // An `idle` cluster also saves a short log, so that its model outlives a restart of every node.
 bool checkpoint_is_due(const Attempt& attempt, bool idle);
 
-// Whether the one under way should be paced. In a large cluster it has a fragment from every node
-// for every other, and rounds would queue behind those.
-bool checkpoint_can_wait(const Attempt& attempt);
+// Paces a checkpoint, behind which every hop of a round would queue. It waits for the next
+// admission and returns the bytes that this worker may then send, so all send together, once a
+// version. There is no wait and no limit without a stream, or if the checkpoint is urgent.
+double await_checkpoint_wave(const Attempt& attempt);
 
 // Whether a backlog has made the log so long that the disks need a checkpoint before more batches.
 bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries);

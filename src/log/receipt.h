@@ -48,8 +48,8 @@ struct Targets {
   std::vector<Target> nodes;
   std::vector<NodeSet> configurations;  // One, or two while membership changes.
   Era era = 0;
-  // While this holds, fragments leave at a pace that leaves the network to others.
-  std::function<bool()> can_wait;
+  // If set, fragments leave in waves. It waits until the next may, and returns its size in bytes.
+  std::function<double()> await_wave;
 };
 
 enum class Patience : uint8_t {

@@ -117,6 +117,19 @@ TEST(Store, AWriterThatCannotReachTheHubsGoesDirectly) {
   EXPECT_TRUE(cluster.reads_back(298, {object}));
 }
 
+TEST(Store, APacedWriteTakesItsWavesHoweverLongTheyAreApart) {
+  TestCluster cluster(1, 40);
+  int waves = 0;
+  cluster.targets().await_wave = [&] {
+    cluster.machine(7).sleep(1min);
+    return ++waves < 4 ? 20'000.0 : std::numeric_limits<double>::infinity();
+  };
+  const TestObject object = cluster.write(7, {100'000}, Patience::kThorough);
+  EXPECT_EQ(waves, 4);
+  EXPECT_EQ(object.receipt.holders.size(), 40);
+  EXPECT_TRUE(cluster.reads_back(8, {object}));
+}
+
 TEST(Store, RelaysKeepCheckpointsAndReadsToAFewConnections) {
   TestCluster cluster(1, 101);
   std::set<NodeId> called;

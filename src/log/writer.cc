@@ -21,10 +21,6 @@ constexpr uint64_t kLeastFragmentBytes = 128;
 constexpr uint64_t kMostPooledBytes = 4096;
 constexpr Duration kDirectFor = 10s;
 
-// The pace of a write that can wait.
-constexpr uint64_t kWaveBytes = 512 << 10;
-constexpr Duration kWaveGap = 750ms;
-
 constexpr double kSlowestBytesPerSecond = 4e6;
 
 // All nodes write their checkpoints at once, so each has a part from every other to store.
@@ -49,21 +45,18 @@ bool is_majority(const NodeSet& nodes, const Targets& targets) {
   });
 }
 
-// Takes from `puts` for as long as it `can_wait()`. Each writer starts at itself, so that no node
-// hears from all at once, while neighbours' fragments still share packets.
+// Each writer starts at itself, so that no node hears from all at once, while neighbours'
+// fragments still share packets.
 template <class Request>
-void add_in_waves(net::Rpc& rpc, net::Calls<Request>& calls,
-                  std::vector<std::pair<NodeId, Request>>& puts, uint64_t bytes,
-                  const std::function<bool()>& can_wait) {
-  const size_t wave = 1 + puts.size() * kWaveBytes / std::max(bytes, kWaveBytes);
-  if (!can_wait()) return;
-  std::ranges::rotate(puts,
-                      std::ranges::find(puts, rpc.self(), &std::pair<NodeId, Request>::first));
-  while (!puts.empty() && can_wait()) {
-    const auto first = puts.end() - std::min(wave, puts.size());
-    calls.add_all({std::move_iterator(first), std::move_iterator(puts.end())});
-    puts.erase(first, puts.end());
-    rpc.env().sleep(kWaveGap);
+void add_in_waves(NodeId self, net::Calls<Request>& calls,
+                  std::vector<std::pair<NodeId, Request>> puts, double bytes_each,
+                  const std::function<double()>& await_wave) {
+  std::ranges::rotate(puts, std::ranges::find(puts, self, &std::pair<NodeId, Request>::first));
+  while (!puts.empty()) {
+    const auto wave =
+        static_cast<size_t>(std::min<double>(1 + await_wave() / bytes_each, puts.size()));
+    calls.add_all({std::move_iterator(puts.end() - wave), std::move_iterator(puts.end())});
+    puts.resize(puts.size() - wave);
   }
 }
 
@@ -173,8 +166,12 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
   net::Calls<Put<kPatience>> calls(rpc_);
   const bool by_hubs = kPatience == Patience::kQuick && rpc_.env().now() >= direct_until_ &&
                        part.bytes <= kMostPooledBytes * receipt.k;
-  if (targets.can_wait) add_in_waves(rpc_, calls, puts, coded_bytes, targets.can_wait);
-  calls.add_all(std::move(puts), by_hubs ? net::Route::kByHub : net::Route::kUsual);
+  if (targets.await_wave) {
+    add_in_waves(rpc_.self(), calls, std::move(puts), (part.bytes + 1.0) / receipt.k,
+                 targets.await_wave);
+  } else {
+    calls.add_all(std::move(puts), by_hubs ? net::Route::kByHub : net::Route::kUsual);
+  }
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
   receipt.holders =
       collect(calls, targets, receipt, majority_timeout(kPatience, nodes.size()) + transfer);
