@@ -73,11 +73,13 @@ class Schedule {
 
   size_t spent() const { return spent_; }
 
-  void run(Run::Kind kind) {
+  void run(int modes, Values values) {
     std::ranges::sort(segments_, std::greater(), &Segment::pieces);
     parallel_if_large(spent_ / 4, segments_.size(), [&](size_t i, int /*slot*/) {
       const auto [tile, number, segment, pieces] = segments_[i];
       Tile::Merge& from = tile->merges[number];
+      // Entries seldom name time bins that are older than all in the tile's newest run.
+      const Run::Kind kind{modes, values, true, tile->runs.back()->first_time()};
       from.made[segment] = merge(slice(tile->runs, from.first, from.end - from.first), kind, pieces,
                                  from.bounds[segment], from.bounds[segment + 1]);
     });
@@ -139,7 +141,7 @@ size_t CellStore::compact(size_t budget_cells) {
     schedule.take(*merge.tile, merge.tile->merges.size() - 1, budget_cells);
   }
   for (const auto& [tile, merge] : begun) schedule.take(*tile, merge, budget_cells);
-  schedule.run({modes(), values_, true});
+  schedule.run(modes(), values_);
   for (Tile& tile : tiles_) finish_merges(tile);
   return schedule.spent();
 }

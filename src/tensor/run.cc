@@ -205,7 +205,8 @@ void Run::look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
     for (size_t k = 0; k < timely; ++k) {
       const uint64_t hash = hashes[*likely[k]];
       likely[size] = likely[k];
-      size += (~filter_[filter_word(hash)] & filter_bits(hash)) == 0;
+      const bool unfiltered = cell(*likely[k])[kind_.modes - 1] < kind_.filtered_from;
+      size += unfiltered || (~filter_[filter_word(hash)] & filter_bits(hash)) == 0;
     }
     for (size_t k = 0; k < size; ++k) {
       block[k] = block_of(pieces[*likely[k]].cell);

@@ -19,11 +19,13 @@ namespace tidecp::tensor {
 // may read it. A RunBuilder makes it.
 class Run {
  public:
-  // What a run is made for. Only a stored one has the filter that look_up() needs.
+  // What a run is made for. Only a stored one has the filter that look_up() needs. It leaves out
+  // the cells whose index in the last mode is below `filtered_from`, so those take longer to miss.
   struct Kind {
     int modes;
     Values values;
     bool stored = false;
+    Index filtered_from = 0;
   };
 
   using Pieces = std::array<Piece, kBlockCells>;
@@ -40,6 +42,7 @@ class Run {
   double energy() const { return energy_; }
   size_t bytes() const;
 
+  Index first_time() const { return first_time_; }
   const Tuple& first_cell() const { return first_cell_; }
   const Tuple& last_cell() const { return last_cell_; }
 

@@ -80,10 +80,17 @@ void RunBuilder::seal_block() {
   run.last_time_ = last_time;
   run.first_time_ = std::min(run.first_time_, header.base[run.kind_.modes - 1]);
   if (run.kind_.stored) {
-    hashes_.resize(run.size_ + size_);
+    const auto& times = index_[run.kind_.modes - 1];
+    std::array<uint8_t, kBlockCells> filtered;
+    size_t count = 0;
     for (size_t i = 0; i < size_; ++i) {
-      hashes_[run.size_ + i] =
-          hash_cell({index_[0][i], index_[1][i], index_[2][i], index_[3][i], index_[4][i]});
+      filtered[count] = i;
+      count += times[i] >= run.kind_.filtered_from;
+    }
+    hashes_.resize(hashes_.size() + count);
+    uint64_t* hash = hashes_.data() + hashes_.size() - count;
+    for (const size_t i : slice(filtered, 0, count)) {
+      *hash++ = hash_cell({index_[0][i], index_[1][i], index_[2][i], index_[3][i], index_[4][i]});
     }
   }
   run.size_ += std::exchange(size_, 0);
@@ -94,7 +101,7 @@ RunPointer RunBuilder::finish() {
   Run& run = *run_;
   if (run.size_ == 0) return nullptr;
 
-  const size_t filter_words = divide_up(hashes_.size() * kFilterBitsPerCell, 64);
+  const size_t filter_words = hashes_.size() * kFilterBitsPerCell / 64 + run.kind_.stored;
   packed_.resize(packed_.size() + kPackingSlack, 0);
   const size_t bytes = headers_.size() * (sizeof(Run::Header) + sizeof(uint64_t)) +
                        filter_words * sizeof(uint64_t) + packed_.size();
