@@ -124,7 +124,9 @@ void add_or_post(const Cells& cells, Reading reading, size_t lanes, const Operan
 
 void add_in_lanes(const Cells& cells, Reading reading, size_t threads, const Operands& factors,
                   int mode, Matrix& out) {
-  const size_t floats = std::max(kUsualCopiedFloats * threads, cells.pieces() / sizeof(float));
+  // A subset is there to save memory, and may be one slab of many, with no hot rows.
+  const size_t spare = mode == 1 && factors.subset != nullptr ? 0 : cells.pieces() / sizeof(float);
+  const size_t floats = std::max(kUsualCopiedFloats * threads, spare);
   const size_t rows_each =
       std::min(floats / out.stride(), cells.pieces() / kPiecesPerCopiedRow) / threads;
   const size_t lanes =
