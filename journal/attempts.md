@@ -122,6 +122,47 @@ Other work landed between those columns. Straight after this change the worst we
 On real processes the soak's first six episodes went from 66, 59, 33, 11, 14 and 11 s to 8, 9, 11, 11,
 7 and 8 s. At 10% an idle node sometimes looks clean when its bar ends, and is dropped again.
 
+## Sound leaders that stepped down
+
+Seed 2022614 and nine real machines both showed it. A lossy node's links go silent at random, so for 2 s
+the leader has one more cut link than most, and gives up. We first wrote a test with a sound leader, some
+dead nodes and some lossy ones. It failed in 40 of 40 episodes at 9 nodes and at 29, with 580 step-downs
+in all. Of those, 575 came from the comparison of cut links.
+
+- **Longer patience after each step-down** was rejected on paper. It slows the case that the rule is for,
+  in which several faulty nodes lead in turn.
+- **Asking the silent peer about its loss** fails just when it is needed.
+- **Witnesses.** An echo lists the peers that its sender has trouble with. A peer that more than f nodes
+  have trouble with is itself at fault, and does not count against anyone. That left 8 failures in 400.
+
+Those were the older rule of three fruitless attempts. Each piece of news started an attempt, so three
+passed within a second. It now also needs four silences without a version. The test then failed in 0 of
+400 episodes at 9 nodes, and 0 of 40 at 29.
+
+## Slight loss everywhere
+
+At 2% on every link, 6 episodes of 400 ended an attempt, and five of them left a node out. We blamed the
+count of lossy rounds, since a busy link resends in more rounds than an idle one, and replaced it with a
+running sum of the resends beyond one in 16 (aefc165). **The same six episodes failed.** We should have read
+their logs first: none had been barred for loss. The sum was also the worse gauge, and went again.
+
+| Gauge | Wait at 10% loss, median / worst of 400 | Nearest to the bar of 5, at 2% |
+|---|---|---|
+| Lossy rounds, less twice the median's | 6.7 / 11.7 s | 3, in 1,000 episodes |
+| The sum | 8.0 / 15.6 s | 4, in 300 |
+| The sum, a third more sensitive (300 episodes) | 7.0 / 13.4 s | 5, in 300 |
+
+The cause was TCP. One packet lost four times running holds its connection up for 3 s, and every probe
+queues behind it. So more probes on that connection are no more evidence. An unanswered probe is now
+followed by one on the readers' lane. While those are answered the link is *stalled*, not cut, for up to 8 s.
+The leader then finds the node neither silent nor slow, and its teams wait longer. A peer that the witnesses
+blame gets no such grace, so heavy loss is found as fast as before.
+
+In 5,000 episodes on two commits nobody was barred, and one node was left out for 2 s. Ten restarted their
+attempt on all nodes. Where we looked, a connection had timed out after 5 s and lost a team's message. The test
+still counts that as a failure. Curing it would take resending above TCP, or a longer timeout, which would slow
+the return from every partition. We built neither.
+
 ## Cut links in a large cluster
 
 Probing only the links in use was rejected on paper. A change of workers deals the grid anew, so
@@ -146,8 +187,46 @@ and may lose rows. The middle column is commit 35efe3c.
 
 That took 1,001 simulated nodes 24 to 67 s. But real processes that all dial each other at once do not recover
 (`thousand-nodes.md`), so above 256 nodes a survey covers only the grid. As feared, 300 nodes with cuts at a
-minority then published nothing for 300 s. So the third survey without a new version covers every link, 32
-peers at a time, and that episode takes 103 s, or 297 s on 1,001 nodes. A paced survey has not run on real processes.
+minority then published nothing for 300 s. A third survey without a new version then covered every link, 32
+peers at a time. That still missed the 90 s that the tests allow.
+
+## Going round cut links
+
+Leaving a node out shifts every later seat, which puts thousands of untried links to use. So the cure was
+the cause.
+
+- **Probing the next attempt's links first, and repairing its grid locally** was rejected on paper. Seats ascend
+  by id everywhere, so no repair is local, and each try waits out a silence.
+- **Holding every first message until its link has answered** would cover all traffic. But it would put probes and
+  helpers into elections, where half the peers may be dead. Rejected on paper.
+- **Detours.** Before a team uses a link it knocks, and a peer that stays silent is reached through a third node.
+  No worker changes, and a wrong guess costs only some bytes, so 5 s of silence is enough where a bar needed 22.
+
+| Worst wait, one episode each | 300 nodes: paced survey | Detours | 1,001 nodes: paced survey | Detours |
+|---|---|---|---|---|
+| 3 links each at 8 nodes | 43 s | 7.4 s | 82 s | Not run |
+| 3 links each at a largest minority | 110 s | 7.7 s | 297 s | 20 s |
+| Between two eighths | 62 s | 8.6 s | 135 s | 17 s |
+| An eighth reaches only the leader | Not run | 37 s | Not run | 76 s |
+
+The paced survey is in 2ceca2f, and its figures for 1,001 nodes are older, and cover only a fault's first 30 s. These
+episodes flatter detours. Some workers lost the leader, which ended the attempt after 4 or 10 s. Otherwise the team
+takes 11 or 22 s to fail. The runs on 1,001 nodes were stopped once they had printed their wait.
+
+Three things went wrong on the way.
+
+- The sampled probes went on reporting cut links, and the leader started up to 8 attempts to leave out nodes that the
+  team was reaching well. Only peers that no detour reaches are reported now.
+- **The first form (f7d3a8d) kept 1,000 real nodes from starting**, with no link cut. Their dials took 20 to 40 s.
+  Knocks by random helpers needed yet more dials, 8,750 detours were taken, and the leader barred four or five healthy
+  nodes every 25 s. Each bar began the dialling again. The simulated network connects at once, so no test could show it.
+  Now a helper uses only connections that it has, the waits stretch while direct answers still arrive, and a missing
+  peer counts only after its team has failed. That last rule raised the fourth row from 23 s to 37 s. A test opens
+  connections over 40 s, but does not model their cost.
+- A node whose 8 sampled peers were all dead would have reported heavy loss, and been barred when it was needed most.
+  A sample now counts only while some peer in it answers.
+
+Clusters of 65 to 256 nodes keep the survey. They use every link directly, and it takes them under 10 s.
 
 ## A machine that keeps pausing
 
