@@ -1,6 +1,7 @@
 // The refresh that runs beside the rounds, from its start until its model is taken over.
 
 #include "base/parallel.h"
+#include "base/spare_time.h"
 #include "cp/gate.h"
 #include "engine/retention.h"
 #include "engine/rounds.h"
@@ -38,11 +39,14 @@ void Rounds::start_refresh(uint64_t seed) {
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
 }
 
-// Large rounds need the processors, unless the gate has stopped them. Beside small ones a refresh
-// has no reason to risk being starved by other programs.
+// Large rounds need the processors, unless the gate has stopped them. But a refresh that gives way
+// to them gives way to other programs too, which must not be so busy that they starve it.
 void Rounds::set_refresh_priority(uint64_t round_entries) const {
   constexpr uint64_t kLargeOneIn = 32;
-  hurry_background(kLargeOneIn * round_entries < attempt_.site.options.round_entries ||
+  constexpr double kLeastShareLeft = 0.8;
+  if (thread_count() == 1) return;  // There are no helpers.
+  hurry_background(processors_left() < kLeastShareLeft * thread_count() ||
+                   kLargeOneIn * round_entries < attempt_.site.options.round_entries ||
                    cp::need(share_.model.summary) == cp::Need::kRefreshNow);
 }
 
