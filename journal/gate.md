@@ -49,3 +49,23 @@ The reported fit drifts with growth, faster in a young tensor and at a high fit.
 errors of 0.007 under lag, and ratios down to 0.977 in the first hours. The interval now starts at 2%
 and rises with the square of the number of bins, to 6%. That alone did not hold the reported fit within 0.005,
 so the gate also watches [its uncertainty](rounds-and-cache.md#measuring-every-version-found-0010).
+
+## The uncertainty closed it at a billion nonzeros
+
+While an hour's last cells arrive, the uncertainty rises by up to 0.00014 a second at 1.5M entries/s. A refresh starts at
+0.002 and the gate closes at 0.003, so it had 7 to 12 s. The limit on growth had been assumed to bind, and leaves 40 s.
+[The trace](one-machine.md#the-tail-at-a-billion-nonzeros) has the runs.
+
+| Option | Result |
+|---|---|
+| Start early, by the recent rise and the last refresh's length (a9570f9, removed in e1f0191) | With a margin of two the gate still closed in one run of five, and reached 0.0030 in another. A margin of three meant five full refreshes in two minutes, where four had done |
+| **Settle the uncertainty when the refresh has measured the frozen model** | That is a third of the way in, and costs no pass. The peak was 0.0023 to 0.0025, beside refreshes of 9 to 12 s |
+| Measure in a job of its own, and sweep less often | Not built. The sweeps that the uncertainty starts also keep rows fresh, and the correction was calibrated with them |
+
+The errors found were +0.0016, +0.0017 and -0.0010, where the uncertainty was 0.0020, 0.0020 and 0.0013. A model that was
+frozen behind a closed gate is not settled this way, since it may have run far ahead. The live model may now be
+published with up to 0.005 of corrections since its last sweep, of which the first 0.002 were measured. On three streams of
+40M entries with a lag of ten rounds, the worst error of any version's fit was 0.0023.
+
+A catch-up across the turn of an hour counts about twice the unfamiliar energy that the same rounds did, up to 0.91 of the
+room. That is the next limit in line, but a probe clears it in a second.

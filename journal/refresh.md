@@ -95,6 +95,16 @@ a contest that gained nothing.
 an open hour run along the sources, and no member has enough of one. A quarter of the seeds now go to the time bins that
 fit worst. That took 32 members from 0.4587 to 0.4599, and one from 0.4599 to 0.4603.
 
+## Measuring the incumbent
+
+That pass is a sixth of a refresh at a billion cells. In 66 refreshes of one stream we ran the contest both with and without solving
+the time mode first. The gains were alike: 0.38 and 0.37 of the allowance in the last 26, where a plain sweep gained 0.10.
+So when the fit's uncertainty is slight, the estimate stands in, and the pass is made only if the challenger's lead is within the
+uncertainty. The challenger's own fit is always exact. This departs from the rule that both are, by no more than the estimate can err.
+
+Skipping the challenger when the scouts promise little would also spare the second sweep that follows a lost contest.
+It was rejected: one challenger that promised nothing gained 0.2.
+
 ## Noise sits out the sweep
 
 At 170 million cells, 45% of them had a source whose row was *faint*: not zero, but all such rows together held 0.0003 of the
