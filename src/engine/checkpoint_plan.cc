@@ -16,9 +16,10 @@ constexpr double kLeastWaveBytes = 128 << 10;
 constexpr Duration kLongestWaveGap = 3s;
 
 // The disks must stay under 30 bytes a nonzero, with the checkpoint that is being written. Fewer
-// nodes code less efficiently, and have no such bound.
+// nodes code less efficiently, and a tensor of a few full admissions is mostly log anyway.
 constexpr double kMostBytesPerNonzero = 26;
 constexpr size_t kLeastBoundedWorkers = 9;
+constexpr uint64_t kLeastBoundedAdmissions = 5;
 
 // Under a backlog, this many more full admissions reach the disks whatever the rounds do.
 constexpr double kAdmissionsToCome = 3;
@@ -110,6 +111,7 @@ double await_checkpoint_wave(const Attempt& attempt) {
 
 bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {
   if (state.latest() == nullptr || state.workers->size() < kLeastBoundedWorkers ||
+      state.latest()->figures.nonzeros < kLeastBoundedAdmissions * version_entries ||
       2 * state.pending_entries < version_entries) {
     return false;
   }

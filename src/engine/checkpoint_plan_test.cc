@@ -75,7 +75,7 @@ TEST(CheckpointPlan, ABacklogYieldsBeforeTheDisksHoldThirtyBytesANonzero) {
 }
 
 TEST(CheckpointPlan, AStreamASmallClusterAndARepairNeverYield) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 100), 1000));
+  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 100), 50));
   EXPECT_FALSE(log_outruns_checkpoints(loaded(3, 100), 10));
   ledger::State damaged = loaded(9, 100);
   damaged.needs_repair = true;

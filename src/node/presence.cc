@@ -9,7 +9,9 @@ namespace {
 constexpr double kMemoryFullShare = 0.85;
 constexpr double kMemoryFreeShare = 0.80;
 
-constexpr Duration kLongRefresh = 500ms;
+// The end of a long refresh holds up the rounds, and a new attempt should not come on top of that.
+constexpr Duration kLongRefresh = 1s;
+constexpr Duration kAfterRefresh = 600ms;
 
 }  // namespace
 
@@ -114,6 +116,9 @@ leader::Report Presence::compose_report() {
   memory_full_ =
       options_.memory_limit_bytes > 0 && env_.memory_bytes() > mark * options_.memory_limit_bytes;
   const engine::Progress& progress = worker_.progress();
+  if (progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh) {
+    refreshing_until_ = env_.now() + kAfterRefresh;
+  }
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
   const uint64_t bin =
       site_.ledger.state().settings.value_or(options_.settings).schema.bin_seconds();
@@ -128,8 +133,7 @@ leader::Report Presence::compose_report() {
           .lateness = prober_.lateness(),
           .loss = prober_.loss(),
           .recovering = progress.recovering,
-          .refreshing = progress.gate_closed ||
-                        progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh,
+          .refreshing = progress.gate_closed || env_.now() < refreshing_until_,
           .disk_full = disk_full,
           .memory_full = memory_full_,
           .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,

@@ -40,6 +40,7 @@ class Presence {
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool memory_full_ = false;
+  Time refreshing_until_;
 };
 
 }  // namespace tidecp::node
