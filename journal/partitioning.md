@@ -71,6 +71,8 @@ cycle. A floor under the units keeps small tensors and Poisson noise from moving
 Ending at 0.5 moved less, but let arriving load reach 1.245 at 1,000 nodes. Ending at 0.25 moved about
 twice as much for 1.145.
 
+[Moving tiles](moving-tiles.md) tells how the moves are kept out of the rounds' way.
+
 ## What failed
 
 - The first version sent a tile to the best node that still had budget. When a node joined, its budget

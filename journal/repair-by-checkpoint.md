@@ -45,6 +45,53 @@ taken after a publication, so a turn took many rounds, and the log grew by more 
 What is left is the log that waits for a version, which no checkpoint can replace. Halving the most that
 may wait gave 28.2 and 25.8 in one run, too near the others to tell.
 
+## Bounding the peak
+
+The target is 30 bytes a nonzero, and fast loads still reached 34.5. So the root logged the catalog at every step. At its worst,
+with 30 to 40 million nonzeros on nine nodes:
+
+| Part | Bytes a nonzero |
+|---|---|
+| Checkpoints, against 12 at 100 million | 15 |
+| Log that the running checkpoint will replace | 3 to 6, and up to 9 later, when a checkpoint outlasts several versions |
+| Log that is not yet published | 3 to 6 |
+| Stripes not yet admitted, the part being written, and replaced parts not yet deleted | 3 to 8 |
+
+A new nonzero takes about 54 coded bytes of log, so every 2% of growth that no checkpoint covers costs a byte. Nothing tied
+the two together. Now, when the catalog and three more admissions would pass 26 bytes a nonzero, a backlog stops running ahead
+and waits for the running checkpoint. A stream, a cluster of under nine nodes and a damaged or degraded log never wait.
+Replaced fragments are also deleted when the record is applied, not at the next report.
+
+| `bench/membership.py`, peak from 30 million on | Bytes a nonzero | M entries/s |
+|---|---|---|
+| Before (34f153f), on 16 quiet cores | 28.7, 30.0 | 2.49, 2.53 |
+| With the bound (8f0e0d6), in turn with those | 26.8, 27.8, 27.5 | 1.89, 1.82, 1.97 |
+| Before, on 8 busy cores | 34.5 | 1.69 |
+| A flat 20 for the catalog, with the late deletion | 27.8, 29.1 | 1.65, 1.83 |
+| With the bound | 26.3, 26.5, 25.8 | 1.77, 1.25, 1.37 |
+| Not applied below ten full admissions, 22 million nonzeros | 32.9 | 1.34 |
+| Not applied below five, as it is now | 26.5, 25.9, 25.9 | 1.23, 1.25, 1.36 |
+
+The busy machine's speeds cannot be compared. On the quiet one the load of 140 million entries lost a quarter of its speed, or 18 s,
+though the two commits differ in more than this. Three admissions are 8 bytes a nonzero at 30 million and 2 at 120, so we
+expect the cost to fade as a tensor grows, but did not measure that.
+
+### With `--bulk-load`
+
+Its log may be three times the tensor, and only a version lets a checkpoint replace it. Two runs each, on 8 busy cores:
+
+| Entries between versions, for each nonzero | M entries/s | Peak bytes for each nonzero in the tiles |
+|---|---|---|
+| 3 | 3.00, 3.48 | 56, 54 |
+| 1 | 3.00, 2.76 | 45, 49 |
+| 0.4 | 2.20, 2.45 | 39, 38 |
+| Under the same bound (001052c, undone in 77fcac4), on a busier machine | 1.27, 1.12 | 25, 26 |
+| No flag, in turn with those | 1.25, 1.37 | 26, 26 |
+
+Under the bound the flag gains nothing, and no setting between gets near 30. So it keeps its speed and is exempt, and the default
+meets the target. To have both, a checkpoint would have to hold cells that no version covers, and a recovery could no
+longer check its cells against the latest version. We did not build that.
+
 ## Costs that we accept
 
 - A node that returns empty makes every node rewrite its tiles. It runs in the background.
