@@ -111,5 +111,29 @@ TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
   EXPECT_NEAR(fit(summary), exact, 2e-4);
 }
 
+// A refresh starts without the faint rows. At a fit near 1, they are much of the residual.
+TEST(Miniature, TheClearedFitCountsTheFaintRows) {
+  study::Replay replay({.settings = {.rank = 2}});
+  tensor::Entries entries = noise(1000, 0, 400'000, 1);
+  for (uint64_t host = 0; host < kClients; ++host) {
+    for (uint64_t cell = 0; cell < 120; ++cell) {
+      entries.append({key(host), key(1'000'000 + cell / 10), key(443), key(cell % 10)}, 30'000);
+    }
+    entries.append({key(3'000'000 + host), key(2'000'000), key(53), key(0)},
+                   host < 1000 ? 30'000 : 1);
+  }
+  replay.round(entries);
+  refresh_now(replay);
+  Summary& summary = replay.members()[0].model.summary;
+  const double exact = replay.exact_fit();
+  summary.accounts.now.drift += 0.001 * (1 - exact) * summary.energy;
+  summary.accounts.now.changed += 1.5 * summary.accounts.sweep_after;
+  ASSERT_EQ(need(summary), Need::kRefreshSoon);
+
+  replay.start_refresh();
+  EXPECT_EQ(uncertainty(summary), 0);
+  EXPECT_NEAR(fit(summary), exact, 5e-4);
+}
+
 }  // namespace
 }  // namespace tidecp::cp

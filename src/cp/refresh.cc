@@ -62,8 +62,11 @@ void appraise(const Als& als, Search& search, const Summary& frozen, Report repo
     return search.estimate_incumbent(frozen.inner, drift(frozen.accounts));
   }
   Factors& incumbent = search.incumbent();
+  // It lacks the faint rows. Those are least-squares rows, so they explain their own energy.
+  const double faint = hadamard(unflattened(frozen.grams, frozen.ids.size())).sum() -
+                       hadamard(incumbent.grams).sum();
   const double gain = als.solve_time(incumbent);
-  const double residual = als.residual_energy(incumbent) + gain;
+  const double residual = als.residual_energy(incumbent) + gain - faint;
   report({(residual_energy(frozen) - residual) / 2, frozen.accounts.now.drift});
   search.estimate_incumbent(incumbent.inner, 0);
 }
