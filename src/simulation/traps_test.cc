@@ -141,8 +141,8 @@ TEST_F(Traps, OneSlowDiskDoesNotKeepARestartedNodeAbstaining) {
     cluster().start((leader + 2) % 3);
     demand_progress(cluster(), clients(), all_but({slow}), 40s);
     drive(slow).conditions() = {};
-    world().run_for(200s);  // A sync that has begun still takes that long.
     demand_convergence(cluster(), clients());
+    world().run_for(200s);  // A sync that has begun still takes that long.
   }
 }
 
