@@ -56,10 +56,10 @@ last column deals light sources whole to random nodes, and heavy ones entry by e
 | `1000 46e9 42.1e9 1.5e6 60` | 29G | 9.41, 22 | 1.46, 3.70 | 1.04 | 1.41, 1.66 |
 | `1000 46e9 42.1e9 4.5e6 30` | 29G | 9.37, 20 | 1.36, 4.60 | 1.05 | 1.24, 1.34 |
 
-**So 1,000 nodes miss 1.25.** A service's client sends its 20 to 80 cells of an hour in one burst, and a
+**So with this design alone, 1,000 nodes miss 1.25.** A service's client sends its 20 to 80 cells of an hour in one burst, and a
 node's share of a one-second round is 1,500 entries. That is chance, and no placement that keeps a source
 whole avoids it. Hashing the destination into the owner would, at the price of a new format and of
-sources that no longer lie with their rows, to save some 600 entries of one node's time.
+sources that no longer lie with their rows, to save some 600 entries of one node's time. We [lend bursts](#lending-bursts) instead.
 
 The high p99 at 29G cells is probably a scanner that returns with hours of cells on one node, which cuts
 at most three large tiles a round. Another seed had 1.67. Greedy-target let stored cells reach 1.19 in the
@@ -69,6 +69,46 @@ Planning a spread took the root up to about 10 ms for 1,000 nodes, and over 100 
 swamped. It hears of 11,000 to 33,000 slices a round. A round makes 11 to 181 edits, in a placement of 36,000
 to 51,000 tiles. At 29G cells on 128 nodes there are 27,700 tiles and one edit a round. Cutting a tile of 1.4M
 cells takes 51 ms, and moving it 350 ms (`store_bench --entries 30000000 --tiles 14 --threads 1`).
+
+## Lending bursts
+
+Rounds at 1,000 nodes then became three times as quick, which made chance worse. But a burst lies in one batch, so the
+root already hears of it from its writer. It only did not know which nodes the round would overload. Now the writers also
+count their entries by owner. A node over 1.2 times the mean lends its largest bursts, each a source's whole slice, to the nodes
+with the fewest cells that have room. A slice goes back to its row's owner in the first round in which it is silent.
+
+The steps, in the model, with `1000 2400e6 1.5e9 ROUND ROUNDS SEED`. "Moved" is cells moved ahead of and between rounds, over those that arrived.
+
+| Design | Round, rounds, seed | A round: mean | Worst stored | Moved | Tiles |
+|---|---|---|---|---|---|
+| Bursts stay | 1.5e6, 40, 9 | 1.41 | 1.06 | 6% | 40,600 |
+| Move the largest listed slices, by the estimated loads | The same | 1.30 | 1.13 | 106% | 47,900 |
+| The same, with a lower alarm | The same | 1.43 | 1.17 | 520% | 72,100 |
+| Exact loads, and only slices that one writer lists | The same | 1.22 | 1.11 | 53% | 46,500 |
+| Bursts stay | 1.2e6, 300, 12 | 1.50 | 1.06 | 19% | 44,400 |
+| Exact loads, and takers with few cells (ef1ceda) | The same | 1.23 | 1.09 | 127% | 80,100, still rising |
+| **Slices go back** (39512cd, with the alarm at 1.22) | The same | 1.24 | 1.10 | 240% | 58,700, rising slowly |
+| Bursts stay | 1.35e6, 60, 13 | 1.51 | 1.07 | 38% | 46,100 |
+| As it is now | The same | 1.23 | 1.08 | 221% | 52,900 |
+
+- The estimate misses sources that send a few entries to every writer, so it shed from the wrong nodes. And the largest slices were
+  those steady ones, with the longest history.
+- We first blamed the pile of tiles on slivers that were never gathered, and gathered them sooner. Nothing changed: a burst's
+  slice has some 5,000 cells, and is no sliver. Back at home it can be joined like any small neighbour, which bounds the tiles.
+- At 29G cells on 1,000 nodes (`1000 46e9 42.1e9 1.35e6 40 13`) a tile is too dear to cut for a burst, so none is lent. **That size still
+  misses, at 1.46.**
+
+On 1,000 processes that shared 100 machines, with 340M nonzeros and 750,000 entries a second, and the alarm at 1.22, in one run each:
+
+| | A round: mean and p99 | A round, ms | p99 freshness, s | Tiles moved, MB/s | All traffic, bytes an entry |
+|---|---|---|---|---|---|
+| Bursts stay | 1.44, 1.68 | 1,318 | 4.8 | 0.6 | 418 |
+| Lent | 1.25, 1.52 | 1,274 | 5.1 | 1.9 | 404 |
+
+So lending buys the target and no time: the entries that it takes off the busiest node are worth under a millisecond. Its own price is an
+exchange in every round where there had been one in about half, some 50 ms on average by the phase timers, which the runs' noise hides. We keep it
+because balance is a target of its own and no other is lost by it. It is off up to 256 nodes, where rounds are short enough for that exchange to show.
+On 260 nodes it took the mean from 1.23 to 1.21 and the p99 from 1.34 to 1.22. No simulated cluster has rounds large enough to lend.
 
 ## What failed
 

@@ -42,7 +42,26 @@ to wait for a new connection.
 
 Parts are opaque here, so rows take another way: see [row traffic](row-traffic.md).
 
-Sums and broadcasts use a tree of fan-out 8 whose subtrees are runs of seats, so values merge in seat
+## More hops above 256
+
+Through tunnels a message costs some ten times as much, and [a round's time follows their
+number](thousand-nodes.md#where-a-round-of-27-s-went). The grid is a lattice of two dimensions, in which each hop puts
+right one digit of the seat's number, and the same code serves any number of them. One run changed that number every
+eight versions, on 260 nodes that shared 26 virtual machines of two cores. These are medians of 15 to 19 versions with no refresh running:
+
+| Hops | Messages a node sends in an exchange | At 1,000 nodes | A version, ms | An exchange of rows, ms |
+|---|---|---|---|---|
+| 2 | 31 | 62 | 810 | 65-80 |
+| 3 | 17 | 27 | 659 | 42-62 |
+| 4 | 13 | 19 | 589 | 26-60 |
+
+That was with few stripes and no readers. With the usual 39 stripes a second the three took 1,354, 1,456 and 1,174 ms, on 8 to 11
+versions each. Above 256 members rounds now take four hops. Refreshes take three, as a guess between their small sums and their large
+shares; it was not tuned. Five would save four more messages of 19, and were not tried.
+
+## Sums
+
+Sums and broadcasts use a tree of fan-out 8, or 10 where that saves a level. Its subtrees are runs of seats, so values merge in seat
 order. A sum of 8 KiB among 1,000 processes took 27 ms, and 0.16 ms of CPU a node.
 
 ## Telling slow from dead

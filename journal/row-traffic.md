@@ -66,5 +66,7 @@ partial rows, solved rows and a sum. Each mode's sum is three R x R matrices, 24
 an inner node of the tree would carry sixteen times. Most are symmetric, and components that share no
 hosts make them sparse, so they go as a masked triangle.
 
+Above 256 members a row passes three relays, each of which merges. [Its phases](thousand-nodes.md#where-a-round-of-27-s-went) were timed there.
+
 A full refresh takes about 70 steps. Below 500,000 cells it is cheaper to gather the tensor on the
 root, and that also lets a small tensor afford hundreds of sweeps.

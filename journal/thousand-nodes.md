@@ -2,7 +2,7 @@
 
 Separate machines came late, so most runs here are processes on one machine with 32 cores. That tests
 the protocol, its message counts and its bytes. It says little about time, since 1,000 nodes had a
-thirtieth of a core each. [The last section but one](#on-separate-machines) has what real machines added.
+thirtieth of a core each. The sections [from here on](#on-separate-machines) have what real machines added.
 
 ## A thread for each request
 
@@ -138,12 +138,64 @@ on a new leader, which did not seem worth a second way to be trusted.
 
 We ran 1,000 nodes as five on each of 200 machines. A thousand machines would have cost some 400 core-hours, which
 we no longer had. A round took 2.7 s against 0.5 s on
-200 nodes, with the processes using under a fifth of the cores. We did not profile it. The likely cause is some
-60,000 messages for each exchange, through tunnels that five nodes share.
+200 nodes, with the processes using under a fifth of the cores.
+
+## Where a round of 2.7 s went
+
+The guess was a long chain of steps, each waiting for its slowest. A version is about 70 hops in a row: seven or eight full
+exchanges, three sparse ones, twelve passes of the tree, the forecast, the backup copy and the publishing. The plan was to merge and overlap those.
+
+First we timed each phase on the root, and counted messages by kind, with patches that are not in the product. The rig was 260 nodes, ten on each of 26
+machines, at 390,000 entries a second. A machine then sends as many messages in an exchange as at 1,000 nodes on 200, for an eighth of the cost. It showed the
+same fault: rounds of 1.66 s, and a p99 freshness of 5.9 s.
+
+- **The machines were not idle.** The processes used under a third of the cores, but the tunnel, the kernel and the host took the median machine to 77%,
+  and the busiest to 95%. Every hop waits for the busiest.
+- **Time followed messages, and not hops.** An exchange of two hops took 80 to 180 ms, and a sum of six hops 35 to 70. With twice the hops and
+  fewer messages a round was [quicker](exchange.md#more-hops-above-256). Applying the entries took 2 ms.
+- **Other traffic counted as much.** With a tenth of the stripes and no readers, the same rounds took 0.81 s in place of 1.35. A stripe is a message
+  to every node and a reply from each, all through its writer's machine. With a refresh running they took 2.5 s.
+
+So we left the chain alone, and with it the mathematics, and cut packets (77dfd3b).
+
+| At 1,000 nodes, counted from the topology | Before | After |
+|---|---|---|
+| Messages a node sends in a round's exchange | 62 | 19 |
+| In a refresh's | 62 | 27 |
+| A writer's, for a stripe | 999 | 32 |
+| Levels of the tree | 4 | 3 |
+
+Small fragments now go by *hubs*. Each row of the grid has one, which all writers use. It holds their fragments for 100 ms and sends each node one
+message, and pools the replies likewise. A stripe takes 250 ms in place of 60, and its bytes travel twice. Relays in the writer's own row would have spread
+the burst without merging anything, so we did not build that. Hubs can die unnoticed, so a write that is left wanting makes the writer go directly for 10 s.
+
+| One run each | A round, s | p50 freshness, s | p99 | All traffic, bytes an entry |
+|---|---|---|---|---|
+| 260 nodes on 26 machines, before (a mix of two to four hops) | 1.66 | 2.98 | 5.90 | 258 |
+| After | 0.86 | 1.72 | 3.08 | 348 |
+| 1,000 nodes on 100 machines, 750,000 entries a second, after | 1.27 | 2.91 | 5.10 | 404 |
+
+Folding the moves of a forecast into the delivery would save about 9% more, and skipping the delivery's empty messages perhaps 5%. Neither was built.
+
+### A checkpoint stalls the rounds
+
+None of those runs was long enough to hold a checkpoint, nor had the first run on 1,000 nodes been. At a billion nonzeros one is due every 155 s. Forced on
+the small rig, it filled the tunnels for 16 s, rounds took 6.8 s, and p99 freshness was 11.9 s.
+
+- Waves of 512 KB every 750 ms (b021bbf) gave 11.2 s. With ten nodes on a machine that pace was still all the network had, and the waves fell on every hop.
+- Now a wave leaves with each admission, and is 200 bytes for each entry admitted (360fa2a). So the pace follows the log that the checkpoint must
+  outrun, all nodes send at the same moment, and the rest of the round has the network to itself. The log grows to about 1.6 times its old bound meanwhile.
+
+### Slow starts
+
+A new attempt at 1,000 nodes dials some 170 connections a node, which takes 20 to 40 s on shared machines. The first version of the detours round cut
+links took that for cut links. It barred a few healthy nodes, which shifted every seat and began the dialling again, so no version ever came.
+The simulation and loopback had not shown it.
 
 ## Still growing with N
 
 - Barriers are 0.25 s apart at 1,000 nodes. Relays would let the leader afford 0.1 s, but every node
   answers each of them, and the cluster's messages rose from under 20 to 28 for each barrier asked.
 - Reports and barrier requests go straight to the leader: some 1,500 messages a second at 1,000 nodes.
-- Each of the 32 stripe writers talks to every node.
+- Each of the 32 stripe writers takes batches from every node.
+- A checkpoint has a fragment from every node for every other.
