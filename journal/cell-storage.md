@@ -18,7 +18,7 @@ its runs, and a snapshot copies pointers. MTTKRP is linear, so it reads unmerged
   counts are all zero and take no bits. A block with a fractional, negative or huge count stores doubles.
 - A lookup goes from the newest run to the oldest. It skips a run by its range of hours, then by a Bloom filter of 10
   bits a cell, and searches the packed block without unpacking it. Groups of lookups take each step together, so that
-  their cache misses overlap.
+  their cache misses overlap. A merged run's filter [leaves out old hours](memory.md#where-it-went).
 - A run is merged with the later ones once they are three times its size, and the base run once they are half its size.
   Each tile scales these by its own factor, from 0.7 to 1.3, so that tiles do not all merge in one round.
 - A large merge is cut by cell into *segments* of about 500,000 pieces, each of which becomes a run. Threads make them side
@@ -42,7 +42,7 @@ load average at about 40 for the first row and between 17 and 155 for the others
 | 2M | 32 | 100 | 9.7 | 900 | 610 |
 
 Bytes include filters and dictionaries, but not the allocator's overhead. A tile holds 1.01 to 1.03 pieces a nonzero.
-Those rows are from before merges were cut into segments.
+Those rows are from before merges were cut into segments, and before [labels and filters shrank](memory.md).
 
 **Merges held up rounds.** `compact` runs between rounds, and its unit was a whole merge on one thread: 1.4 to 4.2 s at a
 billion cells. Threads alone would have divided that by their number, but a round waits for the slowest node, and among
