@@ -12,23 +12,23 @@ void Copies::keep_packed(std::vector<Parcel> parcels, size_t labels, size_t cols
     for (const tensor::Index label : parcel.labels) nonzero.insert(label);
   }
   packed_ = {std::move(parcels), std::move(nonzero), cols};
-  whole_ = false;
 }
 
 tensor::Factors Copies::factors() const {
-  if (!std::exchange(whole_, true)) unpack(packed_->labels);
+  if (packed_) unpack(packed_->labels);
+  packed_.reset();
   return {dense_, subset_ ? &*subset_ : nullptr};
 }
 
 tensor::Factors Copies::factors(LabelSet labels) const {
-  if (!whole_) unpack(std::move(labels));
-  return {dense_, subset_ ? &*subset_ : nullptr};
+  check(packed_.has_value(), "a slab is of packed rows");
+  unpack(std::move(labels));
+  return {dense_, &*subset_};
 }
 
 tensor::Factors Copies::make_way(LabelSet labels) {
   packed_.reset();
   subset_.emplace(std::move(labels));
-  whole_ = true;
   return factors();
 }
 

@@ -31,10 +31,10 @@ class Copies {
   // The labels that have a packed row, or null if mode 1 is not packed.
   const tensor::LabelSet* packed() const { return packed_ ? &packed_->labels : nullptr; }
 
-  // Each of these is valid until the next is called. The first has every row.
+  // Each of these is valid until the next is called. The first unpacks every row for good.
   tensor::Factors factors() const;
 
-  // In mode 1, other labels than these may count as zeros.
+  // Only while mode 1 is packed. Its other labels than these count as zeros.
   tensor::Factors factors(tensor::LabelSet labels) const;
 
   // Forgets mode 1, so that its matrix can take an MTTKRP for just these labels.
@@ -49,10 +49,9 @@ class Copies {
 
   void unpack(tensor::LabelSet labels) const;
 
-  std::optional<Packed> packed_;
+  mutable std::optional<Packed> packed_;
   mutable std::vector<tensor::Matrix> dense_;
   mutable std::optional<tensor::Subset> subset_;
-  mutable bool whole_ = true;  // Whether `dense_` has every row.
 };
 
 }  // namespace tidecp::cp

@@ -57,5 +57,23 @@ TEST(Layout, SlabsGiveTheSameSumsInOneHopAndInTwo) {
   for (const size_t members : {3, 17}) study::run_team(members, compare_slabs_with_whole);
 }
 
+// A round unpacks them all to weigh its batch.
+TEST(Layout, RowsThatAreAllUnpackedCountOnceAndNotOnceForEachSlab) {
+  study::run_team(3, [](Team& team) {
+    const auto placement = partition::Placement::even(team.members(), 2);
+    const Context context{team, placement, {}};
+    const auto cells = tensor::Cells::of(noise(6000, 0, 4000, team.seat()), {});
+    const Layout slabs(context, cells, 20'000);
+    Spread rows{Als(context, cells).random(5, 1).rows.own};
+    slabs.share(rows);
+    Matrix expected;
+    Matrix found;
+    slabs.mttkrp(rows, 0, expected);
+    slabs.for_cells(rows);
+    slabs.mttkrp(rows, 0, found);
+    expect_near(found, expected);
+  });
+}
+
 }  // namespace
 }  // namespace tidecp::cp
