@@ -37,7 +37,7 @@ void Campaign::receive(NodeId from, const Opinion& opinion) {
 
 void Campaign::receive(NodeId from, const Vote& vote) {
   if (!voting_ || vote.term != replica_.term || !is_voter(replica_.log.members(), from)) return;
-  answers_.try_emplace(from, Answer{vote.granted, vote.abstaining});
+  answers_.try_emplace(from, Answer{vote.granted, vote.abstaining, vote.damaged});
 }
 
 void Campaign::step() {
@@ -54,9 +54,9 @@ void Campaign::step() {
     return start_vote();
   }
   // A node with a slow disk may answer every canvass, and never vote in time. The vote is a poll as
-  // well, and goes on without it on the same terms.
+  // well, even if the canvass found a majority that counts, and goes on without it on those terms.
   if (voting_ && now >= voting_since_ + timing_.patience) {
-    poll_.narrow_to([this](NodeId id) { return has_answered(id); });
+    if (Poll voted = poll_of_answers(); voted.suffices()) poll_ = std::move(voted);
   }
   if ((voting_ || polling_since_) && now >= asked_at_ + timing_.resend()) ask();
 }
@@ -96,19 +96,14 @@ bool Campaign::unopposed() const {
                              [this](const auto& answer) { return agrees(answer.second); });
 }
 
-// Damage that shows counts against f too, unless there is no history to lose.
 Poll Campaign::poll_of_answers() const {
-  const bool has_history = replica_.log.has_records();
-  std::vector<Poll::Voter> polled;
-  polled.reserve(answers_.size());
-  for (const auto& [id, answer] : answers_) polled.push_back({id, has_history && answer.damaged});
-  return {std::move(polled), majority()};
+  Poll poll(replica_.log);
+  for (const auto& [id, answer] : answers_) poll.add(id, answer.damaged);
+  return poll;
 }
 
 // A poll that needs more answers may never get them, where a rival with better links would.
-bool Campaign::has_hopeful_poll() const {
-  return polling() && poll_of_answers().can_do_with([](NodeId) { return true; });
-}
+bool Campaign::has_hopeful_poll() const { return polling() && poll_of_answers().suffices(); }
 
 bool Campaign::poll_is_complete() const {
   if (answers_.size() == voters_) return true;

@@ -18,7 +18,8 @@ class FakeCluster {
     Duration sync = 2ms;
     double loss = 0;
     double duplication = 0;
-    double straggling = 0;  // Such a message takes up to several seconds.
+    double straggling = 0;                  // Such a message takes up to several seconds.
+    std::map<NodeId, Duration> slow_disks;  // Each write there takes exactly this long.
     Index snapshot_every = 1000;
     bool skips_sync = false;  // A planted bug: writes are reported done before they are.
   };
@@ -76,6 +77,7 @@ class FakeCluster {
     size_t messages = 0;
     size_t elections = 0;
     size_t polls = 0;
+    size_t leaders_polls = 0;  // Begun within a term.
     size_t installs = 0;
     size_t tails = 0;
     size_t barriers = 0;
@@ -93,7 +95,7 @@ class FakeCluster {
     uint64_t boot = 0;
     Time step_at = kNever;
     Time sound_since;  // kNever while it is damaged.
-    Time term_since;
+    Time poll_since;   // When its term began, or it last led without a poll.
     Term term = 0;
     Index applied = 0;
     uint64_t digest = 0;

@@ -130,10 +130,13 @@ void FakeCluster::step(NodeId id) {
   node.step_at = kNever;
   if (breaks_assumption(id)) return restart(id);
   node.raft->set_time(now_);
+  const bool led_by_majority = raft(id).leading() && raft(id).leading()->poll().empty();
   std::vector<Envelope> outbox = node.raft->step();
-  if (node.term != node.raft->term()) node.term_since = now_;
+  if (node.term != node.raft->term() || led_by_majority) node.poll_since = now_;
   node.term = node.raft->term();
   if (breaks_assumption(id)) return restart(id);
+  counts.leaders_polls +=
+      led_by_majority && raft(id).leading() && !raft(id).leading()->poll().empty();
   if (!node.raft->abstaining()) node.sound_since = std::min(node.sound_since, now_);
   check_leader(id);
   check_commits(id);
@@ -172,7 +175,9 @@ void FakeCluster::write(NodeId id) {
   Node& node = nodes_[id];
   node.writing = node.raft->take_write();
   if (conditions.skips_sync) node.raft->finish_write();
-  at(now_ + draw(conditions.sync), [this, id, boot = node.boot, told = conditions.skips_sync] {
+  const auto slow = conditions.slow_disks.find(id);
+  const Duration sync = slow != conditions.slow_disks.end() ? slow->second : draw(conditions.sync);
+  at(now_ + sync, [this, id, boot = node.boot, told = conditions.skips_sync] {
     if (nodes_[id].boot != boot) return;
     store(nodes_[id]);
     if (!told) raft(id).finish_write();
@@ -193,8 +198,8 @@ void FakeCluster::store(Node& node) {
 bool FakeCluster::breaks_assumption(NodeId id) {
   const Leader* leader = raft(id).leading();
   if (!enforces_assumption || leader == nullptr || leader->poll().empty()) return false;
-  const size_t sound = std::ranges::count_if(leader->poll().voters(), [&](const auto& voter) {
-    return nodes_[voter.id].sound_since <= nodes_[id].term_since;
+  const size_t sound = std::ranges::count_if(leader->poll().voters(), [&](NodeId voter) {
+    return nodes_[voter].sound_since <= nodes_[id].poll_since;
   });
   return sound <= count_voters(raft(id).log().members()) / 2;
 }

@@ -49,8 +49,8 @@ bool Follower::agrees_with(EntryId id) const {
 
 void Follower::acknowledge(std::optional<Mismatch> mismatch) {
   acknowledged_ = durable();
-  replica_.send(leader_, Ack{replica_.term, replica_.boot, replica_.abstaining, beat_, matched_,
-                             acknowledged_, mismatch});
+  replica_.send(leader_, Ack{replica_.term, replica_.boot, replica_.abstaining,
+                             replica_.shows_damage(), beat_, matched_, acknowledged_, mismatch});
 }
 
 }  // namespace tidecp::control

@@ -38,6 +38,7 @@ void Leader::receive(NodeId from, const Ack& ack) {
   }
   peer.heard = replica_.now;
   peer.counts = peer.counts || !ack.abstaining;
+  peer.damaged = ack.damaged && !peer.counts;
   peer.durable = std::max(peer.durable, ack.durable);
   peer.beat = std::max(peer.beat, std::min(ack.beat, beat_));
   peer.feed.receive(ack, replica_.log);
@@ -77,7 +78,7 @@ bool Leader::step() {
   if (!heartbeat) return true;
   watch_laggards();
   if (now < elected_at_ + timing_.longest_election_timeout()) return true;
-  return !replica_.disk_lags() && hears_quorum() && !needs_poll();
+  return !replica_.disk_lags() && hears_quorum();
 }
 
 Time Leader::wake_at() const {
@@ -142,7 +143,7 @@ uint64_t Leader::agreed_by_majority(Measure value) const {
 uint64_t Leader::agreed(Measure value) const {
   if (poll_.empty()) return agreed_by_majority(value);
   uint64_t by_poll = UINT64_MAX;
-  for (const auto& voter : poll_.voters()) by_poll = std::min(by_poll, value(peers_.at(voter.id)));
+  for (const NodeId id : poll_.voters()) by_poll = std::min(by_poll, value(peers_.at(id)));
   return std::max(agreed_by_majority(value), by_poll);
 }
 
@@ -153,17 +154,15 @@ bool Leader::is_responsive(const Peer& peer) const {
 bool Leader::hears_quorum() const {
   if (agreed([this](const Peer& peer) { return is_responsive(peer); }) > 0) return true;
   return !poll_.empty() &&
-         poll_.can_do_with([this](NodeId id) { return is_responsive(peers_.at(id)); });
+         poll_of([this](NodeId id) { return is_responsive(peers_.at(id)); }).suffices();
 }
 
-// A majority has long had the next entry, but some of them abstain, and a node that counts is too
-// slow to store their welcome. Only a poll can go on without it.
-bool Leader::needs_poll() const {
-  if (!poll_.empty() || replica_.now < awaited_.since + timing_.patience) return false;
-  const size_t holders = std::ranges::count_if(peers_, [this](const auto& entry) {
-    return entry.second.voter && entry.second.durable >= awaited_.index;
-  });
-  return holders > count_voters(replica_.log.members()) / 2;
+Poll Leader::poll_of(Poll::Test passes) const {
+  Poll poll(replica_.log);
+  for (const auto& [id, peer] : peers_) {
+    if (peer.voter && passes(id)) poll.add(id, peer.damaged);
+  }
+  return poll;
 }
 
 bool Leader::has_live_majority(const Members& members) const {
@@ -192,6 +191,7 @@ void Leader::advance() {
     Peer& own = found->second;
     own.heard = replica_.now;
     own.counts = !replica_.abstaining;
+    own.damaged = replica_.shows_damage();
     own.durable = replica_.log.durable();
     own.beat = beat_;
   }
@@ -204,7 +204,7 @@ void Leader::advance() {
     return advance();  // This node counts from now on.
   }
   if (!poll_.empty() && has_live_majority(replica_.log.members()) &&
-      agreed_by_majority(durable) >= first_index_) {
+      agreed_by_majority(durable) >= awaited_.index) {
     poll_ = {};
   }
 
@@ -216,15 +216,18 @@ void Leader::advance() {
 }
 
 // A node whose links come and go may answer every poll, and never store an entry in time. The poll
-// goes on without it as it would have without its vote.
+// goes on without it as it would have without its vote. If a slow disk is needed for a majority
+// that counts, nobody can be welcomed, so a poll begins here.
 void Leader::watch_laggards() {
   const auto keeps_up = [this](NodeId id) {
     const Peer& peer = peers_.at(id);
     return peer.durable >= awaited_.index && peer.beat >= awaited_.beat;
   };
-  if (replica_.now >= awaited_.since + timing_.patience) poll_.narrow_to(keeps_up);
-  if (replica_.commit < awaited_.index || !poll_.all(keeps_up)) return;
-  awaited_ = {replica_.log.last().index, beat_, replica_.now};
+  if (replica_.commit >= awaited_.index && poll_.all(keeps_up)) {
+    awaited_ = {replica_.log.last().index, beat_, replica_.now};
+  } else if (replica_.now >= awaited_.since + timing_.patience) {
+    if (Poll poll = poll_of(keeps_up); poll.suffices()) poll_ = std::move(poll);
+  }
 }
 
 void Leader::replicate(bool heartbeat) {

@@ -27,7 +27,7 @@ class Leader {
   Index propose(Bytes record);
   Index change_members(Members members);
 
-  // Not empty while this leader relies on the poll that elected it.
+  // Not empty while this leader relies on a poll.
   const Poll& poll() const { return poll_; }
 
   Duration silence(NodeId node) const;
@@ -41,6 +41,7 @@ class Leader {
     bool voter = false;
     std::optional<BootId> boot;
     bool counts = false;
+    bool damaged = false;
     Index welcome = 0;
     Index durable = 0;
     uint64_t beat = 0;
@@ -66,7 +67,7 @@ class Leader {
   uint64_t agreed_by_majority(Measure value) const;
   bool is_responsive(const Peer& peer) const;
   bool hears_quorum() const;
-  bool needs_poll() const;
+  Poll poll_of(Poll::Test passes) const;
   bool has_live_majority(const Members& members) const;
   bool read_needs_beat() const;
 

@@ -46,6 +46,7 @@ struct Vote {
   Term term = 0;
   bool granted = false;
   bool abstaining = false;
+  bool damaged = false;
 };
 
 // From a candidate, to a voter whose log is the better.
@@ -114,6 +115,7 @@ struct Ack {
   Term term = 0;
   BootId boot = 0;
   bool abstaining = false;
+  bool damaged = false;
   uint64_t beat = 0;
   Index matched = 0;  // The sender has the leader's log up to here,
   Index durable = 0;  // and up to here on its disk.

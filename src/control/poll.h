@@ -5,45 +5,39 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/types.h"
+#include "control/log.h"
 
 namespace tidecp::control {
 
 // The voters that a candidate, and then a leader, relies on in place of a majority that counts. It
-// needs every one of them, since it cannot know which have sound disks.
+// needs every one of them, since it cannot know which have sound disks. Any voter that is left out
+// must have had the timing's patience.
 class Poll {
  public:
-  struct Voter {
-    NodeId id;
-    bool damaged;  // Visibly.
-  };
   using Test = absl::FunctionRef<bool(NodeId)>;
 
   Poll() = default;
-  Poll(std::vector<Voter> polled, size_t majority)
-      : polled_(std::move(polled)), majority_(majority) {}
+  explicit Poll(const Log& log)
+      : majority_(count_voters(log.members()) / 2 + 1), has_history_(log.has_records()) {}
 
-  bool empty() const { return polled_.empty(); }
-  const std::vector<Voter>& voters() const { return polled_; }
-
-  bool all(Test passes) const { return std::ranges::all_of(polled_, passes, &Voter::id); }
-
-  // Whether the silent, the visibly damaged and those who fail the test number at most f.
-  bool can_do_with(Test passes) const {
-    return std::ranges::count_if(polled_, [&](const Voter& voter) {
-             return !voter.damaged && passes(voter.id);
-           }) >= majority_;
+  // Damage that shows counts against f too, unless there is no history to lose.
+  void add(NodeId voter, bool shows_damage) {
+    voters_.push_back(voter);
+    undamaged_ += !(shows_damage && has_history_);
   }
 
-  // Goes on without those who fail the test, if it can. They must have had the timing's patience.
-  void narrow_to(Test passes) {
-    if (!can_do_with(passes)) return;
-    std::erase_if(polled_, [&](const Voter& voter) { return !passes(voter.id); });
-  }
+  bool empty() const { return voters_.empty(); }
+  const std::vector<NodeId>& voters() const { return voters_; }
+  bool all(Test passes) const { return std::ranges::all_of(voters_, passes); }
+
+  // Whether those who are left out and the visibly damaged number at most f.
+  bool suffices() const { return undamaged_ >= majority_; }
 
  private:
-  std::vector<Voter> polled_;
-  size_t majority_ = 0;
+  std::vector<NodeId> voters_;
+  size_t undamaged_ = 0;
+  size_t majority_ = 1;
+  bool has_history_ = false;
 };
 
 }  // namespace tidecp::control

@@ -131,5 +131,23 @@ TEST(Poll, EndsThoughAMinorityComesAndGoes) {
   for (const size_t nodes : {3, 5, 9}) expect_to_resume(nodes, flap_links);
 }
 
+// The slow disks count, and the majority that counts needs one of them.
+TEST(Poll, WelcomesARestartedNodeHoweverSlowAMinoritysDisksAre) {
+  for (const size_t nodes : {3, 5, 9}) {
+    for (Duration sync = 1s; sync < 40s; sync += 100ms) {
+      FakeCluster cluster(sync / 100ms, nodes, nodes);
+      ASSERT_TRUE(cluster.settle());
+      for (NodeId id = 0; id < largest_minority(nodes); ++id) {
+        cluster.conditions.slow_disks[id] = sync;
+      }
+      const NodeId restarted = nodes - 1;
+      cluster.restart(restarted);
+      EXPECT_TRUE(cluster.run_until(90s, [&] { return !cluster.raft(restarted).abstaining(); }))
+          << nodes << " nodes, and syncs of " << sync / 1ms << " ms";
+      ASSERT_EQ(cluster.violation(), "");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidecp::control

@@ -98,9 +98,8 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
     }
   }
   // A node that cannot write stays silent, or a poll would wait for its vote for ever.
-  const bool damaged = replica_.doubts_disk && replica_.abstaining;
-  replica_.send_when_durable(
-      from, Opinion{canvass.campaign, replica_.term, willing, replica_.abstaining, damaged, last});
+  replica_.send_when_durable(from, Opinion{canvass.campaign, replica_.term, willing,
+                                           replica_.abstaining, replica_.shows_damage(), last});
 }
 
 void Raft::handle(NodeId from, const Opinion& opinion) {
@@ -120,7 +119,8 @@ void Raft::handle(NodeId from, const VoteRequest& request) {
   if (granted && !own) postpone_election();
   if (granted && request.poll) turns_.note_poll(from, *request.poll);
   if (granted && request.founding) replica_.doubts_disk = false;  // There was nothing to lose.
-  replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.abstaining});
+  replica_.send_when_durable(
+      from, Vote{replica_.term, granted, replica_.abstaining, replica_.shows_damage()});
 }
 
 void Raft::handle(NodeId from, const Vote& vote) {

@@ -295,6 +295,54 @@ TEST_F(RaftTest, APollGoesOnWithoutALaggardOnlyOnTheTermsOfASilentVoter) {
   EXPECT_FALSE(commit("one lags and one is wiped"));
 }
 
+TEST_F(RaftTest, AVoterThatCountsAndNeverVotesBlocksNoElection) {
+  found(3);
+  filter_ = [](NodeId from, Envelope& envelope) {
+    return from != 2 || std::holds_alternative<Opinion>(envelope.message);
+  };
+  cluster_->restart(1);
+  cluster_->run(2s);
+  EXPECT_TRUE(commit("without node 2"));
+}
+
+TEST_F(RaftTest, AVoterThatCountsAndStoresNothingIsLeftOutUnlessDamageShows) {
+  found(3);
+  filter_ = [](NodeId from, Envelope& envelope) {
+    if (auto* ack = std::get_if<Ack>(&envelope.message); ack != nullptr && from == 2) {
+      ack->durable = 0;
+    }
+    return from != 2 || !std::holds_alternative<Canvass>(envelope.message);
+  };
+  const auto is_welcomed = [&] { return !raft(1).abstaining(); };
+  cluster_->restart(1);
+  EXPECT_FALSE(cluster_->run_until(Timing(3).patience - 100ms, is_welcomed));
+  EXPECT_TRUE(cluster_->run_until(1s, is_welcomed));
+
+  ASSERT_TRUE(commit("history"));
+  cluster_->replace_disk(1, {});
+  cluster_->start(1);
+  EXPECT_FALSE(cluster_->run_until(60s, is_welcomed));
+}
+
+TEST_F(RaftTest, APollTakesBackAVoterThatItLeftOut) {
+  found(5);
+  Group slow = {3, 4};
+  filter_ = [&](NodeId from, Envelope& envelope) {
+    if (auto* append = std::get_if<Append>(&envelope.message)) append->welcome.reset();
+    auto* ack = std::get_if<Ack>(&envelope.message);
+    if (ack != nullptr && slow.contains(from)) ack->durable = 0;
+    return from == 0 || !std::holds_alternative<Canvass>(envelope.message);
+  };
+  cluster_->restart(2);
+  cluster_->run(10s);
+  ASSERT_TRUE(commit("without 3 and 4"));
+  slow = {1, 3, 4};
+  cluster_->propose(0, "without 1 and 4");
+  cluster_->run(1s);
+  slow = {1, 4};
+  EXPECT_TRUE(cluster_->run_until(10s, [&] { return cluster_->is_committed("without 1 and 4"); }));
+}
+
 TEST_F(RaftTest, AWipedNodeThatTookABetterLogStillCountsAgainstF) {
   found(3);
   ASSERT_TRUE(commit("first"));

@@ -76,7 +76,7 @@ class Scenario {
   }
 
   void draw_fault() {
-    switch (cluster_.draw(15)) {
+    switch (cluster_.draw(16)) {
       case 0:
         return cluster_.crash(victim());
       case 1:
@@ -99,6 +99,8 @@ class Scenario {
       case 11:
       case 12:
         return switch_sides();
+      case 13:
+        return slow_down_disks();
       default:
         return change_members();
     }
@@ -168,6 +170,20 @@ class Scenario {
     conditions.skips_sync = bug_ == Bug::kSkippedSync;
   }
 
+  // They outlast a poll's wait, while a node that has restarted needs them for its welcome.
+  void slow_down_disks() {
+    start_all();
+    cuts_.clear();
+    cluster_.settle(5s);
+    auto& slow = cluster_.conditions.slow_disks;
+    do {
+      slow[victim()] = 4s + cluster_.draw(Duration(16s));
+    } while (cluster_.chance(0.7));
+    cluster_.chance(0.5) ? cluster_.restart(victim()) : damage(victim());
+    work_for(6s + cluster_.draw(Duration(4s)));
+    slow.clear();
+  }
+
   // Damage stays a minority of the voters, even if one of them is on its way out.
   void damage(NodeId id) {
     size_t voters = count_voters(cluster_.committed_members());
@@ -231,15 +247,19 @@ TEST(RandomFaults, BreakNoProperty) {
     EXPECT_EQ(scenario.run(), "") << "seed " << seed;
     total.elections += scenario.counts().elections;
     total.polls += scenario.counts().polls;
+    total.leaders_polls += scenario.counts().leaders_polls;
     total.installs += scenario.counts().installs;
     total.tails += scenario.counts().tails;
     total.barriers += scenario.counts().barriers;
   }
-  fmt::print("{} seeds: {} elections, {} by poll, {} snapshots and {} tails sent, {} barriers\n",
-             count, total.elections, total.polls, total.installs, total.tails, total.barriers);
+  fmt::print("{} seeds: {} elections, {} by poll, and {} polls within a term\n", count,
+             total.elections, total.polls, total.leaders_polls);
+  fmt::print("{} snapshots and {} tails sent, {} barriers\n", total.installs, total.tails,
+             total.barriers);
   if (count < 100) return;
   EXPECT_GT(total.elections, total.polls);
   EXPECT_GT(total.polls, count);
+  EXPECT_GT(total.leaders_polls, count / 20);
   EXPECT_GT(total.installs, count);
   EXPECT_GT(total.tails, count / 4);
 }

@@ -20,6 +20,8 @@ struct Replica {
     if (held.size() < 4 * kMaxNodes) held.push_back({to, std::move(message)});
   }
 
+  bool shows_damage() const { return doubts_disk && abstaining; }
+
   // A disk that is this far behind is given no more entries.
   bool disk_lags() const { return log.bytes_between(log.durable(), log.last().index) > (64 << 20); }
 
