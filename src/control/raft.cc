@@ -87,6 +87,7 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
   const bool granted = willing && canvass.last >= last;
   if (!leader() && canvass.last < last) drafted_ = true;
   if (canvass.last > last) note_better_log(from);
+  watch_backed_poll(from, canvass, granted);
   if (granted && canvass.polling) turns_.note_poll(from, canvass.campaign);
   if (granted && from != replica_.self) {
     // Making way keeps a thousand nodes from all asking each other.
@@ -191,6 +192,19 @@ void Raft::note_better_log(NodeId owner) {
   const Members& members = replica_.log.members();
   if (!replica_.abstaining || !is_voter(members, replica_.self) || !is_tiny(members)) return;
   if (!is_voter(members, owner)) listen_until_ = replica_.now + replica_.timing().patience;
+}
+
+// The candidate of a poll may itself have bad links, and take a sound holder of a better log for
+// silent. A voter that hears both takes that log, and the poll must then take it from that voter.
+void Raft::watch_backed_poll(NodeId from, const Canvass& canvass, bool granted) {
+  const EntryId last = replica_.log.last();
+  if (replica_.now < backed_until_ && canvass.last > std::max(last, backed_last_)) {
+    replica_.send(from, TailRequest{last, replica_.commit});
+    backed_until_ = {};
+  } else if (granted && canvass.polling) {
+    backed_last_ = canvass.last;
+    backed_until_ = replica_.now + replica_.timing().timeout;
+  }
 }
 
 void Raft::stand_back() {

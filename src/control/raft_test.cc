@@ -16,8 +16,10 @@ constexpr std::string_view kChanged = "a committed entry never changes";
 class RaftTest : public testing::Test {
  protected:
   // Afterwards node 0 leads, and every founder is caught up.
-  void found(size_t founders, size_t spares = 0) {
-    cluster_.emplace(1, founders, founders + spares);
+  void found(size_t founders, size_t spares = 0, uint64_t seed = 1) {
+    side_.clear();
+    filter_ = nullptr;
+    cluster_.emplace(seed, founders, founders + spares);
     cluster_->filter = [this](NodeId from, Envelope& envelope) {
       const Message& message = envelope.message;
       if (candidate_ && from != candidate_ && std::holds_alternative<Canvass>(message))
@@ -399,6 +401,86 @@ TEST_F(RaftTest, ADiskFromWhenItsNodeWasAloneDoesNotLeadAfterHearingOfOthers) {
   EXPECT_FALSE(cluster_->run_until(6s, [&] { return raft(0).leading() != nullptr; }));
   heal();
   EXPECT_TRUE(commit("after"));
+}
+
+// Node 2 is the only faulty one: its disk is rolled back, and it does not reach node 0.
+TEST_F(RaftTest, AnOldDiskThatMissesOnePeerWinsNoPoll) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    found(3, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(2);
+    side_ = {1};
+    ASSERT_TRUE(commit("acknowledged"));
+    for (NodeId id = 0; id < 3; ++id) cluster_->crash(id);
+    cluster_->replace_disk(2, old);
+    side_.clear();
+    filter_ = [](NodeId from, Envelope& envelope) {
+      return Group{from, envelope.to} != Group{0, 2};
+    };
+    for (NodeId id = 0; id < 3; ++id) cluster_->start(id);
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
+// Of nine, node 4 has an old disk, and node 5 misses four peers.
+TEST_F(RaftTest, AnOldDiskAndANodeWithFewLinksLoseNothing) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    found(9, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(4);
+    side_ = {5, 6, 7, 8};
+    ASSERT_TRUE(commit("acknowledged"));
+    for (NodeId id = 0; id < 9; ++id) cluster_->crash(id);
+    cluster_->replace_disk(4, old);
+    side_.clear();
+    filter_ = [](NodeId from, Envelope& envelope) {
+      return std::max(from, envelope.to) != 5 || std::min(from, envelope.to) >= 4;
+    };
+    for (NodeId id = 0; id < 9; ++id) cluster_->start(id);
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
+// Three of seven are faulty: two have disks from when there were three nodes, and one stays away.
+TEST_F(RaftTest, DisksFromASmallerClusterBeginNoSecondHistory) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    found(3, 4, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const std::array old = {cluster_->disk(0), cluster_->disk(1)};
+    for (NodeId id = 3; id < 7; ++id) {
+      change(id, false);
+      change(id, true);
+    }
+    for (NodeId id = 0; id < 7; ++id) cluster_->crash(id);
+    for (const NodeId id : {0, 1}) cluster_->replace_disk(id, old[id]);
+    for (const NodeId id : {0, 1, 3, 4, 5, 6}) cluster_->start(id);
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
+// Node 0 leads by a poll that node 2 holds up. Node 1 is then wiped, which shows.
+TEST_F(RaftTest, DamageThatShowsAfterTheElectionCountsAgainstF) {
+  found(3);
+  ASSERT_TRUE(commit("first"));
+  filter_ = [](NodeId from, Envelope& envelope) {
+    return from != 2 || !std::holds_alternative<Ack>(envelope.message);
+  };
+  for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
+  elect(0, {});
+  cluster_->run(1s);
+  cluster_->replace_disk(1, {});
+  cluster_->start(1);
+  candidate_ = 0;
+  EXPECT_FALSE(commit("one lags and one is wiped"));
 }
 
 TEST_F(RaftTest, ALeaderRemovesItself) {
