@@ -1,12 +1,21 @@
 #pragma once
 
 #include "engine/site.h"
+#include "ledger/ranges.h"
 #include "tensor/entries.h"
 
 namespace tidecp::engine {
 
 // The seat that should get the entries at a position, or team.size() for none.
 using SeatAt = absl::FunctionRef<size_t(Position)>;
+
+// A SeatAt that names the owners within `ranges`, and none elsewhere. It borrows all three.
+inline auto owners_within(std::span<const Range> ranges, const partition::Placement& placement,
+                          const Team& team) {
+  return [ranges, &placement, &team](Position at) {
+    return ledger::contains(ranges, at) ? team.seat_of(placement.owner_at(at)) : team.size();
+  };
+}
 
 // The last stripe, up to `limit`, that fits into one round after `after`. Needs the lock.
 ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,

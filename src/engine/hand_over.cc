@@ -1,5 +1,6 @@
 #include "engine/hand_over.h"
 
+#include "engine/delivery.h"
 #include "ledger/ranges.h"
 #include "model/redeal.h"
 
@@ -43,10 +44,7 @@ std::vector<Range> HandOver::changed_ranges(const Placement& planned) const {
 
 // Round by round, so that the tiles' arriving loads decay as the others' did.
 void HandOver::catch_up(Team& team, std::span<const Range> ranges, Share& planned) const {
-  const auto seat_at = [&](Position position) {
-    return ledger::contains(ranges, position) ? team.seat_of(planned.placement->owner_at(position))
-                                              : team.size();
-  };
+  const auto seat_at = owners_within(ranges, *planned.placement, team);
   std::vector<Bytes> outgoing(team.size());
   for (size_t round = 0; round < missed_.size(); ++round) {
     for (const Entries& entries : missed_[round]) {

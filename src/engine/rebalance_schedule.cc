@@ -1,6 +1,7 @@
 #include "engine/rebalance_schedule.h"
 
 #include "engine/forecast.h"
+#include "partition/spread.h"
 
 namespace tidecp::engine {
 namespace {

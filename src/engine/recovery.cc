@@ -56,11 +56,7 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
 void replay(const Attempt& attempt, Team& team, ledger::StripeNumber after,
             ledger::StripeNumber last, std::span<const Range> ranges, size_t rounds_at_once,
             Share& share) {
-  const Placement& placement = *share.placement;
-  const auto seat_at = [&](Position position) {
-    return ledger::contains(ranges, position) ? team.seat_of(placement.owner_at(position))
-                                              : team.size();
-  };
+  const auto seat_at = owners_within(ranges, *share.placement, team);
   while (after < last) {
     const auto through = team.agree(locked(attempt.env(), [&] {
       attempt.insist_on_current();

@@ -1,8 +1,8 @@
 #pragma once
 
-// Cuts tiles for a round before its entries are routed. Light sources hash evenly over the line of
-// positions, and a heavy one's entries hash evenly over its slice. So the counts of the few heavy
-// sources tell every worker's load, with no history and nothing asked of the workers.
+// What a round will bring, before its entries are routed. Light sources hash evenly over the line
+// of positions, and a heavy one's entries hash evenly over its slice. So the counts of the few
+// heavy sources tell every worker's load, with no history and nothing asked of the workers.
 
 #include "partition/planner.h"
 
@@ -10,6 +10,15 @@ namespace tidecp::partition {
 
 // Fewer entries than these in a round are never worth the cutting of a tile.
 inline constexpr uint64_t kLeastHeavy = 96;
+
+// A slice or an excess must also stand out from chance by this many standard deviations.
+inline constexpr double kLeastDeviations = 2;
+
+// A cut rewrites a whole tile. Only a source that stays for some rounds repays this many cells.
+inline constexpr double kCellsCutPerEntry = 6000;
+
+// The size of a full tile, in a tensor of `stored` cells.
+double tile_cells(double stored, size_t workers);
 
 struct HeavySlice {
   uint32_t slice = 0;  // The upper half of its positions.
@@ -59,13 +68,5 @@ struct WorthCutting {
 
 // Slices that are no larger than chance are left out.
 WorthCutting worth_cutting(Forecast forecast, size_t workers);
-
-// Deals pieces of heavy slices from the workers that the round would overload to others. No piece
-// holds the first position of a slice, so no row changes its owner. A source that has just turned
-// heavy has few cells to move, and a worker cuts only a few tiles. If the forecast is `counted`,
-// workers that are still overloaded then lend out whole bursts, until they end: a source that sends
-// seldom has few cells too.
-Edits spread(const Placement& placement, const Forecast& forecast, std::span<const NodeId> workers,
-             Strategy strategy);
 
 }  // namespace tidecp::partition

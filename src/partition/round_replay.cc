@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/team.h"
+#include "partition/spread.h"
 
 namespace tidecp::partition {
 namespace {
