@@ -106,6 +106,25 @@ void add_helpers(const std::shared_ptr<Loop>& loop, int slots) {
   }
 }
 
+void run_loop(size_t items, bool hurry, absl::FunctionRef<void(size_t, int)> body) {
+  const int slots = in_loop ? 1 : static_cast<int>(std::min<size_t>(threads, items));
+  if (slots <= 1) {
+    for (size_t item = 0; item < items; ++item) body(item, 0);
+    return;
+  }
+  const auto loop = std::make_shared<Loop>(items, body);
+  if (!in_background) {
+    add_helpers<Helpers::kForeground>(loop, slots);
+  } else if (hurry) {
+    add_helpers<Helpers::kBackground>(loop, slots);
+  } else {
+    add_helpers<Helpers::kIdle>(loop, slots);
+  }
+  loop->work(0);
+  for (size_t done = loop->done; done < items; done = loop->done) loop->done.wait(done);
+  if (loop->failure) std::rethrow_exception(loop->failure);
+}
+
 }  // namespace
 
 void set_thread_count(int count) { threads = std::max(count, 1); }
@@ -124,22 +143,11 @@ void hurry_background(bool hurry) { hurried = hurry; }
 double background_cpu_seconds() { return BackgroundClock::total_seconds(); }
 
 void parallel_for(size_t items, absl::FunctionRef<void(size_t, int)> body) {
-  const int slots = in_loop ? 1 : static_cast<int>(std::min<size_t>(threads, items));
-  if (slots <= 1) {
-    for (size_t item = 0; item < items; ++item) body(item, 0);
-    return;
-  }
-  const auto loop = std::make_shared<Loop>(items, body);
-  if (!in_background) {
-    add_helpers<Helpers::kForeground>(loop, slots);
-  } else if (hurried) {
-    add_helpers<Helpers::kBackground>(loop, slots);
-  } else {
-    add_helpers<Helpers::kIdle>(loop, slots);
-  }
-  loop->work(0);
-  for (size_t done = loop->done; done < items; done = loop->done) loop->done.wait(done);
-  if (loop->failure) std::rethrow_exception(loop->failure);
+  run_loop(items, hurried, body);
+}
+
+void parallel_for_locking(size_t items, absl::FunctionRef<void(size_t, int)> body) {
+  run_loop(items, true, body);
 }
 
 }  // namespace tidecp

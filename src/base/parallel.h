@@ -26,4 +26,7 @@ double background_cpu_seconds();
 // varies from run to run. An exception is rethrown here. A nested loop runs serially, in slot 0.
 void parallel_for(size_t items, absl::FunctionRef<void(size_t item, int slot)> body);
 
+// The same, for a body that holds a lock which the foreground needs. It counts as hurried.
+void parallel_for_locking(size_t items, absl::FunctionRef<void(size_t item, int slot)> body);
+
 }  // namespace tidecp

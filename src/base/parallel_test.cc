@@ -11,12 +11,12 @@ namespace tidecp {
 namespace {
 
 // The scheduling classes of a loop's own thread and of its helper.
-std::array<int, 2> classes(bool background) {
+std::array<int, 2> classes(bool background, decltype(&parallel_for) loop = parallel_for) {
   std::array<int, 2> seen{};
   std::jthread([&] {
     if (background) enter_background();
     std::latch both(2);
-    parallel_for(2, [&](size_t /*item*/, int slot) {
+    loop(2, [&](size_t /*item*/, int slot) {
       seen.at(slot) = sched_getscheduler(0);
       both.arrive_and_wait();
     });
@@ -30,6 +30,7 @@ TEST(Parallel, OnlyTheHelpersOfAnUnhurriedBackgroundLoopAreIdle) {
   hurry_background(false);
   EXPECT_EQ(classes(true), (std::array{usual, SCHED_IDLE}));
   EXPECT_EQ(classes(false), (std::array{usual, usual}));
+  EXPECT_EQ(classes(true, parallel_for_locking), (std::array{usual, usual}));
   hurry_background(true);
   EXPECT_EQ(classes(true), (std::array{usual, usual}));
   set_thread_count(1);

@@ -372,5 +372,38 @@ TEST(CellStore, ASnapshotCanBeReadWhileTheStoreGrows) {
   }
 }
 
+// As in a rebalance: both add labels to the same dictionaries at once.
+TEST(CellStore, ASnapshotCanAdoptTilesWhileTheStoreGrows) {
+  std::mt19937_64 random(2);
+  const std::vector<Range> halves = even_ranges(2);
+  const auto draw = [&](size_t half) {
+    return random_entries(random, 4, 3000, 100'000).scatter(2, [&](Position at) {
+      return halves[1].contains(at);
+    })[half];
+  };
+  Counts counts;
+  std::vector<Entries> batches;
+  std::vector<Bytes> tiles;
+  for (int i = 0; i < 20; ++i) {
+    add_counts(counts, batches.emplace_back(draw(0)));
+    CellStore sender(4, Values::kLog1p);
+    const Entries sent = draw(1);
+    add_counts(counts, sent);
+    sender.apply(sent);
+    tiles.push_back(sender.encode(0));
+  }
+
+  CellStore store(4, Values::kLog1p);
+  store.recut(halves);
+  CellStore snapshot = store;
+  std::jthread mover([&] {
+    for (const Bytes& tile : tiles) snapshot.adopt(std::array{CellStore::Part{halves[1], tile}});
+  });
+  for (const Entries& batch : batches) store.apply(batch);
+  mover.join();
+  store.graft(snapshot, {&halves[1], 1});
+  expect_same(store, counts);
+}
+
 }  // namespace
 }  // namespace tidecp::tensor

@@ -96,7 +96,8 @@ void CellStore::adopt(std::span<const Part> parts) {
     for (auto& part : divided) {
       for (Share& share : part) shares.emplace_back(&share)->indexes.resize(modes());
     }
-    parallel_for(modes(), [&](size_t mode, int /*slot*/) {
+    // A snapshot shares these with the store that rounds use.
+    parallel_for_locking(modes(), [&](size_t mode, int /*slot*/) {
       for (Share* share : shares) {
         share->indexes[mode] = dictionaries_[mode]->add(share->cells.labels()[mode].to_vector());
       }
