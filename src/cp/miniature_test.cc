@@ -73,7 +73,7 @@ TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
   }
 }
 
-// The estimate is too high by all of its doubt, so only a measurement shows who wins.
+// The estimate is off by its doubt or more, so only a measurement shows the challenger's lead.
 TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
   study::Replay replay = large_tensor(1);
   refresh_now(replay);
@@ -89,9 +89,9 @@ TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
   Als als(context, replay.members()[0].store.cells());
   Factors start = als.warm_start(replay.members()[0].model);
   als.measure(start);
-  for (const double doubt : {0.0, 1e5}) {
+  for (const auto [error, doubt] : {std::pair(0.0, 0.0), {1e5, 1e5}, {-3e5, 2e5}}) {
     Search search(als, start, 5, Miniature::of(context, als.layout(), 5));
-    search.estimate_incumbent(start.inner + doubt, doubt);
+    search.estimate_incumbent(start.inner + error, doubt);
     EXPECT_NEAR(search.quick_contest(), 300'000 - kClients * kHours, 5000) << doubt;
   }
 }

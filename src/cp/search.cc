@@ -19,6 +19,9 @@ constexpr double kRival = 0.8;
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
 
+// An estimate's doubt is calibrated and no bound, so a lead must exceed it this many times over.
+constexpr double kDoubtMargin = 2;
+
 }  // namespace
 
 size_t scout_count(int rank, tensor::Values values) {
@@ -71,7 +74,7 @@ double Search::hopeful_contest(double least) {
   if (!challenger) return 0;
   als_.quick_sweep(*challenger);
   const double lead = als_.cost(incumbent_) - als_.cost(*challenger);
-  const bool unsure = als_.layout().team().agree(doubt_ > 0 && lead <= 2 * *doubt_);
+  const bool unsure = als_.layout().team().agree(doubt_ > 0 && lead <= kDoubtMargin * 2 * *doubt_);
   if (unsure) {
     als_.layout().share(incumbent_.rows);
     als_.solve_time(incumbent_);

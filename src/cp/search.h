@@ -9,7 +9,8 @@ namespace tidecp::cp {
 size_t scout_count(int rank, tensor::Values values);
 
 // The search for a better model of all cells. An incumbent meets challengers, and is replaced only
-// by one whose exact fit is better. Methods are collective, and return the energy gained.
+// by one whose exact fit is better than its own, or well above an estimate of that. Methods are
+// collective, and return the energy gained.
 class Search {
  public:
   // `start` is the first incumbent. Borrows `als`. Quick contests scout the miniature, if given.
@@ -17,8 +18,8 @@ class Search {
 
   Factors& incumbent() { return incumbent_; }
 
-  // The incumbent's <X, M> is within `doubt` of `inner`. A quick contest then reads the cells to
-  // measure it only if the challenger's lead is within that doubt.
+  // The incumbent's <X, M> is within about `doubt` of `inner`. A quick contest then reads the cells
+  // to measure it only if that could explain the challenger's lead.
   void estimate_incumbent(double inner, double doubt);
 
   // Scouts widen the incumbent, which is swept already. The wide model is swept, pruned, and swept.
