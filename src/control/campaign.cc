@@ -55,7 +55,12 @@ void Campaign::step() {
   }
   // A node with a slow disk may answer every canvass, and never vote in time. The vote is a poll as
   // well, even if the canvass found a majority that counts, and goes on without it on those terms.
-  if (voting_ && now >= voting_since_ + timing_.patience) {
+  // Until a majority has voted, it may be this node that is cut off, so the wait begins only then.
+  if (voting_ && !voted_since_ && answers_.size() >= majority()) {
+    voted_since_ = now;
+    deadline_ = std::max(deadline_, now + timing_.resend());
+  }
+  if (voted_since_ && now >= *voted_since_ + timing_.patience) {
     if (Poll voted = poll_of_answers(); voted.suffices()) poll_ = std::move(voted);
   }
   if ((voting_ || polling_since_) && now >= asked_at_ + timing_.resend()) ask();
@@ -106,13 +111,13 @@ Poll Campaign::poll_of_answers() const {
 bool Campaign::has_hopeful_poll() const { return polling() && poll_of_answers().suffices(); }
 
 bool Campaign::poll_is_complete() const {
+  if (replica_.now < replica_.listen_until) return false;
   if (answers_.size() == voters_) return true;
   return replica_.now >= *polling_since_ + timing_.patience && has_hopeful_poll();
 }
 
 void Campaign::start_vote() {
   voting_ = true;
-  voting_since_ = replica_.now;
   was_polling_ = false;
   answers_.clear();
   replica_.term = term_after(std::max(highest_term_, replica_.term), replica_.random());

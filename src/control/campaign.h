@@ -60,7 +60,7 @@ class Campaign {
   std::optional<Time> polling_since_;  // The wait goes on while a better log is fetched.
   bool was_polling_ = false;
   bool voting_ = false;
-  Time voting_since_;
+  std::optional<Time> voted_since_;
   Term highest_term_;
   std::map<NodeId, Answer> answers_;
   Poll poll_;

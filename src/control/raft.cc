@@ -12,8 +12,6 @@ void move_all(std::vector<Envelope>& from, std::vector<Envelope>& to) {
   from.clear();
 }
 
-bool is_tiny(const Members& members) { return count_voters(members) <= 2; }
-
 }  // namespace
 
 Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
@@ -27,9 +25,8 @@ Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
   replica_.commit = replica_.log.base().index;
   replica_.doubts_disk = replica_.log.last().index == 0;
   postpone_election();
-  // An old disk may name only a few of today's voters, and a poll of those would miss the rest.
-  // The smallest configurations have nobody else to object, so they listen for longer first.
-  if (is_tiny(replica_.log.members())) election_at_ += replica_.timing().spread;
+  // By then some node of a much larger cluster would have stood too.
+  replica_.listen_until = now + 2 * replica_.timing().timeout;
 }
 
 void Raft::receive(NodeId from, Message message) {
@@ -86,7 +83,7 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
   const bool willing = !leader() && turns_.allows(from, canvass);
   const bool granted = willing && canvass.last >= last;
   if (!leader() && canvass.last < last) drafted_ = true;
-  if (canvass.last > last) note_better_log(from);
+  if (canvass.last > last && may_be_outgrown_by(from)) ask_stranger(from);
   watch_backed_poll(from, canvass, granted);
   if (granted && canvass.polling) turns_.note_poll(from, canvass.campaign);
   if (granted && from != replica_.self) {
@@ -180,18 +177,25 @@ Follower* Raft::follow(NodeId from, Term term) {
   if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
   leader_heard_ = replica_.now;
   turns_.note_leader();
-  note_better_log(from);
+  if (may_be_outgrown_by(from)) replica_.listen_until = replica_.now + replica_.timing().patience;
   drafted_ = false;
   postpone_election();
   return &std::get<Follower>(role_);
 }
 
-// From a stranger, it suggests that the cluster has outgrown this disk. A poll of the few voters
-// that the disk names would begin a second history, so the stranger is waited for like one of them.
-void Raft::note_better_log(NodeId owner) {
+// If this node leads or has a better log, the cluster may have outgrown the disk. A poll of the few
+// voters that the disk names would begin a second history, so it is waited for like one of them.
+bool Raft::may_be_outgrown_by(NodeId node) const {
   const Members& members = replica_.log.members();
-  if (!replica_.abstaining || !is_voter(members, replica_.self) || !is_tiny(members)) return;
-  if (!is_voter(members, owner)) listen_until_ = replica_.now + replica_.timing().patience;
+  return replica_.abstaining && is_voter(members, replica_.self) && !is_voter(members, node);
+}
+
+// One that hears nobody canvasses for ever, so it is waited for once, if a fault is to be borne.
+void Raft::ask_stranger(NodeId stranger) {
+  replica_.send(stranger, TailRequest{replica_.log.last(), replica_.commit});
+  const bool bears_faults = largest_minority(count_voters(replica_.log.members())) > 0;
+  if (std::exchange(asked_stranger_, true) && bears_faults) return;
+  replica_.listen_until = replica_.now + replica_.timing().patience;
 }
 
 // The candidate of a poll may itself have bad links, and take a sound holder of a better log for
@@ -242,7 +246,10 @@ void Raft::step_election() {
   // A node that is no voter in its own log may be one in another's, and block it unless it stands.
   const Members& members = replica_.log.members();
   const bool drafted = std::exchange(drafted_, false) && count_voters(members) > 0;
-  if (replica_.now >= listen_until_ && (drafted || is_voter(members, replica_.self))) {
+  if (drafted || is_voter(members, replica_.self)) {
+    // Rivals that ended their polls at the same moment would spoil each other's votes.
+    Time& until = replica_.listen_until;
+    if (replica_.now < until) until = std::max(until, replica_.now + replica_.timing().timeout);
     role_.emplace<Campaign>(replica_);
   } else {
     stand_back();

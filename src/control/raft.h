@@ -72,7 +72,8 @@ class Raft {
 
   void observe(Term term);
   Follower* follow(NodeId from, Term term);
-  void note_better_log(NodeId owner);
+  bool may_be_outgrown_by(NodeId node) const;
+  void ask_stranger(NodeId stranger);
   void watch_backed_poll(NodeId from, const Canvass& canvass, bool granted);
   void stand_back();
   void postpone_election();
@@ -90,11 +91,11 @@ class Raft {
   Time leader_heard_;
   Time election_at_;
   Time stand_by_;         // Making way does not postpone the election past this.
-  Time listen_until_;     // Nor does it stand before this.
   EntryId backed_last_;   // Of the latest poll that this node agreed to,
   Time backed_until_;     // which is taken to go on until this.
   bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
   bool reluctant_ = false;
+  bool asked_stranger_ = false;
 
   Term written_term_;
   bool writing_ = false;

@@ -87,6 +87,20 @@ class RaftTest : public testing::Test {
     cluster_->run(4s);
   }
 
+  // Three nodes become seven. All restart, and the three with their disks from before.
+  void outgrow_three_disks(uint64_t seed) {
+    found(3, 4, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const std::array old = {cluster_->disk(0), cluster_->disk(1), cluster_->disk(2)};
+    for (NodeId id = 3; id < 7; ++id) {
+      change(id, false);
+      change(id, true);
+    }
+    for (NodeId id = 0; id < 3; ++id) cluster_->replace_disk(id, old[id]);
+    for (NodeId id = 0; id < 7; ++id) cluster_->restart(id);
+  }
+
   // Node 2 votes for node 3 and forgets it. Nodes 0 and 1 are still in the term before, and node
   // 4's vote, which makes node 3 leader, comes only after node 0 has had time to commit.
   void forget_a_vote(bool welcomes_at_once) {
@@ -447,24 +461,40 @@ TEST_F(RaftTest, AnOldDiskAndANodeWithFewLinksLoseNothing) {
   }
 }
 
-// Three of seven are faulty: two have disks from when there were three nodes, and one stays away.
 TEST_F(RaftTest, DisksFromASmallerClusterBeginNoSecondHistory) {
-  for (uint64_t seed = 0; seed < 100; ++seed) {
-    found(3, 4, seed);
-    ASSERT_TRUE(commit("first"));
-    ASSERT_TRUE(cluster_->settle());
-    const std::array old = {cluster_->disk(0), cluster_->disk(1)};
-    for (NodeId id = 3; id < 7; ++id) {
-      change(id, false);
-      change(id, true);
-    }
-    for (NodeId id = 0; id < 7; ++id) cluster_->crash(id);
-    for (const NodeId id : {0, 1}) cluster_->replace_disk(id, old[id]);
-    for (const NodeId id : {0, 1, 3, 4, 5, 6}) cluster_->start(id);
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    outgrow_three_disks(seed);
+    if (seed % 2 == 0) cluster_->crash(2);
     cluster_->run(30s);
     heal();
     EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
   }
+}
+
+TEST_F(RaftTest, DisksFromASmallerClusterWaitForAStrangerThatDoesNotHearThem) {
+  outgrow_three_disks(1);
+  filter_ = [](NodeId from, Envelope& envelope) { return from >= 3 || envelope.to < 3; };
+  EXPECT_FALSE(cluster_->run_until(Timing(3).patience, [&] {
+    return std::ranges::any_of(Group{0, 1, 2}, [&](NodeId id) { return raft(id).leading(); });
+  }));
+  heal();
+  EXPECT_TRUE(commit("after"));
+}
+
+// Only the leader and the newcomer know that it votes.
+TEST_F(RaftTest, ANewVoterThatHearsNobodyBlocksNoPoll) {
+  found(5, 1);
+  change(5, false);
+  Members members = cluster_->committed_members();
+  members.back().voter = true;
+  side_ = {0, 5};
+  ASSERT_TRUE(cluster_->change_members(0, members));
+  cluster_->run(50ms);
+  for (NodeId id = 0; id < 6; ++id) cluster_->restart(id);
+  cluster_->crash(0);
+  side_.clear();
+  filter_ = [](NodeId, Envelope& envelope) { return envelope.to != 5; };
+  EXPECT_TRUE(commit("without both"));
 }
 
 // Node 0 leads by a poll that node 2 holds up. Node 1 is then wiped, which shows.
@@ -481,6 +511,37 @@ TEST_F(RaftTest, DamageThatShowsAfterTheElectionCountsAgainstF) {
   cluster_->start(1);
   candidate_ = 0;
   EXPECT_FALSE(commit("one lags and one is wiped"));
+}
+
+// Node 2 is cut off just as its vote begins, and returns with the first of two nodes that restart.
+TEST_F(RaftTest, AVoteWaitsForTheRestFromWhenAMajorityHasVoted) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    found(3, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(1);
+    const Term before = raft(2).term();
+    filter_ = [](NodeId from, Envelope& envelope) {
+      return from == envelope.to || !std::holds_alternative<VoteRequest>(envelope.message);
+    };
+    candidate_ = 2;
+    raft(0).resign();
+    ASSERT_TRUE(cluster_->run_until(9s, [&] { return raft(2).term() > before; }));
+    const Time began = cluster_->now();
+    candidate_.reset();
+    filter_ = nullptr;
+    side_ = {2};
+    ASSERT_TRUE(commit("acknowledged"));
+    cluster_->run(began + Timing(3).patience - cluster_->now());
+
+    cluster_->crash(0);
+    cluster_->replace_disk(1, old);
+    cluster_->start(1);
+    side_.clear();
+    cluster_->run(1s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
 }
 
 TEST_F(RaftTest, ALeaderRemovesItself) {

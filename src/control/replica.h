@@ -36,6 +36,10 @@ struct Replica {
   bool abstaining = true;
   bool doubts_disk = false;  // Sometimes it can tell: the disk was empty, or a copy.
 
+  // An old disk may name only a few of today's voters. So no poll ends before this, which gives the
+  // others time to speak.
+  Time listen_until;
+
   Time now;
   uint64_t draws = 0;
   std::vector<Envelope> outbox;
