@@ -1,12 +1,15 @@
 // The faults that the nemesis chooses from.
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include "simulation/liveness.h"
 #include "simulation/nemesis.h"
 
 namespace tidecp::simulation {
 namespace {
 
-constexpr NodeId kMostNewcomers = 16;
+constexpr NodeId kMostNewcomers = 20;
 
 }  // namespace
 
@@ -149,31 +152,75 @@ bool Nemesis::is_calm() {
          admin_.is_idle() && nodes_up(cluster_) == cluster_.members();
 }
 
-// A bare majority takes a batch. Then one of them forgets it, and meets the nodes that never knew,
-// while those that do are away for less than a poll waits.
-void Nemesis::forget() {
-  if (!is_calm()) return;
+void Nemesis::roll_back(NodeId victim, const sim::Drive::Image& old) {
+  cluster_.stop(victim, true);
+  damaged_.insert(victim);
+  cluster_.machine(victim).drive().restore(old);
+  cluster_.start(victim);
+}
+
+// A bare majority takes a batch, and then one of them forgets it.
+Nemesis::Forgotten Nemesis::forget_a_batch() {
   std::vector<NodeId> nodes(cluster_.members().begin(), cluster_.members().end());
   random_.shuffle(nodes);
   const auto middle = nodes.begin() + largest_minority(nodes.size());
-  const NodeId victim = *middle;
-  sim::Drive& drive = cluster_.machine(victim).drive();
-  const sim::Drive::Image old = drive.save();
-  sim::Fabric& fabric = cluster_.world().fabric();
-  fabric.partition({nodes.begin(), middle});
+  const sim::Drive::Image old = cluster_.machine(*middle).drive().save();
+  cluster_.world().fabric().partition({nodes.begin(), middle});
   demand_progress(cluster_, clients_, {middle, nodes.end()});
+  cluster_.world().fabric().heal();
+  roll_back(*middle, old);
+  return {*middle, {middle + 1, nodes.end()}};
+}
 
-  fabric.heal();
-  fabric.partition({middle + 1, nodes.end()});
-  cluster_.stop(victim, true);
-  damaged_.insert(victim);
-  drive.restore(old);
-  cluster_.start(victim);
-  cluster_.world().run_for(random_.between(1s, 4s));
-  fabric.heal();
-  cluster_.mark("an old disk met the nodes that lagged");
+void Nemesis::restart_all() {
+  for (const NodeId node : cluster_.members()) cluster_.stop(node, true);
+  for (const NodeId node : cluster_.members()) cluster_.start(node);
+}
+
+void Nemesis::await_repair() {
   cluster_.world().run_until([this] { return nodes_up(cluster_) == cluster_.members(); }, 20s,
                              250ms);
+}
+
+// It meets the nodes that never knew, while those that do are away for less than a poll waits.
+void Nemesis::forget() {
+  if (!is_calm()) return;
+  cluster_.world().fabric().partition(forget_a_batch().holders);
+  cluster_.world().run_for(random_.between(1s, 4s));
+  cluster_.world().fabric().heal();
+  cluster_.mark("an old disk met the nodes that lagged");
+  await_repair();
+}
+
+// All restart, and for longer than a poll waits it reaches only the nodes that never knew.
+void Nemesis::forget_behind_cuts() {
+  if (!is_calm()) return;
+  const auto [victim, holders] = forget_a_batch();
+  restart_all();
+  Fault fault{"cut links to all that remember", {victim}};
+  const uint64_t way = random_.below(3);
+  for (const NodeId holder : holders) {
+    if (way != 2) fault.cuts.emplace_back(victim, holder);
+    if (way != 1) fault.cuts.emplace_back(holder, victim);
+  }
+  begin(std::move(fault));
+  cluster_.world().run_for(12s);
+  cluster_.mark("an old disk could not reach those that remember");
+}
+
+// The cluster more than doubles. Then all restart, its first nodes with their disks from before.
+void Nemesis::outgrow() {
+  const std::set<NodeId> first = cluster_.members();
+  if (!is_calm() || first.size() != 3 || std::exchange(outgrown_, true)) return;
+  std::map<NodeId, sim::Drive::Image> old;
+  for (const NodeId node : first) old[node] = cluster_.machine(node).drive().save();
+  for (size_t added = 0; added <= first.size(); ++added) admin_.add();
+  if (!cluster_.world().run_until([this] { return is_calm(); }, 60s, 250ms)) return;
+  spdlog::info("nodes {} get back their disks from before the others came", first);
+  for (const NodeId node : first) roll_back(node, old[node]);
+  restart_all();
+  cluster_.mark("a whole earlier cluster came back");
+  await_repair();
 }
 
 // One failure leaves the latest version readable.

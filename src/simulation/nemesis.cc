@@ -90,7 +90,7 @@ void Nemesis::inject() {
       &Nemesis::pause,       &Nemesis::slow_down,   &Nemesis::isolate,     &Nemesis::isolate,
       &Nemesis::cut_links,   &Nemesis::fill_disk,   &Nemesis::fill_memory, &Nemesis::damage_disk,
       &Nemesis::damage_disk, &Nemesis::damage_disk, &Nemesis::lose_packets};
-  switch (random_.below(25)) {
+  switch (random_.below(27)) {
     case 0:
       return split();
     case 1:
@@ -104,6 +104,10 @@ void Nemesis::inject() {
       return clients_.flood(20);
     case 6:
       return forget();
+    case 7:
+      return forget_behind_cuts();
+    case 8:
+      return outgrow();
     default:
       break;
   }

@@ -35,6 +35,11 @@ class Nemesis {
     bool may_refuse = false;  // Batches may be held up or refused while it lasts.
   };
 
+  struct Forgotten {
+    NodeId victim;
+    std::vector<NodeId> holders;  // Those that still have the batch.
+  };
+
   using Injection = void (Nemesis::*)(NodeId victim);
 
   std::set<NodeId> impaired() const;
@@ -65,7 +70,13 @@ class Nemesis {
   void drop_connections();
   void black_out();
   bool is_calm();
+  void roll_back(NodeId victim, const sim::Drive::Image& old);
+  Forgotten forget_a_batch();
+  void restart_all();
+  void await_repair();
   void forget();
+  void forget_behind_cuts();
+  void outgrow();
   void fail_alone();
 
   Cluster& cluster_;
@@ -76,6 +87,7 @@ class Nemesis {
   std::set<NodeId> damaged_;  // Until the cluster says that they are up.
   std::set<NodeId> rotten_;   // A flipped bit goes unseen until it is read, so these stay damaged.
   std::map<NodeId, sim::Drive::Image> backups_;
+  bool outgrown_ = false;
 };
 
 }  // namespace tidecp::simulation

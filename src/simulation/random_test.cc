@@ -46,6 +46,8 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a majority was impaired",
            "a disk was repaired",
            "an old disk met the nodes that lagged",
+           "an old disk could not reach those that remember",
+           "a whole earlier cluster came back",
            "a node was added",
            "a node was removed",
            "a node was replaced",
