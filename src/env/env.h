@@ -47,6 +47,13 @@ enum class Lane : uint8_t { kControl, kRound, kBulk, kRead };
 inline constexpr size_t kLanes = 4;
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 
+// A connection is given up, with all that it holds, once data has gone unacknowledged for this
+// long. Left alone, TCP would resend for 15 minutes, at gaps that double. Over a sound link a
+// team's lane gets two more resends, since one lost message there ends the attempt.
+constexpr Duration unacknowledged_limit(Lane lane, bool vouched) {
+  return vouched && (lane == Lane::kRound || lane == Lane::kBulk) ? 14s : 5s;
+}
+
 // Packets of data, and how many of them were repeats of one that the peer had not acknowledged.
 struct Transmissions {
   uint32_t sent = 0;
@@ -71,6 +78,9 @@ class Network {
 
   // A hint that messages will follow, so that the first need not wait for a connection.
   virtual void dial(NodeId /*to*/, Lane /*lane*/) {}
+
+  // The links to these peers, and no others, are known to be sound. See unacknowledged_limit().
+  virtual void vouch_for(const std::vector<NodeId>& ascending) = 0;
 
   // Bytes that were handed to send() and have not left yet. Bulk senders pace themselves by it.
   virtual size_t queued_bytes(NodeId to, Lane lane) const = 0;

@@ -156,6 +156,7 @@ void Prober::probe_forever() {
       rpc_.send(peer, Probe{.is_echo = false});
     }
     update_outlook();
+    vouch();
     rest();
   }
 }
@@ -170,6 +171,16 @@ void Prober::update_outlook() {
     }
   }
   outlook_.disputed = disputed().size();
+}
+
+// A cut link loses its voucher within 3 s, which is before the last resend that TCP makes without
+// one. So its connections end no later, and are dialled afresh.
+void Prober::vouch() {
+  const bool trusted = is_fully_probed() && !is_at_fault(rpc_.self());
+  rpc_.env().network().vouch_for(peers_where([&](NodeId peer, const Link& link) {
+    return trusted &&
+           (link.unanswered < kMostUnanswered ? !is_at_fault(peer) : is_stalled(peer, link));
+  }));
 }
 
 // The gap varies, or it could keep step with a machine that pauses at a steady pace.

@@ -73,6 +73,7 @@ class Prober {
   void choose_links();
   void measure_loss();
   void update_outlook();
+  void vouch();
   void rest();
 
   net::Rpc& rpc_;

@@ -62,12 +62,17 @@ void Connection::close_after(Duration timeout) {
   });
 }
 
+void Connection::set(int level, int option, int value) {
+  setsockopt(socket_.native_handle(), level, option, &value, sizeof value);
+}
+
+void Connection::limit_unacknowledged(Duration limit) {
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit / 1ms));
+}
+
 void Connection::tune(Duration unacknowledged) {
-  const auto set = [fd = socket_.native_handle()](int level, int option, int value) {
-    setsockopt(fd, level, option, &value, sizeof value);
-  };
+  limit_unacknowledged(unacknowledged);
   set(IPPROTO_TCP, TCP_NODELAY, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(unacknowledged / 1ms));
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 5);

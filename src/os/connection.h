@@ -79,6 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Sets a connected socket up for small messages, and to fail if data stays unacknowledged.
   void tune(Duration unacknowledged);
+  void limit_unacknowledged(Duration limit);
 
   awaitable<void> start_tls(asio::ssl::context& context,
                             asio::ssl::stream_base::handshake_type role);
@@ -93,6 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   awaitable<Bytes> read_greeting();
 
  private:
+  void set(int level, int option, int value);
   awaitable<size_t> read_some(asio::mutable_buffer into);
   awaitable<Bytes> read_large(BytesView start, size_t size);
 

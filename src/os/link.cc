@@ -23,9 +23,6 @@ constexpr size_t kBatchBytes = 1 << 20;
 // Long enough for one resent SYN. A fresh dial then beats the kernel's growing gaps.
 constexpr Duration kConnectTimeout = 1800ms;
 
-// Left alone, TCP retransmits for 15 minutes, at longer and longer gaps.
-constexpr Duration kUnacknowledged = 5s;
-
 constexpr Duration kLeastBackoff = 10ms;
 constexpr Duration kMostBackoff = 500ms;
 
@@ -78,6 +75,11 @@ void Link::hang_up() {
   asio::post(context_, [this] {
     if (connection_) disconnect();
   });
+}
+
+void Link::vouch(bool vouched) {
+  if (vouched_.exchange(vouched) == vouched) return;
+  asio::post(context_, [this] { limit_silence(); });
 }
 
 void Link::take_transmissions(Transmissions& total) {
@@ -162,6 +164,7 @@ awaitable<void> Link::dial() {
   backoff_ = kLeastBackoff;
   last_failure_.clear();
   connection_ = connection;
+  limit_silence();
   asio::co_spawn(context_, watch(connection), asio::detached);
 }
 
@@ -186,7 +189,7 @@ awaitable<void> Link::connect(Connection& connection) {
     connection.close();
     throw Error(Code::kUnavailable, "{}", error.message());
   }
-  connection.tune(kUnacknowledged + grace_);
+  connection.tune(unacknowledged_limit(lane_, false) + grace_);
 }
 
 awaitable<void> Link::greet(Connection& connection) {
@@ -211,6 +214,11 @@ awaitable<void> Link::watch(std::shared_ptr<Connection> connection) {
     spdlog::debug("lost the connection to node {}: {}", peer_, cause_of(error));
   }
   if (connection == connection_) disconnect();
+}
+
+void Link::limit_silence() {
+  if (connection_)
+    connection_->limit_unacknowledged(unacknowledged_limit(lane_, vouched_) + grace_);
 }
 
 // The queue goes too, since it may begin in the middle of a frame.

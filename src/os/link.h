@@ -29,6 +29,9 @@ class Link {
 
   void hang_up();
 
+  // See unacknowledged_limit(). It applies to data that has left already, too.
+  void vouch(bool vouched);
+
   // Adds those since the last call to `total`.
   void take_transmissions(Transmissions& total);
 
@@ -44,6 +47,7 @@ class Link {
   awaitable<void> connect(Connection& connection);
   awaitable<void> greet(Connection& connection);
   awaitable<void> watch(std::shared_ptr<Connection> connection);
+  void limit_silence();
   void disconnect();
 
   asio::io_context& context_;
@@ -51,6 +55,7 @@ class Link {
   const NodeId peer_;
   const Lane lane_;
   const Duration grace_;
+  std::atomic<bool> vouched_ = false;
 
   std::mutex mutex_;  // Guards this group.
   std::string address_;

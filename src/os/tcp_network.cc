@@ -91,6 +91,17 @@ void TcpNetwork::dial(NodeId to, Lane lane) {
   if (Link* link = this->link(to, lane)) link->open();
 }
 
+void TcpNetwork::vouch_for(const std::vector<NodeId>& ascending) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, peer] : peers_) {
+    const bool vouched = std::ranges::binary_search(ascending, id);
+    if (std::exchange(peer.vouched, vouched) == vouched) continue;
+    for (const auto& link : peer.links) {
+      if (link) link->vouch(vouched);
+    }
+  }
+}
+
 size_t TcpNetwork::queued_bytes(NodeId to, Lane lane) const {
   if (to == identity_.self) return queued_to_self_[size_t(lane)];
   const std::lock_guard lock(mutex_);
@@ -120,6 +131,7 @@ Link* TcpNetwork::link(NodeId to, Lane lane) {
     link = std::make_unique<Link>(contexts_[size_t(lane)], identity_, to, lane,
                                   kGracePerPeer * peers_.size());
     link->set_address(peer->second.address);
+    link->vouch(peer->second.vouched);
   }
   return link.get();
 }

@@ -26,6 +26,7 @@ class TcpNetwork final : public Network {
   void set_address(NodeId peer, const std::string& address) override;
   void send(NodeId to, Lane lane, Bytes message) override;
   void dial(NodeId to, Lane lane) override;
+  void vouch_for(const std::vector<NodeId>& ascending) override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
@@ -36,6 +37,7 @@ class TcpNetwork final : public Network {
     std::string configured;  // From set_address().
     std::string address;     // That, or what the peer has told since.
     bool fixed = false;
+    bool vouched = false;
     std::array<std::unique_ptr<Link>, kLanes> links;
   };
 

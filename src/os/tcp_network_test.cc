@@ -83,6 +83,21 @@ class TcpNetworkTest : public testing::Test {
     return socket.read_some(asio::buffer(&byte, 1), error) == 0;
   }
 
+  // How long the other end, which is in this process too, lets data go unacknowledged.
+  static Duration callers_limit(const tcp::socket& accepted) {
+    unsigned limit_ms = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      const int socket = std::stoi(entry.path().filename());
+      tcp::endpoint local;
+      socklen_t size = local.capacity();
+      if (getsockname(socket, local.data(), &size) != 0) continue;
+      if (local != accepted.remote_endpoint()) continue;
+      size = sizeof limit_ms;
+      getsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &limit_ms, &size);
+    }
+    return limit_ms * 1ms;
+  }
+
   ScratchFolder scratch_;
   int folders_ = 0;
   asio::io_context context_;
@@ -176,6 +191,30 @@ TEST_F(TcpNetworkTest, APeerCanBeDialledWithNothingToSend) {
   tcp::socket socket = acceptor.accept();
   asio::read(socket, asio::buffer(&preamble, sizeof preamble));
   EXPECT_EQ(Lane(preamble.lane), Lane::kBulk);
+}
+
+TEST_F(TcpNetworkTest, AConnectionsLimitFollowsTheVoucherForItsPeer) {
+  tcp::acceptor acceptor(context_, {asio::ip::address_v4::loopback(), 0});
+  Peer sender(options(0));
+  Network& network = sender.env.network();
+  network.set_address(1, to_address(acceptor.local_endpoint()));
+  network.vouch_for({1});
+  network.dial(1, Lane::kRound);
+  tcp::socket socket = acceptor.accept();
+  asio::write(socket, asio::buffer(frame("")));
+  const auto becomes = [&](Duration wanted) {
+    const auto holds = [&] {
+      return std::chrono::floor<std::chrono::seconds>(callers_limit(socket)) == wanted;
+    };
+    const Time deadline = sender.env.now() + kPatience;
+    while (!holds() && sender.env.now() < deadline) std::this_thread::sleep_for(1ms);
+    return holds();
+  };
+  EXPECT_TRUE(becomes(14s));
+  network.vouch_for({2});
+  EXPECT_TRUE(becomes(5s));
+  network.vouch_for({1, 2});
+  EXPECT_TRUE(becomes(14s));
 }
 
 TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {

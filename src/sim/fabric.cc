@@ -1,14 +1,15 @@
 #include "sim/fabric.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/error.h"
 
 namespace tidecp::sim {
 namespace {
 
-// As on Linux, with the settings in os/connection.cc.
+// As on Linux, with the settings in os/link.cc.
 constexpr Duration kFirstResend = 200ms;
-constexpr Duration kUnacknowledgedLimit = 5s;
 constexpr Duration kFailedDial = 1s;
 constexpr int kMostFailedDials = 8;
 
@@ -23,6 +24,10 @@ void Port::send(NodeId to, Lane lane, Bytes message) {
 size_t Port::queued_bytes(NodeId to, Lane lane) const {
   const auto link = fabric_.links_.find(Fabric::link_key(self_, to, lane));
   return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
+}
+
+Duration Port::limit_for(NodeId to, Lane lane) const {
+  return unacknowledged_limit(lane, std::ranges::binary_search(vouched_, to));
 }
 
 Transmissions Port::take_transmissions(NodeId to) {
@@ -81,6 +86,7 @@ void Fabric::resume(NodeId node) {
 void Fabric::reset(NodeId node) {
   Port& port = this->port(node);
   port.receiver_ = nullptr;
+  port.vouched_.clear();
   port.sent_ = port.received_ = {};
   port.reset_at_ = scheduler_.now();
   ++port.resets_;
@@ -92,7 +98,7 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
   scheduler_.note(checksum(message, to));
   if (filter_ && !filter_(sender.self_, to, lane, message)) return;
   Link& link = links_[link_key(sender.self_, to, lane)];
-  if (to >= kMaxNodes || loses(sender, to, link)) return;
+  if (to >= kMaxNodes || loses(sender, to, lane, link)) return;
 
   Time& busy_until = sender.busy_until_[size_t(lane)];
   busy_until = std::max(busy_until, scheduler_.now()) +
@@ -115,11 +121,12 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
                     .departure = busy_until + flight / 4,
                     .sender_resets = sender.resets_,
                     .receiver_resets = port(to).resets_,
+                    .timeouts = link.timeouts,
                     .message = std::move(message)};
   scheduler_.at(link.last_arrival, [this, slot] { arrive(slot); });
 }
 
-bool Fabric::loses(const Port& sender, NodeId to, Link& link) {
+bool Fabric::loses(const Port& sender, NodeId to, Lane lane, Link& link) {
   if (to == sender.self_) return false;
   Random& random = scheduler_.random();
   if (conditions_.break_chance > 0 && random.chance(conditions_.break_chance)) {
@@ -131,26 +138,42 @@ bool Fabric::loses(const Port& sender, NodeId to, Link& link) {
     return true;
   }
   if (const auto loss = packet_loss_.find({sender.self_, to}); loss != packet_loss_.end()) {
-    transmit(link, loss->second);
+    transmit(sender, to, lane, loss->second);
   }
   return scheduler_.now() < link.broken_until;
 }
 
 // A message leaves with any that is being resent. It is resent if it or its acknowledgement is
-// lost.
-void Fabric::transmit(Link& link, double loss) {
+// lost. Beyond the usual limit, that goes on only if its link is still vouched for.
+void Fabric::transmit(const Port& sender, NodeId to, Lane lane, double loss) {
+  Link& link = links_.at(link_key(sender.self_, to, lane));
   const Time now = scheduler_.now();
   if (now < std::max(link.stalled_until, link.broken_until)) return;
   const auto lost = [&] { return scheduler_.random().chance(loss); };
+  const Duration usual_limit = unacknowledged_limit(lane, false);
+  const Duration limit = sender.limit_for(to, lane);
   bool arrived = false;
-  for (Duration waited{}; waited < kUnacknowledgedLimit; waited += waited + kFirstResend) {
+  Duration waited{};
+  for (; waited < limit; waited += waited + kFirstResend) {
     if (!lost()) {
       if (!std::exchange(arrived, true)) link.stalled_until = now + waited;
-      if (!lost()) return;
+      if (!lost()) break;
     }
     ++link.transmissions.resent;
   }
-  link.broken_until = now + kUnacknowledgedLimit;
+  if (waited >= limit) return break_at(now + limit, link, loss);
+  if (waited < usual_limit) return;
+  scheduler_.at(now + usual_limit, [=, this, &sender] {
+    if (sender.limit_for(to, lane) > usual_limit) return;
+    Link& link = links_.at(link_key(sender.self_, to, lane));
+    ++link.timeouts;
+    link.last_arrival = link.stalled_until = {};
+    break_at(scheduler_.now(), link, loss);
+  });
+}
+
+void Fabric::break_at(Time when, Link& link, double loss) {
+  link.broken_until = when;
   const double round_trip = (1 - loss) * (1 - loss);
   for (int dial = 0; dial < kMostFailedDials && !scheduler_.random().chance(round_trip); ++dial) {
     link.broken_until += kFailedDial;
@@ -169,13 +192,14 @@ void Fabric::arrive(size_t slot) {
 void Fabric::deliver(size_t slot) {
   Packet packet = std::move(packets_[slot]);
   free_packets_.push_back(slot);
-  links_[link_key(packet.from, packet.to, packet.lane)].queued_bytes -= packet.message.size();
+  Link& link = links_[link_key(packet.from, packet.to, packet.lane)];
+  link.queued_bytes -= packet.message.size();
 
   const Port& sender = ports_[packet.from];
   Port& receiver = ports_[packet.to];
   const bool never_left =
       sender.resets_ != packet.sender_resets && sender.reset_at_ < packet.departure;
-  if (never_left || sender.cut_to_[packet.to]) return;
+  if (never_left || sender.cut_to_[packet.to] || link.timeouts != packet.timeouts) return;
   if (receiver.resets_ != packet.receiver_resets || !receiver.receiver_) return;
   receiver.received_[size_t(packet.lane)] += packet.message.size();
   try {

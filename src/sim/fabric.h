@@ -21,6 +21,7 @@ class Port final : public Network {
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
   void send(NodeId to, Lane lane, Bytes message) override;
+  void vouch_for(const std::vector<NodeId>& ascending) override { vouched_ = ascending; }
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
@@ -29,6 +30,8 @@ class Port final : public Network {
  private:
   friend class Fabric;
 
+  Duration limit_for(NodeId to, Lane lane) const;
+
   Fabric& fabric_;
   const NodeId self_;
   Receiver receiver_;
@@ -36,6 +39,7 @@ class Port final : public Network {
   std::array<uint64_t, kLanes> received_{};
   std::array<Time, kLanes> busy_until_{};
   std::bitset<kMaxNodes> cut_to_;
+  std::vector<NodeId> vouched_;
   std::deque<size_t> held_;  // Packets that arrived during a pause.
   bool paused_ = false;
   uint64_t resets_ = 0;
@@ -88,6 +92,7 @@ class Fabric {
     Time last_arrival;
     Time broken_until;
     Time stalled_until;
+    uint64_t timeouts = 0;  // Each loses the packets that are under way.
     size_t queued_bytes = 0;
     Transmissions transmissions;
   };
@@ -99,6 +104,7 @@ class Fabric {
     Time departure;
     uint64_t sender_resets;
     uint64_t receiver_resets;
+    uint64_t timeouts;
     Bytes message;
   };
 
@@ -107,8 +113,9 @@ class Fabric {
   }
 
   void send(Port& sender, NodeId to, Lane lane, Bytes message);
-  bool loses(const Port& sender, NodeId to, Link& link);
-  void transmit(Link& link, double loss);
+  bool loses(const Port& sender, NodeId to, Lane lane, Link& link);
+  void transmit(const Port& sender, NodeId to, Lane lane, double loss);
+  void break_at(Time when, Link& link, double loss);
   void arrive(size_t slot);
   void deliver(size_t slot);
 

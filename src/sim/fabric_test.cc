@@ -74,6 +74,28 @@ TEST_F(FabricTest, AMessageDoesNotOutliveTheBootThatItWasSentTo) {
   EXPECT_TRUE(numbers_.empty());
 }
 
+TEST_F(FabricTest, OnlyATeamsLaneThatIsStillVouchedForResendsAfterTheUsualLimit) {
+  world_.fabric().lose_packets(0, 1, 0.55);
+  Network& network = world_.machine(0).network();
+  const auto late_arrivals = [&](Lane lane, const std::vector<NodeId>& still_vouched) {
+    size_t late = 0;
+    for (int i = 0; i < 2000; ++i) {
+      network.vouch_for({1});
+      network.send(1, lane, "0");
+      world_.run_for(2s);
+      network.vouch_for(still_vouched);
+      world_.run_for(3s);
+      numbers_.clear();
+      world_.run_for(30s);
+      late += numbers_.size();
+    }
+    return late;
+  };
+  EXPECT_GT(late_arrivals(Lane::kRound, {1}), 0);
+  EXPECT_EQ(late_arrivals(Lane::kRound, {2}), 0);
+  EXPECT_EQ(late_arrivals(Lane::kControl, {1}), 0);
+}
+
 TEST_F(FabricTest, PacketLossDelaysMessagesAndIsCounted) {
   world_.fabric().lose_packets(0, 1, 0.1);
   Network& network = world_.machine(0).network();
