@@ -27,7 +27,7 @@ struct Detours::Knock {
 
 void Detours::send(NodeId to, Lane lane, Bytes message) {
   const auto peer = peers_.find(to);
-  if (peer != peers_.end() && peer->second.helper) {
+  if (peer != peers_.end() && is_detoured(peer->second)) {
     const NodeId helper = *peer->second.helper;
     if (!std::exchange(peer->second.used, true)) {
       spdlog::info("reaching node {} by way of node {}", to, helper);
@@ -40,7 +40,7 @@ void Detours::send(NodeId to, Lane lane, Bytes message) {
 
 size_t Detours::queued_bytes(NodeId to, Lane lane) const {
   const auto peer = peers_.find(to);
-  if (peer != peers_.end()) to = peer->second.helper.value_or(to);
+  if (peer != peers_.end() && is_detoured(peer->second)) to = *peer->second.helper;
   return env_.network().queued_bytes(to, lane);
 }
 
@@ -131,9 +131,12 @@ std::vector<NodeId> Detours::missing() const {
   return nodes;
 }
 
+void Detours::wind_down() { helped_until_ = env_.now() + patience_.value_or(0s); }
+
 void Detours::reset(std::optional<Duration> patience) {
   peers_.clear();
   patience_ = patience;
+  helped_until_ = kNever;
   ++resets_;
   changed_->notify();
 }

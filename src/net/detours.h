@@ -30,6 +30,10 @@ class Detours {
   // With no `patience`, find() does nothing until the next reset.
   void reset(std::optional<Duration> patience = std::nullopt);
 
+  // The attempt is over here. Its helpers serve for one more patience, to carry that news. But this
+  // node may not hear of the next attempt until it stops answering through one that is down.
+  void wind_down();
+
   // Knocks on those of these peers that are new since the reset, and tries helpers for those that
   // do not answer. Returns when each has a way, or none has answered for the patience, or on a
   // reset.
@@ -51,6 +55,7 @@ class Detours {
     bool is_direct() const { return found && !helper; }
   };
 
+  bool is_detoured(const Peer& peer) const { return peer.helper && env_.now() < helped_until_; }
   void knock_by_helpers(std::span<const Way> silent);
   void hear(NodeId from, Lane lane, const Knock& knock);
 
@@ -60,6 +65,7 @@ class Detours {
   absl::btree_map<NodeId, Peer> peers_;
   std::optional<Duration> patience_;
   uint64_t resets_ = 0;
+  Time helped_until_ = kNever;
   Time connected_at_;  // When a peer last answered directly.
 };
 

@@ -52,6 +52,7 @@ std::shared_ptr<Box> PostOffice::join(TeamId team) {
 
 void PostOffice::leave(TeamId team) {
   if (Box* box = find(team)) box->end("this node left it");
+  if (team == detours_team_) rpc_.detours().wind_down();
   left_.push_back(team);
   if (left_.size() <= kMostLeftTeams) return;
   boxes_.erase(left_.front());

@@ -91,6 +91,9 @@ class PostOffice {
 
   Rpc& rpc() const { return rpc_; }
 
+  // The detours are wound down when this node leaves that team.
+  void tie_detours_to(TeamId team) { detours_team_ = team; }
+
   std::shared_ptr<Box> join(TeamId team);
   void leave(TeamId team);
   void drop_before(uint64_t attempt);
@@ -106,6 +109,7 @@ class PostOffice {
   std::optional<Failure> failure_;  // Of the newest attempt that had one.
   Duration worked_{};
   uint64_t first_attempt_ = 0;
+  TeamId detours_team_;
   std::map<TeamId, std::shared_ptr<Box>> boxes_;
   std::deque<TeamId> left_;  // Their boxes stay for a while, to answer pings.
 };

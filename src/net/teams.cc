@@ -96,6 +96,7 @@ std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vecto
   if (attempt > newest_attempt_) {
     newest_attempt_ = attempt;
     office_->rpc().relay_through(large ? members : std::vector<NodeId>());
+    office_->tie_detours_to({attempt, job});
     Detours& detours = office_->rpc().detours();
     detours.reset(options_.takes_detours() ? std::optional(options_.silence()) : std::nullopt);
     if (uses_grid) detours.find(dial_neighbours(office_->rpc(), members, large));

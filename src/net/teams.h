@@ -81,7 +81,8 @@ class Teams {
 
   // Every member gives the same arguments, and joins each (attempt, job) at most once. `members`
   // ascend and include this node. A team of a dropped attempt starts out abandoned. With detours,
-  // an attempt's first team waits here until it has a way to each neighbour.
+  // an attempt's first team waits here until it has a way to each neighbour, and must outlast the
+  // attempt's other teams.
   std::unique_ptr<PeerTeam> join(uint64_t attempt, uint32_t job, std::vector<NodeId> members,
                                  Lane lane);
 

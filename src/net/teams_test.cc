@@ -8,6 +8,8 @@
 namespace tidecp::net {
 namespace {
 
+constexpr MessageKind kToHelper = 4;
+
 struct Node {
   Node(Env& env, NodeId self, TeamOptions options) : rpc(env, self), teams(rpc, options) {}
 
@@ -150,7 +152,7 @@ TEST(Teams, ConnectionsThatTakeLongToOpenMakeFewDetoursAndNobodyMissed) {
   const Time began = cluster.world.now();
   cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
     wire::Reader reader(message);
-    if (reader.get<MessageKind>() == 4) helped.emplace(from, reader.get<NodeId>());
+    if (reader.get<MessageKind>() == kToHelper) helped.emplace(from, reader.get<NodeId>());
     const Time some_time = began + cluster.world.random().between(0s, 40s);
     return cluster.world.now() >= opens_at.emplace(std::minmax(from, to), some_time).first->second;
   });
@@ -171,6 +173,28 @@ TEST(Teams, ANewAttemptEndsTheSearchForDetours) {
   cluster.world.call(0, [&] { cluster.nodes[0]->teams.drop_before(2); });
   cluster.world.run_for(1s);
   EXPECT_TRUE(outcomes[0].failed);
+}
+
+// A node learns of the next attempt only if its answers reach the leader.
+TEST(Teams, AMemberThatHearsOfNoNewAttemptDoesNotKeepADeadHelper) {
+  Cluster cluster(1, 20, {.takes_detours = [] { return true; }});
+  sim::World& world = cluster.world;
+  std::optional<NodeId> helper;
+  world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
+    if (from == 1 && message[0] == kToHelper) helper = to;
+    return true;
+  });
+  world.fabric().cut(1, 0);
+  const auto& outcomes = cluster.start(endless_sums());
+  world.run_for(5s);
+  ASSERT_TRUE(helper && !outcomes[1].over);
+  world.machine(*helper).crash();
+  world.run_for(20s);
+  world.fabric().heal();
+  const Time heard = cluster.nodes[0]->rpc.last_heard(1);
+  world.call(1, [&] { cluster.nodes[1]->rpc.send(0, Alive{}); });
+  world.run_for(1s);
+  EXPECT_GT(cluster.nodes[0]->rpc.last_heard(1), heard);
 }
 
 TEST(Teams, AThousandMembersSendAboutTwentyMessagesEach) {
