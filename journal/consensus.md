@@ -24,19 +24,18 @@ caught up. A crash or a power loss is not damage. Nodes do not lie, and safety u
    that are damaged at any time during it, number at most f**. A poll lasts until a majority is
    caught up again. It is complete at once if all answer. Otherwise it waits 8 s (20 s at 1,000
    nodes) from when a majority first answered, and as long again for one that then fails to vote,
-   or to store an entry. That one counts as silent from then on. It refuses if more than f are silent. It also refuses
-   if some are silent, and those plus the visibly empty disks exceed f.
+   or to store an entry. That one counts as silent while it is left out. It refuses if more than f
+   are silent. It also refuses if some are silent, and those plus the visibly damaged exceed f.
 
 Two cases lie outside this, and no protocol that resumes with f nodes silent can see them coming:
 
 - An old disk while f other voters are silent for the whole wait. This looks just like an intact
   restart, so the poll goes ahead, and may lose what only the silent nodes have.
-- The f is that of the configuration on the polling node's disk. If a cluster was founded by one
-  node and then grown, and that node is wiped and started as a founder again, or gets back a disk
-  from that time, it polls only itself. It listens for at least 1.4 s first, and for 8 s more after
-  any leader or candidate with a better log has reached it. If it hears none, it begins a second history. It stops when it meets the first, and
-  rejoins on its next start, or once wiped if it has taken a snapshot. Start a replacement as a
-  joining node, which never founds anything.
+- The f is that of the configuration on the polling node's disk. If a majority of an earlier
+  configuration gets back disks from its time, or founders are wiped and started as founders again,
+  they poll only each other. If they hear from no newer node first, they begin a second history. A
+  node stops when it meets the first, and rejoins on its next start, or once wiped if it has taken
+  a snapshot. Start a replacement as a joining node, which never founds anything.
 
 ## Old disks that show
 
@@ -101,7 +100,8 @@ So we listed all that a faulty node can do to a poll, and wrote a test for each 
 | Restart during the vote, and refuse a term that it has stored | It stays silent, since it has no objection. |
 | Begin a poll that others yield to | A poll that can end yields to nobody. |
 | Win and fail, again and again | Each poll that a node has had makes it wait 2.8 s longer for the next (`turns.h`). |
-| Count, answer heartbeats, and store nothing, so that a restarted node is never welcomed | The leader steps down after the wait, and a poll goes on without it. |
+| Count, answer heartbeats, and store nothing, so that a restarted node is never welcomed | The leader begins a poll after the wait, which goes on without it. |
+| Count, answer canvasses, and never vote in time | An ordinary vote becomes a poll after the wait. |
 
 The argument: a sound candidate hears a majority with sound disks, so its poll ends after at most four
 waits (answers, votes, and two entries) unless it is opposed or deposed. A refusal for a better log ends
@@ -118,7 +118,7 @@ instead would have been shorter, and was rejected: the refuser may be the last h
 Seeds of 1,000 with no recovery in 90 s, from `TIDECP_EPISODES=1000 build/control_test --gtest_filter='Poll.*'`.
 Half of the seeds are a first start, which some of these faults cannot hurt.
 
-| Faulty nodes | Before | Without taking logs | Without leaving out | As built | Its median / worst |
+| Faulty nodes | Before | Without taking logs | Without leaving out | As built | Its median / worst, then |
 |---|---|---|---|---|---|
 | Store nothing | 1,000 | 500 | 1,000 | 0 | 9 / 9 s |
 | Are wiped and never vote | 500 | 0 | 0 | 0 | 9 / 10 s |
@@ -143,11 +143,50 @@ One more stall showed once a simulated empty disk counted as damaged until its w
 does. The first leader failed after its first record, and the other founders all looked wiped. A founder
 that has voted for a candidate with no history now counts as sound.
 
+## A slow disk that counts
+
+At first a leader stepped down when a slow disk held up a welcome, so that a new poll would leave that disk out. The trap for it
+had syncs of 200 s. With syncs of 8.2 to 17 s the disk answered each canvass in time, so the election was an ordinary one, and
+then its vote or its ack came too late again. One restarted node never counted, at 3, 5 and 9 nodes. The whole-node simulation
+escaped by chance, since it draws each sync's time anew. A test now tries every tenth of a second up to 40.
+
+So a poll may also begin in a vote, or under a leader (0dbc950). A vote or a commit is an ordinary one if its voters include a
+majority of sound disks, whoever chose them and whenever. And a leader begins one only while a majority that counts still answers its
+heartbeats. Each such poll is drawn anew from all voters. Only narrowing the last one stalled when a voter that was left out
+recovered and another failed, and it overlooked damage that showed later.
+
+We rejected on paper a candidate that insists on a poll after an ordinary vote has failed. Each node would have to learn that by
+a failure of its own, at 9 s each.
+
+## What a review found
+
+A second reader looked for histories in which only a minority is faulty. There were three, and 480,000 seeds had met none.
+The control log's random test stops every leader whose poll breaks the assumption, so it could not see that a minority can *cause* a
+poll to break it. And the nemesis never cut the links of a node that it had just rolled back, in a blackout.
+
+| History | Seeds that lost a record | Remedy |
+|---|---|---|
+| The candidate has the old disk and a bad link, so it takes the sound holder for silent. One faulty node of three; also in 0.2.0. | 28 of 100 | A voter that backs a poll fetches any better log that it hears of, and the poll must take it (d3d6df4). |
+| Two or three of seven return with disks from when there were three, and poll each other. | 53 of 200, with three | No poll ends within two timeouts of a boot. A stranger's better log is fetched, and waited for like a silent voter (35ee969). |
+| A vote's wait ran while its candidate was cut off, so the first bare majority elected it at once. It came with 0dbc950. | 100 of 100 | The wait runs from when a majority has voted (35ee969). |
+
+The first remedy is no proof: some voter of the poll must hear a holder's canvass within the wait. Making such a voter refuse
+would be simpler, but a deaf node with a longer log would then block every poll. For the same reason a stranger that only canvasses
+is waited for once in a boot, unless the disk's configuration tolerates no fault.
+
+The second costs a start of all nodes 0.9 s, or about 4 s at 1,001 voters. Delaying the canvass, as a lone founder did before,
+would not do: the newer nodes would delay theirs as well. Ending all polls at one fixed time made rivals vote together, and one
+restart of 1,001 took 21 s in place of 6. So each waits one timeout from its own beginning.
+
+`FaultyMinority.LosesNothing` now lets a fixed minority do anything, with no help from the harness. The code before these changes
+lost a record in 6 of its 3,000 seeds. The nemesis gained the first two histories. With either remedy removed, 10 and 11 of its first
+1,000 seeds fail.
+
 ## A thousand voters
 
 | Voters | Heartbeat | Election timeout | Poll's wait | Least gap between barrier rounds |
 |---|---|---|---|---|
-| 1-9 | 0.1 s | 0.9-1.4 s | 5 s | none |
+| 1-9 | 0.1 s | 0.9-1.4 s | 8 s | none |
 | 1,000 | 0.5 s | 4-14 s | 20 s | 0.25 s |
 
 - Timeouts are skewed so that few nodes stand first, and a node that grants a pre-vote postpones its

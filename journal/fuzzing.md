@@ -97,3 +97,27 @@ The shapes of a refresh's other decisions are now checked as well.
 No seed reaches the slices of a miniature, which needs two million cells, or the replies of merged pages and a large
 census. Requests that only large clusters send are left to `message`, which has a blank seed of every kind. Not fuzzed: the
 peer handshake, TLS and HTTP framing.
+
+## Before 0.3.0
+
+All 17 targets ran for four minutes each on one core of a busy machine, at d3d6df4, from fresh seeds (`./dev fuzz 240`). None failed.
+
+| Target | Executions | Edges |
+|---|---|---|
+| `parcel` | 129,555 | 6,659 |
+| `message` | 44,279 | 7,432 |
+| `fragment_file` | 529,405 | 1,367 |
+| `control_file` | 921,091 | 1,154 |
+| `grid` | 4,486 | 23,298 |
+| `cluster` | 7,539 | 29,452 |
+| `segment` | 6,181,396 | 310 |
+| `entries` | 1,262,349 | 1,188 |
+| `record` | 1,156,343 | 2,490 |
+| `old_ledger` | 1,596,525 | 2,709 |
+| `cells` | 2,350,473 | 2,082 |
+| `snapshot` | 1,029,951 | 1,967 |
+| `tile` | 1,202,301 | 2,707 |
+| `rows` | 3,055,889 | 1,258 |
+| `table` | 5,706,727 | 195 |
+| `body` | 2,748,601 | 903 |
+| `flow_log` | 459,269 | 1,722 |
