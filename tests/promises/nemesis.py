@@ -11,6 +11,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,7 +24,7 @@ PATIENCE = 120  # Seconds. It only tells a stuck cluster from a slow machine.
 # Below the ephemeral range, so no outgoing connection takes a stopped node's port.
 PORTS = range(29000, 30000, 40)
 LARGE_CLUSTER_PORTS = range(24000, 29000, 1000)
-MOST_WITNESSES = 10  # In a cluster of hundreds, each takes a second to answer.
+ASKED_AT_ONCE = 10  # In a cluster of hundreds, each node takes a second to answer.
 SPARE_PORTS = 16  # At least, for nodes that join.
 
 
@@ -248,12 +249,13 @@ class Cluster:
         return [self.leader(), *self.followers()][: (len(self.nodes) - 1) // 2]
 
     def await_repair(self) -> None:
-        """Waits until each running node, or a sample in a large cluster, says that exactly the running nodes are up."""
+        """Waits until each running node says that exactly the running nodes are up."""
 
         def agrees(node: Node) -> bool:
             assert not self.crashed(), f"{self.crashed()} crashed"
             up = {entry["url"] for entry in self.describe(node)["nodes"] if entry["up"]}
             return up == {other.url for other in self.running()}
 
-        witnesses = random.sample(self.running(), min(len(self.running()), MOST_WITNESSES))
-        eventually("the running nodes to be up", lambda: all(map(agrees, witnesses)))
+        # A pass ends at the first node that disagrees, since the rest are cancelled with its iterator.
+        with ThreadPoolExecutor(ASKED_AT_ONCE) as pool:
+            eventually("the running nodes to be up", lambda: all(pool.map(agrees, self.running())))

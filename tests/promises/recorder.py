@@ -14,7 +14,7 @@ from .record import MODES, BatchId, Read, Record, factor_part
 from .workload import Workload
 
 UNSEEN_HOST = "198.51.100.1"
-MOST_WHOLE_READS = 20  # In a cluster of hundreds, each takes a second.
+WHOLE_READS_AT_ONCE = 20  # In a cluster of hundreds, each takes a second.
 
 
 @dataclass(frozen=True)
@@ -183,18 +183,21 @@ def read_details(client: Client, node: str, version: int, factors: list[str]) ->
 
 
 def keep_latest(client: Client) -> bool:
-    """Reads the latest version whole through every node or a sample, and keeps its factors. False if none gave them."""
+    """Reads the latest version whole through every node, and keeps its factors. False if no node gave them."""
     pin, _ = client.read(client.good_node(), pin_seconds=60)
-    if pin.version is None:
+    if (version := pin.version) is None:
         return False
-    kept = False
-    for node in random.sample(client.nodes, min(len(client.nodes), MOST_WHOLE_READS)):
-        if client.read(node, version=pin.version)[0].status == 200 and (factors := client.factors(node, pin.version)):
-            read_details(client, node, pin.version, factors)
-            for text in factors:
-                client.record.keep(text)
-            kept = True
-    return kept
+
+    def keep(node: str) -> bool:
+        if client.read(node, version=version)[0].status != 200 or not (factors := client.factors(node, version)):
+            return False
+        read_details(client, node, version, factors)
+        for text in factors:
+            client.record.keep(text)
+        return True
+
+    with ThreadPoolExecutor(WHOLE_READS_AT_ONCE) as pool:
+        return sum(pool.map(keep, client.nodes)) > 0
 
 
 def _wait(condition: Callable[[], bool], deadline: float) -> None:
