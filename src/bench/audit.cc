@@ -20,6 +20,19 @@ constexpr size_t kSampledRows = 200;
 constexpr size_t kRowReaders = 50;  // A large cluster confirms reads only a few times a second.
 constexpr Duration kTimeout = 2min;
 
+void read_latest(const std::string& url, const client::Credentials& credentials) {
+  client::Connection(url, credentials, 5s).get("/v1/versions/latest").require_success();
+}
+
+bool are_up(std::span<const client::Connection> nodes, const client::Credentials& credentials) {
+  try {
+    for (const client::Connection& node : nodes) read_latest(node.url(), credentials);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 // Connections to nodes that are up. Each differs from the one before, unless there is only one.
 std::vector<client::Connection> three_nodes(client::Cluster& cluster) {
   std::vector<client::Connection> nodes;
@@ -27,9 +40,7 @@ std::vector<client::Connection> three_nodes(client::Cluster& cluster) {
   for (size_t failures_left = cluster.urls().size(); nodes.size() < 3;) {
     const std::string url = cluster.pick(last);
     try {
-      client::Connection(url, cluster.credentials(), 5s)
-          .get("/v1/versions/latest")
-          .require_success();
+      read_latest(url, cluster.credentials());
       nodes.emplace_back(last = url, cluster.credentials(), kTimeout);
     } catch (const Error&) {
       if (failures_left-- == 0) throw;
@@ -112,10 +123,8 @@ void check_against_refit(const std::string& url, const client::Credentials& cred
     record.note_fault(fmt::format("the fit is only {:.3f} of a refit's", ratio));
 }
 
-// Returns the URL of a node that answered.
-std::string check_last_version(client::Cluster& cluster, const Expected& expected, Record& record,
-                               json::object& found) {
-  std::vector<client::Connection> nodes = three_nodes(cluster);
+void check_last_version(std::span<client::Connection> nodes, const client::Credentials& credentials,
+                        const Expected& expected, Record& record, json::object& found) {
   const client::Response pinned = nodes[0].post("/v1/versions/latest/pin?seconds=900");
   pinned.require_success();
   const auto version = VersionDocument::parse(pinned.json(), expected.producer);
@@ -124,12 +133,11 @@ std::string check_last_version(client::Cluster& cluster, const Expected& expecte
 
   std::vector<Factor> factors(flows::kFlowModes);
   for (int mode = 0; mode < flows::kFlowModes; ++mode) {
-    factors[mode] = download_factor(std::span(nodes).first<3>(), version, mode);
+    factors[mode] = download_factor(nodes.first<3>(), version, mode);
   }
   found["bytes_compared"] = "all factors";
-  compare_rows(nodes[0].url(), cluster.credentials(), version.version, factors, record);
+  compare_rows(nodes[0].url(), credentials, version.version, factors, record);
   check_fit(version, factors, expected, record, found);
-  return nodes[0].url();
 }
 
 }  // namespace
@@ -138,17 +146,18 @@ json::object audit(client::Cluster& cluster, const Expected& expected, bool refi
   const Time start = now();
   json::object found;
   try {
-    std::string url;
+    std::vector<client::Connection> nodes = three_nodes(cluster);
     try {
-      url = check_last_version(cluster, expected, record, found);
+      check_last_version(nodes, cluster.credentials(), expected, record, found);
     } catch (const Error& error) {
-      if (error.code() != Code::kUnavailable) throw;
-      // One of the three may have left the cluster since it was chosen.
+      // One of the three may have left the cluster since it was chosen. Nothing else is excused.
+      if (error.code() != Code::kUnavailable || are_up(nodes, cluster.credentials())) throw;
       spdlog::warn("checking again, through other nodes: {}", error.what());
-      url = check_last_version(cluster, expected, record, found);
+      nodes = three_nodes(cluster);
+      check_last_version(nodes, cluster.credentials(), expected, record, found);
     }
     found["seconds"] = to_seconds(now() - start);
-    if (refit) check_against_refit(url, cluster.credentials(), record, found);
+    if (refit) check_against_refit(nodes[0].url(), cluster.credentials(), record, found);
   } catch (const std::exception& error) {
     record.note_fault(fmt::format("the last version could not be checked: {}", error.what()));
   }
