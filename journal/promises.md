@@ -31,12 +31,14 @@ A largest minority of 19 leaves 10 workers, and one of 260 leaves 131, both belo
 fails just one node, and just three, which keeps the relays at work through the recovery.
 
 Two habits of the tests did not scale. Reading the last version whole through every node takes a second a node, and so does asking each
-who is `up`. Both now take a sample.
+who is `up`. A sample of 20 and of 10 nodes was tried, and would miss one bad node among hundreds. Both now ask every node, several at once.
+That has run on 70 nodes (`--soak-seed 91`, in 85 s), and not on 260.
 
 With 261 nodes and only 65,000 cells, reading the checkpoints took 4 to 11 s in six recoveries of seven. The cause was not traced.
 
 One false alarm: ten reads on a cut-off side seemed to have been confirmed. They had waited, and ended 1 s after the cut was healed. The judge had
-put the healing 2 s too late. It now leaves out a cut's last 4 s as well as its first.
+put the healing 2 s too late. It now leaves out a cut's last 4 s as well as its first, so of a cut of 15 s it judges 7 s.
+That judge was written for those runs only. The checks in `tests/promises` leave nothing out.
 
 ## Two runs on nine machines, four times apart in freshness
 

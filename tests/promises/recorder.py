@@ -185,8 +185,9 @@ def read_details(client: Client, node: str, version: int, factors: list[str]) ->
 def keep_latest(client: Client) -> bool:
     """Reads the latest version whole through every node, and keeps its factors. False if no node gave them."""
     pin, _ = client.read(client.good_node(), pin_seconds=60)
-    if (version := pin.version) is None:
+    if pin.version is None:
         return False
+    version = pin.version
 
     def keep(node: str) -> bool:
         if client.read(node, version=version)[0].status != 200 or not (factors := client.factors(node, version)):
