@@ -206,8 +206,22 @@ void Raft::watch_backed_poll(NodeId from, const Canvass& canvass, bool granted) 
     replica_.send(from, TailRequest{last, replica_.commit});
     backed_until_ = {};
   } else if (granted && canvass.polling) {
+    if (from != replica_.self) speak_up();
     backed_last_ = canvass.last;
     backed_until_ = replica_.now + replica_.timing().timeout;
+  }
+}
+
+// A node that backs a poll does not stand, so the backers of another would never hear of its log.
+// It tells them by a canvass of no campaign. A few of any number of nodes do so per timeout.
+void Raft::speak_up() {
+  const bool began = replica_.now >= backed_until_;
+  if (!began && replica_.now < speak_at_) return;
+  const Timing timing = replica_.timing();
+  speak_at_ = replica_.now + timing.timeout + timing.deference(replica_.random());
+  if (began) return;
+  for (const Member& member : replica_.log.members()) {
+    if (member.voter) replica_.send(member.id, Canvass{.last = replica_.log.last()});
   }
 }
 

@@ -544,6 +544,32 @@ TEST_F(RaftTest, AVoteWaitsForTheRestFromWhenAMajorityHasVoted) {
   }
 }
 
+// Nodes 3 and 4 are faulty. The poll of node 3 keeps node 0, the sound holder, from ever standing.
+TEST_F(RaftTest, APollWithFewLinksDoesNotHideABetterLogFromAnother) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    found(5, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(4);
+    side_ = {1, 2};
+    ASSERT_TRUE(commit("acknowledged"));
+    for (NodeId id = 0; id < 5; ++id) cluster_->crash(id);
+    cluster_->replace_disk(4, old);
+    side_.clear();
+    std::set<Group> cuts = {{1, 3}, {2, 3}, {0, 4}};
+    filter_ = [&](NodeId from, Envelope& envelope) {
+      if (cuts.contains({from, envelope.to})) return false;
+      const bool answers = std::holds_alternative<Opinion>(envelope.message);
+      if (answers && from == 4 && envelope.to == 3) cuts.insert({3, 4});
+      return true;
+    };
+    for (NodeId id = 0; id < 5; ++id) cluster_->start(id);
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
 TEST_F(RaftTest, ALeaderRemovesItself) {
   found(3);
   change(0, std::nullopt);
