@@ -180,3 +180,13 @@ with a disk from when it was alone, and the next leader lost packets. After 1.4 
 that its disk named, led itself, and served a version of its own. It had heard that leader, and ignored what that meant. A node
 that knows of two voters at most now waits out a poll's time after any sign of a better log at a stranger. If it hears nobody at
 all it still leads, since that is just how a cluster of one restarts. That limit is in the guarantees.
+
+## Before 0.3.0
+
+The five seeds above passed on a8d165e, and so did 30,032 fresh ones. A review of the control log then found losses that no seed had
+met (`consensus.md`). So the nemesis now also rolls a disk back in a blackout and cuts it off from all that remember, and gives three
+nodes of seven their disks from before the others came.
+
+| Commit | First seed | Seeds | Failures |
+|---|---|---|---|
+| 9f75d0c | 32,000,000 | 84,266 | None |
