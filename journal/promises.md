@@ -125,3 +125,17 @@ Commit 1967430 also passed these on one busy machine:
 
 The loads lost their leader's disk, or all three nodes and one disk, while 111 to 146 batches of 10,000 entries waited for one version.
 Their freshness counts from when a batch was first sent, not from a schedule.
+
+## Opening a large cluster of 0.2.0
+
+The archives in `tests/released` are tiny, and 0.3.0 repacked labels and runs in memory. So release 0.2.0 (34f153f) filled three nodes
+from a one-off script, and ca04d93 opened their folders. The hosts were IPv4, IPv6, and keys on both sides of the 48 bits that a short
+label holds. NumPy worked out the expected cell count and digest from the entries sent.
+
+| 0.2.0 was stopped | Cells | Count and digest through each node |
+|---|---|---|
+| Cleanly, after a checkpoint | 3,837,097 | Equal |
+| By SIGKILL, with 12 batches after the checkpoint, the last of them acknowledged and not yet seen in a version | 4,412,403 | Equal |
+
+They stayed equal after six more batches, and after all nodes were killed again and one was wiped. A generic tensor with 64-bit labels
+passed the second row on a8d165e.
