@@ -142,7 +142,7 @@ uint32_t nonzero_rows(const float* rows, size_t stride, size_t count) {
   for (size_t i = 0; i < count; ++i, rows += stride) {
     auto any = hn::Zero(d);
     for (size_t j = 0; j < stride; j += hn::Lanes(d)) {
-      __builtin_prefetch(rows + j + kAheadFloats, 0, 2);
+      __builtin_prefetch(rows + j + kAheadFloats);
       any = hn::Or(any, hn::Load(d, rows + j));
     }
     bits |= uint32_t{!hn::AllTrue(d, hn::Eq(any, hn::Zero(d)))} << i;

@@ -77,8 +77,7 @@ void add_to_whole_copies(const Cells& cells, Reading reading, size_t lanes, cons
   const Wave wave = deal(cells, lanes, cells.pieces()).front();
   parallel_for(lanes, [&](size_t lane, int /*slot*/) {
     Adder adder(factors, mode, copies.row(lane * copies.rows() / lanes).data());
-    for (const Stretch& stretch : wave[lane])
-      reading.read(stretch, [&](const Block& block, size_t /*number*/) { adder.add(block); });
+    reading.read(wave[lane], [&](const Block& block) { adder.add(block); });
     adder.finish();
   });
 }
@@ -99,15 +98,13 @@ void add_or_post(const Cells& cells, Reading reading, size_t lanes, const Operan
   const auto send = [&](size_t wave, size_t lane) {
     Post& post = posts[wave % posts.size()];
     post.forget(lane);
-    for (const Stretch& stretch : waves[wave][lane]) {
-      reading.read(stretch, [&](Block& block, size_t /*number*/) {
-        if (const Marks later = cells_from(block, mode, own_rows); !later.empty()) {
-          post.send(lane, block, later);
-          trim_block(block, factors.modes, mode, 0, own_rows);
-        }
-        adders[lane].add(block);
-      });
-    }
+    reading.read(waves[wave][lane], [&](Block& block) {
+      if (const Marks later = cells_from(block, mode, own_rows); !later.empty()) {
+        post.send(lane, block, later);
+        trim_block(block, factors.modes, mode, 0, own_rows);
+      }
+      adders[lane].add(block);
+    });
   };
   const size_t steps = waves.size() + kLagWaves;
   parallel_in_window(steps * tasks, tasks, [&](size_t item) {

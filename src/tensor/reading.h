@@ -11,20 +11,8 @@ struct Reading {
   // Gets those, and leaves the ones that count, with the indexes of the factors' rows.
   absl::FunctionRef<void(const Run& run, size_t number, Block& block)> edit;
 
-  // Calls visitor(block, number) for each block that has any.
-  template <class Visitor>
-  void read(Stretch stretch, Visitor visitor) const {
-    const auto [run, first, last] = stretch;
-    Block block{};
-    for (size_t number = first; number < last; ++number) {
-      const Marks cells = choose(*run, number);
-      if (cells.empty()) continue;
-      run->read_ahead(number);
-      run->decode(number, cells, block);
-      edit(*run, number, block);
-      if (block.size > 0) visitor(block, number);
-    }
-  }
+  // Calls `visitor` for each block that has any, in order.
+  void read(std::span<const Stretch> stretches, absl::FunctionRef<void(Block&)> visitor) const;
 };
 
 }  // namespace tidecp::tensor

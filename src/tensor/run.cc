@@ -210,7 +210,7 @@ void Run::look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
     }
     for (size_t k = 0; k < size; ++k) {
       block[k] = block_of(pieces[*likely[k]].cell);
-      __builtin_prefetch(&headers_[block[k]]);
+      prefetch_header(block[k]);
     }
     for (size_t k = 0; k < size + kAhead; ++k) {
       if (k < size) prefetch(block[k]);
@@ -226,7 +226,7 @@ void Run::look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
 void Run::read_ahead(size_t block) const {
   constexpr size_t kHeadersAhead = 8;
   constexpr size_t kBlocksAhead = 3;
-  if (block + kHeadersAhead < blocks()) __builtin_prefetch(&headers_[block + kHeadersAhead]);
+  if (block + kHeadersAhead < blocks()) prefetch_header(block + kHeadersAhead);
   if (block + kBlocksAhead < blocks()) prefetch(block + kBlocksAhead);
 }
 

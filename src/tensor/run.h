@@ -74,6 +74,10 @@ class Run {
   void decode_counts(size_t block, const Marks& marks, Pieces& out) const;  // Only those marked.
   Piece at(size_t i) const;
 
+  // Fetching a block's cells reads its header, which is best fetched a while before.
+  void prefetch_header(size_t block) const { __builtin_prefetch(&headers_[block]); }
+  void prefetch(size_t block) const;
+
   // For a scan that has come to `block`: fetches what it will need next.
   void read_ahead(size_t block) const;
 
@@ -124,7 +128,6 @@ class Run {
   };
 
   std::array<Column, kColumns> columns(size_t block) const;
-  void prefetch(size_t block) const;
   bool search(size_t block, Piece& piece) const;
 
   // A Bloom filter in which a cell's bits share one word.

@@ -37,15 +37,16 @@ std::vector<Index> range_bounds(const Cells& cells, size_t threads) {
 }
 
 void add_range(const Cells& cells, Index from, Index end, Reading reading, Adder& adder) {
+  std::vector<Stretch> stretches;
   for (const RunPointer& run : cells.runs()) {
-    if (!run->overlaps({from}, {end})) continue;
-    const Stretch stretch{run.get(), run->block_of({from}), run->block_of({end}) + 1};
-    reading.read(stretch, [&](Block& block, size_t number) {
-      if (number == stretch.first || number + 1 == stretch.last)
-        trim_block(block, cells.modes(), 0, from, end);
-      adder.add(block);
-    });
+    if (run->overlaps({from}, {end}))
+      stretches.push_back({run.get(), run->block_of({from}), run->block_of({end}) + 1});
   }
+  reading.read(stretches, [&](Block& block) {
+    if (block.index[0][0] < from || block.index[0][block.size - 1] >= end)
+      trim_block(block, cells.modes(), 0, from, end);
+    adder.add(block);
+  });
   adder.finish();
 }
 
@@ -55,10 +56,7 @@ void scatter(const Cells& cells, Reading reading, const Operands& factors, int m
   const size_t threads = std::clamp<size_t>(cells.pieces() / kLeastThreadPieces, 1, thread_count());
   if (threads == 1) {
     Adder adder(factors, mode, out.data());
-    for (const RunPointer& run : cells.runs()) {
-      reading.read({run.get(), 0, run->blocks()},
-                   [&](const Block& block, size_t /*number*/) { adder.add(block); });
-    }
+    reading.read(stretches_of(cells.runs()), [&](const Block& block) { adder.add(block); });
     return adder.finish();
   }
   const auto bounds = mode == 0 ? range_bounds(cells, threads) : std::vector<Index>();
