@@ -33,6 +33,11 @@ struct Marks {
   bool empty() const { return (words[0] | words[1]) == 0; }
   size_t count() const { return std::popcount(words[0]) + std::popcount(words[1]); }
 
+  // By words: one wide load would wait for the two stores that made them.
+  bool operator==(const Marks& other) const {
+    return words[0] == other.words[0] && words[1] == other.words[1];
+  }
+
   void operator&=(const Marks& other) {
     for (size_t word = 0; word < words.size(); ++word) words[word] &= other.words[word];
   }

@@ -112,6 +112,25 @@ void renumber_block(Block& block, const Subset& subset) {
   }
 }
 
+// Most counts are small, and two shuffles serve those.
+void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table) {
+  const hn::CappedTag<uint32_t, 16> d;
+  const hn::RebindToFloat<decltype(d)> df;
+  const uint32_t lanes = hn::Lanes(d);
+  const auto low = hn::LoadU(df, table);
+  const auto high = hn::LoadU(df, table + lanes);
+  const Marks large = mark(block.size, [&](size_t i) HWY_ATTR {
+    const auto count = hn::LoadU(d, &counts[i]);
+    const auto lane = hn::IndicesFromVec(df, hn::And(count, hn::Set(d, lanes - 1)));
+    const auto value =
+        hn::IfThenElse(hn::RebindMask(df, hn::Lt(count, hn::Set(d, lanes))),
+                       hn::TableLookupLanes(low, lane), hn::TableLookupLanes(high, lane));
+    hn::Store(value, df, &block.value[i]);
+    return hn::Gt(count, hn::Set(d, 2 * lanes - 1));
+  });
+  large.for_each([&](size_t i) HWY_ATTR { block.value[i] = table[counts[i]]; });
+}
+
 void pair_indexes(Block& block, int mode, const Index* shifts) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToSigned<decltype(d)> di;
@@ -179,6 +198,7 @@ HWY_EXPORT(cells_from);
 HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
 HWY_EXPORT(renumber_block);
+HWY_EXPORT(set_values);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
 HWY_EXPORT(draw_cells);
@@ -218,6 +238,10 @@ void sift_block(Block& block, int modes, const Marks& cells) {
 
 void renumber_block(Block& block, const Subset& subset) {
   HWY_DYNAMIC_DISPATCH(renumber_block)(block, subset);
+}
+
+void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table) {
+  HWY_DYNAMIC_DISPATCH(set_values)(block, counts, table);
 }
 
 void pair_indexes(Block& block, int mode, const Index* shifts) {

@@ -37,6 +37,9 @@ void sift_block(Block& block, int modes, const Marks& cells);
 // Replaces each index in mode 1 by its number in `subset`.
 void renumber_block(Block& block, const Subset& subset);
 
+// Sets each cell's value to its count's entry in `table`, which has at least 32 entries.
+void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table);
+
 // Makes each index in the mode after `mode` stand for a pair, by adding shifts[index in `mode`].
 void pair_indexes(Block& block, int mode, const Index* shifts);
 

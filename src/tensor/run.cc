@@ -58,11 +58,10 @@ const std::map<Index, int64_t>& Run::nonzeros_by_time() const {
 }
 
 void Run::decode_indexes(size_t block, Block& out) const {
-  const auto column = columns(block);
+  const Header& header = headers_[block];
   out.size = block_size(block);
-  for (int mode = 0; mode < kind_.modes; ++mode) {
-    unpack(column[mode].packed, column[mode].frame, out.size, out.index[mode].data());
-  }
+  unpack_columns(&packed_[header.offset], header.base.data(), header.width.data(), out.size,
+                 std::span(out.index).first(kind_.modes));
 }
 
 void Run::decode(size_t block, Block& out) const {
@@ -82,9 +81,9 @@ void Run::decode(size_t block, Block& out) const {
     return;
   }
   const float* value = ValueTable::of(kind_.values).floats();
-  std::array<uint32_t, kBlockCells> counts;
+  alignas(64) std::array<uint32_t, kBlockCells> counts;
   unpack(after.packed, after.frame, size, counts.data());
-  for (size_t i = 0; i < size; ++i) out.value[i] = value[counts[i]];
+  set_values(out, counts, value);
   if (before.frame.width == 0 && before.frame.base == 0) return;
   unpack(before.packed, before.frame, size, counts.data());
   for (size_t i = 0; i < size; ++i) out.value[i] -= value[counts[i]];
@@ -92,11 +91,11 @@ void Run::decode(size_t block, Block& out) const {
 
 void Run::decode(size_t block, const Marks& marks, Block& out) const {
   constexpr size_t kFew = 24;  // With more cells, it is quicker to unpack all.
+  if (marks == Marks::first(block_size(block))) return decode(block, out);
   const size_t size = marks.count();
   if (size > kFew) {
     decode(block, out);
-    if (size < out.size) sift_block(out, kind_.modes, marks);
-    return;
+    return sift_block(out, kind_.modes, marks);
   }
   const auto column = columns(block);
   const ValueTable& value = ValueTable::of(kind_.values);

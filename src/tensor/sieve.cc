@@ -75,7 +75,7 @@ std::vector<Piece> Sieve::sample(const Cells& cells) const {
 
 void keep_cells(const Marks& cells, const Operands& factors, Block& block) {
   if (cells.empty()) block.size = 0;
-  if (cells.words != Marks::first(block.size).words) sift_block(block, factors.modes, cells);
+  if (cells != Marks::first(block.size)) sift_block(block, factors.modes, cells);
   if (factors.subset != nullptr) renumber_block(block, *factors.subset);
 }
 
