@@ -110,7 +110,7 @@ def stream_alto(arguments: argparse.Namespace, rank: int, cpus: list[int]) -> Ti
 def stream_ours(arguments: argparse.Namespace, rank: int, cpus: list[int]) -> Timing:
     flags = (
         f"bench --nodes 1 --rank {rank} --threads {len(cpus)} --server-cpus {listed(cpus)} --preload 0"
-        f" --entries {arguments.entries} --rate 0 --readers 0 --seconds 3600"
+        f" --entries {arguments.entries} --rate 0 --readers 0 --seconds 3600 --seed {arguments.seed}"
     )
     text = output_of([arguments.ours, *flags.split()], len(cpus))
     seconds = last_number(rf"{arguments.entries} entries published in ({NUMBER}) s", text)
@@ -154,6 +154,7 @@ def main() -> None:
     command.add_argument("--model", default="spcpstream_alto", choices=["spcpstream_alto", "cpstream_alto"])
     command.add_argument("--ours", default="build/tidecp")
     command.add_argument("--entries", type=int, required=True, help="of the standard stream in the file")
+    command.add_argument("--seed", type=int, default=1, help="of that stream")
     command.add_argument("--first-cpu", type=int, default=0, help="both run on the cores from this one on")
     command.set_defaults(run=stream)
 
