@@ -110,6 +110,11 @@ exchange in every round where there had been one in about half, some 50 ms on av
 because balance is a target of its own and no other is lost by it. It is off up to 256 nodes, where rounds are short enough for that exchange to show.
 On 260 nodes it took the mean from 1.23 to 1.21 and the p99 from 1.34 to 1.22. No simulated cluster has rounds large enough to lend.
 
+At full size (9f75d0c, 1,000 processes on 200 machines, 1.3 billion nonzeros, 1.5M entries/s, seed 2701) a round's mean was **1.24**, with a p99
+of 1.69 and 1.10 by chance. It had been 1.35 and 2.2 (65a6124), with rounds over four times as long. So the model's 1.23 was close. Stored cells
+were at 1.04, better than the model's 1.08. Tiles moved at 9.7 MB/s, which is 7 of the 576 bytes an entry. They grew from 45,000 to 63,000 in
+the first 100 s, and ended at 60,000, so giving slices back did bound them over those 270 s.
+
 ## What failed
 
 - With a fixed threshold, the bursts of ordinary clients looked heavy on 1,000 nodes. Cutting them moved

@@ -96,11 +96,22 @@ time by more than the builds differ. A profile put the slabs' extra passes at a 
 and we have no quiet measurement since. The bulk load's old peak is too high, because that first build had no scaled thresholds and
 so scouted all cells.
 
+## On 16 machines
+
+[The manual](../docs/performance.md#memory) has a run in which real nodes, with TLS and readers, each held that many cells (3cdb840): 9.5 bytes
+a nonzero under load, and 1.38 times that at their peaks. It is the stand-in's complement, and no repeat of the 200.
+
+- Its stream was of 4.8G entries and not 48G. Cells and labels took 6.2 bytes, and a full refresh 23 s at most, against 96 s on the 200. So it says
+  little about slabs and dictionaries. The larger stream would have given each of 16 nodes twelve times its share of rows, in a tensor two hours old.
+- A node took 94,000 entries a second and not 7,500. The stream alone added 1.6 to 2.7 bytes a nonzero to the idle figures, most of it within ten seconds.
+- The processes were five minutes old at the end, so `khugepaged` had had little time. Those that did the six-minute bulk load came to rest at 7.1 bytes.
+
 ## What is left
 
-- With the estimate above, a real node would take 9.6 to 11 bytes a nonzero. No large cluster has run with these changes.
+- With the estimate above, a real node would take 9.6 to 11 bytes a nonzero. The 31 billion have not been loaded again with these changes.
 - Labels do not shrink with a node's share. On 1,000 nodes the same tensor would leave each 31M cells and some 7M labels,
-  and the fixed costs would weigh five times as much. We expect that to miss 12 bytes.
+  and the fixed costs would weigh five times as much. We expect that to miss 12 bytes. With 1.3 billion nonzeros, a node of 1,000 took
+  58 MB when empty, 150 MB after the load, and up to 230 under it, of which cells were 16. We have no profile of the rest.
 - A tensor of a few million nonzeros is all fixed cost: 100 bytes each on three nodes.
 - The store's own speed did not fall. Side by side on a busy machine, `store_bench --entries 120000000 --tiles 24 --round 400000` took
   334 ns an entry to apply and 193 to merge before, and 278 and 156 after, in one run. The generator's share of that profile also fell by

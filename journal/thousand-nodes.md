@@ -192,10 +192,51 @@ A new attempt at 1,000 nodes dials some 170 connections a node, which takes 20 t
 links took that for cut links. It barred a few healthy nodes, which shifted every seat and began the dialling again, so no version ever came.
 The simulation and loopback had not shown it.
 
+## At full size again
+
+[The manual](../docs/performance.md#from-16-to-1000-nodes) has these runs, on a new seed. They replaced the following, each of one run at 1.5M entries/s.
+
+| Nodes | Nonzeros | Commit | p99 freshness, s | Busiest node in rounds, MB/s | All traffic, bytes an entry | Stored | Arriving in a round | Readers' p99, s |
+|---|---|---|---|---|---|---|---|---|
+| 16 | 1.1 billion | 34fc243 | 4.05 | 16.7 | 187 | 1.04 | - | 1.3 |
+| 64 | 0.14 billion | 8cfe6ea | 7.38 | 4.8 | 486 | 1.05 | 1.07 | 5.9 |
+| 1,000 | 1.1 billion | 65a6124 | 8.01 | 3.5 | 243 | 1.04 | 1.35 | 0.5 |
+
+The slow 64 did not recur. That run had a tensor under two hours old, the benchmark on two cores, and older code. The new one
+changed all three, so we do not know which it was.
+
+At 1,000 nodes a round fell from 2.7 s to 0.59, with the median machine 64% busy and the leader's 87%. It was paid for in bytes: more
+rounds, each of more hops, took the busiest node from 3.5 MB/s to 4.85, so quicker rounds would now break that target. The old run
+lasted 90 s and held no checkpoint. This one held a whole one, and its p99 freshness of 5.34 s **still misses 5**.
+
+| The run's | Versions a second | Worst staleness at the root, read every second |
+|---|---|---|
+| First 135 s | 1.7 | 2.9 s |
+| Next 130 s, with the checkpoint | 1.1 | 6.9 s once, 4.6 s once, and otherwise under 4 |
+
+The checkpoint sent some 60 GB in its parts. Pacing kept it from stalling the rounds throughout, as it had on the small rig. The 6.9 s
+was one gap of 5 s between versions, near the end of a pause in the checkpoint's traffic, so probably between two parts. The slowest read also
+took 5.6 s, and reads wait for the leader's barriers but not for rounds.
+
+**Our guess, untested, is the part's record in the control log.** It has a receipt from each of 1,000 writers, and the part with the model
+lists all 60,000 tiles. That is of the order of a megabyte, which the leader sends to 31 relays and each of those to its row. At these
+machines' 15 to 30 MB/s each step takes a second or two, and admissions, versions and barriers queue behind it. The test is to time that
+record's commit. The cure would be to name tiles by their place in the version's placement, which changes a stored format, or to send large
+records down a deeper tree. Neither was built. A run at this size cost 105 core-hours, which left too few for another.
+
+The cut of 499 took as long as before, when publishing resumed after about 60 s at 11,900 bytes an entry (65a6124).
+
+| Seconds after the cut | |
+|---|---|
+| 9 | A new leader |
+| 19 | It has chosen the 501 workers |
+| 25 to 48 | They rebuild 30,673 tiles: 12 s from checkpoints, and 11 s from 2.8 GB of log |
+| 65 | The first version, after a refresh |
+
 ## Still growing with N
 
 - Barriers are 0.25 s apart at 1,000 nodes. Relays would let the leader afford 0.1 s, but every node
   answers each of them, and the cluster's messages rose from under 20 to 28 for each barrier asked.
 - Reports and barrier requests go straight to the leader: some 1,500 messages a second at 1,000 nodes.
 - Each of the 32 stripe writers takes batches from every node.
-- A checkpoint has a fragment from every node for every other.
+- A checkpoint has a fragment from every node for every other, and its record a receipt from every node.
