@@ -76,6 +76,7 @@ def test_the_version_document(api: Api, document: Json, version: str) -> None:
     assert 0 < document["fit"] < 1
     assert len({component["id"] for component in document["components"]}) == 8
     assert {"seconds", "batches_behind", "age_seconds", "confirmed", "refusing"} <= set(document["staleness"])
+    assert {"refreshing", "recovering"} <= set(document["staleness"])
     assert api.get(version).json() | {"staleness": None} == document | {"staleness": None}
 
 
@@ -147,6 +148,7 @@ def test_the_cluster_document(api: Api, document: Json) -> None:
     assert described["leader"] in api.cluster.urls
     assert [node["url"] for node in described["nodes"]] == api.cluster.urls
     assert all(node["peer_bytes_sent"] > 0 for node in described["nodes"])
+    assert all({"state", "round_balance", "round_balance_by_chance"} <= set(node) for node in described["nodes"])
     assert [api.get(path).status for path in ("/healthz", "/readyz", "/metrics", "/")] == [200] * 4
 
 

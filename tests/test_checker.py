@@ -51,7 +51,7 @@ def publish(record: Record, model: Factors, x: Tensor = X, fit_error: float = 0)
         record.reads[-1] = replace(record.reads[-1], content=record.keep("\n".join([mode, *rows])))
 
 
-def read_component(record: Record, ranks: tuple[int, int], scale: float = 1) -> None:
+def read_component(record: Record, ranks: tuple[int, int], scale: float = 1, identity: int = 0) -> None:
     """Asks for the two strongest labels of version 4's first component, and gets those of these ranks."""
     top = {}
     for mode, labels, factor in zip(MODES, X.labels, GOOD_MODEL, strict=True):
@@ -59,7 +59,7 @@ def read_component(record: Record, ranks: tuple[int, int], scale: float = 1) -> 
         top[mode] = [
             {"label": labels[i], "value": scale * factor[0, i]} for i in order[[r % len(order) for r in ranks]]
         ]
-    read(record, 52, 4, {"id": 0, "top": top}, part="/components/0?top=2", asked=4)
+    read(record, 52, 4, {"id": identity, "top": top}, part="/components/0?top=2", asked=4)
 
 
 def true_history() -> Record:
@@ -112,10 +112,10 @@ def model_of(bodies: list[str]) -> Callable[[Record], None]:
     return lambda record: publish(record, Refitter(x).seeded(SETTINGS.rank)[0], x)
 
 
-def wrong_labels(ranks: tuple[int, int], scale: float = 1) -> Callable[[Record], None]:
+def wrong_labels(ranks: tuple[int, int], scale: float = 1, identity: int = 0) -> Callable[[Record], None]:
     def doctor(record: Record) -> None:
         publish(record, GOOD_MODEL)
-        read_component(record, ranks, scale)
+        read_component(record, ranks, scale, identity)
 
     return doctor
 
@@ -202,6 +202,7 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("components_match_factors", wrong_labels((0, 2))),
     ("components_match_factors", wrong_labels((1, 0))),
     ("components_match_factors", wrong_labels((0, 1), scale=-1)),
+    ("components_match_factors", wrong_labels((0, 1), identity=99)),
     ("reported_fit_is_true", lambda r: publish(r, GOOD_MODEL, fit_error=0.006)),
     ("reported_fit_is_true", model_of([*BODIES[:3], BODIES[0]])),
     ("within_two_percent", lambda r: publish(r, [0.93 * factor for factor in GOOD_MODEL])),

@@ -1,6 +1,11 @@
 """Nodes are added, replaced and removed under load."""
 
-from promises.nemesis import eventually, kill
+import time
+
+import pytest
+
+from promises.nemesis import eventually, kill, start
+from promises.recorder import PIN_SECONDS
 from trial import StartCluster, StartTrial, tidecp
 
 
@@ -24,6 +29,31 @@ def test_one_grows_to_three_and_loses_the_founder(start_cluster: StartCluster, s
     trial.await_progress("on three nodes")
     kill(cluster.nodes[:1])
     trial.await_progress("without the founder")
+    trial.finish(versions_may_be_lost=True)
+
+
+@pytest.mark.parametrize("founders", [1, 3])
+def test_founders_return_with_disks_from_before_it_grew(
+    start_cluster: StartCluster, start_trial: StartTrial, founders: int
+) -> None:
+    """They are a minority now, and all the voters that their disks know of."""
+    cluster = start_cluster(founders)
+    trial = start_trial(cluster)
+    for node in cluster.nodes:
+        node.back_up()
+    for _ in range(founders + 1):
+        trial.join()
+    cluster.await_repair()
+    if founders == 1:
+        time.sleep(max(PIN_SECONDS))  # What a lone node published has no second copy, and so must expire first.
+    trial.await_progress("on the grown cluster")
+    kill(cluster.nodes[:founders])
+    trial.await_progress("without the founders")
+    for node in cluster.nodes[:founders]:
+        node.roll_back()
+    start(cluster.nodes[:founders])
+    cluster.await_repair()
+    trial.await_progress("with the founders back")
     trial.finish(versions_may_be_lost=True)
 
 

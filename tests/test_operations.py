@@ -72,6 +72,12 @@ def test_an_export_has_the_versions_own_numbers(cluster: Cluster, client: Client
         assert np.array_equal(np.load(tmp_path / f"{mode}.npy"), np.array(list(rows.values()), dtype=np.float32))
 
 
+def test_status_and_members_list_every_node(cluster: Cluster, client: Client) -> None:
+    for command in ("status", "members"):
+        printed = tidecp(command, "--url", cluster.urls[0])
+        assert all(url in printed for url in cluster.urls)
+
+
 def test_the_metrics_to_watch_exist(cluster: Cluster, client: Client) -> None:
     text = cluster.transport.get(f"{cluster.urls[0]}/metrics").text
     for name in (

@@ -211,6 +211,30 @@ class Storm:
         for host in rest[: len(few)]:
             host.wipe()
 
+    def blackout_with_bad_links(self) -> None:
+        few, rest = self.sides()
+        cut_power(self.cluster.hosts)
+        cut(few, rest, "numgen random mod 100 < 25 drop")
+        start(self.cluster.hosts)
+        self.expect_progress(f"25% loss at {few}")
+
+    def old_disk_behind_a_cut(self) -> None:
+        """One node forgets what a bare majority acknowledged. It starts first, and meets only those that never knew."""
+        unaware, rest = self.sides(with_leader=False)
+        forgetful, keepers = rest[0], rest[1:]
+        cut(unaware, rest)
+        self.expect_progress(f"{unaware} cut off")
+        forgetful.back_up()
+        self.expect_progress(f"a copy of {forgetful}")
+        cut_power(self.cluster.hosts)
+        self.cluster.heal()
+        cut([forgetful], keepers)
+        forgetful.roll_back()
+        start([forgetful, *unaware])
+        time.sleep(1 + 3 * self.rng.random())
+        start(keepers)
+        self.expect_progress(f"{forgetful} rolled back and cut from {keepers}")
+
     def failed_disks(self) -> None:
         """Their nodes must stop by themselves. They return with the disks as they were before."""
         few, _ = self.sides(2)
@@ -263,7 +287,14 @@ NETWORK_EPISODES = [
     Storm.wiped_behind_a_cut,
     Storm.join_and_remove,
 ]
-DISK_EPISODES = [Storm.blackout, Storm.blackout_while_degraded, Storm.failed_disks, Storm.full_disks]
+DISK_EPISODES = [
+    Storm.blackout,
+    Storm.blackout_while_degraded,
+    Storm.blackout_with_bad_links,
+    Storm.old_disk_behind_a_cut,
+    Storm.failed_disks,
+    Storm.full_disks,
+]
 
 
 @pytest.fixture

@@ -21,7 +21,7 @@ def promises(*arguments: object) -> str:
 
 def test_a_record_is_judged_with_its_notes(cluster: Cluster, tmp_path: Path) -> None:
     record, notes = tmp_path / "record.gz", tmp_path / "notes"
-    promises("record", "--url", ",".join(cluster.urls), "--seconds", 3, "--out", record)
+    promises("record", "--url", ",".join(cluster.urls), "--seconds", 3, "--preload", 10, "--out", record)
     moment = Record.load(record).puts[0].start
     notes.write_text(f"{moment + time.time() - time.monotonic()} a fault\n")
 

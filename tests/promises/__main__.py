@@ -18,7 +18,8 @@ def record(options: argparse.Namespace) -> int:
     nodes = [url.rstrip("/") for urls in options.url for url in urls.split(",")]
     client = Client(nodes, Transport(token, options.ca_file, options.timeout))
     workload, poll_seconds = Workload(options.seed, options.batch_entries), len(nodes) / options.polls_per_second
-    recorder = Recorder(client, Load(workload, options.batches_per_second, poll_seconds=poll_seconds))
+    load = Load(workload, options.batches_per_second, poll_seconds=poll_seconds, preload_batches=options.preload)
+    recorder = Recorder(client, load)
     recorder.note(f"started at {time.time():.3f} by the wall clock")
     recorder.start()
     with contextlib.suppress(KeyboardInterrupt):
@@ -62,6 +63,7 @@ def main() -> int:
     add("--seed", type=int, default=1)
     add("--batches-per-second", type=float, default=20)
     add("--batch-entries", type=int, default=100)
+    add("--preload", type=int, default=0, help="batches to send first, as fast as they are taken")
     add("--polls-per-second", type=float, default=180, help="reads of the latest version, over all nodes")
     add("--timeout", type=float, default=5, help="seconds before a silent node is given up for another")
     add("--patience", type=float, default=120, help="seconds to wait at the end for the last batch's version")

@@ -10,6 +10,7 @@ from . import model, protocol
 from .history import History
 from .record import Record
 
+ONSET_SECONDS = 2
 PROTOCOL_CHECKS = (
     protocol.acknowledged_means_included,
     protocol.acknowledged_is_published,
@@ -49,6 +50,10 @@ class Report:
     def freshness(self) -> list[float]:
         return sorted(delay for _, delay in self.delays)
 
+    def resumed(self, moment: float) -> float:
+        """Seconds from a fault until a version covered a batch that fell due once the fault was surely in place."""
+        return min((due + delay - moment for due, delay in self.delays if due >= moment + ONSET_SECONDS), default=0)
+
     def __str__(self) -> str:
         record, lines = self.history.record, []
         for name, cases in self.cases.items():
@@ -71,10 +76,10 @@ class Report:
             ):
                 lines.append(f"fit over the {name}: worst {min(ratios):.4f}, median {statistics.median(ratios):.4f}")
         if record.notes:
-            lines.append("time, worst freshness of the batches due until the next note, note")
+            lines.append("time, worst freshness of the batches due until the next note, time to resume, note")
         for (moment, note), (until, _) in itertools.pairwise([*record.notes, (math.inf, "")]):
             worst = max((delay for due, delay in self.delays if moment <= due < until), default=0)
-            lines.append(f"{moment:.3f} {worst:6.2f} s  {note}")
+            lines.append(f"{moment:.3f} {worst:6.2f} s {self.resumed(moment):6.2f} s  {note}")
         return "\n".join(lines)
 
 

@@ -127,6 +127,9 @@ class Models:
                 ids = [component["id"] for component in self._history.documents[read.asked]["components"]]
                 reply, depth = json.loads(record.texts[read.content]), int(read.part.rpartition("=")[2])
                 for component in reply.get("components", [reply]):
+                    if component["id"] not in ids:
+                        yield f"component {component['id']} is not among the version's {ids}: {read}"
+                        continue
                     column = ids.index(component["id"])
                     for mode, rows in zip(MODES, self.rows[read.asked], strict=True):
                         values = {label: row[column] for label, row in rows.items() if row[column]}

@@ -110,15 +110,25 @@ class Node:
         shutil.rmtree(self.folder)
 
     def back_up(self) -> None:
-        """Copies the disk as it is at one instant."""
+        """Copies the disk as it is at one instant. The copy outlives a power loss."""
         self.signal(signal.SIGSTOP)
         eventually(f"{self} to stop", self.is_stopped)
-        shutil.copytree(self.folder, self.folder.with_suffix(".old"))
+        copy = shutil.copytree(self.folder, self.folder.with_suffix(".old"))
         self.signal(signal.SIGCONT)
+        subprocess.run(["sync", copy, *copy.iterdir()], check=True)
 
     def restore(self) -> None:
         self.wipe()
         self.folder.with_suffix(".old").rename(self.folder)
+
+    def roll_back(self) -> None:
+        """As `restore`, but the seal stays, so the node cannot tell. A snapshot below the file system does that."""
+        for path in set(self.folder.iterdir()) - set(self.folder.glob("seal*")):
+            path.unlink()
+        shutil.copytree(
+            self.folder.with_suffix(".old"), self.folder, ignore=shutil.ignore_patterns("seal*"), dirs_exist_ok=True
+        )
+        shutil.rmtree(self.folder.with_suffix(".old"))
 
     def corrupt(self, rng: random.Random) -> None:
         """Flips a bit in every file."""

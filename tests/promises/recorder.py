@@ -14,6 +14,7 @@ from .record import MODES, BatchId, Read, Record, factor_part
 from .workload import Workload
 
 UNSEEN_HOST = "198.51.100.1"
+PIN_SECONDS = (5, 20)
 WHOLE_READS_AT_ONCE = 20  # In a cluster of hundreds, each takes a second.
 
 
@@ -26,6 +27,7 @@ class Load:
     poll_seconds: float = 0.05  # Per node. It bounds how finely freshness is measured.
     audit_seconds: float = 1
     factor_bytes: int = 40_000_000  # Kept for the checker, before compression.
+    preload_batches: int = 0  # Sent as fast as they are taken, before the schedule starts.
 
 
 class Recorder:
@@ -86,12 +88,18 @@ class Recorder:
         self._readers.shutdown()
 
     def _schedule(self) -> None:
+        first = self._load.preload_batches
+        list(self._senders.map(self._preload, range(first)))
         start = time.monotonic()
-        for number in itertools.count():
-            due = start + number / self._load.batches_per_second
+        for number in itertools.count(first):
+            due = start + (number - first) / self._load.batches_per_second
             if self._stop_sending.wait(max(0, due - time.monotonic())):
                 return
             self._sending.append(self._senders.submit(self._produce, number, due))
+
+    def _preload(self, number: int) -> None:
+        if not self._stop_sending.is_set():
+            self._produce(number, time.monotonic())
 
     def _produce(self, number: int, due: float) -> None:
         """Sends one batch, and now and then misbehaves around it as collectors do."""
@@ -150,7 +158,7 @@ class Recorder:
         client = self.client
         pins: list[Read] = []
         while not self._stop.wait(self._load.audit_seconds):
-            pin, _ = client.read(client.good_node(), pin_seconds=random.choice((5, 20)))
+            pin, _ = client.read(client.good_node(), pin_seconds=random.choice(PIN_SECONDS))
             if pin.version is not None:
                 pins = [*pins[-24:], pin]
                 if factors := client.factors(client.good_node(), pin.version):
