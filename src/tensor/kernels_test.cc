@@ -116,6 +116,16 @@ TEST_P(Kernels, MttkrpMatchesTheNaiveSum) {
   }
 }
 
+// Counts on both sides of those that shuffles serve, for every width of vector.
+TEST_P(Kernels, MttkrpMatchesTheNaiveSumForLargerCounts) {
+  const Problem problem(4, 3000, 3, [](Entries& entries) {
+    for (size_t i = 0; i < entries.size(); ++i) entries.counts[i] = 1 + mix(i) % 70;
+  });
+  Matrix out;
+  mttkrp(problem.cells, problem.factors, 0, out);
+  expect_close(widened(out), problem.naive_mttkrp(0), 1e-6);
+}
+
 // Large enough to sift cells, and to give threads ranges of mode 0. One cell in `rare_one_in` keeps
 // its port, the mode before the last: a sweep unpacks few such cells one by one, and many by the
 // block.
