@@ -173,14 +173,16 @@ void Prober::update_outlook() {
   outlook_.disputed = disputed().size();
 }
 
-// A cut link loses its voucher within 3 s, which is before the last resend that TCP makes without
-// one. So its connections end no later, and are dialled afresh.
+// A cut link loses its voucher within 3 s, before TCP times its last resend, so its connections end
+// no later than without one. It stays without until those have ended or caught up.
 void Prober::vouch() {
   const bool trusted = is_fully_probed() && !is_at_fault(rpc_.self());
-  rpc_.env().network().vouch_for(peers_where([&](NodeId peer, const Link& link) {
-    return trusted &&
-           (link.unanswered < kMostUnanswered ? !is_at_fault(peer) : is_stalled(peer, link));
-  }));
+  for (auto& [peer, link] : links_) {
+    const bool answers = link.unanswered < kMostUnanswered || is_stalled(peer, link);
+    (link.unsound <<= 1)[0] = !trusted || !answers || is_at_fault(peer);
+  }
+  rpc_.env().network().vouch_for(
+      peers_where([](NodeId, const Link& link) { return link.unsound.none(); }));
 }
 
 // The gap varies, or it could keep step with a machine that pauses at a steady pace.

@@ -60,6 +60,7 @@ class Prober {
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     std::bitset<kProbeWindow> lossy;      // After each of the latest probes, the newest first.
+    std::bitset<kProbeWindow> unsound;    // Likewise.
     Outlook peers_outlook;
   };
 
