@@ -59,7 +59,7 @@ Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_
     const auto link = links_.find(from);
     if (link == links_.end()) return;
     link->second.unanswered = 0;
-    link->second.missed = false;
+    link->second.missed = link->second.accused = false;
     link->second.unanswered_aside.reset();
     link->second.peers_outlook = probe.outlook;
     if (!link->second.watched) links_.erase(link);
@@ -119,9 +119,11 @@ bool Prober::is_unreachable(NodeId peer) const {
 }
 
 std::vector<NodeId> Prober::unreachable() const {
-  const bool detoured = net::takes_detours(ledger_.state().roster.members.size());
+  const ledger::State& state = ledger_.state();
   return peers_where([&](NodeId peer, const Link& link) {
-    return detoured ? link.missed && link.unanswered > 1 : is_unreachable(peer);
+    if (!net::takes_detours(state.roster.members.size())) return is_unreachable(peer);
+    const bool in_team = state.is_worker(peer) && state.is_worker(rpc_.self());
+    return (link.missed || (link.accused && !in_team)) && link.unanswered > 1;
   });
 }
 

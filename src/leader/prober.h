@@ -30,13 +30,14 @@ class Prober {
   Prober(net::Rpc& rpc, const ledger::Ledger& ledger);
   void start();
 
-  // Probes them until they answer.
-  void doubt(NodeId peer) { links_.try_emplace(peer); }
+  // These probe peers until they answer: all of them, or one whose silence ended this node's team.
   void doubt_all();
+  void accuse(NodeId peer) { links_[peer].accused = true; }
 
   bool is_unreachable(NodeId peer) const;
 
-  // In ascending order. Where teams go round cut links, only those that they found no way to.
+  // In ascending order. Where teams go round cut links, only those that they found no way to,
+  // and accused ones while either end is no worker, since it then looks for no way.
   std::vector<NodeId> unreachable() const;
 
   // Those of them whose silence may be this node's own fault.
@@ -57,6 +58,7 @@ class Prober {
   struct Link {
     bool watched = false;  // Probed even while it answers.
     bool missed = false;   // See net::Detours::missing().
+    bool accused = false;
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     std::bitset<kProbeWindow> lossy;      // After each of the latest probes, the newest first.
@@ -64,6 +66,7 @@ class Prober {
     Outlook peers_outlook;
   };
 
+  void doubt(NodeId peer) { links_.try_emplace(peer); }
   bool is_fully_probed() const;
   bool is_silent(const Link& link) const;
   bool is_stalled(NodeId peer, const Link& link) const;

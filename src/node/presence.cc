@@ -107,7 +107,7 @@ void Presence::look_into_failure() {
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
   if (stuck.attempt != site_.ledger.state().attempt || !stuck.suspect) return;
   if (std::exchange(looked_into_, stuck.attempt) == stuck.attempt) return;
-  stuck.suspect == options_.self ? prober_.doubt_all() : prober_.doubt(*stuck.suspect);
+  stuck.suspect == options_.self ? prober_.doubt_all() : prober_.accuse(*stuck.suspect);
 }
 
 leader::Report Presence::compose_report() {

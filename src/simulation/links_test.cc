@@ -140,6 +140,7 @@ TEST_P(Links, AnEighthOfALargeClusterReachesOnlyTheLeader) {
     for (const NodeId to : all_but({leader})) world().fabric().cut(from, to);
   }
   EXPECT_LT(worst_wait(all_but(few), large_limit()), large_limit());
+  EXPECT_LE(attempts_, 2);  // None of them returns while its links are cut.
 }
 
 TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {
