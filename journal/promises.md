@@ -2,6 +2,25 @@
 
 [The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
 
+## An old disk behind a cut
+
+A review of the consensus found that after a blackout a rolled-back node could win a poll, if it could not reach the holders of the newest
+records. The soak's `old_disk_behind_a_cut` does that to real processes. With `--soak-seed 3`, release 0.2.0 lost 28 of 508 acknowledged batches in
+the first episode, and 14 checks failed. Commit ca04d93 held through four episodes, and published again 3 s after the last node started.
+
+The episode's first form passed on 0.2.0 five times. Its copy of the old disk was not synced, so the power loss emptied it, and the node
+could see its damage. Only the run against the faulty release showed that. That run also made the checker crash, on a component that the
+version's document lacked. It now reports one.
+
+`founders_return_with_disks_from_before_it_grew` passes on 0.2.0 too, since a running leader reaches the founders at once. It first failed
+for another reason: two versions under 10 s old gave 410 after the founder's restart. They were published while it was alone, and so had one
+copy. The guarantees now state that limit, and the test lets those versions expire before the kill.
+
+## Two releases in one cluster
+
+Three nodes of 0.2.0 were upgraded to ca04d93 under load, one every 12 s, against the manual's advice. They logged `the caller speaks protocol 2 and
+this node 3`. Whichever release had two nodes went on, after 12 s when that became the new one. Every check held, on 403 batches.
+
 ## A component's id came back
 
 Listing the manual's promises again showed one that no record was held to: ids are never reused. Its new check passed the runs below that had it, and
@@ -38,7 +57,7 @@ With 261 nodes and only 65,000 cells, reading the checkpoints took 4 to 11 s in 
 
 One false alarm: ten reads on a cut-off side seemed to have been confirmed. They had waited, and ended 1 s after the cut was healed. The judge had
 put the healing 2 s too late. It now leaves out a cut's last 4 s as well as its first, so of a cut of 15 s it judges 7 s.
-That judge was written for those runs only. The checks in `tests/promises` leave nothing out.
+That judge was written for those runs only. `cut_off_nodes_do_not_guess` has replaced it, and goes by notes taken while the cut is in force.
 
 ## Two runs on nine machines, four times apart in freshness
 

@@ -72,6 +72,7 @@ def true_history() -> Record:
     read(record, 21, 2)
     read(record, 26, 3, pin_seconds=20)
     put(record, 30, 429, 3)
+    record.notes = [(29, "cut off a"), (30.5, "healing"), (60, "cut off a,b")]
     return record
 
 
@@ -179,6 +180,8 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("versions_never_go_backward", lambda r: read(r, 40, 3, asked=2)),
     ("versions_never_go_backward", lambda r: fail(r, 40, 404)),
     ("versions_never_go_backward", lambda r: fail(r, 40, 404, asked=3, part=factor_part("src"))),
+    ("cut_off_nodes_do_not_guess", lambda r: read(r, 61, 3)),
+    ("cut_off_nodes_do_not_guess", lambda r: put(r, 29.5, 200, 3)),
     ("component_ids_are_never_reused", components_of({0: 4}, {1: 5}, {0: 4})),
     ("component_ids_are_never_reused", components_of({0: 4}, {0: 5})),
     ("component_ids_are_never_reused", components_of(dict.fromkeys(range(7), 4))),

@@ -73,23 +73,20 @@ class Storm:
         self.trial.await_progress(f"  with {fault}", batches=40)
 
     def expect_silence(self, hosts: list[Host]) -> None:
-        """They reach no majority, so they may neither acknowledge nor claim to be current."""
-        client, since = self.trial.client, time.monotonic()
+        """They reach no majority, and must say so. The note has the checker judge all their answers from now on."""
+        client = self.trial.client
+        self.trial.recorder.note(f"  cut off {','.join(host.url for host in hosts)}")
         host = self.rng.choice(hosts)
         eventually(f"503 from {host}", lambda: client.read(host.url)[0].status == 503)
         assert client.read(host.url, min_version=1)[0].status == 200
         assert self.cluster.transport.get(f"{host.url}/healthz").status == 200
         eventually(f"{host} to be unready", lambda: self.cluster.transport.get(f"{host.url}/readyz").status == 503)
-        earlier = {put.batch for put in client.record.puts if put.status == 200 and put.start <= since}
-        urls = {host.url for host in hosts}
-        acks = [put for put in self.trial.puts_since(since) if put.status == 200 and put.due > since]
-        assert not [ack for ack in acks if ack.node in urls and ack.batch not in earlier]
 
     def minority_cut_off(self) -> None:
         few, rest = self.sides()
         cut(few, rest)
-        self.expect_progress(f"{few} cut off")
         self.expect_silence(few)
+        self.expect_progress(f"{few} cut off")
 
     def leader_cut_off(self) -> None:
         """One failure must leave a pinned version readable."""

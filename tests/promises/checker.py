@@ -21,6 +21,7 @@ PROTOCOL_CHECKS = (
     protocol.malformed_batches_get_400,
     protocol.refusals_are_explicit,
     protocol.versions_never_go_backward,
+    protocol.cut_off_nodes_do_not_guess,
     protocol.component_ids_are_never_reused,
     protocol.identical_bytes,
     protocol.reads_answer_or_fail_cleanly,

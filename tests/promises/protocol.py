@@ -11,7 +11,7 @@ import math
 from collections.abc import Iterator
 
 from .history import History, RunningMax, may_have_stored
-from .record import NO_ANSWER, Read
+from .record import NO_ANSWER, Put, Read
 
 Verdicts = Iterator[str | None]
 
@@ -128,6 +128,20 @@ def versions_never_go_backward(history: History) -> Verdicts:
             yield unless(held, f"expected version {read.asked or f'{floor} or later'}:", read)
         elif read.status == 404 and not read.part.startswith("/rows/") and read.min_version is None:
             yield unless(known < (read.asked or 0), f"404 after version {known} was seen:", read)
+
+
+def cut_off_nodes_do_not_guess(history: History) -> Verdicts:
+    """From a note `cut off URL,URL` to the next `healing`, those nodes confirm no read and acknowledge no new batch."""
+    record = history.record
+    for since, note in record.notes:
+        if note.strip().startswith("cut off "):
+            nodes = set(note.split()[2].split(","))
+            until = min((at for at, text in record.notes if at > since and text.strip() == "healing"), default=math.inf)
+            requests: list[Read | Put] = [read for read in record.reads if read.wants_current and read.start > since]
+            requests += [put for put in record.puts if all(it.start > since for it in history.attempts[put.batch])]
+            for request in requests:
+                if request.node in nodes and request.end < until:
+                    yield unless(request.status != 200, f"{request.start - since:.3f} s into a cut:", request)
 
 
 def component_ids_are_never_reused(history: History) -> Verdicts:
