@@ -99,8 +99,13 @@ fit worst. That took 32 members from 0.4587 to 0.4599, and one from 0.4599 to 0.
 
 That pass is a sixth of a refresh at a billion cells. In 66 refreshes of one stream we ran the contest both with and without solving
 the time mode first. The gains were alike: 0.38 and 0.37 of the allowance in the last 26, where a plain sweep gained 0.10.
-So when the fit's uncertainty is slight, the estimate stands in, and the pass is made only if the challenger's lead is within the
+So when the fit's uncertainty is slight, the estimate stands in, and the pass is made only if the challenger's lead is within twice the
 uncertainty. The challenger's own fit is always exact. This departs from the rule that both are, by no more than the estimate can err.
+
+The margin was at first the uncertainty itself. A review measured the incumbent anyway, on seven streams of 30M entries (seeds 601
+to 607, `--batch-entries 100000 --lag-rounds 3`). Of 558 full refreshes, 71 held a contest on the estimate. It overstated the lead by up to 1.33 times
+the uncertainty, and was off by 0.0005 of fit at most. None of the 51 challengers that won unmeasured was worse, but one led by only
+0.00004. With the margin doubled (d3f8bb7), 32 would have won unmeasured, all by 0.00012 or more.
 
 Skipping the challenger when the scouts promise little would also spare the second sweep that follows a lost contest.
 It was rejected: one challenger that promised nothing gained 0.2.
