@@ -6,6 +6,7 @@ import pytest
 
 from promises.nemesis import eventually, kill, start
 from promises.recorder import PIN_SECONDS
+from promises.workload import FIRST_HOUR, HEADER
 from trial import StartCluster, StartTrial, tidecp
 
 
@@ -112,7 +113,7 @@ def test_five_shrink_to_three_and_lose_one(start_cluster: StartCluster, start_tr
     trial.finish(versions_may_be_lost=True)
 
 
-def test_a_removed_node_tells_readers_so(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+def test_a_removed_node_tells_clients_so(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     cluster = start_cluster(4)
     trial = start_trial(cluster)
     trial.stop()
@@ -121,3 +122,6 @@ def test_a_removed_node_tells_readers_so(start_cluster: StartCluster, start_tria
     url = f"{node.url}/v1/versions/latest"
     eventually("the refusal", lambda: "has been removed" in cluster.transport.get(url).text)
     assert cluster.transport.get(url).status == 503
+    body = f"{HEADER}\n10.9.0.1,10.9.0.2,443,{FIRST_HOUR},1\n"
+    refusal = cluster.transport.request("PUT", f"{node.url}/v1/batches/late/0", body)
+    assert (refusal.status, "has been removed" in refusal.text) == (503, True), refusal.text

@@ -36,6 +36,12 @@ void Ledger::confirm() {
   note_complete(state_.catalog.last(), asked_at);
 }
 
+void Ledger::refuse_if_removed() const {
+  if (consensus_.caught_up() && state_.roster.find(rpc_.self()) == nullptr) {
+    throw Error(Code::kUnavailable, "this node has been removed from the cluster");
+  }
+}
+
 log::Targets Ledger::targets() const {
   log::Targets targets{.configurations = state_.roster.configurations(),
                        .era = consensus_.applied_index()};

@@ -23,6 +23,9 @@ class Ledger : private control::StateMachine {
   // Returns once this node has applied everything that was committed before the call.
   void confirm();
 
+  // The leader sends nothing to a node that has left, so a wait there could only time out.
+  void refuse_if_removed() const;
+
   // Waits for the state or the leader to change until `ready()` holds.
   bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
     return consensus_.changed().wait_until(deadline, ready);

@@ -66,6 +66,7 @@ Duration Node::team_silence() const {
 }
 
 void Node::await_arrival() {
+  if (ledger_.state().settings) ledger_.refuse_if_removed();
   const auto arrived = [this] { return presence_.has_arrived() && ledger_.state().settings; };
   if (!ledger_.wait_until(env_.now() + kArrivalPatience, arrived)) {
     throw Error(Code::kUnavailable, "this node has not caught up with the cluster");

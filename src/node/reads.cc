@@ -59,10 +59,7 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
     throw Error(Code::kUnavailable, "this node has not caught up with the cluster");
   }
   if (!query.allow_stale) {
-    // The leader no longer sends its log here, so a confirmation could only time out.
-    if (site_.ledger.state().roster.find(site_.rpc.self()) == nullptr) {
-      throw Error(Code::kUnavailable, "this node has been removed from the cluster");
-    }
+    site_.ledger.refuse_if_removed();
     site_.ledger.confirm();
   }
 
