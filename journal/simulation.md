@@ -190,3 +190,4 @@ nodes of seven their disks from before the others came.
 | Commit | First seed | Seeds | Failures |
 |---|---|---|---|
 | 9f75d0c | 32,000,000 | 84,266 | None |
+| ca04d93 | 33,000,000 | 109,857 | None |

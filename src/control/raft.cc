@@ -7,6 +7,8 @@
 namespace tidecp::control {
 namespace {
 
+constexpr uint64_t kNoCampaign = 0;
+
 void move_all(std::vector<Envelope>& from, std::vector<Envelope>& to) {
   std::ranges::move(from, std::back_inserter(to));
   from.clear();
@@ -101,6 +103,10 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
 }
 
 void Raft::handle(NodeId from, const Opinion& opinion) {
+  if (opinion.campaign == kNoCampaign && opinion.last > std::max(replica_.log.last(), sought_)) {
+    sought_ = opinion.last;
+    replica_.send(from, TailRequest{replica_.log.last(), replica_.commit});
+  }
   if (auto* campaign = std::get_if<Campaign>(&role_)) campaign->receive(from, opinion);
 }
 
@@ -139,6 +145,7 @@ void Raft::handle(NodeId /*from*/, Tail tail) {
   replica_.term = std::max(replica_.term, tail.last().term);
   adopt(std::move(tail), replica_);
   if (campaign == nullptr || replica_.log.members() != before) stand_back();
+  if (sought_ != EntryId{} && replica_.log.last() >= sought_) speak();
 }
 
 void Raft::handle(NodeId from, Append append) {
@@ -206,22 +213,28 @@ void Raft::watch_backed_poll(NodeId from, const Canvass& canvass, bool granted) 
     replica_.send(from, TailRequest{last, replica_.commit});
     backed_until_ = {};
   } else if (granted && canvass.polling) {
-    if (from != replica_.self) speak_up();
+    if (from != replica_.self) speak_when_due();
     backed_last_ = canvass.last;
     backed_until_ = replica_.now + replica_.timing().timeout;
   }
 }
 
 // A node that backs a poll does not stand, so the backers of another would never hear of its log.
-// It tells them by a canvass of no campaign. A few of any number of nodes do so per timeout.
-void Raft::speak_up() {
+// A few of any number of nodes therefore speak per timeout.
+void Raft::speak_when_due() {
   const bool began = replica_.now >= backed_until_;
   if (!began && replica_.now < speak_at_) return;
   const Timing timing = replica_.timing();
-  speak_at_ = replica_.now + timing.timeout + timing.deference(replica_.random());
-  if (began) return;
+  speak_at_ = replica_.now + timing.timeout + timing.deference(replica_.random()) / 2;
+  if (!began) speak();
+}
+
+// Tells all voters of this log. If an answer names a better one, this node fetches it and speaks
+// again. So one sound speaker links every sound holder to every sound backer.
+void Raft::speak() {
+  sought_ = {};
   for (const Member& member : replica_.log.members()) {
-    if (member.voter) replica_.send(member.id, Canvass{.last = replica_.log.last()});
+    if (member.voter) replica_.send(member.id, Canvass{kNoCampaign, replica_.log.last()});
   }
 }
 

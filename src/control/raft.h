@@ -75,7 +75,8 @@ class Raft {
   bool may_be_outgrown_by(NodeId node) const;
   void ask_stranger(NodeId stranger);
   void watch_backed_poll(NodeId from, const Canvass& canvass, bool granted);
-  void speak_up();
+  void speak_when_due();
+  void speak();
   void stand_back();
   void postpone_election();
   void make_way();
@@ -95,6 +96,7 @@ class Raft {
   EntryId backed_last_;   // Of the latest poll that this node agreed to,
   Time backed_until_;     // which is taken to go on until this.
   Time speak_at_;         // While it does, this node next makes its log known then.
+  EntryId sought_;        // The best log that it has asked for since it last spoke.
   bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
   bool reluctant_ = false;
   bool asked_stranger_ = false;

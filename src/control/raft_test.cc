@@ -570,6 +570,40 @@ TEST_F(RaftTest, APollWithFewLinksDoesNotHideABetterLogFromAnother) {
   }
 }
 
+// Node 0 is the only sound holder. The poll of node 1 keeps it, and most sound nodes, from
+// standing. The rest of the minority is rolled back, and node 2 polls them and two sound nodes.
+TEST_F(RaftTest, OneSoundHolderIsHeardAmongManyVoters) {
+  constexpr NodeId kNodes = 129;
+  constexpr NodeId kLastFaulty = largest_minority(kNodes);
+  const auto is_faulty = [](NodeId id) { return id >= 1 && id <= kLastFaulty; };
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    found(kNodes, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(2);
+    for (NodeId id = 0; id <= kLastFaulty; ++id) side_.insert(id);
+    ASSERT_TRUE(commit("acknowledged"));
+    for (NodeId id = 2; id <= kLastFaulty; ++id) cluster_->replace_disk(id, old);
+    side_.clear();
+    const Time polled = cluster_->now() + Timing(kNodes).longest_election_timeout();
+    filter_ = [&](NodeId from, Envelope& envelope) {
+      const NodeId to = envelope.to;
+      if (from == 2) return to >= 2 && to <= kLastFaulty + 2;
+      if (const auto* canvass = std::get_if<Canvass>(&envelope.message)) {
+        if (from == 1) return to != 2 && to != kLastFaulty + 1 && to != kLastFaulty + 2;
+        return !is_faulty(from) && (canvass->campaign == 0 || cluster_->now() > polled);
+      }
+      const bool fetches = std::holds_alternative<TailRequest>(envelope.message);
+      if (from == 1 && std::holds_alternative<VoteRequest>(envelope.message)) return false;
+      return !fetches || (!is_faulty(from) && !is_faulty(to));
+    };
+    for (NodeId id = 0; id < kNodes; ++id) cluster_->restart(id);
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
 TEST_F(RaftTest, ALeaderRemovesItself) {
   found(3);
   change(0, std::nullopt);
