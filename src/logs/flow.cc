@@ -1,6 +1,7 @@
 #include "logs/flow.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
@@ -83,7 +84,10 @@ std::optional<uint64_t> parse_epoch(std::string_view text) {
 
 std::optional<uint64_t> parse_time(std::string_view text, const Options& options) {
   if (!options.time_format.empty()) {
-    return parse_formatted(text, options.time_format, options.time_zone);
+    // Abseil's %Y takes every digit, so it would swallow the rest of "20260101120000".
+    const std::string format =
+        absl::StrReplaceAll(options.time_format, {{"%%", "%%"}, {"%Y", "%E4Y"}});
+    return parse_formatted(text, format, options.time_zone);
   }
   if (text.size() < 5 || (text[4] != '-' && text[4] != '/')) return parse_epoch(text);
   std::string iso(text);

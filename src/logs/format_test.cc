@@ -67,6 +67,11 @@ TEST_F(FormatTest, FlagsNameColumnsAndTimes) {
   EXPECT_THROW(parse_mapping({{"source=a"}}), Error);
 }
 
+TEST_F(FormatTest, ATimeFormatNeedsNoPunctuation) {
+  plan_.options.time_format = "%Y%m%d%H%M%S";
+  EXPECT_EQ(read("src,dst,port,ts\n::1,::2,80,20231114221320\n"), "::1,::2,80,1699999200,1\n");
+}
+
 TEST_F(FormatTest, ACountThatZeekLeftUnsetIsZeroInJsonToo) {
   const std::string_view text =
       R"({"ts":1,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":80}
