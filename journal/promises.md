@@ -14,7 +14,7 @@ version's document lacked. It now reports one.
 
 `founders_return_with_disks_from_before_it_grew` passes on 0.2.0 too, since a running leader reaches the founders at once. It first failed
 for another reason: two versions under 10 s old gave 410 after the founder's restart. They were published while it was alone, and so had one
-copy. The guarantees now state that limit, and the test lets those versions expire before the kill.
+copy. The guarantees now state that limit, and the check excuses such a version, and no later one.
 
 ## Two releases in one cluster
 

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from promises.checker import check
-from promises.record import MODES, NO_ANSWER, Fault, Put, Read, Record, Settings, digest, factor_part
+from promises.record import MODES, NO_ANSWER, NO_LONGER_ALONE, Fault, Put, Read, Record, Settings, digest, factor_part
 from promises.refit import Refitter
 from promises.tensor import Entries, Factors, Tensor
 from promises.workload import Workload
@@ -236,6 +236,17 @@ def test_a_pins_rows_may_be_lost_only_to_two_failures(part: str, failures: dict[
     read(record, 27, 3, node="a")
     record.faults = [Fault(node, moment, moment) for node, moment in failures.items()]
     fail(record, 45, 410, asked=3, part=part)
+    assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
+
+
+@pytest.mark.parametrize(("grown", "failure", "is_excused"), [(22, 30, True), (20, 30, False), (22, 50, False)])
+def test_only_a_lone_nodes_rows_may_be_lost_to_one_failure(grown: float, failure: float, is_excused: bool) -> None:
+    """Version 3 was published between 21 and 25 s."""
+    record = true_history()
+    read(record, 27, 3, node="a")
+    record.notes.append((grown, NO_LONGER_ALONE))
+    record.faults = [Fault("a", failure, failure)]
+    fail(record, 45, 410, asked=3, part=factor_part("src"))
     assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
 
 

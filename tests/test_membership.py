@@ -1,11 +1,8 @@
 """Nodes are added, replaced and removed under load."""
 
-import time
-
 import pytest
 
 from promises.nemesis import eventually, kill, start
-from promises.recorder import PIN_SECONDS
 from promises.workload import FIRST_HOUR, HEADER
 from trial import StartCluster, StartTrial, tidecp
 
@@ -13,9 +10,7 @@ from trial import StartCluster, StartTrial, tidecp
 def test_five_grow_to_nine_and_lose_the_four_oldest(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     cluster = start_cluster(5)
     trial = start_trial(cluster)
-    for _ in range(4):
-        trial.join()
-    cluster.await_repair()
+    trial.grow(4)
     kill(cluster.nodes[:4])
     trial.await_progress("without the four oldest")
     trial.finish(versions_may_be_lost=True)
@@ -24,9 +19,7 @@ def test_five_grow_to_nine_and_lose_the_four_oldest(start_cluster: StartCluster,
 def test_one_grows_to_three_and_loses_the_founder(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     cluster = start_cluster(1)
     trial = start_trial(cluster)
-    for _ in range(2):
-        trial.join()
-    cluster.await_repair()
+    trial.grow(2)
     trial.await_progress("on three nodes")
     kill(cluster.nodes[:1])
     trial.await_progress("without the founder")
@@ -42,11 +35,7 @@ def test_founders_return_with_disks_from_before_it_grew(
     trial = start_trial(cluster)
     for node in cluster.nodes:
         node.back_up()
-    for _ in range(founders + 1):
-        trial.join()
-    cluster.await_repair()
-    if founders == 1:
-        time.sleep(max(PIN_SECONDS))  # What a lone node published has no second copy, and so must expire first.
+    trial.grow(founders + 1)
     trial.await_progress("on the grown cluster")
     kill(cluster.nodes[:founders])
     trial.await_progress("without the founders")

@@ -10,7 +10,7 @@ from typing import Protocol
 from promises.checker import Report, check
 from promises.client import Client
 from promises.nemesis import PATIENCE, Cluster, Node, eventually, kill
-from promises.record import BatchId, Fault, Json, Put, Record
+from promises.record import NO_LONGER_ALONE, BatchId, Fault, Json, Put, Record
 from promises.recorder import Load, Recorder, keep_latest
 from promises.transport import Transport
 
@@ -144,6 +144,15 @@ class Trial:
         node = self.cluster.join(replaces)
         self.recorder.add_node(node.url)
         return node
+
+    def grow(self, count: int) -> None:
+        """That many nodes join at once, and are up when it returns."""
+        was_alone = len(self.cluster.nodes) == 1
+        for _ in range(count):
+            self.join()
+        self.cluster.await_repair()
+        if was_alone:
+            self.recorder.note(NO_LONGER_ALONE)
 
     def remove(self, node: Node, *flags: object) -> None:
         cluster = self.cluster

@@ -11,7 +11,7 @@ import math
 from collections.abc import Iterator
 
 from .history import History, RunningMax, may_have_stored
-from .record import NO_ANSWER, Put, Read
+from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read
 
 Verdicts = Iterator[str | None]
 
@@ -175,10 +175,12 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
     """No 410 for `latest`, during a pin, or within 10 s of a moment when no newer version was out.
 
     `may_be_lost` excuses rows, never a document, once two nodes have failed since the version was published. If the
-    record does not list its faults, that is taken on trust.
+    record does not list its faults, that is taken on trust. One failure is enough for a version that may be from
+    before the note `NO_LONGER_ALONE`, since a lone node's versions have one copy.
     """
     faults = history.record.faults
     holders = min(2, len({read.node for read in history.answers}))
+    alone_until = min((at for at, note in history.record.notes if note == NO_LONGER_ALONE), default=-math.inf)
     pinned_until: dict[int | None, list[tuple[float, float]]] = {}
     for pin in history.answers:
         if pin.pin_seconds is not None:
@@ -192,7 +194,8 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
         unpublished_at = last_older.below(read.asked or newest.below(read.start))
         if read.status == 410 and read.part and may_be_lost:
             since = unpublished_at - FAILOVER_SECONDS
-            if not faults or len({f.node for f in faults if f.start < read.end and f.end > since}) >= holders:
+            failed = {fault.node for fault in faults if fault.start < read.end and fault.end > since}
+            if not faults or len(failed) >= (1 if unpublished_at < alone_until else holders):
                 continue
         if read.asked is None:
             yield unless(read.status == 200, "the latest version is gone:", read)

@@ -10,6 +10,7 @@ from typing import Any
 FORMAT = 1
 MODES = ("src", "dst", "port", "hour")
 NO_ANSWER = 0  # In place of a status: refused connection, timeout, or a reply cut short.
+NO_LONGER_ALONE = "no longer alone"  # A note: the nodes that joined a cluster of one are up.
 
 BatchId = tuple[str, int]
 Json = dict[str, Any]

@@ -14,7 +14,6 @@ from .record import MODES, BatchId, Read, Record, factor_part
 from .workload import Workload
 
 UNSEEN_HOST = "198.51.100.1"
-PIN_SECONDS = (5, 20)
 WHOLE_READS_AT_ONCE = 20  # In a cluster of hundreds, each takes a second.
 
 
@@ -158,7 +157,7 @@ class Recorder:
         client = self.client
         pins: list[Read] = []
         while not self._stop.wait(self._load.audit_seconds):
-            pin, _ = client.read(client.good_node(), pin_seconds=random.choice(PIN_SECONDS))
+            pin, _ = client.read(client.good_node(), pin_seconds=random.choice((5, 20)))
             if pin.version is not None:
                 pins = [*pins[-24:], pin]
                 if factors := client.factors(client.good_node(), pin.version):
