@@ -31,3 +31,13 @@ is not.
 scan's targets now stay.
 
 Tuning used the two captures and generator seeds 1 to 3. The figures in docs/findings.md are from seeds 101 to 103.
+
+## Measured again for 0.3.0
+
+Over the eight rows of [the manual's table](../docs/findings.md#accuracy), 8144895 found 107 port scans, 126 host scans and 39 beacons.
+The run before it had found 109, 119 and 41. The largest fall was in `one-off-flood`, from 11 port scans to 9. False findings went from 8 to 6,
+and are now all beacons at rank 128.
+
+The 72-hour capture's widest scanner, 165.154.254.36, was in no finding in two runs of two. It tries about 40 new ports an hour, which is a diagonal of
+port against hour and so has no low rank. In the run that we examined it led the heaviest components, whose port columns were mostly 22 and 80,
+and 18 of the 32 had no stored cell to drill down to. We tried no remedy.
