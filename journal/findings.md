@@ -40,4 +40,4 @@ and are now all beacons at rank 128.
 
 The 72-hour capture's widest scanner, 165.154.254.36, was in no finding in two runs of two. It tries about 40 new ports an hour, which is a diagonal of
 port against hour and so has no low rank. In the run that we examined it led the heaviest components, whose port columns were mostly 22 and 80,
-and 18 of the 32 had no stored cell to drill down to. We tried no remedy.
+and 17 of the 32 had no stored cell to drill down to. We tried no remedy.
