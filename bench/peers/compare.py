@@ -36,6 +36,7 @@ class Timing:
 
 def output_of(command: list[str], threads: int) -> str:
     environment = os.environ | {"OMP_NUM_THREADS": str(threads), "OPENBLAS_NUM_THREADS": str(threads)}
+    environment["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"  # tidecp asks for huge pages itself.
     done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     if done.returncode != 0:
         sys.exit(f"{' '.join(command)} failed with status {done.returncode}:\n{done.stderr[-2000:]}")
@@ -150,8 +151,8 @@ def main() -> None:
     command.set_defaults(run=sweep)
 
     command = commands.add_parser("stream", parents=[shared])
-    command.add_argument("--alto-stream", required=True, help="ALTO-stream's cpd128")
-    command.add_argument("--model", default="spcpstream_alto", choices=["spcpstream_alto", "cpstream_alto"])
+    command.add_argument("--alto-stream", required=True, help="ALTO-stream's cpd64")
+    command.add_argument("--model", default="cpstream_alto", choices=["cpstream_alto", "spcpstream_alto"])
     command.add_argument("--ours", default="build/tidecp")
     command.add_argument("--entries", type=int, required=True, help="of the standard stream in the file")
     command.add_argument("--seed", type=int, default=1, help="of that stream")
