@@ -1,6 +1,6 @@
 # A review of 0.3.0's data path
 
-Someone who wrote none of it read the changes to `base`, `tensor`, `partition`, `model`, `cp`, `versions` and `engine` since 0.2.0.
+An independent review covered the changes to `base`, `tensor`, `partition`, `model`, `cp`, `versions` and `engine` since 0.2.0.
 
 ## Found
 
