@@ -191,3 +191,6 @@ nodes of seven their disks from before the others came.
 |---|---|---|---|
 | 9f75d0c | 32,000,000 | 84,266 | None |
 | ca04d93 | 33,000,000 | 109,857 | None |
+
+Seed 35002549 failed on 99323d6, at a first start of 20 nodes. A node with a very slow disk won the poll and led well. But only the leader
+records the cluster's settings, and it waited until its own disk had caught up. It no longer waits, and a named trap holds the case.

@@ -49,8 +49,15 @@ Duration Presence::period() const {
 void Presence::register_forever() {
   control::Consensus& consensus = site_.ledger.consensus();
   for (;; env_.sleep(period())) {
-    site_.ledger.wait_until(kNever, [&] { return consensus.caught_up() && consensus.leader(); });
+    // A leader with a slow disk may lead long before it has caught up, and all wait for its Found.
+    site_.ledger.wait_until(kNever, [&] {
+      return consensus.is_leader() || (consensus.caught_up() && consensus.leader());
+    });
     try {
+      if (!site_.ledger.state().settings && consensus.is_leader()) {
+        site_.ledger.propose(ledger::Found{options_.settings});
+      }
+      if (!consensus.caught_up()) continue;
       register_once();
       site_.ledger.confirm();  // Each confirmation tightens the bound on staleness.
     } catch (const Error& error) {
@@ -62,8 +69,6 @@ void Presence::register_forever() {
 void Presence::register_once() {
   ledger::Ledger& ledger = site_.ledger;
   const ledger::State& state = ledger.state();
-  if (!state.settings && ledger.consensus().is_leader())
-    ledger.propose(ledger::Found{options_.settings});
   if (state.settings && options_.insist_on_settings && *state.settings != options_.settings) {
     env_.die(fmt::format(
         "the cluster was founded with other settings (rank {}): repeat them, or give none",

@@ -146,6 +146,21 @@ TEST_F(Traps, OneSlowDiskDoesNotKeepARestartedNodeAbstaining) {
   }
 }
 
+TEST_F(Traps, AFirstLeaderWithASlowDiskStillFoundsTheCluster) {
+  trial_.emplace(calm_plan(3));
+  NodeId first = 0;
+  const auto stands = [&] {
+    first = (first + 1) % 3;
+    return cluster().ledger(first) != nullptr && cluster().ledger(first)->consensus().term() > 0;
+  };
+  ASSERT_TRUE(world().run_until(stands, 5s, 10us));
+  world().run_for(100us);  // The sync of its own vote has begun.
+  drive(first).conditions().sync_latency = 200s;
+  demand_progress(cluster(), clients(), all_but({first}), 40s);
+  EXPECT_EQ(cluster().leader(), first);
+  drive(first).conditions() = {};
+}
+
 TEST_F(Traps, APollThatCannotEndDoesNotSilenceOneThatCan) {
   found(7);
   for (const NodeId node : cluster().members()) cluster().stop(node, true);
