@@ -160,7 +160,7 @@ a failure of its own, at 9 s each.
 
 ## What a review found
 
-A review looked for histories in which only a minority is faulty. There were five, and 480,000 seeds had met none.
+An independent review looked for histories in which only a minority is faulty. There were five, and 480,000 seeds had met none.
 The control log's random test stops every leader whose poll breaks the assumption, so it could not see that a minority can *cause* a
 poll to break it. And the nemesis never cut the links of a node that it had just rolled back, in a blackout.
 
