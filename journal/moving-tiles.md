@@ -56,14 +56,37 @@ to 0.09 is normal. The join moved 69 to 80 MB and the removal 74 to 77, where a 
 With `--scenario shifting-heavy-hosts`, in the stretch where two hosts with 10% of the cells each are replaced, p99 was 1.7, 1.5
 and 1.0 times that of the stretch before.
 
+### Beside a control
+
+Those controls ran at other times. Next each run had its own, on the other 16 cores of an idle machine, with seeds 91 to 93.
+[The manual](../docs/performance-one-machine.md#nine-nodes) has the runs of ca04d93, and 0.2.0 ran in turn with them:
+
+| 0.2.0 (34f153f), p99 freshness, s | Normal | Join | Removal |
+|---|---|---|---|
+| With the changes | 0.30, -, - | 1.10, -, - | 0.53, 0.43, 0.39 |
+| The control | 0.35, 0.22, 0.41 | 0.34, 0.15, 0.32 | 0.31, 0.38, 0.23 |
+
+Two of its runs failed in the benchmark's audit, which asked the removed node, and we did not keep their first two stretches. In
+the one whole run, for part of which the host was busy, the join was 3.2 times the control, where the new code's is 0.8 to 1.5.
+Its moves took 13 and 16 s, and now take 4 to 8. Its disks peaked at 29.2 to 30.0 bytes a nonzero, and it loaded 2.1 to 2.5
+million entries a second, where the new code loads 1.9 to 2.2.
+
+### A removed node held a batch for 3 s
+
+With 3 million nonzeros, a removal's p99 was 3.1 to 3.3 s in seven runs of seven. A leaving node turns batches away, but here it
+left before any came. It then took itself for a node that had not caught up, and made the batch wait for that. We first put the
+refusal in the intake, which the batch never reached. It now comes before the wait (b7948ad), and three runs gave 0.17 to 0.20 s.
+
 ## What is left
 
-The join still misses. Against the median of the control's same stretch it is 1.6, 1.8 and 1.2 times, but the control
-varies almost as much by itself: a p99 of 20 s is ten batches, and one stall decides it.
+Against the stretch before it, a change still misses 2x in three runs of six. So does the control, in two of six: a p99 of 20 s is
+ten batches, and one stall decides it.
+
+On that small tensor, on a busy machine, a join just after a new hour took 0.6 to 1.7 s, where the control took 0.2 and 0.4, and a
+join in mid-hour 0.12 and 0.16. That was not traced.
 
 In later traces the longest step of a join was no move. It was the end of a refresh that brings a new model, at 250 to 370 ms
 where the rounds took 150 to 250, and the join's stretch begins with a new hour, which calls for such refreshes. Waiting for a
-refresh also put the new attempt directly after that stall. It now waits about half a second more (cdfa41c), which we have not
-timed on a quiet machine.
+refresh also put the new attempt directly after that stall. It now waits about half a second more (cdfa41c).
 
 A sender still rewrites all its rows to drop a few tiles' worth, and then copies all of them to its backup. That is most of a hand-over.

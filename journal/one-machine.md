@@ -56,6 +56,27 @@ That is promising, and was not adopted. It is two runs with the cores not swappe
 On the idle machine two runs of six then stalled for 6 and 14 s, with refusals. We have no trace of those. They had fewer
 refreshes and more background time, which suggests a long refresh that met the gate, and a lower priority would make that worse.
 
+### It was the gate
+
+Later runs read `/metrics` twice a second. `bench/billion.sh` with seed 83, on an idle machine, the two commits in turn from one
+folder that 0.2.0 had loaded. Each cell has three runs without readers, and then three with them.
+
+| | 0.2.0 (34f153f) | 3cdb840 |
+|---|---|---|
+| p99 freshness, s | 4.72, 6.22, 6.31; 5.01, 8.10, 5.45 | 0.44, 0.42, 2.48; 0.45, 0.45, 2.67 |
+| Seconds with the gate closed | 4.5, 5.5, 6; 4.5, 7.5, 5.5 | 0, 0, 1.5; 0, 0, 2.5 |
+| Refusals | 473, 840, 881; 516, 1,358, 688 | None |
+| Readers' p99, ms | 20, 21, 19 | 15, 15, 53 |
+| Peak memory over the median | 1.37, 1.32, 1.35; 1.41, 1.40, 1.44 | 1.22, 1.21, 1.16; 1.19, 1.21, 1.19 |
+| Seconds that the host kept the processors waiting | 4, 2, 1 | 2, 2, 356 |
+
+In every run of 0.2.0 the gate closed 80 s in, and stayed closed until a refresh ended. The new code
+[reopens it when the refresh has measured](gate.md#the-uncertainty-closed-it-at-a-billion-nonzeros), which is usually before it closes.
+In its third run the host took away 15% as much processor time as the run used. The rounds kept theirs, so the refresh paid: none
+ended between 60 and 113 s, and the gate closed at 80 s again. Eight cores carry this load only if they are really eight.
+
+The manual's figures for 8857134, with seed 1, were a p99 of 11.96, 5.13 and 1.19 s without readers, and 2.42, 2.23 and 1.46 s with them.
+
 ## Moving the cache, or dropping it
 
 A tile's rows are its cache, and move with it. The alternative drops the cache on a move, and has a refresh solve it
@@ -73,13 +94,16 @@ cells and took 0.9 s; the bound is now two. And no step of the removal took over
 removed node, which hears nothing once it has left. A leaving node now turns batches away at once.
 After both changes, on two more cores, a join took p99 from 0.33 s to 0.57 s, and a removal to 0.44 s.
 On an idle machine, and with later code, those two are much the same but normal is 0.17 s, so both miss 2x again.
-What a join spends that time on is still not traced.
+[Moving tiles](moving-tiles.md) has the trace, and what came of it.
 
 ## Readers after a minority is lost
 
 Their p99 was as long as the gap in publishing. When a row's owner and its backup are both lost, the row cannot be
 read until a refresh has made a new version. Each of the benchmark's readers also queued its later requests behind
 one that was being retried, even those that could have been served. They are now [open loop](audit.md).
+
+On 16 cores of a busy machine, a43bb2b had a worst freshness of 3.0 to 4.4 s after a follower was killed, 4.6 to 5.1 s after the
+leader, and 10.1 to 11.9 s after four of nine.
 
 ## Memory
 
