@@ -78,3 +78,11 @@ def test_broken_rows_and_files_are_reported(start_cluster: StartCluster, tmp_pat
         assert done.returncode == status
         assert f"{log}: line 7: " in done.stderr
         await_cells(cluster, ROWS[:10])
+
+
+def test_a_time_format_that_would_lose_the_date_is_refused(tmp_path: Path) -> None:
+    log = tmp_path / "flows.csv"
+    log.write_text("src,dst,port,ts\n10.0.0.1,10.0.0.2,80,2024065\n")
+    done = run("ingest", "--dry-run", "--time-format", "%Y%j", log)
+    assert done.returncode != 0
+    assert "cannot take the date from %j" in done.stderr

@@ -37,6 +37,13 @@ void run(Flags& flags) {
   if (!absl::LoadTimeZone(flags.time_zone, &options.time_zone)) {
     throw Error(Code::kInvalid, "{} is not a time zone, such as Europe/Prague", flags.time_zone);
   }
+  // Abseil matches these fields and then ignores them, which would put every row on the 1st.
+  const auto has = [&](const char* field) {
+    return options.time_format.find(field) != std::string::npos;
+  };
+  if ((has("%j") || has("%V")) && !has("%d")) {
+    throw Error(Code::kInvalid, "--time-format cannot take the date from %j or %V: use %m and %d");
+  }
   if (plan.paths.empty()) {
     if (isatty(STDIN_FILENO))
       throw Error(Code::kInvalid, "name a file or a folder, or pipe a log in");
