@@ -103,8 +103,9 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
 }
 
 void Raft::handle(NodeId from, const Opinion& opinion) {
-  if (opinion.campaign == kNoCampaign && opinion.last > std::max(replica_.log.last(), sought_)) {
-    sought_ = opinion.last;
+  // Every holder is asked, since any f of them may fail to send their log.
+  if (opinion.campaign == kNoCampaign && opinion.last > replica_.log.last()) {
+    seeks_log_ = true;
     replica_.send(from, TailRequest{replica_.log.last(), replica_.commit});
   }
   if (auto* campaign = std::get_if<Campaign>(&role_)) campaign->receive(from, opinion);
@@ -145,7 +146,7 @@ void Raft::handle(NodeId /*from*/, Tail tail) {
   replica_.term = std::max(replica_.term, tail.last().term);
   adopt(std::move(tail), replica_);
   if (campaign == nullptr || replica_.log.members() != before) stand_back();
-  if (sought_ != EntryId{} && replica_.log.last() >= sought_) speak();
+  if (seeks_log_) speak();
 }
 
 void Raft::handle(NodeId from, Append append) {
@@ -232,7 +233,7 @@ void Raft::speak_when_due() {
 // Tells all voters of this log. If an answer names a better one, this node fetches it and speaks
 // again. So one sound speaker links every sound holder to every sound backer.
 void Raft::speak() {
-  sought_ = {};
+  seeks_log_ = false;
   for (const Member& member : replica_.log.members()) {
     if (member.voter) replica_.send(member.id, Canvass{kNoCampaign, replica_.log.last()});
   }

@@ -92,12 +92,12 @@ class Raft {
   const Term first_term_;
   Time leader_heard_;
   Time election_at_;
-  Time stand_by_;         // Making way does not postpone the election past this.
-  EntryId backed_last_;   // Of the latest poll that this node agreed to,
-  Time backed_until_;     // which is taken to go on until this.
-  Time speak_at_;         // While it does, this node next makes its log known then.
-  EntryId sought_;        // The best log that it has asked for since it last spoke.
-  bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
+  Time stand_by_;           // Making way does not postpone the election past this.
+  EntryId backed_last_;     // Of the latest poll that this node agreed to,
+  Time backed_until_;       // which is taken to go on until this.
+  Time speak_at_;           // While it does, this node next makes its log known then.
+  bool seeks_log_ = false;  // It has asked for a better one since it last spoke.
+  bool drafted_ = false;    // A campaign took this node for a voter, and found its log the better.
   bool reluctant_ = false;
   bool asked_stranger_ = false;
 

@@ -604,6 +604,38 @@ TEST_F(RaftTest, OneSoundHolderIsHeardAmongManyVoters) {
   }
 }
 
+// Likewise, but only node 2 is rolled back, and it polls the sound nodes that lag. The other faulty
+// nodes name the better log, and never send it.
+TEST_F(RaftTest, FaultyHoldersDoNotHideTheSoundOne) {
+  constexpr NodeId kNodes = 129;
+  constexpr NodeId kLastFaulty = largest_minority(kNodes);
+  const auto is_faulty = [](NodeId id) { return id >= 1 && id <= kLastFaulty; };
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    found(kNodes, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(2);
+    for (NodeId id = 0; id <= kLastFaulty; ++id) side_.insert(id);
+    ASSERT_TRUE(commit("acknowledged"));
+    cluster_->replace_disk(2, old);
+    side_.clear();
+    const Time polled = cluster_->now() + Timing(kNodes).longest_election_timeout();
+    filter_ = [&](NodeId from, Envelope& envelope) {
+      const NodeId to = envelope.to;
+      if (from == 2) return to == 2 || to > kLastFaulty;
+      if (const auto* canvass = std::get_if<Canvass>(&envelope.message)) {
+        if (from == 1) return to != 2 && to <= kLastFaulty + 1;
+        return !is_faulty(from) && (canvass->campaign == 0 || cluster_->now() > polled);
+      }
+      return !is_faulty(from) || std::holds_alternative<Opinion>(envelope.message);
+    };
+    for (NodeId id = 0; id < kNodes; ++id) cluster_->restart(id);
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
 TEST_F(RaftTest, ALeaderRemovesItself) {
   found(3);
   change(0, std::nullopt);
