@@ -160,7 +160,7 @@ a failure of its own, at 9 s each.
 
 ## What a review found
 
-An independent review looked for histories in which only a minority is faulty. There were five, and 480,000 seeds had met none.
+An independent review looked for histories in which only a minority is faulty. There were six, and 480,000 seeds had met none.
 The control log's random test stops every leader whose poll breaks the assumption, so it could not see that a minority can *cause* a
 poll to break it. And the nemesis never cut the links of a node that it had just rolled back, in a blackout.
 
@@ -169,14 +169,17 @@ poll to break it. And the nemesis never cut the links of a node that it had just
 | The candidate has the old disk and a bad link, so it takes the sound holder for silent. One faulty node of three; also in 0.2.0. | 28 of 100 | A voter that backs a poll fetches any better log that it hears of, and the poll must take it (d3d6df4). |
 | Likewise, while a second faulty node's poll keeps the holder from standing, so that nobody hears of its log. | 4 of 1,000 | A node that backs a poll makes its log known now and then. |
 | Likewise at 129 voters, where the one sound holder seldom has its turn to speak. | 16 of 20; now 0 of 1,000 | A speaker fetches any better log that the answers name, and speaks again. |
+| Likewise, while faulty nodes name that log first and never send it. | 9 of 20 | The speaker asks every node that names it (811705d). A speaker that lags may so be sent the log n times. |
 | Two or three of seven return with disks from when there were three, and poll each other. | 53 of 200, with three | No poll ends within two timeouts of a boot. A stranger's better log is fetched, and waited for like a silent voter (35ee969). |
 | A vote's wait ran while its candidate was cut off, so the first bare majority elected it at once. It came with 0dbc950. | 100 of 100 | The wait runs from when a majority has voted (35ee969). |
 
 So one sound speaker within the wait links every sound holder to every sound backer. A backer speaks after a timeout T and a
 uniform share of nT/8. That leaves a window W of the wait, less T and a second for the messages. Up to 40 voters every backer speaks
 in it. Above that, the chance that none of n/2 sound ones does is under exp(-4W/T): 3 in 10 million at 1,000 voters, where T is 4 s and
-W is 15 s. Nodes that back no poll stand at half that rate, so if nearly all sound nodes are such, it is 5 in 10,000. These are
-estimates, and they apply only once the rest of the history has happened. A fixed rota of speakers would be worse, since the first f
+W is 15 s. That is an estimate, for when the sound nodes back polls, and it applies only once the rest of the history has happened.
+A node that backs none stands, at half that rate. As a candidate it asks only the first that names a better log, so faulty holders could
+hide the sound one from it. We have no bound for a history in which nearly all sound nodes are kept that way, and no test that builds one.
+A fixed rota of speakers would be worse, since the first f
 may be faulty, and certainty takes n squared messages.
 
 Making a voter refuse when it hears of a better log would be simpler, but a deaf node with a longer log would then block every poll.
@@ -187,7 +190,7 @@ would not do: the newer nodes would delay theirs as well. Ending all polls at on
 restart of 1,001 took 21 s in place of 6. So each waits one timeout from its own beginning.
 
 `FaultyMinority.LosesNothing` now lets a fixed minority do anything, with no help from the harness. The code before these changes
-lost a record in 6 of its 3,000 seeds. The nemesis gained the first and fourth histories. With either remedy removed, 10 and 11 of its first
+lost a record in 6 of its 3,000 seeds. The nemesis gained the first history, and that of the seven nodes. With either remedy removed, 10 and 11 of its first
 1,000 seeds fail.
 
 ## A thousand voters

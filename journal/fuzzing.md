@@ -121,3 +121,6 @@ All 17 targets ran for four minutes each on one core of a busy machine, at d3d6d
 | `table` | 5,706,727 | 195 |
 | `body` | 2,748,601 | 903 |
 | `flow_log` | 459,269 | 1,722 |
+
+After further changes to the control log and the data path, `message`, `parcel`, `cluster` and `grid` ran for four minutes more at
+99323d6, 161,000 executions in all. None failed.

@@ -191,6 +191,11 @@ nodes of seven their disks from before the others came.
 |---|---|---|---|
 | 9f75d0c | 32,000,000 | 84,266 | None |
 | ca04d93 | 33,000,000 | 109,857 | None |
+| 99323d6 | 35,000,000 | 50,220 | Two, below |
 
-Seed 35002549 failed on 99323d6, at a first start of 20 nodes. A node with a very slow disk won the poll and led well. But only the leader
+Seed 35002549 failed at a first start of 20 nodes. A node with a very slow disk won the poll and led well. But only the leader
 records the cluster's settings, and it waited until its own disk had caught up. It no longer waits, and a named trap holds the case.
+
+Seed 35034721 is the simulator's fault, and still fails. The fabric draws all of a message's resends as it is sent, so a link can go on
+losing packets after that fault has ended. Here 0.6 s of loss broke a link for over 14 s. The nemesis took the cluster for calm, stopped
+the backup of the node behind that link, and demanded a version that had thus lost both copies. The cure is to draw each resend when it is due.
