@@ -159,9 +159,54 @@ The leader then finds the node neither silent nor slow, and its teams wait longe
 blame gets no such grace, so heavy loss is found as fast as before.
 
 In 5,000 episodes on two commits nobody was barred, and one node was left out for 2 s. Ten restarted their
-attempt on all nodes. Where we looked, a connection had timed out after 5 s and lost a team's message. The test
-still counts that as a failure. Curing it would take resending above TCP, or a longer timeout, which would slow
-the return from every partition. We built neither.
+attempt on all nodes. Where we looked, a connection had timed out after 5 s and lost a team's message. The next
+section is about that.
+
+## Vouching for a link
+
+At 3cdb840, 11 of 3,000 episodes of slight loss restarted their attempt.
+
+- **Resending above TCP** was rejected on paper. It would keep a copy of every parcel.
+- **Linear timeouts for thin streams** looked like a cure in one line. But the kernel ignored the option under BBR,
+  and under CUBIC it did little for a message of many packets.
+- **A longer timeout for all** slows the return from a partition. After a cut of 8 s, data arrived at 13.5 s, where the
+  usual connection had ended at 5.5 s.
+- **A voucher.** While probes show a link sound and the witnesses blame neither end, its round and bulk lanes get 14 s,
+  which is two more resends. A cut link loses the voucher before the kernel times its last resend, and ended at 5.5 s too.
+
+Real connections that timed out, of 4,000 that each sent one message at 25% loss each way:
+
+| Setting | 100 bytes | 20 KB |
+|---|---|---|
+| 5 s, BBR | 21 | 124 |
+| Linear timeouts, BBR | 30 | 109 |
+| Linear timeouts, CUBIC | 0 | 69 |
+| 14 s, BBR | 3 | 23 |
+
+The first form (2a7c1a4) passed 6,000 episodes. But it gave the voucher back at a link's first echo, and real links that
+flapped took up to 21 s against 11 s. Those episodes ran into each other, so that is weak evidence. A link must now have
+been sound for 16 probes (ed9a60c). Worst freshness on nine real processes and a busy machine, as median / worst:
+
+| Episode | Without vouchers | With |
+|---|---|---|
+| Flapping links, 13 and 15 episodes | 10.0 / 12.6 s | 10.7 / 14.6 s |
+| The 7 s after they heal | 3.5 / 5.3 s | 4.1 / 7.7 s |
+| 25% loss at 4 nodes, 21 and 19 episodes | 7.5 / 9.5 s | 7.2 / 10.8 s |
+
+So flapping may be a little slower, and the samples are too small to tell. The last row's run with vouchers also had the two
+changes below. An earlier one failed: 25% loss again and again earned a node a bar of 120 s, which is all that the test waits.
+Simulated medians at 10, 25 and 50% loss moved by under 0.2 s. The worst at 10% went from 11.6 to 12.8 s.
+
+At ed9a60c no episode of 6,000 lost a message, and **one left a node out**. We traced two causes of that:
+
+- The leader counts the stall itself as a witness against the peer, so f others that find a busy node lossy end its grace.
+- The first echo ends the grace, before the next heartbeat has been answered.
+
+With a few lines for each, 6,000 episodes passed. They came too late to be checked, and shifted the 200 usual seeds off one of the
+rare branches that those must reach. So they are not in.
+
+Longer runs also showed that a sound leader among 29 nodes still steps down now and then: in 1 episode of 268 before the vouchers,
+and 1 of 162 after. We did not find the cause.
 
 ## Cut links in a large cluster
 
@@ -225,6 +270,21 @@ Three things went wrong on the way.
   connections over 40 s, but does not model their cost.
 - A node whose 8 sampled peers were all dead would have reported heavy loss, and been barred when it was needed most.
   A sample now counts only while some peer in it answers.
+
+A later review found two more.
+
+- **A node could stay out for good.** It reached the leader by a helper, which died. Only a new attempt clears a detour, and
+  the node could not learn of one while its answers went to the helper. On 260 nodes it was still out a minute after its link
+  had healed. Detours now lapse soon after their attempt has ended on that node (a886326).
+- **An accused node came back too soon.** The first failure bars one node, which then looks for no detours, so nothing showed its
+  cut links. It returned and failed a third attempt, and one episode on 300 nodes took 62 s. Its accusers now report it until it
+  answers them (501291e). That episode takes 38 s, and the fault needs two attempts in place of four.
+
+It found no wrong answer. A chunk names its attempt, step and place, a reply its call, and a receipt its holder's boot. Hubs and
+helpers only copy bytes. The lattice led from every seat to every other at each size from 257 up.
+
+At 501291e, 12 episodes on 1,001 nodes and 20 on 300 ran to their end, and kept every promise. One on 1,001 nodes takes up to
+about 10 minutes and 4.3 GB.
 
 Clusters of 65 to 256 nodes keep the survey. They use every link directly, and it takes them under 10 s.
 
