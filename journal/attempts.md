@@ -284,7 +284,7 @@ It found no wrong answer. A chunk names its attempt, step and place, a reply its
 helpers only copy bytes. The lattice led from every seat to every other at each size from 257 up.
 
 At 501291e, 12 episodes on 1,001 nodes and 20 on 300 ran to their end, and kept every promise. One on 1,001 nodes takes up to
-about 10 minutes and 4.3 GB.
+14 minutes and 4.5 GB.
 
 Clusters of 65 to 256 nodes keep the survey. They use every link directly, and it takes them under 10 s.
 
