@@ -216,7 +216,7 @@ void Raft::watch_backed_poll(NodeId from, const Canvass& canvass, bool granted) 
   } else if (granted && canvass.polling) {
     if (from != replica_.self) speak_when_due();
     backed_last_ = canvass.last;
-    backed_until_ = replica_.now + replica_.timing().timeout;
+    backed_until_ = replica_.now + replica_.timing().longest_election_timeout();
   }
 }
 
