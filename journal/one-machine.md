@@ -71,9 +71,13 @@ folder that 0.2.0 had loaded. Each cell has three runs without readers, and then
 | Seconds that the host kept the processors waiting | 4, 2, 1 | 2, 2, 356 |
 
 In every run of 0.2.0 the gate closed 80 s in, and stayed closed until a refresh ended. The new code
-[reopens it when the refresh has measured](gate.md#the-uncertainty-closed-it-at-a-billion-nonzeros), which is usually before it closes.
-In its third run the host took away 15% as much processor time as the run used. The rounds kept theirs, so the refresh paid: none
-ended between 60 and 113 s, and the gate closed at 80 s again. Eight cores carry this load only if they are really eight.
+[settles the uncertainty earlier](gate.md#the-uncertainty-closed-it-at-a-billion-nonzeros), so the gate stays open or closes briefly.
+In its third run the host withheld 15% as much processor time as the run used. No refresh ended between 60 and 113 s, and the
+gate closed at 80 s again.
+
+We blamed the host, which was at most half right. With seed 84 and 3c3bd7a, on an idle host, the gate closed at 81 s for about 2 s in
+one run of three, on both nodes, and p99 was 1.99 and 1.66 s. Which of the gate's limits that was, and why both nodes of a run
+agree, we did not trace. Starting the refresh early (a9570f9) beside the early settling is the next thing to try.
 
 The manual's figures for 8857134, with seed 1, were a p99 of 11.96, 5.13 and 1.19 s without readers, and 2.42, 2.23 and 1.46 s with them.
 
