@@ -4,7 +4,7 @@
 
 Refreshes are most of a node's work, and MTTKRP is their largest part. The target was an exact ALS sweep three times as
 fast as ALTO's float build. The first kernel gave 2.0 to 2.5, and the second 2.1 to 2.4 on a quiet machine.
-[The third round](#the-third-round) made today's code, and [docs/peers.md](../docs/peers.md) has its figures.
+[The third round](#the-third-round) and [the fourth](#the-fourth-round) made today's code, and [docs/peers.md](../docs/peers.md) has its figures.
 
 Every figure here is from an AMD EPYC (Zen 5) virtual machine with 32 cores that was busy with other work. Runs
 alternated, and all are listed.
@@ -138,6 +138,87 @@ Plain loads in place of the sieve's gather now do gain, 14% on sparse factors.
 **Not built.** Solving each source within the time pass would spare one of three fetches of each cold row. But a source's cells
 lie in several runs, so a range small enough for the cache is a few dozen cells of each. Storing cells in blocks of destinations
 would spare most of the fetches and all the posts. It would cost the order by source that look-ups and mode 0's ranges rely on.
+
+## The fourth round
+
+**A first picture** of the third round's code (a8d165e), at rank 32 on seed 1, one run each: 0.35 s a sweep against ALTO's 0.86-0.92 on
+one core, and 0.080 against 0.21-0.22 on eight. That is 2.5 and 2.7 times. Those were the day's shortest times for both programs, though the load
+average was 58. Ninety minutes later, with the virtual machine idle, our sweep on one core took 0.65 s, and a loop of multiplies ran 10-20% slower. So the
+host's other guests seem to matter more than our own load. ALTO on eight threads suffers more from contention than we do, and gave 3.3 to 4.3
+in the final runs. With this round's 4% the first picture would be about 2.8 (an extrapolation), so that target is not safely met.
+
+**Where a sweep's 365 ms go** on one core, found by leaving out the inner loops, and by forcing all rows into the first cache:
+
+| Unpacking, laying out terms and zeroing | Inner loops, were all rows cached | Waiting for rows | Solves and Gram matrices |
+|---|---|---|---|
+| 120 | 130 | 70 | 45 |
+
+The dense products run at the processor's peak. No part is large enough for tuning to find the fifth that one core lacks. That needs a pass fewer, as under
+"Not built" above.
+
+**Kept:**
+
+- Fetching now follows the blocks that are chosen (16cf970). It used to fetch the third block on, so it missed after each gap
+  and at the start of each stretch. With no fetching of blocks a sweep takes a fifth longer. The solve's rows are now fetched into the first cache, not the second.
+- A block's columns are unpacked in one call, and small counts become values by shuffles (f6359a1).
+
+Old and new ran in turn, in random order, for 56 to 200 sweeps each. The table has the median of new time over old. Two copies of the old code differed by 1-2%.
+
+| Tensor | Factors | 1 thread | 8 threads |
+|---|---|---|---|
+| 20M nonzeros, seed 1 | Dense | 0.97 | 0.95 |
+| 8M nonzeros, seed 777 | Dense | 0.95 | 0.97 |
+| 8M nonzeros, seed 777 | Sparse, as in a refresh | 0.95 | 0.98 |
+
+A fixed order seemed to flatter whichever ran later, by up to 5%.
+
+**Dropped.** These were tried behind switches, and not committed:
+
+| Variant | Result |
+|---|---|
+| Fetching rows 16, 32 or 64 cells ahead, not a whole block | 36%, 17% and 1% slower |
+| Steps of two blocks | 7% slower on eight threads |
+| A list of cold ports to fetch | 5% slower |
+| Shuffles or plain loads for the ports' pairs | No gain |
+| Keeping each lane and owner on one thread; larger copies or waves; more lanes | Within 3% each. Smaller copies or waves lose 5-10% |
+| A loop without groups for posted cells, fetching for writing, and spreading the sources' fetches | 0-4% together |
+
+## The peers at their best
+
+Release 0.2.0 claimed 4.5 and 7.1 times ALTO-stream. **Those figures were against its slower model**, spCP-stream, and without huge pages. Its plain
+CP-stream reaches the same fit to six digits. Seconds for the 20M entries of seed 1, at load averages of 30 to 45:
+
+| ALTO-stream | 1 core | 8 cores |
+|---|---|---|
+| spCP-stream | | 46, 45 |
+| spCP-stream, huge pages | 172, 163 | 36 |
+| CP-stream, huge pages | 67, 68 | 24 |
+
+One run of spCP-stream built with `-ffast-math` took 114 s on one core; that flag did not help CP-stream or ALTO. Huge pages gain ALTO about a
+tenth. OpenBLAS chooses its AVX2 kernels on this processor, and forcing AVX-512 gained nothing. SPLATT's other layouts and its tiling were no faster.
+ALTO does not compile with 32-bit indexes. Its corrected float build agrees with its double build to four digits of the fit after four sweeps, at ranks 16, 32 and 128.
+
+**So the stream on one core misses its target.** It has a flat profile. At 31fb497 (`bench --nodes 1 --threads 1 --preload 0 --entries 20000000
+--rate 0 --readers 0 --seed 33`, load average 50) it took 49.4 s, 42% of it in 23 refreshes and checkpoints. The kernel's zeroing of pages took 8%, merging runs 4%,
+gathering rows 4%, and no other function over 3%. In a second profile all MTTKRPs took under a tenth. Side by side, one run each:
+
+| Design | Seconds | Verdict |
+|---|---|---|
+| The default | 55.0 | 27 versions |
+| Never returning freed memory (`MALLOC_CONF=dirty_decay_ms:-1`) | 48.3 | 233 bytes a nonzero in place of 36. Returning it after 10 s gained nothing in two other pairs |
+| Refreshing only as the tensor triples (`--bulk-load`) | 37.0 | The same fit, 0.484, but 5 versions, 7 s or more apart: no default for a stream |
+
+## The second kernel beside the peers
+
+The figures of release 0.2.0 (8857134), on seed 1, with no huge pages for the peers. Each is the peer's median time over ours, for one set of three runs:
+
+| Rank | ALTO, 1 core | ALTO, 8 cores | SPLATT, 1 core | SPLATT, 8 cores |
+|---|---|---|---|---|
+| 16 | 2.8 | 2.6 | 9.0 | 5.3 |
+| 32 | 2.3, 2.4, 1.8 | 2.3, 2.1, 2.3 | 7.3 | 8.6 |
+| 128 | 1.8 | 3.2 | 5.7 | 6.0 |
+
+On the stream tidecp took 315, 373 and 394 thousand entries/s on one core, and 2,222, 2,353 and 1,905 on eight. spCP-stream took 64, 82 and 106, and 313, 309 and 317.
 
 ## The first kernel beside the peers
 
