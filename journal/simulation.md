@@ -196,6 +196,12 @@ nodes of seven their disks from before the others came.
 Seed 35002549 failed at a first start of 20 nodes. A node with a very slow disk won the poll and led well. But only the leader
 records the cluster's settings, and it waited until its own disk had caught up. It no longer waits, and a named trap holds the case.
 
-Seed 35034721 is the simulator's fault, and still fails. The fabric draws all of a message's resends as it is sent, so a link can go on
-losing packets after that fault has ended. Here 0.6 s of loss broke a link for over 14 s. The nemesis took the cluster for calm, stopped
-the backup of the node behind that link, and demanded a version that had thus lost both copies. The cure is to draw each resend when it is due.
+Seed 35034721 was the simulator's fault. The fabric draws all of a message's resends as it is sent, and a link went on losing
+packets after that fault had ended. Here 0.6 s of loss broke a link for over 14 s. The nemesis took the cluster for calm,
+stopped the backup of the node behind that link, and demanded a version that had thus lost both copies.
+
+Now each resend or dial checks, when it is due, whether the loss still lasts. The draws are still made ahead, since drawing late
+would spare the messages that a doomed connection loses, and so be kinder. 36 episodes of lasting loss gave the same waits and
+attempts before and after. The seed passes, but takes another course, so the evidence is a test of the fabric that failed
+before. As with TCP, the next resend may still be due up to 6.4 s after a long fault ends, and the nemesis does not wait for
+that.

@@ -105,8 +105,6 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
                from_seconds(message.size() / conditions_.bytes_per_second);
   const Duration flight =
       scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
-  link.last_arrival =
-      std::max(link.last_arrival, std::max(busy_until, link.stalled_until) + flight);
   link.queued_bytes += message.size();
 
   if (free_packets_.empty()) {
@@ -119,11 +117,25 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
                     .to = to,
                     .lane = lane,
                     .departure = busy_until + flight / 4,
+                    .arrival = busy_until + flight,
+                    .flight = flight,
                     .sender_resets = sender.resets_,
                     .receiver_resets = port(to).resets_,
                     .timeouts = link.timeouts,
                     .message = std::move(message)};
-  scheduler_.at(link.last_arrival, [this, slot] { arrive(slot); });
+  link.waiting.push_back(slot);
+  launch_waiting(link);
+}
+
+void Fabric::launch_waiting(Link& link) {
+  const Time now = scheduler_.now();
+  if (now < link.stalled_until) return;
+  for (const size_t slot : link.waiting) {
+    const Packet& packet = packets_[slot];
+    link.last_arrival = std::max({link.last_arrival, packet.arrival, now + packet.flight});
+    scheduler_.at(link.last_arrival, [this, slot] { arrive(slot); });
+  }
+  link.waiting.clear();
 }
 
 bool Fabric::loses(const Port& sender, NodeId to, Lane lane, Link& link) {
@@ -155,29 +167,48 @@ void Fabric::transmit(const Port& sender, NodeId to, Lane lane, double loss) {
   bool arrived = false;
   Duration waited{};
   for (; waited < limit; waited += waited + kFirstResend) {
+    if (waited > 0s) retry_at(now + waited, sender.self_, to, lane);
     if (!lost()) {
       if (!std::exchange(arrived, true)) link.stalled_until = now + waited;
       if (!lost()) break;
     }
     ++link.transmissions.resent;
   }
-  if (waited >= limit) return break_at(now + limit, link, loss);
+  if (waited >= limit) return break_at(now + limit, sender.self_, to, lane, loss);
   if (waited < usual_limit) return;
-  scheduler_.at(now + usual_limit, [=, this, &sender] {
-    if (sender.limit_for(to, lane) > usual_limit) return;
+  scheduler_.at(now + usual_limit, [=, this, &sender, recoveries = link.recoveries] {
     Link& link = links_.at(link_key(sender.self_, to, lane));
+    if (link.recoveries != recoveries || sender.limit_for(to, lane) > usual_limit) return;
     ++link.timeouts;
-    link.last_arrival = link.stalled_until = {};
-    break_at(scheduler_.now(), link, loss);
+    link.stalled_until = {};
+    launch_waiting(link);
+    link.last_arrival = {};
+    break_at(scheduler_.now(), sender.self_, to, lane, loss);
   });
 }
 
-void Fabric::break_at(Time when, Link& link, double loss) {
-  link.broken_until = when;
+void Fabric::break_at(Time when, NodeId from, NodeId to, Lane lane, double loss) {
   const double round_trip = (1 - loss) * (1 - loss);
   for (int dial = 0; dial < kMostFailedDials && !scheduler_.random().chance(round_trip); ++dial) {
-    link.broken_until += kFailedDial;
+    retry_at(when, from, to, lane);
+    when += kFailedDial;
   }
+  links_.at(link_key(from, to, lane)).broken_until = when;
+}
+
+// The fate of a resend or a dial is drawn ahead of time, but stands only if the loss lasts until it
+// is due.
+void Fabric::retry_at(Time when, NodeId from, NodeId to, Lane lane) {
+  const uint64_t key = link_key(from, to, lane);
+  scheduler_.at(when, [=, this, recoveries = links_.at(key).recoveries] {
+    Link& link = links_.at(key);
+    if (link.recoveries != recoveries) return;
+    if (!packet_loss_.contains({from, to})) {
+      ++link.recoveries;
+      link.stalled_until = link.broken_until = {};
+    }
+    launch_waiting(link);
+  });
 }
 
 void Fabric::arrive(size_t slot) {

@@ -72,7 +72,8 @@ class Fabric {
   void partition(const std::vector<NodeId>& side, Direction direction = Direction::kBoth);
 
   // Loses this share of the packets between two nodes, either way. As with TCP, that delays
-  // messages, and loses them only once a connection has timed out.
+  // messages, and loses them only once a connection has timed out. After heal(), the next resend or
+  // dial that is due gets through.
   void lose_packets(NodeId one, NodeId other, double chance);
 
   void heal();
@@ -92,7 +93,9 @@ class Fabric {
     Time last_arrival;
     Time broken_until;
     Time stalled_until;
-    uint64_t timeouts = 0;  // Each loses the packets that are under way.
+    std::vector<size_t> waiting;  // Packets that leave when the stall ends.
+    uint64_t timeouts = 0;        // Each loses the packets that are under way.
+    uint64_t recoveries = 0;      // Each voids the losses that were drawn ahead of time.
     size_t queued_bytes = 0;
     Transmissions transmissions;
   };
@@ -102,6 +105,8 @@ class Fabric {
     NodeId to;
     Lane lane;
     Time departure;
+    Time arrival;  // If nothing holds it up.
+    Duration flight;
     uint64_t sender_resets;
     uint64_t receiver_resets;
     uint64_t timeouts;
@@ -115,7 +120,9 @@ class Fabric {
   void send(Port& sender, NodeId to, Lane lane, Bytes message);
   bool loses(const Port& sender, NodeId to, Lane lane, Link& link);
   void transmit(const Port& sender, NodeId to, Lane lane, double loss);
-  void break_at(Time when, Link& link, double loss);
+  void break_at(Time when, NodeId from, NodeId to, Lane lane, double loss);
+  void retry_at(Time when, NodeId from, NodeId to, Lane lane);
+  void launch_waiting(Link& link);
   void arrive(size_t slot);
   void deliver(size_t slot);
 

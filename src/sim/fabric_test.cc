@@ -96,6 +96,21 @@ TEST_F(FabricTest, OnlyATeamsLaneThatIsStillVouchedForResendsAfterTheUsualLimit)
   EXPECT_EQ(late_arrivals(Lane::kControl, {1}), 0);
 }
 
+TEST_F(FabricTest, PacketLossEndsWithTheFirstResendAfterItHeals) {
+  Network& network = world_.machine(0).network();
+  network.vouch_for({1});
+  for (int number = 0; number < 200; ++number) {
+    world_.fabric().lose_packets(0, 1, 0.8);
+    network.send(1, Lane::kRound, "-1");
+    world_.run_for(500ms);
+    world_.fabric().heal();
+    world_.run_for(150ms);  // The second resend is due after 600 ms.
+    network.send(1, Lane::kRound, std::to_string(number));
+    world_.run_for(50ms);
+    ASSERT_EQ(std::ranges::count(numbers_, number), 1);
+  }
+}
+
 TEST_F(FabricTest, PacketLossDelaysMessagesAndIsCounted) {
   world_.fabric().lose_packets(0, 1, 0.1);
   Network& network = world_.machine(0).network();
