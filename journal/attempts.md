@@ -205,8 +205,17 @@ At ed9a60c no episode of 6,000 lost a message, and **one left a node out**. We t
 With a few lines for each, 6,000 episodes passed. They came too late to be checked, and shifted the 200 usual seeds off one of the
 rare branches that those must reach. So they are not in.
 
-Longer runs also showed that a sound leader among 29 nodes still steps down now and then: in 1 episode of 268 before the vouchers,
-and 1 of 162 after. We did not find the cause.
+Longer runs also showed that a sound leader among 29 nodes still stepped down now and then: in 1 episode of 268 before the
+vouchers, and 1 of 162 after. With f nodes faulty, a verdict needs all f + 1 sound ones as witnesses. In episode 19 one of them
+was lucky with its link to a lossy node for the first seconds. That node stayed disputed, and the leader's 2 s ran out just
+before the last witness came.
+
+- **A lower quorum of witnesses** was rejected on paper. Faulty nodes could then keep a faulty leader in place for good.
+- **More patience for every leader** was rejected too, since it slows each turn of a faulty one.
+- **A silent peer now counts against a node four probes later**, if most of the peers that answer have trouble with it too.
+
+We ran the first 8 s of 600 episodes, without the test's own batches. Before, the leader stepped down in 3, and was hindered for
+over 1 s another 30 times. After, neither happened. With the two changes above as well, 600 whole episodes passed.
 
 ## Cut links in a large cluster
 

@@ -1,5 +1,7 @@
 #include "leader/prober.h"
 
+#include <ranges>
+
 #include "net/topology.h"
 
 namespace tidecp::leader {
@@ -10,6 +12,9 @@ constexpr int kMostUnanswered = 4;
 
 // Enough for a connection to time out and be dialled again.
 constexpr int kMostStalled = 16;
+
+// A lossy link may be lucky for a few probes, so the last witnesses against a peer can come late.
+constexpr int kMostAwaitingWitnesses = 2 * kMostUnanswered;
 
 constexpr size_t kSampledPeers = 8;
 
@@ -99,10 +104,21 @@ bool Prober::is_stalled(NodeId peer, const Link& link) const {
 // At most a minority is faulty, so a peer that more nodes have trouble with, this one among them,
 // is itself at fault.
 bool Prober::is_at_fault(NodeId peer) const {
-  const auto witnesses = peers_where([&](NodeId, const Link& link) {
+  return 1 + witnesses_against(peer) > largest_minority(ledger_.state().roster.voters().size());
+}
+
+// Where only a bare majority is sound, that verdict needs every one of them. It is worth waiting
+// for if most of the peers that answer have trouble with this one already.
+bool Prober::awaits_witnesses(NodeId peer, const Link& link) const {
+  if (link.unanswered > kMostAwaitingWitnesses) return false;
+  const auto heard = peers_where([this](NodeId, const Link& other) { return !is_silent(other); });
+  return 2 * witnesses_against(peer) > heard.size();
+}
+
+size_t Prober::witnesses_against(NodeId peer) const {
+  return std::ranges::count_if(links_ | std::views::values, [&](const Link& link) {
     return link.peers_outlook.troubled.contains(peer) && !is_silent(link);
   });
-  return 1 + witnesses.size() > largest_minority(ledger_.state().roster.voters().size());
 }
 
 std::vector<NodeId> Prober::peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const {
@@ -128,8 +144,9 @@ std::vector<NodeId> Prober::unreachable() const {
 }
 
 std::vector<NodeId> Prober::disputed() const {
-  return peers_where(
-      [this](NodeId peer, const Link&) { return is_unreachable(peer) && !is_at_fault(peer); });
+  return peers_where([this](NodeId peer, const Link& link) {
+    return is_unreachable(peer) && !is_at_fault(peer) && !awaits_witnesses(peer, link);
+  });
 }
 
 std::vector<NodeId> Prober::stalled() const {

@@ -71,6 +71,8 @@ class Prober {
   bool is_silent(const Link& link) const;
   bool is_stalled(NodeId peer, const Link& link) const;
   bool is_at_fault(NodeId peer) const;
+  bool awaits_witnesses(NodeId peer, const Link& link) const;
+  size_t witnesses_against(NodeId peer) const;
   std::vector<NodeId> peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const;
 
   void probe_forever();
