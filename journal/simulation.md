@@ -205,3 +205,6 @@ would spare the messages that a doomed connection loses, and so be kinder. 36 ep
 attempts before and after. The seed passes, but takes another course, so the evidence is a test of the fabric that failed
 before. As with TCP, the next resend may still be due up to 6.4 s after a long fault ends, and the nemesis does not wait for
 that.
+
+Few of the 200 usual seeds brought back a whole earlier cluster, and a change to the probes left none. A named test now does
+that on ten seeds.

@@ -208,7 +208,6 @@ void Nemesis::forget_behind_cuts() {
   cluster_.mark("an old disk could not reach those that remember");
 }
 
-// The cluster more than doubles. Then all restart, its first nodes with their disks from before.
 void Nemesis::outgrow() {
   const std::set<NodeId> first = cluster_.members();
   if (!is_calm() || first.size() != 3 || std::exchange(outgrown_, true)) return;

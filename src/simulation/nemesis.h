@@ -23,6 +23,10 @@ class Nemesis {
   // Empties the disks of a largest minority, and cuts the power of all nodes.
   void strike_all();
 
+  // A calm cluster of three more than doubles. Then all restart, its first nodes with their disks
+  // from before.
+  void outgrow();
+
   bool is_rotten(NodeId node) const { return rotten_.contains(node); }
 
  private:
@@ -76,7 +80,6 @@ class Nemesis {
   void await_repair();
   void forget();
   void forget_behind_cuts();
-  void outgrow();
   void fail_alone();
 
   Cluster& cluster_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "simulation/liveness.h"
 #include "simulation/trial.h"
 
 namespace tidecp::simulation {
@@ -47,7 +48,6 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a disk was repaired",
            "an old disk met the nodes that lagged",
            "an old disk could not reach those that remember",
-           "a whole earlier cluster came back",
            "a node was added",
            "a node was removed",
            "a node was replaced",
@@ -60,6 +60,22 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "the log was damaged",
        }) {
     EXPECT_GT(marks[mark], 0) << mark;
+  }
+}
+
+// The nemesis draws this fault too seldom for 200 seeds to be sure of it.
+TEST(Random, KeepsEveryPromiseWhenAWholeEarlierClusterComesBack) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan(seed);
+    plan.nodes = 3;
+    Trial trial{plan};
+    demand_convergence(trial.cluster, trial.clients);
+    trial.clients.start();
+    trial.cluster.world().run_for(4s);
+    trial.nemesis.outgrow();
+    EXPECT_EQ(trial.cluster.marks()["a whole earlier cluster came back"], 1);
+    trial.conclude();
   }
 }
 
