@@ -202,8 +202,8 @@ At ed9a60c no episode of 6,000 lost a message, and **one left a node out**. We t
 - The leader counts the stall itself as a witness against the peer, so f others that find a busy node lossy end its grace.
 - The first echo ends the grace, before the next heartbeat has been answered.
 
-With a few lines for each, 6,000 episodes passed. They came too late to be checked, and shifted the 200 usual seeds off one of the
-rare branches that those must reach. So they are not in.
+With a few lines for each, 6,000 episodes passed. Together with the change below, we ran 6,000 again, and episodes 808 and 5691,
+which had failed. All passed. The first change alone does not cure episode 808.
 
 Longer runs also showed that a sound leader among 29 nodes still stepped down now and then: in 1 episode of 268 before the
 vouchers, and 1 of 162 after. With f nodes faulty, a verdict needs all f + 1 sound ones as witnesses. In episode 19 one of them

@@ -16,6 +16,9 @@ constexpr int kMostStalled = 16;
 // A lossy link may be lucky for a few probes, so the last witnesses against a peer can come late.
 constexpr int kMostAwaitingWitnesses = 2 * kMostUnanswered;
 
+// A probe may be the first to get through after a stall, well before the leader's next heartbeat.
+constexpr int kRoundsAfterStall = 3;
+
 constexpr size_t kSampledPeers = 8;
 
 // Congestion alone makes TCP resend fewer packets than one in this many.
@@ -63,6 +66,7 @@ Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_
     if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_});
     const auto link = links_.find(from);
     if (link == links_.end()) return;
+    if (is_stalled(from, link->second)) link->second.catching_up = kRoundsAfterStall;
     link->second.unanswered = 0;
     link->second.missed = link->second.accused = false;
     link->second.unanswered_aside.reset();
@@ -96,15 +100,21 @@ bool Prober::is_silent(const Link& link) const {
   return link.unanswered > kMostUnanswered * net::link_patience(nodes);
 }
 
-bool Prober::is_stalled(NodeId peer, const Link& link) const {
-  return link.unanswered_aside && *link.unanswered_aside <= kMostUnanswered &&
-         link.unanswered <= kMostStalled && !is_at_fault(peer);
+// This node's own loss is what most of its links show.
+bool Prober::is_lossy(const Link& link) const {
+  return std::cmp_greater_equal(link.lossy.count(), kSomeLoss + 2 * loss_);
 }
 
-// At most a minority is faulty, so a peer that more nodes have trouble with, this one among them,
-// is itself at fault.
-bool Prober::is_at_fault(NodeId peer) const {
-  return 1 + witnesses_against(peer) > largest_minority(ledger_.state().roster.voters().size());
+// The silence itself is what is in doubt here, so it is no evidence against the peer.
+bool Prober::is_stalled(NodeId peer, const Link& link) const {
+  return link.unanswered_aside && *link.unanswered_aside <= kMostUnanswered &&
+         link.unanswered <= kMostStalled && !is_at_fault(peer, is_lossy(link));
+}
+
+// At most a minority is faulty, so a peer that more nodes have trouble with is itself at fault.
+bool Prober::is_at_fault(NodeId peer, bool troubles_self) const {
+  return witnesses_against(peer) + (troubles_self ? 1 : 0) >
+         largest_minority(ledger_.state().roster.voters().size());
 }
 
 // Where only a bare majority is sound, that verdict needs every one of them. It is worth waiting
@@ -150,7 +160,9 @@ std::vector<NodeId> Prober::disputed() const {
 }
 
 std::vector<NodeId> Prober::stalled() const {
-  return peers_where([this](NodeId peer, const Link& link) { return is_stalled(peer, link); });
+  return peers_where([this](NodeId peer, const Link& link) {
+    return link.catching_up > 0 || is_stalled(peer, link);
+  });
 }
 
 bool Prober::is_worse_linked_than_most() const {
@@ -171,6 +183,7 @@ void Prober::probe_forever() {
         rpc_.send(peer, ProbeAside{.is_echo = false});
       }
       if (link.unanswered_aside) ++*link.unanswered_aside;
+      if (link.catching_up > 0) --link.catching_up;
       ++link.unanswered;
       rpc_.send(peer, Probe{.is_echo = false});
     }
@@ -184,10 +197,7 @@ void Prober::update_outlook() {
   outlook_ = {};
   if (!is_fully_probed()) return;
   for (const auto& [peer, link] : links_) {
-    // This node's own loss is what most of its links show.
-    if (std::cmp_greater_equal(link.lossy.count(), kSomeLoss + 2 * loss_) || is_silent(link)) {
-      outlook_.troubled.insert(peer);
-    }
+    if (is_lossy(link) || is_silent(link)) outlook_.troubled.insert(peer);
   }
   outlook_.disputed = disputed().size();
 }

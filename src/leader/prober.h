@@ -61,6 +61,7 @@ class Prober {
     bool accused = false;
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
+    int catching_up = 0;                  // Rounds for which it is still reported as stalled.
     std::bitset<kProbeWindow> lossy;      // After each of the latest probes, the newest first.
     std::bitset<kProbeWindow> unsound;    // Likewise.
     Outlook peers_outlook;
@@ -69,8 +70,9 @@ class Prober {
   void doubt(NodeId peer) { links_.try_emplace(peer); }
   bool is_fully_probed() const;
   bool is_silent(const Link& link) const;
+  bool is_lossy(const Link& link) const;
   bool is_stalled(NodeId peer, const Link& link) const;
-  bool is_at_fault(NodeId peer) const;
+  bool is_at_fault(NodeId peer, bool troubles_self = true) const;
   bool awaits_witnesses(NodeId peer, const Link& link) const;
   size_t witnesses_against(NodeId peer) const;
   std::vector<NodeId> peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const;
