@@ -2,6 +2,26 @@
 
 [The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
 
+## The last check of 0.3.0
+
+The run of f7d3a8d below had a median freshness of 4.4 s, which hid what the faults cost. Twice the cells, a third of the entries a second and two cores
+gave 0.14 s. The preload is there so that the tensor starts at its full size.
+
+| Commit | Run | Checked | Worst freshness |
+|---|---|---|---|
+| 9653d49 | 261 nodes as in the manual, `--preload 300 --seed 660617`. Links cut between two machines, then between the leader's and another, then 25% loss at one, for 75 to 90 s each. | 1,255 batches, 367 versions, 4 refits at 1.000 | 25 s, 24 s and 23 s |
+| 46995b8 | The soak, `--soak-seconds 300 --soak-seed 70653`: all 19 kinds | 6,452 batches, 548 versions, 8 refits at 0.9999 or more | 28 s |
+| 541dde4 | The soak, `--soak-seed 71807`: 17 kinds, on a machine with a load of 40 to 100 | 6,206 batches, 646 versions, 8 refits at 0.9999 or more | 33 s |
+
+Every check held in each. The records also show four delays that break no promise, and were not traced further:
+
+- Four nodes of nine restarted within a second, with bad disks. The rebuild then waited 5 s for fragments that did not come, and publishing took
+  8.4 s to resume. It takes under 4 s when they stay away.
+- After three sides of three were healed, the new leader barred two sound nodes for 15 s, for links that were no longer cut.
+- With 87 of 261 nodes down and the leader's machine lossy, the leader stayed, and its machine's other nodes were left out. Versions came about 15 s apart
+  and checkpoints failed, with `only N of M nodes stored their fragments in time`, until the fault ended.
+- On 9653d49, a cut between two machines also cost one node of 261 its tiles for 15 s.
+
 ## An old disk behind a cut
 
 A review of the consensus found that after a blackout a rolled-back node could win a poll, if it could not reach the holders of the newest
@@ -20,6 +40,59 @@ copy. The guarantees now state that limit, and the check excuses such a version,
 
 Three nodes of 0.2.0 were upgraded to ca04d93 under load, one every 12 s, against the manual's advice. They logged `the caller speaks protocol 2 and
 this node 3`. Whichever release had two nodes went on, after 12 s when that became the new one. Every check held, on 403 batches.
+
+## Before the review of 0.3.0
+
+Each table is one record on nine virtual machines, all AMD EPYC, with TLS and `--rank 16 --threads 1 --retain-hours 24`. The tensors stayed
+near 65,000 cells, so most versions waited for a refresh. Refreshes, expiry, checkpoints and tile moves ran throughout.
+The machines' traffic went through tunnels, and their speed varies.
+
+*Resumed* is the time from a fault until a version covered a batch first sent 2 s or more into it, and so is at least 2 s.
+*Worst* is the freshness of the batches due before the next fault, which may add to it.
+
+### Nine nodes
+
+Commit f7d3a8d had one core a machine, and `--batches-per-second 20 --batch-entries 120 --seed 401188`.
+
+**Every check held**: 10,354 acknowledged batches, the exact cells of 505 versions, 41,361 answered reads and 895 refusals. In 6 refitted versions the fit
+was at least 0.9998 of both references. No cut-off node acknowledged a batch or confirmed a read, from 4 s into a cut until 4 s before its end. The median freshness was 4.4 s.
+
+| Fault | Held for | Resumed | Worst |
+|---|---|---|---|
+| None | | 2.5 s | 5.0 s |
+| Power loss of the leader; of another node | 12-13 s | 3.9 s; 2.9 s | 4.4 s; 5.8 s |
+| Power loss of four with the leader; of four others | 14 s | 3.4 s; 3.9 s | 7.7 s; 11.1 s |
+| Power loss of all; with four disks wiped; with wrong clocks | 2 s or less | 4.9 s; 5.8 s; 3.1 s | 13.7 s; 19.8 s; 6.4 s |
+| Power loss of all, and only five come back | 24 s | 13.7 s | 20.9 s |
+| Partition of four; of four with the leader | 15 s | 2.9 s; 3.8 s | 18.3 s; 9.5 s |
+| In that partition all lose power, and four of the other five are wiped | 2 s | 4.7 s | 6.7 s |
+| Four are not heard; four hear nothing | 15 s | 4.2 s; 2.9 s | 10.5 s; 13.5 s |
+| Three sides of three | 10 s | 14.1 s | 19.6 s |
+| Pause of the leader; of four with the leader | 12-14 s | 6.0 s; 8.9 s | 15.6 s; 13.2 s |
+| Two wiped and two old disks | | 2.5 s | 8.1 s |
+| Four lose 25% of their packets; then all lose 3%, with delay, reordering and duplicates | 18 s; 22 s | 3.9 s; 11.6 s | 12.5 s; 17.0 s |
+| Every disk at 100 operations a second, and one at 20 | 16 s | 3.1 s | 11.6 s |
+| Clocks from 8 minutes behind to 8 ahead | 20 s | 5.1 s | 11.5 s |
+| One full disk; all full, with 429s | 10 s | 3.8 s; 12.6 s | 2.5 s; 12.3 s |
+| The leader is removed, wiped, and joins again | | 7.0 s | 9.7 s |
+| A machine is destroyed; a new one joins with `--replace` | 45 s | 4.0 s; 5.3 s | 7.7 s; 5.9 s |
+
+### 261 nodes
+
+Commit 2596c54 had 29 nodes on each machine of four cores, and `--batches-per-second 5 --batch-entries 400 --polls-per-second 60 --seed 514825`.
+Node i ran on machine i mod 9, so a machine held relays of every row.
+
+**Every check that it exercised held**: 2,773 acknowledged batches, the exact cells of 70 versions and 26,096 answered reads. In 6 refitted versions the fit
+was 1.000 of both references. There was no 429. Versions came about 5 s apart, and the median freshness was 12 s.
+
+| Fault | Held for | Resumed | Worst |
+|---|---|---|---|
+| Power loss of the leader's machine | 40 s | 31 s | 32 s |
+| Pause of the leader, the root and a relay | 35 s | 14 s | 39 s |
+| 116 lose power and 14 are killed; they return wiped | 45 s | 30 s; 20 s | 30 s; 47 s |
+| Partition of 116 with the leader, both ways; one way | 45 s | 34 s; 26 s | 41 s; 33 s |
+| Pause of 130 with the leader | 45 s | 22 s | 49 s |
+| Power loss of all, with 130 disks wiped | 2 s | 35 s | 35 s |
 
 ## A component's id came back
 
@@ -61,7 +134,7 @@ That judge was written for those runs only. `cut_off_nodes_do_not_guess` has rep
 
 ## Two runs on nine machines, four times apart in freshness
 
-Commit 55c7e63 had nearly the faults of the manual's run of f7d3a8d, with `--seed 480510`. Every check held, on 9,964 batches and 1,111 versions. Its
+Commit 55c7e63 had nearly the faults of the run of f7d3a8d above, with `--seed 480510`. Every check held, on 9,964 batches and 1,111 versions. Its
 median freshness was 1.0 s, against 4.4 s, on other machines of the same kind.
 
 The tensor is so small that it grows by a refresh's worth in about a second. Once a refresh takes longer than that, every version waits for one, so
