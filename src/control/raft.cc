@@ -27,6 +27,7 @@ Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
   replica_.commit = replica_.log.base().index;
   replica_.doubts_disk = replica_.log.last().index == 0;
   postpone_election();
+  postpone_speech();
   // By then some node of a much larger cluster would have stood too.
   replica_.listen_until = now + 2 * replica_.timing().timeout;
 }
@@ -38,6 +39,7 @@ void Raft::receive(NodeId from, Message message) {
 std::vector<Envelope> Raft::step() {
   if (auto* follower = std::get_if<Follower>(&role_)) follower->step();
   step_election();
+  step_speech();
   if (Leader* leader = leading(); leader != nullptr && !leader->step()) stand_back();
   barriers_.step(leader());
   if (!has_write() && !writing_) move_all(replica_.held, replica_.outbox);
@@ -82,11 +84,11 @@ std::optional<NodeId> Raft::leader() const {
 
 void Raft::handle(NodeId from, const Canvass& canvass) {
   const EntryId last = replica_.log.last();
+  if (canvass.last > last && may_be_outgrown_by(from)) ask_stranger(from);
+  if (canvass.campaign == kNoCampaign) return hear_speech(from, canvass.last);
   const bool willing = !leader() && turns_.allows(from, canvass);
   const bool granted = willing && canvass.last >= last;
   if (!leader() && canvass.last < last) drafted_ = true;
-  if (canvass.last > last && may_be_outgrown_by(from)) ask_stranger(from);
-  watch_backed_poll(from, canvass, granted);
   if (granted && canvass.polling) turns_.note_poll(from, canvass.campaign);
   if (granted && from != replica_.self) {
     // Making way keeps a thousand nodes from all asking each other.
@@ -207,31 +209,31 @@ void Raft::ask_stranger(NodeId stranger) {
 }
 
 // The candidate of a poll may itself have bad links, and take a sound holder of a better log for
-// silent. A voter that hears both takes that log, and the poll must then take it from that voter.
-void Raft::watch_backed_poll(NodeId from, const Canvass& canvass, bool granted) {
-  const EntryId last = replica_.log.last();
-  if (replica_.now < backed_until_ && canvass.last > std::max(last, backed_last_)) {
-    replica_.send(from, TailRequest{last, replica_.commit});
-    backed_until_ = {};
-  } else if (granted && canvass.polling) {
-    if (from != replica_.self) speak_when_due();
-    backed_last_ = canvass.last;
-    backed_until_ = replica_.now + replica_.timing().longest_election_timeout();
-  }
+// silent. So voters without a leader pass on the best log, and the poll must then take it too. Each
+// has its own timer, which no message puts off. An ordinary election is over before they begin.
+void Raft::step_speech() {
+  if (replica_.now < speak_at_) return;
+  postpone_speech();
+  if (leader() || !is_voter(replica_.log.members(), replica_.self)) return;
+  const bool overdue = replica_.now >= leader_heard_ + 2 * replica_.timing().timeout;
+  if ((replica_.abstaining || overdue) && replica_.log.has_records()) speak();
 }
 
-// A node that backs a poll does not stand, so the backers of another would never hear of its log.
-// A few of any number of nodes therefore speak per timeout.
-void Raft::speak_when_due() {
-  const bool began = replica_.now >= backed_until_;
-  if (!began && replica_.now < speak_at_) return;
+// A few of any number of nodes speak per timeout.
+void Raft::postpone_speech() {
   const Timing timing = replica_.timing();
   speak_at_ = replica_.now + timing.timeout + timing.deference(replica_.random()) / 2;
-  if (!began) speak();
+}
+
+void Raft::hear_speech(NodeId from, EntryId theirs) {
+  if (leader()) return;
+  const EntryId last = replica_.log.last();
+  if (theirs > last) replica_.send(from, TailRequest{last, replica_.commit});
+  if (theirs < last) replica_.send(from, Opinion{.campaign = kNoCampaign, .last = last});
 }
 
 // Tells all voters of this log. If an answer names a better one, this node fetches it and speaks
-// again. So one sound speaker links every sound holder to every sound backer.
+// again. So one sound speaker links every sound holder to every sound voter.
 void Raft::speak() {
   seeks_log_ = false;
   for (const Member& member : replica_.log.members()) {

@@ -74,8 +74,9 @@ class Raft {
   Follower* follow(NodeId from, Term term);
   bool may_be_outgrown_by(NodeId node) const;
   void ask_stranger(NodeId stranger);
-  void watch_backed_poll(NodeId from, const Canvass& canvass, bool granted);
-  void speak_when_due();
+  void step_speech();
+  void postpone_speech();
+  void hear_speech(NodeId from, EntryId theirs);
   void speak();
   void stand_back();
   void postpone_election();
@@ -92,11 +93,9 @@ class Raft {
   const Term first_term_;
   Time leader_heard_;
   Time election_at_;
-  Time stand_by_;           // Making way does not postpone the election past this.
-  EntryId backed_last_;     // Of the latest poll that this node agreed to,
-  Time backed_until_;       // which is taken to go on until this.
-  Time speak_at_;           // While it does, this node next makes its log known then.
-  bool seeks_log_ = false;  // It has asked for a better one since it last spoke.
+  Time stand_by_;  // Making way does not postpone the election past this.
+  Time speak_at_;
+  bool seeks_log_ = false;  // It has asked for a better log since it last spoke.
   bool drafted_ = false;    // A campaign took this node for a voter, and found its log the better.
   bool reluctant_ = false;
   bool asked_stranger_ = false;

@@ -636,6 +636,44 @@ TEST_F(RaftTest, FaultyHoldersDoNotHideTheSoundOne) {
   }
 }
 
+// Nodes 1 to 4 are faulty, and node 2 is rolled back. The canvasses of nodes 1 and 2 come just
+// often enough to keep the sound nodes from standing.
+TEST_F(RaftTest, PollsThatComeAndGoSilenceNoSoundNode) {
+  const Timing timing(9);
+  const auto is_faulty = [](NodeId id) { return id >= 1 && id <= 4; };
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    found(9, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(2);
+    side_ = {0, 1, 2, 3, 4};
+    ASSERT_TRUE(commit("acknowledged"));
+    cluster_->replace_disk(2, old);
+    side_.clear();
+    const Time polled = cluster_->now() + timing.longest_election_timeout();
+    std::map<NodeId, Time> bursts;
+    filter_ = [&](NodeId from, Envelope& envelope) {
+      const NodeId to = envelope.to;
+      const Time now = cluster_->now();
+      const auto* canvass = std::get_if<Canvass>(&envelope.message);
+      if (canvass != nullptr && is_faulty(from) && to != from) {
+        if (now > bursts[from] + timing.timeout) bursts[from] = now;
+        if (now > bursts[from]) return false;
+      }
+      if (from == 2) return to == 2 || to > 4;
+      if (canvass == nullptr) {
+        return !is_faulty(from) || std::holds_alternative<Opinion>(envelope.message);
+      }
+      if (from == 1) return to != 2 && to <= 5;
+      return !is_faulty(from) && (canvass->campaign == 0 || now > polled);
+    };
+    for (NodeId id = 0; id < 9; ++id) cluster_->restart(id);
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
 TEST_F(RaftTest, ALeaderRemovesItself) {
   found(3);
   change(0, std::nullopt);
