@@ -160,7 +160,7 @@ a failure of its own, at 9 s each.
 
 ## What a review found
 
-An independent review looked for histories in which only a minority is faulty. There were six, and 480,000 seeds had met none.
+An independent review looked for histories in which only a minority is faulty. There were seven, and 480,000 seeds had met none.
 The control log's random test stops every leader whose poll breaks the assumption, so it could not see that a minority can *cause* a
 poll to break it. And the nemesis never cut the links of a node that it had just rolled back, in a blackout.
 
@@ -170,17 +170,20 @@ poll to break it. And the nemesis never cut the links of a node that it had just
 | Likewise, while a second faulty node's poll keeps the holder from standing, so that nobody hears of its log. | 4 of 1,000 | A node that backs a poll makes its log known now and then. |
 | Likewise at 129 voters, where the one sound holder seldom has its turn to speak. | 16 of 20; now 0 of 1,000 | A speaker fetches any better log that the answers name, and speaks again. |
 | Likewise, while faulty nodes name that log first and never send it. | 9 of 20 | The speaker asks every node that names it (811705d). A speaker that lags may so be sent the log n times. |
+| Likewise, while faulty canvasses come just often enough to keep sound nodes from standing, and too seldom to count as a poll. | 14 of 100 | At first a longer memory (541dde4), and then the rule below. |
 | Two or three of seven return with disks from when there were three, and poll each other. | 53 of 200, with three | No poll ends within two timeouts of a boot. A stranger's better log is fetched, and waited for like a silent voter (35ee969). |
 | A vote's wait ran while its candidate was cut off, so the first bare majority elected it at once. It came with 0dbc950. | 100 of 100 | The wait runs from when a majority has voted (35ee969). |
 
-So one sound speaker within the wait links every sound holder to every sound backer. A backer speaks after a timeout T and a
-uniform share of nT/8. That leaves a window W of the wait, less T and a second for the messages. Up to 40 voters every backer speaks
-in it. Above that, the chance that none of n/2 sound ones does is under exp(-4W/T): 3 in 10 million at 1,000 voters, where T is 4 s and
-W is 15 s. That is an estimate, for when the sound nodes back polls, and it applies only once the rest of the history has happened.
-A node that backs none stands, at half that rate. As a candidate it asks only the first that names a better log, so faulty holders could
-hide the sound one from it. We have no bound for a history in which nearly all sound nodes are kept that way, and no test that builds one.
-A fixed rota of speakers would be worse, since the first f
-may be faulty, and certainty takes n squared messages.
+Each of the first five remedies depended on a node's backing a poll, which faulty candidates control. So one rule replaced them. **Every
+voter with records and no leader speaks on a timer of its own**, which no message puts off. Whoever hears a better log fetches it, and
+whoever has a better one says so. The speaker fetches from all of those, and speaks again. One sound speaker within the wait thus links
+every sound holder to every sound voter. It costs a restart of 1,001 voters 36,000 messages in place of 22,000, and a failover nothing.
+
+A node speaks every timeout T plus a uniform share of nT/8. That leaves a window W of the wait, less T and a second for the messages. Up
+to 40 voters every node speaks in it. Above that, the chance that none of n/2 sound ones does is under exp(-4W/T): 3 in 10 million at 1,000
+voters, where T is 4 s and W is 15 s. That is an estimate, and applies only once the rest of the history has happened. A fixed rota would
+be worse, since the first f may be faulty, and certainty takes n squared messages. A node that hears a leader neither speaks nor answers.
+We have not built a history in which a faulty leader keeps the only sound holder quiet that way.
 
 Making a voter refuse when it hears of a better log would be simpler, but a deaf node with a longer log would then block every poll.
 For the same reason a stranger that only canvasses is waited for once in a boot, unless the disk's configuration tolerates no fault.
