@@ -182,8 +182,17 @@ every sound holder to every sound voter. It costs a restart of 1,001 voters 36,0
 A node speaks every timeout T plus a uniform share of nT/8. That leaves a window W of the wait, less T and a second for the messages. Up
 to 40 voters every node speaks in it. Above that, the chance that none of n/2 sound ones does is under exp(-4W/T): 3 in 10 million at 1,000
 voters, where T is 4 s and W is 15 s. That is an estimate, and applies only once the rest of the history has happened. A fixed rota would
-be worse, since the first f may be faulty, and certainty takes n squared messages. A node that hears a leader neither speaks nor answers.
-We have not built a history in which a faulty leader keeps the only sound holder quiet that way.
+be worse, since the first f may be faulty, and certainty takes n squared messages.
+
+A further review found two more kinds of history against that rule, with two faulty nodes of five. A faulty leader kept the sound
+holder following, and so quiet (50 of 50 seeds). And a campaign from before a blackout won with a lagging node's vote, given before that
+node could fetch anything, or by its earlier boot. So a follower now answers speech too, a node votes for a poll that leaves voters out
+only once it has had time to fetch, and a poll rests only on recent votes. Holding the whole vote again in place of the last stalled 8
+of 2,000 starts with flapping links.
+
+**None of this is a proof.** Every review found another history, and we expect that votes or entries delayed for seconds across a
+blackout can still lose a record. What is argued is only the assumption above, with "silent" as the candidate sees it. All these
+histories need damage that does not show.
 
 Making a voter refuse when it hears of a better log would be simpler, but a deaf node with a longer log would then block every poll.
 For the same reason a stranger that only canvasses is waited for once in a boot, unless the disk's configuration tolerates no fault.

@@ -38,6 +38,7 @@ void Campaign::receive(NodeId from, const Opinion& opinion) {
 void Campaign::receive(NodeId from, const Vote& vote) {
   if (!voting_ || vote.term != replica_.term || !is_voter(replica_.log.members(), from)) return;
   answers_.try_emplace(from, Answer{vote.granted, vote.abstaining, vote.damaged});
+  if (vote.granted) answers_[from].voted = replica_.now;
 }
 
 void Campaign::step() {
@@ -68,7 +69,7 @@ void Campaign::step() {
 
 bool Campaign::won() const {
   if (!voting_) return false;
-  const auto voted = [this](NodeId id) { return has_answered(id); };
+  const auto voted = [this](NodeId id) { return is_fresh(id); };
   return has_majority() || (!poll_.empty() && unopposed() && poll_.all(voted));
 }
 
@@ -101,9 +102,17 @@ bool Campaign::unopposed() const {
                              [this](const auto& answer) { return agrees(answer.second); });
 }
 
+// A voter may since have restarted, and missed a commit. So a poll rests only on recent votes.
+bool Campaign::is_fresh(NodeId id) const {
+  if (!has_answered(id)) return false;
+  return !voting_ || replica_.now < answers_.at(id).voted + timing_.longest_election_timeout();
+}
+
 Poll Campaign::poll_of_answers() const {
   Poll poll(replica_.log);
-  for (const auto& [id, answer] : answers_) poll.add(id, answer.damaged);
+  for (const auto& [id, answer] : answers_) {
+    if (is_fresh(id)) poll.add(id, answer.damaged);
+  }
   return poll;
 }
 
@@ -131,6 +140,7 @@ void Campaign::ask() {
   const bool unopposed_now = unopposed();
   const bool hopeful = has_hopeful_poll();
   const bool founding = !replica_.log.has_records();
+  const bool leaves_out = !poll_.empty() && poll_.voters().size() < voters_;
   const auto poll = poll_.empty() ? std::nullopt : std::optional(id_);
   for (const Member& member : replica_.log.members()) {
     if (!member.voter) continue;
@@ -138,7 +148,7 @@ void Campaign::ask() {
     if (!voting_) {
       replica_.send(member.id, Canvass{id_, last, hopeful});
     } else if (!has_answered(member.id) || unopposed_now) {
-      replica_.send(member.id, VoteRequest{replica_.term, last, poll, founding});
+      replica_.send(member.id, VoteRequest{replica_.term, last, poll, founding, leaves_out});
     }
   }
 }

@@ -37,6 +37,7 @@ class Campaign {
     bool abstaining;
     bool damaged;
     EntryId last;
+    Time voted;  // When its vote last came.
   };
 
   size_t majority() const { return voters_ / 2 + 1; }
@@ -45,6 +46,7 @@ class Campaign {
   bool unopposed() const;
   bool polling() const { return !voting_ && answers_.size() >= majority() && unopposed(); }
   bool has_answered(NodeId id) const { return answers_.contains(id); }
+  bool is_fresh(NodeId id) const;
   Poll poll_of_answers() const;
   bool has_hopeful_poll() const;
   bool poll_is_complete() const;

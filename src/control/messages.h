@@ -37,6 +37,7 @@ struct VoteRequest {
   EntryId last;
   std::optional<uint64_t> poll;  // The campaign, if it is one.
   bool founding = false;         // The candidate knows of no history.
+  bool leaves_out = false;       // The poll goes on without some voters.
 };
 
 struct Vote {

@@ -23,6 +23,7 @@ Raft::Raft(NodeId self, BootId boot, Write stored, Members founders, Time now)
                .log = Log(std::move(stored), std::move(founders)),
                .now = now},
       first_term_(replica_.term),
+      booted_(now),
       written_term_(replica_.term) {
   replica_.commit = replica_.log.base().index;
   replica_.doubts_disk = replica_.log.last().index == 0;
@@ -116,12 +117,18 @@ void Raft::handle(NodeId from, const Opinion& opinion) {
 void Raft::handle(NodeId from, const VoteRequest& request) {
   // It cannot vote in the term that it started with, but to say no would end a poll.
   if (request.term == first_term_ && request.last >= replica_.log.last()) return;
+  // A poll may have been answered long ago. This node must first have had time to fetch a log.
+  const Time ready = std::max(booted_, leader_heard_) + replica_.timing().patience * 3 / 4;
+  if (request.leaves_out && from != replica_.self && replica_.now < ready) return;
   const auto* campaign = std::get_if<Campaign>(&role_);
   const bool own =
       from == replica_.self && campaign && campaign->voting() && request.term == replica_.term;
   const bool fresh = own || request.term > replica_.term;
   observe(request.term);
-  if (fresh && request.last >= replica_.log.last()) vote_ = {request.term, from};
+  if (fresh && request.last >= replica_.log.last()) {
+    vote_ = {request.term, from};
+    voted_last_ = request.last;
+  }
   const bool granted = vote_ == std::pair(replica_.term, from) && request.term == replica_.term;
   if (granted && !own) postpone_election();
   if (granted && request.poll) turns_.note_poll(from, *request.poll);
@@ -137,7 +144,7 @@ void Raft::handle(NodeId from, const Vote& vote) {
 
 // A stranger gets nothing, or a founder that began a second history could replace the first.
 void Raft::handle(NodeId from, const TailRequest& request) {
-  if (leader() || find_member(replica_.log.members(), from) == nullptr) return;
+  if (find_member(replica_.log.members(), from) == nullptr) return;
   if (auto tail = tail_of(replica_.log, request)) replica_.send(from, *std::move(tail));
 }
 
@@ -145,6 +152,11 @@ void Raft::handle(NodeId /*from*/, Tail tail) {
   const auto* campaign = std::get_if<Campaign>(&role_);
   if (leader() || (campaign != nullptr && campaign->voting()) || !improves(tail, replica_)) return;
   const Members before = replica_.log.members();
+  // A vote may yet become a poll, so one for a worse log is withdrawn by leaving its term.
+  if (vote_ && vote_->first == replica_.term && voted_last_ < tail.last() &&
+      tail.last().term < replica_.term) {
+    ++replica_.term;
+  }
   replica_.term = std::max(replica_.term, tail.last().term);
   adopt(std::move(tail), replica_);
   if (campaign == nullptr || replica_.log.members() != before) stand_back();
@@ -226,9 +238,8 @@ void Raft::postpone_speech() {
 }
 
 void Raft::hear_speech(NodeId from, EntryId theirs) {
-  if (leader()) return;
   const EntryId last = replica_.log.last();
-  if (theirs > last) replica_.send(from, TailRequest{last, replica_.commit});
+  if (theirs > last && !leader()) replica_.send(from, TailRequest{last, replica_.commit});
   if (theirs < last) replica_.send(from, Opinion{.campaign = kNoCampaign, .last = last});
 }
 

@@ -674,6 +674,82 @@ TEST_F(RaftTest, PollsThatComeAndGoSilenceNoSoundNode) {
   }
 }
 
+// Node 0 leads, and reaches nodes 3 and 4 with no entries, and seldom. Node 2 is rolled back and
+// polls those two, while node 1, the sound holder, still follows.
+TEST_F(RaftTest, AFaultyLeaderDoesNotKeepTheSoundHolderQuiet) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    found(5, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(2);
+    side_ = {0, 1, 2};
+    ASSERT_TRUE(commit("acknowledged"));
+    cluster_->replace_disk(2, old);
+    cluster_->start(2);
+    side_.clear();
+    Time beat;
+    filter_ = [&](NodeId from, Envelope& envelope) {
+      const NodeId to = envelope.to;
+      if (std::max(from, to) == 2) return from == to;
+      const auto* opinion = std::get_if<Opinion>(&envelope.message);
+      if (opinion != nullptr && to == 2 && opinion->campaign != 0) return opinion->willing;
+      if (from != 0 || to < 3) return true;
+      const auto* append = std::get_if<Append>(&envelope.message);
+      if (to == 4 || append == nullptr || !append->entries.empty()) return false;
+      if (cluster_->now() < beat + 1150ms) return false;
+      beat = cluster_->now();
+      return true;
+    };
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+}
+
+// Node 1 is cut off as its vote begins, with or without the votes of nodes 2 and 4. The others
+// commit without node 4. After a blackout it reaches only that node and node 2, which is rolled
+// back.
+TEST_F(RaftTest, ACampaignFromBeforeABlackoutWinsNoPoll) {
+  size_t reached = 0;
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    found(5, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    elect(1, {1, 2, 3});
+    heal();
+    Group voters;
+    bool has_rival = false;
+    const Group asked = seed % 2 == 0 ? Group{1} : Group{1, 2, 4};
+    filter_ = [&](NodeId from, Envelope& envelope) {
+      const auto* vote = std::get_if<Vote>(&envelope.message);
+      if (vote != nullptr && vote->granted && envelope.to == 1) voters.insert(from);
+      if (!std::holds_alternative<VoteRequest>(envelope.message)) return true;
+      has_rival = has_rival || from != 1;
+      return asked.contains(envelope.to);
+    };
+    cluster_->restart(1);
+    if (!cluster_->run_until(3s, [&] { return voters == asked; }) || has_rival) continue;
+    ++reached;
+    const Time began = cluster_->now();
+    filter_ = nullptr;
+    side_ = {1};
+    cluster_->crash(4);
+    const Write old = cluster_->disk(2);
+    ASSERT_TRUE(commit("acknowledged"));
+    cluster_->run(began + 6s + cluster_->draw(Duration(2s)) - cluster_->now());
+    cluster_->replace_disk(2, old);
+    for (const NodeId id : {0, 2, 3, 4}) cluster_->restart(id);
+    side_.clear();
+    filter_ = [](NodeId from, Envelope& envelope) {
+      const Group ends = {from, envelope.to};
+      return !(ends.contains(1) || ends.contains(2)) || !(ends.contains(0) || ends.contains(3));
+    };
+    cluster_->run(30s);
+    heal();
+    EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
+  }
+  EXPECT_GT(reached, 20);
+}
+
 TEST_F(RaftTest, ALeaderRemovesItself) {
   found(3);
   change(0, std::nullopt);
