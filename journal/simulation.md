@@ -208,3 +208,8 @@ that.
 
 Few of the 200 usual seeds brought back a whole earlier cluster, and a change to the probes left none. A named test now does
 that on ten seeds.
+
+**100,000 seeds on 811705d** (`build/simulate 2000000 --seeds 100000`), or 1,309 simulated hours, broke no promise and missed no demand for
+progress. The run was suspended for 12 minutes, which set off the alarm for hangs in the 20 seeds then under way. Each of those passed
+when run again. On the same commit, 501 of 1,001 nodes published again 16.7 s after the leader and 499 others were cut off. The control
+log's rules for polls changed after that (`consensus.md`).
