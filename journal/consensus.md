@@ -188,10 +188,11 @@ A further review found two more kinds of history against that rule, with two fau
 holder following, and so quiet (50 of 50 seeds). And a campaign from before a blackout won with a lagging node's vote, given before that
 node could fetch anything, or by its earlier boot. So a follower now answers speech too, a node votes for a poll that leaves voters out
 only once it has had time to fetch, and a poll rests only on recent votes. Holding the whole vote again in place of the last stalled 8
-of 2,000 starts with flapping links.
+of 2,000 starts with flapping links. Votes that were delayed for 8 s then still passed for recent, and lost the record in 24 of 42 seeds.
+So a vote now echoes the time of its request.
 
-**None of this is a proof.** Every review found another history, and we expect that votes or entries delayed for seconds across a
-blackout can still lose a record. What is argued is only the assumption above, with "silent" as the candidate sees it. All these
+**None of this is a proof.** Every review found another history, and entries delayed for seconds across a
+blackout may still lose a record. What is argued is only the assumption above, with "silent" as the candidate sees it. All these
 histories need damage that does not show.
 
 Making a voter refuse when it hears of a better log would be simpler, but a deaf node with a longer log would then block every poll.

@@ -38,7 +38,8 @@ void Campaign::receive(NodeId from, const Opinion& opinion) {
 void Campaign::receive(NodeId from, const Vote& vote) {
   if (!voting_ || vote.term != replica_.term || !is_voter(replica_.log.members(), from)) return;
   answers_.try_emplace(from, Answer{vote.granted, vote.abstaining, vote.damaged});
-  if (vote.granted) answers_[from].voted = replica_.now;
+  Time& voted = answers_[from].voted;
+  if (vote.granted) voted = std::max(voted, Time(Duration(vote.asked)));
 }
 
 void Campaign::step() {
@@ -148,7 +149,8 @@ void Campaign::ask() {
     if (!voting_) {
       replica_.send(member.id, Canvass{id_, last, hopeful});
     } else if (!has_answered(member.id) || unopposed_now) {
-      replica_.send(member.id, VoteRequest{replica_.term, last, poll, founding, leaves_out});
+      replica_.send(member.id, VoteRequest{replica_.term, last, poll, founding, leaves_out,
+                                           replica_.now.time_since_epoch().count()});
     }
   }
 }

@@ -37,7 +37,7 @@ class Campaign {
     bool abstaining;
     bool damaged;
     EntryId last;
-    Time voted;  // When its vote last came.
+    Time voted;  // When the latest request that it granted was sent.
   };
 
   size_t majority() const { return voters_ / 2 + 1; }

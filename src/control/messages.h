@@ -38,6 +38,7 @@ struct VoteRequest {
   std::optional<uint64_t> poll;  // The campaign, if it is one.
   bool founding = false;         // The candidate knows of no history.
   bool leaves_out = false;       // The poll goes on without some voters.
+  int64_t asked = 0;             // The candidate's clock.
 };
 
 struct Vote {
@@ -48,6 +49,7 @@ struct Vote {
   bool granted = false;
   bool abstaining = false;
   bool damaged = false;
+  int64_t asked = 0;  // Echoes the request, so that a late vote shows its age.
 };
 
 // From a candidate, to a voter whose log is the better.

@@ -133,8 +133,8 @@ void Raft::handle(NodeId from, const VoteRequest& request) {
   if (granted && !own) postpone_election();
   if (granted && request.poll) turns_.note_poll(from, *request.poll);
   if (granted && request.founding) replica_.doubts_disk = false;  // There was nothing to lose.
-  replica_.send_when_durable(
-      from, Vote{replica_.term, granted, replica_.abstaining, replica_.shows_damage()});
+  replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.abstaining,
+                                        replica_.shows_damage(), request.asked});
 }
 
 void Raft::handle(NodeId from, const Vote& vote) {

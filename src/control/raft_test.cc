@@ -708,20 +708,25 @@ TEST_F(RaftTest, AFaultyLeaderDoesNotKeepTheSoundHolderQuiet) {
 
 // Node 1 is cut off as its vote begins, with or without the votes of nodes 2 and 4. The others
 // commit without node 4. After a blackout it reaches only that node and node 2, which is rolled
-// back.
+// back. In the last third of the seeds, copies of those votes arrive only then.
 TEST_F(RaftTest, ACampaignFromBeforeABlackoutWinsNoPoll) {
   size_t reached = 0;
-  for (uint64_t seed = 0; seed < 400; ++seed) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
     found(5, 0, seed);
     ASSERT_TRUE(commit("first"));
     elect(1, {1, 2, 3});
     heal();
     Group voters;
+    std::map<NodeId, Envelope> votes;
     bool has_rival = false;
-    const Group asked = seed % 2 == 0 ? Group{1} : Group{1, 2, 4};
+    const bool votes_come_late = seed >= 400;
+    const Group asked = seed % 2 == 0 && !votes_come_late ? Group{1} : Group{1, 2, 4};
     filter_ = [&](NodeId from, Envelope& envelope) {
       const auto* vote = std::get_if<Vote>(&envelope.message);
-      if (vote != nullptr && vote->granted && envelope.to == 1) voters.insert(from);
+      if (vote != nullptr && vote->granted && envelope.to == 1) {
+        voters.insert(from);
+        votes.emplace(from, envelope);
+      }
       if (!std::holds_alternative<VoteRequest>(envelope.message)) return true;
       has_rival = has_rival || from != 1;
       return asked.contains(envelope.to);
@@ -743,6 +748,10 @@ TEST_F(RaftTest, ACampaignFromBeforeABlackoutWinsNoPoll) {
       const Group ends = {from, envelope.to};
       return !(ends.contains(1) || ends.contains(2)) || !(ends.contains(0) || ends.contains(3));
     };
+    if (votes_come_late) {
+      cluster_->run(std::max(Duration::zero(), began + 7900ms - cluster_->now()));
+      for (const auto& [from, envelope] : votes) cluster_->inject(from, envelope);
+    }
     cluster_->run(30s);
     heal();
     EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
