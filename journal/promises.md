@@ -18,8 +18,9 @@ Every check held in each. The records also show four delays that break no promis
 - Four nodes of nine restarted within a second, with bad disks. The rebuild then waited 5 s for fragments that did not come, and publishing took
   8.4 s to resume. It takes under 4 s when they stay away.
 - After three sides of three were healed, the new leader barred two sound nodes for 15 s, for links that were no longer cut.
-- With 87 of 261 nodes down and the leader's machine lossy, the leader stayed, and its machine's other nodes were left out. Versions came about 15 s apart
-  and checkpoints failed, with `only N of M nodes stored their fragments in time`, until the fault ended.
+- With 87 of 261 nodes down, the leader's machine lost 10% of its packets and its links to another machine. The leader stayed, the 29 nodes that it could not
+  reach were left out, and the 29 lossy ones kept their tiles. Until the fault ended, versions came about 15 s apart and checkpoints failed, with
+  `only 90 of 261 nodes stored their fragments in time`.
 - On 9653d49, a cut between two machines also cost one node of 261 its tiles for 15 s.
 
 ## An old disk behind a cut
