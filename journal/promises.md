@@ -12,6 +12,9 @@ gave 0.14 s. The preload is there so that the tensor starts at its full size.
 | 9653d49 | 261 nodes as in the manual, `--preload 300 --seed 660617`. Links cut between two machines, then between the leader's and another, then 25% loss at one, for 75 to 90 s each. | 1,255 batches, 367 versions, 4 refits at 1.000 | 25 s, 24 s and 23 s |
 | 46995b8 | The soak, `--soak-seconds 300 --soak-seed 70653`: all 19 kinds | 6,452 batches, 548 versions, 8 refits at 0.9999 or more | 28 s |
 | 541dde4 | The soak, `--soak-seed 71807`: 17 kinds, on a machine with a load of 40 to 100 | 6,206 batches, 646 versions, 8 refits at 0.9999 or more | 33 s |
+| ece9033 | The soak, `--soak-seed 73541`: 15 kinds | 6,141 batches, 1,208 versions, 8 refits at 1.000 | 34 s |
+| 46995b8 | `test_backlog.py`, `--backlog-entries 5000000 --backlog-refits 1 --soak-seed 71213`. Only the leader's loss was judged: a refit took over 10 minutes, so the run was stopped. | 608 batches, 27 versions, a refit at 1.000 | 19 s |
+| ece9033 | `test_backlog.py`, `--backlog-entries 5000000 --soak-seed 73542`: both faults, with 113 to 123 batches unpublished | 1,177 batches, 39 versions | 19 s |
 
 Every check held in each. The records also show four delays that break no promise, and were not traced further:
 
