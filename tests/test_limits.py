@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from promises.nemesis import Cluster, Node, eventually, kill
 from promises.workload import ENTRIES_PER_HOUR, FIRST_HOUR, HEADER, Workload
@@ -88,6 +88,14 @@ def test_a_minority_fails_under_a_flood(start_cluster: StartCluster, start_trial
     trial.finish(refits=0, versions_may_be_lost=True)
 
 
+def bytes_on_disk(node: Node) -> int:
+    """Counts afresh if the node deletes a file meanwhile, since another may have replaced it."""
+    while True:
+        paths = list(node.folder.iterdir())
+        with suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in paths)
+
+
 def test_a_full_disk_refuses_and_says_so(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     """A node keeps 64 MB free for itself, and as much again as it holds."""
     cluster = start_cluster(3, "--disk-limit-mb", 76)
@@ -95,7 +103,7 @@ def test_a_full_disk_refuses_and_says_so(start_cluster: StartCluster, start_tria
     with flood(trial, generated_batches(100_000, 10_000), connections=2):
         expect_refusal(trial, "disk")
     for node in cluster.nodes:
-        assert sum(path.stat().st_size for path in node.folder.iterdir()) <= 76 * MIB
+        assert bytes_on_disk(node) <= 76 * MIB
     raise_limit(cluster, "--disk-limit-mb")
     trial.await_progress("with larger disks")
     trial.finish(refits=0, versions_may_be_lost=True)
