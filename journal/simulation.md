@@ -213,3 +213,7 @@ that on ten seeds.
 progress. The run was suspended for 12 minutes, which set off the alarm for hangs in the 20 seeds then under way. Each of those passed
 when run again. On the same commit, 501 of 1,001 nodes published again 16.7 s after the leader and 499 others were cut off. The control
 log's rules for polls changed after that (`consensus.md`).
+
+**So the same 100,000 ran again on ece9033**, the code of release 0.3.0: 1,307 simulated hours in 11 minutes on 26 threads, and none
+failed. The 1,001 nodes published again after 15.4 s. Sweeps like these had also passed while the poll could still lose a record. Only
+scripted histories found those losses, so a clean sweep says little about faults that must be timed to each other.
