@@ -316,6 +316,7 @@ TEST_F(RaftTest, AFaultyLeaderDoesNotKeepTheSoundHolderQuiet) {
 // back. In the last third of the seeds, copies of those votes arrive only then.
 TEST_F(RaftTest, ACampaignFromBeforeABlackoutWinsNoPoll) {
   size_t reached = 0;
+  size_t reached_late = 0;
   for (uint64_t seed = 0; seed < 600; ++seed) {
     found(5, 0, seed);
     ASSERT_TRUE(commit("first"));
@@ -338,7 +339,7 @@ TEST_F(RaftTest, ACampaignFromBeforeABlackoutWinsNoPoll) {
     };
     cluster_->restart(1);
     if (!cluster_->run_until(3s, [&] { return voters == asked; }) || has_rival) continue;
-    ++reached;
+    ++(votes_come_late ? reached_late : reached);
     const Time began = cluster_->now();
     filter_ = nullptr;
     side_ = {1};
@@ -362,6 +363,7 @@ TEST_F(RaftTest, ACampaignFromBeforeABlackoutWinsNoPoll) {
     EXPECT_EQ(cluster_->violation(), "") << "seed " << seed;
   }
   EXPECT_GT(reached, 20);
+  EXPECT_GT(reached_late, 20);
 }
 
 }  // namespace
