@@ -190,6 +190,9 @@ node could fetch anything, or by its earlier boot. So a follower now answers spe
 only once it has had time to fetch, and a poll rests only on recent votes. Holding the whole vote again in place of the last stalled 8
 of 2,000 starts with flapping links. Votes that were delayed for 8 s then still passed for recent, and lost the record in 24 of 42 seeds.
 So a vote now echoes the time of its request.
+A poll then needs all its votes within one timeout, which we feared a large cluster could not give. But 1,000 processes on 30 cores started in
+15 s, and published 24 s after 499 were silenced (ece9033, `bench/minority_cut.py --preload 2000000 --rate 20000`). That was on loopback. No cluster
+of more than nine nodes has started on separate machines since.
 
 **None of this is a proof.** Every review found another history, and entries delayed for seconds across a
 blackout may still lose a record. What is argued is only the assumption above, with "silent" as the candidate sees it. All these

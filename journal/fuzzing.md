@@ -124,3 +124,5 @@ All 17 targets ran for four minutes each on one core of a busy machine, at d3d6d
 
 After further changes to the control log and the data path, `message`, `parcel`, `cluster` and `grid` ran for four minutes more at
 99323d6, 161,000 executions in all. None failed.
+
+On the code of release 0.3.0 (ece9033), `./dev fuzz 90` ran all 17 targets, and none failed.
