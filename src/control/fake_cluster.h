@@ -36,6 +36,7 @@ class FakeCluster {
   void run(Duration duration);
   bool run_until(Duration limit, const std::function<bool()>& done);
 
+  void work_for(Duration duration);  // Runs, while every node gets proposals and barriers.
   void after(Duration delay, std::function<void()> event) { at(now_ + delay, std::move(event)); }
 
   // Runs until one leader has brought all its members that are up to its last entry.
@@ -131,6 +132,7 @@ class FakeCluster {
   std::vector<Committed> committed_;
   Members members_;
   std::string violation_;
+  size_t records_ = 0;  // Proposed by work_for().
 };
 
 }  // namespace tidecp::control

@@ -91,6 +91,16 @@ void FakeCluster::barrier(NodeId id) {
   wake(id, now_);
 }
 
+void FakeCluster::work_for(Duration duration) {
+  for (const Time end = now() + duration; now() < end;) {
+    for (NodeId id = 0; id < size(); ++id) {
+      if (chance(0.5)) propose(id, std::to_string(++records_));
+      if (chance(0.2)) barrier(id);
+    }
+    run(draw(Duration(200ms)));
+  }
+}
+
 void FakeCluster::inject(NodeId from, Envelope envelope) { deliver(from, envelope); }
 
 std::optional<NodeId> FakeCluster::leader() {

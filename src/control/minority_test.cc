@@ -23,31 +23,21 @@ class Minority {
 
   std::string run() {
     cluster_.settle();
-    work_for(1s);
+    cluster_.work_for(1s);
     for (NodeId id = 0; id < faulty(); ++id) backups_.push_back(cluster_.disk(id));
     for (int faults = 0; faults < 40; ++faults) {
       draw_fault();
-      work_for(cluster_.draw(Duration(cluster_.chance(0.3) ? 12s : 1s)));
+      cluster_.work_for(cluster_.draw(Duration(cluster_.chance(0.3) ? 12s : 1s)));
     }
     cuts_.clear();
     for (NodeId id = 0; id < faulty(); ++id) cluster_.start(id);
-    work_for(5s);
+    cluster_.work_for(5s);
     if (cluster_.settle()) return "";
     return cluster_.violation().empty() ? "a healed cluster converges" : cluster_.violation();
   }
 
  private:
   NodeId faulty() const { return largest_minority(cluster_.size()); }
-
-  void work_for(Duration duration) {
-    for (const Time end = cluster_.now() + duration; cluster_.now() < end;) {
-      for (NodeId id = 0; id < cluster_.size(); ++id) {
-        if (cluster_.chance(0.5)) cluster_.propose(id, std::to_string(++records_));
-        if (cluster_.chance(0.2)) cluster_.barrier(id);
-      }
-      cluster_.run(cluster_.draw(Duration(200ms)));
-    }
-  }
 
   void draw_fault() {
     const NodeId id = cluster_.draw(faulty());
@@ -86,7 +76,7 @@ class Minority {
   // The last records reach a bare majority. The sound nodes are back within two seconds.
   void lose_power() {
     while (lagging_.size() < faulty()) lagging_.insert(cluster_.draw(cluster_.size()));
-    work_for(300ms);
+    cluster_.work_for(300ms);
     lagging_.clear();
     const bool all = cluster_.chance(0.5);
     for (NodeId id = 0; id < cluster_.size(); ++id) {
@@ -96,14 +86,13 @@ class Minority {
       if (id < faulty() && cluster_.chance(0.5)) cut_links(id);
       cluster_.after(cluster_.draw(Duration(2s)), [this, id] { cluster_.start(id); });
     }
-    work_for(2s);
+    cluster_.work_for(2s);
   }
 
   FakeCluster cluster_;
   std::set<std::pair<NodeId, NodeId>> cuts_;
   std::set<NodeId> lagging_;
   std::vector<Write> backups_;
-  uint64_t records_ = 0;
 };
 
 TEST(FaultyMinority, LosesNothing) {

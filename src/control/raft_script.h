@@ -88,6 +88,30 @@ class RaftTest : public testing::Test {
     cluster_->run(4s);
   }
 
+  // Three nodes restart and elect node 0, which gets no acks from node 2.
+  void elect_by_a_poll_with_a_laggard() {
+    found(3);
+    ASSERT_TRUE(commit("first"));
+    filter_ = [](NodeId from, Envelope& envelope) {
+      return from != 2 || !std::holds_alternative<Ack>(envelope.message);
+    };
+    for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
+    elect(0, {});
+  }
+
+  // A bare majority, from node 0 on, commits a record. Nodes 2 to `last` then get a disk without
+  // it.
+  void commit_and_forget(NodeId nodes, NodeId last, uint64_t seed) {
+    found(nodes, 0, seed);
+    ASSERT_TRUE(commit("first"));
+    ASSERT_TRUE(cluster_->settle());
+    const Write old = cluster_->disk(2);
+    for (NodeId id = 0; id <= largest_minority(nodes); ++id) side_.insert(id);
+    ASSERT_TRUE(commit("acknowledged"));
+    for (NodeId id = 2; id <= last; ++id) cluster_->replace_disk(id, old);
+    side_.clear();
+  }
+
   // Three nodes become seven. All restart, and the three with their disks from before.
   void outgrow_three_disks(uint64_t seed) {
     found(3, 4, seed);

@@ -153,13 +153,7 @@ TEST_F(RaftTest, APollCountsTheSilentAndTheWipedAgainstF) {
 }
 
 TEST_F(RaftTest, APollGoesOnWithoutALaggardOnlyOnTheTermsOfASilentVoter) {
-  found(3);
-  ASSERT_TRUE(commit("first"));
-  filter_ = [](NodeId from, Envelope& envelope) {
-    return from != 2 || !std::holds_alternative<Ack>(envelope.message);
-  };
-  for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
-  elect(0, {});
+  elect_by_a_poll_with_a_laggard();
   cluster_->run(Timing(3).patience - 100ms);
   EXPECT_EQ(cluster_->leader(), std::nullopt);
   cluster_->run(300ms);

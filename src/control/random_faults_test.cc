@@ -42,7 +42,7 @@ class Scenario {
     const Duration gap = 300ms + cluster_.draw(Duration(4s));
     for (int faults = 0; faults < 40; ++faults) {
       draw_fault();
-      work_for(cluster_.draw(gap));
+      cluster_.work_for(cluster_.draw(gap));
     }
     const bool converged = heal();
     if (!cluster_.violation().empty()) return cluster_.violation();
@@ -63,16 +63,6 @@ class Scenario {
       append->entries.resize(cluster_.draw(append->entries.size() + 1));
     }
     return !cuts_.contains({from, envelope.to});
-  }
-
-  void work_for(Duration duration) {
-    for (const Time end = cluster_.now() + duration; cluster_.now() < end;) {
-      for (NodeId id = 0; id < cluster_.size(); ++id) {
-        if (cluster_.chance(0.5)) cluster_.propose(id, std::to_string(++records_));
-        if (cluster_.chance(0.2)) cluster_.barrier(id);
-      }
-      cluster_.run(cluster_.draw(Duration(200ms)));
-    }
   }
 
   void draw_fault() {
@@ -154,10 +144,10 @@ class Scenario {
       }
     };
     cut_after(minority);
-    work_for(cluster_.draw(Duration(3s)));
+    cluster_.work_for(cluster_.draw(Duration(3s)));
     damage(voters[minority]);
     cut_after(minority + 1);
-    work_for(cluster_.draw(Duration(4s)));
+    cluster_.work_for(cluster_.draw(Duration(4s)));
   }
 
   void change_conditions() {
@@ -180,7 +170,7 @@ class Scenario {
       slow[victim()] = 4s + cluster_.draw(Duration(16s));
     } while (cluster_.chance(0.7));
     cluster_.chance(0.5) ? cluster_.restart(victim()) : damage(victim());
-    work_for(6s + cluster_.draw(Duration(4s)));
+    cluster_.work_for(6s + cluster_.draw(Duration(4s)));
     slow.clear();
   }
 
@@ -231,7 +221,6 @@ class Scenario {
   const Bug bug_;
   std::set<std::pair<NodeId, NodeId>> cuts_;
   std::vector<Write> backups_;
-  uint64_t records_ = 0;
   bool removing_ = false;
 };
 

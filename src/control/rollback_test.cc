@@ -104,13 +104,7 @@ TEST_F(RaftTest, ANewVoterThatHearsNobodyBlocksNoPoll) {
 
 // Node 0 leads by a poll that node 2 holds up. Node 1 is then wiped, which shows.
 TEST_F(RaftTest, DamageThatShowsAfterTheElectionCountsAgainstF) {
-  found(3);
-  ASSERT_TRUE(commit("first"));
-  filter_ = [](NodeId from, Envelope& envelope) {
-    return from != 2 || !std::holds_alternative<Ack>(envelope.message);
-  };
-  for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
-  elect(0, {});
+  elect_by_a_poll_with_a_laggard();
   cluster_->run(1s);
   cluster_->replace_disk(1, {});
   cluster_->start(1);
@@ -182,14 +176,7 @@ TEST_F(RaftTest, OneSoundHolderIsHeardAmongManyVoters) {
   constexpr NodeId kLastFaulty = largest_minority(kNodes);
   const auto is_faulty = [](NodeId id) { return id >= 1 && id <= kLastFaulty; };
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    found(kNodes, 0, seed);
-    ASSERT_TRUE(commit("first"));
-    ASSERT_TRUE(cluster_->settle());
-    const Write old = cluster_->disk(2);
-    for (NodeId id = 0; id <= kLastFaulty; ++id) side_.insert(id);
-    ASSERT_TRUE(commit("acknowledged"));
-    for (NodeId id = 2; id <= kLastFaulty; ++id) cluster_->replace_disk(id, old);
-    side_.clear();
+    commit_and_forget(kNodes, kLastFaulty, seed);
     const Time polled = cluster_->now() + Timing(kNodes).longest_election_timeout();
     filter_ = [&](NodeId from, Envelope& envelope) {
       const NodeId to = envelope.to;
@@ -216,14 +203,7 @@ TEST_F(RaftTest, FaultyHoldersDoNotHideTheSoundOne) {
   constexpr NodeId kLastFaulty = largest_minority(kNodes);
   const auto is_faulty = [](NodeId id) { return id >= 1 && id <= kLastFaulty; };
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    found(kNodes, 0, seed);
-    ASSERT_TRUE(commit("first"));
-    ASSERT_TRUE(cluster_->settle());
-    const Write old = cluster_->disk(2);
-    for (NodeId id = 0; id <= kLastFaulty; ++id) side_.insert(id);
-    ASSERT_TRUE(commit("acknowledged"));
-    cluster_->replace_disk(2, old);
-    side_.clear();
+    commit_and_forget(kNodes, 2, seed);
     const Time polled = cluster_->now() + Timing(kNodes).longest_election_timeout();
     filter_ = [&](NodeId from, Envelope& envelope) {
       const NodeId to = envelope.to;
@@ -247,14 +227,7 @@ TEST_F(RaftTest, PollsThatComeAndGoSilenceNoSoundNode) {
   const Timing timing(9);
   const auto is_faulty = [](NodeId id) { return id >= 1 && id <= 4; };
   for (uint64_t seed = 0; seed < 100; ++seed) {
-    found(9, 0, seed);
-    ASSERT_TRUE(commit("first"));
-    ASSERT_TRUE(cluster_->settle());
-    const Write old = cluster_->disk(2);
-    side_ = {0, 1, 2, 3, 4};
-    ASSERT_TRUE(commit("acknowledged"));
-    cluster_->replace_disk(2, old);
-    side_.clear();
+    commit_and_forget(9, 2, seed);
     const Time polled = cluster_->now() + timing.longest_election_timeout();
     std::map<NodeId, Time> bursts;
     filter_ = [&](NodeId from, Envelope& envelope) {
