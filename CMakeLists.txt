@@ -23,7 +23,7 @@ enable_testing()
 include(cmake/folder.cmake)
 
 # Each folder under src/ names the libraries that it links in its own CMakeLists.txt.
-file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB_RECURSE folders CONFIGURE_DEPENDS src/CMakeLists.txt)
 foreach(list IN LISTS folders)
   get_filename_component(folder ${list} DIRECTORY)
   add_subdirectory(${folder})

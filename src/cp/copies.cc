@@ -38,11 +38,11 @@ void Copies::unpack(LabelSet labels) const {
   tensor::Matrix& matrix = dense_[1];
   matrix.reset(subset.size() + 1, cols);
   parallel_for(packed_->parcels.size(), [&](size_t i, int /*slot*/) {
-    const model::Word* row = packed_->parcels[i].rows.data();
+    const factors::Word* row = packed_->parcels[i].rows.data();
     for (const tensor::Index label : packed_->parcels[i].labels) {
       if (subset.labels().contains(label))
-        model::unpack_row(row, cols, matrix.row(subset[label]).data());
-      row += model::packed_words(row, cols);
+        factors::unpack_row(row, cols, matrix.row(subset[label]).data());
+      row += factors::packed_words(row, cols);
     }
   });
 }

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "model/packing.h"
+#include "factors/packing.h"
 #include "tensor/kernels.h"
 
 namespace tidecp::cp {
@@ -13,7 +13,7 @@ using Indexes = std::vector<tensor::Index>;
 // The nonzero rows of one mode that one member sent, packed end to end.
 struct Parcel {
   Indexes labels;
-  tensor::Buffer<model::Word> rows;
+  tensor::Buffer<factors::Word> rows;
 };
 
 // A member's copies of the rows that its cells name. In a large cluster it names most labels of

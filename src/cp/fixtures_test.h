@@ -6,7 +6,7 @@
 #include <random>
 
 #include "cp/gate.h"
-#include "study/replay.h"
+#include "tools/study/replay.h"
 
 namespace tidecp::cp {
 
@@ -68,7 +68,7 @@ inline std::vector<ComponentId> live_ids(const Summary& summary) {
 }
 
 inline double predicted(const study::Replay& replay, const std::vector<Key>& cell) {
-  const model::Rows rows = replay.rows();
+  const factors::Rows rows = replay.rows();
   const Description description = describe(replay.summary());
   double sum = 0;
   for (size_t r = 0; r < rows.width(); ++r) {

@@ -1,6 +1,6 @@
 #include "cp/gather.h"
 
-#include "model/redeal.h"
+#include "factors/redeal.h"
 
 namespace tidecp::cp {
 
@@ -13,7 +13,7 @@ void on_root(Context context, const Model& model, const tensor::Cells& cells,
   Team& team = context.team;
   const NodeId root = team.members().front();
   const auto placement = partition::Placement::even({&root, 1}, 1);
-  const Model whole{model.summary, model::redeal(team, model.rows, placement)};
+  const Model whole{model.summary, factors::redeal(team, model.rows, placement)};
 
   std::vector<Bytes> outgoing(team.size());
   if (!cells.empty()) outgoing[0] = wire::encode(cells);

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
-#include "model/packing.h"
+#include "factors/packing.h"
 #include "tensor/entries.h"
 
 namespace tidecp::cp {
@@ -42,7 +42,7 @@ class Sender {
     writer.varint(0);
     for (size_t k = 0; k < rows.size(); ++k) {
       fetch_ahead(matrix_, rows, k);
-      model::write_row(writer, matrix_.row(rows[k]).data(), matrix_.cols());
+      factors::write_row(writer, matrix_.row(rows[k]).data(), matrix_.cols());
     }
   }
 
@@ -65,20 +65,20 @@ Indexes read_indexes(wire::Reader& reader, std::span<const Index> list) {
 }
 
 void add_rows(const Parcel& parcel, Matrix& matrix) {
-  const model::Word* row = parcel.rows.data();
+  const factors::Word* row = parcel.rows.data();
   for (size_t k = 0; k < parcel.labels.size(); ++k) {
     fetch_ahead(matrix, parcel.labels, k);
-    row += model::add_row(row, matrix.cols(), matrix.row(parcel.labels[k]).data());
+    row += factors::add_row(row, matrix.cols(), matrix.row(parcel.labels[k]).data());
   }
 }
 
 Parcel read_parcel(wire::Reader& reader, std::span<const Index> list, size_t cols) {
   Parcel parcel{read_indexes(reader, list)};
-  parcel.rows.resize(std::min(parcel.labels.size() * (model::mask_words(cols) + cols),
-                              reader.rest().size() / sizeof(model::Word)));
+  parcel.rows.resize(std::min(parcel.labels.size() * (factors::mask_words(cols) + cols),
+                              reader.rest().size() / sizeof(factors::Word)));
   size_t words = 0;
   for (size_t left = parcel.labels.size(); left > 0; --left) {
-    words += model::read_packed_row(reader, cols, parcel.rows.data() + words);
+    words += factors::read_packed_row(reader, cols, parcel.rows.data() + words);
   }
   parcel.rows.resize(words);
   return parcel;

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "env/sim/world.h"
 #include "net/teams.h"
-#include "sim/world.h"
 
 namespace tidecp::cp {
 namespace {

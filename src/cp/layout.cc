@@ -45,7 +45,7 @@ tensor::Factors Layout::for_cells(const Spread& rows, const tensor::Cells& some)
   return rows.copies.factors(std::move(labels));
 }
 
-Matrix Layout::read(const model::Rows& stored, int mode) const {
+Matrix Layout::read(const factors::Rows& stored, int mode) const {
   Matrix own;
   stored.gather(mode, keys(mode), own);
   return own;
@@ -63,7 +63,7 @@ Spread Layout::read(const Model& model) const {
   return rows;
 }
 
-model::Rows Layout::written(const model::Rows& stored, int mode, const Matrix& own) const {
+factors::Rows Layout::written(const factors::Rows& stored, int mode, const Matrix& own) const {
   if (!alone() || named_[mode].size() == own.rows()) return stored.with(mode, keys(mode), own);
 
   // A store's labels include some that no cell names. They get no row.

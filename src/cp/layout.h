@@ -38,8 +38,8 @@ class Layout {
   tensor::Factors for_cells(const Spread& rows, const tensor::Cells& some) const;
 
   // Local: this member's own rows of a mode, from and to their stored form.
-  tensor::Matrix read(const model::Rows& stored, int mode) const;
-  model::Rows written(const model::Rows& stored, int mode, const tensor::Matrix& own) const;
+  tensor::Matrix read(const factors::Rows& stored, int mode) const;
+  factors::Rows written(const factors::Rows& stored, int mode, const tensor::Matrix& own) const;
 
   // Local: a model's rows with their scales applied, for one mode or, with no copies yet, for all.
   tensor::Matrix read(const Model& model, int mode) const;

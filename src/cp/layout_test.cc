@@ -2,7 +2,7 @@
 
 #include "cp/als.h"
 #include "cp/fixtures_test.h"
-#include "study/thread_team.h"
+#include "tools/study/thread_team.h"
 
 namespace tidecp::cp {
 namespace {

@@ -11,7 +11,7 @@ Model empty_model(Settings settings) {
   summary.grams.assign(settings.modes, std::vector<double>(rank * rank));
   summary.scales.assign(settings.modes, std::vector<double>(rank, 1));
   summary.ids.assign(rank, kNoComponent);
-  return {std::move(summary), model::Rows(settings.modes, rank)};
+  return {std::move(summary), factors::Rows(settings.modes, rank)};
 }
 
 void expect_shape(std::span<const std::vector<double>> parts, size_t count, size_t size) {

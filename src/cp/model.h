@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/team.h"
-#include "model/rows.h"
+#include "factors/rows.h"
 #include "partition/placement.h"
 
 namespace tidecp::cp {
@@ -73,7 +73,7 @@ struct Watch;
 // An immutable value: a copy is a cheap snapshot, which any thread may read.
 struct Model {
   Summary summary;
-  model::Rows rows;  // Those that this member owns, `rank` wide.
+  factors::Rows rows;  // Those that this member owns, `rank` wide.
   // What the last refresh left for the next. It is only a shortcut, and need not be stored.
   std::shared_ptr<const Watch> watch;
 };

@@ -7,7 +7,7 @@
 #include "cp/prune.h"
 #include "cp/row_ops.h"
 #include "cp/search.h"
-#include "model/redeal.h"
+#include "factors/redeal.h"
 
 namespace tidecp::cp {
 namespace {
@@ -68,7 +68,7 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   const Summary& summary = frozen.summary;
   Watch watch = *frozen.watch;
   const Layout layout(context, recent.narrowed());
-  watch.base.rows = model::redeal(context.team, watch.base.rows, context.placement);
+  watch.base.rows = factors::redeal(context.team, watch.base.rows, context.placement);
   const Spread explained = difference(layout, frozen, watch.base);
   const Accounts::Totals& before = frozen.watch->base.summary.accounts.now;
   const double weight =

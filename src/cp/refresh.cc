@@ -10,7 +10,7 @@
 #include "cp/prune.h"
 #include "cp/round.h"
 #include "cp/succession.h"
-#include "model/redeal.h"
+#include "factors/redeal.h"
 
 namespace tidecp::cp {
 namespace {
@@ -116,7 +116,7 @@ Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells
     on_root(context, frozen, all, [&](Context solo, const Model& model, const auto& cells) {
       swept = sweep_all(solo, model, cells, effort, seed, report);
     });
-    swept.model.rows = model::redeal(team, swept.model.rows, context.placement);
+    swept.model.rows = factors::redeal(team, swept.model.rows, context.placement);
   } else {
     swept = sweep_all(context, frozen, all, effort, seed, report);
   }
@@ -156,7 +156,7 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
   Model model = live;
   if (refreshed.model) {
     model = *refreshed.model;
-    model.rows = model::redeal(context.team, model.rows, context.placement);
+    model.rows = factors::redeal(context.team, model.rows, context.placement);
     model = round(context, model, changes_since_frozen);
     model.summary.accounts.now.doubts = now.doubts;
     model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);

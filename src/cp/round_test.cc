@@ -18,10 +18,10 @@ Replay warmed_up(size_t members) {
 }
 
 // A row for every key below 400.
-PerMode dense(const Summary& summary, const model::Rows& rows) {
+PerMode dense(const Summary& summary, const factors::Rows& rows) {
   PerMode factors(4, Small::Zero(400, rows.width()));
   for (int mode = 0; mode < 4; ++mode) {
-    const model::Table table = rows.all(mode);
+    const factors::Table table = rows.all(mode);
     for (size_t i = 0; i < table.keys.size(); ++i) {
       for (size_t r = 0; r < rows.width(); ++r) {
         factors[mode](table.keys[i].low, r) = table.values(i, r) * summary.scales[mode][r];
@@ -94,7 +94,7 @@ TEST_P(RoundTest, FollowsTheRuleWithTimeLastForAnOpenBin) {
 
 TEST_P(RoundTest, GivesEveryLabelARowAndLeavesTheOthers) {
   Replay replay = warmed_up(GetParam());
-  const model::Rows before = replay.rows();
+  const factors::Rows before = replay.rows();
   replay.round(block(50, 9));
   for (int mode = 0; mode < 2; ++mode) {
     EXPECT_EQ(replay.rows().find(mode, key(5001)), std::vector<float>(3));

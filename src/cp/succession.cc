@@ -116,7 +116,7 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
   const PerMode mix = unflattened(plan.mix, factors.width());
 
   std::vector<double> usual_bin;
-  model::Rows rows(layout.modes(), factors.width());
+  factors::Rows rows(layout.modes(), factors.width());
   for (int mode = 0; mode < layout.modes(); ++mode) {
     tensor::Matrix own = std::move(factors.rows.own[mode]);
     tensor::multiply(own, mix[mode], own);

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "study/thread_team.h"
+#include "tools/study/thread_team.h"
 
 namespace tidecp::cp {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/bytes.h"
 #include "base/parallel.h"
+#include "cluster/ledger/ranges.h"
 #include "engine/checkpoint_plan.h"
-#include "ledger/ranges.h"
 
 namespace tidecp::engine {
 namespace {
@@ -53,7 +53,7 @@ Bytes encode_segment(const Share& share, bool has_summary, Segment segment) {
 }
 
 struct Piece {
-  log::SegmentRef segment;
+  fragments::SegmentRef segment;
   std::vector<Range> wanted;
 };
 
@@ -77,7 +77,7 @@ void read_pieces(const Attempt& attempt, std::span<const Piece> pieces,
   const size_t at_once = std::max(8, 2 * thread_count());
   for (size_t first = 0; first < pieces.size(); first += at_once) {
     const auto some = pieces.subspan(first, std::min(at_once, pieces.size() - first));
-    std::vector<log::SegmentRef> segments;
+    std::vector<fragments::SegmentRef> segments;
     for (const Piece& piece : some) segments.push_back(piece.segment);
     use(some, locked(attempt.env(), [&] {
           attempt.insist_on_current();
@@ -100,14 +100,15 @@ bool write_part(const Attempt& attempt, Team& team, const Share& share,
     attempt.insist_on_current();
     return unlocked(env, [&] { return encode_segment(share, has_summary, segments[segment]); });
   };
-  std::optional<log::Receipt> mine;
+  std::optional<fragments::Receipt> mine;
   env.locked([&] {
-    log::Targets targets = attempt.site.ledger.targets();
+    fragments::Targets targets = attempt.site.ledger.targets();
     if (team.size() > net::kMostFullyConnected) {
       targets.await_wave = [&] { return await_checkpoint_wave(attempt); };
     }
     try {
-      mine = attempt.site.log.write(targets, segments.size(), produce, log::Patience::kThorough);
+      mine =
+          attempt.site.log.write(targets, segments.size(), produce, fragments::Patience::kThorough);
     } catch (const Error& error) {
       spdlog::warn("could not write a checkpoint: {}", error.what());
     }
@@ -119,7 +120,7 @@ bool write_part(const Attempt& attempt, Team& team, const Share& share,
   const auto record = [&] {
     const bool whole = checkpoint.receipts.size() == team.size();
     const auto recorded = [&] {
-      const std::vector<log::Receipt>& receipts = attempt.state().catalog.newest().receipts;
+      const std::vector<fragments::Receipt>& receipts = attempt.state().catalog.newest().receipts;
       return whole && !receipts.empty() && receipts[0].id == checkpoint.receipts[0].id;
     };
     try {
@@ -183,7 +184,7 @@ cp::Model restore_model(const Attempt& attempt, const ledger::Checkpoint& checkp
       locked(attempt.env(), [&] { return attempt.site.log.read(checkpoint.receipts[0], 0); }));
   read_pieces(attempt, locate(checkpoint, ranges, Part::kRows), [&](auto pieces, auto segments) {
     for (size_t i = 0; i < pieces.size(); ++i) {
-      model.rows = model.rows.with(unstamped<model::Rows>(segments[i]).within(pieces[i].wanted));
+      model.rows = model.rows.with(unstamped<factors::Rows>(segments[i]).within(pieces[i].wanted));
     }
   });
   return model;

@@ -120,7 +120,8 @@ bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entrie
   if (state.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
   double saved = 0;
   for (const ledger::Saved& one : catalog.checkpoints) {
-    for (const log::Receipt& receipt : one.checkpoint.receipts) saved += receipt.coded_bytes();
+    for (const fragments::Receipt& receipt : one.checkpoint.receipts)
+      saved += receipt.coded_bytes();
   }
   double logged = 0;
   for (const ledger::Stripe& stripe : catalog.stripes) logged += stripe.receipt.coded_bytes();

@@ -60,7 +60,7 @@ ledger::State loaded(NodeId nodes, int stripes) {
   }
   state.workers = ledger::Shared(workers);
   const auto coded = [&](uint64_t bytes) {
-    return log::Receipt{.k = nodes, .bytes = bytes, .holders = log::NodeSet(workers)};
+    return fragments::Receipt{.k = nodes, .bytes = bytes, .holders = fragments::NodeSet(workers)};
   };
   state.catalog.add({.receipts = {coded(12'000)}}, false);
   while (stripes-- > 0) state.catalog.append({.receipt = coded(360), .entries = 10});

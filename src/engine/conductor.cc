@@ -1,9 +1,9 @@
 #include "engine/conductor.h"
 
+#include "cluster/ledger/messages.h"
 #include "cp/gate.h"
 #include "engine/checkpoint_plan.h"
 #include "engine/delivery.h"
-#include "ledger/messages.h"
 
 namespace tidecp::engine {
 namespace {

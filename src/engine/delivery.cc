@@ -32,7 +32,7 @@ std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
       own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id)});
     }
   }
-  std::vector<log::SegmentRef> uncached;
+  std::vector<fragments::SegmentRef> uncached;
   for (const Fetched& fetched : own) {
     if (!fetched.bytes) uncached.push_back({&fetched.stripe.receipt, 0});
   }

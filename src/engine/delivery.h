@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cluster/ledger/ranges.h"
 #include "engine/site.h"
-#include "ledger/ranges.h"
 #include "tensor/entries.h"
 
 namespace tidecp::engine {

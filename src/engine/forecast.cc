@@ -20,7 +20,7 @@ struct AskCounts {
   static constexpr Lane kLane = Lane::kRound;
   using Reply = Counts;
 
-  std::vector<log::ObjectId> stripes;
+  std::vector<fragments::ObjectId> stripes;
   uint64_t entries = 0;  // In those.
   uint32_t writers = 0;
   uint32_t workers = 0;
@@ -56,7 +56,7 @@ void serve_forecasts(const Site& site) {
     const bool placed = ask.placed_as != 0 && state.latest_version() == ask.placed_as;
     const auto placement = placed ? state.latest()->placement.pointer() : nullptr;
     std::vector<std::shared_ptr<const Bytes>> stripes;
-    for (const log::ObjectId id : ask.stripes) {
+    for (const fragments::ObjectId id : ask.stripes) {
       if (auto bytes = site.writer.cached(id)) stripes.push_back(std::move(bytes));
     }
     return unlocked(env, [&] { return count(ask, stripes, placement.get()); });

@@ -1,8 +1,8 @@
 #include "engine/hand_over.h"
 
+#include "cluster/ledger/ranges.h"
 #include "engine/delivery.h"
-#include "ledger/ranges.h"
-#include "model/redeal.h"
+#include "factors/redeal.h"
 
 namespace tidecp::engine {
 
@@ -21,7 +21,7 @@ void HandOver::finish(Team& team, Share planned, Share& live) const {
   partition::Edits edits = before_->edits_to(*planned.placement);
   std::erase_if(edits, [&](const auto& edit) { return !ledger::contains(ranges, edit.first); });
   live.placement = ledger::Shared(live.placement->edited(edits));
-  live.model.rows = model::redeal(team, live.model.rows, *live.placement);
+  live.model.rows = factors::redeal(team, live.model.rows, *live.placement);
 }
 
 // Each is made of whole tiles, both before and after.

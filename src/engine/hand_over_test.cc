@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "engine/rebalance.h"
-#include "study/thread_team.h"
 #include "tensor/test_data.h"
+#include "tools/study/thread_team.h"
 
 namespace tidecp::engine {
 namespace {
@@ -80,7 +80,7 @@ class Member {
   Team& team_;
   std::mt19937_64 random_;
   tensor::Counts counts_;
-  model::Rows rows_{kModes, 2};
+  factors::Rows rows_{kModes, 2};
   uint64_t expired_ = 0;
 };
 

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/ledger/ranges.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 #include "engine/rebalance.h"
-#include "ledger/ranges.h"
 
 namespace tidecp::engine {
 namespace {
@@ -17,7 +17,7 @@ using partition::Placement;
 constexpr size_t kMostRoundsAtOnce = 8;
 
 struct Plan {
-  log::NodeSet survivors;
+  fragments::NodeSet survivors;
   partition::Edits edits;
 };
 
@@ -100,7 +100,7 @@ void rebuild_cells(const Attempt& attempt, Team& team, std::span<const ledger::S
 
 // Adds the lost tiles' rows from their second copies. Returns how many tiles' rows were not there.
 size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
-                  std::span<const Range> adopted, model::Rows& rows) {
+                  std::span<const Range> adopted, factors::Rows& rows) {
   std::map<NodeId, std::vector<Range>> by_owner;
   for (const Range range : adopted)
     by_owner[latest.placement->owner_at(range.first)].push_back(range);

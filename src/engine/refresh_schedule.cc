@@ -1,8 +1,8 @@
 #include "engine/refresh_schedule.h"
 
+#include "cluster/ledger/messages.h"
 #include "cp/gate.h"
 #include "engine/checkpoint_plan.h"
-#include "ledger/messages.h"
 
 namespace tidecp::engine {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "cluster/ledger/version.h"
 #include "cp/model.h"
-#include "ledger/version.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::engine {

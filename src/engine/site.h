@@ -15,7 +15,7 @@ struct Site {
   net::Rpc& rpc;
   net::Teams& teams;
   ledger::Ledger& ledger;
-  log::Store& log;
+  fragments::Store& log;
   intake::StripeWriter& writer;
   versions::Holder& holder;
   versions::Reader& reader;

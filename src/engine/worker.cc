@@ -92,13 +92,13 @@ void Worker::tidy_forever() {
 void Worker::collect_garbage_forever() {
   const ledger::State& state = site_.ledger.state();
   const auto stage = [&] {
-    const std::vector<log::Receipt>& newest = state.catalog.newest().receipts;
-    return std::pair(state.oldest_era, newest.empty() ? log::ObjectId() : newest[0].id);
+    const std::vector<fragments::Receipt>& newest = state.catalog.newest().receipts;
+    return std::pair(state.oldest_era, newest.empty() ? fragments::ObjectId() : newest[0].id);
   };
   for (;;) {
     site_.ledger.wait_until(kNever, [&] { return site_.ledger.consensus().caught_up(); });
-    std::vector<log::ObjectId> live;
-    for (const log::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);
+    std::vector<fragments::ObjectId> live;
+    for (const fragments::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);
     site_.log.keep_only(live, state.oldest_era);
     const auto collected = stage();
     site_.ledger.wait_until(site_.rpc.env().now() + 60s, [&] { return stage() != collected; });

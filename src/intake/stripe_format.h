@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "ledger/catalog.h"
+#include "cluster/ledger/catalog.h"
 #include "tensor/entries.h"
 
 namespace tidecp::intake {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/ledger/messages.h"
 #include "intake/stripe_format.h"
-#include "ledger/messages.h"
 
 namespace tidecp::intake {
 namespace {
@@ -18,7 +18,7 @@ constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
 }  // namespace
 
-StripeWriter::StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, log::Store& store)
+StripeWriter::StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store)
     : rpc_(rpc), env_(rpc.env()), ledger_(ledger), store_(store), wake_(env_.make_signal()) {}
 
 void StripeWriter::start() {
@@ -39,7 +39,7 @@ std::shared_ptr<const StripeWriter::Ticket> StripeWriter::find(const ledger::Bat
   return ticket == waiting_.end() ? nullptr : ticket->second;
 }
 
-std::shared_ptr<const Bytes> StripeWriter::cached(log::ObjectId stripe) const {
+std::shared_ptr<const Bytes> StripeWriter::cached(fragments::ObjectId stripe) const {
   const auto bytes = cache_.find(stripe);
   return bytes == cache_.end() ? nullptr : bytes->second;
 }
@@ -48,7 +48,7 @@ void StripeWriter::pack_forever() {
   for (;;) {
     wake_->wait_until(
         kNever, [this] { return !unpacked_.empty() && writes_under_way_ < kConcurrentWrites; });
-    const double expansion = store_.expansion(ledger_.targets(), log::Patience::kQuick);
+    const double expansion = store_.expansion(ledger_.targets(), fragments::Patience::kQuick);
     surcharge_ = std::max(1.0, expansion / kMostUsualExpansion);
     Tickets tickets;
     for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion < kCodedStripeBytes;
@@ -99,7 +99,7 @@ void StripeWriter::carry(const Tickets& tickets) {
       return covers(ledger_.state().book.admitted, batch.id);
     });
   };
-  log::Receipt& receipt = request.offer.receipt;
+  fragments::Receipt& receipt = request.offer.receipt;
   try {
     // A receipt is voided if holders restart before it is admitted, and must then be earned again.
     for (bool first = true; first || !admitted(); first = false) {
@@ -128,23 +128,23 @@ void StripeWriter::carry(const Tickets& tickets) {
   }
 }
 
-log::Receipt StripeWriter::write(const Bytes& bytes) {
+fragments::Receipt StripeWriter::write(const Bytes& bytes) {
   const absl::Cleanup done = [this] {
     --writes_under_way_;
     wake_->notify();
   };
-  const auto write_to = [&](const log::Targets& targets) {
-    return store_.write(targets, 1, [&](size_t) { return bytes; }, log::Patience::kQuick);
+  const auto write_to = [&](const fragments::Targets& targets) {
+    return store_.write(targets, 1, [&](size_t) { return bytes; }, fragments::Patience::kQuick);
   };
   const Time began = env_.now();
-  log::Targets wider;
+  fragments::Targets wider;
   try {
     return write_to(ledger_.targets());
   } catch (const Error& error) {
     // The workers may be a bare majority with one slow disk, while others stand idle.
     wider = ledger_.targets();
     bool widened = false;
-    for (log::Target& target : wider.nodes) {
+    for (fragments::Target& target : wider.nodes) {
       if (!target.up && rpc_.last_heard(target.node) > began) widened = target.up = true;
     }
     if (!widened || error.code() != Code::kUnavailable) throw;

@@ -4,8 +4,8 @@
 #include <map>
 #include <memory>
 
-#include "ledger/ledger.h"
-#include "log/store.h"
+#include "cluster/ledger/ledger.h"
+#include "fragments/store.h"
 
 namespace tidecp::intake {
 
@@ -24,7 +24,7 @@ class StripeWriter {
     std::optional<Error> failure;  // kBusy if the batch can never be admitted from this ticket.
   };
 
-  StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, log::Store& store);
+  StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store);
   void start();
 
   std::shared_ptr<const Ticket> submit(Batch batch);
@@ -39,7 +39,7 @@ class StripeWriter {
   double surcharge() const { return surcharge_; }
 
   // A stripe written here stays in memory until it is published, to save its round a decoding.
-  std::shared_ptr<const Bytes> cached(log::ObjectId stripe) const;
+  std::shared_ptr<const Bytes> cached(fragments::ObjectId stripe) const;
 
  private:
   using Tickets = std::vector<std::shared_ptr<Ticket>>;
@@ -47,21 +47,21 @@ class StripeWriter {
   void pack_forever();
   void shed(double expansion);
   void carry(const Tickets& tickets);
-  log::Receipt write(const Bytes& bytes);
+  fragments::Receipt write(const Bytes& bytes);
   void fail(const Tickets& tickets, const Error& error);
   void settle(const Tickets& tickets);
 
   net::Rpc& rpc_;
   Env& env_;
   ledger::Ledger& ledger_;
-  log::Store& store_;
+  fragments::Store& store_;
   std::unique_ptr<Signal> wake_;
   std::deque<std::shared_ptr<Ticket>> unpacked_;
   std::map<ledger::BatchId, std::shared_ptr<Ticket>> waiting_;
   uint64_t waiting_entries_ = 0;
   int writes_under_way_ = 0;
   double surcharge_ = 1;
-  std::map<log::ObjectId, std::shared_ptr<const Bytes>> cache_;
+  std::map<fragments::ObjectId, std::shared_ptr<const Bytes>> cache_;
 };
 
 }  // namespace tidecp::intake

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "ledger/messages.h"
-#include "sim/world.h"
+#include "cluster/ledger/messages.h"
+#include "env/sim/world.h"
 
 namespace tidecp::intake {
 namespace {
@@ -17,7 +17,7 @@ constexpr size_t kBatchBytes = 1 << 20;
 class Backlog : public testing::Test {
  protected:
   struct Node {
-    Node(Env& env, NodeId id, std::vector<control::Member> founders)
+    Node(Env& env, NodeId id, std::vector<consensus::Member> founders)
         : rpc(env, id),
           ledger(rpc, std::move(founders), 1 << 20),
           store(rpc, id + 1, {}),
@@ -35,13 +35,13 @@ class Backlog : public testing::Test {
 
     net::Rpc rpc;
     ledger::Ledger ledger;
-    log::Store store;
+    fragments::Store store;
     StripeWriter writer;
   };
 
   void found(NodeId workers) {
     spdlog::set_level(spdlog::level::err);
-    std::vector<control::Member> founders(kNodes);
+    std::vector<consensus::Member> founders(kNodes);
     for (NodeId id = 0; id < kNodes; ++id) founders[id] = {id, "host:1", true};
     for (NodeId id = 0; id < kNodes; ++id) {
       world_.machine(id).start([=, this](Env& env) {

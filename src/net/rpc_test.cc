@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/world.h"
+#include "env/sim/world.h"
 
 namespace tidecp::net {
 namespace {

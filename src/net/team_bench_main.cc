@@ -8,10 +8,10 @@
 #include <atomic>
 #include <thread>
 
+#include "env/os/credentials.h"
+#include "env/os/real_env.h"
+#include "env/os/scratch_folder.h"
 #include "net/teams.h"
-#include "os/credentials.h"
-#include "os/real_env.h"
-#include "os/scratch_folder.h"
 
 namespace tidecp::net {
 namespace {

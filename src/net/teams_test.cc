@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "env/sim/world.h"
 #include "net/post_office.h"
-#include "sim/world.h"
 
 namespace tidecp::net {
 namespace {

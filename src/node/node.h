@@ -1,8 +1,8 @@
 #pragma once
 
-#include "leader/admitter.h"
-#include "leader/membership.h"
-#include "leader/supervisor.h"
+#include "cluster/leader/admitter.h"
+#include "cluster/leader/membership.h"
+#include "cluster/leader/supervisor.h"
 #include "node/census.h"
 #include "node/presence.h"
 #include "node/reads.h"
@@ -30,7 +30,7 @@ class Node final : public serve::Service {
 
   // For tests. They need the lock.
   ledger::Ledger& ledger() { return ledger_; }
-  const log::Store& log() const { return log_; }
+  const fragments::Store& log() const { return log_; }
 
  private:
   void start();
@@ -44,7 +44,7 @@ class Node final : public serve::Service {
   net::Rpc rpc_;
   net::Teams teams_;
   ledger::Ledger ledger_;
-  log::Store log_;
+  fragments::Store log_;
   intake::StripeWriter writer_;
   intake::Intake intake_;
   versions::Holder holder_;

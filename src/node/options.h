@@ -2,10 +2,10 @@
 
 #include <functional>
 
-#include "control/consensus.h"
+#include "cluster/ledger/settings.h"
+#include "consensus/consensus.h"
 #include "engine/options.h"
-#include "ledger/settings.h"
-#include "log/store.h"
+#include "fragments/store.h"
 
 namespace tidecp::node {
 
@@ -18,8 +18,8 @@ struct Usage {
 
 struct Options {
   NodeId self = 0;
-  std::vector<control::Member> founders;  // Empty for a node that joins a running cluster.
-  std::string url;                        // Where clients reach it.
+  std::vector<consensus::Member> founders;  // Empty for a node that joins a running cluster.
+  std::string url;                          // Where clients reach it.
 
   ledger::Settings settings;        // Used if this node founds the cluster.
   bool insist_on_settings = false;  // Stop if the cluster has others.
@@ -27,9 +27,9 @@ struct Options {
 
   uint64_t memory_limit_bytes = 0;  // 0 means none.
   uint64_t queue_entries = 1'000'000;
-  size_t least_control_log_bytes = control::kLeastLogBytes;
+  size_t least_control_log_bytes = consensus::kLeastLogBytes;
   engine::Options engine;
-  log::Options log;
+  fragments::Options log;
   std::function<Usage()> usage = [] { return Usage(); };
 };
 

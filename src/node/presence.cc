@@ -23,7 +23,7 @@ Presence::Presence(const engine::Site& site, const engine::Worker& worker, const
       options_(options),
       boot_(boot),
       prober_(site.rpc, site.ledger) {
-  site.log.on_damage([this](log::ObjectId) { damaged_ = true; });
+  site.log.on_damage([this](fragments::ObjectId) { damaged_ = true; });
   site.reader.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
 }
 
@@ -47,7 +47,7 @@ Duration Presence::period() const {
 }
 
 void Presence::register_forever() {
-  control::Consensus& consensus = site_.ledger.consensus();
+  consensus::Consensus& consensus = site_.ledger.consensus();
   for (;; env_.sleep(period())) {
     // A leader with a slow disk may lead long before it has caught up, and all wait for its Found.
     site_.ledger.wait_until(kNever, [&] {
@@ -92,7 +92,7 @@ void Presence::register_once() {
 }
 
 void Presence::report_forever() {
-  control::Consensus& consensus = site_.ledger.consensus();
+  consensus::Consensus& consensus = site_.ledger.consensus();
   const auto urgent = [&] {
     return std::tuple(consensus.leader(), worker_.progress().recovering, has_arrived(),
                       worker_.stuck() ? worker_.stuck()->attempt : 0);

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "cluster/leader/prober.h"
+#include "cluster/leader/report.h"
 #include "engine/worker.h"
-#include "leader/prober.h"
-#include "leader/report.h"
 #include "node/options.h"
 
 namespace tidecp::node {

@@ -6,7 +6,7 @@ namespace {
 serve::Profile scaled(const versions::Top& top, const ledger::Column& column) {
   serve::Profile profile(column.scales.size());
   for (size_t mode = 0; mode < profile.size(); ++mode) {
-    for (const model::Strong& strong : top.at(mode)) {
+    for (const factors::Strong& strong : top.at(mode)) {
       profile[mode].push_back({strong.key, strong.value * column.scales[mode]});
     }
   }
@@ -61,7 +61,7 @@ void VersionView::factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
   begin(factor->size());
   std::vector<float> values;
   for (;;) {
-    const model::Table page = locked(env_, [&] { return factor->next(); });
+    const factors::Table page = locked(env_, [&] { return factor->next(); });
     if (page.keys.empty()) return;
     for (size_t i = 0; i < page.keys.size(); ++i) {
       scale(mode, std::data(page.values.row(i)), values);

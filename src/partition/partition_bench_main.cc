@@ -9,9 +9,9 @@
 #include <fmt/format.h>
 
 #include "base/parallel.h"
-#include "generator/stream.h"
 #include "partition/replay.h"
 #include "partition/round_replay.h"
+#include "tools/generator/stream.h"
 
 namespace tidecp::partition {
 namespace {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "os/credentials.h"
+#include "env/os/credentials.h"
 #include "serve/exchange.h"
 
 namespace tidecp::serve {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "os/credentials.h"
+#include "env/os/credentials.h"
 #include "serve/service.h"
 
 namespace tidecp::serve {

@@ -6,10 +6,10 @@
 #include <boost/json/parse.hpp>
 #include <filesystem>
 
-#include "client/connection.h"
 #include "flows/batch.h"
 #include "serve/fake_service.h"
 #include "serve/json.h"
+#include "tools/client/connection.h"
 
 namespace tidecp::serve {
 namespace {

@@ -13,8 +13,8 @@
 
 #include "base/key.h"
 #include "base/types.h"
-#include "ledger/batch_book.h"
-#include "ledger/version.h"
+#include "cluster/ledger/batch_book.h"
+#include "cluster/ledger/version.h"
 #include "tensor/entries.h"
 
 namespace tidecp::serve {

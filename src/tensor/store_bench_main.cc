@@ -4,8 +4,8 @@
 
 #include "base/malloc_conf.h"
 #include "base/parallel.h"
-#include "generator/stream.h"
 #include "tensor/cell_store.h"
+#include "tools/generator/stream.h"
 
 namespace tidecp::tensor {
 namespace {

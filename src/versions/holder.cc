@@ -22,7 +22,7 @@ Holder::Holder(net::Rpc& rpc) : rpc_(rpc), env_(rpc.env()), next_serial_(env_.ra
   serve_reads();
 }
 
-void Holder::stage(Version version, uint64_t attempt, model::Rows rows,
+void Holder::stage(Version version, uint64_t attempt, factors::Rows rows,
                    std::optional<NodeId> backup, absl::FunctionRef<bool()> abandoned) {
   Stage stage{{version, attempt, rpc_.self()}, next_serial_++};
   if (backup && !copy(stage, rows, last_copied_to(*backup), *backup, abandoned)) {
@@ -46,7 +46,7 @@ void Holder::keep_only(absl::FunctionRef<bool(Version, uint64_t)> wanted) {
   });
 }
 
-std::optional<model::Rows> Holder::find(Version version, uint64_t attempt, NodeId owner) const {
+std::optional<factors::Rows> Holder::find(Version version, uint64_t attempt, NodeId owner) const {
   const auto found = held_.find({version, attempt, owner});
   return found == held_.end() ? std::nullopt : std::optional(found->second.rows);
 }
@@ -60,9 +60,9 @@ std::optional<Stage> Holder::last_copied_to(NodeId backup) const {
 }
 
 // Returns false if the backup lacks `base`.
-bool Holder::copy(const Stage& stage, const model::Rows& rows, std::optional<Stage> base,
+bool Holder::copy(const Stage& stage, const factors::Rows& rows, std::optional<Stage> base,
                   NodeId backup, absl::FunctionRef<bool()> abandoned) {
-  const model::Rows before = base ? held(*base)->rows : model::Rows();
+  const factors::Rows before = base ? held(*base)->rows : factors::Rows();
   const Bytes patch = unlocked(env_, [&] { return wire::encode(rows.patch_from(before)); });
   for (size_t offset = 0; offset < patch.size(); offset += kPieceBytes) {
     const bool last = offset + kPieceBytes >= patch.size();
@@ -110,9 +110,9 @@ void Holder::receive(const StagePiece& piece) {
 }
 
 void Holder::apply(const StagePiece& piece, Bytes patch) {
-  const model::Rows base = piece.base ? held(*piece.base)->rows : model::Rows();
-  model::Rows rows =
-      unlocked(env_, [&] { return base.patched(wire::decode<model::Rows::Patch>(patch)); });
+  const factors::Rows base = piece.base ? held(*piece.base)->rows : factors::Rows();
+  factors::Rows rows =
+      unlocked(env_, [&] { return base.patched(wire::decode<factors::Rows::Patch>(patch)); });
   Held& held = held_[piece.stage.share];
   if (held.serial > piece.stage.serial) throw Error(Code::kConflict, "a later copy is held");
   held = {std::move(rows), piece.stage.serial};

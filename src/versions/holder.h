@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "model/rows.h"
+#include "factors/rows.h"
 #include "net/rpc.h"
 #include "versions/messages.h"
 
@@ -20,7 +20,7 @@ class Holder {
   // Keeps `rows`, and returns once `backup` has them too. Only what changed since an earlier stage
   // to the same backup is sent. Throws kUnavailable if the backup goes silent, or soon after
   // `abandoned()` turns true. Staging a version again replaces it.
-  void stage(Version version, uint64_t attempt, model::Rows rows, std::optional<NodeId> backup,
+  void stage(Version version, uint64_t attempt, factors::Rows rows, std::optional<NodeId> backup,
              absl::FunctionRef<bool()> abandoned);
 
   // Drops every other version, except that one being exported stays while its pages are read.
@@ -29,7 +29,7 @@ class Holder {
   void keep_only(absl::FunctionRef<bool(Version version, uint64_t attempt)> wanted);
 
   // The rows of `owner` that this node holds, if it does.
-  std::optional<model::Rows> find(Version version, uint64_t attempt, NodeId owner) const;
+  std::optional<factors::Rows> find(Version version, uint64_t attempt, NodeId owner) const;
 
   // What a Reader gets for a ReadRows, ReadPage, ReadRange or ReadTop. Releases the lock meanwhile.
   // Throws kGone if the share is not held.
@@ -43,7 +43,7 @@ class Holder {
 
  private:
   struct Held {
-    model::Rows rows;
+    factors::Rows rows;
     uint64_t serial = 0;
     std::optional<NodeId> backup;  // Of own rows, once that node has confirmed its copy.
     Time exported_until = Time::min();
@@ -56,7 +56,7 @@ class Holder {
   };
 
   std::optional<Stage> last_copied_to(NodeId backup) const;
-  bool copy(const Stage& stage, const model::Rows& rows, std::optional<Stage> base, NodeId backup,
+  bool copy(const Stage& stage, const factors::Rows& rows, std::optional<Stage> base, NodeId backup,
             absl::FunctionRef<bool()> abandoned);
   bool deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<bool()> abandoned);
   void receive(const StagePiece& piece);

@@ -11,9 +11,9 @@ constexpr Duration kExportLease = 30s;
 constexpr size_t kRangeBytes = 8 << 20;
 
 // A worker with no tiles may have staged rows that have no shape.
-bool has_mode(const model::Rows& rows, uint32_t mode) { return mode < uint32_t(rows.modes()); }
+bool has_mode(const factors::Rows& rows, uint32_t mode) { return mode < uint32_t(rows.modes()); }
 
-ReadRows::Reply answer(const model::Rows& rows, const ReadRows& request) {
+ReadRows::Reply answer(const factors::Rows& rows, const ReadRows& request) {
   ReadRows::Reply found;
   for (const Key key : request.keys) {
     found.push_back(has_mode(rows, request.mode) ? rows.find(request.mode, key) : std::nullopt);
@@ -21,14 +21,14 @@ ReadRows::Reply answer(const model::Rows& rows, const ReadRows& request) {
   return found;
 }
 
-ReadPage::Reply answer(const model::Rows& rows, const ReadPage& request) {
-  if (!has_mode(rows, request.mode)) return {0, wire::encode(model::Table())};
+ReadPage::Reply answer(const factors::Rows& rows, const ReadPage& request) {
+  if (!has_mode(rows, request.mode)) return {0, wire::encode(factors::Table())};
   const size_t limit = std::min<size_t>(request.limit, ReadPage::kMaxRows);
   return {request.after ? 0 : rows.count(request.mode),
           wire::encode(rows.page(request.mode, request.after, limit))};
 }
 
-ReadRange::Reply answer(const model::Rows& rows, const ReadRange& request) {
+ReadRange::Reply answer(const factors::Rows& rows, const ReadRange& request) {
   Range span{~Position{0}, 0};
   for (const Range range : request.ranges) {
     if (range.last < request.first) continue;
@@ -39,7 +39,7 @@ ReadRange::Reply answer(const model::Rows& rows, const ReadRange& request) {
   return {wire::encode(front.within(request.ranges)), last == span.last ? ~Position{0} : last};
 }
 
-ReadTop::Reply answer(const model::Rows& rows, const ReadTop& request) {
+ReadTop::Reply answer(const factors::Rows& rows, const ReadTop& request) {
   const auto [only, depth] = request.query;
   std::vector<Top> tops;
   for (size_t component = 0; component < rows.width(); ++component) {

@@ -10,23 +10,23 @@ constexpr Patience kMerger{1s, kBulk.resend, kBulk.limit + 1s};
 constexpr size_t kLeastRowsPerShare = 256;
 
 // The rows that are certain to come next: a page of `limit` rows may have more just after its end.
-model::Table merge_pages(const std::vector<ReadPage::Reply>& replies, size_t limit) {
-  std::vector<model::Table> pages;
+factors::Table merge_pages(const std::vector<ReadPage::Reply>& replies, size_t limit) {
+  std::vector<factors::Table> pages;
   Key horizon{~uint64_t{0}, ~uint64_t{0}};
   size_t width = 0;
   for (const ReadPage::Reply& reply : replies) {
-    const model::Table& page = pages.emplace_back(wire::decode<model::Table>(reply.table));
+    const factors::Table& page = pages.emplace_back(wire::decode<factors::Table>(reply.table));
     if (page.keys.size() >= limit) horizon = std::min(horizon, page.keys.back());
     width = std::max(width, page.values.cols());
   }
   std::vector<std::pair<Key, std::span<const float>>> rows;
-  for (const model::Table& page : pages) {
+  for (const factors::Table& page : pages) {
     for (size_t i = 0; i < page.keys.size() && page.keys[i] <= horizon; ++i) {
       rows.emplace_back(page.keys[i], page.values.row(i));
     }
   }
   std::ranges::stable_sort(rows, {}, [](const auto& row) { return row.first; });
-  model::Table merged{std::vector<Key>(rows.size()), tensor::Matrix(rows.size(), width)};
+  factors::Table merged{std::vector<Key>(rows.size()), tensor::Matrix(rows.size(), width)};
   for (size_t i = 0; i < rows.size(); ++i) {
     merged.keys[i] = rows[i].first;
     std::ranges::copy(rows[i].second, merged.values.row(i).begin());
@@ -68,7 +68,7 @@ Page FirstPages::get(const Location& location, uint32_t mode, Length length) {
   const MergePage request{location.share_of(*merger), mode, *location.workers};
   const ReadPage::Reply reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
   return {reply.rows_in_all,
-          unlocked(asker_.env(), [&] { return wire::decode<model::Table>(reply.table); })};
+          unlocked(asker_.env(), [&] { return wire::decode<factors::Table>(reply.table); })};
 }
 
 PagedFactor::PagedFactor(Asker& asker, Location location, int mode, Page first)
@@ -78,10 +78,10 @@ PagedFactor::PagedFactor(Asker& asker, Location location, int mode, Page first)
       size_(first.rows_in_all),
       first_page_(std::move(first.table)) {}
 
-model::Table PagedFactor::next() {
+factors::Table PagedFactor::next() {
   if (read_ >= size_) return {};
-  model::Table page = first_page_ ? *std::exchange(first_page_, std::nullopt)
-                                  : read_page(asker_, location_, mode_, after_).table;
+  factors::Table page = first_page_ ? *std::exchange(first_page_, std::nullopt)
+                                    : read_page(asker_, location_, mode_, after_).table;
   if (page.keys.empty()) throw Error(Code::kCorrupt, "a factor ended early");
   read_ += page.keys.size();
   after_ = page.keys.back();

@@ -9,7 +9,7 @@ namespace tidecp::versions {
 // The next rows of a factor.
 struct Page {
   size_t rows_in_all = 0;  // Counted for the first page only.
-  model::Table table;
+  factors::Table table;
 };
 
 // Reads first pages. A short factor is just that page, and many nodes may want it, so on a large
@@ -33,7 +33,7 @@ class PagedFactor final : public Factor {
   PagedFactor(Asker& asker, Location location, int mode, Page first);
 
   size_t size() const override { return size_; }
-  model::Table next() override;
+  factors::Table next() override;
 
  private:
   Asker& asker_;
@@ -42,7 +42,7 @@ class PagedFactor final : public Factor {
   const size_t size_;
   size_t read_ = 0;
   std::optional<Key> after_;
-  std::optional<model::Table> first_page_;
+  std::optional<factors::Table> first_page_;
 };
 
 }  // namespace tidecp::versions

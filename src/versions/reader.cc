@@ -83,14 +83,14 @@ std::vector<Top> Reader::tops(const Location& location, size_t k) {
   return tops;
 }
 
-model::Rows Reader::fetch(const Location& location, NodeId owner, std::span<const Range> ranges) {
+factors::Rows Reader::fetch(const Location& location, NodeId owner, std::span<const Range> ranges) {
   std::vector<ReadRange> request{{location.share_of(owner), {ranges.begin(), ranges.end()}}};
   parts_->asker.doubt(owner);  // Rows are fetched because their owner is lost.
-  model::Rows rows;
+  factors::Rows rows;
   while (true) {
     const ReadRange::Reply reply = std::move(parts_->asker.ask(location, request, kBulk)[0]);
     parts_->asker.env().unlocked([&] {
-      const auto piece = wire::decode<model::Rows>(reply.rows);
+      const auto piece = wire::decode<factors::Rows>(reply.rows);
       if (reply.last < request[0].first || (rows.modes() != 0 && !rows.same_shape(piece))) {
         throw Error(Code::kCorrupt, "a reply does not continue the rows before it");
       }

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "model/rows.h"
+#include "factors/rows.h"
 #include "net/rpc.h"
 #include "versions/location.h"
 
@@ -16,7 +16,7 @@ class Holder;
 inline constexpr size_t kMaxTop = 1000;
 
 // One component's strongest labels, by mode.
-using Top = std::vector<std::vector<model::Strong>>;
+using Top = std::vector<std::vector<factors::Strong>>;
 
 // Whether a factor may be expected to have at most a few hundred rows on each worker.
 enum class Length : uint8_t { kShort, kLong };
@@ -31,7 +31,7 @@ class Factor {
   virtual size_t size() const = 0;  // Rows in all.
 
   // The next rows, or none at the end. Throws as a Reader does.
-  virtual model::Table next() = 0;
+  virtual factors::Table next() = 0;
 };
 
 // Reads published versions from the nodes that hold them. One on every node, for the node's life.
@@ -63,7 +63,7 @@ class Reader {
   std::vector<Top> tops(const Location& location, size_t k);
 
   // The rows, of every mode, that `owner` staged in `ranges`.
-  model::Rows fetch(const Location& location, NodeId owner, std::span<const Range> ranges);
+  factors::Rows fetch(const Location& location, NodeId owner, std::span<const Range> ranges);
 
  private:
   struct Parts;

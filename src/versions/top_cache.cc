@@ -35,7 +35,7 @@ std::vector<Top> strongest(const std::vector<std::vector<Top>>& shares, size_t d
   }
   for (Top& top : all) {
     for (auto& list : top) {
-      model::keep_strongest(list, depth);
+      factors::keep_strongest(list, depth);
       list.shrink_to_fit();
     }
   }
@@ -50,7 +50,7 @@ bool may_have_more(const std::vector<Top>& share, size_t asked, const std::vecto
       const auto& own = share[component][mode];
       const auto& best = merged[component][mode];
       if (own.size() < asked) continue;
-      if (best.size() < depth || model::stronger(own.back(), best.back())) return true;
+      if (best.size() < depth || factors::stronger(own.back(), best.back())) return true;
     }
   }
   return false;
@@ -59,7 +59,7 @@ bool may_have_more(const std::vector<Top>& share, size_t asked, const std::vecto
 size_t bytes_of(const std::vector<Top>& tops) {
   size_t bytes = 0;
   for (const Top& top : tops) {
-    for (const auto& list : top) bytes += (list.size() + 1) * sizeof(model::Strong);
+    for (const auto& list : top) bytes += (list.size() + 1) * sizeof(factors::Strong);
   }
   return bytes;
 }

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "sim/world.h"
+#include "env/sim/world.h"
 #include "versions/holder.h"
 #include "versions/reader.h"
 
@@ -49,10 +49,10 @@ class Cluster {
         values(i, world.random().next() % kWidth) = float(world.random().next() % 5000) - 2500;
       }
     }
-    add(model::Rows(kModes, kWidth).with(mode, keys, values));
+    add(factors::Rows(kModes, kWidth).with(mode, keys, values));
   }
 
-  void add(const model::Rows& changed) {
+  void add(const factors::Rows& changed) {
     whole = whole.with(changed);
     const auto parts = changed.split(
         own_.size(), [this](Position position) { return location.placement->owner_at(position); });
@@ -100,7 +100,7 @@ class Cluster {
   }
 
   void expect_readable(std::optional<NodeId> through = {}) {
-    const model::Table all = whole.page(0, {}, SIZE_MAX);
+    const factors::Table all = whole.page(0, {}, SIZE_MAX);
     read(
         [&](Reader& reader) {
           const std::vector<Key> keys = {all.keys[0], {9, 9}, all.keys[77], all.keys.back()};
@@ -113,7 +113,7 @@ class Cluster {
           const auto factor = reader.factor(location, 0, Length::kShort);
           EXPECT_EQ(factor->size(), all.keys.size());
           size_t at = 0;
-          for (model::Table page; !(page = factor->next()).keys.empty();) {
+          for (factors::Table page; !(page = factor->next()).keys.empty();) {
             for (size_t i = 0; i < page.keys.size(); ++i, ++at) {
               EXPECT_EQ(page.keys[i], all.keys.at(at));
               EXPECT_TRUE(std::ranges::equal(page.values.row(i), all.values.row(at)));
@@ -140,11 +140,11 @@ class Cluster {
 
   const NodeId outsider;
   Location location{.attempt = 1};
-  model::Rows whole{kModes, kWidth};
+  factors::Rows whole{kModes, kWidth};
 
  private:
   std::vector<Node*> nodes_;
-  std::vector<model::Rows> own_;
+  std::vector<factors::Rows> own_;
 
  public:
   sim::World world;
@@ -310,7 +310,7 @@ TEST(Versions, TopIsExactWhenOneWorkerHasAllTheStrongest) {
   }
   tensor::Matrix values(keys.size(), kWidth);
   for (size_t i = 0; i < keys.size(); ++i) values(i, 2) = values(i, 5) = -1e6;
-  cluster.add(model::Rows(kModes, kWidth).with(0, keys, values));
+  cluster.add(factors::Rows(kModes, kWidth).with(0, keys, values));
   cluster.publish();
   cluster.expect_readable();
 }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "cluster/leader/report.h"
+#include "cluster/ledger/ledger.h"
+#include "cluster/ledger/messages.h"
+
+namespace tidecp::leader {
+
+// The leader's main job: it writes the Advance records, each of which publishes one version and
+// admits durable stripes into the next. It runs on every node, and acts while that node leads.
+class Admitter {
+ public:
+  // A version should bring each worker at most `round_entries`. Borrows the rest.
+  Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports, uint64_t round_entries);
+  void start();
+
+ private:
+  void advance_forever();
+  ledger::Advance compose();
+  bool may_admit(bool publishing) const;
+  uint64_t version_entries() const { return round_entries_ * ledger_.state().workers->size(); }
+
+  Env& env_;
+  ledger::Ledger& ledger_;
+  const Reports& reports_;
+  const uint64_t round_entries_;
+  std::unique_ptr<Signal> wake_;
+
+  std::optional<ledger::Publication> publication_;
+  ledger::PleaseAdmitMore more_;
+  std::deque<ledger::Offer> offers_;
+  std::set<fragments::ObjectId> offered_;
+  uint64_t offered_entries_ = 0;
+  Time admitted_at_;
+  Time next_admission_;
+  Time next_expiry_;
+};
+
+}  // namespace tidecp::leader

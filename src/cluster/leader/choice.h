@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/leader/report.h"
+
+namespace tidecp::leader {
+
+// From best to worst.
+enum class Standing : uint8_t { kSound, kBarred, kLossy };
+
+// A node that answers the leader, and has reported.
+struct Candidate {
+  NodeId node;
+  bool votes;
+  bool works;  // In the current attempt.
+  Standing standing;
+  Time barred_until;
+};
+
+struct Choice {
+  std::vector<NodeId> workers;
+  std::vector<NodeId> badly_linked;  // Left out so that the workers all reach each other.
+  bool linked_majority = false;      // Whether that could be done, and leave a majority.
+  bool needs_unsound = false;
+};
+
+// Takes the sound nodes that reach each other. Stripes are written to workers, so if those are not
+// a majority of the `voters`, others make it up, however slow. The candidates ascend.
+Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters);
+
+}  // namespace tidecp::leader

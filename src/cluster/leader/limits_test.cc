@@ -1,0 +1,65 @@
+#include "cluster/leader/limits.h"
+
+#include <gtest/gtest.h>
+
+namespace tidecp::leader {
+namespace {
+
+constexpr uint64_t kGiB = 1ULL << 30;
+
+// Five voters have booted, and all of them work.
+class LimitsTest : public testing::Test {
+ protected:
+  LimitsTest() {
+    state_.set_members({{0, "a"}, {1, "b"}, {2, "c"}, {3, "d"}, {4, "e"}});
+    apply(ledger::Found{});
+    for (NodeId node = 0; node < 5; ++node) {
+      apply(ledger::Boot{node, 100 + node});
+      reports_[node] = {};
+    }
+    apply(ledger::Attempt{{0, 1, 2, 3, 4}});
+  }
+
+  void apply(const ledger::Record& record) { state_.apply(++index_, record); }
+
+  // Every worker stores a whole copy.
+  void write(uint64_t bytes) {
+    const ledger::StripeNumber before = state_.catalog.last();
+    const fragments::NodeSet holders(*state_.workers);
+    ledger::Offer offer{
+        {.id = {index_}, .era = index_, .k = 1, .bytes = bytes, .holders = holders}};
+    offer.batches.push_back({{"p", index_}, index_, 1});
+    apply(ledger::Advance{.admit = {offer}});
+    ASSERT_EQ(state_.catalog.last(), before + 1);
+  }
+
+  std::string refusal() const { return leader::refusal(state_, reports_); }
+
+  ledger::State state_;
+  Reports reports_;
+  uint64_t index_ = 0;
+};
+
+TEST_F(LimitsTest, IngestIsRefusedOnceTooMuchWasWrittenWhileDegraded) {
+  apply(ledger::Attempt{{0, 1, 2}});
+  write(kGiB);
+  write(kGiB - 1000);
+  EXPECT_EQ(refusal(), "");
+  write(2000);
+  EXPECT_EQ(refusal(), "too much was written while many nodes were down");
+
+  apply(ledger::Attempt{{0, 1, 2, 3}});
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(LimitsTest, WhatWasWrittenInHealthDoesNotCount) {
+  write(3 * kGiB);
+  apply(ledger::Attempt{{0, 1, 2, 3}});
+  write(3 * kGiB);
+  apply(ledger::Attempt{{0, 1, 2}});
+  write(1000);
+  EXPECT_EQ(refusal(), "");
+}
+
+}  // namespace
+}  // namespace tidecp::leader

@@ -1,0 +1,146 @@
+#include "cluster/leader/membership.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidecp::leader {
+namespace {
+
+constexpr Duration kPatience = 20s;
+constexpr Duration kStepPeriod = 200ms;
+
+struct Enrol {
+  static constexpr net::MessageKind kKind = 68;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = NodeId;
+  std::string address;
+  std::optional<NodeId> replaces;
+};
+
+// While a change is prepared, every write needs a majority of the voters after it too.
+bool is_feasible(const ledger::State& state, NodeId node) {
+  const ledger::Member& member = *state.roster.find(node);
+  if (!member.voter && (member.leaving || !state.is_worker(node))) return false;
+  const fragments::NodeSet next = state.roster.voters_after(node);
+  return 2 * next.count_in(fragments::NodeSet(*state.workers)) > next.size();
+}
+
+// A node that leaves stays a worker to the end, because the log is written to workers, and must be
+// safe under the membership that still includes it.
+bool is_drained(const ledger::State& state, NodeId node) {
+  if (!state.is_worker(node) || state.latest() == nullptr) return true;
+  const partition::Placement& placement = *state.latest()->placement;
+  return std::ranges::none_of(std::views::iota(size_t{0}, placement.size()),
+                              [&](size_t tile) { return placement.owner(tile) == node; });
+}
+
+}  // namespace
+
+Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports)
+    : rpc_(rpc), ledger_(ledger), reports_(reports) {
+  rpc.serve<Enrol>(
+      [this](NodeId, const Enrol& request) { return enrol(request.address, request.replaces); });
+}
+
+void Membership::start() {
+  rpc_.env().spawn([this] {
+    for (;; rpc_.env().sleep(kStepPeriod)) {
+      ledger_.wait_until(kNever, [this] { return ledger_.consensus().is_leader(); });
+      try {
+        step();
+      } catch (const Error& error) {
+        spdlog::debug("could not change the membership yet: {}", error.what());
+      }
+    }
+  });
+}
+
+NodeId Membership::add(const std::string& address, std::optional<NodeId> replaces) {
+  const std::optional<NodeId> leader = ledger_.consensus().leader();
+  if (!leader) throw Error(Code::kUnavailable, "the cluster has no leader");
+  return rpc_.call(*leader, Enrol{address, replaces}, kPatience,
+                   [&] { return ledger_.consensus().leader() != leader; });
+}
+
+void Membership::remove(NodeId node) {
+  ledger_.confirm();
+  if (ledger_.state().roster.find(node) == nullptr) {
+    throw Error(Code::kNotFound, "there is no node {}", node);
+  }
+  ledger_.propose(ledger::Leave{node});
+  const ledger::Member* member = ledger_.state().roster.find(node);
+  if (member != nullptr && !member->leaving) {
+    throw Error(Code::kConflict, "node {} is the last one", node);
+  }
+}
+
+NodeId Membership::enrol(const std::string& address, std::optional<NodeId> replaces) {
+  if (!ledger_.consensus().is_leader()) throw Error(Code::kUnavailable, "the leader has changed");
+  const ledger::Roster& roster = ledger_.state().roster;
+  for (const auto& [node, member] : roster.members) {
+    if (member.address != address) continue;
+    if (replaces.value_or(node) == node) return node;
+    throw Error(Code::kConflict, "{} is the address of node {}", address, node);
+  }
+
+  consensus::Member added{.address = address, .voter = false};
+  if (replaces) {
+    const ledger::Member* old = roster.find(*replaces);
+    if (old == nullptr) throw Error(Code::kNotFound, "there is no node {}", *replaces);
+    if (*replaces == rpc_.self() || ledger_.state().is_worker(*replaces)) {
+      throw Error(Code::kConflict, "node {} is still running: stop it first", *replaces);
+    }
+    added = {*replaces, address, old->voter};
+  } else {
+    while (roster.find(added.id) != nullptr) ++added.id;
+    if (added.id >= kMaxNodes)
+      throw Error(Code::kInvalid, "a cluster has at most {} nodes", kMaxNodes);
+  }
+  commit(added.id, added);
+  return added.id;
+}
+
+void Membership::step() {
+  const ledger::State& state = ledger_.state();
+  if (state.roster.changing) return finish(*state.roster.changing);
+  cancelled_in_.reset();
+  unready_at_ = rpc_.env().now();
+  for (const auto& [node, member] : state.roster.members) {
+    if (member.leaving ? !is_drained(state, node) : member.voter) continue;
+    if (member.leaving && !member.voter) return commit(node, std::nullopt);
+    if (!is_feasible(state, node)) continue;
+    ledger_.propose_as_leader(ledger_.consensus().term(), ledger::Prepare{node});
+    return;
+  }
+}
+
+void Membership::finish(NodeId node) {
+  const ledger::State& state = ledger_.state();
+  const ledger::Member& member = *state.roster.find(node);
+  const uint64_t term = ledger_.consensus().term();
+  // A cancellation that timed out may yet commit, so the change must not follow it.
+  if (cancelled_in_ == term || !is_feasible(state, node)) {
+    cancelled_in_ = term;
+    spdlog::info("too few nodes are up to change the vote of node {} now", node);
+    ledger_.propose_as_leader(term, ledger::Prepare{});
+  } else if (!state.catalog.is_safe(state.roster.configurations())) {
+    unready_at_ = rpc_.env().now();
+  } else {
+    const bool leaves = member.voter;
+    const bool interrupts = leaves && state.is_worker(node) && is_refreshing(state, reports_);
+    if (interrupts && rpc_.env().now() < unready_at_ + kRefreshPatience) return;
+    // The change itself may need the newcomer's vote, and cannot be taken back.
+    if (!leaves && ledger_.consensus().silence(node) >= kStepPeriod / 2) return;
+    commit(node, leaves ? std::nullopt : std::optional(consensus::Member{node, member.address}));
+    spdlog::info("node {} {}", node, leaves ? "has left the cluster" : "begins to vote");
+  }
+}
+
+void Membership::commit(NodeId node, const std::optional<consensus::Member>& becomes) {
+  std::vector<consensus::Member> members = ledger_.state().roster.control_members();
+  std::erase_if(members, [&](const consensus::Member& member) { return member.id == node; });
+  if (becomes) members.push_back(*becomes);
+  std::ranges::sort(members, {}, &consensus::Member::id);
+  ledger_.consensus().change_members(std::move(members), rpc_.env().now() + kPatience);
+}
+
+}  // namespace tidecp::leader

@@ -1,0 +1,266 @@
+#include "cluster/leader/prober.h"
+
+#include <ranges>
+
+#include "net/topology.h"
+
+namespace tidecp::leader {
+namespace {
+
+// Silence is counted in probes and not in time, so a node that was itself paused blames nobody.
+constexpr int kMostUnanswered = 4;
+
+// Enough for a connection to time out and be dialled again.
+constexpr int kMostStalled = 16;
+
+// A lossy link may be lucky for a few probes, so the last witnesses against a peer can come late.
+constexpr int kMostAwaitingWitnesses = 2 * kMostUnanswered;
+
+// A probe may be the first to get through after a stall, well before the leader's next heartbeat.
+constexpr int kRoundsAfterStall = 3;
+
+constexpr size_t kSampledPeers = 8;
+
+// Congestion alone makes TCP resend fewer packets than one in this many.
+constexpr uint32_t kTolerableResendOdds = 16;
+
+// The leader and the root of a large cluster have much to do under the lock.
+Duration tolerable_lateness(size_t nodes) { return 15ms + nodes * 500us; }
+
+struct Probe {
+  static constexpr net::MessageKind kKind = 79;
+  static constexpr Lane kLane = Lane::kControl;
+  bool is_echo;
+  Prober::Outlook outlook;  // In an echo, its sender's.
+};
+
+// Follows a probe that went unanswered, on another connection.
+struct ProbeAside {
+  static constexpr net::MessageKind kKind = 80;
+  static constexpr Lane kLane = Lane::kRead;
+  bool is_echo;
+};
+
+// A sample is spread over the cluster, and mutual, so that probes and echoes share connections.
+fragments::NodeSet watched_by(NodeId self, const ledger::Roster& roster) {
+  fragments::NodeSet watched;
+  if (roster.members.size() <= kMostFullyProbedNodes) {
+    for (const auto& [node, member] : roster.members) watched.insert(node);
+  } else {
+    const std::vector<NodeId> voters = roster.voters().list();
+    const size_t seat = std::ranges::lower_bound(voters, self) - voters.begin();
+    for (size_t step = 1; step <= kSampledPeers / 2; ++step) {
+      const size_t offset = step * voters.size() / (kSampledPeers + 1);
+      watched.insert(voters[(seat + offset) % voters.size()]);
+      watched.insert(voters[(seat + voters.size() - offset) % voters.size()]);
+    }
+  }
+  return watched;
+}
+
+}  // namespace
+
+Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
+  rpc.on<Survey>([this](NodeId, const Survey&) { doubt_all(); });
+  rpc.on<Probe>([this](NodeId from, const Probe& probe) {
+    if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_});
+    const auto link = links_.find(from);
+    if (link == links_.end()) return;
+    if (is_stalled(from, link->second)) link->second.catching_up = kRoundsAfterStall;
+    link->second.unanswered = 0;
+    link->second.missed = link->second.accused = false;
+    link->second.unanswered_aside.reset();
+    link->second.peers_outlook = probe.outlook;
+    if (!link->second.watched) links_.erase(link);
+  });
+  rpc.on<ProbeAside>([this](NodeId from, const ProbeAside& probe) {
+    if (!probe.is_echo) return rpc_.send(from, ProbeAside{.is_echo = true});
+    const auto link = links_.find(from);
+    if (link != links_.end() && link->second.unanswered > 0) link->second.unanswered_aside = 0;
+  });
+}
+
+void Prober::start() {
+  rpc_.env().spawn([this] { probe_forever(); });
+}
+
+// A larger cluster cannot afford to connect every two nodes.
+void Prober::doubt_all() {
+  const auto& members = ledger_.state().roster.members;
+  if (members.size() > net::kMostFullyConnected) return;
+  for (const auto& [peer, member] : members) doubt(peer);
+}
+
+bool Prober::is_fully_probed() const {
+  return ledger_.state().roster.members.size() <= kMostFullyProbedNodes;
+}
+
+bool Prober::is_silent(const Link& link) const {
+  const size_t nodes = ledger_.state().roster.members.size();
+  return link.unanswered > kMostUnanswered * net::link_patience(nodes);
+}
+
+// This node's own loss is what most of its links show.
+bool Prober::is_lossy(const Link& link) const {
+  return std::cmp_greater_equal(link.lossy.count(), kSomeLoss + 2 * loss_);
+}
+
+// The silence itself is what is in doubt here, so it is no evidence against the peer.
+bool Prober::is_stalled(NodeId peer, const Link& link) const {
+  return link.unanswered_aside && *link.unanswered_aside <= kMostUnanswered &&
+         link.unanswered <= kMostStalled && !is_at_fault(peer, is_lossy(link));
+}
+
+// At most a minority is faulty, so a peer that more nodes have trouble with is itself at fault.
+bool Prober::is_at_fault(NodeId peer, bool troubles_self) const {
+  return witnesses_against(peer) + (troubles_self ? 1 : 0) >
+         largest_minority(ledger_.state().roster.voters().size());
+}
+
+// Where only a bare majority is sound, that verdict needs every one of them. It is worth waiting
+// for if most of the peers that answer have trouble with this one already.
+bool Prober::awaits_witnesses(NodeId peer, const Link& link) const {
+  if (link.unanswered > kMostAwaitingWitnesses) return false;
+  const auto heard = peers_where([this](NodeId, const Link& other) { return !is_silent(other); });
+  return 2 * witnesses_against(peer) > heard.size();
+}
+
+size_t Prober::witnesses_against(NodeId peer) const {
+  return std::ranges::count_if(links_ | std::views::values, [&](const Link& link) {
+    return link.peers_outlook.troubled.contains(peer) && !is_silent(link);
+  });
+}
+
+std::vector<NodeId> Prober::peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const {
+  std::vector<NodeId> peers;
+  for (const auto& [peer, link] : links_) {
+    if (holds(peer, link)) peers.push_back(peer);
+  }
+  return peers;
+}
+
+bool Prober::is_unreachable(NodeId peer) const {
+  const auto link = links_.find(peer);
+  return link != links_.end() && is_silent(link->second) && !is_stalled(peer, link->second);
+}
+
+std::vector<NodeId> Prober::unreachable() const {
+  const ledger::State& state = ledger_.state();
+  return peers_where([&](NodeId peer, const Link& link) {
+    if (!net::takes_detours(state.roster.members.size())) return is_unreachable(peer);
+    const bool in_team = state.is_worker(peer) && state.is_worker(rpc_.self());
+    return (link.missed || (link.accused && !in_team)) && link.unanswered > 1;
+  });
+}
+
+std::vector<NodeId> Prober::disputed() const {
+  return peers_where([this](NodeId peer, const Link& link) {
+    return is_unreachable(peer) && !is_at_fault(peer) && !awaits_witnesses(peer, link);
+  });
+}
+
+std::vector<NodeId> Prober::stalled() const {
+  return peers_where([this](NodeId peer, const Link& link) {
+    return link.catching_up > 0 || is_stalled(peer, link);
+  });
+}
+
+bool Prober::is_worse_linked_than_most() const {
+  if (!is_fully_probed()) return false;
+  int votes = 0;
+  for (const auto& [peer, link] : links_) {
+    if (!is_unreachable(peer)) votes += link.peers_outlook.disputed < outlook_.disputed ? 1 : -1;
+  }
+  return votes > 0;
+}
+
+void Prober::probe_forever() {
+  for (;;) {
+    choose_links();
+    measure_loss();
+    for (auto& [peer, link] : links_) {
+      if (link.unanswered > 0 && link.unanswered < kMostStalled && is_fully_probed()) {
+        rpc_.send(peer, ProbeAside{.is_echo = false});
+      }
+      if (link.unanswered_aside) ++*link.unanswered_aside;
+      if (link.catching_up > 0) --link.catching_up;
+      ++link.unanswered;
+      rpc_.send(peer, Probe{.is_echo = false});
+    }
+    update_outlook();
+    vouch();
+    rest();
+  }
+}
+
+void Prober::update_outlook() {
+  outlook_ = {};
+  if (!is_fully_probed()) return;
+  for (const auto& [peer, link] : links_) {
+    if (is_lossy(link) || is_silent(link)) outlook_.troubled.insert(peer);
+  }
+  outlook_.disputed = disputed().size();
+}
+
+// A cut link loses its voucher within 3 s, before TCP times its last resend, so its connections end
+// no later than without one. It stays without until those have ended or caught up.
+void Prober::vouch() {
+  const bool trusted = is_fully_probed() && !is_at_fault(rpc_.self());
+  for (auto& [peer, link] : links_) {
+    const bool answers = link.unanswered < kMostUnanswered || is_stalled(peer, link);
+    (link.unsound <<= 1)[0] = !trusted || !answers || is_at_fault(peer);
+  }
+  rpc_.env().network().vouch_for(
+      peers_where([](NodeId, const Link& link) { return link.unsound.none(); }));
+}
+
+// The gap varies, or it could keep step with a machine that pauses at a steady pace.
+void Prober::rest() {
+  Env& env = rpc_.env();
+  const size_t nodes = ledger_.state().roster.members.size();
+  const Duration usual = probe_gap(nodes);
+  const Duration gap = usual * 7 / 8 + Duration(env.random() % (usual / 4).count());
+  const Time due = env.now() + gap;
+  env.sleep(gap);
+  (woke_late_ <<= 1)[0] = env.now() - due > tolerable_lateness(nodes);
+}
+
+void Prober::choose_links() {
+  for (const NodeId peer : rpc_.detours().missing()) links_[peer].missed = true;
+  const ledger::Roster& roster = ledger_.state().roster;
+  const fragments::NodeSet watched = watched_by(rpc_.self(), roster);
+  for (const NodeId peer : watched.list()) doubt(peer);
+  std::erase_if(links_, [&](const auto& link) {
+    return link.first == rpc_.self() || !roster.members.contains(link.first);
+  });
+  for (auto& [peer, link] : links_) link.watched = watched.contains(peer);
+}
+
+// At most a minority is faulty, so a node with more lossy links than that is itself at fault. A
+// sample may fall mostly among that minority, so there every link must be lossy, and one that
+// answers must show that they do not all lead to dead machines.
+void Prober::measure_loss() {
+  const fragments::NodeSet voters = ledger_.state().roster.voters();
+  std::vector<int> losses;
+  bool telling = is_fully_probed();
+  for (auto& [peer, link] : links_) {
+    if (!link.watched || !voters.contains(peer)) continue;
+    const auto [sent, resent] = rpc_.env().network().take_transmissions(peer);
+    // TCP resends at ever longer gaps, so a link stays lossy until it answers.
+    const bool lossy =
+        resent * kTolerableResendOdds > sent || (link.lossy[0] && link.unanswered > 0);
+    (link.lossy <<= 1)[0] = lossy;
+    losses.push_back(link.lossy.count());
+    telling |= link.unanswered == 0;
+  }
+  if (!telling) {
+    losses.clear();
+    for (auto& [peer, link] : links_) {
+      if (is_silent(link)) link.lossy.reset();
+    }
+  }
+  std::ranges::sort(losses, std::greater());
+  loss_ = losses.empty() ? 0 : losses[std::min(largest_minority(voters.size()), losses.size() - 1)];
+}
+
+}  // namespace tidecp::leader

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "cluster/ledger/state.h"
+#include "net/rpc.h"
+
+namespace tidecp::leader {
+
+// A node's loss and lateness are counts among this many of its latest rounds of probes.
+inline constexpr size_t kProbeWindow = 16;
+inline constexpr int kSomeLoss = 2;
+inline constexpr int kHeavyLoss = 5;
+
+// What each node tells the leader about itself, at a steady pace and when something goes wrong.
+struct Report {
+  static constexpr net::MessageKind kKind = 67;
+  static constexpr Lane kLane = Lane::kControl;
+
+  BootId boot = 0;
+  uint64_t applied_index = 0;
+  ledger::AttemptNumber stuck_in = 0;  // The last attempt that it had to give up,
+  std::optional<NodeId> suspect;       // and the node that it blames, perhaps itself.
+  std::vector<NodeId> unreachable;     // See Prober.
+  std::vector<NodeId> disputed;
+  std::vector<NodeId> stalled;
+  bool worse_linked = false;  // Than most of its peers, so that another would lead better.
+  int lateness = 0;  // How often it woke late, as a machine does that is starved or keeps pausing.
+  int loss = 0;      // How often it had to resend, on more links than a faulty minority explains.
+  bool recovering = false;
+  bool refreshing = false;  // For a while already, or behind a closed gate.
+  bool disk_full = false;
+  bool memory_full = false;
+  uint64_t retain_bins = 0;  // What its operator asked for.
+
+  // These count from its boot.
+  uint64_t rounds = 0;
+  uint64_t entries_applied = 0;
+  uint64_t entries_routed = 0;
+  Duration busy_time{};       // In rounds.
+  Duration team_work_time{};  // See net::Teams::worked().
+};
+
+// The newest from each node.
+using Reports = std::map<NodeId, Report>;
+
+// A new attempt starts a refresh again. So a node that joins or leaves waits for it, up to a limit.
+inline constexpr Duration kRefreshPatience = 60s;
+inline bool is_refreshing(const ledger::State& state, const Reports& reports) {
+  const auto root = state.workers->empty() ? reports.end() : reports.find(state.workers->front());
+  return root != reports.end() && root->second.refreshing;
+}
+
+inline Duration report_period(size_t nodes) { return std::clamp<Duration>(nodes * 2ms, 200ms, 2s); }
+
+// A node that has not answered the leader for this long is left out of the next attempt.
+inline Duration silence_limit(size_t nodes) { return 2s + nodes * 8ms; }
+
+// A new attempt does again all that is not published. So the more that is, the longer the workers
+// are borne with: a second for each million entries that each would repeat.
+inline Duration forbearance(const ledger::State& state) {
+  const uint64_t each = state.pending_entries / std::max<size_t>(state.workers->size(), 1);
+  return std::min<Duration>(each * 1us, 30s);
+}
+
+}  // namespace tidecp::leader

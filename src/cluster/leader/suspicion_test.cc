@@ -1,0 +1,125 @@
+#include "cluster/leader/suspicion.h"
+
+#include <gtest/gtest.h>
+
+namespace tidecp::leader {
+namespace {
+
+class SuspicionTest : public testing::Test {
+ protected:
+  void accuse(std::vector<std::pair<NodeId, NodeId>> accusations) {
+    suspicion_.weigh_accusations(accusations, now_ += 4s);
+  }
+
+  std::vector<NodeId> barred() const {
+    std::vector<NodeId> nodes = workers_;
+    std::erase_if(nodes, [&](NodeId node) { return suspicion_.barred_until(node) <= now_; });
+    return nodes;
+  }
+
+  // Each second, `work(node, report)` adds to what that node reports.
+  void pass(int seconds, bool stalled, absl::FunctionRef<void(NodeId, Report&)> work) {
+    for (int second = 0; second < seconds; ++second) {
+      for (const NodeId node : workers_) work(node, reports_[node]);
+      now_ += 1s;
+      suspicion_.watch_pace(reports_, workers_, 0, now_);
+      suspicion_.watch_stall(reports_, workers_, stalled, now_);
+    }
+  }
+
+  const std::vector<NodeId> workers_ = {0, 1, 2, 3, 4};
+  Reports reports_;
+  Suspicion suspicion_;
+  Time now_{1h};
+};
+
+TEST_F(SuspicionTest, OneBadLinkMustBreakTwoAttempts) {
+  accuse({{1, 2}, {2, 1}});
+  EXPECT_TRUE(barred().empty());
+  accuse({{1, 2}, {2, 1}});
+  EXPECT_EQ(barred().size(), 1);
+}
+
+TEST_F(SuspicionTest, TheNodeThatBadLinksShareIsBarred) {
+  accuse({{3, 1}, {3, 2}, {3, 4}});
+  EXPECT_EQ(barred(), std::vector<NodeId>{3});
+}
+
+TEST_F(SuspicionTest, IfABarredNodeIsNeededTheOtherEndOfItsLinkGoes) {
+  for (int i = 0; i < 3; ++i) accuse({{1, 2}, {2, 1}});
+  EXPECT_EQ(barred(), (std::vector<NodeId>{1, 2}));
+}
+
+TEST_F(SuspicionTest, BlameFades) {
+  accuse({{1, 2}, {2, 1}});
+  now_ += 2min;
+  accuse({{1, 2}, {2, 1}});
+  EXPECT_TRUE(barred().empty());
+}
+
+TEST_F(SuspicionTest, ARepeatOffenderIsBarredAtOnceAndForLonger) {
+  accuse({{0, 2}, {1, 2}});
+  const Duration first = suspicion_.barred_until(2) - now_;
+  now_ += first;
+  accuse({{2, 0}});
+  EXPECT_EQ(suspicion_.barred_until(2) - now_, 2 * first);
+}
+
+TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {
+  pass(18, false, [](NodeId node, Report& report) {
+    report.busy_time += node < 2 ? 900ms : 10ms;
+    report.entries_applied += node == 0 ? 5000 : 100;
+  });
+  EXPECT_EQ(barred(), std::vector<NodeId>{1});
+}
+
+TEST_F(SuspicionTest, AWriterThatRoutesForManyIsNotSlow) {
+  pass(18, false, [](NodeId node, Report& report) {
+    report.busy_time += node < 2 ? 900ms : 10ms;
+    report.entries_applied += 100;
+    report.entries_routed += node == 0 ? 3000 : node == 1 ? 500 : 0;
+  });
+  EXPECT_EQ(barred(), std::vector<NodeId>{1});
+}
+
+TEST_F(SuspicionTest, ANodeThatWorksAloneIsBarredOnlyIfPublishingStalls) {
+  const auto work = [](NodeId node, Report& report) {
+    report.team_work_time += node == 4 ? 900ms : 10ms;
+  };
+  pass(20, false, work);
+  EXPECT_TRUE(barred().empty());
+  pass(20, true, work);
+  EXPECT_EQ(barred(), std::vector<NodeId>{4});
+}
+
+TEST_F(SuspicionTest, ANodeThatReturnsAsSlowAsBeforeIsSoonBarredAgain) {
+  const auto work = [](NodeId node, Report& report) {
+    report.team_work_time += node == 4 ? 900ms : 10ms;
+  };
+  pass(4, true, work);
+  EXPECT_TRUE(barred().empty());
+  pass(10, true, work);
+  pass(20, false, work);
+  EXPECT_TRUE(barred().empty());
+  pass(4, true, work);
+  EXPECT_EQ(barred(), std::vector<NodeId>{4});
+}
+
+TEST_F(SuspicionTest, ALongRecoveryOnSeveralNodesBarsNobody) {
+  pass(60, true, [](NodeId node, Report& report) { report.team_work_time += node < 3 ? 1s : 0s; });
+  EXPECT_TRUE(barred().empty());
+}
+
+TEST_F(SuspicionTest, LossCountsOnlyIfItIsHeavyAtSomeWorkerAndRareElsewhere) {
+  const auto lossy = [this](std::vector<int> losses, const std::vector<NodeId>& workers) {
+    for (const NodeId node : workers_) reports_[node].loss = losses[node];
+    return find_lossy(reports_, fragments::NodeSet(workers_), workers).list();
+  };
+  EXPECT_EQ(lossy({0, 0, 0, 3, 4}, workers_), std::vector<NodeId>{});
+  EXPECT_EQ(lossy({0, 0, 0, 3, 4}, {0, 1, 2, 3}), std::vector<NodeId>{4});
+  EXPECT_EQ(lossy({0, 0, 0, 3, 5}, workers_), (std::vector<NodeId>{3, 4}));
+  EXPECT_EQ(lossy({2, 3, 4, 6, 9}, workers_), std::vector<NodeId>{});
+}
+
+}  // namespace
+}  // namespace tidecp::leader

@@ -1,0 +1,1 @@
+tidecp_folder(ledger USES consensus fragments partition versions flows absl::btree)

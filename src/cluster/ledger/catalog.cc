@@ -1,0 +1,115 @@
+#include "cluster/ledger/catalog.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/ledger/ranges.h"
+
+namespace tidecp::ledger {
+
+bool is_safe(const fragments::Receipt& receipt,
+             std::span<const fragments::NodeSet> configurations) {
+  return std::ranges::all_of(configurations, [&](const fragments::NodeSet& voters) {
+    return fragments::is_safe(receipt, voters);
+  });
+}
+
+size_t Catalog::model_place() const {
+  size_t place = checkpoints.size() - 1;
+  while (place > 0 && !checkpoints[place].checkpoint.has_model) --place;
+  return place;
+}
+
+uint64_t Catalog::entries(StripeNumber after, StripeNumber through) const {
+  uint64_t sum = 0;
+  while (after < through) sum += stripe(++after).entries;
+  return sum;
+}
+
+uint64_t Catalog::checkpoint_bytes() const {
+  uint64_t bytes = 0;
+  for (const Saved& saved : checkpoints) {
+    for (const fragments::Receipt& receipt : saved.checkpoint.receipts) bytes += receipt.bytes;
+  }
+  return bytes;
+}
+
+std::vector<fragments::Receipt> Catalog::receipts() const {
+  std::vector<fragments::Receipt> all;
+  for (const Saved& saved : checkpoints) {
+    std::ranges::copy(saved.checkpoint.receipts, std::back_inserter(all));
+  }
+  for (const Stripe& stripe : stripes) all.push_back(stripe.receipt);
+  return all;
+}
+
+bool Catalog::is_damaged() const {
+  return std::ranges::any_of(checkpoints, &Saved::damaged) ||
+         std::ranges::any_of(stripes, &Stripe::damaged);
+}
+
+bool Catalog::has_degraded_checkpoint() const {
+  return std::ranges::any_of(checkpoints, &Saved::degraded);
+}
+
+bool Catalog::is_safe(std::span<const fragments::NodeSet> configurations) const {
+  const auto safe = [&](const fragments::Receipt& receipt) {
+    return ledger::is_safe(receipt, configurations);
+  };
+  const auto all_safe = [&](const Saved& saved) {
+    return std::ranges::all_of(saved.checkpoint.receipts, safe);
+  };
+  return std::ranges::all_of(checkpoints, all_safe) &&
+         std::ranges::all_of(stripes, safe, &Stripe::receipt);
+}
+
+void Catalog::append(Stripe stripe) {
+  stripe_bytes += stripe.receipt.bytes;
+  if (stripe.degraded) degraded_bytes_per_node += stripe.receipt.bytes / stripe.receipt.k + 1;
+  stripes.push_back(std::move(stripe));
+}
+
+void Catalog::add(Checkpoint newer, bool degraded) {
+  const StripeNumber dropped_through = oldest().through;
+  std::vector<Range> replaced;
+  for (const Checkpoint::Tile& tile : newer.tiles) {
+    if (tile.has_cells) replaced.push_back(tile.range);
+  }
+  for (Saved& saved : checkpoints) saved.current = difference(saved.current, replaced);
+  checkpoints.push_back({std::move(newer), std::move(replaced), false, degraded});
+  for (size_t place = checkpoints.size(), model = model_place(); place-- > 0;) {
+    if (place != model && checkpoints[place].current.empty()) {
+      checkpoints.erase(checkpoints.begin() + static_cast<ptrdiff_t>(place));
+    }
+  }
+
+  std::deque<Stripe> rest = std::exchange(stripes, {});
+  rest.erase(rest.begin(),
+             rest.begin() + static_cast<ptrdiff_t>(oldest().through - dropped_through));
+  stripe_bytes = degraded_bytes_per_node = 0;
+  for (Stripe& stripe : rest) append(std::move(stripe));
+}
+
+bool Catalog::mark_lost(NodeId node, std::span<const fragments::ObjectId> objects) {
+  const std::set<fragments::ObjectId> lost(objects.begin(), objects.end());
+  bool any = false;
+  const auto mark = [&](fragments::Receipt& receipt, bool& damaged) {
+    if (!lost.contains(receipt.id) || !receipt.holders.contains(node)) return;
+    receipt.holders.erase(node);
+    damaged = any = true;
+  };
+  for (Saved& saved : checkpoints) {
+    for (fragments::Receipt& receipt : saved.checkpoint.receipts) mark(receipt, saved.damaged);
+  }
+  for (Stripe& stripe : stripes) mark(stripe.receipt, stripe.damaged);
+  return any;
+}
+
+void Catalog::remove_holder(NodeId node) {
+  for (Saved& saved : checkpoints) {
+    for (fragments::Receipt& receipt : saved.checkpoint.receipts) receipt.holders.erase(node);
+  }
+  for (Stripe& stripe : stripes) stripe.receipt.holders.erase(node);
+}
+
+}  // namespace tidecp::ledger

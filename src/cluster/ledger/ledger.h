@@ -1,0 +1,80 @@
+#pragma once
+
+#include "cluster/ledger/state.h"
+#include "consensus/consensus.h"
+
+namespace tidecp::ledger {
+
+inline constexpr Duration kUnpinnedLife = 10s;
+
+// This node's copy of the cluster's state, and the way to change it. Use it under the node's lock.
+// References into state() last only until the next wait.
+class Ledger : private consensus::StateMachine {
+ public:
+  Ledger(net::Rpc& rpc, std::vector<consensus::Member> founders, size_t least_log_bytes);
+
+  const State& state() const { return state_; }
+  consensus::Consensus& consensus() { return consensus_; }
+
+  // These return the record's index once it is applied here, and throw if that takes too long.
+  uint64_t propose(const Record& record);
+  uint64_t propose_as_leader(uint64_t term, const Record& record);
+
+  // Returns once this node has applied everything that was committed before the call.
+  void confirm();
+
+  // The leader sends nothing to a node that has left, so a wait there could only time out.
+  void refuse_if_removed() const;
+
+  // Waits for the state or the leader to change until `ready()` holds.
+  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
+    return consensus_.changed().wait_until(deadline, ready);
+  }
+
+  // Sends `message` to whoever leads, again and again, until `settled()` holds.
+  template <class Message>
+  void petition(const Message& message, absl::FunctionRef<bool()> settled) {
+    while (!settled()) {
+      const std::optional<NodeId> leader = consensus_.leader();
+      if (leader) rpc_.send(*leader, message);
+      wait_until(env_.now() + 1s, [&] { return settled() || consensus_.leader() != leader; });
+    }
+  }
+
+  // Where to write an object now.
+  fragments::Targets targets() const;
+
+  // By this node's clock, which never runs ahead of the promise made to readers.
+  std::vector<Version> expired_versions() const;
+  Time learnt_at(Version version) const;
+
+  // An upper bound on how long ago any batch in a stripe after `through` was acknowledged. It is
+  // unknown if this node has confirmed nothing from before that stripe.
+  std::optional<Duration> staleness(StripeNumber through) const;
+  void note_complete(StripeNumber through, Time at);
+
+ private:
+  struct Times {
+    Time learnt_at;
+    Time keep_until;
+  };
+
+  void apply(uint64_t index, BytesView record) override;
+  void set_members(uint64_t index, const std::vector<consensus::Member>& members) override;
+  Bytes snapshot() override;
+  void restore(uint64_t index, BytesView snapshot) override;
+
+  template <class T>
+  T decode(BytesView bytes, Bytes (*upgrade)(BytesView));
+  void keep(Version version, Duration duration);
+  Time deadline() const;
+
+  net::Rpc& rpc_;
+  Env& env_;
+  State state_;
+  std::map<Version, Times> times_;
+  std::map<StripeNumber, Time> complete_at_;  // No later stripe had been admitted at that time.
+  consensus::Consensus consensus_;
+};
+
+}  // namespace tidecp::ledger

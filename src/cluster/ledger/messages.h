@@ -1,0 +1,34 @@
+#pragma once
+
+// What nodes ask the leader to put into its next Advance record. The sender repeats a message until
+// its own copy of the ledger shows the outcome.
+
+#include "cluster/ledger/records.h"
+#include "net/rpc.h"
+
+namespace tidecp::ledger {
+
+struct PleaseAdmit {
+  static constexpr net::MessageKind kKind = 64;
+  static constexpr Lane kLane = Lane::kControl;
+  Offer offer;
+};
+
+struct PleasePublish {
+  static constexpr net::MessageKind kKind = 65;
+  static constexpr Lane kLane = Lane::kControl;
+  Publication publication;
+};
+
+// From a root that would rather run another round than wait for its gate to open.
+struct PleaseAdmitMore {
+  static constexpr net::MessageKind kKind = 63;
+  static constexpr Lane kLane = Lane::kControl;
+  // Of a full admission. The leader waits for this much, since less would seem to end a backlog.
+  static constexpr double kLeastShare = 0.125;
+
+  AttemptNumber attempt = 0;
+  StripeNumber after = 0;  // Only while this is the last stripe admitted.
+};
+
+}  // namespace tidecp::ledger

@@ -1,0 +1,142 @@
+#pragma once
+
+// What the control log holds. These structs are a stored format: see kFormat.
+
+#include <variant>
+
+#include "base/key.h"
+#include "cluster/ledger/coverage.h"
+#include "cluster/ledger/settings.h"
+#include "fragments/receipt.h"
+#include "partition/placement.h"
+
+namespace tidecp::ledger {
+
+// Starts every record and every snapshot. See upgrade.h for older ones.
+inline constexpr uint32_t kFormat = 3;
+
+using StripeNumber = uint64_t;  // In order of admission, from 1.
+using AttemptNumber = uint64_t;
+
+// Fixes the cluster's settings. Only the first has an effect.
+struct Found {
+  Settings settings;
+};
+
+// A node has started. Its receipts from earlier boots are void unless already admitted.
+struct Boot {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::string url;
+};
+
+// A node has compared its disk with the catalog.
+struct Audit {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::vector<fragments::ObjectId> missing;
+  bool emptied = false;  // All from earlier boots are missing, and no others. Spares a long list.
+};
+
+// Abandons all unpublished work, and names the nodes that start again from the latest version.
+struct Attempt {
+  std::vector<NodeId> workers;  // Ascending.
+};
+
+struct BatchStub {
+  BatchId id;
+  uint64_t digest = 0;
+  uint64_t entries = 0;
+};
+
+// A durable stripe that asks to be admitted.
+struct Offer {
+  fragments::Receipt receipt;
+  NodeId writer = 0;
+  std::vector<BatchStub> batches;  // In the stripe's order.
+};
+
+struct Column {
+  uint32_t place = 0;  // In the stored rows, where some columns may be unused.
+  uint64_t id = 0;
+  double weight = 0;
+  std::vector<float> scales;  // By mode: what gives the stored column a norm of 1.
+};
+
+// What a version says about its model.
+struct Figures {
+  std::vector<Column> columns;
+  uint64_t next_component_id = 1;
+  uint64_t nonzeros = 0;
+  uint64_t cell_digest = 0;
+  double fit = 0;
+  bool fit_is_exact = false;
+  std::optional<Key> window_start;
+};
+
+// Rejected unless its attempt is the current one and it covers the last admission.
+struct Publication {
+  AttemptNumber attempt = 0;
+  Version version = 0;
+  StripeNumber through = 0;
+  std::vector<partition::Placement::Edit> edits;  // From the version before.
+  Figures figures;
+};
+
+// Publishes a version, then admits stripes into the next. Acknowledgements follow this record.
+struct Advance {
+  std::optional<Publication> publish;
+  std::vector<Offer> admit;
+  std::vector<Version> expire;
+};
+
+// The cells of some tiles as of one version, and perhaps its model. For those cells it replaces the
+// older checkpoints, and the stripes up to `through`.
+struct Checkpoint {
+  struct Tile {
+    Range range;
+    NodeId writer = 0;
+    bool has_cells = true;
+  };
+
+  AttemptNumber attempt = 0;
+  StripeNumber through = 0;
+  std::optional<Key> window_start;
+  std::vector<Tile> tiles = {Tile()};  // Ascending. With the model, all are listed, for their rows.
+  bool has_model = true;
+  std::vector<NodeId> writers;
+  std::vector<fragments::Receipt> receipts;  // One for each writer.
+};
+
+// Frees the fragments of a checkpoint that failed, by voiding every receipt not yet admitted.
+struct Discard {};
+
+// Keeps the version that is the latest when this is applied.
+struct Pin {
+  Duration duration;
+};
+
+// Starts refusing batches everywhere, or stops if `cause` is empty.
+struct Refuse {
+  std::string cause;
+};
+
+// An operator wants this node removed.
+struct Leave {
+  NodeId node = 0;
+};
+
+// This node is about to gain or lose its vote, so the log must be safe both before and after.
+struct Prepare {
+  std::optional<NodeId> node;  // Unset to cancel.
+};
+
+// Keeps only this many of the newest time bins, or everything if it is 0.
+struct Retain {
+  uint64_t bins = 0;
+};
+
+using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
+                            Leave, Prepare, Retain>;
+
+}  // namespace tidecp::ledger

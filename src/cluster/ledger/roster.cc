@@ -1,0 +1,63 @@
+#include "cluster/ledger/roster.h"
+
+namespace tidecp::ledger {
+
+const Member* Roster::find(NodeId node) const {
+  const auto member = members.find(node);
+  return member == members.end() ? nullptr : &member->second;
+}
+
+fragments::NodeSet Roster::voters() const {
+  fragments::NodeSet voters;
+  for (const auto& [id, member] : members) {
+    if (member.voter) voters.insert(id);
+  }
+  return voters;
+}
+
+fragments::NodeSet Roster::voters_after(NodeId changed) const {
+  fragments::NodeSet next = voters();
+  next.contains(changed) ? next.erase(changed) : next.insert(changed);
+  return next;
+}
+
+std::vector<fragments::NodeSet> Roster::configurations() const {
+  if (!changing) return {voters()};
+  return {voters(), voters_after(*changing)};
+}
+
+fragments::Receipt Roster::vetted(fragments::Receipt receipt) const {
+  for (const NodeId holder : receipt.holders.list()) {
+    const Member* member = find(holder);
+    if (member == nullptr || member->booted_at == 0 || member->booted_at > receipt.era) {
+      receipt.holders.erase(holder);
+    }
+  }
+  return receipt;
+}
+
+std::vector<consensus::Member> Roster::control_members() const {
+  std::vector<consensus::Member> list;
+  list.reserve(members.size());
+  for (const auto& [id, member] : members) list.push_back({id, member.address, member.voter});
+  return list;
+}
+
+std::vector<NodeId> Roster::update(const std::vector<consensus::Member>& configuration) {
+  const bool voted = changing && voters().contains(*changing);
+  std::map<NodeId, Member> before = std::exchange(members, {});
+  for (const consensus::Member& listed : configuration) {
+    Member& member = members[listed.id];
+    if (auto known = before.extract(listed.id)) member = std::move(known.mapped());
+    member.address = listed.address;
+    member.voter = listed.voter;
+  }
+  if (changing && (find(*changing) == nullptr || find(*changing)->voter != voted)) changing.reset();
+
+  std::vector<NodeId> gone;
+  gone.reserve(before.size());
+  for (const auto& [id, member] : before) gone.push_back(id);
+  return gone;
+}
+
+}  // namespace tidecp::ledger

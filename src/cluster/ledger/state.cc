@@ -1,0 +1,219 @@
+#include "cluster/ledger/state.h"
+
+#include <algorithm>
+
+namespace tidecp::ledger {
+namespace {
+
+constexpr size_t kRememberedRetirements = 256;
+
+// Carries each component's birth over from `before`, and notes the components that are gone.
+void trace_components(const Published& before, Published& next) {
+  std::map<uint64_t, Version> births;
+  for (size_t column = 0; column < before.born.size(); ++column) {
+    births[before.figures.columns[column].id] = before.born[column];
+  }
+  for (const Column& column : next.figures.columns) {
+    const auto known = births.extract(column.id);
+    next.born.push_back(known ? known.mapped() : next.version);
+  }
+  next.retired = before.retired;
+  if (births.empty()) return;
+  std::vector<Retired> retired = *before.retired;
+  for (const auto& [id, born] : births) retired.push_back({id, born, next.version});
+  if (retired.size() > kRememberedRetirements) {
+    retired.erase(retired.begin(), retired.end() - kRememberedRetirements);
+  }
+  next.retired = Shared(std::move(retired));
+}
+
+}  // namespace
+
+const Published* State::latest() const {
+  return versions.empty() ? nullptr : &*versions.rbegin()->second.published;
+}
+
+Coverage State::coverage(Version version) const {
+  Coverage covered = book.admitted;
+  for (auto later = versions.find(version); later != versions.end(); ++later) {
+    for (const BatchId& id : later->second.lacks) erase(covered, id);
+  }
+  return covered;
+}
+
+bool State::is_worker(NodeId node) const { return std::ranges::binary_search(*workers, node); }
+
+std::vector<fragments::ObjectId> State::inherited(NodeId node) const {
+  const uint64_t booted_at = roster.members.at(node).booted_at;
+  std::vector<fragments::ObjectId> objects;
+  for (const fragments::Receipt& receipt : catalog.receipts()) {
+    if (receipt.era < booted_at && receipt.holders.contains(node)) objects.push_back(receipt.id);
+  }
+  return objects;
+}
+
+bool State::is_degraded() const {
+  const fragments::NodeSet voters = roster.voters();
+  const size_t away = voters.size() - voters.count_in(fragments::NodeSet(*workers));
+  return away * 2 > largest_minority(voters.size());
+}
+
+bool State::accepts(const fragments::Receipt& receipt) const {
+  return receipt.k > 0 && receipt.era >= oldest_era &&
+         is_safe(roster.vetted(receipt), roster.configurations());
+}
+
+bool State::accepts(const Publication& publication) const {
+  return publication.attempt == attempt && publication.version == latest_version() + 1 &&
+         publication.through == catalog.last();
+}
+
+void State::apply(uint64_t index, const Record& record) {
+  std::visit([&](const auto& chosen) { on(index, chosen); }, record);
+}
+
+void State::set_members(const std::vector<consensus::Member>& members) {
+  for (const NodeId gone : roster.update(members)) catalog.remove_holder(gone);
+  review_catalog();
+}
+
+void State::on(uint64_t /*index*/, const Found& found) {
+  if (!settings) settings = found.settings;
+}
+
+void State::on(uint64_t index, const Boot& boot) {
+  const auto found = roster.members.find(boot.node);
+  if (found == roster.members.end() || found->second.boot == boot.boot) return;
+  Member& member = found->second;
+  member.url = boot.url;
+  member.boot = boot.boot;
+  member.booted_at = index;
+  member.audited = false;
+}
+
+void State::on(uint64_t /*index*/, const Audit& audit) {
+  const auto found = roster.members.find(audit.node);
+  if (found == roster.members.end() || found->second.boot != audit.boot) return;
+  found->second.audited = true;
+  if (catalog.mark_lost(audit.node, audit.emptied ? inherited(audit.node) : audit.missing)) {
+    found->second.repairing = true;
+    review_catalog();
+  }
+}
+
+void State::on(uint64_t index, const Attempt& next) {
+  const std::vector<NodeId>& ids = next.workers;
+  if (std::ranges::adjacent_find(ids, std::greater_equal()) != ids.end()) return;
+  if (!ids.empty() && ids.back() >= kMaxNodes) return;
+  attempt = index;
+  workers = Shared(next.workers);
+  oldest_era = index;  // An abandoned checkpoint would otherwise fill the disks.
+}
+
+void State::on(uint64_t index, const Advance& advance) {
+  if (advance.publish && accepts(*advance.publish)) publish(index, *advance.publish);
+  for (const Offer& offer : advance.admit) {
+    if (accepts(offer.receipt)) admit(offer);
+  }
+  for (const Version version : advance.expire) expire(version);
+}
+
+void State::on(uint64_t /*index*/, const Checkpoint& checkpoint) {
+  const auto accepted = [this](const fragments::Receipt& receipt) { return accepts(receipt); };
+  if (checkpoint.attempt != attempt || checkpoint.through < catalog.newest().through ||
+      checkpoint.through > published_through() || checkpoint.receipts.empty() ||
+      checkpoint.receipts.size() != checkpoint.writers.size() ||
+      !std::ranges::all_of(checkpoint.receipts, accepted)) {
+    return;
+  }
+  Checkpoint vetted = checkpoint;
+  for (fragments::Receipt& receipt : vetted.receipts) receipt = roster.vetted(receipt);
+  catalog.add(std::move(vetted), is_degraded());
+  // Just far enough to free what was dropped. Stripes that wait to be admitted are newer.
+  if (const std::vector<fragments::Receipt>& oldest = catalog.oldest().receipts; !oldest.empty()) {
+    oldest_era = std::max(oldest_era, std::ranges::min(oldest, {}, &fragments::Receipt::era).era);
+  }
+  review_catalog();
+}
+
+void State::on(uint64_t index, const Discard& /*discard*/) { oldest_era = index; }
+
+void State::on(uint64_t /*index*/, const Pin& pin) {
+  if (versions.empty()) return;
+  Duration& pinned_for = versions.rbegin()->second.pinned_for;
+  const size_t pinned = std::ranges::count_if(
+      versions, [](const auto& version) { return version.second.pinned_for > 0s; });
+  if (pinned_for > 0s || pinned < kMaxPinnedVersions)
+    pinned_for = std::max(pinned_for, pin.duration);
+}
+
+void State::on(uint64_t /*index*/, const Refuse& refuse) { refusing = refuse.cause; }
+
+void State::on(uint64_t /*index*/, const Leave& leave) {
+  const auto stays = [&](const auto& member) {
+    return member.first != leave.node && member.second.voter && !member.second.leaving;
+  };
+  if (roster.members.contains(leave.node) && std::ranges::any_of(roster.members, stays)) {
+    roster.members[leave.node].leaving = true;
+  }
+}
+
+void State::on(uint64_t /*index*/, const Prepare& prepare) {
+  if (prepare.node && roster.find(*prepare.node) == nullptr) return;
+  roster.changing = prepare.node;
+  review_catalog();
+}
+
+void State::on(uint64_t /*index*/, const Retain& retain) { retained_bins = retain.bins; }
+
+void State::publish(uint64_t index, const Publication& publication) {
+  const Published before = versions.empty() ? Published() : *latest();
+  Published next{.version = publication.version,
+                 .attempt = attempt,
+                 .index = index,
+                 .through = publication.through,
+                 .batches = book.count,
+                 .placement = publication.edits.empty()
+                                  ? before.placement
+                                  : Shared(before.placement->edited(publication.edits)),
+                 .workers = workers,
+                 .figures = publication.figures};
+  trace_components(before, next);
+  versions[publication.version] = {.published = Shared(std::move(next))};
+  pending_entries = 0;
+}
+
+void State::admit(const Offer& offer) {
+  Stripe stripe{
+      .receipt = roster.vetted(offer.receipt), .writer = offer.writer, .degraded = is_degraded()};
+  for (uint32_t place = 0; place < offer.batches.size(); ++place) {
+    const BatchStub& batch = offer.batches[place];
+    if (!book.admit(batch, latest_version() + 1)) {
+      stripe.repeats.push_back(place);
+      continue;
+    }
+    stripe.entries += batch.entries;
+    if (!versions.empty()) versions.rbegin()->second.lacks.push_back(batch.id);
+  }
+  if (stripe.repeats.size() == offer.batches.size()) return;
+  pending_entries += stripe.entries;
+  catalog.append(std::move(stripe));
+}
+
+void State::expire(Version version) {
+  const auto expired = versions.find(version);
+  if (expired == versions.end() || version == latest_version()) return;
+  if (expired != versions.begin()) {
+    std::ranges::move(expired->second.lacks, std::back_inserter(std::prev(expired)->second.lacks));
+  }
+  versions.erase(expired);
+}
+
+void State::review_catalog() {
+  const bool damaged = catalog.is_damaged();
+  needs_repair = damaged || !catalog.is_safe(roster.configurations());
+  if (damaged) return;
+  for (auto& [id, member] : roster.members) member.repairing = false;
+}
+
+}  // namespace tidecp::ledger

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "cluster/ledger/batch_book.h"
+#include "cluster/ledger/catalog.h"
+#include "cluster/ledger/roster.h"
+#include "cluster/ledger/version.h"
+
+namespace tidecp::ledger {
+
+inline constexpr size_t kMaxPinnedVersions = 64;
+
+struct Retained {
+  Shared<Published> published;
+  std::vector<BatchId> lacks;  // Admitted after it, and covered by the next retained version.
+  Duration pinned_for{};       // The longest pin on it.
+};
+
+// What the control log adds up to: the same on every node that has applied the same records. A
+// record that no longer makes sense when it is applied has no effect.
+struct State {
+  std::optional<Settings> settings;
+  Roster roster;
+
+  AttemptNumber attempt = 0;  // The index of the Attempt record, or 0 before the first.
+  Shared<std::vector<NodeId>> workers;
+
+  BatchBook book;
+  Catalog catalog;
+  fragments::Era oldest_era =
+      0;                      // Receipts from before this are refused, so their fragments can go.
+  bool needs_repair = false;  // The catalog is damaged, or unsafe under the next membership.
+
+  std::map<Version, Retained> versions;
+  uint64_t pending_entries = 0;  // Admitted, and not covered by the latest version.
+  std::string refusing;
+  uint64_t retained_bins = 0;
+
+  // Null before the first version.
+  const Published* latest() const;
+  Version latest_version() const { return versions.empty() ? 0 : versions.rbegin()->first; }
+  StripeNumber published_through() const { return versions.empty() ? 0 : latest()->through; }
+
+  // `version` must be retained.
+  Coverage coverage(Version version) const;
+
+  bool is_worker(NodeId node) const;
+
+  // The objects that a member is counted on for from before its latest boot, in catalog order.
+  std::vector<fragments::ObjectId> inherited(NodeId node) const;
+
+  // Whether so many nodes are away that coding is much more wasteful than usual.
+  bool is_degraded() const;
+
+  // Whether an object with this receipt would be accepted now.
+  bool accepts(const fragments::Receipt& receipt) const;
+  bool accepts(const Publication& publication) const;
+
+  void apply(uint64_t index, const Record& record);
+  void set_members(const std::vector<consensus::Member>& members);
+
+ private:
+  void on(uint64_t index, const Found& found);
+  void on(uint64_t index, const Boot& boot);
+  void on(uint64_t index, const Audit& audit);
+  void on(uint64_t index, const Attempt& next);
+  void on(uint64_t index, const Advance& advance);
+  void on(uint64_t index, const Checkpoint& checkpoint);
+  void on(uint64_t index, const Discard& discard);
+  void on(uint64_t index, const Pin& pin);
+  void on(uint64_t index, const Refuse& refuse);
+  void on(uint64_t index, const Leave& leave);
+  void on(uint64_t index, const Prepare& prepare);
+  void on(uint64_t index, const Retain& retain);
+
+  void publish(uint64_t index, const Publication& publication);
+  void admit(const Offer& offer);
+  void expire(Version version);
+  void review_catalog();
+};
+
+}  // namespace tidecp::ledger

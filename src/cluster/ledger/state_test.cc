@@ -1,0 +1,210 @@
+#include "cluster/ledger/state.h"
+
+#include <gtest/gtest.h>
+
+namespace tidecp::ledger {
+namespace {
+
+// Three voters have booted, and an attempt has begun.
+class StateTest : public testing::Test {
+ protected:
+  StateTest() {
+    state_.set_members({{0, "a"}, {1, "b"}, {2, "c"}});
+    apply(Found{});
+    for (NodeId node = 0; node < 3; ++node) apply(Boot{node, 100 + node});
+    apply(Attempt{{0, 1, 2}});
+  }
+
+  void apply(const Record& record) { state_.apply(++index_, record); }
+
+  fragments::Receipt receipt(fragments::NodeSet holders = {0, 1, 2}, uint32_t k = 1) {
+    return {.id = {++objects_}, .era = index_, .k = k, .bytes = 10, .holders = holders};
+  }
+  Offer offer(std::initializer_list<uint64_t> seqs, fragments::NodeSet holders = {0, 1, 2}) {
+    Offer made{receipt(holders)};
+    for (const uint64_t seq : seqs) made.batches.push_back({{"p", seq}, seq, 1});
+    return made;
+  }
+  void admit(const Offer& offered) { apply(Advance{.admit = {offered}}); }
+  bool is_admitted(uint64_t seq) const { return covers(state_.book.admitted, {"p", seq}); }
+
+  Publication publication() const {
+    return {state_.attempt, state_.latest_version() + 1, state_.catalog.last()};
+  }
+  void publish() { apply(Advance{publication()}); }
+  Checkpoint checkpoint(fragments::NodeSet holders = {0, 1, 2}) {
+    return {.attempt = state_.attempt,
+            .through = state_.published_through(),
+            .writers = {0},
+            .receipts = {receipt(holders)}};
+  }
+
+  State state_;
+  uint64_t index_ = 0;
+  uint64_t objects_ = 0;
+};
+
+TEST_F(StateTest, OneRecordPublishesAVersionAndAdmitsIntoTheNext) {
+  admit(offer({0}));
+  apply(Advance{publication(), {offer({1})}});
+  EXPECT_EQ(state_.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state_.book.find({"p", 1})->version, 2);
+  EXPECT_EQ(state_.pending_entries, 1);
+}
+
+TEST_F(StateTest, ALateAdmissionMakesAPublicationStale) {
+  admit(offer({0}));
+  const Publication late = publication();
+  admit(offer({1}));
+  apply(Advance{late});
+  EXPECT_EQ(state_.latest_version(), 0);
+}
+
+TEST_F(StateTest, AnAbandonedAttemptPublishesNothing) {
+  admit(offer({0}));
+  const Publication late = publication();
+  apply(Attempt{{0, 1}});
+  apply(Advance{late});
+  EXPECT_EQ(state_.latest_version(), 0);
+}
+
+TEST_F(StateTest, ABootVoidsTheReceiptsThatAreNotYetAdmitted) {
+  const Offer thin = offer({0}, {0, 1});
+  const Offer spare = offer({1});
+  apply(Boot{1, 999});
+  admit(thin);
+  admit(spare);
+  EXPECT_FALSE(is_admitted(0));
+  EXPECT_EQ(state_.catalog.stripe(1).receipt.holders, (fragments::NodeSet{0, 2}));
+}
+
+TEST_F(StateTest, AReceiptThatMayHaveBeenCollectedIsRefused) {
+  const Offer old = offer({0});
+  apply(Discard{});
+  admit(old);
+  EXPECT_FALSE(is_admitted(0));
+}
+
+TEST_F(StateTest, ABatchInTwoStripesCountsInTheFirst) {
+  admit(offer({0}));
+  admit(offer({1, 0, 2}));
+  admit(offer({2}));
+  EXPECT_EQ(state_.catalog.last(), 2);
+  EXPECT_EQ(state_.catalog.stripe(2).repeats, std::vector<uint32_t>{1});
+  EXPECT_EQ(state_.pending_entries, 3);
+}
+
+TEST_F(StateTest, APreparedVoteRaisesTheBarUntilItIsCancelled) {
+  state_.set_members({{0, "a"}, {1, "b"}, {2, "c"}, {3, "d"}, {4, "e", false}});
+  admit(offer({0}, {0, 1}));
+  apply(Prepare{4});
+  EXPECT_TRUE(state_.needs_repair);
+  admit(offer({1}, {0, 1}));
+  EXPECT_FALSE(is_admitted(1));
+  apply(Prepare{});
+  EXPECT_FALSE(state_.needs_repair);
+}
+
+TEST_F(StateTest, ALostFragmentNeedsRepairUntilACheckpointReplacesIt) {
+  const Offer stripe = offer({0});
+  admit(stripe);
+  publish();
+  apply(Audit{1, 7, {stripe.receipt.id}});
+  EXPECT_FALSE(state_.needs_repair) << "that audit was of another boot";
+  apply(Audit{1, 101, {stripe.receipt.id}});
+  apply(checkpoint({0}));
+  EXPECT_TRUE(state_.needs_repair && state_.roster.find(1)->repairing);
+  apply(checkpoint());
+  EXPECT_FALSE(state_.needs_repair || state_.roster.find(1)->repairing);
+  EXPECT_TRUE(state_.catalog.stripes.empty());
+  EXPECT_EQ(state_.catalog.last(), 1);
+}
+
+TEST_F(StateTest, TheLogIsKeptUntilEveryTileAndTheModelAreSavedAgain) {
+  const auto save = [&](uint64_t seq, Range range, bool has_model) {
+    admit(offer({seq}));
+    publish();
+    Checkpoint part = checkpoint();
+    part.tiles = {{range}};
+    part.has_model = has_model;
+    apply(part);
+  };
+  const Catalog& catalog = state_.catalog;
+  save(0, {}, true);
+  const fragments::Receipt waiting = receipt();
+  save(1, {.last = 99}, false);
+  save(2, {.first = 50}, false);
+  ASSERT_EQ(catalog.checkpoints.size(), 3) << "the first still has the model";
+  EXPECT_EQ(catalog.checkpoints[1].current, (std::vector<Range>{{0, 49}}));
+  EXPECT_EQ(catalog.stripes.size(), 2);
+
+  save(3, {.first = 70}, true);
+  EXPECT_EQ(catalog.oldest().through, 2);
+  EXPECT_EQ(catalog.model_place(), 2);
+  EXPECT_EQ(catalog.receipts().size(), 3 + 2);
+  EXPECT_EQ(catalog.stripe_bytes, 20);
+  EXPECT_FALSE(state_.accepts(waiting));
+}
+
+TEST_F(StateTest, AnEmptiedNodeLosesOnlyWhatItHeldBeforeItsBoot) {
+  admit(offer({0}));
+  apply(Boot{1, 999});
+  admit(offer({1}));
+  apply(Audit{.node = 1, .boot = 999, .emptied = true});
+  EXPECT_TRUE(state_.catalog.stripe(1).damaged);
+  EXPECT_FALSE(state_.catalog.stripe(2).damaged);
+}
+
+TEST_F(StateTest, ExpiryLeavesTheCoverageOfOtherVersionsAndTheLatest) {
+  for (const uint64_t seq : {0, 1, 2}) {
+    admit(offer({seq}));
+    publish();
+  }
+  apply(Advance{.expire = {2, 3}});
+  EXPECT_EQ(state_.versions.size(), 2);
+  EXPECT_EQ(state_.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state_.coverage(3), (Coverage{{"p", {{0, 2}}}}));
+}
+
+TEST_F(StateTest, OnlySoManyVersionsArePinned) {
+  for (size_t i = 0; i <= kMaxPinnedVersions; ++i) {
+    publish();
+    apply(Pin{1min});
+  }
+  EXPECT_EQ(state_.versions.at(kMaxPinnedVersions).pinned_for, 1min);
+  EXPECT_EQ(state_.versions.at(kMaxPinnedVersions + 1).pinned_for, 0s);
+}
+
+TEST_F(StateTest, TheLastVoterCannotLeave) {
+  for (NodeId node = 0; node < 3; ++node) apply(Leave{node});
+  EXPECT_TRUE(state_.roster.find(1)->leaving);
+  EXPECT_FALSE(state_.roster.find(2)->leaving);
+}
+
+TEST_F(StateTest, ComponentsKeepTheirBirthAndAreRetired) {
+  for (const uint64_t second : {2, 3}) {
+    Publication next = publication();
+    next.figures.columns = {{.id = 1}, {.id = second}};
+    apply(Advance{next});
+  }
+  EXPECT_EQ(state_.latest()->born, (std::vector<Version>{1, 2}));
+  ASSERT_EQ(state_.latest()->retired->size(), 1);
+  EXPECT_EQ(state_.latest()->retired->front().id, 2);
+}
+
+TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
+  admit(offer({0}));
+  publish();
+  apply(checkpoint());
+  apply(Pin{1min});
+  admit(offer({0, 1}));
+  auto restored = wire::decode<State>(wire::encode(state_));
+  const Advance next{publication(), {offer({1, 2})}};
+  apply(next);
+  restored.apply(index_, next);
+  EXPECT_EQ(wire::encode(restored), wire::encode(state_));
+  EXPECT_EQ(restored.coverage(2), (Coverage{{"p", {{0, 1}}}}));
+}
+
+}  // namespace
+}  // namespace tidecp::ledger

@@ -1,0 +1,1 @@
+tidecp_folder(consensus USES net TEST_USES sim os)

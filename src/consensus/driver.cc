@@ -1,0 +1,157 @@
+#include "consensus/driver.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidecp::consensus {
+
+Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t least_log_bytes)
+    : rpc_(rpc),
+      env_(rpc.env()),
+      machine_(machine),
+      founders_(std::move(founders)),
+      least_log_bytes_(least_log_bytes),
+      relay_(rpc),
+      storage_(env_),
+      applier_(machine),
+      raft_(std::in_place, rpc.self(), 0, Write{}, Members{}, Time{}),
+      wake_(env_.make_signal()),
+      write_due_(env_.make_signal()),
+      changed_(env_.make_signal()),
+      barrier_passed_(env_.make_signal()) {}
+
+void Driver::start() {
+  const bool sealed = env_.disk().is_sealed();
+  Write stored = storage_.load();
+  clock_read_at_ = env_.now();
+  raft_.emplace(rpc_.self(), env_.random(), std::move(stored), founders_, clock_);
+  if (!sealed) {
+    raft_->note_copied_disk();
+    env_.spawn([this] { seal_once_caught_up(); });
+  }
+  relay_.start(std::bind_front(&Driver::receive, this), [this] { wake(); });
+  env_.spawn([this] { run(); });
+  env_.spawn([this] { write_forever(); });
+}
+
+void Driver::seal_once_caught_up() {
+  changed_->wait_until(kNever, [this] { return caught_up_; });
+  try {
+    env_.disk().seal();
+  } catch (const Error& error) {
+    spdlog::warn("the next start will take this disk for a copy: {}", error.what());
+  }
+}
+
+void Driver::wake() {
+  if (!std::exchange(woken_, true)) wake_->notify();
+}
+
+void Driver::receive(NodeId from, Message message) {
+  advance_clock();
+  std::string fatal;
+  try {
+    raft_->receive(from, std::move(message));
+  } catch (const Error& error) {
+    fatal = error.what();
+  }
+  if (!fatal.empty()) env_.die(fatal + "; if this recurs, start this node with an empty disk");
+  wake();
+}
+
+// Raft's clock skips the time in which this process did not run. Otherwise a node that was starved
+// of the processor would blame its peers for a silence that is its own.
+void Driver::advance_clock() {
+  const Time now = env_.now();
+  const Duration longest = 2 * Timing(raft_->log().members().size()).heartbeat;
+  clock_ += std::min(now - std::exchange(clock_read_at_, now), longest);
+  raft_->set_time(clock_);
+}
+
+// Messages that arrive together are handled by one step, and one write covers many steps.
+void Driver::run() {
+  while (true) {
+    woken_ = false;
+    advance_clock();
+    update_addresses();
+    std::vector<Envelope> out = raft_->step();
+    // A leader's own barrier would otherwise wait for four more threads to be scheduled.
+    const auto own = std::ranges::stable_partition(
+        out, [this](const Envelope& envelope) { return envelope.to != rpc_.self(); });
+    std::vector<Envelope> back(std::move_iterator(own.begin()), std::move_iterator(own.end()));
+    out.erase(own.begin(), own.end());
+    relay_.send(*raft_, std::move(out));
+    for (Envelope& envelope : back) receive(rpc_.self(), std::move(envelope.message));
+    applier_.apply(raft_->log(), raft_->commit());
+    if (raft_->has_write() || wants_snapshot()) write_due_->notify();
+    announce();
+    const Duration rest = Timing(raft_->log().members().size()).step_gap;
+    if (raft_->leading() != nullptr && rest > 0s) env_.sleep(rest);
+    const Time due = std::min(clock_read_at_ + (raft_->wake_at() - clock_), relay_.wake_at());
+    wake_->wait_until(due, [this] { return woken_; });
+  }
+}
+
+void Driver::update_addresses() {
+  const Log& log = raft_->log();
+  const EntryId source = log.id_at(log.members_index());
+  if (std::exchange(addresses_from_, source) == source) return;
+  for (const Member& member : log.members()) {
+    // The leader has told its own address, which an old configuration must not replace.
+    if (member.id == raft_->leader()) continue;
+    const Member* known = find_member(addressed_, member.id);
+    if (known == nullptr || known->address != member.address) {
+      env_.network().set_address(member.id, member.address);
+    }
+  }
+  addressed_ = log.members();
+}
+
+void Driver::announce() {
+  caught_up_ = !raft_->abstaining();
+  const Leader* leader = raft_->leading();
+  if (leader != nullptr && leader->established() && serving_term_ != raft_->term()) {
+    serving_term_ = raft_->term();
+    spdlog::info("node {} leads in term {}", rpc_.self(), raft_->term());
+  }
+  const std::tuple state(raft_->leader(), raft_->term(), applied(), caught_up_, serving_term_);
+  if (std::exchange(announced_, state) != state) changed_->notify();
+  if (raft_->barriers().passed() > passed_ticket_) {
+    passed_ticket_ = raft_->barriers().passed();
+    barrier_passed_->notify();
+  }
+}
+
+bool Driver::wants_snapshot() const {
+  const Snapshot& snapshot = *raft_->log().snapshot();
+  return raft_->log().bytes_between(snapshot.last.index, applied()) >
+         std::max(least_log_bytes_, snapshot.state.size());
+}
+
+void Driver::write_forever() {
+  while (true) {
+    write_due_->wait_until(kNever, [this] { return raft_->has_write() || wants_snapshot(); });
+    if (wants_snapshot()) {
+      const Index index = applied();
+      const Bytes state = machine_.snapshot();
+      Bytes packed = unlocked(env_, [&] { return pack(state); });
+      raft_->compact(index, std::move(packed));
+    }
+    const Write write = raft_->take_write();
+    while (!try_write(write)) env_.sleep(1s);
+    raft_->finish_write();
+    wake();
+  }
+}
+
+bool Driver::try_write(const Write& write) {
+  try {
+    storage_.write(write);
+    return true;
+  } catch (const Error& error) {
+    if (error.code() != Code::kFull) throw;
+    spdlog::warn("the control log waits for room on the disk: {}", error.what());
+    return false;
+  }
+}
+
+}  // namespace tidecp::consensus

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "consensus/applier.h"
+#include "consensus/relay.h"
+#include "consensus/storage.h"
+
+namespace tidecp::consensus {
+
+// Connects a Raft to the node's clock, network, disk and state machine. Use it under the node's
+// lock. It has tasks, so it must live as long as the node.
+class Driver {
+ public:
+  Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t least_log_bytes);
+
+  void start();
+
+  // Before start() this is a Raft with an empty log, which hears nothing.
+  Raft& raft() { return *raft_; }
+
+  // Call it after giving raft() work.
+  void wake();
+
+  Index applied() const { return applier_.applied(); }
+  bool caught_up() const { return caught_up_; }
+  uint64_t passed_ticket() const { return passed_ticket_; }  // Its entries are applied.
+
+  // Null unless this node leads, and has applied all that earlier leaders committed.
+  Leader* serving() { return serving_term_ == raft_->term() ? raft_->leading() : nullptr; }
+
+  Signal& changed() { return *changed_; }
+  Signal& barrier_passed() { return *barrier_passed_; }
+
+ private:
+  void receive(NodeId from, Message message);
+  void advance_clock();
+  void run();
+  void update_addresses();
+  void announce();
+  void seal_once_caught_up();
+  void write_forever();
+  bool try_write(const Write& write);
+  bool wants_snapshot() const;
+
+  net::Rpc& rpc_;
+  Env& env_;
+  StateMachine& machine_;
+  const Members founders_;
+  const size_t least_log_bytes_;
+  Relay relay_;
+  Storage storage_;
+  Applier applier_;
+  std::optional<Raft> raft_;
+
+  Time clock_;
+  Time clock_read_at_;
+  bool woken_ = false;
+  std::unique_ptr<Signal> wake_;
+  std::unique_ptr<Signal> write_due_;
+  std::unique_ptr<Signal> changed_;
+  std::unique_ptr<Signal> barrier_passed_;
+
+  bool caught_up_ = false;
+  std::optional<Term> serving_term_;
+  std::tuple<std::optional<NodeId>, Term, Index, bool, std::optional<Term>> announced_;
+  uint64_t passed_ticket_ = 0;
+  std::optional<EntryId> addresses_from_;
+  Members addressed_;
+};
+
+}  // namespace tidecp::consensus

@@ -1,0 +1,56 @@
+#include "consensus/feed.h"
+
+namespace tidecp::consensus {
+namespace {
+
+// Votes and heartbeats share the lane, so little may be ahead of them.
+constexpr size_t kWindowBytes = 256 << 10;
+
+}  // namespace
+
+void Feed::receive(const Ack& ack, const Log& log) {
+  if (!ack.mismatch) {
+    if (state_ == State::kStreaming) {
+      received_ = std::max(received_, ack.matched);
+      next_ = std::max(next_, ack.matched + 1);
+    } else if (ack.matched >= log.base().index) {
+      *this = Feed(ack.matched);
+    }
+    return;
+  }
+  // One loss makes every later message in flight fail too. Only the answer to the probe is news.
+  if (state_ != State::kStreaming && ack.mismatch->previous != next_ - 1) return;
+  const std::optional<EntryId> shared = log.last_within(ack.mismatch->hint);
+  state_ = shared ? State::kProbeDue : State::kNeedsSnapshot;
+  next_ = shared.value_or(log.base()).index + 1;
+}
+
+std::optional<Append> Feed::next(const Replica& leader, bool heartbeat) {
+  const Log& log = leader.log;
+  if (next_ <= log.base().index) {
+    next_ = log.base().index + 1;
+    if (state_ != State::kNeedsSnapshot) state_ = State::kProbeDue;
+  }
+  const Index previous = next_ - 1;
+  const bool wants_ack = heartbeat || state_ == State::kProbeDue;
+  if (state_ == State::kProbeDue) state_ = State::kProbing;
+
+  std::vector<Entry> entries;
+  bool has_news = false;
+  if (state_ == State::kStreaming) {
+    while (next_ <= log.last().index && log.bytes_between(received_, next_ - 1) < kWindowBytes) {
+      entries.push_back(log.at(next_++));
+    }
+    const Index commit = std::min(leader.commit, next_ - 1);
+    has_news = !entries.empty() || commit > sent_commit_;
+    sent_commit_ = commit;
+  }
+  if (!wants_ack && !has_news) return std::nullopt;
+  return Append{.term = leader.term,
+                .previous = log.id_at(previous),
+                .entries = std::move(entries),
+                .commit = leader.commit,
+                .wants_ack = wants_ack};
+}
+
+}  // namespace tidecp::consensus

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <variant>
+
+#include "consensus/state_machine.h"
+
+namespace tidecp::consensus {
+
+using Term = uint64_t;
+using Index = uint64_t;
+using Members = std::vector<Member>;  // In order of id.
+
+// Whether the ids ascend, and are all below kMaxNodes.
+bool is_well_formed(const Members& members);
+const Member* find_member(const Members& members, NodeId id);
+bool is_voter(const Members& members, NodeId id);
+size_t count_voters(const Members& members);
+
+// Of two logs, the one whose last entry has the greater id is the better.
+struct EntryId {
+  Term term = 0;
+  Index index = 0;
+
+  friend auto operator<=>(const EntryId&, const EntryId&) = default;
+};
+
+struct Noop {
+  friend bool operator==(Noop, Noop) = default;
+};
+
+struct Entry {
+  using Payload = std::variant<Noop, Bytes, Members>;
+
+  Term term = 0;
+  Payload payload;
+
+  friend bool operator==(const Entry&, const Entry&) = default;
+};
+
+// Whether every configuration among them is.
+bool is_well_formed(const std::vector<Entry>& entries);
+
+struct Snapshot {
+  EntryId last;
+  Members members;
+  Bytes state;
+};
+
+// Replaces the stored term, and the stored entries from `first` on.
+struct Update {
+  Term term = 0;
+  Index first = 1;
+  std::vector<Entry> entries;
+};
+
+// With a snapshot it replaces all that is stored, and its entries follow the snapshot's last.
+struct Write {
+  std::shared_ptr<const Snapshot> snapshot;
+  Update update;
+
+  // Becomes the result of this write and then `later`, which must leave no gap.
+  void merge(Update later);
+};
+
+// The entries in memory, and how far the disk has followed them.
+class Log {
+ public:
+  // `stored` has no snapshot if the disk was empty. `founders` stand in until there is an entry.
+  Log(Write stored, Members founders);
+
+  // The entries held are those after base(), up to last().
+  EntryId base() const { return base_; }
+  EntryId last() const { return id_at(base_.index + slots_.size()); }
+  EntryId id_at(Index index) const;
+  const Entry& at(Index index) const { return slots_.at(index - base_.index - 1).entry; }
+  bool holds(EntryId id) const;
+  const std::shared_ptr<const Snapshot>& snapshot() const { return snapshot_; }
+
+  // The last entry whose index and term are both at most `bound`'s, if that is base() or later.
+  std::optional<EntryId> last_within(EntryId bound) const;
+
+  // Roughly the size of the entries after `after`, up to `through`.
+  size_t bytes_between(Index after, Index through) const;
+
+  // A configuration is in force as soon as it is in the log.
+  const Members& members() const { return members_at(last().index); }
+  const Members& members_at(Index index) const;
+  Index members_index() const;
+
+  // Whether a leader has served on this history, and not merely been elected.
+  bool has_records() const;
+
+  void append(Entry entry);
+  void replace_from(Index first, Entry entry);  // It may also come straight after the last.
+
+  // Adopts a newer snapshot. If it is of this log, the entries since the one before stay in memory
+  // for followers that lag a little. Otherwise all entries go.
+  void adopt(Snapshot snapshot);
+
+  // One write at a time: take it, store it, then call finish_write().
+  bool has_unwritten() const { return rewrite_ || unwritten_ <= last().index; }
+  Write take_write(Term term);
+  void finish_write() { durable_ = writing_; }
+  Index durable() const { return durable_; }
+
+ private:
+  struct Slot {
+    Entry entry;
+    size_t end_bytes;
+  };
+
+  size_t bytes_through(Index index) const;
+  void truncate(Index first);
+
+  Members founders_;
+  std::shared_ptr<const Snapshot> snapshot_;
+  EntryId base_;
+  size_t base_bytes_ = 0;
+  std::deque<Slot> slots_;
+  std::vector<Index> configurations_;  // Those after the snapshot.
+
+  bool rewrite_ = true;  // Each boot begins a fresh file, so it never appends to a torn one.
+  Index unwritten_ = 1;
+  Index writing_ = 0;
+  Index durable_ = 0;
+};
+
+}  // namespace tidecp::consensus

@@ -1,0 +1,356 @@
+// Scripted cases of elections, polls, commits and changes of members.
+
+#include "consensus/raft_script.h"
+
+namespace tidecp::consensus {
+namespace {
+
+TEST_F(RaftTest, Figure8CopiesOfAnOlderTermCommitNothing) {
+  found(5);
+  side_ = {0, 1};
+  cluster_->propose(0, "older");
+  cluster_->run(50ms);
+
+  filter_ = [](NodeId, Envelope& envelope) {
+    return !std::holds_alternative<Append>(envelope.message);
+  };
+  elect(4, {2, 3, 4});
+  elect(0, {0, 1, 2});
+  filter_ = [](NodeId, Envelope& envelope) {
+    if (auto* append = std::get_if<Append>(&envelope.message)) {
+      std::erase_if(append->entries,
+                    [&](const Entry& entry) { return entry.term == append->term; });
+    }
+    return true;
+  };
+  cluster_->run(1s);
+  ASSERT_TRUE(holds(0, "older") && holds(1, "older") && holds(2, "older"));
+  EXPECT_FALSE(cluster_->is_committed("older"));
+
+  side_ = {2, 3, 4};
+  cluster_->crash(0);
+  elect(4, {2, 3, 4});
+  heal();
+  EXPECT_FALSE(holds(0, "older"));
+}
+
+TEST_F(RaftTest, AnOldDiskElectsNobody) {
+  found(3);
+  spring_old_disk_trap();
+  EXPECT_EQ(cluster_->leader(), std::nullopt);
+  heal();
+  EXPECT_TRUE(holds(1, "acknowledged") && holds(2, "acknowledged"));
+}
+
+TEST_F(RaftTest, AnOldDiskThatDidNotAbstainWouldLoseARecord) {
+  found(3);
+  filter_ = [](NodeId, Envelope& envelope) {
+    std::visit(
+        [](auto& message) {
+          if constexpr (requires { message.abstaining; }) message.abstaining = false;
+        },
+        envelope.message);
+    return true;
+  };
+  candidate_ = 2;
+  spring_old_disk_trap();
+  expected_violation_ = kChanged;
+}
+
+TEST_F(RaftTest, AForgottenVoteKeepsNoOldLeaderGoing) {
+  found(5);
+  forget_a_vote(false);
+  EXPECT_FALSE(cluster_->is_committed("doomed"));
+  heal();
+  EXPECT_TRUE(commit("next"));
+}
+
+TEST_F(RaftTest, AForgottenVoteWouldLoseARecordIfCatchingUpWereEnough) {
+  found(5);
+  forget_a_vote(true);
+  EXPECT_TRUE(cluster_->is_committed("doomed"));
+  side_ = {0};
+  cluster_->run(5s);
+  expected_violation_ = kChanged;
+}
+
+TEST_F(RaftTest, AVoteIsOnTheDiskBeforeItIsSent) {
+  found(5);
+  cluster_->conditions.sync = 200ms;
+  size_t votes = 0;
+  filter_ = [&](NodeId from, Envelope& envelope) {
+    if (const auto* vote = std::get_if<Vote>(&envelope.message); vote != nullptr && vote->granted) {
+      EXPECT_GE(cluster_->disk(from).update.term, vote->term);
+      ++votes;
+    }
+    return true;
+  };
+  elect(1, {0});
+  EXPECT_GE(votes, 3);
+}
+
+TEST_F(RaftTest, ALeaderForgetsWhatAnEarlierBootStored) {
+  found(5);
+  side_ = {0, 1};
+  std::optional<Envelope> stale;
+  filter_ = [&](NodeId from, Envelope& envelope) {
+    if (from == 1) stale = envelope;
+    return true;
+  };
+  cluster_->propose(0, "twice");
+  cluster_->run(50ms);
+  filter_ = [](NodeId, Envelope& envelope) {
+    const auto* append = std::get_if<Append>(&envelope.message);
+    return envelope.to != 1 || append == nullptr || append->entries.empty();
+  };
+  cluster_->replace_disk(1, {});
+  cluster_->start(1);
+  cluster_->run(300ms);
+  cluster_->inject(1, *stale);
+  EXPECT_FALSE(raft(0).leading()->is_caught_up(1));
+  side_ = {0, 1, 2};
+  cluster_->run(300ms);
+  EXPECT_TRUE(holds(2, "twice"));
+  EXPECT_FALSE(cluster_->is_committed("twice"));
+  heal();
+  EXPECT_TRUE(holds(1, "twice"));
+}
+
+TEST_F(RaftTest, APowerLossWithAMinorityOfBadDisksLosesNothing) {
+  found(5);
+  const Write old = cluster_->disk(1);
+  side_ = {0, 1, 2};
+  ASSERT_TRUE(commit("acknowledged"));
+  for (NodeId id = 0; id < 5; ++id) cluster_->crash(id);
+  cluster_->replace_disk(0, {});
+  cluster_->replace_disk(1, old);
+  side_.clear();
+  for (const NodeId id : {0, 1, 3, 4}) cluster_->start(id);
+  cluster_->run(4s);  // The only node with the record is slow to boot.
+  const Time complete = cluster_->now();
+  heal();
+  EXPECT_LT(cluster_->now() - complete, 3s);
+  for (NodeId id = 0; id < 5; ++id) EXPECT_TRUE(holds(id, "acknowledged"));
+}
+
+TEST_F(RaftTest, APollCountsTheSilentAndTheWipedAgainstF) {
+  found(5);
+  ASSERT_TRUE(commit("first"));
+  cluster_->crash(3);
+  cluster_->crash(4);
+  cluster_->restart(0);
+  EXPECT_TRUE(commit("two are silent"));
+  ASSERT_TRUE(cluster_->settle());
+
+  cluster_->crash(2);
+  cluster_->run(2s);
+  EXPECT_FALSE(commit("three are silent"));
+  cluster_->replace_disk(2, {});
+  cluster_->start(2);
+  EXPECT_FALSE(commit("two are silent and one is wiped"));
+  cluster_->start(3);
+  EXPECT_TRUE(commit("one is silent and one is wiped"));
+}
+
+TEST_F(RaftTest, APollGoesOnWithoutALaggardOnlyOnTheTermsOfASilentVoter) {
+  elect_by_a_poll_with_a_laggard();
+  cluster_->run(Timing(3).patience - 100ms);
+  EXPECT_EQ(cluster_->leader(), std::nullopt);
+  cluster_->run(300ms);
+  EXPECT_EQ(cluster_->leader(), 0);
+
+  cluster_->replace_disk(1, {});
+  for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
+  candidate_ = 0;
+  EXPECT_FALSE(commit("one lags and one is wiped"));
+}
+
+TEST_F(RaftTest, AVoterThatCountsAndNeverVotesBlocksNoElection) {
+  found(3);
+  filter_ = [](NodeId from, Envelope& envelope) {
+    return from != 2 || std::holds_alternative<Opinion>(envelope.message);
+  };
+  cluster_->restart(1);
+  cluster_->run(2s);
+  EXPECT_TRUE(commit("without node 2"));
+}
+
+TEST_F(RaftTest, AVoterThatCountsAndStoresNothingIsLeftOutUnlessDamageShows) {
+  found(3);
+  filter_ = [](NodeId from, Envelope& envelope) {
+    if (auto* ack = std::get_if<Ack>(&envelope.message); ack != nullptr && from == 2) {
+      ack->durable = 0;
+    }
+    return from != 2 || !std::holds_alternative<Canvass>(envelope.message);
+  };
+  const auto is_welcomed = [&] { return !raft(1).abstaining(); };
+  cluster_->restart(1);
+  EXPECT_FALSE(cluster_->run_until(Timing(3).patience - 100ms, is_welcomed));
+  EXPECT_TRUE(cluster_->run_until(1s, is_welcomed));
+
+  ASSERT_TRUE(commit("history"));
+  cluster_->replace_disk(1, {});
+  cluster_->start(1);
+  EXPECT_FALSE(cluster_->run_until(60s, is_welcomed));
+}
+
+TEST_F(RaftTest, APollTakesBackAVoterThatItLeftOut) {
+  found(5);
+  Group slow = {3, 4};
+  filter_ = [&](NodeId from, Envelope& envelope) {
+    if (auto* append = std::get_if<Append>(&envelope.message)) append->welcome.reset();
+    auto* ack = std::get_if<Ack>(&envelope.message);
+    if (ack != nullptr && slow.contains(from)) ack->durable = 0;
+    return from == 0 || !std::holds_alternative<Canvass>(envelope.message);
+  };
+  cluster_->restart(2);
+  cluster_->run(10s);
+  ASSERT_TRUE(commit("without 3 and 4"));
+  slow = {1, 3, 4};
+  cluster_->propose(0, "without 1 and 4");
+  cluster_->run(1s);
+  slow = {1, 4};
+  EXPECT_TRUE(cluster_->run_until(10s, [&] { return cluster_->is_committed("without 1 and 4"); }));
+}
+
+TEST_F(RaftTest, AWipedNodeThatTookABetterLogStillCountsAgainstF) {
+  found(3);
+  ASSERT_TRUE(commit("first"));
+  side_ = {0, 1};
+  ASSERT_TRUE(commit("acknowledged"));
+  cluster_->crash(0);
+  cluster_->replace_disk(1, {});
+  cluster_->start(1);
+  side_.clear();
+  candidate_ = 1;
+  EXPECT_FALSE(commit("too early"));
+  EXPECT_TRUE(holds(1, "first"));
+  candidate_.reset();
+  heal();
+  EXPECT_TRUE(holds(1, "acknowledged"));
+}
+
+TEST_F(RaftTest, FoundersThatVotedGoOnWithoutTheirFirstLeader) {
+  FakeCluster& cluster = cluster_.emplace(1, 3, 3);
+  cluster.filter = [](NodeId, Envelope& envelope) {
+    if (auto* append = std::get_if<Append>(&envelope.message)) append->welcome.reset();
+    return true;
+  };
+  ASSERT_TRUE(commit("before any welcome"));
+  cluster.crash(*cluster.leader());
+  EXPECT_TRUE(commit("after"));
+}
+
+TEST_F(RaftTest, AWipedFounderDoesNotFoundTheClusterAgain) {
+  found(1, 4);
+  for (NodeId id = 1; id < 5; ++id) {
+    change(id, false);
+    change(id, true);
+  }
+  ASSERT_TRUE(commit("grown"));
+  for (NodeId id = 0; id < 5; ++id) cluster_->crash(id);
+  cluster_->replace_disk(0, {});
+  heal();
+  EXPECT_TRUE(holds(0, "grown"));
+}
+
+TEST_F(RaftTest, ALeaderRemovesItself) {
+  found(3);
+  change(0, std::nullopt);
+  EXPECT_NE(cluster_->leader(), 0);
+  cluster_->crash(0);
+  EXPECT_TRUE(commit("after"));
+}
+
+TEST_F(RaftTest, UnsafeChangesOfMembersAreRefused) {
+  found(3, 1);
+  EXPECT_FALSE(cluster_->change_members(0, {{0}}));
+  EXPECT_FALSE(cluster_->change_members(0, {{0}, {1}, {2}, {3}}));
+  cluster_->crash(2);
+  cluster_->run(2s);
+  EXPECT_FALSE(cluster_->change_members(0, {{0}, {2}}));
+  EXPECT_TRUE(cluster_->change_members(0, {{0}, {1}}));
+  EXPECT_FALSE(cluster_->change_members(0, {{0}}));
+}
+
+TEST_F(RaftTest, ALeaderThatHearsNobodyIsReplaced) {
+  found(5);
+  filter_ = [](NodeId, Envelope& envelope) { return envelope.to != 0; };
+  cluster_->run(4s);
+  EXPECT_EQ(raft(0).leading(), nullptr);
+  EXPECT_TRUE(commit("after"));
+}
+
+TEST_F(RaftTest, AFollowerThatHearsNobodyDisturbsNobody) {
+  found(5);
+  const Term term = raft(0).term();
+  filter_ = [](NodeId, Envelope& envelope) { return envelope.to != 4; };
+  cluster_->run(20s);
+  heal();
+  EXPECT_EQ(raft(4).term(), term);
+}
+
+TEST_F(RaftTest, ADeposedLeaderPassesNoBarrier) {
+  found(3);
+  side_ = {0};
+  cluster_->barrier(0);
+  cluster_->run(5s);
+  ASSERT_TRUE(commit("newer"));
+  EXPECT_EQ(cluster_->counts.barriers, 0);
+  heal();
+  cluster_->run(1s);
+  EXPECT_EQ(cluster_->counts.barriers, 1);
+}
+
+TEST_F(RaftTest, AThousandVotersElectALeaderThoughMessagesTakeSeconds) {
+  constexpr size_t kNodes = 1001;
+  FakeCluster& cluster = cluster_.emplace(10, kNodes, kNodes);
+  ASSERT_TRUE(cluster.settle());
+  const NodeId leader = *cluster.leader();
+  for (NodeId i = 0; i < largest_minority(kNodes); ++i) cluster.crash((leader + i) % kNodes);
+  const size_t messages = cluster.counts.messages;
+  cluster.conditions.delay = 4s;
+  for (int seconds = 0; seconds < 60 && !cluster.leader(); ++seconds) cluster.run(1s);
+  EXPECT_TRUE(cluster.leader());
+  EXPECT_LT(cluster.counts.messages - messages, 100 * kNodes);
+}
+
+TEST_F(RaftTest, AThousandVotersSurviveLosingTheLeaderAndALargestMinority) {
+  constexpr size_t kNodes = 1001;
+  FakeCluster& cluster = cluster_.emplace(1, kNodes, kNodes);
+  cluster.conditions = {.delay = 100ms, .sync = 50ms};
+  ASSERT_TRUE(cluster.settle());
+  fmt::print("founded in {:.1f} s with {} messages\n", to_seconds(cluster.now() - Time()),
+             cluster.counts.messages);
+  ASSERT_TRUE(commit("before"));
+
+  cluster.run(1s);
+  size_t messages = cluster.counts.messages;
+  for (NodeId id = 0; id < kNodes; ++id) {
+    cluster.barrier(id);
+    cluster.run(1ms);
+  }
+  cluster.run(1s);
+  EXPECT_EQ(cluster.counts.barriers, kNodes);
+  EXPECT_LT(cluster.counts.messages - messages, 20 * kNodes);
+
+  const NodeId leader = *cluster.leader();
+  for (NodeId i = 0; i < largest_minority(kNodes); ++i) cluster.crash((leader + i) % kNodes);
+  const Time lost = cluster.now();
+  messages = cluster.counts.messages;
+  ASSERT_TRUE(commit("after"));
+  fmt::print("failed over in {:.1f} s with {} messages\n", to_seconds(cluster.now() - lost),
+             cluster.counts.messages - messages);
+  EXPECT_LT(cluster.counts.messages - messages, 50 * kNodes);
+
+  for (NodeId id = 0; id < kNodes; ++id) cluster.restart(id);
+  const Time restarted = cluster.now();
+  messages = cluster.counts.messages;
+  ASSERT_TRUE(cluster.settle());
+  fmt::print("resumed in {:.1f} s with {} messages\n", to_seconds(cluster.now() - restarted),
+             cluster.counts.messages - messages);
+  EXPECT_TRUE(holds(leader, "before") && holds(leader, "after"));
+}
+
+}  // namespace
+}  // namespace tidecp::consensus

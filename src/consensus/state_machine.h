@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace tidecp::consensus {
+
+struct Member {
+  NodeId id = 0;
+  std::string address;
+  bool voter = true;  // Otherwise a learner, which gets the log and counts for nothing.
+
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
+// What the control log drives. Every node makes the same calls in the order of their indexes, which
+// have gaps, except that restore() may stand in for any prefix. Each boot starts from an empty
+// state. Calls come under the node's lock, and must not wait.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  virtual void apply(uint64_t index, BytesView record) = 0;
+
+  // Each committed configuration, the first included, in order of id. It also follows restore().
+  virtual void set_members(uint64_t index, const std::vector<Member>& members) = 0;
+
+  virtual Bytes snapshot() = 0;
+
+  // Replaces the whole state.
+  virtual void restore(uint64_t index, BytesView snapshot) = 0;
+};
+
+}  // namespace tidecp::consensus

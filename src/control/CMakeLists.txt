@@ -1,1 +1,0 @@
-tidecp_folder(control USES net TEST_USES sim os)

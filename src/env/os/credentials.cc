@@ -1,0 +1,99 @@
+#include "env/os/credentials.h"
+
+#include <openssl/rand.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "env/os/certificates.h"
+#include "env/os/durable.h"
+
+namespace tidecp::os {
+namespace {
+
+namespace fs = std::filesystem;
+namespace ssl = boost::asio::ssl;
+
+std::string read_token(const fs::path& path) {
+  std::ifstream file(path);
+  std::error_code ignored;
+  if (!file && fs::exists(path, ignored))
+    throw Error(Code::kInvalid, "cannot read {}", path.native());
+  std::string token;
+  file >> token;
+  return token;
+}
+
+std::string new_token() {
+  std::array<unsigned char, 32> secret{};
+  if (RAND_bytes(secret.data(), secret.size()) != 1) throw Error(Code::kIo, "no random bytes");
+  return fmt::format("{:02x}\n", fmt::join(secret, ""));
+}
+
+void require(int succeeded, const fs::path& path) {
+  if (succeeded != 1)
+    throw Error(Code::kInvalid, "cannot use {}: {}", path.native(), openssl_error());
+}
+
+}  // namespace
+
+Credentials Credentials::load(const fs::path& dir) {
+  if (!std::ifstream(dir / "ca.pem")) {
+    throw Error(Code::kInvalid, "cannot read {}; `tidecp keys` makes it",
+                (dir / "ca.pem").native());
+  }
+  Credentials credentials;
+  credentials.dir_ = dir;
+  credentials.tokens_ = {read_token(dir / "read.token"), read_token(dir / "ingest.token"),
+                         read_token(dir / "admin.token")};
+  return credentials;
+}
+
+ssl::context Credentials::server_context() const {
+  ssl::context context(ssl::context::tls);
+  SSL_CTX* native = context.native_handle();
+  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);
+  const fs::path certificate = dir_ / "node.pem";
+  const fs::path key = dir_ / "node.key";
+  require(SSL_CTX_use_certificate_chain_file(native, certificate.c_str()), certificate);
+  require(SSL_CTX_use_PrivateKey_file(native, key.c_str(), SSL_FILETYPE_PEM), key);
+  require(SSL_CTX_check_private_key(native), key);
+  return context;
+}
+
+ssl::context Credentials::peer_context() const {
+  ssl::context context = server_context();
+  SSL_CTX* native = context.native_handle();
+  const fs::path authority = dir_ / "ca.pem";
+  require(SSL_CTX_load_verify_file(native, authority.c_str()), authority);
+  context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  SSL_CTX_set_min_proto_version(native, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(native, 0);  // Peers never resume a session.
+
+  // A leader may have to greet a thousand peers at once. A system may prefer P-384, which triples
+  // the cost of that, and a peer has no use for a copy of ca.pem.
+  SSL_CTX_set1_groups_list(native, "X25519:P-256:P-384");
+  SSL_CTX_set_mode(native, SSL_MODE_NO_AUTO_CHAIN);
+  return context;
+}
+
+void create_credentials(const fs::path& dir, const std::vector<std::string>& hosts) {
+  const Certificates made = make_certificates(hosts);
+  const std::vector<std::pair<std::string, std::string>> files = {
+      {"node.key", made.node_key},   {"node.pem", made.node},      {"read.token", new_token()},
+      {"ingest.token", new_token()}, {"admin.token", new_token()}, {"ca.pem", made.authority}};
+  make_folder(dir);
+  std::error_code ignored;
+  for (const auto& [name, text] : files) {
+    if (fs::exists(fs::symlink_status(dir / name, ignored))) {
+      throw Error(Code::kConflict, "{} exists, and keys are never overwritten",
+                  (dir / name).native());
+    }
+  }
+  for (const auto& [name, text] : files) {
+    write_new_file(dir / name, text, name.ends_with(".pem") ? 0644 : 0600);
+  }
+}
+
+}  // namespace tidecp::os

@@ -1,0 +1,218 @@
+#include "env/os/folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "env/os/durable.h"
+
+namespace tidecp::os {
+namespace {
+
+constexpr const char* kSeal = "seal";
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kCachedTailBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+class Folder::PosixFile final : public File {
+ public:
+  PosixFile(Folder& folder, const std::string& name)
+      : folder_(folder),
+        env_(folder.env_),
+        name_(name),
+        fd_(openat(folder.descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
+            name),
+        charge_(folder.charges_.try_emplace(name, std::make_shared<Charge>()).first->second) {}
+
+  uint64_t size() override {
+    struct stat status{};
+    env_.unlocked([&] { checked(fstat(fd_.get(), &status), "measure", name_); });
+    return status.st_size;
+  }
+
+  Bytes read(uint64_t offset, size_t size) override {
+    return unlocked(env_, [&] {
+      const uint64_t end = this->size();
+      Bytes bytes(std::min(size, end - std::min(end, offset)), '\0');
+      for (size_t done = 0; done < bytes.size();) {
+        const ssize_t got = pread(fd_.get(), &bytes[done], bytes.size() - done, offset + done);
+        if (got == 0) bytes.resize(done);
+        done += checked(got, "read", name_);
+      }
+      return bytes;
+    });
+  }
+
+  void write(uint64_t offset, BytesView bytes) override {
+    env_.unlocked([&] {
+      folder_.charge_at_least(*charge_, offset + bytes.size());
+      for (size_t done = 0; done < bytes.size();) {
+        const ssize_t put = pwrite(fd_.get(), &bytes[done], bytes.size() - done, offset + done);
+        done += checked(put, "write", name_);
+      }
+    });
+  }
+
+  void truncate(uint64_t size) override {
+    env_.unlocked([&] {
+      folder_.charge_at_least(*charge_, size);
+      checked(ftruncate(fd_.get(), size), "truncate", name_);
+      folder_.charge_at_most(*charge_, size);
+    });
+  }
+
+  void reserve(uint64_t size) override {
+    env_.unlocked([&] {
+      folder_.charge_at_least(*charge_, size);
+      if (size == 0 || fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, 0, size) == 0) return;
+      if (errno != EOPNOTSUPP) checked(-1, "reserve room in", name_);
+    });
+  }
+
+  // Synced bytes are seldom read again, so they leave the page cache. The tail stays, for appends.
+  void sync() override {
+    env_.unlocked([&] {
+      folder_.die_unless_synced(fdatasync(fd_.get()), name_);
+      const uint64_t head = size() / kCachedTailBytes * kCachedTailBytes;
+      if (head > 0) posix_fadvise(fd_.get(), 0, head, POSIX_FADV_DONTNEED);
+    });
+  }
+
+ private:
+  Folder& folder_;
+  Env& env_;
+  const std::string name_;
+  const Descriptor fd_;
+  const std::shared_ptr<Charge> charge_;
+};
+
+Folder::Folder(Env& env, const fs::path& path, uint64_t quota_bytes)
+    : env_(env),
+      path_(make_folder(path)),
+      descriptor_(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path_.native()),
+      quota_bytes_(quota_bytes == 0 ? ~uint64_t{0} : quota_bytes) {
+  if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) checked(-1, "lock", path_.native());
+    throw Error(Code::kConflict, "another node is using {}", path_.native());
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
+    if (!entry.is_regular_file()) continue;
+    const auto charge = std::make_shared<Charge>(Charge{entry.file_size()});
+    charges_[entry.path().filename()] = charge;
+    used_bytes_ += charge->bytes;
+  }
+}
+
+std::vector<std::string> Folder::list() {
+  return unlocked(env_, [&] {
+    const std::lock_guard lock(names_mutex_);
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+      if (entry->is_regular_file(error)) names.push_back(entry->path().filename());
+    }
+    if (error) throw Error(Code::kIo, "cannot list {}: {}", path_.native(), error.message());
+    std::ranges::sort(names);
+    return names;
+  });
+}
+
+std::shared_ptr<File> Folder::open(const std::string& name) {
+  return unlocked(env_, [&] {
+    const std::lock_guard lock(names_mutex_);
+    return std::make_shared<PosixFile>(*this, name);
+  });
+}
+
+void Folder::rename(const std::string& from, const std::string& to) {
+  env_.unlocked([&] {
+    const std::lock_guard lock(names_mutex_);
+    const int folder = descriptor_.get();
+    checked(renameat(folder, from.c_str(), folder, to.c_str()), "rename", from);
+    auto moved = charges_.extract(from);
+    forget(to);
+    if (moved) charges_[to] = std::move(moved.mapped());
+  });
+}
+
+void Folder::remove(const std::string& name) {
+  env_.unlocked([&] {
+    // Freeing a large file is slow. Keeping it open puts that off until the mutex is released.
+    const int kept = openat(descriptor_.get(), name.c_str(), O_PATH | O_CLOEXEC);
+    if (kept < 0 && errno == ENOENT) return;
+    const Descriptor keeper(kept, name);
+    const std::lock_guard lock(names_mutex_);
+    if (unlinkat(descriptor_.get(), name.c_str(), 0) != 0 && errno != ENOENT) {
+      checked(-1, "remove", name);
+    }
+    forget(name);
+  });
+}
+
+void Folder::sync_names() {
+  env_.unlocked([&] { die_unless_synced(fsync(descriptor_.get()), path_.native()); });
+}
+
+uint64_t Folder::free_bytes() {
+  struct statvfs status{};
+  env_.unlocked([&] { checked(fstatvfs(descriptor_.get(), &status), "measure", path_.native()); });
+  const std::lock_guard lock(quota_mutex_);
+  return std::min(status.f_bavail * status.f_frsize,
+                  quota_bytes_ - std::min(quota_bytes_, used_bytes_));
+}
+
+// No copy keeps a file's inode and the time at which that changed. So a seal is an empty file, and
+// a second one named after those two facts.
+std::string Folder::seal_name() const {
+  struct stat status{};
+  if (fstatat(descriptor_.get(), kSeal, &status, 0) != 0) return {};
+  return fmt::format("{}-{}-{}.{}", kSeal, status.st_ino, status.st_ctim.tv_sec,
+                     status.st_ctim.tv_nsec);
+}
+
+bool Folder::is_sealed() { return std::ranges::binary_search(list(), seal_name()); }
+
+void Folder::seal() {
+  for (const std::string& name : list()) {
+    if (name.starts_with(kSeal)) remove(name);
+  }
+  open(kSeal)->sync();
+  open(seal_name());
+  sync_names();
+}
+
+void Folder::charge_at_least(Charge& charge, uint64_t bytes) {
+  const std::lock_guard lock(quota_mutex_);
+  if (charge.removed || bytes <= charge.bytes) return;
+  if (used_bytes_ + (bytes - charge.bytes) > quota_bytes_) {
+    throw Error(Code::kFull, "{} is at its quota of {} bytes", path_.native(), quota_bytes_);
+  }
+  used_bytes_ += bytes - std::exchange(charge.bytes, bytes);
+}
+
+void Folder::charge_at_most(Charge& charge, uint64_t bytes) {
+  const std::lock_guard lock(quota_mutex_);
+  if (bytes < charge.bytes) used_bytes_ -= std::exchange(charge.bytes, bytes) - bytes;
+}
+
+void Folder::forget(const std::string& name) {
+  const auto entry = charges_.extract(name);
+  if (!entry) return;
+  const std::lock_guard lock(quota_mutex_);
+  used_bytes_ -= std::exchange(*entry.mapped(), {.removed = true}).bytes;
+}
+
+// After a failed sync Linux may mark the unwritten pages clean, so a second try would lie.
+void Folder::die_unless_synced(int result, std::string_view name) {
+  if (result == 0) return;
+  env_.die(fmt::format("cannot sync {}: {}", name, std::system_category().message(errno)));
+}
+
+}  // namespace tidecp::os

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "env/env.h"
+#include "env/os/descriptor.h"
+
+namespace tidecp::os {
+
+// The Disk of a real machine. It must outlive its files. Any thread may use it and them.
+class Folder final : public Disk {
+ public:
+  // Makes `path` if it is missing. Throws kConflict if another Folder has it. A quota of 0 is none.
+  Folder(Env& env, const std::filesystem::path& path, uint64_t quota_bytes);
+
+  std::vector<std::string> list() override;
+  std::shared_ptr<File> open(const std::string& name) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  void sync_names() override;
+  uint64_t free_bytes() override;
+  bool is_sealed() override;
+  void seal() override;
+
+ private:
+  class PosixFile;
+
+  // What one file counts against the quota. Its name and its open handles share it.
+  struct Charge {
+    uint64_t bytes = 0;
+    bool removed = false;
+  };
+
+  std::string seal_name() const;
+  void charge_at_least(Charge& charge, uint64_t bytes);
+  void charge_at_most(Charge& charge, uint64_t bytes);
+  void forget(const std::string& name);
+  void die_unless_synced(int result, std::string_view name);
+
+  Env& env_;
+  const std::filesystem::path path_;
+  const Descriptor descriptor_;
+  const uint64_t quota_bytes_;
+
+  std::mutex names_mutex_;  // Held across a system call, so that `charges_` matches the folder.
+  std::map<std::string, std::shared_ptr<Charge>> charges_;
+  std::mutex quota_mutex_;  // Guards every Charge too.
+  uint64_t used_bytes_ = 0;
+};
+
+}  // namespace tidecp::os

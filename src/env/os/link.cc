@@ -1,0 +1,233 @@
+#include "env/os/link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/write.hpp>
+
+#include "base/wire.h"
+
+namespace tidecp::os {
+namespace {
+
+using asio::use_awaitable;
+
+constexpr size_t kMostQueuedBytes = size_t{256} << 20;
+constexpr size_t kSegmentBytes = 32 << 10;
+constexpr size_t kBatchBytes = 1 << 20;
+
+// Long enough for one resent SYN. A fresh dial then beats the kernel's growing gaps.
+constexpr Duration kConnectTimeout = 1800ms;
+
+constexpr Duration kLeastBackoff = 10ms;
+constexpr Duration kMostBackoff = 500ms;
+
+}  // namespace
+
+Link::Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane,
+           Duration grace)
+    : context_(context),
+      identity_(identity),
+      peer_(peer),
+      lane_(lane),
+      grace_(grace),
+      pause_(context) {}
+
+void Link::send(Bytes message) {
+  const FrameHeader header = frame_header(message.size());
+  std::unique_lock lock(mutex_);
+  if (queued_bytes_ > kMostQueuedBytes) return;
+  enqueue({header.data(), header.size()});
+  if (message.size() < kSegmentBytes) {
+    enqueue(message);
+    if (!pumping_ && write_at_once()) return;
+  } else {
+    queued_bytes_ += message.size();
+    queue_.push_back(std::move(message));
+  }
+  if (std::exchange(pumping_, true)) return;
+  lock.unlock();
+  asio::co_spawn(context_, pump(), asio::detached);
+}
+
+void Link::open() {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(pumping_, true)) return;
+  opening_ = true;
+  lock.unlock();
+  asio::co_spawn(context_, pump(), asio::detached);
+}
+
+void Link::set_address(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  address_ = address;
+  asio::post(context_, [this] {
+    backoff_ = {};
+    pause_.cancel();
+  });
+}
+
+void Link::hang_up() {
+  asio::post(context_, [this] {
+    if (connection_) disconnect();
+  });
+}
+
+void Link::vouch(bool vouched) {
+  if (vouched_.exchange(vouched) == vouched) return;
+  asio::post(context_, [this] { limit_silence(); });
+}
+
+void Link::take_transmissions(Transmissions& total) {
+  const std::lock_guard lock(mutex_);
+  if (socket_ < 0) return;
+  const auto [sent, resent] = meter_.take(packet_counts_of(socket_));
+  total.sent += sent;
+  total.resent += resent;
+}
+
+void Link::enqueue(BytesView bytes) {
+  if (queue_.empty() || queue_.back().size() >= kSegmentBytes) queue_.emplace_back();
+  queue_.back() += bytes;
+  queued_bytes_ += bytes.size();
+}
+
+// The queue holds one small frame. Returns true if it all left. This saves waking the lane's thread
+// but makes a system call under the node's lock, which pays only in a round's dependent hops.
+bool Link::write_at_once() {
+  if (lane_ != Lane::kRound || identity_.tls || socket_ < 0) return false;
+  Bytes& frame = queue_.front();
+  const ssize_t sent = ::send(socket_, frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent <= 0) return false;
+  queued_bytes_ -= sent;
+  if (frame.erase(0, sent).empty()) queue_.pop_front();
+  return queue_.empty();
+}
+
+bool Link::stop_if_idle() {
+  const std::lock_guard lock(mutex_);
+  pumping_ = (std::exchange(opening_, false) && !connection_) || !queue_.empty();
+  socket_ = connection_ ? connection_->socket().native_handle() : -1;
+  return !pumping_;
+}
+
+std::vector<Bytes> Link::take_batch() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Bytes> batch;
+  for (size_t bytes = 0; bytes < kBatchBytes && !queue_.empty(); queue_.pop_front()) {
+    bytes += batch.emplace_back(std::move(queue_.front())).size();
+  }
+  return batch;
+}
+
+awaitable<void> Link::pump() {
+  while (!stop_if_idle()) {
+    if (!connection_) {
+      co_await dial();
+      continue;
+    }
+    const std::shared_ptr<Connection> connection = connection_;
+    const std::vector<Bytes> batch = take_batch();
+    try {
+      co_await connection->write(batch);
+    } catch (const std::exception&) {
+      if (connection == connection_) disconnect();
+    }
+    for (const Bytes& segment : batch) queued_bytes_ -= segment.size();
+  }
+}
+
+awaitable<void> Link::dial() {
+  boost::system::error_code cut_short;
+  pause_.expires_after(backoff_);
+  co_await pause_.async_wait(asio::redirect_error(use_awaitable, cut_short));
+  backoff_ = std::clamp(2 * backoff_, kLeastBackoff, kMostBackoff);
+
+  const auto connection = std::make_shared<Connection>(tcp::socket(context_));
+  try {
+    co_await connect(*connection);
+    co_await greet(*connection);
+  } catch (const std::exception& error) {
+    const std::string cause = cause_of(error);
+    // A peer that is merely down is no news. One that is there and will not talk is.
+    const auto level = connection->socket().is_open() ? spdlog::level::warn : spdlog::level::debug;
+    if (std::exchange(last_failure_, cause) != cause) {
+      spdlog::log(level, "cannot reach node {}: {}", peer_, cause);
+    }
+    disconnect();
+    co_return;
+  }
+  backoff_ = kLeastBackoff;
+  last_failure_.clear();
+  connection_ = connection;
+  limit_silence();
+  asio::co_spawn(context_, watch(connection), asio::detached);
+}
+
+awaitable<void> Link::connect(Connection& connection) {
+  const HostPort target = [this] {
+    const std::lock_guard lock(mutex_);
+    return HostPort::parse(address_);
+  }();
+  boost::system::error_code error;
+  std::vector<tcp::endpoint> endpoints = {
+      {asio::ip::make_address(target.host, error), target.port}};
+  if (error) {
+    tcp::resolver resolver(context_);
+    const auto found =
+        co_await resolver.async_resolve(target.host, std::to_string(target.port), use_awaitable);
+    endpoints.assign(found.begin(), found.end());
+  }
+  connection.close_after(kConnectTimeout + grace_);
+  co_await asio::async_connect(connection.socket(), endpoints,
+                               asio::redirect_error(use_awaitable, error));
+  if (error) {
+    connection.close();
+    throw Error(Code::kUnavailable, "{}", error.message());
+  }
+  connection.tune(unacknowledged_limit(lane_, false) + grace_);
+}
+
+awaitable<void> Link::greet(Connection& connection) {
+  connection.close_after(kHandshakeTimeout + grace_);
+  const Preamble preamble{.uses_tls = identity_.tls != nullptr, .lane = uint8_t(lane_)};
+  co_await asio::async_write(connection.socket(), asio::buffer(&preamble, sizeof preamble),
+                             use_awaitable);
+  if (identity_.tls) co_await connection.start_tls(*identity_.tls, asio::ssl::stream_base::client);
+  co_await connection.write_frame(
+      wire::encode(Hello{identity_.cluster, identity_.self, peer_, identity_.address}));
+  const Bytes refusal = co_await connection.read_greeting();
+  if (!refusal.empty()) throw Error(Code::kInvalid, "{}", refusal);
+  connection.keep_open();
+}
+
+// Nothing more comes back, so a read ends only when the connection does. Noticing that at once
+// saves the first message after the peer's restart.
+awaitable<void> Link::watch(std::shared_ptr<Connection> connection) {
+  try {
+    co_await connection->read_greeting();
+  } catch (const std::exception& error) {
+    spdlog::debug("lost the connection to node {}: {}", peer_, cause_of(error));
+  }
+  if (connection == connection_) disconnect();
+}
+
+void Link::limit_silence() {
+  if (connection_)
+    connection_->limit_unacknowledged(unacknowledged_limit(lane_, vouched_) + grace_);
+}
+
+// The queue goes too, since it may begin in the middle of a frame.
+void Link::disconnect() {
+  const std::lock_guard lock(mutex_);
+  for (const Bytes& segment : std::exchange(queue_, {})) queued_bytes_ -= segment.size();
+  socket_ = -1;
+  meter_ = {};
+  if (connection_) std::exchange(connection_, nullptr)->close();
+}
+
+}  // namespace tidecp::os

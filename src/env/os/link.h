@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "env/os/connection.h"
+#include "env/os/transmissions.h"
+
+namespace tidecp::os {
+
+// The sending end of one lane to one peer. It dials when it has something to send, and drops what
+// is queued whenever a dial or its connection fails. Any thread may use it. Destroy it only once
+// `context` has stopped.
+class Link {
+ public:
+  // A peer that answers nothing gets `grace` more than usual before messages are dropped.
+  Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane, Duration grace);
+
+  // Drops the message if too much is queued.
+  void send(Bytes message);
+  size_t queued_bytes() const { return queued_bytes_; }
+
+  // Dials once, if there is no connection, even with nothing to send.
+  void open();
+
+  // Sets where the next dial goes, and ends any wait before it.
+  void set_address(const std::string& address);
+
+  void hang_up();
+
+  // See unacknowledged_limit(). It applies to data that has left already, too.
+  void vouch(bool vouched);
+
+  // Adds those since the last call to `total`.
+  void take_transmissions(Transmissions& total);
+
+ private:
+  void enqueue(BytesView bytes);
+  bool write_at_once();
+  bool stop_if_idle();
+  std::vector<Bytes> take_batch();
+
+  // These run on the context's thread.
+  awaitable<void> pump();
+  awaitable<void> dial();
+  awaitable<void> connect(Connection& connection);
+  awaitable<void> greet(Connection& connection);
+  awaitable<void> watch(std::shared_ptr<Connection> connection);
+  void limit_silence();
+  void disconnect();
+
+  asio::io_context& context_;
+  const Identity& identity_;
+  const NodeId peer_;
+  const Lane lane_;
+  const Duration grace_;
+  std::atomic<bool> vouched_ = false;
+
+  std::mutex mutex_;  // Guards this group.
+  std::string address_;
+  std::deque<Bytes> queue_;  // Small frames share a segment. A large message is its own.
+  std::atomic<size_t> queued_bytes_ = 0;
+  bool pumping_ = false;
+  bool opening_ = false;
+  int socket_ = -1;          // The connection's, if it is up.
+  TransmissionMeter meter_;  // Of that connection.
+
+  std::shared_ptr<Connection> connection_;
+  asio::steady_timer pause_;
+  Duration backoff_{};
+  std::string last_failure_;
+};
+
+}  // namespace tidecp::os

@@ -1,0 +1,152 @@
+#include "env/os/tcp_network.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+
+#include "base/error.h"
+#include "env/os/limits.h"
+
+namespace tidecp::os {
+namespace {
+
+// When a large cluster dials all at once, first packets can take seconds. One lost message would
+// end the attempt, whose successor dials again.
+constexpr Duration kGracePerPeer = 10ms;
+
+}  // namespace
+
+TcpNetwork::TcpNetwork(Env& env, Identity identity, const std::string& listen)
+    : env_(env), identity_(std::move(identity)), listener_(contexts_, identity_, listen) {
+  if (identity_.address.empty()) identity_.address = listener_.address();
+  HostPort::parse(identity_.address);
+  raise_file_limit();
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    threads_.emplace_back([this, lane] {
+      pthread_setname_np(pthread_self(), fmt::format("lane{}", lane).c_str());
+      const auto keep_running = asio::make_work_guard(contexts_[lane]);
+      contexts_[lane].run();
+    });
+  }
+}
+
+void TcpNetwork::stop() {
+  for (asio::io_context& context : contexts_) context.stop();
+  threads_.clear();
+}
+
+void TcpNetwork::set_receiver(Receiver receiver) {
+  env_.locked([&] { receiver_ = std::move(receiver); });
+  std::call_once(listening_, [this] {
+    listener_.start({.greeted =
+                         [this](NodeId peer, const std::string& address) {
+                           const std::lock_guard lock(mutex_);
+                           redirect(peers_[peer], address);
+                         },
+                     .received = std::bind_front(&TcpNetwork::deliver, this)});
+  });
+}
+
+void TcpNetwork::fix_address(NodeId peer, const std::string& address) {
+  HostPort::parse(address);
+  const std::lock_guard lock(mutex_);
+  peers_[peer].fixed = true;
+  redirect(peers_[peer], address);
+}
+
+void TcpNetwork::set_address(NodeId peer, const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  Peer& known = peers_[peer];
+  if (known.fixed) return;
+  if (std::exchange(known.configured, address) == address || known.address == address) return;
+  redirect(known, address);
+  for (const auto& link : known.links) {
+    if (link) link->hang_up();
+  }
+}
+
+void TcpNetwork::redirect(Peer& peer, const std::string& address) {
+  peer.address = address;
+  for (const auto& link : peer.links) {
+    if (link) link->set_address(address);
+  }
+}
+
+void TcpNetwork::send(NodeId to, Lane lane, Bytes message) {
+  check(message.size() <= kMaxMessageBytes, "a message is within the limit");
+  if (to != identity_.self) {
+    sent_[size_t(lane)] += message.size();
+    if (Link* link = this->link(to, lane)) link->send(std::move(message));
+    return;
+  }
+  queued_to_self_[size_t(lane)] += message.size();
+  asio::post(contexts_[size_t(lane)], [this, lane, message = std::move(message)]() mutable {
+    queued_to_self_[size_t(lane)] -= message.size();
+    std::vector<Bytes> messages;
+    messages.push_back(std::move(message));
+    deliver(identity_.self, lane, std::move(messages));
+  });
+}
+
+void TcpNetwork::dial(NodeId to, Lane lane) {
+  if (to == identity_.self) return;
+  if (Link* link = this->link(to, lane)) link->open();
+}
+
+void TcpNetwork::vouch_for(const std::vector<NodeId>& ascending) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, peer] : peers_) {
+    const bool vouched = std::ranges::binary_search(ascending, id);
+    if (std::exchange(peer.vouched, vouched) == vouched) continue;
+    for (const auto& link : peer.links) {
+      if (link) link->vouch(vouched);
+    }
+  }
+}
+
+size_t TcpNetwork::queued_bytes(NodeId to, Lane lane) const {
+  if (to == identity_.self) return queued_to_self_[size_t(lane)];
+  const std::lock_guard lock(mutex_);
+  const auto peer = peers_.find(to);
+  const Link* link = peer == peers_.end() ? nullptr : peer->second.links[size_t(lane)].get();
+  return link == nullptr ? 0 : link->queued_bytes();
+}
+
+Transmissions TcpNetwork::take_transmissions(NodeId to) {
+  const std::lock_guard lock(mutex_);
+  Transmissions total;
+  const auto peer = peers_.find(to);
+  if (peer == peers_.end()) return total;
+  for (const auto& link : peer->second.links) {
+    if (link) link->take_transmissions(total);
+  }
+  return total;
+}
+
+// Null if the peer's address is unknown.
+Link* TcpNetwork::link(NodeId to, Lane lane) {
+  const std::lock_guard lock(mutex_);
+  const auto peer = peers_.find(to);
+  if (peer == peers_.end()) return nullptr;
+  std::unique_ptr<Link>& link = peer->second.links[size_t(lane)];
+  if (!link) {
+    link = std::make_unique<Link>(contexts_[size_t(lane)], identity_, to, lane,
+                                  kGracePerPeer * peers_.size());
+    link->set_address(peer->second.address);
+    link->vouch(peer->second.vouched);
+  }
+  return link.get();
+}
+
+void TcpNetwork::deliver(NodeId from, Lane lane, std::vector<Bytes> messages) {
+  try {
+    env_.locked([&] {
+      for (Bytes& message : messages) {
+        if (from != identity_.self) received_[size_t(lane)] += message.size();
+        if (receiver_) receiver_(from, lane, std::move(message));
+      }
+    });
+  } catch (const std::exception& error) {
+    env_.die(fmt::format("a message handler failed: {}", error.what()));
+  }
+}
+
+}  // namespace tidecp::os

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <thread>
+
+#include "env/os/link.h"
+#include "env/os/listener.h"
+
+namespace tidecp::os {
+
+// The Network of a real machine. Any thread may use it, with or without the node's lock.
+class TcpNetwork final : public Network {
+ public:
+  // An empty address in `identity` means the one that is bound.
+  TcpNetwork(Env& env, Identity identity, const std::string& listen);
+  ~TcpNetwork() override { stop(); }
+
+  const std::string& address() const { return identity_.address; }
+
+  // Later calls of set_address() for this peer are ignored. The peer itself may still tell another.
+  void fix_address(NodeId peer, const std::string& address);
+
+  // Call it without the lock. Nothing is sent or delivered afterwards.
+  void stop();
+
+  void set_receiver(Receiver receiver) override;
+  void set_address(NodeId peer, const std::string& address) override;
+  void send(NodeId to, Lane lane, Bytes message) override;
+  void dial(NodeId to, Lane lane) override;
+  void vouch_for(const std::vector<NodeId>& ascending) override;
+  size_t queued_bytes(NodeId to, Lane lane) const override;
+  Transmissions take_transmissions(NodeId to) override;
+  uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
+  uint64_t received_bytes(Lane lane) const override { return received_[size_t(lane)]; }
+
+ private:
+  struct Peer {
+    std::string configured;  // From set_address().
+    std::string address;     // That, or what the peer has told since.
+    bool fixed = false;
+    bool vouched = false;
+    std::array<std::unique_ptr<Link>, kLanes> links;
+  };
+
+  Link* link(NodeId to, Lane lane);
+  void redirect(Peer& peer, const std::string& address);
+  void deliver(NodeId from, Lane lane, std::vector<Bytes> messages);
+
+  Env& env_;
+  Identity identity_;
+  LaneContexts contexts_;
+  Listener listener_;
+  Receiver receiver_;  // Under the node's lock.
+  std::once_flag listening_;
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<NodeId, Peer> peers_;
+
+  std::array<std::atomic<uint64_t>, kLanes> sent_{};
+  std::array<std::atomic<uint64_t>, kLanes> received_{};
+  std::array<std::atomic<size_t>, kLanes> queued_to_self_{};
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace tidecp::os

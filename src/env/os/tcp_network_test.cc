@@ -1,0 +1,286 @@
+#include <gtest/gtest.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+
+#include "base/wire.h"
+#include "env/os/connection.h"
+#include "env/os/credentials.h"
+#include "env/os/real_env.h"
+#include "env/os/scratch_folder.h"
+
+namespace tidecp::os {
+namespace {
+
+constexpr Duration kPatience = 20s;
+
+// A node that keeps what it receives.
+struct Peer {
+  explicit Peer(const Options& options) : env(options) {
+    env.network().set_receiver([this](NodeId, Lane lane, Bytes message) {
+      heard[size_t(lane)].push_back(std::move(message));
+      arrived->notify();
+    });
+  }
+  ~Peer() { env.stop(); }
+
+  // What has come on the lane, once that is `count` messages or after `limit`.
+  std::vector<Bytes> await(size_t count, Lane lane = Lane::kControl, Duration limit = kPatience) {
+    return locked(env, [&] {
+      arrived->wait_until(env.now() + limit, [&] { return heard[size_t(lane)].size() >= count; });
+      return heard[size_t(lane)];
+    });
+  }
+
+  // Sends, and waits until the message has left or was dropped.
+  void flush(NodeId to, const Bytes& message) {
+    env.network().send(to, Lane::kControl, message);
+    while (env.network().queued_bytes(to, Lane::kControl) > 0) std::this_thread::sleep_for(1ms);
+  }
+
+  RealEnv env;
+  std::unique_ptr<Signal> arrived = env.make_signal();
+  std::array<std::vector<Bytes>, kLanes> heard;
+};
+
+class TcpNetworkTest : public testing::Test {
+ protected:
+  Options options(NodeId self, const std::string& keys = "") {
+    Options options{.self = self, .dir = scratch_ / std::to_string(folders_++), .cluster = "test"};
+    if (keys.empty()) return options;
+    options.credentials = scratch_ / keys;
+    if (!exists(*options.credentials)) create_credentials(*options.credentials, {});
+    return options;
+  }
+
+  // A connection made by hand that has sent `bytes`.
+  tcp::socket call(const Peer& peer, const Bytes& bytes) {
+    tcp::socket socket(context_);
+    socket.connect({asio::ip::address_v4::loopback(), HostPort::parse(peer.env.address()).port});
+    asio::write(socket, asio::buffer(bytes));
+    return socket;
+  }
+
+  static Bytes frame(const Bytes& message) {
+    return Bytes(frame_header(message.size()).data(), sizeof(FrameHeader)) + message;
+  }
+
+  tcp::socket call_as_node(const Peer& peer) {
+    const Preamble preamble;
+    tcp::socket socket =
+        call(peer, Bytes(reinterpret_cast<const char*>(&preamble), sizeof preamble) +
+                       frame(wire::encode(Hello{"test", 7, 0, "127.0.0.1:0"})));
+    FrameHeader welcome;
+    asio::read(socket, asio::buffer(welcome));
+    return socket;
+  }
+
+  static bool is_hung_up(tcp::socket& socket) {
+    boost::system::error_code error;
+    char byte = 0;
+    return socket.read_some(asio::buffer(&byte, 1), error) == 0;
+  }
+
+  // How long the other end, which is in this process too, lets data go unacknowledged.
+  static Duration callers_limit(const tcp::socket& accepted) {
+    unsigned limit_ms = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      const int socket = std::stoi(entry.path().filename());
+      tcp::endpoint local;
+      socklen_t size = local.capacity();
+      if (getsockname(socket, local.data(), &size) != 0) continue;
+      if (local != accepted.remote_endpoint()) continue;
+      size = sizeof limit_ms;
+      getsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &limit_ms, &size);
+    }
+    return limit_ms * 1ms;
+  }
+
+  ScratchFolder scratch_;
+  int folders_ = 0;
+  asio::io_context context_;
+};
+
+TEST_F(TcpNetworkTest, MessagesOfAnySizeArriveWholeAndInOrder) {
+  std::vector<Bytes> messages;
+  for (size_t i = 0; i < 3000; ++i) {
+    const size_t size = i % 1000 == 999 ? 5'000'000 : i % 20 == 0 ? i * 37 : i % 300;
+    for (Bytes& message = messages.emplace_back(size, '\0'); char& byte : message) {
+      byte = static_cast<char>((&byte - message.data()) % 251 + i);
+    }
+  }
+  for (const std::string keys : {"", "keys"}) {
+    Peer sender(options(0, keys));
+    Peer receiver(options(1, keys));
+    sender.env.network().set_address(1, receiver.env.address());
+    for (const Lane lane : {Lane::kControl, Lane::kRound, Lane::kBulk}) {
+      sender.env.network().send(1, lane, messages[0]);
+      receiver.await(1, lane);
+      for (size_t i = 1; i < messages.size(); ++i) sender.env.network().send(1, lane, messages[i]);
+      EXPECT_TRUE(receiver.await(messages.size(), lane) == messages);
+      EXPECT_EQ(receiver.env.network().received_bytes(lane), sender.env.network().sent_bytes(lane));
+    }
+  }
+}
+
+TEST_F(TcpNetworkTest, ANodeReachesItselfAndAnyoneWhoCalled) {
+  Peer first(options(0));
+  Peer second(options(1));
+  first.env.network().set_address(1, second.env.address());
+  first.flush(1, "ping");
+  second.await(1);
+  second.flush(0, "pong");
+  first.await(1);
+  first.flush(0, "note");
+  EXPECT_EQ(first.await(2), (std::vector<Bytes>{"pong", "note"}));
+}
+
+TEST_F(TcpNetworkTest, AFixedAddressWinsOverAStoredOne) {
+  Peer receiver(options(1));
+  Options sending = options(0);
+  sending.fixed_addresses[1] = receiver.env.address();
+  Peer sender(sending);
+  sender.env.network().set_address(1, sender.env.address());
+  sender.flush(1, "found");
+  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"found"});
+}
+
+TEST_F(TcpNetworkTest, APeerThatReturnsIsReached) {
+  Peer sender(options(0));
+  Options receiving = options(1);
+  std::optional<Peer> receiver(receiving);
+  receiving.listen = receiver->env.address();
+  sender.env.network().set_address(1, receiving.listen);
+  sender.flush(1, "before");
+  receiver->await(1);
+  receiver.reset();
+  for (int i = 0; i < 4; ++i) sender.flush(1, "lost");
+  receiver.emplace(receiving);
+  sender.flush(1, "after");
+  EXPECT_EQ(receiver->await(1), std::vector<Bytes>{"after"});
+}
+
+TEST_F(TcpNetworkTest, ALargeClusterKeepsMessagesForAPeerThatIsSlowToConnect) {
+  // The kernel ignores callers while a backlog is full.
+  tcp::acceptor acceptor(context_, {asio::ip::address_v4::loopback(), 0});
+  acceptor.listen(0);
+  tcp::socket(context_).connect(acceptor.local_endpoint());
+  Peer sender(options(0));
+  for (NodeId peer = 1; peer < 1000; ++peer) {
+    sender.env.network().set_address(peer, to_address(acceptor.local_endpoint()));
+  }
+  sender.env.network().send(1, Lane::kControl, "kept");
+  std::this_thread::sleep_for(2200ms);  // A small cluster has given up by now.
+  ASSERT_GT(sender.env.network().queued_bytes(1, Lane::kControl), 0);
+
+  acceptor.accept();
+  tcp::socket socket = acceptor.accept();
+  asio::write(socket, asio::buffer(frame("")));
+  Bytes received;
+  asio::read_until(socket, asio::dynamic_buffer(received), frame("kept"));
+}
+
+TEST_F(TcpNetworkTest, APeerCanBeDialledWithNothingToSend) {
+  tcp::acceptor acceptor(context_, {asio::ip::address_v4::loopback(), 0});
+  Peer sender(options(0));
+  sender.env.network().set_address(1, to_address(acceptor.local_endpoint()));
+  sender.env.network().dial(1, Lane::kBulk);
+  Preamble preamble;
+  tcp::socket socket = acceptor.accept();
+  asio::read(socket, asio::buffer(&preamble, sizeof preamble));
+  EXPECT_EQ(Lane(preamble.lane), Lane::kBulk);
+}
+
+TEST_F(TcpNetworkTest, AConnectionsLimitFollowsTheVoucherForItsPeer) {
+  tcp::acceptor acceptor(context_, {asio::ip::address_v4::loopback(), 0});
+  Peer sender(options(0));
+  Network& network = sender.env.network();
+  network.set_address(1, to_address(acceptor.local_endpoint()));
+  network.vouch_for({1});
+  network.dial(1, Lane::kRound);
+  tcp::socket socket = acceptor.accept();
+  asio::write(socket, asio::buffer(frame("")));
+  const auto becomes = [&](Duration wanted) {
+    const auto holds = [&] {
+      return std::chrono::floor<std::chrono::seconds>(callers_limit(socket)) == wanted;
+    };
+    const Time deadline = sender.env.now() + kPatience;
+    while (!holds() && sender.env.now() < deadline) std::this_thread::sleep_for(1ms);
+    return holds();
+  };
+  EXPECT_TRUE(becomes(14s));
+  network.vouch_for({2});
+  EXPECT_TRUE(becomes(5s));
+  network.vouch_for({1, 2});
+  EXPECT_TRUE(becomes(14s));
+}
+
+TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {
+  Peer receiver(options(1, "keys"));
+  const auto attempt = [&](const Options& options, NodeId to, const Bytes& message) {
+    Peer sender(options);
+    sender.env.network().set_address(to, receiver.env.address());
+    sender.flush(to, message);
+  };
+  Options stranger = options(0, "keys");
+  stranger.cluster = "other";
+  attempt(stranger, 1, "another cluster");
+  attempt(options(0, "keys"), 2, "meant for another node");
+  attempt(options(0), 1, "no keys");
+  // This caller trusts the receiver, so it is the receiver that must object.
+  const Options foreign = options(0, "foreign");
+  copy_file(scratch_ / "keys/ca.pem", scratch_ / "foreign/ca.pem",
+            std::filesystem::copy_options::overwrite_existing);
+  attempt(foreign, 1, "foreign keys");
+  attempt(options(0, "keys"), 1, "right");
+  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"right"});
+}
+
+TEST_F(TcpNetworkTest, AnOlderConnectionDeliversNothingAfterANewerOne) {
+  Peer receiver(options(0));
+  tcp::socket older = call_as_node(receiver);
+  tcp::socket newer = call_as_node(receiver);
+  asio::write(older, asio::buffer(frame("old")));
+  EXPECT_TRUE(is_hung_up(older));
+  asio::write(newer, asio::buffer(frame("new")));
+  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"new"});
+}
+
+TEST_F(TcpNetworkTest, BadBytesEndOnlyTheirConnection) {
+  Peer receiver(options(0));
+  tcp::socket browser = call(receiver, "GET / HTTP/1.1\r\n\r\n");
+  EXPECT_TRUE(is_hung_up(browser));
+  tcp::socket oversized = call_as_node(receiver);
+  asio::write(oversized, asio::buffer(frame_header(kMaxMessageBytes + 1)));
+  EXPECT_TRUE(is_hung_up(oversized));
+  tcp::socket good = call_as_node(receiver);
+  asio::write(good, asio::buffer(frame("fine")));
+  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"fine"});
+}
+
+TEST(HostPort, ParsesNamesAndBothKindsOfAddress) {
+  EXPECT_EQ(HostPort::parse("alpha:7000").host, "alpha");
+  EXPECT_EQ(HostPort::parse("[::1]:7000").host, "::1");
+  EXPECT_EQ(HostPort::parse("127.0.0.1:65535").port, 65535);
+  for (const char* bad : {"", "7000", ":7000", "alpha", "alpha:", "alpha:65536", "alpha:7x"}) {
+    EXPECT_THROW(HostPort::parse(bad), Error) << bad;
+  }
+}
+
+TEST_F(TcpNetworkTest, CountsEachPacketOnce) {
+  Peer sender(options(0));
+  Peer receiver(options(1));
+  Network& network = sender.env.network();
+  network.set_address(1, receiver.env.address());
+  for (size_t sent = 1; sent <= 3; ++sent) {
+    sender.flush(1, "a");
+    ASSERT_EQ(receiver.await(sent).size(), sent);
+  }
+  EXPECT_GE(network.take_transmissions(1).sent, 3);
+  EXPECT_EQ(network.take_transmissions(1).sent, 0);
+}
+
+}  // namespace
+}  // namespace tidecp::os

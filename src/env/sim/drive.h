@@ -1,0 +1,76 @@
+#pragma once
+
+// One machine's simulated Disk, and its faults. It outlives the node's crashes.
+
+#include <map>
+
+#include "env/sim/scheduler.h"
+
+namespace tidecp::sim {
+
+class Drive final : public Disk {
+ public:
+  // May be changed at any time.
+  struct Conditions {
+    Duration latency = 50us;  // Typical, for any call but a sync.
+    Duration sync_latency = 1ms;
+    uint64_t capacity_bytes = uint64_t{1} << 40;
+    bool fail_sync = false;    // The next sync stops the node, and clears this.
+    bool ignore_sync = false;  // Syncs do nothing: a planted bug, for testing the checkers.
+  };
+
+  // File contents by name.
+  using Image = std::map<std::string, Bytes>;
+
+  Drive(Scheduler& scheduler, Env& env) : scheduler_(scheduler), env_(env) {}
+
+  Conditions& conditions() { return conditions_; }
+  uint64_t used_bytes() const;
+
+  // The files as the node sees them now, synced or not.
+  Image save() const;
+
+  // For a node that is down.
+  void restore(const Image& image);
+  void wipe() { restore({}); }
+
+  // Keeps, drops or tears each unsynced write, and keeps or drops each unsynced change of a name.
+  void lose_power();
+
+  // Changes one random byte of a file whose name starts with `prefix`. False if there is none.
+  bool flip_byte(std::string_view prefix = "");
+
+  std::vector<std::string> list() override;
+  std::shared_ptr<File> open(const std::string& name) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  void sync_names() override;
+  uint64_t free_bytes() override;
+
+ private:
+  class Inode;
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // Takes effect whole or not at all. A create has no `from`, and a remove no `to`.
+  struct NameChange {
+    std::string from;
+    std::string to;
+    std::shared_ptr<Inode> inode;
+
+    void apply(Names& names) const;
+  };
+
+  void access(absl::FunctionRef<void()> effect);
+  void sync(absl::FunctionRef<void()> effect);
+  void change_name(NameChange change);
+  uint64_t room() const;
+
+  Scheduler& scheduler_;
+  Env& env_;
+  Conditions conditions_;
+  Names names_;
+  Names durable_names_;
+  std::vector<NameChange> unsynced_;
+};
+
+}  // namespace tidecp::sim

@@ -1,0 +1,243 @@
+#include "env/sim/fabric.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace tidecp::sim {
+namespace {
+
+// As on Linux, with the settings in os/link.cc.
+constexpr Duration kFirstResend = 200ms;
+constexpr Duration kFailedDial = 1s;
+constexpr int kMostFailedDials = 8;
+
+}  // namespace
+
+void Port::send(NodeId to, Lane lane, Bytes message) {
+  check(message.size() <= kMaxMessageBytes, "a message is within the limit");
+  sent_[size_t(lane)] += message.size();
+  fabric_.send(*this, to, lane, std::move(message));
+}
+
+size_t Port::queued_bytes(NodeId to, Lane lane) const {
+  const auto link = fabric_.links_.find(Fabric::link_key(self_, to, lane));
+  return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
+}
+
+Duration Port::limit_for(NodeId to, Lane lane) const {
+  return unacknowledged_limit(lane, std::ranges::binary_search(vouched_, to));
+}
+
+Transmissions Port::take_transmissions(NodeId to) {
+  Transmissions total;
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    const auto link = fabric_.links_.find(Fabric::link_key(self_, to, Lane(lane)));
+    if (link == fabric_.links_.end()) continue;
+    const Transmissions taken = std::exchange(link->second.transmissions, {});
+    total.sent += taken.sent;
+    total.resent += taken.resent;
+  }
+  return total;
+}
+
+Port& Fabric::port(NodeId node) {
+  check(node < kMaxNodes, "a node's id is within the limit");
+  while (ports_.size() <= node) ports_.emplace_back(*this, ports_.size());
+  return ports_[node];
+}
+
+void Fabric::cut(NodeId from, NodeId to) {
+  if (from != to) port(from).cut_to_.set(to);
+}
+
+void Fabric::partition(const std::vector<NodeId>& side, Direction direction) {
+  std::bitset<kMaxNodes> inside;
+  for (const NodeId node : side) inside.set(port(node).self_);
+  for (Port& port : ports_) {
+    if (inside[port.self_] && direction != Direction::kIncoming) port.cut_to_ |= ~inside;
+    if (!inside[port.self_] && direction != Direction::kOutgoing) port.cut_to_ |= inside;
+  }
+}
+
+void Fabric::lose_packets(NodeId one, NodeId other, double chance) {
+  packet_loss_[{one, other}] = packet_loss_[{other, one}] = chance;
+}
+
+void Fabric::heal() {
+  packet_loss_.clear();
+  for (Port& port : ports_) port.cut_to_.reset();
+}
+
+// The delay lets the node's tasks wake either before or after it reads what has piled up.
+void Fabric::resume(NodeId node) {
+  Port& port = this->port(node);
+  port.paused_ = false;
+  scheduler_.at(scheduler_.now() + scheduler_.random().between(0us, 100us), [this, &port] {
+    while (!port.paused_ && !port.held_.empty()) {
+      const size_t slot = port.held_.front();
+      port.held_.pop_front();
+      deliver(slot);
+    }
+  });
+}
+
+void Fabric::reset(NodeId node) {
+  Port& port = this->port(node);
+  port.receiver_ = nullptr;
+  port.vouched_.clear();
+  port.sent_ = port.received_ = {};
+  port.reset_at_ = scheduler_.now();
+  ++port.resets_;
+  resume(node);
+}
+
+void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
+  ++sent_messages_;
+  scheduler_.note(checksum(message, to));
+  if (filter_ && !filter_(sender.self_, to, lane, message)) return;
+  Link& link = links_[link_key(sender.self_, to, lane)];
+  if (to >= kMaxNodes || loses(sender, to, lane, link)) return;
+
+  Time& busy_until = sender.busy_until_[size_t(lane)];
+  busy_until = std::max(busy_until, scheduler_.now()) +
+               from_seconds(message.size() / conditions_.bytes_per_second);
+  const Duration flight =
+      scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
+  link.queued_bytes += message.size();
+
+  if (free_packets_.empty()) {
+    free_packets_.push_back(packets_.size());
+    packets_.emplace_back();
+  }
+  const size_t slot = free_packets_.back();
+  free_packets_.pop_back();
+  packets_[slot] = {.from = sender.self_,
+                    .to = to,
+                    .lane = lane,
+                    .departure = busy_until + flight / 4,
+                    .arrival = busy_until + flight,
+                    .flight = flight,
+                    .sender_resets = sender.resets_,
+                    .receiver_resets = port(to).resets_,
+                    .timeouts = link.timeouts,
+                    .message = std::move(message)};
+  link.waiting.push_back(slot);
+  launch_waiting(link);
+}
+
+void Fabric::launch_waiting(Link& link) {
+  const Time now = scheduler_.now();
+  if (now < link.stalled_until) return;
+  for (const size_t slot : link.waiting) {
+    const Packet& packet = packets_[slot];
+    link.last_arrival = std::max({link.last_arrival, packet.arrival, now + packet.flight});
+    scheduler_.at(link.last_arrival, [this, slot] { arrive(slot); });
+  }
+  link.waiting.clear();
+}
+
+bool Fabric::loses(const Port& sender, NodeId to, Lane lane, Link& link) {
+  if (to == sender.self_) return false;
+  Random& random = scheduler_.random();
+  if (conditions_.break_chance > 0 && random.chance(conditions_.break_chance)) {
+    link.broken_until = scheduler_.now() + random.around(conditions_.redial) + 1ns;
+  }
+  ++link.transmissions.sent;
+  if (sender.cut_to_[to]) {
+    ++link.transmissions.resent;
+    return true;
+  }
+  if (const auto loss = packet_loss_.find({sender.self_, to}); loss != packet_loss_.end()) {
+    transmit(sender, to, lane, loss->second);
+  }
+  return scheduler_.now() < link.broken_until;
+}
+
+// A message leaves with any that is being resent. It is resent if it or its acknowledgement is
+// lost. Beyond the usual limit, that goes on only if its link is still vouched for.
+void Fabric::transmit(const Port& sender, NodeId to, Lane lane, double loss) {
+  Link& link = links_.at(link_key(sender.self_, to, lane));
+  const Time now = scheduler_.now();
+  if (now < std::max(link.stalled_until, link.broken_until)) return;
+  const auto lost = [&] { return scheduler_.random().chance(loss); };
+  const Duration usual_limit = unacknowledged_limit(lane, false);
+  const Duration limit = sender.limit_for(to, lane);
+  bool arrived = false;
+  Duration waited{};
+  for (; waited < limit; waited += waited + kFirstResend) {
+    if (waited > 0s) retry_at(now + waited, sender.self_, to, lane);
+    if (!lost()) {
+      if (!std::exchange(arrived, true)) link.stalled_until = now + waited;
+      if (!lost()) break;
+    }
+    ++link.transmissions.resent;
+  }
+  if (waited >= limit) return break_at(now + limit, sender.self_, to, lane, loss);
+  if (waited < usual_limit) return;
+  scheduler_.at(now + usual_limit, [=, this, &sender, recoveries = link.recoveries] {
+    Link& link = links_.at(link_key(sender.self_, to, lane));
+    if (link.recoveries != recoveries || sender.limit_for(to, lane) > usual_limit) return;
+    ++link.timeouts;
+    link.stalled_until = {};
+    launch_waiting(link);
+    link.last_arrival = {};
+    break_at(scheduler_.now(), sender.self_, to, lane, loss);
+  });
+}
+
+void Fabric::break_at(Time when, NodeId from, NodeId to, Lane lane, double loss) {
+  const double round_trip = (1 - loss) * (1 - loss);
+  for (int dial = 0; dial < kMostFailedDials && !scheduler_.random().chance(round_trip); ++dial) {
+    retry_at(when, from, to, lane);
+    when += kFailedDial;
+  }
+  links_.at(link_key(from, to, lane)).broken_until = when;
+}
+
+// The fate of a resend or a dial is drawn ahead of time, but stands only if the loss lasts until it
+// is due.
+void Fabric::retry_at(Time when, NodeId from, NodeId to, Lane lane) {
+  const uint64_t key = link_key(from, to, lane);
+  scheduler_.at(when, [=, this, recoveries = links_.at(key).recoveries] {
+    Link& link = links_.at(key);
+    if (link.recoveries != recoveries) return;
+    if (!packet_loss_.contains({from, to})) {
+      ++link.recoveries;
+      link.stalled_until = link.broken_until = {};
+    }
+    launch_waiting(link);
+  });
+}
+
+void Fabric::arrive(size_t slot) {
+  Port& receiver = ports_[packets_[slot].to];
+  if (receiver.paused_ || !receiver.held_.empty()) {
+    receiver.held_.push_back(slot);
+  } else {
+    deliver(slot);
+  }
+}
+
+void Fabric::deliver(size_t slot) {
+  Packet packet = std::move(packets_[slot]);
+  free_packets_.push_back(slot);
+  Link& link = links_[link_key(packet.from, packet.to, packet.lane)];
+  link.queued_bytes -= packet.message.size();
+
+  const Port& sender = ports_[packet.from];
+  Port& receiver = ports_[packet.to];
+  const bool never_left =
+      sender.resets_ != packet.sender_resets && sender.reset_at_ < packet.departure;
+  if (never_left || sender.cut_to_[packet.to] || link.timeouts != packet.timeouts) return;
+  if (receiver.resets_ != packet.receiver_resets || !receiver.receiver_) return;
+  receiver.received_[size_t(packet.lane)] += packet.message.size();
+  try {
+    receiver.receiver_(packet.from, packet.lane, std::move(packet.message));
+  } catch (const Stopped&) {
+    return;  // The handler called die().
+  }
+}
+
+}  // namespace tidecp::sim

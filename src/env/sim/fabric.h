@@ -1,0 +1,140 @@
+#pragma once
+
+// The simulated network between all machines, and its faults.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <bitset>
+
+#include "env/sim/scheduler.h"
+
+namespace tidecp::sim {
+
+class Fabric;
+
+// One machine's Network. Addresses mean nothing here: every node can be reached by its id.
+class Port final : public Network {
+ public:
+  Port(Fabric& fabric, NodeId self) : fabric_(fabric), self_(self) {}
+
+  void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
+  void send(NodeId to, Lane lane, Bytes message) override;
+  void vouch_for(const std::vector<NodeId>& ascending) override { vouched_ = ascending; }
+  size_t queued_bytes(NodeId to, Lane lane) const override;
+  Transmissions take_transmissions(NodeId to) override;
+  uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
+  uint64_t received_bytes(Lane lane) const override { return received_[size_t(lane)]; }
+
+ private:
+  friend class Fabric;
+
+  Duration limit_for(NodeId to, Lane lane) const;
+
+  Fabric& fabric_;
+  const NodeId self_;
+  Receiver receiver_;
+  std::array<uint64_t, kLanes> sent_{};
+  std::array<uint64_t, kLanes> received_{};
+  std::array<Time, kLanes> busy_until_{};
+  std::bitset<kMaxNodes> cut_to_;
+  std::vector<NodeId> vouched_;
+  std::deque<size_t> held_;  // Packets that arrived during a pause.
+  bool paused_ = false;
+  uint64_t resets_ = 0;
+  Time reset_at_;
+};
+
+class Fabric {
+ public:
+  // May be changed at any time.
+  struct Conditions {
+    Duration latency = 300us;       // Typical, one way.
+    double bytes_per_second = 1e9;  // For each lane of each sender.
+    double break_chance = 0;        // That a message breaks its connection, and is lost.
+    Duration redial = 20ms;         // How long a broken connection typically goes on losing.
+  };
+
+  // Sees each message as it is sent, and returns false to lose it.
+  using Filter = std::function<bool(NodeId from, NodeId to, Lane lane, BytesView message)>;
+
+  explicit Fabric(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Conditions& conditions() { return conditions_; }
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
+
+  // Cuts add up until heal(). This one loses what `from` sends to `to`, and not the reverse.
+  void cut(NodeId from, NodeId to);
+
+  // Cuts `side` off from all other nodes that have ever started.
+  enum class Direction : uint8_t { kBoth, kOutgoing, kIncoming };
+  void partition(const std::vector<NodeId>& side, Direction direction = Direction::kBoth);
+
+  // Loses this share of the packets between two nodes, either way. As with TCP, that delays
+  // messages, and loses them only once a connection has timed out. After heal(), the next resend or
+  // dial that is due gets through.
+  void lose_packets(NodeId one, NodeId other, double chance);
+
+  void heal();
+
+  uint64_t sent_messages() const { return sent_messages_; }
+
+  // The rest is for Machine.
+  Port& port(NodeId node);
+  void pause(NodeId node) { port(node).paused_ = true; }
+  void resume(NodeId node);
+  void reset(NodeId node);
+
+ private:
+  friend class Port;
+
+  struct Link {
+    Time last_arrival;
+    Time broken_until;
+    Time stalled_until;
+    std::vector<size_t> waiting;  // Packets that leave when the stall ends.
+    uint64_t timeouts = 0;        // Each loses the packets that are under way.
+    uint64_t recoveries = 0;      // Each voids the losses that were drawn ahead of time.
+    size_t queued_bytes = 0;
+    Transmissions transmissions;
+  };
+
+  struct Packet {
+    NodeId from;
+    NodeId to;
+    Lane lane;
+    Time departure;
+    Time arrival;  // If nothing holds it up.
+    Duration flight;
+    uint64_t sender_resets;
+    uint64_t receiver_resets;
+    uint64_t timeouts;
+    Bytes message;
+  };
+
+  static uint64_t link_key(NodeId from, NodeId to, Lane lane) {
+    return (uint64_t{from} << 34) | (uint64_t{to} << 2) | uint64_t(lane);
+  }
+
+  void send(Port& sender, NodeId to, Lane lane, Bytes message);
+  bool loses(const Port& sender, NodeId to, Lane lane, Link& link);
+  void transmit(const Port& sender, NodeId to, Lane lane, double loss);
+  void break_at(Time when, NodeId from, NodeId to, Lane lane, double loss);
+  void retry_at(Time when, NodeId from, NodeId to, Lane lane);
+  void launch_waiting(Link& link);
+  void arrive(size_t slot);
+  void deliver(size_t slot);
+
+  Scheduler& scheduler_;
+  Conditions conditions_;
+  Filter filter_;
+  std::deque<Port> ports_;
+  absl::flat_hash_map<uint64_t, Link> links_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, double> packet_loss_;
+  std::vector<Packet> packets_;
+  std::vector<size_t> free_packets_;
+  uint64_t sent_messages_ = 0;
+};
+
+}  // namespace tidecp::sim

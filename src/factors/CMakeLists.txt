@@ -1,0 +1,1 @@
+tidecp_folder(factors USES base tensor partition)

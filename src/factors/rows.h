@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/key.h"
+#include "base/wire.h"
+#include "factors/strong.h"
+#include "factors/table.h"
+
+namespace tidecp::factors {
+
+class Layer;
+struct Block;
+using Stack = std::vector<std::shared_ptr<const Layer>>;  // Newest first. None is empty.
+
+// One node's factor rows, of every mode, by key. An immutable value: a copy is a cheap snapshot,
+// and any thread may read one. A row of zeros is still a row.
+//
+// Each mode is a short stack of shared layers, in which a newer row hides an older one.
+class Rows {
+ public:
+  Rows() = default;
+  Rows(int modes, size_t width);
+
+  int modes() const { return static_cast<int>(stacks_.size()); }
+  size_t width() const { return width_; }
+  bool same_shape(const Rows& other) const {
+    return modes() == other.modes() && width_ == other.width_;
+  }
+  bool empty() const;
+  size_t count(int mode) const;  // Walks the mode.
+  size_t bytes() const;          // Layers shared with other snapshots count in full.
+
+  // Makes `out` a keys.size() x width() matrix of those keys' rows, with zeros for unknown keys.
+  void gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const;
+  std::optional<std::vector<float>> find(int mode, Key key) const;
+
+  // In order of position.
+  Table all(int mode) const;
+
+  // The first `limit` rows after the key `after`, in order of key.
+  Table page(int mode, std::optional<Key> after, size_t limit) const;
+
+  // The `k` labels of largest magnitude, strongest first. Zeros are never listed.
+  std::vector<Strong> top(int mode, size_t component, size_t k) const;
+
+  // Overwrites or adds rows, at an amortised cost that follows their number. `values` is width()
+  // wide. If a key repeats, its last row wins.
+  [[nodiscard]] Rows with(int mode, std::span<const Key> keys, const tensor::Matrix& values) const;
+
+  // The union, in which the rows of `newer` win. Both have the same shape, or one has no modes.
+  [[nodiscard]] Rows with(const Rows& newer) const;
+
+  // The rows whose row_position lies in any of `ranges`.
+  [[nodiscard]] Rows within(std::span<const Range> ranges) const;
+
+  // Drops the rows of `mode` whose keys are below `first`. Walks that mode.
+  [[nodiscard]] Rows without_before(int mode, Key first) const;
+
+  // About `limit_bytes` of rows from the front of `range`, and the last position that they cover.
+  std::pair<Rows, Position> front(Range range, size_t limit_bytes) const;
+
+  // What turns `base` into these rows: drop the modes that are `replaced`, then add `rows`. Layers
+  // that both share are not read, so after a round the cost follows the batch.
+  struct Patch;
+  Patch patch_from(const Rows& base) const;
+  [[nodiscard]] Rows patched(const Patch& patch) const;
+
+  // Deals the rows out by position: part `part_at(position)` gets each.
+  std::vector<Rows> split(size_t parts, absl::FunctionRef<size_t(Position)> part_at) const;
+
+  // Equal rows give equal bytes, however they are layered.
+  void write(wire::Writer& writer) const;
+  static Rows read(wire::Reader& reader);
+
+ private:
+  void push(int mode, std::shared_ptr<const Layer> layer);
+  void push(int mode, std::vector<Block> blocks);
+
+  size_t width_ = 0;
+  std::vector<Stack> stacks_;
+};
+
+struct Rows::Patch {
+  uint32_t replaced = 0;  // A bit for each mode.
+  Rows rows;
+};
+
+}  // namespace tidecp::factors

@@ -1,0 +1,141 @@
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "base/parallel.h"
+#include "factors/rows.h"
+#include "factors/scan.h"
+
+namespace tidecp::factors {
+namespace {
+
+// Keys that are looked up together, each step for all of them, so that their cache misses overlap.
+constexpr size_t kGroup = 64;
+constexpr size_t kKeysPerItem = 32 * kGroup;
+
+void gather_group(int mode, Layers layers, std::span<const Key> keys, tensor::Matrix& out,
+                  size_t first_row) {
+  std::array<uint64_t, kGroup> hashes;
+  std::array<Record, kGroup> guesses{};
+  std::array<uint8_t, kGroup> missing;
+  size_t left = keys.size();
+  for (size_t i = 0; i < keys.size(); ++i) {
+    hashes[i] = hash(keys[i], mode);
+    missing[i] = i;
+  }
+  for (const auto& layer : layers) {
+    const std::span asked(missing.data(), std::exchange(left, 0));
+    for (const size_t i : asked) layer->prefetch(hashes[i]);
+    for (const size_t i : asked) {
+      guesses[i] = layer->guess(hashes[i]);
+      if (guesses[i]) {
+        __builtin_prefetch(guesses[i].words);
+        __builtin_prefetch(guesses[i].words + 12);
+      } else {
+        missing[left++] = i;
+      }
+    }
+  }
+  for (size_t i = 0; i < keys.size(); ++i) {
+    Record record = guesses[i];
+    if (record && record.key() != keys[i]) record = find_newest(layers, {hashes[i], keys[i]});
+    if (record) unpack_row(record.row(), out.cols(), out.row(first_row + i).data());
+  }
+}
+
+size_t count_in(Layers layers, HashRange range) {
+  size_t count = 0;
+  for (Scan scan(layers, range); !scan.done(); scan.next()) ++count;
+  return count;
+}
+
+// For each share, how many rows lie before it, and last how many there are in all.
+std::vector<size_t> rows_before(Layers layers, std::span<const HashRange> shares) {
+  std::vector<size_t> before(shares.size() + 1);
+  parallel_for(shares.size(), [&](size_t i, int) { before[i + 1] = count_in(layers, shares[i]); });
+  std::partial_sum(before.begin(), before.end(), before.begin());
+  return before;
+}
+
+}  // namespace
+
+bool Rows::empty() const { return std::ranges::all_of(stacks_, &Stack::empty); }
+
+size_t Rows::count(int mode) const {
+  const Stack& stack = stacks_.at(mode);
+  return stack.size() == 1 ? stack[0]->size() : rows_before(stack, shares_of(stack)).back();
+}
+
+size_t Rows::bytes() const {
+  size_t bytes = 0;
+  for (const Stack& stack : stacks_) {
+    for (const auto& layer : stack) bytes += layer->bytes();
+  }
+  return bytes;
+}
+
+void Rows::gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const {
+  const Stack& stack = stacks_.at(mode);
+  out.reset(keys.size(), width_);
+  parallel_for((keys.size() + kKeysPerItem - 1) / kKeysPerItem, [&](size_t item, int) {
+    const size_t end = std::min(keys.size(), (item + 1) * kKeysPerItem);
+    for (size_t first = item * kKeysPerItem; first < end; first += kGroup) {
+      gather_group(mode, stack, keys.subspan(first, std::min(kGroup, end - first)), out, first);
+    }
+  });
+}
+
+std::optional<std::vector<float>> Rows::find(int mode, Key key) const {
+  const Record record = find_newest(stacks_.at(mode), {hash(key, mode), key});
+  if (!record) return std::nullopt;
+  std::vector<float> row(width_);
+  unpack_row(record.row(), width_, row.data());
+  return row;
+}
+
+Table Rows::all(int mode) const {
+  const Stack& stack = stacks_.at(mode);
+  const std::vector<HashRange> shares = shares_of(stack);
+  const std::vector<size_t> before = rows_before(stack, shares);
+  Table table{std::vector<Key>(before.back()), tensor::Matrix(before.back(), width_)};
+  parallel_for(shares.size(), [&](size_t share, int) {
+    size_t row = before[share];
+    for (Scan scan(stack, shares[share]); !scan.done(); scan.next(), ++row) {
+      table.keys[row] = scan.place().key;
+      unpack_row(scan.record().row(), width_, table.values.row(row).data());
+    }
+  });
+  return table;
+}
+
+Table Rows::page(int mode, std::optional<Key> after, size_t limit) const {
+  std::vector<std::span<const Record>> rests;
+  for (const auto& layer : stacks_.at(mode)) {
+    const std::vector<Record>& sorted = layer->by_key();
+    rests.emplace_back(
+        after ? std::ranges::upper_bound(sorted, *after, {}, &Record::key) : sorted.begin(),
+        sorted.end());
+  }
+  std::vector<Record> records;
+  while (records.size() < limit) {
+    Record least;
+    for (const auto rest : rests) {
+      if (!rest.empty() && (!least || rest[0].key() < least.key())) least = rest[0];
+    }
+    if (!least) break;
+    records.push_back(least);
+    for (auto& rest : rests) {
+      if (rest.empty() || rest[0].key() != least.key()) continue;
+      rest = rest.subspan(1);
+      if (rest.size() > 16) __builtin_prefetch(rest[16].words);
+    }
+  }
+  Table table{std::vector<Key>(records.size()), tensor::Matrix(records.size(), width_)};
+  for (size_t i = 0; i < records.size(); ++i) {
+    table.keys[i] = records[i].key();
+    unpack_row(records[i].row(), width_, table.values.row(i).data());
+  }
+  return table;
+}
+
+}  // namespace tidecp::factors

@@ -1,0 +1,117 @@
+#include "fragments/store.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "fragments/messages.h"
+#include "fragments/reader.h"
+#include "fragments/shelf.h"
+#include "fragments/writer.h"
+
+namespace tidecp::fragments {
+namespace {
+
+template <Patience kPatience>
+void serve_puts(net::Rpc& rpc, BootId boot, Shelf& shelf) {
+  rpc.serve_together<Put<kPatience>>([boot, &shelf](std::vector<Put<kPatience>> puts) {
+    std::vector<bool> stored;
+    std::vector<Record> records;
+    for (Put<kPatience>& put : puts) {
+      stored.push_back(put.boot == boot);
+      if (stored.back()) std::ranges::move(put.records, std::back_inserter(records));
+    }
+    shelf.put(records, kPatience);
+    return stored;
+  });
+}
+
+void serve_gets(net::Rpc& rpc, Shelf& shelf) {
+  rpc.serve<Get>([&shelf](NodeId /*from*/, const Get& get) {
+    Get::Reply fragments;
+    size_t bytes = 0;
+    for (const FragmentId id : get.fragments) {
+      fragments.push_back(shelf.get(id));
+      bytes += fragments.back() ? fragments.back()->size() : 0;
+      if (bytes > kMaxMessageBytes / 2) throw Error(Code::kBusy, "too much was asked for at once");
+    }
+    return fragments;
+  });
+}
+
+absl::flat_hash_set<uint64_t> to_set(std::span<const ObjectId> objects) {
+  absl::flat_hash_set<uint64_t> set(objects.size());
+  for (const ObjectId object : objects) set.insert(object.value);
+  return set;
+}
+
+}  // namespace
+
+struct Store::Parts {
+  net::Rpc& rpc;
+  BootId boot;
+  Shelf shelf;
+  Writer writer{rpc};
+  Laggards slow_to_read{rpc};  // Apart from the writer's, so that a hedged read never lowers k.
+};
+
+Store::Store(net::Rpc& rpc, BootId boot, Options options)
+    : parts_(new Parts{rpc, boot, Shelf(rpc.env(), options)}) {}
+
+Store::~Store() = default;
+
+void Store::start() {
+  parts_->shelf.start();
+  serve_puts<Patience::kQuick>(parts_->rpc, parts_->boot, parts_->shelf);
+  serve_puts<Patience::kThorough>(parts_->rpc, parts_->boot, parts_->shelf);
+  serve_gets(parts_->rpc, parts_->shelf);
+}
+
+// The targets are copied, because the caller's may change while the write waits.
+Receipt Store::write(const Targets& targets, size_t segments,
+                     absl::FunctionRef<Bytes(size_t)> produce, Patience patience) {
+  return parts_->writer.write(Targets(targets), segments, produce, patience);
+}
+
+double Store::expansion(const Targets& targets, Patience patience) const {
+  return parts_->writer.expansion(targets, patience);
+}
+
+Bytes Store::read(const Receipt& receipt, size_t segment) {
+  const SegmentRef ref{&receipt, segment};
+  return std::move(read({&ref, 1}).front());
+}
+
+std::vector<Bytes> Store::read(std::span<const SegmentRef> segments) {
+  return read_segments(parts_->rpc, parts_->slow_to_read, segments);
+}
+
+std::vector<ObjectId> Store::audit(std::span<const Receipt> receipts) const {
+  std::vector<ObjectId> lacking;
+  for (const Receipt& receipt : receipts) {
+    if (receipt.holders.contains(parts_->rpc.self()) &&
+        parts_->shelf.count_fragments(receipt.id) < receipt.segments) {
+      lacking.push_back(receipt.id);
+    }
+  }
+  return lacking;
+}
+
+void Store::on_damage(std::function<void(ObjectId)> callback) {
+  parts_->shelf.on_damage(std::move(callback));
+}
+
+void Store::drop(std::span<const ObjectId> objects) {
+  const auto dropped = to_set(objects);
+  parts_->shelf.drop_if([&](ObjectId id, Era /*era*/) { return dropped.contains(id.value); });
+}
+
+void Store::keep_only(std::span<const ObjectId> live, Era unknown_before) {
+  const auto kept = to_set(live);
+  parts_->shelf.drop_if(
+      [&](ObjectId id, Era era) { return era < unknown_before && !kept.contains(id.value); });
+}
+
+uint64_t Store::used_bytes() const { return parts_->shelf.used_bytes(); }
+
+bool Store::has_room() { return parts_->shelf.has_room(); }
+
+}  // namespace tidecp::fragments

@@ -1,1 +1,0 @@
-tidecp_folder(ledger USES control log partition versions flows absl::btree)

@@ -1,4 +1,0 @@
-pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-find_library(gf_complete gf_complete REQUIRED)
-
-tidecp_folder(log USES net absl::btree PkgConfig::isal ${gf_complete} TEST_USES os sim)

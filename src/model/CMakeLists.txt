@@ -1,1 +1,0 @@
-tidecp_folder(model USES base tensor partition)

@@ -1,0 +1,85 @@
+// What comes from outside the cluster: the bodies of batches, and flow logs.
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "flows/batch.h"
+#include "testing/fuzz/scene.h"
+#include "testing/fuzz/target.h"
+#include "tools/ingest/log.h"
+
+namespace tidecp::fuzz {
+namespace {
+
+using flows::encode_binary;
+using flows::encode_csv;
+using flows::Schema;
+using tensor::Values;
+
+// The first byte picks a generic tensor or flows.
+Schema take_schema(BytesView& bytes) {
+  wire::Reader reader(bytes);
+  const Schema schema = reader.raw(1) == "t" ? Schema::tensor(4) : Schema::flows();
+  bytes = reader.rest();
+  return schema;
+}
+
+void decode_body(BytesView bytes) {
+  const Schema schema = take_schema(bytes);
+  const tensor::Entries entries = flows::decode_batch(schema, Values::kCount, "", bytes);
+  for (const Bytes& again : {encode_csv(schema, entries), encode_binary(schema, entries)}) {
+    bool same = false;
+    try {
+      same = flows::decode_batch(schema, Values::kCount, "", again) == entries;
+    } catch (const Error& error) {
+      crash(error.what());
+    }
+    check(same, "a batch that was accepted reads back the same in both forms");
+  }
+}
+
+std::vector<Bytes> sample_bodies() {
+  const tensor::Entries entries = sample_flows(5, 0);
+  tensor::Entries cells;
+  cells.append({Key{0, 1}, Key{0, 300}, Key{0, 70'000}, Key{0, 1ULL << 40}}, -2.5);
+  return {"f" + encode_csv({}, entries), "f" + encode_binary({}, entries),
+          "t" + encode_csv(Schema::tensor(4), cells),
+          "t" + encode_binary(Schema::tensor(4), cells)};
+}
+
+void read_log(BytesView bytes) {
+  const ingest::Options options{.schema = take_schema(bytes)};
+  const int file = memfd_create("log", 0);
+  const absl::Cleanup close_file = [file] { close(file); };
+  check(write(file, bytes.data(), bytes.size()) == bytes.size(), "there is memory for the log");
+  ingest::Input input(fmt::format("/proc/self/fd/{}", file));
+  ingest::Log log(input, options, false, [](uint64_t, std::string_view) {});
+  while (log.next(true) != nullptr) log.cut_forms();
+}
+
+std::vector<Bytes> sample_logs() {
+  // NOLINTBEGIN(bugprone-suspicious-missing-comma): a log has several lines.
+  return {
+      "fsrc,dst,port,ts,count\n10.0.0.1,2001:db8::1,80,1700000000,2\n",
+      "fsep=;\r\nTime;Dst Port;\"Dst IP\";SRC_IP;note\r\n"
+      "2023-11-15T00:03:20.5+01:00;80;10.0.0.2;::ffff:10.0.0.1;\"a;\"\"b\r\nc\"\r\n",
+      "f#separator \\x09\n#path\tconn\n#unset_field\t-\n"
+      "#fields\tts\tid.orig_h\tid.orig_p\tid.resp_h\tid.resp_p\tproto\n"
+      "1700000000.5\t10.0.0.1\t22\t10.0.0.2\t80\ttcp\n1700000001\t::1\t8\t::2\t0\ticmp\n#close\n",
+      R"(f{"ts":1700000000.5,"id":{"orig_h":"10.0.0.1","resp_h":"10.0.0.2","resp_p":80}})",
+      "fts,te,td,sa,da,sp,dp,pr,flg,ipkt\n"
+      "2023-11-14 22:13:20,2023-11-14 22:13:21,1,10.0.0.1,10.0.0.2,50000,443,TCP,....S.,3\n"
+      "2023-11-14 22:13:20,2023-11-14 22:13:21,1,10.0.0.2,10.0.0.1,443,50000,TCP,.A..S.,3\n",
+      "t# A comment\n1 0 3 4 2.5\n",
+  };
+  // NOLINTEND(bugprone-suspicious-missing-comma)
+}
+
+}  // namespace
+
+Targets text_targets() {
+  return {{"body", decode_body, sample_bodies}, {"flow_log", read_log, sample_logs}};
+}
+
+}  // namespace tidecp::fuzz

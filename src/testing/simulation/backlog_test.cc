@@ -1,0 +1,64 @@
+// Rounds that run ahead of a closed gate while batches wait.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Backlog : public Scenario, public testing::WithParamInterface<bool> {
+ protected:
+  // Keeps batches coming until `done`.
+  bool press_until(const std::function<bool()>& done) {
+    for (int step = 0; step < 600; ++step) {
+      clients().flood(10);
+      if (world().run_until(done, 100ms)) return true;
+    }
+    return false;
+  }
+
+  // Ends when a version that was already under way is given more batches.
+  void run_ahead() {
+    Plan plan = calm_plan(3);
+    plan.options.engine.round_entries = 10;
+    plan.options.engine.bulk_load = GetParam();
+    if (!GetParam()) plan.options.engine.refresh_rest = 10'000;
+    plan.options.queue_entries = 40;
+    plan.compute = 2ms;
+    found(plan);
+    const ledger::AttemptNumber attempt = state().attempt;
+    std::pair<Version, uint64_t> seen;
+    ASSERT_TRUE(press_until([&] {
+      const auto [version, pending] =
+          std::exchange(seen, {state().latest_version(), state().pending_entries});
+      return seen.first == version && pending > 0 && seen.second > pending;
+    }));
+    ASSERT_EQ(state().attempt, attempt) << "a recovery also admits more";
+  }
+};
+
+TEST_P(Backlog, VersionsStillComeWhileItLasts) {
+  ASSERT_NO_FATAL_FAILURE(run_ahead());
+  const Version ahead = state().latest_version();
+  EXPECT_TRUE(press_until([&] { return state().latest_version() > ahead + 1; }));
+}
+
+TEST_P(Backlog, ItsEndIsPublishedWithNoFurtherBatch) {
+  ASSERT_NO_FATAL_FAILURE(run_ahead());
+  ASSERT_TRUE(clients().finish(120s));
+  EXPECT_TRUE(world().run_until([&] { return state().pending_entries == 0; }, 30s));
+}
+
+TEST_P(Backlog, LosingTheRootMeanwhileLosesNothing) {
+  ASSERT_NO_FATAL_FAILURE(run_ahead());
+  const NodeId root = state().workers->front();
+  const ledger::StripeNumber admitted = state().catalog.last();
+  cluster().stop(root);
+  drive(root).wipe();
+  EXPECT_TRUE(world().run_until([&] { return state().published_through() >= admitted; }, 120s));
+  cluster().start(root);
+}
+
+INSTANTIATE_TEST_SUITE_P(BulkLoad, Backlog, testing::Bool());
+
+}  // namespace
+}  // namespace tidecp::simulation

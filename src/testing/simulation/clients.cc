@@ -1,0 +1,207 @@
+#include "testing/simulation/clients.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidecp::simulation {
+namespace {
+
+constexpr uint64_t kFirstHour = 499'000;  // Well before the simulated wall clock.
+constexpr Duration kHourLength = 8s;
+constexpr uint64_t kScanCells = 600;
+constexpr int kReaders = 2;
+
+}  // namespace
+
+void Clients::start() {
+  for (int i = 0; i < cluster_.plan().producers; ++i) {
+    spawn([this, i] { produce(fmt::format("sensor-{}", i)); });
+  }
+  for (int i = 0; i < kReaders; ++i) spawn([this] { browse(); });
+}
+
+void Clients::flood(int batches) {
+  for (int i = 0; i < batches; ++i) send_in_background(new_batch("flood"));
+}
+
+bool Clients::finish(Duration limit) {
+  finishing_ = true;
+  return cluster_.world().run_until([this] { return running_ == 0; }, limit, 100ms);
+}
+
+void Clients::spawn(std::function<void()> client) {
+  ++running_;
+  cluster_.world().spawn([this, client = std::move(client)] {
+    client();
+    --running_;
+  });
+}
+
+// Two services whose cells repeat, with a few new hosts and late rows.
+tensor::Entries Clients::make_entries() {
+  sim::Random& random = cluster_.random();
+  const uint64_t now = kFirstHour + cluster_.now().time_since_epoch() / kHourLength;
+  tensor::Entries entries(flows::kFlowModes);
+  if (random.chance(cluster_.plan().scan_chance)) {
+    const Key scanner{0, 100 + random.below(2)};
+    for (uint64_t target = 0; target < kScanCells; ++target) {
+      entries.append({scanner, {0, target / 24}, {0, target % 24}, {0, now * 3600}}, 1);
+    }
+  }
+  for (uint64_t left = 1 + random.below(16); left > 0; --left) {
+    const uint64_t service = random.below(2);
+    const uint64_t source = random.chance(0.03) ? random.next() : 8 * service + random.below(8);
+    const uint64_t hour = now - (random.chance(0.05) ? random.below(4) : 0);
+    entries.append(
+        {{0, source}, {0, 2 * service + random.below(2)}, {0, service}, {0, hour * 3600}},
+        1 + random.below(3));
+  }
+  return entries;
+}
+
+ledger::BatchId Clients::new_batch(const std::string& producer) {
+  const ledger::BatchId id{producer, next_seq_[producer]++};
+  history_.batches[id].contents = {make_entries()};
+  return id;
+}
+
+const Put& Clients::put(NodeId node, const ledger::BatchId& id, size_t content) {
+  Batch& batch = history_.batches.at(id);
+  while (batch.contents.size() <= content) {
+    batch.contents.push_back(batch.contents.back());
+    batch.contents.back().append(make_entries());
+  }
+  Put& put = batch.puts.emplace_back(Put{content, cluster_.now()});
+  const auto error = cluster_.ask(node, [&](node::Node& asked) {
+    put.version = cluster_.put(asked, cluster_.machine(node), id, batch.contents[content]);
+  });
+  put.ended = cluster_.now();
+  put.error = error ? std::optional(error->code()) : std::nullopt;
+  put.published_by_then = cluster_.highest_version();
+  spdlog::trace("put {}/{} on node {}: {}", id.producer, id.seq, node,
+                error ? error->what() : fmt::format("version {}", put.version));
+  require(!error || put.error == Code::kBusy || put.error == Code::kConflict ||
+              put.error == Code::kUnavailable,
+          "a put failed oddly: {}", error ? error->what() : "");
+  if (put.error == Code::kBusy) cluster_.mark("a batch was refused");
+  if (put.error == Code::kConflict) cluster_.mark("a batch conflicted");
+  return put;
+}
+
+void Clients::send_in_background(const ledger::BatchId& id, size_t content) {
+  spawn([this, id, content] { send(id, content); });
+}
+
+// A client may give up on a batch that has only ever been refused, which must then never count.
+void Clients::send(const ledger::BatchId& id, size_t content) {
+  const auto is_refusal = [](const Put& put) { return put.error == Code::kBusy; };
+  for (;;) {
+    const auto error = put(cluster_.any_of(cluster_.members()), id, content).error;
+    if (!error || error == Code::kConflict) return;
+    if (std::ranges::all_of(history_.batches.at(id).puts, is_refusal) &&
+        cluster_.random().chance(0.3)) {
+      return cluster_.mark("a refused batch was given up");
+    }
+    cluster_.world().run_for(cluster_.random().around(500ms));
+  }
+}
+
+void Clients::produce(const std::string& producer) {
+  sim::Random& random = cluster_.random();
+  while (!finishing_) {
+    const ledger::BatchId id = new_batch(producer);
+    // Another client sends this id or an older one at the same time, perhaps with other content.
+    if (random.chance(0.2)) {
+      const ledger::BatchId again{producer, id.seq - random.below(2) * random.below(id.seq + 1)};
+      send_in_background(again, random.below(2));
+    }
+    send(id, 0);
+    cluster_.world().run_for(random.between(0s, 2 * cluster_.plan().pause));
+  }
+}
+
+void Clients::browse() {
+  sim::Random& random = cluster_.random();
+  while (!finishing_) {
+    Read read;
+    const size_t known = history_.reads.size();
+    const Version earlier =
+        known == 0
+            ? 0
+            : history_.reads[known - 1 - random.below(std::min<size_t>(known, 40))].info.version;
+    if (earlier != 0 && random.chance(0.4)) read.query.version = earlier;
+    read.query.allow_stale = random.chance(0.25);
+    if (read.query.allow_stale && !read.query.version && random.chance(0.5)) {
+      read.query.min_version = earlier;
+    }
+    if (read.is_latest() && random.chance(0.1)) read.pinned_for = random.between(1s, 20s);
+    open(cluster_.any_of(cluster_.members()), read, [&](const serve::View& view) {
+      random.chance(0.5) ? read_row(view) : read_factor(view, random.below(flows::kFlowModes));
+    });
+    cluster_.world().run_for(random.between(0s, 1s));
+  }
+}
+
+std::optional<serve::VersionInfo> Clients::read(NodeId node, const serve::Query& query) {
+  return open(node, {query}, [](const serve::View&) {});
+}
+
+std::optional<serve::VersionInfo> Clients::pin(NodeId node, Duration duration) {
+  return open(node, {.pinned_for = duration}, [](const serve::View&) {});
+}
+
+bool Clients::read_factors(NodeId node, Version version) {
+  const auto read_all = [&](const serve::View& view) {
+    for (int mode = 0; mode < flows::kFlowModes; ++mode) read_factor(view, mode);
+  };
+  return open(node, {{.version = version}}, read_all).has_value();
+}
+
+std::optional<serve::VersionInfo> Clients::open(NodeId node, Read read, Use use) {
+  read.began = cluster_.now();
+  const Version published = cluster_.highest_version();
+  const auto error = cluster_.ask(node, [&](serve::Service& service) {
+    const auto view =
+        read.pinned_for > 0s ? service.pin(read.pinned_for) : service.view(read.query);
+    read.info = view->info();
+    read.staleness_seconds = view->staleness().seconds;
+    read.ended = cluster_.now();
+    history_.reads.push_back(read);
+    use(*view);
+  });
+  if (!error) return read.info;
+  spdlog::trace("read on node {}: {}", node, error->what());
+
+  const bool opened = read.info.version != 0;
+  if (error->code() == Code::kGone) {
+    history_.losses.push_back(
+        {opened ? read.info.version : read.query.version.value_or(0), cluster_.now(), opened});
+    cluster_.mark(opened ? "a version's rows were gone" : "a version had expired");
+  } else {
+    require(
+        error->code() == Code::kUnavailable || (error->code() == Code::kNotFound && published == 0),
+        "a read failed oddly: {}", error->what());
+  }
+  return std::nullopt;
+}
+
+void Clients::read_factor(const serve::View& view, int mode) {
+  FactorRead factor{view.info().version, mode};
+  size_t announced = 0;
+  view.factor(
+      mode, [&](size_t rows) { announced = rows; },
+      [&](Key label, std::span<const float> values) {
+        factor.labels.push_back(label);
+        history_.rows.push_back({factor.version, mode, label, {{values.begin(), values.end()}}});
+      });
+  require(announced == factor.labels.size(), "a factor announced {} rows and had {}", announced,
+          factor.labels.size());
+  history_.factors.push_back(std::move(factor));
+}
+
+void Clients::read_row(const serve::View& view) {
+  const Key source{0, cluster_.random().below(20)};
+  auto values = view.row(flows::kSrc, source);
+  history_.rows.push_back({view.info().version, flows::kSrc, source, std::move(values)});
+}
+
+}  // namespace tidecp::simulation

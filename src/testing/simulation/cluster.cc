@@ -1,0 +1,107 @@
+#include "testing/simulation/cluster.h"
+
+namespace tidecp::simulation {
+
+Cluster::Cluster(Plan plan) : plan_(std::move(plan)), world_(plan_.seed) {
+  world_.fabric().conditions() = plan_.network;
+  for (NodeId id = 0; id < plan_.nodes; ++id) {
+    founders_.push_back({id, fmt::format("founder{}:1", id)});
+    members_.insert(id);
+  }
+  for (const NodeId id : members_) start(id);
+}
+
+void Cluster::start(NodeId id) {
+  if (machine(id).up()) return;
+  if (!nodes_.contains(id)) {
+    machine(id).drive().conditions() = plan_.drive;
+    machine(id).conditions().compute = plan_.compute;
+    machine(id).conditions().wall_skew_seconds =
+        static_cast<int64_t>(random().below(200'000)) - 100'000;
+  }
+  nodes_[id] = nullptr;
+  machine(id).start([this, id](Env& env) {
+    node::Options options = plan_.options;
+    options.self = id;
+    options.founders = founders_;
+    auto node = std::make_shared<node::Node>(env, std::move(options));
+    nodes_[id] = node.get();
+    return node;
+  });
+}
+
+void Cluster::stop(NodeId id, bool power_lost) {
+  highest_version();
+  absentees();
+  power_lost ? machine(id).lose_power() : machine(id).crash();
+}
+
+// Once the membership has changed, no node is told of founders: one with an empty disk would take
+// them for the whole cluster.
+void Cluster::install(NodeId id) {
+  founders_.clear();
+  members_.insert(id);
+  machine(id).drive().wipe();
+  start(id);
+}
+
+void Cluster::retire(NodeId id) {
+  founders_.clear();
+  stop(id);
+  members_.erase(id);
+}
+
+std::optional<Error> Cluster::ask(NodeId id, absl::FunctionRef<void(node::Node&)> request) {
+  try {
+    if (world_.call(id, [&] { request(*nodes_.at(id)); })) return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  }
+  return Error(Code::kUnavailable, "node {} is down", id);
+}
+
+node::Node* Cluster::node(NodeId id) { return machine(id).booted() ? nodes_.at(id) : nullptr; }
+
+ledger::Ledger* Cluster::ledger(NodeId id) {
+  return node(id) != nullptr ? &node(id)->ledger() : nullptr;
+}
+
+const ledger::State& Cluster::newest_state() {
+  static const ledger::State kNothing;
+  const ledger::State* newest = &kNothing;
+  uint64_t applied = 0;
+  for (const NodeId id : members_) {
+    ledger::Ledger* copy = ledger(id);
+    if (copy == nullptr || copy->consensus().applied_index() <= applied) continue;
+    applied = copy->consensus().applied_index();
+    newest = &copy->state();
+  }
+  return *newest;
+}
+
+std::optional<NodeId> Cluster::leader() {
+  std::optional<NodeId> leader;
+  uint64_t term = 0;
+  for (const NodeId id : members_) {
+    ledger::Ledger* copy = ledger(id);
+    if (copy == nullptr || !copy->consensus().is_leader()) continue;
+    if (copy->consensus().term() > term) leader = id;
+    term = std::max(term, copy->consensus().term());
+  }
+  return leader;
+}
+
+Version Cluster::highest_version() {
+  return highest_version_ = std::max(highest_version_, newest_state().latest_version());
+}
+
+std::set<NodeId> Cluster::absentees() {
+  std::set<NodeId> absent;
+  for (const NodeId id : members_) {
+    if (ledger(id) != nullptr && ledger(id)->consensus().caught_up()) arrived_.insert(id);
+    if (!arrived_.contains(id)) absent.insert(id);
+  }
+  return arrived_.empty() ? std::set<NodeId>() : absent;
+}
+
+}  // namespace tidecp::simulation

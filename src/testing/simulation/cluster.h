@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+
+#include "node/node.h"
+#include "testing/simulation/plan.h"
+#include "testing/simulation/verdict.h"
+
+namespace tidecp::simulation {
+
+// Whole nodes on simulated machines, as their operator sees them. The founders start at once.
+class Cluster {
+ public:
+  explicit Cluster(Plan plan);
+
+  const Plan& plan() const { return plan_; }
+  sim::World& world() { return world_; }
+  sim::Machine& machine(NodeId id) { return world_.machine(id); }
+  sim::Random& random() { return world_.random(); }
+  Time now() const { return world_.now(); }
+
+  void mark(const std::string& name) { ++marks_[name]; }
+  Marks& marks() { return marks_; }
+
+  // The machines in use, whether or not their nodes are running.
+  const std::set<NodeId>& members() const { return members_; }
+
+  template <class Nodes>
+  NodeId any_of(const Nodes& nodes) {
+    return *std::next(nodes.begin(), random().below(nodes.size()));
+  }
+
+  void start(NodeId id);  // Does nothing if it is running.
+  void stop(NodeId id, bool power_lost = false);
+
+  // Starts a node on a new machine, where it waits to be contacted.
+  void install(NodeId id);
+  void retire(NodeId id);
+
+  // A client's request. Returns its error, which is kUnavailable if the node stopped.
+  std::optional<Error> ask(NodeId id, absl::FunctionRef<void(node::Node&)> request);
+
+  // How a node answers a batch. A test may plant a bug here.
+  using Put = Version(node::Node&, Env&, const ledger::BatchId&, const tensor::Entries&);
+  std::function<Put> put = [](node::Node& node, Env&, const auto& id, const auto& entries) {
+    return node.put(id.producer, id.seq, entries).version;
+  };
+
+  // The rest look inside the nodes, as only a checker can. References last until time passes.
+  node::Node* node(NodeId id);  // These two are null if the node is down.
+  ledger::Ledger* ledger(NodeId id);
+  const ledger::State& newest_state();
+  std::optional<NodeId> leader();
+  Version highest_version();  // That any node has ever applied.
+
+  // The nodes that have never been seen caught up, if any other has. Their disks are as good as
+  // emptied.
+  std::set<NodeId> absentees();
+
+ private:
+  Plan plan_;
+  Marks marks_;
+  std::set<NodeId> members_;
+  std::vector<consensus::Member> founders_;
+  std::map<NodeId, node::Node*> nodes_;
+  std::set<NodeId> arrived_;
+  Version highest_version_ = 0;
+  sim::World world_;
+};
+
+}  // namespace tidecp::simulation

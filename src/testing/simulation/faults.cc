@@ -1,0 +1,245 @@
+// The faults that the nemesis chooses from.
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "testing/simulation/liveness.h"
+#include "testing/simulation/nemesis.h"
+
+namespace tidecp::simulation {
+namespace {
+
+constexpr NodeId kMostNewcomers = 20;
+
+}  // namespace
+
+void Nemesis::crash(NodeId victim) {
+  const bool power_lost = random_.chance(0.5);
+  cluster_.stop(victim, power_lost);
+  begin(
+      {power_lost ? "power loss" : "crash", {victim}, [this, victim] { cluster_.start(victim); }});
+  if (random_.chance(0.3)) end(std::prev(faults_.end()));  // Back before anyone has noticed.
+}
+
+void Nemesis::fail_sync(NodeId victim) {
+  sim::Machine& machine = cluster_.machine(victim);
+  machine.drive().conditions().fail_sync = true;
+  begin({"failing sync", {victim}, [this, victim, &machine] {
+           machine.drive().conditions().fail_sync = false;
+           cluster_.start(victim);
+         }});
+}
+
+void Nemesis::pause(NodeId victim) {
+  cluster_.machine(victim).pause();
+  begin({"pause", {victim}, [this, victim] { cluster_.machine(victim).resume(); }});
+}
+
+void Nemesis::slow_down(NodeId victim) {
+  cluster_.machine(victim).set_slowness(1 << (3 + random_.below(8)));
+  begin({"slowness", {victim}, [this, victim] { cluster_.machine(victim).set_slowness(1); }});
+}
+
+void Nemesis::isolate(NodeId victim) {
+  const uint64_t way = random_.below(3);
+  Fault fault{std::array{"isolation", "muteness", "deafness"}[way], {victim}};
+  for (NodeId other = 0; other < cluster_.plan().nodes + kMostNewcomers; ++other) {
+    if (way != 2) fault.cuts.emplace_back(victim, other);
+    if (way != 1) fault.cuts.emplace_back(other, victim);
+  }
+  begin(std::move(fault));
+}
+
+void Nemesis::cut_links(NodeId victim) {
+  Fault fault{"cut links", {victim}};
+  for (uint64_t left = 1 + random_.below(3); left > 0; --left) {
+    const NodeId other = cluster_.any_of(cluster_.members());
+    random_.chance(0.5) ? fault.cuts.emplace_back(victim, other)
+                        : fault.cuts.emplace_back(other, victim);
+  }
+  begin(std::move(fault));
+}
+
+void Nemesis::lose_packets(NodeId victim) {
+  begin(
+      {.name = "packet loss", .victims = {victim}, .packet_loss = 0.05 * (1 + random_.below(10))});
+}
+
+void Nemesis::fill_disk(NodeId victim) {
+  sim::Drive& drive = cluster_.machine(victim).drive();
+  const uint64_t capacity = std::exchange(drive.conditions().capacity_bytes,
+                                          drive.used_bytes() + random_.below(2) * (1 << 20));
+  begin({.name = "full disk",
+         .victims = {victim},
+         .undo = [&drive, capacity] { drive.conditions().capacity_bytes = capacity; },
+         .may_refuse = true});
+}
+
+void Nemesis::fill_memory(NodeId victim) {
+  const bool alone = impaired().empty() && faults_.empty() && admin_.is_idle();
+  uint64_t& bytes = cluster_.machine(victim).conditions().memory_bytes;
+  bytes = cluster_.plan().options.memory_limit_bytes;
+  begin({.name = "full memory",
+         .victims = {victim},
+         .undo = [&bytes] { bytes = 0; },
+         .may_refuse = true});
+  if (alone && nodes_up(cluster_) == cluster_.members()) demand_refusal(cluster_, clients_);
+}
+
+void Nemesis::damage_disk(NodeId victim) {
+  sim::Drive& drive = cluster_.machine(victim).drive();
+  cluster_.stop(victim, true);
+  damaged_.insert(victim);
+  std::string name = "empty disk";
+  if (const uint64_t way = random_.below(5); way < 2 && backups_.contains(victim)) {
+    name = "old disk";
+    drive.restore(backups_[victim]);
+  } else if (way == 2) {
+    name = "corrupt disk";
+    for (uint64_t left = 1 + random_.below(4); left > 0; --left) drive.flip_byte();
+    rotten_.insert(victim);
+  } else {
+    drive.wipe();
+  }
+  begin({name, {victim}, [this, victim] { cluster_.start(victim); }});
+  if (random_.chance(0.5)) end(std::prev(faults_.end()));
+}
+
+void Nemesis::replace(NodeId victim) {
+  if (cluster_.highest_version() == 0) return;
+  cluster_.stop(victim, true);
+  damaged_.insert(victim);
+  backups_.erase(victim);
+  cluster_.machine(victim).drive().wipe();
+  admin_.replace(victim);
+}
+
+void Nemesis::split() {
+  if (!damaged_.empty()) return;
+  std::map<NodeId, uint64_t> sides;
+  const uint64_t count = 2 + random_.below(2);
+  for (const NodeId node : cluster_.members()) sides[node] = random_.below(count);
+  Fault fault{"split", cluster_.members()};
+  for (const auto& [from, here] : sides) {
+    for (const auto& [to, there] : sides) {
+      if (here != there) fault.cuts.emplace_back(from, to);
+    }
+  }
+  begin(std::move(fault));
+}
+
+void Nemesis::drop_connections() {
+  double& chance = cluster_.world().fabric().conditions().break_chance;
+  chance = random_.chance(0.5) ? 0.001 : 0.02;
+  begin({.name = "breaking connections", .undo = [&chance] { chance = 0; }, .may_refuse = true});
+}
+
+void Nemesis::black_out() {
+  if (admin_.replacing()) return;
+  end_all();
+  for (const NodeId node : cluster_.members()) cluster_.stop(node, true);
+  for (const NodeId node : cluster_.members()) {
+    begin({"blackout", {node}, [this, node] { cluster_.start(node); }});
+  }
+  // Some nodes may stay away.
+  for (auto next = faults_.begin(); next != faults_.end();) {
+    if (const auto fault = next++; !is_minority(impaired()) || random_.chance(0.7)) end(fault);
+  }
+}
+
+bool Nemesis::is_calm() {
+  return cluster_.members().size() >= 3 && faults_.empty() && damaged_.empty() &&
+         admin_.is_idle() && nodes_up(cluster_) == cluster_.members();
+}
+
+void Nemesis::roll_back(NodeId victim, const sim::Drive::Image& old) {
+  cluster_.stop(victim, true);
+  damaged_.insert(victim);
+  cluster_.machine(victim).drive().restore(old);
+  cluster_.start(victim);
+}
+
+// A bare majority takes a batch, and then one of them forgets it.
+Nemesis::Forgotten Nemesis::forget_a_batch() {
+  std::vector<NodeId> nodes(cluster_.members().begin(), cluster_.members().end());
+  random_.shuffle(nodes);
+  const auto middle = nodes.begin() + largest_minority(nodes.size());
+  const sim::Drive::Image old = cluster_.machine(*middle).drive().save();
+  cluster_.world().fabric().partition({nodes.begin(), middle});
+  demand_progress(cluster_, clients_, {middle, nodes.end()});
+  cluster_.world().fabric().heal();
+  roll_back(*middle, old);
+  return {*middle, {middle + 1, nodes.end()}};
+}
+
+void Nemesis::restart_all() {
+  for (const NodeId node : cluster_.members()) cluster_.stop(node, true);
+  for (const NodeId node : cluster_.members()) cluster_.start(node);
+}
+
+void Nemesis::await_repair() {
+  cluster_.world().run_until([this] { return nodes_up(cluster_) == cluster_.members(); }, 20s,
+                             250ms);
+}
+
+// It meets the nodes that never knew, while those that do are away for less than a poll waits.
+void Nemesis::forget() {
+  if (!is_calm()) return;
+  cluster_.world().fabric().partition(forget_a_batch().holders);
+  cluster_.world().run_for(random_.between(1s, 4s));
+  cluster_.world().fabric().heal();
+  cluster_.mark("an old disk met the nodes that lagged");
+  await_repair();
+}
+
+// All restart, and for longer than a poll waits it reaches only the nodes that never knew.
+void Nemesis::forget_behind_cuts() {
+  if (!is_calm()) return;
+  const auto [victim, holders] = forget_a_batch();
+  restart_all();
+  Fault fault{"cut links to all that remember", {victim}};
+  const uint64_t way = random_.below(3);
+  for (const NodeId holder : holders) {
+    if (way != 2) fault.cuts.emplace_back(victim, holder);
+    if (way != 1) fault.cuts.emplace_back(holder, victim);
+  }
+  begin(std::move(fault));
+  cluster_.world().run_for(12s);
+  cluster_.mark("an old disk could not reach those that remember");
+}
+
+void Nemesis::outgrow() {
+  const std::set<NodeId> first = cluster_.members();
+  if (!is_calm() || first.size() != 3 || std::exchange(outgrown_, true)) return;
+  std::map<NodeId, sim::Drive::Image> old;
+  for (const NodeId node : first) old[node] = cluster_.machine(node).drive().save();
+  for (size_t added = 0; added <= first.size(); ++added) admin_.add();
+  if (!cluster_.world().run_until([this] { return is_calm(); }, 60s, 250ms)) return;
+  spdlog::info("nodes {} get back their disks from before the others came", first);
+  for (const NodeId node : first) roll_back(node, old[node]);
+  restart_all();
+  cluster_.mark("a whole earlier cluster came back");
+  await_repair();
+}
+
+// One failure leaves the latest version readable.
+void Nemesis::fail_alone() {
+  if (!is_calm()) return;
+  const std::set<NodeId> nodes = cluster_.members();
+  // A node that has left and was stopped may have held one of the copies.
+  const ledger::Published* latest = cluster_.newest_state().latest();
+  if (latest == nullptr || !std::ranges::includes(nodes, *latest->workers)) return;
+  const auto pinned = clients_.pin(cluster_.any_of(nodes), 30s);
+  if (!pinned) return;
+  std::set<NodeId> others = nodes;
+  const NodeId victim = others.extract(cluster_.any_of(nodes)).value();
+  cluster_.stop(victim, true);
+  begin({"lone failure", {victim}, [this, victim] { cluster_.start(victim); }});
+  const auto readable = [&] {
+    return clients_.read_factors(cluster_.any_of(others), pinned->version);
+  };
+  require(cluster_.world().run_until(readable, 20s, 250ms),
+          "version {} cannot be read without node {}", pinned->version, victim);
+}
+
+}  // namespace tidecp::simulation

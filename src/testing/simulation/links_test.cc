@@ -1,0 +1,168 @@
+// Episodes of bad links, whose faults depend only on their numbers, so that two commits compare.
+
+#include "net/topology.h"
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+constexpr auto kBarredForLoss = "node loses packets, so it gets no tiles for s";
+constexpr auto kSurveyed = "some workers do not reach each other, so more links are probed";
+constexpr auto kDetoured = "reaching node by way of node";
+constexpr auto kSteppedDown = "stepping down, in case another leader reaches more nodes";
+
+uint64_t setting(const char* name, uint64_t otherwise) {
+  const char* wanted = std::getenv(name);
+  return wanted != nullptr ? std::stoull(wanted) : otherwise;
+}
+
+// TIDECP_EPISODES runs more episodes, and TIDECP_NODES resizes the large cluster.
+class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void found_under_load(NodeId nodes) {
+    Plan plan = calm_plan(nodes);
+    plan.seed = GetParam();
+    found(plan);
+    clients().start();
+  }
+
+  // The leader is among them in even episodes.
+  std::vector<NodeId> pick(size_t count) {
+    const NodeId leader = cluster().leader().value();
+    const std::set<NodeId> followers = all_but({leader});
+    std::vector<NodeId> nodes(followers.begin(), followers.end());
+    random_.shuffle(nodes);
+    nodes.resize(count);
+    if (GetParam() % 2 == 0) nodes[0] = leader;
+    return nodes;
+  }
+
+  // The longest wait for a batch to be published, among those sent during `length`.
+  Duration worst_wait(const std::set<NodeId>& healthy, Duration length) {
+    const auto attempts = [this] { return cluster().marks()["computing on of nodes"]; };
+    const uint64_t before = attempts();
+    Duration worst{};
+    for (const Time end = world().now() + length; world().now() < end; world().run_for(500ms)) {
+      worst = std::max(worst, demand_progress(cluster(), clients(), healthy, 300s));
+    }
+    attempts_ = attempts() - before;
+    fmt::print("the worst wait was {:.1f} s, with {} attempts\n", to_seconds(worst), attempts_);
+    std::fflush(stdout);
+    world().fabric().heal();
+    return worst;
+  }
+
+  void lose_packets_at_a_minority(double chance) {
+    found_under_load(9);
+    const std::vector<NodeId> few = pick(4);
+    for (const NodeId one : few) {
+      for (const NodeId other : all_but(few)) world().fabric().lose_packets(one, other, chance);
+    }
+    EXPECT_LT(worst_wait(all_but(few), 60s), 15s);
+  }
+
+  // The leader is sound, and so is only a bare majority.
+  void surround_the_leader(NodeId nodes, size_t dead, double chance) {
+    found_under_load(nodes);
+    const std::set<NodeId> followers = all_but({cluster().leader().value()});
+    std::vector<NodeId> few(followers.begin(), followers.end());
+    random_.shuffle(few);
+    few.resize(largest_minority(nodes));
+    const auto stopped = few | std::views::take(dead);
+    for (const NodeId one : stopped) cluster().stop(one, true);
+    for (const NodeId one : few) {
+      for (const NodeId other : all_but({one})) world().fabric().lose_packets(one, other, chance);
+    }
+    EXPECT_LT(worst_wait(all_but(few), 70s), 15s);
+    EXPECT_EQ(cluster().marks()[kSteppedDown], 0);
+    for (const NodeId one : stopped) cluster().start(one);
+  }
+
+  static NodeId large() { return setting("TIDECP_NODES", 70); }
+  static Duration large_limit() { return large() <= net::kMostFullyConnected ? 30s : 90s; }
+
+  void cut_three_links_each(size_t count) {
+    found_under_load(large());
+    const std::vector<NodeId> few = pick(count);
+    for (const NodeId node : few) {
+      for (int i = 0; i < 3; ++i) world().fabric().cut(node, random_.below(large()));
+    }
+    EXPECT_LT(worst_wait(all_but(few), large_limit()), large_limit());
+  }
+
+  sim::Random random_{GetParam()};
+  uint64_t attempts_ = 0;
+};
+
+TEST_P(Links, AMinorityLosesATenthOfItsPackets) {
+  lose_packets_at_a_minority(0.1);
+  EXPECT_GT(cluster().marks()[kBarredForLoss], 0);
+}
+
+TEST_P(Links, AMinorityLosesAQuarterOfItsPackets) { lose_packets_at_a_minority(0.25); }
+TEST_P(Links, AMinorityLosesHalfItsPackets) { lose_packets_at_a_minority(0.5); }
+
+TEST_P(Links, ASoundLeaderStaysAmongLossyAndDeadNodes) { surround_the_leader(9, 1, 0.25); }
+TEST_P(Links, ASoundLeaderStaysAmongManyThatLoseNearlyHalf) { surround_the_leader(29, 7, 0.45); }
+
+TEST_P(Links, SlightLossEverywhereBlamesNobody) {
+  found_under_load(9);
+  for (const NodeId one : cluster().members()) {
+    for (const NodeId other : all_but({one})) world().fabric().lose_packets(one, other, 0.02);
+  }
+  EXPECT_LT(worst_wait(cluster().members(), 60s), 15s);
+  EXPECT_EQ(attempts_, 0);
+  EXPECT_EQ(cluster().marks()[kBarredForLoss], 0);
+}
+
+TEST_P(Links, AFewNodesOfALargeClusterLoseLinks) { cut_three_links_each(8); }
+TEST_P(Links, AMinorityOfALargeClusterLosesLinks) {
+  cut_three_links_each(largest_minority(large()));
+  EXPECT_GT(cluster().marks()[net::takes_detours(large()) ? kDetoured : kSurveyed], 0);
+}
+
+TEST_P(Links, TwoRacksOfALargeClusterLoseEachOther) {
+  found_under_load(large());
+  const std::vector<NodeId> racks = pick(large() / 8 * 2);
+  const std::vector<NodeId> one(racks.begin(), racks.begin() + large() / 8);
+  for (const NodeId from : one) {
+    for (const NodeId to : racks | std::views::drop(one.size())) world().fabric().cut(from, to);
+  }
+  EXPECT_LT(worst_wait(all_but(racks), large_limit()), large_limit());
+}
+
+TEST_P(Links, AnEighthOfALargeClusterReachesOnlyTheLeader) {
+  found_under_load(large());
+  const NodeId leader = cluster().leader().value();
+  std::vector<NodeId> few = pick(large() / 8);
+  std::erase(few, leader);
+  for (const NodeId from : few) {
+    for (const NodeId to : all_but({leader})) world().fabric().cut(from, to);
+  }
+  EXPECT_LT(worst_wait(all_but(few), large_limit()), large_limit());
+  EXPECT_LE(attempts_, 2);  // None of them returns while its links are cut.
+}
+
+TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {
+  found_under_load(large());
+  const Time end = world().now() + 30s;
+  for (const NodeId node : cluster().members()) {
+    world().spawn([this, node, end] {
+      for (world().run_for(random_.between(0s, 8s)); world().now() < end;
+           world().run_for(random_.between(0s, 8s))) {
+        cluster().machine(node).pause();
+        world().run_for(random_.between(0s, 1s));
+        cluster().machine(node).resume();
+      }
+    });
+  }
+  worst_wait(cluster().members(), 30s);
+  EXPECT_EQ(attempts_, 0);
+  EXPECT_EQ(cluster().marks()[kSurveyed], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Episode, Links,
+                         testing::Range<uint64_t>(0, setting("TIDECP_EPISODES", 1)));
+
+}  // namespace
+}  // namespace tidecp::simulation

@@ -1,0 +1,46 @@
+#include "testing/simulation/plan.h"
+
+namespace tidecp::simulation {
+namespace {
+
+template <class T>
+T one_of(sim::Random& random, std::initializer_list<T> choices) {
+  return choices.begin()[random.below(choices.size())];
+}
+
+}  // namespace
+
+Plan::Plan(uint64_t seed) : seed(seed) {
+  sim::Random random(~seed);
+  // From 17 nodes on, teams exchange on a grid, and batches are forwarded to a few writers.
+  nodes = random.chance(0.01) ? 17 + random.below(24)
+                              : one_of(random, {1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 9});
+
+  options.settings.rank = one_of(random, {1, 2, 3});
+  options.settings.values = static_cast<tensor::Values>(random.below(3));
+  options.retain_seconds = random.chance(0.15) ? 2 * 3600 : 0;
+  options.memory_limit_bytes = 1 << 30;
+  options.queue_entries = one_of(random, {40, 200, 100'000});
+  options.engine = {.strategy = static_cast<partition::Strategy>(random.below(3)),
+                    .first_tiles_per_node = one_of<size_t>(random, {1, 2, 4}),
+                    .round_entries = one_of<uint64_t>(random, {10, 300, 100'000}),
+                    .rebalance_cells = one_of<uint64_t>(random, {20, 100'000}),
+                    .least_log_bytes = one_of<uint64_t>(random, {30'000, 100'000, 1'000'000}),
+                    .refresh_effort = 0.002};
+  options.least_control_log_bytes = one_of(random, {1 << 10, 1 << 13, 1 << 20});
+  options.log.file_bytes = one_of(random, {1 << 10, 1 << 20});
+
+  network.latency = one_of<Duration>(random, {100us, 300us, 2ms});
+  drive.sync_latency = one_of<Duration>(random, {200us, 2ms, 20ms});
+  compute = one_of<Duration>(random, {20us, 200us, 1ms});
+
+  producers = one_of(random, {1, 2, 3});
+  pause = one_of<Duration>(random, {300ms, 600ms, 1200ms}) * producers;
+  scan_chance = random.chance(0.2) ? 0.08 : 0;
+  fault_steps = one_of(random, {4, 8, 16});
+  options.engine.least_checkpoint_bytes = one_of<uint64_t>(random, {100, 1000, 1 << 20});
+  options.engine.refresh_rest = one_of(random, {2, 10'000});
+  options.engine.bulk_load = random.chance(0.2);
+}
+
+}  // namespace tidecp::simulation

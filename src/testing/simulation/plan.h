@@ -1,0 +1,25 @@
+#pragma once
+
+#include "env/sim/world.h"
+#include "node/options.h"
+
+namespace tidecp::simulation {
+
+// What a seed decides before its run starts. A test may change any of it.
+struct Plan {
+  explicit Plan(uint64_t seed);
+
+  uint64_t seed;
+  NodeId nodes;
+  node::Options options;  // Tiny limits, so that checkpoints, splits and refusals come soon.
+  sim::Fabric::Conditions network;
+  sim::Drive::Conditions drive;
+  Duration compute;
+
+  int producers;
+  Duration pause;      // Typical, between a client's requests.
+  double scan_chance;  // That a batch is a scan, large enough to split a tile.
+  int fault_steps;
+};
+
+}  // namespace tidecp::simulation

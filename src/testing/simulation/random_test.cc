@@ -1,0 +1,146 @@
+// Random runs, and bugs that are planted to show that such runs would catch them.
+
+#include <gmock/gmock.h>
+
+#include "testing/simulation/liveness.h"
+#include "testing/simulation/trial.h"
+
+namespace tidecp::simulation {
+namespace {
+
+using Sabotage = std::function<void(Trial&)>;
+
+// The violation, or nothing. The seed's marks are added to `marks`.
+std::string play(uint64_t seed, Marks& marks, const Sabotage& sabotage = [](Trial&) {}) {
+  Trial trial{Plan(seed)};
+  sabotage(trial);
+  try {
+    trial.play();
+  } catch (const Violation& violation) {
+    return violation.what();
+  }
+  for (const auto& [mark, count] : trial.cluster.marks()) marks[mark] += count;
+  return {};
+}
+
+std::string first_violation(const Sabotage& sabotage) {
+  Marks marks;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    if (std::string violation = play(seed, marks, sabotage); !violation.empty()) return violation;
+  }
+  return {};
+}
+
+TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
+  Marks marks;
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    EXPECT_EQ(play(seed, marks), "") << "replay it with: simulate " << seed;
+  }
+  for (const char* mark : {
+           "a batch conflicted",
+           "a refused batch was given up",
+           "a stripe held a batch that was already admitted",
+           "a checkpoint was written while degraded",
+           "checkpoints rolled",
+           "a new membership waited for a checkpoint",
+           "a majority made progress during faults",
+           "a majority was impaired",
+           "a disk was repaired",
+           "an old disk met the nodes that lagged",
+           "an old disk could not reach those that remember",
+           "a node was added",
+           "a node was removed",
+           "a node was replaced",
+           "a version had expired",
+           "a version's rows were gone",
+           "a window was set",
+           "tiles were split",
+           "tiles were moved",
+           "spreading heavy sources by edits",
+           "the log was damaged",
+       }) {
+    EXPECT_GT(marks[mark], 0) << mark;
+  }
+}
+
+// The nemesis draws this fault too seldom for 200 seeds to be sure of it.
+TEST(Random, KeepsEveryPromiseWhenAWholeEarlierClusterComesBack) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan(seed);
+    plan.nodes = 3;
+    Trial trial{plan};
+    demand_convergence(trial.cluster, trial.clients);
+    trial.clients.start();
+    trial.cluster.world().run_for(4s);
+    trial.nemesis.outgrow();
+    EXPECT_EQ(trial.cluster.marks()["a whole earlier cluster came back"], 1);
+    trial.conclude();
+  }
+}
+
+TEST(Random, ASeedAlwaysGivesTheSameRun) {
+  const auto trace = [](uint64_t seed) {
+    Trial trial{Plan(seed)};
+    trial.play();
+    return trial.cluster.world().trace();
+  };
+  for (uint64_t seed = 1; seed <= 5; ++seed) EXPECT_EQ(trace(seed), trace(seed));
+  EXPECT_NE(trace(1), trace(2));
+}
+
+TEST(Planted, AnAcknowledgementBeforeAdmissionIsCaught) {
+  const auto hasty = [](Trial& trial) {
+    trial.cluster.put = [](node::Node& node, Env& env, const ledger::BatchId& id,
+                           const tensor::Entries& entries) {
+      const ledger::State& state = node.ledger().state();
+      if (!node.is_ready() || id.producer != "sensor-0" || state.book.find(id)) {
+        return node.put(id.producer, id.seq, entries).version;
+      }
+      env.spawn([&node, id, entries] {
+        try {
+          node.put(id.producer, id.seq, entries);
+        } catch (const Error&) {
+          return;
+        }
+      });
+      return state.latest_version() + 1;
+    };
+  };
+  EXPECT_NE(first_violation(hasty), "");
+}
+
+TEST(Planted, ASkippedSyncIsCaught) {
+  const auto careless = [](Trial& trial) {
+    for (const NodeId node : trial.cluster.members()) {
+      trial.cluster.machine(node).drive().conditions().ignore_sync = true;
+    }
+  };
+  EXPECT_NE(first_violation(careless), "");
+}
+
+TEST(Planted, ABatchStoredWithOtherCountsIsCaught) {
+  const auto doubling = [](Trial& trial) {
+    trial.cluster.put = [](node::Node& node, Env&, const ledger::BatchId& id,
+                           tensor::Entries entries) {
+      if (id.seq == 3) entries.counts[0] *= 2;
+      return node.put(id.producer, id.seq, std::move(entries)).version;
+    };
+  };
+  EXPECT_THAT(first_violation(doubling), testing::HasSubstr("stored cells are not the clients'"));
+}
+
+TEST(Planted, ARefusalThatHasAnEffectIsCaught) {
+  const auto lying = [](Trial& trial) {
+    trial.cluster.put = [](node::Node& node, Env& env, const ledger::BatchId& id,
+                           const tensor::Entries& entries) {
+      const Version version = node.put(id.producer, id.seq, entries).version;
+      if (env.random() % 8 == 0) throw Error(Code::kBusy, "not really");
+      return version;
+    };
+  };
+  EXPECT_THAT(first_violation(lying), testing::HasSubstr("refused"));
+}
+
+}  // namespace
+}  // namespace tidecp::simulation

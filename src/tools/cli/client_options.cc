@@ -1,0 +1,58 @@
+#include "tools/cli/client_options.h"
+
+#include <absl/strings/ascii.h>
+
+#include <boost/json.hpp>
+#include <cstdlib>
+#include <fstream>
+#include <thread>
+
+#include "base/error.h"
+
+namespace tidecp::cli {
+
+CLI::Option* ClientOptions::add_to(CLI::App& command) {
+  CLI::Option* url =
+      command
+          .add_option("--url", urls, "A node of the cluster; repeat it, or use commas, for more")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+  command.add_option("--token-file", token_file,
+                     "A file with the access token (default: $TIDECP_TOKEN)");
+  command.add_option("--ca-file", ca_file, "The certificate that signed the nodes' own, for https")
+      ->envname("TIDECP_CA_FILE");
+  return url;
+}
+
+client::Credentials ClientOptions::credentials() const {
+  std::string token;
+  if (!token_file.empty()) {
+    std::ifstream file(token_file);
+    if (!std::getline(file, token))
+      throw Error(Code::kInvalid, "cannot read a token from {}", token_file);
+  } else if (const char* from_environment = std::getenv("TIDECP_TOKEN")) {
+    token = from_environment;
+  }
+  absl::StripAsciiWhitespace(&token);
+  return {token, ca_file};
+}
+
+void await_acknowledged(client::Cluster& cluster) {
+  constexpr Duration kPatience = 5s;
+  std::optional<Version> behind;  // Any later version covers what this one lacks.
+  for (const Time end = std::chrono::steady_clock::now() + kPatience;
+       std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(100ms)) {
+    try {
+      const boost::json::value latest = cluster.get_json("/v1/versions/latest");
+      const auto version = latest.at("version").to_number<Version>();
+      if (!behind) behind = version;
+      if (version > *behind || latest.at("staleness").at("batches_behind") == 0) return;
+    } catch (const Error& error) {
+      if (error.code() != Code::kNotFound) throw;
+      behind = 0;
+    }
+  }
+  if (behind > 0) fmt::print(stderr, "Version {} lacks some acknowledged batches.\n", *behind);
+}
+
+}  // namespace tidecp::cli

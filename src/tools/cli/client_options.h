@@ -1,0 +1,30 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "tools/client/cluster.h"
+
+namespace tidecp::cli {
+
+// The flags of every command that talks to a cluster.
+struct ClientOptions {
+  std::vector<std::string> urls;
+  std::string token_file;
+  std::string ca_file;
+
+  // Adds --url (repeated, or split by commas), --token-file and --ca-file, and returns the first,
+  // for the caller to require. These options must outlive the parsing.
+  CLI::Option* add_to(CLI::App& command);
+
+  // The token is the file's, or else that of the environment's TIDECP_TOKEN.
+  client::Credentials credentials() const;
+  client::Cluster cluster() const { return {urls, credentials()}; }
+};
+
+// Waits a few seconds for a version that covers all that has been acknowledged so far, as one who
+// has just run `tidecp ingest` expects. Says so if there is only an older one.
+void await_acknowledged(client::Cluster& cluster);
+
+}  // namespace tidecp::cli

@@ -1,0 +1,110 @@
+#include <fmt/ranges.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "flows/timestamp.h"
+#include "serve/json.h"
+#include "tools/cli/client_options.h"
+#include "tools/cli/table.h"
+
+namespace tidecp::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kShownLabels = 5;
+
+struct FindingsOptions {
+  ClientOptions client;
+  std::string version = "latest";
+  std::string kind;
+  std::optional<Version> since;
+  std::vector<std::string> hide;
+  std::string hide_file;
+  size_t limit = 20;
+  bool json = false;
+};
+
+std::vector<std::string> read_networks(const std::string& path) {
+  std::ifstream file(path);
+  if (!file) throw Error(Code::kIo, "cannot read {}", path);
+  std::vector<std::string> networks;
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream words(line.substr(0, line.find('#')));
+    for (std::string word; words >> word;) networks.push_back(word);
+  }
+  return networks;
+}
+
+std::string target_of(const FindingsOptions& options) {
+  std::vector<std::string> hide = options.hide;
+  if (!options.hide_file.empty()) {
+    std::ranges::move(read_networks(options.hide_file), std::back_inserter(hide));
+  }
+  for (std::string& network : hide) network = client::percent_encode(network);
+  std::string target = fmt::format("/v1/versions/{}/findings?hide={}",
+                                   client::percent_encode(options.version), fmt::join(hide, ","));
+  if (!options.kind.empty()) target += "&kind=" + client::percent_encode(options.kind);
+  if (options.since) target += fmt::format("&since={}", *options.since);
+  return target;
+}
+
+std::string first_few(const json::value& labels) {
+  std::vector<std::string> shown;
+  for (const json::value& label : labels.as_array()) {
+    shown.push_back(shown.size() < kShownLabels ? plain(label) : "...");
+    if (shown.size() > kShownLabels) break;
+  }
+  return fmt::to_string(fmt::join(shown, ", "));
+}
+
+void print_finding(size_t place, const json::value& finding) {
+  const auto time = [&](std::string_view name) {
+    return flows::format_timestamp(finding.at(name).to_number<uint64_t>());
+  };
+  fmt::print("\n{}. {}, score {:.2f}, component {}\n   {}\n", place, plain(finding.at("kind")),
+             finding.at("score").to_number<double>(), plain(finding.at("component")),
+             plain(finding.at("reason")));
+  print_table({{"   from", first_few(finding.at("src"))},
+               {"   to", first_few(finding.at("dst"))},
+               {"   ports", first_few(finding.at("port"))},
+               {"   seen", fmt::format("{} to {}", time("first_seen"), time("last_seen"))}},
+              2);
+}
+
+void run(const FindingsOptions& options) {
+  const std::string target = target_of(options);
+  client::Cluster cluster = options.client.cluster();
+  if (options.version == "latest") await_acknowledged(cluster);
+  const json::value document = cluster.get_json(target);
+  if (options.json) {
+    fmt::print("{}", serve::to_text(document));
+    return;
+  }
+  const json::array& findings = document.at("findings").as_array();
+  fmt::print("Version {} has {} finding{}.\n", plain(document.at("version")), findings.size(),
+             findings.size() == 1 ? "" : "s");
+  for (size_t i = 0; i < std::min(findings.size(), options.limit); ++i) {
+    print_finding(i + 1, findings[i]);
+  }
+  if (findings.size() > options.limit) fmt::print("\nRaise --limit to see the rest.\n");
+}
+
+}  // namespace
+
+void add_findings_command(CLI::App& app) {
+  auto options = std::make_shared<FindingsOptions>();
+  CLI::App* command = app.add_subcommand("findings", "List scans and beacons, best first");
+  options->client.add_to(*command)->required();
+  command->add_option("--version", options->version, "The version to read")->capture_default_str();
+  command->add_option("--kind", options->kind, "Only port_scan, host_scan or beacon");
+  command->add_option("--since", options->since, "Only components born after this version");
+  command->add_option("--hide", options->hide, "Known-good hosts or CIDR networks")->delimiter(',');
+  command->add_option("--hide-file", options->hide_file, "A file of them; # starts a comment");
+  command->add_option("--limit", options->limit, "How many to print")->capture_default_str();
+  command->add_flag("--json", options->json, "Print the whole findings document");
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace tidecp::cli

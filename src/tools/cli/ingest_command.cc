@@ -1,0 +1,129 @@
+#include <unistd.h>
+
+#include <csignal>
+
+#include "tools/cli/client_options.h"
+#include "tools/ingest/ingest.h"
+
+namespace tidecp::cli {
+namespace {
+
+struct Flags {
+  ClientOptions client;
+  ingest::Plan plan;
+  std::vector<std::string> columns;
+  std::string time_zone = "UTC";
+  double patience_seconds = 600;
+  int modes = 0;
+  bool strict = false;
+  bool dry_run = false;
+  bool progress = isatty(STDERR_FILENO) != 0;
+};
+
+std::atomic<bool> stop = false;
+
+// A second signal ends the process at once, which loses nothing.
+void stop_at_signals() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { stop = true; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+}
+
+void run(Flags& flags) {
+  ingest::Plan& plan = flags.plan;
+  ingest::Options& options = plan.options;
+  options.mapping = ingest::parse_mapping(flags.columns);
+  if (!absl::LoadTimeZone(flags.time_zone, &options.time_zone)) {
+    throw Error(Code::kInvalid, "{} is not a time zone, such as Europe/Prague", flags.time_zone);
+  }
+  // Abseil matches these fields and then ignores them, which would put every row on the 1st.
+  const auto has = [&](const char* field) {
+    return options.time_format.find(field) != std::string::npos;
+  };
+  if ((has("%j") || has("%V")) && !has("%d")) {
+    throw Error(Code::kInvalid, "--time-format cannot take the date from %j or %V: use %m and %d");
+  }
+  if (plan.paths.empty()) {
+    if (isatty(STDIN_FILENO))
+      throw Error(Code::kInvalid, "name a file or a folder, or pipe a log in");
+    plan.paths = {"-"};
+  }
+  // A pipe is read until it closes, which would hold up the following of files.
+  if (std::ranges::count(plan.paths, "-") > 0 && std::exchange(plan.follow, false) &&
+      plan.paths.size() > 1) {
+    throw Error(Code::kInvalid, "--follow takes either files or standard input");
+  }
+
+  std::optional<client::Cluster> cluster;
+  if (!flags.client.urls.empty()) {
+    const client::Settings settings =
+        cluster.emplace(flags.client.urls, flags.client.credentials()).discover();
+    options.schema = settings.schema;
+    options.values = settings.values;
+  } else if (!flags.dry_run) {
+    throw Error(Code::kInvalid, "--url is required, except with --dry-run");
+  } else if (flags.modes != 0) {
+    options.schema = flows::Schema::tensor(flags.modes);
+    options.values = tensor::Values::kCount;
+  }
+  if (flags.dry_run) plan.jobs = 1;
+  const auto destination = flags.dry_run ? ingest::to_standard_output(options.schema)
+                                         : ingest::to_cluster(*cluster, options.schema,
+                                                              from_seconds(flags.patience_seconds));
+
+  if (plan.follow) stop_at_signals();
+  ingest::Report report(stderr, flags.progress && !flags.dry_run);
+  const ingest::Totals totals = ingest::ingest(plan, *destination, report, stop);
+  fmt::print(flags.dry_run ? stderr : stdout, "{}{}\n", flags.dry_run ? "dry run: " : "",
+             totals.summary());
+  if (totals.files == 0 && !plan.follow) throw Error(Code::kInvalid, "no flow log was found");
+  const bool strict = flags.strict || !options.schema.is_flows();
+  if (totals.failed_files > 0 || (strict && totals.tally.broken > 0)) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_ingest_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("ingest", "Send flow logs or .tns files, each row once");
+  const auto flags = std::make_shared<Flags>();
+  ingest::Plan& plan = flags->plan;
+  CLI::Option* const url = flags->client.add_to(command);
+  command.add_option("paths", plan.paths, "Files and folders; - or none is standard input");
+  command.add_flag("-f,--follow", plan.follow, "Go on with new rows and new files until stopped");
+  command
+      .add_option("--column", flags->columns,
+                  "ROLE=NAME, for src, dst, port, ts, count, proto, sport or flags")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--fields", plan.options.fields, "The columns of a table that has no header")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--time-format", plan.options.time_format, "Such as '%d/%m/%Y %H:%M:%S'");
+  command.add_option("--time-zone", flags->time_zone, "Of times that name none")
+      ->capture_default_str();
+  command.add_flag("--portless", plan.options.portless, "Send ICMP and the like too, as port 0");
+  command.add_flag_function(
+      "--one-way,!--two-way", [flags](int64_t votes) { flags->plan.options.one_way = votes > 0; },
+      "Whether replies have rows of their own, to be left out; by default only nfdump's do");
+  command
+      .add_option("--sensor", plan.upload.sensor,
+                  "Begins producer names, and tells equal logs apart")
+      ->capture_default_str();
+  command.add_option("--jobs", plan.jobs, "Files in flight at once")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command.add_option("--patience", flags->patience_seconds, "Seconds for which a batch is retried")
+      ->check(CLI::Range(1.0, 1e7))
+      ->capture_default_str();
+  command.add_flag("--strict", flags->strict, "Exit with 1 if any row is broken");
+  command.add_flag("--progress,!--no-progress", flags->progress, "By default on a terminal only");
+  CLI::Option* const dry_run =
+      command.add_flag("--dry-run", flags->dry_run, "Print the entries as CSV, and send nothing");
+  command.add_option("--modes", flags->modes, "For a dry run of .tns files with no cluster")
+      ->needs(dry_run)
+      ->excludes(url);
+  command.callback([flags] { run(*flags); });
+}
+
+}  // namespace tidecp::cli

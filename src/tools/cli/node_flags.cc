@@ -1,0 +1,117 @@
+#include "tools/cli/node_flags.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include "base/parallel.h"
+#include "env/os/limits.h"
+
+namespace tidecp::cli {
+namespace {
+
+constexpr uint64_t kRoundEntriesPerThread = 250'000;
+
+const std::map<std::string, partition::Strategy>& strategy_names() {
+  using enum partition::Strategy;
+  static const std::map<std::string, partition::Strategy> names{
+      {"naive", kNaive}, {"greedy-target", kGreedyTarget}, {"max-min-fit", kMaxMinFit}};
+  return names;
+}
+
+int machine_cores() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
+uint64_t machine_memory_mb() { return os::memory_limit_bytes() >> 20; }
+
+node::Usage process_usage() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const auto seconds = [](timeval time) { return time.tv_sec + time.tv_usec * 1e-6; };
+  return {seconds(usage.ru_utime) + seconds(usage.ru_stime), background_cpu_seconds(),
+          static_cast<uint64_t>(usage.ru_maxrss) << 10};
+}
+
+}  // namespace
+
+void NodeFlags::add_to(CLI::App& command) {
+  settings_ = command.add_option_group("Settings", "Fixed when the cluster first starts");
+  settings_->option_defaults()->always_capture_default();
+  settings_->add_option("--rank", rank_, "Components in the model")->check(CLI::Range(1, kMaxRank));
+  settings_->add_option("--values", values_, "How a cell's count becomes its value")
+      ->check(CLI::IsMember(tensor::kValuesNames));
+  auto* bins = settings_->add_option("--bin-seconds", bin_seconds_, "The width of a time bin");
+  settings_->add_option("--modes", modes_, "Hold a generic tensor with this many modes, not flows")
+      ->check(CLI::Range(kMinModes, kMaxModes))
+      ->default_str("")
+      ->excludes(bins);
+
+  tuning_ = command.add_option_group("Operation", "May change at any start");
+  tuning_
+      ->add_option("--credentials", credentials_,
+                   "A folder made by `tidecp keys`: turns on TLS and tokens")
+      ->check(CLI::ExistingDirectory)
+      ->transform([](const std::string& dir) { return std::filesystem::absolute(dir).string(); });
+  tuning_
+      ->add_option("--retain-hours", retain_hours_,
+                   "Expire older cells, once every node says the same [never]")
+      ->check(CLI::Range(0.0, 1e7));
+  tuning_->add_option("--threads", threads_, "Threads that compute [the node's share of the cores]")
+      ->check(CLI::Range(1, 1024));
+  tuning_->add_option("--memory-limit-mb", memory_limit_mb_,
+                      "Refuse batches near this [its share of the memory]");
+  tuning_->add_option(
+      "--disk-limit-mb", disk_limit_mb_,
+      "Bound the node's folder; a quarter to half stays free for checkpoints [the whole disk]");
+  tuning_->add_option("--partitioning", partitioning_, "How tiles are assigned to nodes")
+      ->check(CLI::IsMember(strategy_names()))
+      ->capture_default_str();
+  tuning_->add_flag("--bulk-load", bulk_load_,
+                    "Under a lasting backlog, load faster and publish seldom");
+  tuning_->add_option("--log-level", log_level_)
+      ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
+      ->capture_default_str();
+}
+
+std::vector<std::string> NodeFlags::arguments(int nodes) const {
+  std::vector<std::string> arguments;
+  const auto add = [&](std::string name, std::string value) {
+    arguments.insert(arguments.end(), {std::move(name), std::move(value)});
+  };
+  for (const CLI::App* group : {settings_, tuning_}) {
+    for (const CLI::Option* option : group->get_options()) {
+      if (option->count() == 0) continue;
+      arguments.push_back(option->get_name());
+      if (option->get_expected_min() > 0) arguments.push_back(option->as<std::string>());
+    }
+  }
+  if (threads_ == 0) add("--threads", std::to_string(std::max(1, machine_cores() / nodes)));
+  if (memory_limit_mb_ == 0) add("--memory-limit-mb", std::to_string(machine_memory_mb() / nodes));
+  return arguments;
+}
+
+int NodeFlags::threads() const { return threads_ > 0 ? threads_ : machine_cores(); }
+
+node::Options NodeFlags::options() const {
+  const auto schema =
+      modes_ > 0 ? flows::Schema::tensor(modes_) : flows::Schema::flows(bin_seconds_);
+  if (retain_hours_ > 0 && modes_ > 0) {
+    throw Error(Code::kInvalid, "--retain-hours needs flows: a generic tensor has no hours");
+  }
+  const uint64_t round_entries = kRoundEntriesPerThread * threads();
+  return {.settings = {schema, tensor::values_named(values_), rank_},
+          .insist_on_settings = settings_->count_all() > 0,
+          .retain_seconds = static_cast<uint64_t>(std::ceil(retain_hours_ * 3600)),
+          .memory_limit_bytes = (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb())
+                                << 20,
+          .queue_entries = std::max<uint64_t>(1'000'000, 2 * round_entries),
+          .engine = {.strategy = strategy_names().at(partitioning_),
+                     .round_entries = round_entries,
+                     .rebalance_cells = 2 * round_entries,
+                     .bulk_load = bulk_load_},
+          .log = {.long_log = bulk_load_},
+          .usage = process_usage};
+}
+
+}  // namespace tidecp::cli

@@ -1,0 +1,112 @@
+#include "base/error.h"
+#include "serve/json.h"
+#include "tools/cli/client_options.h"
+#include "tools/cli/table.h"
+
+namespace tidecp::cli {
+namespace {
+
+namespace json = boost::json;
+
+struct StatusOptions {
+  ClientOptions client;
+  bool json = false;
+};
+
+uint64_t whole(const json::value& object, std::string_view name) {
+  return object.at(name).to_number<uint64_t>();
+}
+
+// A stale version is better than none when the cluster is in trouble.
+json::value latest_version(client::Cluster& cluster) {
+  for (const char* target : {"/v1/versions/latest", "/v1/versions/latest?allow_stale=true"}) {
+    try {
+      return cluster.get_json(target, 0s);
+    } catch (const Error& error) {
+      if (error.code() == Code::kNotFound) break;
+      if (error.code() != Code::kUnavailable) throw;
+    }
+  }
+  return nullptr;
+}
+
+std::string describe_staleness(const json::value& staleness) {
+  std::string text =
+      fmt::format("{:.1f} s; batches behind: {}", staleness.at("seconds").to_number<double>(),
+                  whole(staleness, "batches_behind"));
+  if (!staleness.at("confirmed").as_bool()) text += "; this node cannot confirm that it is current";
+  if (staleness.at("refreshing").as_bool()) text += "; waiting for a refresh";
+  if (staleness.at("recovering").as_bool()) text += "; rebuilding lost tiles";
+  return text;
+}
+
+void print_summary(const json::value& cluster, const json::value& version) {
+  const json::array& nodes = cluster.at("nodes").as_array();
+  size_t up = 0;
+  uint64_t total = 0;
+  uint64_t most = 0;
+  for (const json::value& node : nodes) {
+    if (!node.at("up").as_bool()) continue;
+    ++up;
+    total += whole(node, "nonzeros");
+    most = std::max(most, whole(node, "nonzeros"));
+  }
+  std::vector<TableRow> rows = {
+      {"Nodes", fmt::format("{} of {} up", up, nodes.size())},
+      {"Leader", cluster.at("leader").is_null() ? "none" : plain(cluster.at("leader"))},
+      {"Model",
+       fmt::format("rank {}, {} values", whole(cluster, "rank"), plain(cluster.at("values")))}};
+  if (cluster.at("refusing").as_bool()) rows.push_back({"Refusing", plain(cluster.at("refusal"))});
+  if (version.is_null()) {
+    rows.push_back({"Version", "none can be read"});
+  } else {
+    rows.push_back({"Version", plain(version.at("version"))});
+    rows.push_back({"Nonzeros", with_commas(whole(version, "nonzeros"))});
+    rows.push_back(
+        {"Fit", fmt::format("{:.4f} ({})", version.at("fit").to_number<double>(),
+                            version.at("fit_is_exact").as_bool() ? "exact" : "estimated")});
+    rows.push_back({"Staleness", describe_staleness(version.at("staleness"))});
+  }
+  if (total > 0) {
+    const double balance = static_cast<double>(most) * up / total;
+    rows.push_back({"Balance", fmt::format("the fullest node holds {:.2f}x the mean", balance)});
+  }
+  print_table(rows, 2);
+}
+
+void print_nodes(const json::value& cluster) {
+  std::vector<TableRow> rows = {
+      {"ID", "URL", "STATE", "NONZEROS", "TILES", "MEMORY", "DISK", "SENT TO PEERS"}};
+  for (const json::value& node : cluster.at("nodes").as_array()) {
+    rows.push_back({plain(node.at("id")), plain(node.at("url")), plain(node.at("state")),
+                    with_commas(whole(node, "nonzeros")), plain(node.at("tiles")),
+                    in_bytes(whole(node, "memory_bytes")), in_bytes(whole(node, "disk_bytes")),
+                    in_bytes(whole(node, "peer_bytes_sent"))});
+  }
+  print_table(rows, 3);
+}
+
+void run(const StatusOptions& options) {
+  client::Cluster cluster = options.client.cluster();
+  const json::value document = cluster.get_json("/v1/cluster", 3s);
+  const json::value version = latest_version(cluster);
+  if (options.json) {
+    fmt::print("{}", serve::to_text(json::object{{"cluster", document}, {"latest", version}}));
+    return;
+  }
+  print_summary(document, version);
+  fmt::print("\n");
+  print_nodes(document);
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  auto options = std::make_shared<StatusOptions>();
+  CLI::App* command = app.add_subcommand("status", "Show the nodes and the latest version");
+  options->client.add_to(*command)->required();
+  command->add_flag("--json", options->json, "Print the cluster and version documents");
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace tidecp::cli

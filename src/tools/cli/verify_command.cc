@@ -1,0 +1,63 @@
+#include "base/error.h"
+#include "tools/cli/client_options.h"
+#include "tools/cli/table.h"
+
+namespace tidecp::cli {
+namespace {
+
+constexpr double kPromisedRatio = 0.98;
+
+struct VerifyOptions {
+  ClientOptions client;
+  uint64_t seed = 1;
+  bool json = false;
+};
+
+// A model that explains nothing is matched by any other.
+double ratio(double live, double reference) { return reference > 0 ? live / reference : 1; }
+
+void run(const VerifyOptions& options) {
+  client::Cluster cluster = options.client.cluster();
+  cluster.discover(/*adopt_nodes=*/false);  // Finds a node that answers.
+  client::Connection node(cluster.pick(), cluster.credentials(), 24h);
+  const client::Response response = node.post(fmt::format("/v1/verify?seed={}", options.seed));
+  response.require_success();
+  const boost::json::value result = response.json();
+  const auto fit = [&](std::string_view name) { return result.at(name).to_number<double>(); };
+  const double live = fit("exact_fit");
+  const double promised = ratio(live, std::max(fit("continued_fit"), fit("random_fit")));
+  if (options.json) {
+    fmt::print("{}", response.body);
+  } else {
+    const auto refit = [&](const char* title, std::string_view name) {
+      return TableRow{title, fmt::format("{:.5f}", fit(name)),
+                      fmt::format("{:.4f}", ratio(live, fit(name)))};
+    };
+    print_table({{"Version " + plain(result.at("version")), "FIT", "LIVE / REFIT"},
+                 {"Live model, as reported", fmt::format("{:.5f}", fit("reported_fit"))},
+                 {"Live model, exact", fmt::format("{:.5f}", live)},
+                 refit("ALS continued from it", "continued_fit"),
+                 refit("Best of five random starts", "random_fit"),
+                 refit("Seeded refit", "seeded_fit")},
+                1);
+    if (promised >= kPromisedRatio) fmt::print("\nThe version is within 2% of a refit.\n");
+  }
+  if (promised < kPromisedRatio) {
+    throw Error(Code::kConflict, "the live fit is {:.4f} of a refit's, below the promised {}",
+                promised, kPromisedRatio);
+  }
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& app) {
+  auto options = std::make_shared<VerifyOptions>();
+  CLI::App* command = app.add_subcommand(
+      "verify", "Refit the latest version's cells from scratch, and compare the fits");
+  options->client.add_to(*command)->required();
+  command->add_option("--seed", options->seed, "Of the random starts")->capture_default_str();
+  command->add_flag("--json", options->json, "Print the fits as JSON");
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace tidecp::cli

@@ -1,0 +1,106 @@
+#include "tools/client/cluster.h"
+
+#include <boost/json.hpp>
+#include <random>
+#include <thread>
+
+#include "base/error.h"
+
+namespace tidecp::client {
+namespace {
+
+namespace json = boost::json;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kShunAfterAnswer = 2s;
+constexpr Duration kShunAfterSilence = 20s;
+
+Settings settings_of(const json::value& document) {
+  try {
+    return {document.at("rank").to_number<int>(),
+            tensor::values_named(json::value_to<std::string>(document.at("values"))),
+            flows::Schema::described(json::value_to<std::vector<std::string>>(document.at("modes")),
+                                     document.at("bin_seconds").to_number<uint64_t>())};
+  } catch (const std::exception&) {
+    throw Error(Code::kCorrupt, "/v1/cluster does not give the settings of a tidecp cluster");
+  }
+}
+
+}  // namespace
+
+Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
+    : credentials_(std::move(credentials)) {
+  if (urls.empty()) throw Error(Code::kInvalid, "no node's URL was given");
+  for (const std::string& url : urls) add(url);
+}
+
+void Cluster::add(std::string_view url) {
+  const std::string normal = normal_url(url);
+  if (std::ranges::count(nodes_, normal, &Node::url) == 0) nodes_.push_back({normal, Time()});
+}
+
+json::value Cluster::get_json(std::string_view target, Duration patience) {
+  const Time deadline = Clock::now() + patience;
+  const size_t nodes = urls().size();
+  const Duration timeout =
+      std::max<Duration>(nodes > 1 ? std::min<Duration>(patience / 2, 10s) : patience, 1s);
+  for (size_t attempt = 1;; ++attempt) {
+    const std::string url = pick();
+    Response response;
+    try {
+      response = Connection(url, credentials_, timeout).get(target);
+      response.require_success();
+      return response.json();
+    } catch (const Error& error) {
+      if (error.code() != Code::kUnavailable || Clock::now() >= deadline) throw;
+    }
+    report_failure(url, response.status != 0);
+    if (attempt >= std::min<size_t>(nodes, 8)) std::this_thread::sleep_for(100ms);
+  }
+}
+
+Settings Cluster::discover(bool adopt_nodes, Duration patience) {
+  const json::value document = get_json("/v1/cluster", patience);
+  const Settings settings = settings_of(document);
+  if (!adopt_nodes) return settings;
+
+  std::vector<std::string> listed;
+  for (const json::value& node : document.at("nodes").as_array()) {
+    if (const auto* url = node.at("url").if_string(); url && !url->empty())
+      listed.emplace_back(*url);
+  }
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::find_first_of(nodes_, listed, {}, &Node::url) == nodes_.end()) return settings;
+  for (const std::string& url : listed) add(url);
+  next_ = std::random_device()();  // So that many clients do not all start at one node.
+  return settings;
+}
+
+std::vector<std::string> Cluster::urls() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> urls(nodes_.size());
+  std::ranges::transform(nodes_, urls.begin(), &Node::url);
+  return urls;
+}
+
+std::string Cluster::pick(std::string_view other_than) {
+  const std::lock_guard lock(mutex_);
+  const Time now = Clock::now();
+  const Node* best = nullptr;
+  for (size_t tried = 0; tried < nodes_.size(); ++tried) {
+    const Node& node = nodes_[next_++ % nodes_.size()];
+    if (node.url == other_than) continue;
+    if (node.shunned_until <= now) return node.url;
+    if (best == nullptr || node.shunned_until < best->shunned_until) best = &node;
+  }
+  return best != nullptr ? best->url : nodes_.front().url;
+}
+
+void Cluster::report_failure(const std::string& url, bool answered) {
+  const std::lock_guard lock(mutex_);
+  const auto node = std::ranges::find(nodes_, url, &Node::url);
+  if (node != nodes_.end())
+    node->shunned_until = Clock::now() + (answered ? kShunAfterAnswer : kShunAfterSilence);
+}
+
+}  // namespace tidecp::client

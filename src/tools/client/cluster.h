@@ -1,0 +1,58 @@
+#pragma once
+
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "flows/schema.h"
+#include "tensor/entries.h"
+#include "tensor/values.h"
+#include "tools/client/connection.h"
+
+namespace tidecp::client {
+
+// What a cluster was created with.
+struct Settings {
+  int rank = 0;
+  tensor::Values values = tensor::Values::kLog1p;
+  flows::Schema schema;
+};
+
+// The nodes that a client may talk to, and which of them have just failed it. Thread-safe.
+class Cluster {
+ public:
+  // Throws kInvalid if `urls` is empty or one is malformed. Contacts nobody.
+  Cluster(std::vector<std::string> urls, Credentials credentials);
+
+  // GETs a document from the first node that can answer, trying for up to `patience`. Throws
+  // kUnavailable if none does, and otherwise as Response::require_success.
+  boost::json::value get_json(std::string_view target, Duration patience = 10s);
+
+  // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided
+  // that it lists a known one: behind a proxy or a tunnel, its URLs mean nothing here.
+  Settings discover(bool adopt_nodes = true, Duration patience = 10s);
+
+  std::vector<std::string> urls() const;
+  const Credentials& credentials() const { return credentials_; }
+
+  // The next node in turn, passing over `other_than` and those that failed lately, if it can.
+  std::string pick(std::string_view other_than = {});
+
+  // A node that did not even answer is passed over for longer, since trying it costs a timeout.
+  void report_failure(const std::string& url, bool answered = false);
+
+ private:
+  struct Node {
+    std::string url;
+    Time shunned_until;
+  };
+
+  void add(std::string_view url);
+
+  const Credentials credentials_;
+  mutable std::mutex mutex_;
+  std::vector<Node> nodes_;
+  size_t next_ = 0;
+};
+
+}  // namespace tidecp::client

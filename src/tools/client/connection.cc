@@ -1,0 +1,241 @@
+#include "tools/client/connection.h"
+
+#include <absl/strings/ascii.h>
+
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/url.hpp>
+#include <mutex>
+#include <optional>
+
+#include "base/error.h"
+
+namespace tidecp::client {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using Request = http::request<http::span_body<const char>>;
+using Sink = absl::FunctionRef<void(BytesView)>;
+
+constexpr size_t kPieceBytes = 64 << 10;
+constexpr size_t kMaxKeptBodyBytes = size_t{1} << 30;
+constexpr Duration kMaxConnectTime = 3s;
+
+// Shared, since loading authorities takes far longer than a handshake.
+asio::ssl::context& tls_context(const std::string& ca_file) {
+  static std::mutex mutex;
+  static std::map<std::string, asio::ssl::context> contexts;
+  const std::lock_guard lock(mutex);
+  if (const auto found = contexts.find(ca_file); found != contexts.end()) return found->second;
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  context.set_verify_mode(asio::ssl::verify_peer);
+  beast::error_code error;
+  // NOLINTNEXTLINE(bugprone-unused-return-value): it returns `error`.
+  ca_file.empty() ? context.set_default_verify_paths(error)
+                  : context.load_verify_file(ca_file, error);
+  if (error)
+    throw Error(Code::kInvalid, "cannot read a certificate from {}: {}", ca_file, error.message());
+  return contexts.emplace(ca_file, std::move(context)).first->second;
+}
+
+Code code_of(int status) {
+  if (status == 404) return Code::kNotFound;
+  if (status == 409) return Code::kConflict;
+  if (status == 410) return Code::kGone;
+  if (status == 429) return Code::kBusy;
+  return status >= 500 || status == 408 ? Code::kUnavailable : Code::kInvalid;
+}
+
+}  // namespace
+
+class Connection::Impl {
+ public:
+  Impl(std::string text, const Credentials& credentials, Duration timeout)
+      : url(std::move(text)), token_(credentials.token), timeout_(timeout) {
+    const boost::urls::url_view parsed(url);
+    host_ = parsed.host_address();
+    authority_ = parsed.encoded_host_and_port();
+    if (parsed.scheme() == "https") tls_context_ = &tls_context(credentials.ca_file);
+    // A number, since a minimal system has no /etc/services to look a name up in.
+    port_ = parsed.port();
+    if (port_.empty()) port_ = tls_context_ != nullptr ? "443" : "80";
+    host_is_name_ = parsed.host_type() == boost::urls::host_type::name;
+  }
+
+  Response call(std::string_view method, std::string_view target, std::string_view content_type,
+                BytesView body, const Sink* sink) {
+    Request request(http::string_to_verb(method), target, 11);
+    request.set(http::field::host, authority_);
+    if (!token_.empty()) request.set(http::field::authorization, "Bearer " + token_);
+    if (!content_type.empty()) request.set(http::field::content_type, content_type);
+    request.body() = {body.data(), body.size()};
+    request.prepare_payload();
+
+    // A node may have closed a connection that lay idle, which is no fault of the node.
+    for (bool reused = reusable_;; reused = false) {
+      Response response;
+      try {
+        if (!std::exchange(reusable_, false)) connect();
+        tls_ ? exchange(*tls_, request, response, sink) : exchange(*tcp_, request, response, sink);
+        return response;
+      } catch (const beast::system_error& error) {
+        if (reused && response.status == 0 && error.code() != beast::error::timeout) continue;
+        throw Error(Code::kUnavailable, "{}: {}", url, error.code().message());
+      }
+    }
+  }
+
+  const std::string url;
+
+ private:
+  // Runs one asynchronous operation to its end, since only those can time out.
+  template <class Start>
+  beast::error_code await(Duration timeout, Start start) {
+    beast::error_code result;
+    tcp_->expires_after(timeout);
+    start([&result](beast::error_code error, const auto&...) { result = error; });
+    io_.restart();
+    io_.run();
+    return result;
+  }
+
+  static void require(beast::error_code error) {
+    if (error) throw beast::system_error(error);
+  }
+
+  void connect() {
+    tls_.reset();
+    tcp_.emplace(io_);
+    buffer_.clear();
+    buffer_.reserve(kPieceBytes);
+    const auto endpoints = asio::ip::tcp::resolver(io_).resolve(host_, port_);
+    require(await(std::min(timeout_, kMaxConnectTime),
+                  [&](auto done) { tcp_->async_connect(endpoints, done); }));
+    tcp_->socket().set_option(asio::ip::tcp::no_delay(true));
+    if (tls_context_ == nullptr) return;
+
+    tls_.emplace(*tcp_, *tls_context_);
+    // A proxy picks its certificate by this name. An address is not allowed there.
+    if (host_is_name_) SSL_set_tlsext_host_name(tls_->native_handle(), host_.c_str());
+    tls_->set_verify_callback(asio::ssl::host_name_verification(host_));
+    const auto error = await(
+        timeout_, [&](auto done) { tls_->async_handshake(asio::ssl::stream_base::client, done); });
+    if (error.category() == asio::error::get_ssl_category()) {
+      throw Error(Code::kUnavailable, "{}: TLS failed ({}); check the URL and --ca-file", url,
+                  error.message());
+    }
+    require(error);
+  }
+
+  template <class Stream>
+  void exchange(Stream& stream, const Request& request, Response& response, const Sink* sink) {
+    // A node may answer and hang up before it has read the whole body, so read in any case.
+    const auto unsent =
+        await(timeout_, [&](auto done) { http::async_write(stream, request, done); });
+    if (unsent == beast::error::timeout) require(unsent);
+
+    http::response_parser<http::buffer_body> parser;
+    parser.body_limit(std::numeric_limits<uint64_t>::max());
+    require(await(timeout_,
+                  [&](auto done) { http::async_read_header(stream, buffer_, parser, done); }));
+    response.status = parser.get().result_int();
+    for (const auto& field : parser.get()) {
+      response.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
+    }
+
+    for (std::array<char, kPieceBytes> piece; !parser.is_done();) {
+      parser.get().body() = {piece.data(), piece.size()};
+      const auto error =
+          await(timeout_, [&](auto done) { http::async_read_some(stream, buffer_, parser, done); });
+      if (error != http::error::need_buffer) require(error);
+      const BytesView bytes(piece.data(), piece.size() - parser.get().body().size);
+      if (sink != nullptr && response.status / 100 == 2) {
+        (*sink)(bytes);
+      } else {
+        if (response.body.size() > kMaxKeptBodyBytes) require(http::error::body_limit);
+        response.body += bytes;
+      }
+    }
+    reusable_ = !unsent && parser.keep_alive();
+  }
+
+  const std::string token_;
+  const Duration timeout_;
+  std::string host_;
+  bool host_is_name_ = false;
+  std::string port_;
+  std::string authority_;
+  asio::ssl::context* tls_context_ = nullptr;
+
+  asio::io_context io_{1};
+  std::optional<beast::tcp_stream> tcp_;
+  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_;
+  beast::flat_buffer buffer_;
+  bool reusable_ = false;
+};
+
+Connection::Connection(std::string url, const Credentials& credentials, Duration timeout)
+    : impl_(std::make_unique<Impl>(normal_url(url), credentials, timeout)) {}
+Connection::Connection(Connection&&) noexcept = default;
+Connection& Connection::operator=(Connection&&) noexcept = default;
+Connection::~Connection() = default;
+
+const std::string& Connection::url() const { return impl_->url; }
+
+Response Connection::get(std::string_view target) { return request("GET", target); }
+
+Response Connection::post(std::string_view target, std::string_view content_type, BytesView body) {
+  return request("POST", target, content_type, body);
+}
+
+Response Connection::put(std::string_view target, std::string_view content_type, BytesView body) {
+  return request("PUT", target, content_type, body);
+}
+
+Response Connection::request(std::string_view method, std::string_view target,
+                             std::string_view content_type, BytesView body) {
+  return impl_->call(method, target, content_type, body, nullptr);
+}
+
+Response Connection::download(std::string_view target, Sink sink) {
+  return impl_->call("GET", target, {}, {}, &sink);
+}
+
+boost::json::value Response::json() const {
+  beast::error_code error;
+  boost::json::value value = boost::json::parse(body, error);
+  if (error) throw Error(Code::kCorrupt, "the answer is not JSON: {}", error.message());
+  return value;
+}
+
+void Response::require_success() const {
+  if (status / 100 == 2) return;
+  beast::error_code ignored;
+  const boost::json::value document = boost::json::parse(body, ignored);
+  const boost::json::value* cause = document.find_pointer("/error", ignored);
+  const bool has_cause = cause != nullptr && cause->is_string();
+  throw Error(code_of(status), "{} (HTTP {})",
+              has_cause ? BytesView(cause->get_string()) : BytesView(body).substr(0, 200), status);
+}
+
+std::string normal_url(std::string_view url) {
+  if (url.ends_with('/')) url.remove_suffix(1);
+  const auto parsed = boost::urls::parse_uri(url);
+  if (!parsed || (parsed->scheme() != "http" && parsed->scheme() != "https") ||
+      parsed->encoded_host().empty() || parsed->has_userinfo() || parsed->encoded_origin() != url) {
+    throw Error(Code::kInvalid, "'{}' is not a node's URL, such as http://127.0.0.1:7000", url);
+  }
+  return std::string(url);
+}
+
+std::string percent_encode(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
+}  // namespace tidecp::client

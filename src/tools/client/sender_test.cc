@@ -1,0 +1,111 @@
+#include "tools/client/sender.h"
+
+#include <gmock/gmock.h>
+
+#include "tools/client/fake_node.h"
+
+namespace tidecp::client {
+namespace {
+
+using testing::HasSubstr;
+using Reply = FakeNode::Reply;
+
+const Reply kAck{200, R"({"entries": 3, "version": 7})"};
+
+// Gives these replies in turn, and then the last for ever.
+FakeNode::Handler script(std::vector<Reply> replies) {
+  return [replies, next = size_t{0}](const FakeNode::Request&) mutable {
+    return replies[std::min(next++, replies.size() - 1)];
+  };
+}
+
+Error failure_of(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error;
+  }
+  return Error(Code::kIo, "nothing was thrown");
+}
+
+TEST(Connection, SendsTheRequestAndStaysConnected) {
+  FakeNode node([](const FakeNode::Request& request) {
+    return Reply{200, fmt::format("{} {} {}", std::string(request.target()),
+                                  std::string(request["authorization"]), request.body())};
+  });
+  Connection connection(node.url() + "/", {.token = "secret"});
+  const std::string big(3 << 20, 'x');
+  EXPECT_EQ(connection.put("/a", "text/csv", big).body, "/a Bearer secret " + big);
+  Bytes downloaded;
+  EXPECT_EQ(connection.download("/b", [&](BytesView piece) { downloaded += piece; }).body, "");
+  EXPECT_EQ(downloaded, "/b Bearer secret ");
+  EXPECT_EQ(node.connections(), 1);
+}
+
+TEST(Connection, ReconnectsAfterTheNodeClosesAnIdleOne) {
+  FakeNode node(script({{.status = 200, .then_close = true}}));
+  Connection connection(node.url(), {});
+  EXPECT_EQ(connection.get("/").status, 200);
+  EXPECT_EQ(connection.get("/").status, 200);
+  EXPECT_EQ(node.connections(), 2);
+}
+
+TEST(Connection, RefusesMalformedUrls) {
+  for (const char* url : {"", "127.0.0.1:7000", "ftp://127.0.0.1", "http://", "http://127.0.0.1/v1",
+                          "http://u@127.0.0.1"}) {
+    EXPECT_EQ(failure_of([&] { Connection connection(url, {}); }).code(), Code::kInvalid) << url;
+  }
+  EXPECT_EQ(percent_encode("a/b c"), "a%2Fb%20c");
+}
+
+TEST(Sender, WaitsOutRefusalsAndUnknownOutcomes) {
+  FakeNode node(script({{429}, {503}, {.status = 0, .then_close = true}, kAck}));
+  Cluster cluster({node.url()}, {});
+  Sender sender(cluster);
+  EXPECT_EQ(sender.send("p", 0, "text/csv", "body").version, 7);
+  EXPECT_EQ(sender.counters().refusals, 1);
+  EXPECT_EQ(sender.counters().failures, 2);
+}
+
+TEST(Sender, LeavesAHungNodeForAnother) {
+  FakeNode hung(script({{0}}));
+  FakeNode alive(script({kAck}));
+  Cluster cluster({hung.url(), alive.url()}, {});
+  EXPECT_EQ(Sender(cluster, {.attempt_timeout = 300ms}).send("p", 0, "text/csv", "body").url,
+            alive.url());
+  EXPECT_GE(hung.connections(), 1);
+}
+
+TEST(Sender, GivesUpOnRejectionAndWhenPatienceEnds) {
+  FakeNode node(script({{400, R"({"error": "line 2: bad"})"}, {409}, {503}}));
+  Cluster cluster({node.url()}, {});
+  Sender sender(cluster, {.patience = 50ms});
+  const auto send = [&] { sender.send("p", 0, "text/csv", "body"); };
+  EXPECT_THAT(failure_of(send).what(), HasSubstr("line 2: bad"));
+  EXPECT_EQ(failure_of(send).code(), Code::kConflict);
+  EXPECT_EQ(failure_of(send).code(), Code::kUnavailable);
+}
+
+TEST(Cluster, AdoptsListedNodesOnlyIfTheyIncludeAKnownOne) {
+  FakeNode other(script({kAck}));
+  std::string listed = other.url();
+  FakeNode node([&](const FakeNode::Request&) {
+    return Reply{
+        200,
+        fmt::format(
+            R"({{"rank": 8, "values": "count", "modes": ["mode1", "mode2", "mode3"], "bin_seconds": 0, "nodes": [{{"url": "{}"}}, {{"url": "{}"}}]}})",
+            other.url(), listed)};
+  });
+  Cluster cluster({node.url()}, {});
+  const Settings settings = cluster.discover();
+  EXPECT_EQ(settings.rank, 8);
+  EXPECT_EQ(settings.schema, flows::Schema::tensor(3));
+  EXPECT_EQ(cluster.urls().size(), 1);
+  listed = node.url();
+  cluster.discover();
+  EXPECT_EQ(cluster.urls().size(), 2);
+  EXPECT_EQ(cluster.pick(node.url()), other.url());
+}
+
+}  // namespace
+}  // namespace tidecp::client

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "tensor/entries.h"
+#include "tools/generator/campaign.h"
+#include "tools/generator/spec.h"
+
+namespace tidecp::generator {
+
+// When every stream begins: 2026-01-01T00:00:00Z.
+inline constexpr uint64_t kStartSeconds = 1'767'225'600;
+
+// A stream of flows in which each batch is a function of the spec and the batch's number, so that
+// batches can be made in any order, on any machine. Immutable, cheap to copy and thread-safe.
+class Stream {
+ public:
+  // Throws kInvalid if the spec is out of range.
+  explicit Stream(const Spec& spec);
+
+  const Spec& spec() const { return spec_; }
+  const std::vector<Campaign>& campaigns() const { return *campaigns_; }
+  uint64_t batches() const { return batches_holding(spec_.entries); }
+
+  // How many batches it takes to hold the first `entries` entries, and the reverse.
+  uint64_t batches_holding(uint64_t entries) const;
+  uint64_t entries_before(uint64_t batch) const;
+
+  // The batch that starts at this entry, or batches() for the end. Throws kInvalid if none does.
+  uint64_t batch_at(uint64_t entry) const;
+
+  // Keys are those of flows::Schema(): src, dst, port and the start of the hour.
+  tensor::Entries batch(uint64_t number) const;
+
+  // The entries of these batches that hit one cell in `one_in`. Every call picks the same cells, so
+  // their counts add up exactly. The other entries are not made, which is many times faster.
+  tensor::Entries sample(uint64_t first_batch, uint64_t end_batch, uint64_t one_in) const;
+
+  // The exact number of distinct cells in the batches before this one. It makes none of them.
+  uint64_t cells_before(uint64_t batch) const;
+
+  // The batch with the campaign's first entry, if it has any.
+  std::optional<uint64_t> first_batch(const Campaign& campaign) const;
+
+ private:
+  // A campaign's entries in one hour of the stream. Those that make new cells are evenly
+  // spread, and each of the others repeats a random one made before it.
+  struct Lane {
+    CampaignHour cells;
+    uint64_t entries = 0;
+    uint64_t hour = 0;    // Of the flows, which for late ones is not that of the lane.
+    bool echoes = false;  // Every entry repeats a cell that an earlier hour sent.
+
+    void emit(uint64_t from, uint64_t to, uint64_t one_in, std::vector<Flow>& out) const;
+  };
+
+  struct Hour {
+    uint64_t first_entry = 0;
+    uint64_t entries = 0;
+    std::vector<Lane> lanes;
+
+    // How many of the hour's first `sent` entries belong to each lane.
+    std::vector<uint64_t> split(uint64_t sent) const;
+  };
+
+  Hour plan(uint64_t hour, const Hour* previous) const;
+
+  Spec spec_;
+  std::shared_ptr<const std::vector<Campaign>> campaigns_;
+  std::shared_ptr<const std::vector<Hour>> hours_;
+};
+
+}  // namespace tidecp::generator

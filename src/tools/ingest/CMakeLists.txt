@@ -1,0 +1,4 @@
+find_package(simdjson REQUIRED)
+find_package(ZLIB REQUIRED)
+tidecp_folder(ingest USES client simdjson::simdjson ZLIB::ZLIB)
+target_compile_definitions(ingest_test PRIVATE TIDECP_SAMPLES="${PROJECT_SOURCE_DIR}/../shared/data")

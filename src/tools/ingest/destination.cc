@@ -1,0 +1,76 @@
+#include "tools/ingest/destination.h"
+
+#include <boost/json.hpp>
+#include <mutex>
+
+#include "flows/batch.h"
+#include "tools/client/sender.h"
+
+namespace tidecp::ingest {
+namespace {
+
+class ToCluster final : public Destination {
+ public:
+  ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience)
+      : cluster_(cluster), schema_(schema), patience_(patience) {}
+
+  std::vector<Receipt> receipts(const std::string& producer) override {
+    const auto document =
+        cluster_.get_json("/v1/producers/" + client::percent_encode(producer), patience_);
+    std::vector<Receipt> receipts;
+    try {
+      for (const boost::json::value& receipt : document.at("receipts").as_array()) {
+        const auto number = [&](const char* name) {
+          return receipt.at(name).to_number<uint64_t>();
+        };
+        receipts.push_back({number("first"), number("last"), number("entries"),
+                            std::stoull(receipt.at("digest").as_string().c_str(), nullptr, 16)});
+      }
+    } catch (const std::exception&) {
+      throw Error(Code::kCorrupt, "the cluster's receipts for {} are malformed", producer);
+    }
+    return receipts;
+  }
+
+  void put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
+    client::Sender(cluster_, {.patience = patience_})
+        .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries));
+  }
+
+ private:
+  client::Cluster& cluster_;
+  const flows::Schema schema_;
+  const Duration patience_;
+};
+
+class ToStandardOutput final : public Destination {
+ public:
+  explicit ToStandardOutput(flows::Schema schema) : schema_(schema) {}
+
+  std::vector<Receipt> receipts(const std::string& /*producer*/) override { return {}; }
+
+  void put(const std::string& /*producer*/, uint64_t /*seq*/,
+           const tensor::Entries& entries) override {
+    const std::lock_guard lock(mutex_);
+    fmt::print("{}", flows::encode_csv(schema_, entries, std::exchange(is_first_, false)));
+    std::fflush(stdout);
+  }
+
+ private:
+  const flows::Schema schema_;
+  std::mutex mutex_;
+  bool is_first_ = true;
+};
+
+}  // namespace
+
+std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
+                                        Duration patience) {
+  return std::make_unique<ToCluster>(cluster, schema, patience);
+}
+
+std::unique_ptr<Destination> to_standard_output(flows::Schema schema) {
+  return std::make_unique<ToStandardOutput>(schema);
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "tensor/entries.h"
+#include "tools/client/cluster.h"
+
+namespace tidecp::ingest {
+
+// What a cluster remembers of one batch, or of several in a row.
+struct Receipt {
+  uint64_t first = 0;  // Seqs, both included.
+  uint64_t last = 0;
+  uint64_t entries = 0;
+  uint64_t digest = 0;  // As Entries::digest() defines it.
+};
+
+// Where batches go. Thread-safe, and calls block.
+class Destination {
+ public:
+  virtual ~Destination() = default;
+
+  // In order of seq. The newest may be missing.
+  virtual std::vector<Receipt> receipts(const std::string& producer) = 0;
+
+  // Returns once the batch is acknowledged. Throws kConflict if its id has other content.
+  virtual void put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) = 0;
+};
+
+// Borrows `cluster`, and tries each request for up to `patience`.
+std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
+                                        Duration patience);
+
+// Prints the batches as one CSV table.
+std::unique_ptr<Destination> to_standard_output(flows::Schema schema);
+
+}  // namespace tidecp::ingest

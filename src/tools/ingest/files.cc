@@ -1,0 +1,84 @@
+#include "tools/ingest/files.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "tools/ingest/text.h"
+
+namespace tidecp::ingest {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Finder {
+ public:
+  void visit(const std::string& path, bool in_folder) {
+    struct stat status{};
+    if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) {
+      // Rotation may take a file away between the listing and this look.
+      if (!in_folder || errno != ENOENT) fail(path, {errno, std::generic_category()});
+      return;
+    }
+    const FileId id{status.st_dev, status.st_ino};
+    if (!seen_.insert(id).second) return;
+    if (S_ISDIR(status.st_mode)) {
+      visit_folder(path);
+    } else if (S_ISREG(status.st_mode) || !in_folder) {
+      found.push_back({path, in_folder, id, Stamp::of(status)});
+    }
+  }
+
+  std::vector<Found> found;
+
+ private:
+  void visit_folder(const std::string& path) {
+    std::set<std::string> children;
+    std::error_code error;
+    for (fs::directory_iterator child(path, error), end; child != end; child.increment(error)) {
+      if (!child->path().filename().string().starts_with('.')) children.insert(child->path());
+    }
+    if (error) fail(path, error);
+    for (const std::string& child : children) visit(child, true);
+  }
+
+  void fail(const std::string& path, std::error_code error) {
+    found.push_back({.path = path, .fault = error.message()});
+  }
+
+  std::set<FileId> seen_;
+};
+
+}  // namespace
+
+Stamp Stamp::of(const struct stat& status) {
+  const auto since_epoch =
+      std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+  return {static_cast<uint64_t>(status.st_size),
+          std::chrono::system_clock::time_point(since_epoch)};
+}
+
+std::vector<Found> find_files(std::span<const std::string> paths) {
+  Finder finder;
+  for (const std::string& path : paths) finder.visit(path, false);
+  return std::move(finder.found);
+}
+
+bool is_other_zeek_log(std::string_view path) {
+  constexpr std::string_view kOthers =
+      " analyzer analyzer_debug broker capture_loss cluster config conn-summary dce_rpc dhcp "
+      "dnp3 dns dpd files ftp http intel irc kerberos known_certs known_hosts known_modbus "
+      "known_services ldap ldap_search loaded_scripts modbus modbus_register_change mysql "
+      "netcontrol netcontrol_catch_release netcontrol_drop netcontrol_shunt notice notice_alarm "
+      "ntlm ntp ocsp openflow packet_filter pe postgresql print prof quic radius rdp redis "
+      "reporter rfb signatures sip smb_cmd smb_files smb_mapping smtp snmp socks software ssh "
+      "ssl stats stderr stdout syslog telemetry traceroute tunnel unknown_protocols websocket "
+      "weird weird_stats x509 ";
+  const std::string name = fs::path(path).filename();
+  const std::string stem = name.substr(0, name.find('.'));
+  return contains(name, ".log") && !contains(stem, " ") && contains(kOthers, ' ' + stem + ' ');
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <compare>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace tidecp::ingest {
+
+// Stays the same when a file is renamed.
+struct FileId {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+
+  friend auto operator<=>(const FileId&, const FileId&) = default;
+};
+
+// Differs once a file has been written to.
+struct Stamp {
+  uint64_t bytes = 0;
+  std::chrono::system_clock::time_point written;
+
+  static Stamp of(const struct stat& status);
+  friend bool operator==(const Stamp&, const Stamp&) = default;
+};
+
+struct Found {
+  std::string path;
+  bool in_folder = false;  // The user named a folder above it, and not the file itself.
+  FileId id;
+  Stamp stamp;
+  std::string fault;  // Why the path cannot be looked at, if so.
+};
+
+// The files at or under `paths`, each once, in order of name within a folder. Hidden files and
+// folders under a path are left out. "-" is standard input.
+std::vector<Found> find_files(std::span<const std::string> paths);
+
+// Whether the file is named as a Zeek log other than conn. Zeek's JSON logs say so in no other way.
+bool is_other_zeek_log(std::string_view path);
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <memory>
+
+#include "base/error.h"
+#include "flows/schema.h"
+#include "tensor/values.h"
+#include "tools/ingest/columns.h"
+
+namespace tidecp::ingest {
+
+// How to read logs: what the cluster holds, and what the user said.
+struct Options {
+  flows::Schema schema;
+  tensor::Values values = tensor::Values::kLog1p;
+  Mapping mapping;
+  std::vector<std::string> fields;  // The columns of a table that has no header.
+  std::string time_format;          // As for strftime. Empty for epoch and ISO times.
+  absl::TimeZone time_zone;         // Of times that name none.
+  bool portless = false;            // Send ICMP and the like, with port 0.
+  std::optional<bool> one_way;      // Whether to leave out replies. If unset, the columns tell.
+};
+
+// What tells a request from a reply, in a log that has a row for each.
+struct Direction {
+  uint16_t src_port = 0;
+  uint8_t protocol = 0;
+  uint8_t tcp_flags = 0;
+};
+
+// What one line holds.
+struct Row {
+  enum class Kind : uint8_t {
+    kNothing,  // A header, a comment or a blank.
+    kEntry,
+    kPortless,
+    kZero,
+    kBroken,
+    kUnclosed,  // It ends inside quotes, so the next line may go on with it.
+  };
+
+  Kind kind = Kind::kNothing;
+  std::array<Key, kMaxModes> cell;
+  double count = 1;
+  uint64_t seconds = 0;  // A flow's time before it is binned.
+  std::optional<Direction> direction;
+  std::string fault;
+
+  template <class... Args>
+  static Row broken(fmt::format_string<Args...> format, Args&&... args) {
+    return {.kind = Kind::kBroken, .fault = fmt::format(format, std::forward<Args>(args)...)};
+  }
+};
+
+// Reads one log's lines, in order. Borrows its Options.
+class Format {
+ public:
+  virtual ~Format() = default;
+
+  virtual Row parse(std::string_view line) = 0;
+
+  // Why the lines so far cannot begin a log, or empty.
+  virtual std::string doubt() const { return {}; }
+
+  // The kind of Zeek log that it says it is, such as "conn" or "dns", or empty.
+  virtual std::string_view zeek_path() const { return {}; }
+};
+
+// CSV, TSV, Zeek's TSV and nfdump's CSV.
+std::unique_ptr<Format> make_table_format(const Options& options);
+
+// JSON Lines, Zeek's among them.
+std::unique_ptr<Format> make_json_format(const Options& options);
+
+// FROSTT's .tns: a label for each mode and then a value.
+std::unique_ptr<Format> make_tns_format(const Options& options);
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,134 @@
+#include "tools/ingest/input.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+#include <zlib.h>
+
+#include <system_error>
+
+#include "base/error.h"
+
+namespace tidecp::ingest {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t kChunkBytes = 128 << 10;
+constexpr size_t kTailBytes = 256;
+constexpr int kPipeWaitMs = 200;
+constexpr auto kGzipMagic = "\x1f\x8b"sv;
+
+size_t checked(ssize_t result, std::string_view doing) {
+  if (result >= 0) return result;
+  throw Error(Code::kIo, "cannot {}: {}", doing, std::generic_category().message(errno));
+}
+
+}  // namespace
+
+Input::Input(const std::string& path)
+    : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open it")),
+      gzip_(std::make_unique<z_stream>()) {
+  is_pipe_ = !S_ISREG(status().st_mode) || lseek(fd_, 0, SEEK_CUR) != 0;
+  check(inflateInit2(gzip_.get(), MAX_WBITS + 16) == Z_OK, "zlib starts");
+}
+
+Input::~Input() {
+  inflateEnd(gzip_.get());
+  close(fd_);
+}
+
+struct stat Input::status() const {
+  struct stat status{};
+  checked(fstat(fd_, &status), "look at it");
+  return status;
+}
+
+bool Input::read(Bytes& out) {
+  const size_t before = out.size();
+  for (bool more = true; more && out.size() == before;) {
+    more = packing_ == Packing::kGzip && !raw_.empty() ? true : fill();
+    if (packing_ == Packing::kUnknown) {
+      if (kGzipMagic.starts_with(raw_)) continue;
+      packing_ = raw_.starts_with(kGzipMagic) ? Packing::kGzip : Packing::kPlain;
+    }
+    if (packing_ == Packing::kGzip) {
+      inflate_into(out);
+    } else {
+      out += raw_;
+      raw_.clear();
+    }
+  }
+  return out.size() > before;
+}
+
+bool Input::fill() {
+  const size_t old = raw_.size();
+  raw_.resize(old + kChunkBytes);
+  const size_t size = is_pipe_ ? read_pipe(&raw_[old], kChunkBytes)
+                               : checked(pread(fd_, &raw_[old], kChunkBytes, offset_), "read it");
+  raw_.resize(old + size);
+  offset_ += size;
+  if (size > 0) tail_ = raw_.substr(raw_.size() - std::min(size, kTailBytes));
+  return size > 0;
+}
+
+size_t Input::read_pipe(char* into, size_t size) {
+  if (offset_ < piped_)
+    return checked(pread(fileno(kept_.get()), into, size, offset_), "reread it");
+  if (!keeping_) kept_.reset();
+  pollfd readable{fd_, POLLIN, 0};
+  if (poll(&readable, 1, kPipeWaitMs) <= 0) return 0;
+  size = checked(::read(fd_, into, size), "read it");
+  closed_ = size == 0;
+  piped_ += size;
+  if (keeping_) {
+    if (!kept_) kept_.reset(tmpfile());
+    const bool kept =
+        kept_ && fwrite(into, 1, size, kept_.get()) == size && fflush(kept_.get()) == 0;
+    checked(kept ? 0 : -1, "keep it in a temporary file");
+  }
+  return size;
+}
+
+// Logs that were gzipped apart and then joined are one stream of several members.
+void Input::inflate_into(Bytes& out) {
+  if (!in_member_) {
+    raw_.erase(0, raw_.find_first_not_of('\0'));  // Padding, which gzip allows.
+    if (raw_.empty()) return;
+    inflateReset(gzip_.get());
+  }
+  const size_t old = out.size();
+  out.resize(old + 8 * kChunkBytes);
+  gzip_->next_in = reinterpret_cast<Bytef*>(raw_.data());
+  gzip_->avail_in = raw_.size();
+  gzip_->next_out = reinterpret_cast<Bytef*>(&out[old]);
+  gzip_->avail_out = out.size() - old;
+  const int result = inflate(gzip_.get(), Z_NO_FLUSH);
+  out.resize(out.size() - gzip_->avail_out);
+  raw_.erase(0, raw_.size() - gzip_->avail_in);
+  in_member_ = result != Z_STREAM_END;
+  if (result != Z_OK && result != Z_STREAM_END && result != Z_BUF_ERROR) {
+    throw Error(Code::kCorrupt, "its gzip data is damaged: {}", gzip_->msg ? gzip_->msg : "");
+  }
+}
+
+void Input::rewind() {
+  if (is_pipe_ && !keeping_) {
+    throw Error(Code::kConflict, "another ingest is sending the same log; run this one again");
+  }
+  offset_ = 0;
+  raw_.clear();
+  tail_.clear();
+  packing_ = Packing::kUnknown;
+  closed_ = in_member_ = false;
+}
+
+bool Input::was_rewritten() const {
+  if (is_pipe_) return false;
+  Bytes now(tail_.size(), '\0');
+  now.resize(checked(pread(fd_, now.data(), now.size(), offset_ - now.size()), "read it"));
+  return now != tail_;
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdio>
+#include <memory>
+#include <string>
+
+#include "base/types.h"
+
+struct z_stream_s;
+
+namespace tidecp::ingest {
+
+// The bytes of a file or a pipe, gunzipped if they are gzip. A file may still be growing. Calls
+// throw kIo, or kCorrupt for damaged gzip. One thread at a time.
+class Input {
+ public:
+  // "-" is standard input.
+  explicit Input(const std::string& path);
+  Input(const Input&) = delete;
+  ~Input();
+
+  // Appends some bytes to `out`. Returns false if there are none for now.
+  bool read(Bytes& out);
+
+  // A pipe can go back until forget(), because what it gives is kept in a temporary file.
+  void rewind();
+  void forget() { keeping_ = false; }
+
+  bool is_pipe() const { return is_pipe_; }
+  bool is_closed() const { return closed_; }       // A pipe whose writer has gone.
+  bool inside_gzip() const { return in_member_; }  // To end here would be to end early.
+  uint64_t offset() const { return offset_; }      // Before gunzipping.
+  struct stat status() const;
+
+  // Whether what was read is no longer in the file, as after a rotation by copy and truncate.
+  bool was_rewritten() const;
+
+ private:
+  bool fill();
+  size_t read_pipe(char* into, size_t size);
+  void inflate_into(Bytes& out);
+
+  using File = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+  int fd_;
+  bool is_pipe_ = false;
+  bool closed_ = false;
+  bool keeping_ = true;
+  File kept_{nullptr, fclose};
+  uint64_t piped_ = 0;
+  uint64_t offset_ = 0;
+  Bytes raw_;   // Read, and not yet handed on.
+  Bytes tail_;  // The last bytes read.
+  enum class Packing : uint8_t { kUnknown, kPlain, kGzip } packing_ = Packing::kUnknown;
+  std::unique_ptr<z_stream_s> gzip_;
+  bool in_member_ = false;
+};
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,67 @@
+#include "tools/ingest/lines.h"
+
+#include <utility>
+
+#include "base/error.h"
+
+namespace tidecp::ingest {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv;
+
+void refuse_other_than_text(std::string_view start) {
+  static constexpr std::pair<std::string_view, std::string_view> kKnown[] = {
+      {"\xff\xfe", "UTF-16 text; convert it with iconv -f utf-16 -t utf-8"},
+      {"\xfe\xff", "UTF-16 text; convert it with iconv -f utf-16 -t utf-8"},
+      {"PK\x03\x04", "a zip archive or a workbook; unpack it, or save it as CSV"},
+      {"\x28\xb5\x2f\xfd", "packed with zstd; pipe it through zstdcat"},
+      {"\xfd\x37zXZ", "packed with xz; pipe it through xzcat"},
+      {"BZh", "packed with bzip2; pipe it through bzcat"},
+      {"\x0c\xa5", "an nfcapd file; pipe it through nfdump -r FILE -o csv"},
+      {"\xd4\xc3\xb2\xa1", "a packet capture; turn it into a log with zeek -r FILE"},
+      {"\x0a\x0d\x0d\x0a", "a packet capture; turn it into a log with zeek -r FILE"}};
+  for (const auto& [magic, what] : kKnown) {
+    if (start.starts_with(magic)) throw Error(Code::kInvalid, "it is {}", what);
+  }
+  if (start.substr(0, 64).find('\0') != start.npos) {
+    throw Error(Code::kInvalid, "it is binary data, or text in an encoding other than UTF-8");
+  }
+}
+
+}  // namespace
+
+std::optional<std::string_view> Lines::next(bool complete) {
+  do {
+    if (ending_ == 0) {
+      refuse_other_than_text(text_);
+      // Only old Mac files end their lines with a bare CR.
+      const size_t first = text_.find_first_of("\r\n");
+      const size_t other = text_.find_first_not_of('\r', first);
+      if (other != text_.npos) ending_ = text_[other] == '\n' ? '\n' : '\r';
+    }
+    const size_t end = ending_ == 0 ? text_.npos : text_.find(ending_, start_);
+    if (end != text_.npos) return take(end - start_, true);
+  } while (fill());
+  if (start_ == text_.size() || !(input_->is_pipe() ? input_->is_closed() : complete)) return {};
+  return take(text_.size() - start_, false);
+}
+
+bool Lines::fill() {
+  text_.erase(0, std::exchange(start_, 0));
+  if (text_.size() > kMaxBytes) text_.resize(kMaxBytes);
+  return input_->read(text_);
+}
+
+std::string_view Lines::take(size_t size, bool ended) {
+  std::string_view line = std::string_view(text_).substr(start_, std::min(size, kMaxBytes));
+  start_ += size + ended;
+  ++number_;
+  was_ended_ = ended;
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  while (line.ends_with('\r')) line.remove_suffix(1);
+  return line;
+}
+
+}  // namespace tidecp::ingest

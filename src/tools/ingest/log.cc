@@ -1,0 +1,150 @@
+#include "tools/ingest/log.h"
+
+#include "tools/ingest/text.h"
+
+namespace tidecp::ingest {
+namespace {
+
+using Kind = Row::Kind;
+
+// This many broken rows before any good one mean that the file is something else.
+constexpr size_t kMaxBrokenAtStart = 1000;
+
+std::unique_ptr<Format> first_format(const Options& options) {
+  return options.schema.is_flows() ? make_table_format(options) : make_tns_format(options);
+}
+
+bool starts_json(std::string_view line) {
+  line = trimmed(line);
+  return line.starts_with('{') || line.starts_with("[{");
+}
+
+}  // namespace
+
+Log::Log(Input& input, const Options& options, bool only_conn, Complaint complain)
+    : input_(input),
+      options_(options),
+      only_conn_(only_conn),
+      complain_(std::move(complain)),
+      lines_(input),
+      format_(first_format(options)) {}
+
+void Log::rewind() {
+  input_.rewind();
+  lines_ = Lines(input_);
+  format_ = first_format(options_);
+  replies_ = {};
+  tally_ = {};
+  last_time_ = unclosed_lines_ = 0;
+  ended_ = false;
+  complaints_.clear();
+}
+
+const Row* Log::next(bool complete) {
+  while (const auto line = lines_.next(complete)) {
+    // JSON may follow a comment, or the end of a line that rotation cut in two.
+    if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
+      format_ = make_json_format(options_);
+    }
+    row_ = parse(line_ = *line);
+    if (const auto path = format_->zeek_path();
+        only_conn_ && !path.empty() && !path.starts_with("conn")) {
+      throw OtherLog();
+    }
+    if (count(row_)) return &row_;
+  }
+  ended_ = input_.is_pipe() ? input_.is_closed() : complete;
+  if (ended_) {
+    give_up_quote();
+    if (tally_.broken > 0 && tally_.broken == tally_.rows()) refuse();
+  }
+  return nullptr;
+}
+
+// A quoted field may span lines. But a stray quote must not swallow the good rows after it, so a
+// line that is a row by itself is never taken for a continuation.
+Row Log::parse(std::string_view line) {
+  Row row = format_->parse(line);
+  if (unclosed_lines_ > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&
+      unclosed_.size() < Lines::kMaxBytes / 16) {
+    ++unclosed_lines_;
+    row = format_->parse(unclosed_.append("\n").append(line));
+    if (row.kind == Kind::kBroken) {
+      give_up_quote();
+      return {};
+    }
+    if (row.kind != Kind::kUnclosed) unclosed_lines_ = 0;
+    return row;
+  }
+  give_up_quote();
+  if (row.kind == Kind::kUnclosed) {
+    unclosed_ = line;
+    unclosed_from_ = lines_.number();
+    unclosed_lines_ = 1;
+  }
+  if (row.kind != Kind::kEntry) return row;
+  // An epoch time that has lost digits is still a number.
+  if (!lines_.was_ended() && last_time_ > 1'000'000'000 && row.seconds < last_time_ / 5) {
+    return Row::broken("the last line is cut short");
+  }
+  last_time_ = row.seconds;
+  return row;
+}
+
+void Log::give_up_quote() {
+  for (uint64_t i = 0; i < unclosed_lines_; ++i) {
+    count_broken(unclosed_from_ + i, fmt::format("the quote on line {} is stray", unclosed_from_));
+  }
+  unclosed_lines_ = 0;
+}
+
+// Returns whether the row is an entry.
+bool Log::count(const Row& row) {
+  if (row.kind == Kind::kNothing || row.kind == Kind::kUnclosed) return false;
+  if (row.kind == Kind::kBroken) {
+    count_broken(lines_.number(), row.fault);
+    return false;
+  }
+  flush_complaints();
+  const bool is_entry = row.kind == Kind::kEntry && !(row.direction && replies_.is_reply(row));
+  ++(is_entry                      ? tally_.entries
+     : row.kind == Kind::kEntry    ? tally_.replies
+     : row.kind == Kind::kPortless ? tally_.portless
+                                   : tally_.zeros);
+  return is_entry;
+}
+
+void Log::count_broken(uint64_t line, std::string_view fault) {
+  ++tally_.broken;
+  complaints_.emplace_back(line, fault);
+  if (tally_.broken < tally_.rows()) {
+    flush_complaints();
+  } else if (tally_.broken == kMaxBrokenAtStart) {
+    refuse();
+  }
+}
+
+void Log::flush_complaints() {
+  for (const auto& [line, fault] : complaints_) {
+    if (line > complained_up_to_) complain_(complained_up_to_ = line, fault);
+  }
+  complaints_.clear();
+}
+
+void Log::refuse() const {
+  const std::string doubt = format_->doubt();
+  if (!doubt.empty()) throw Error(Code::kInvalid, "{}", doubt);
+  const auto& [line, fault] = complaints_.back();
+  throw Error(Code::kInvalid, "no row of it can be read; line {}: {}", line, fault);
+}
+
+std::vector<Row> Log::cut_forms() {
+  std::vector<Row> rows;
+  for (size_t size = line_.size(); size-- > 0;) {
+    Row row = format_->parse(line_.substr(0, size));
+    if (row.kind == Kind::kEntry) rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+}  // namespace tidecp::ingest

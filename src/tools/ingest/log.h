@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+
+#include "tools/ingest/format.h"
+#include "tools/ingest/lines.h"
+#include "tools/ingest/replies.h"
+
+namespace tidecp::ingest {
+
+// What became of a log's rows. Each row is counted under one heading.
+struct Tally {
+  uint64_t entries = 0;
+  uint64_t portless = 0;
+  uint64_t replies = 0;
+  uint64_t zeros = 0;
+  uint64_t broken = 0;
+
+  uint64_t rows() const { return entries + portless + replies + zeros + broken; }
+};
+
+// Thrown for a Zeek log other than conn. Those describe the same connections again, or none.
+struct OtherLog {};
+
+// The entries of one log, in whichever format its first lines show. Borrows its input and options.
+class Log {
+ public:
+  // Hears of each broken row once, also if the log is read again.
+  using Complaint = std::function<void(uint64_t line, std::string_view fault)>;
+
+  // With `only_conn`, next() throws OtherLog for a log that says it is one.
+  Log(Input& input, const Options& options, bool only_conn, Complaint complain);
+
+  // The next entry, valid until the next call, or null for now. `complete` says that a file will
+  // not grow. Throws kInvalid if this is not a log that can be read.
+  const Row* next(bool complete);
+
+  // Whether the last null meant that there will be no more.
+  bool ended() const { return ended_; }
+
+  void rewind();
+
+  // Of the last entry: its line, and what it would have been had that line been cut short.
+  std::string_view line() const { return line_; }
+  uint64_t line_number() const { return lines_.number(); }
+  std::vector<Row> cut_forms();
+
+  const Tally& tally() const { return tally_; }
+
+ private:
+  Row parse(std::string_view line);
+  bool count(const Row& row);
+  void count_broken(uint64_t line, std::string_view fault);
+  void give_up_quote();
+  void flush_complaints();
+  [[noreturn]] void refuse() const;
+
+  Input& input_;
+  const Options& options_;
+  const bool only_conn_;
+  Complaint complain_;
+  Lines lines_;
+  std::unique_ptr<Format> format_;
+  Replies replies_;
+  Tally tally_;
+  Row row_;
+  std::string_view line_;
+  uint64_t last_time_ = 0;
+  bool ended_ = false;
+
+  std::string unclosed_;  // The lines of a row that is inside quotes so far.
+  uint64_t unclosed_from_ = 0;
+  uint64_t unclosed_lines_ = 0;
+
+  // Complaints wait for a good row, since a file with none gets one error instead.
+  std::vector<std::pair<uint64_t, std::string>> complaints_;
+  uint64_t complained_up_to_ = 0;
+};
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,86 @@
+#include "tools/ingest/report.h"
+
+#include <boost/pfr/core.hpp>
+
+namespace tidecp::ingest {
+namespace {
+
+constexpr size_t kBarWidth = 24;
+
+std::string counted(uint64_t count, std::string_view one, std::string_view many) {
+  return fmt::format("{} {}", count, count == 1 ? one : many);
+}
+
+template <class T>
+void add_change(T& total, const T& before, const T& now) {
+  if constexpr (std::is_integral_v<T>) {
+    total += now - before;
+  } else {
+    [&]<size_t... I>(std::index_sequence<I...>) {
+      (add_change(boost::pfr::get<I>(total), boost::pfr::get<I>(before), boost::pfr::get<I>(now)),
+       ...);
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  }
+}
+
+}  // namespace
+
+void Totals::advance(const Totals& before, const Totals& now) { add_change(*this, before, now); }
+
+std::string Totals::summary() const {
+  std::string text = fmt::format("{} in {}: {} sent", counted(tally.rows(), "row", "rows"),
+                                 counted(files, "file", "files"), sent);
+  const auto mention = [&](uint64_t count, std::string_view what) {
+    if (count > 0) text += fmt::format(", {} {}", count, what);
+  };
+  mention(safe - std::min(sent, safe), "sent before");
+  mention(tally.entries - safe, "not acknowledged");
+  mention(tally.portless, "left out for having no port (ICMP and the like)");
+  mention(tally.replies, "left out as replies");
+  mention(tally.zeros, "left out for a count of zero");
+  mention(tally.broken, "broken");
+  if (other_logs > 0) {
+    text += "; passed over " + counted(other_logs, "Zeek log", "Zeek logs") + " other than conn";
+  }
+  if (failed_files > 0) text += "; " + counted(failed_files, "file", "files") + " failed";
+  return text;
+}
+
+void Report::say(std::string_view message) {
+  const std::lock_guard lock(mutex_);
+  erase();
+  fmt::print(out_, "{}\n", message);
+  draw();
+}
+
+void Report::advance(const Totals& before, const Totals& now) {
+  const std::lock_guard lock(mutex_);
+  totals_.advance(before, now);
+  if (std::chrono::steady_clock::now() > drawn_ + 100ms) draw();
+}
+
+Totals Report::finish() {
+  const std::lock_guard lock(mutex_);
+  erase();
+  return totals_;
+}
+
+void Report::draw() {
+  if (!with_bar_) return;
+  drawn_ = std::chrono::steady_clock::now();
+  std::string bar;
+  if (totals_.expected_bytes > 0) {
+    const double done = std::min(1.0, static_cast<double>(totals_.bytes) / totals_.expected_bytes);
+    bar = fmt::format("[{:<{}}] {:3.0f}%  ", std::string(done * kBarWidth, '='), kBarWidth,
+                      100 * done);
+  }
+  fmt::print(out_, "\r{}{} rows, {:.0f}/s, {} sent\x1b[K", bar, totals_.tally.rows(),
+             totals_.tally.rows() / to_seconds(drawn_ - start_ + 1ms), totals_.sent);
+  std::fflush(out_);
+}
+
+void Report::erase() {
+  if (with_bar_) fmt::print(out_, "\r\x1b[K");
+}
+
+}  // namespace tidecp::ingest

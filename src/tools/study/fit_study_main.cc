@@ -1,0 +1,112 @@
+// Streams an input through rounds, the gate and refreshes, and compares versions with refits.
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <sstream>
+
+#include "base/parallel.h"
+#include "flows/batch.h"
+#include "tools/study/trial.h"
+
+namespace tidecp::study {
+namespace {
+
+void print_quality(const Outcome& o) {
+  fmt::print("fit {:.2f}-{:.2f} | to promised {:.3f} / {:.3f} | to seeded {:.3f} / {:.3f} | ",
+             quantile(o.fits, 0), quantile(o.fits, 1), quantile(o.to_promised, 0),
+             quantile(o.to_promised, 0.5), quantile(o.to_seeded, 0), quantile(o.to_seeded, 0.5));
+  fmt::print("fit error {:.4f} | newest hour {:.3f} / {:.3f} | ", quantile(o.fit_errors, 1),
+             quantile(o.newest_gaps, 1), quantile(o.newest_gaps, 0.5));
+  fmt::print("between refits {:.3f} / {:.3f} | ", quantile(o.refit_gaps, 1),
+             quantile(o.refit_gaps, 0.5));
+  fmt::print("inflation {:.1f} / {:.1f} | ", quantile(o.inflations, 1),
+             quantile(o.inflations, 0.5));
+  fmt::print("campaigns {} of {} after {} / {} batches | waits {} of {}\n", o.delays.size(),
+             o.late_campaigns, quantile(o.delays, 1), quantile(o.delays, 0.5), o.costs.waits,
+             o.costs.rounds.calls);
+}
+
+void print_costs(const Costs& costs) {
+  const double entries = costs.entries;
+  const double refreshes =
+      costs.probes.cpu_seconds + costs.sweeps.cpu_seconds + costs.catch_ups.cpu_seconds;
+  fmt::print("  an entry: store {:.2f} us", 1e6 * costs.store.cpu_seconds / entries);
+  for (const auto& [name, cost] : {std::pair("rounds", costs.rounds),
+                                   {"probes", costs.probes},
+                                   {"full refreshes", costs.sweeps},
+                                   {"catch-ups", costs.catch_ups}}) {
+    fmt::print(" | {} {} {:.2f} us {:.0f} B", cost.calls, name, 1e6 * cost.cpu_seconds / entries,
+               cost.traffic.bytes / entries);
+  }
+  fmt::print(" | refresh share {:.0f}%\n",
+             100 * refreshes / (refreshes + costs.store.cpu_seconds + costs.rounds.cpu_seconds));
+}
+
+Input read_csv(const std::string& path, tensor::Values values, size_t batch_entries) {
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return Input::sliced(flows::decode_csv(flows::Schema(), values, text.str()), batch_entries);
+}
+
+int run(int argc, char** argv) {
+  generator::Spec spec{.entries = 2'000'000};
+  Setup setup;
+  cp::VerifyEffort effort;
+  std::string scenario = "standard";
+  std::string values = "log1p";
+  std::string csv;
+  size_t checks = 8;
+  int threads = 1;
+  bool verbose = false;
+
+  CLI::App app("Compares streamed versions with refits. Pairs of figures are worst / median.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--scenario", scenario, "A scenario of the generator");
+  app.add_option("--csv", csv, "Flows in the form of a batch, in place of the generator's")
+      ->check(CLI::ExistingFile);
+  app.add_option("--seed", spec.seed);
+  app.add_option("--entries", spec.entries);
+  app.add_option("--hours", spec.hours);
+  app.add_option("--batch-entries", spec.batch_entries)->check(CLI::PositiveNumber);
+  app.add_option("--rank", setup.settings.rank)->check(CLI::Range(1, kMaxRank));
+  app.add_option("--effort", setup.settings.effort, "Scales the free work on a small tensor");
+  app.add_option("--values", values)->check(CLI::IsMember(tensor::kValuesNames));
+  app.add_option("--members", setup.members, "The team's size")->check(CLI::Range(1, 1000));
+  app.add_option("--threads", threads, "For the kernels")->check(CLI::PositiveNumber);
+  app.add_option("--lag-rounds", setup.lag_rounds, "Rounds that pass during a refresh");
+  app.add_option("--lag-rate", setup.entries_per_refresh_second,
+                 "Entries that arrive in each second of a refresh's CPU time");
+  app.add_option("--checks", checks, "Versions to compare with refits");
+  app.add_flag("--measure-all", setup.measure_all, "Check the reported fit of every version");
+  app.add_option("--random-starts", effort.random_starts);
+  app.add_option("--most-sweeps", effort.most_sweeps);
+  app.add_option("--contests", effort.contests, "Of the seeded refit");
+  app.add_flag("--verbose", verbose, "Print each check");
+  CLI11_PARSE(app, argc, argv);
+
+  if (verbose) spdlog::set_level(spdlog::level::debug);
+  set_thread_count(threads);
+  spec.scenario = generator::scenario_named(scenario);
+  setup.values = tensor::values_named(values);
+  setup.seed = spec.seed;
+  const Input input =
+      csv.empty() ? Input::generated(spec) : read_csv(csv, setup.values, spec.batch_entries);
+  const Outcome outcome = run_trial(input, setup, checks, effort);
+  print_quality(outcome);
+  print_costs(outcome.costs);
+  return 0;
+}
+
+}  // namespace
+}  // namespace tidecp::study
+
+int main(int argc, char** argv) {
+  try {
+    return tidecp::study::run(argc, argv);
+  } catch (const tidecp::Error& error) {
+    fmt::print(stderr, "fit_study: {}\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,131 @@
+#include "tools/study/replay.h"
+
+#include <ctime>
+
+#include "cp/gate.h"
+#include "cp/round.h"
+#include "factors/redeal.h"
+
+namespace tidecp::study {
+namespace {
+
+void operator+=(Cost& total, const Cost& more) {
+  total.calls += more.calls;
+  total.cpu_seconds += more.cpu_seconds;
+  total.traffic.bytes += more.traffic.bytes;
+  total.traffic.collectives += more.traffic.collectives;
+}
+
+}  // namespace
+
+Replay::Replay(const Setup& setup) : setup_(setup) {
+  const std::vector<NodeId> nodes = first_nodes(setup.members);
+  placement_ = partition::Placement::even(nodes, 1);
+  for (size_t i = 0; i < setup.members; ++i) {
+    members_.push_back({{setup.settings.modes, setup.values}, cp::empty_model(setup.settings)});
+  }
+}
+
+void Replay::ingest(const tensor::Entries& batch) {
+  round(batch);
+  if (refreshing_ && costs_.rounds.calls >= due_round_ && costs_.entries >= due_entries_) {
+    finish_refresh();
+  }
+  costs_.waits += cp::need(summary()) == cp::Need::kRefreshNow;
+  while (cp::need(summary()) == cp::Need::kRefreshNow) {
+    if (!refreshing_) start_refresh();
+    finish_refresh();
+  }
+  if (!refreshing_ && cp::need(summary()) == cp::Need::kRefreshSoon) start_refresh();
+}
+
+void Replay::round(const tensor::Entries& batch) {
+  const std::vector<tensor::Entries> parts = deal(batch);
+  costs_.entries += batch.size();
+  costs_.store += run([&](cp::Context context, Member& member) {
+    member.recent.push_back(member.store.apply(parts[context.team.seat()]));
+    member.store.compact(10 * member.recent.back().pieces());
+  });
+  costs_.rounds += run([](cp::Context context, Member& member) {
+    member.model = cp::round(context, member.model, member.recent.back());
+  });
+}
+
+void Replay::start_refresh() {
+  const Cost cost = run([&](cp::Context context, Member& member) {
+    std::optional<cp::Reading> reading;
+    member.refreshed =
+        cp::refresh(context, member.model, member.store.cells(), recent(member),
+                    mix(setup_.seed) + costs_.rounds.calls, [&](cp::Reading it) { reading = it; });
+    reading = context.team.agree(reading);
+    if (reading) cp::correct(member.model.summary, *reading);
+    member.recent.clear();
+  });
+  (members_[0].refreshed.model ? costs_.sweeps : costs_.probes) += cost;
+  refreshing_ = true;
+  due_round_ = costs_.rounds.calls + setup_.lag_rounds;
+  due_entries_ = costs_.entries + cost.cpu_seconds * setup_.entries_per_refresh_second;
+}
+
+void Replay::finish_refresh() {
+  costs_.catch_ups += run([&](cp::Context context, Member& member) {
+    member.model = cp::catch_up(context, member.refreshed, member.model, recent(member));
+    member.refreshed = {};
+  });
+  refreshing_ = false;
+}
+
+void Replay::place(const partition::Placement& placement) {
+  placement_ = placement;
+  tensor::Entries all(setup_.settings.modes);
+  for (const Member& member : members_) all.append(member.store.cells().entries());
+  const std::vector<tensor::Entries> parts = deal(all);
+  run([&](cp::Context context, Member& member) {
+    member.store = tensor::CellStore(setup_.settings.modes, setup_.values);
+    member.store.apply(parts[context.team.seat()]);
+    member.model.rows = factors::redeal(context.team, member.model.rows, placement_);
+  });
+}
+
+cp::Verification Replay::verify(cp::VerifyEffort effort) {
+  cp::Verification result;
+  run([&](cp::Context context, Member& member) {
+    const auto mine = cp::verify(context, member.model, member.store.cells(), effort, ~setup_.seed);
+    if (context.team.is_root()) result = mine;
+  });
+  return result;
+}
+
+double Replay::exact_fit() {
+  double result = 0;
+  run([&](cp::Context context, Member& member) {
+    const double mine = cp::exact_fit(context, member.model, member.store.cells());
+    if (context.team.is_root()) result = mine;
+  });
+  return result;
+}
+
+factors::Rows Replay::rows() const {
+  factors::Rows all;
+  for (const Member& member : members_) all = all.with(member.model.rows);
+  return all;
+}
+
+Cost Replay::run(absl::FunctionRef<void(cp::Context, Member&)> step) {
+  const std::clock_t start = std::clock();
+  const Traffic traffic = run_team(members_.size(), [&](Team& team) {
+    step({team, placement_, setup_.settings}, members_[team.seat()]);
+  });
+  return {1, static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC, traffic};
+}
+
+tensor::Cells Replay::recent(const Member& member) const {
+  if (member.recent.empty()) return {setup_.settings.modes, setup_.values};
+  return tensor::Cells::concat(member.recent);
+}
+
+std::vector<tensor::Entries> Replay::deal(const tensor::Entries& entries) const {
+  return entries.scatter(members_.size(), [&](Position at) { return placement_.owner_at(at); });
+}
+
+}  // namespace tidecp::study

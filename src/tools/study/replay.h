@@ -1,0 +1,82 @@
+#pragma once
+
+#include <vector>
+
+#include "cp/refresh.h"
+#include "cp/verify.h"
+#include "tensor/cell_store.h"
+#include "tools/study/thread_team.h"
+
+namespace tidecp::study {
+
+struct Setup {
+  cp::Settings settings;
+  tensor::Values values = tensor::Values::kLog1p;
+  size_t members = 1;
+  // A refresh ends after this many more rounds, and after as many more entries as would arrive
+  // during its CPU time. It ends at once if the gate closes.
+  int lag_rounds = 2;
+  double entries_per_refresh_second = 0;
+  uint64_t seed = 1;
+  bool measure_all = false;  // Compare every version's reported fit with the exact one.
+};
+
+struct Cost {
+  uint64_t calls = 0;
+  double cpu_seconds = 0;
+  Traffic traffic;
+};
+
+struct Costs {
+  Cost store, rounds, probes, sweeps, catch_ups;
+  uint64_t entries = 0;
+  uint64_t waits = 0;  // Batches whose version had to wait for the gate.
+};
+
+// Streams batches through rounds, the gate and refreshes in the order that a cluster would, with no
+// log, network or clock. The team is threads of this process. Not thread-safe.
+class Replay {
+ public:
+  struct Member {
+    tensor::CellStore store;
+    cp::Model model;
+    std::vector<tensor::Cells> recent;  // Changes since the last frozen version.
+    cp::Refreshed refreshed;
+  };
+
+  explicit Replay(const Setup& setup);
+
+  // Afterwards the model is one that a cluster would publish.
+  void ingest(const tensor::Entries& batch);
+
+  // The steps of ingest(), whatever the gate says.
+  void round(const tensor::Entries& batch);
+  void start_refresh();
+  void finish_refresh();
+
+  // Moves cells and rows. A refresh may be under way.
+  void place(const partition::Placement& placement);
+
+  cp::Verification verify(cp::VerifyEffort effort);
+  double exact_fit();
+
+  const cp::Summary& summary() const { return members_[0].model.summary; }
+  factors::Rows rows() const;  // Of all members.
+  std::vector<Member>& members() { return members_; }
+  const Costs& costs() const { return costs_; }
+
+ private:
+  Cost run(absl::FunctionRef<void(cp::Context, Member&)> step);
+  tensor::Cells recent(const Member& member) const;
+  std::vector<tensor::Entries> deal(const tensor::Entries& entries) const;
+
+  Setup setup_;
+  partition::Placement placement_;
+  std::vector<Member> members_;
+  Costs costs_;
+  bool refreshing_ = false;
+  uint64_t due_round_ = 0;
+  uint64_t due_entries_ = 0;
+};
+
+}  // namespace tidecp::study

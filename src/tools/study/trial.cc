@@ -1,0 +1,119 @@
+#include "tools/study/trial.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "cp/algebra.h"
+#include "flows/schema.h"
+
+namespace tidecp::study {
+namespace {
+
+Input::Planted planted(const generator::Campaign& campaign, uint64_t first_batch) {
+  const bool scan =
+      campaign.kind == generator::Kind::kPortScan || campaign.kind == generator::Kind::kHostScan;
+  const generator::Hosts& own = scan ? campaign.sources : campaign.destinations;
+  Input::Planted result{first_batch, scan ? flows::kSrc : flows::kDst};
+  for (uint64_t i = 0; i < own.count; ++i) result.hosts.push_back(own[i]);
+  return result;
+}
+
+// Takes from `waiting` the campaigns that have a component, and notes how long each took.
+void note_detections(const Replay& replay, uint64_t batch, std::vector<Input::Planted>& waiting,
+                     Outcome& outcome) {
+  const factors::Rows rows = replay.rows();
+  std::set<std::pair<int, Key>> strongest;
+  for (const int mode : {flows::kSrc, flows::kDst}) {
+    for (size_t r = 0; r < rows.width(); ++r) {
+      for (const factors::Strong& top : rows.top(mode, r, 1)) strongest.emplace(mode, top.key);
+    }
+  }
+  std::erase_if(waiting, [&](const Input::Planted& campaign) {
+    const auto leads = [&](Key host) { return strongest.contains({campaign.mode, host}); };
+    if (batch < campaign.first_batch || std::ranges::none_of(campaign.hosts, leads)) return false;
+    outcome.delays.push_back(batch - campaign.first_batch);
+    return true;
+  });
+}
+
+void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
+  const cp::Verification found = replay.verify(effort);
+  outcome.fits.push_back(found.fit);
+  outcome.to_promised.push_back(found.fit / std::max(found.continued, found.random));
+  if (effort.contests > 0) {
+    outcome.to_seeded.push_back(found.fit / found.seeded);
+    outcome.refit_gaps.push_back(std::abs(found.newest_refit - found.newest_seeded));
+  }
+  outcome.newest_gaps.push_back(found.newest_refit - found.newest_fit);
+  const cp::Small overlap =
+      cp::hadamard(cp::unflattened(replay.summary().grams, replay.summary().ids.size()));
+  outcome.inflations.push_back(overlap.trace() / overlap.sum());
+  spdlog::debug(
+      "{} cells: reported {:.4f} exact {:.4f} continued {:.4f} random {:.4f} seeded {:.4f}, "
+      "newest hour {:.3f} of {:.3f}",
+      found.nonzeros, cp::fit(replay.summary()), found.fit, found.continued, found.random,
+      found.seeded, found.newest_fit, found.newest_refit);
+}
+
+}  // namespace
+
+Input Input::generated(const generator::Spec& spec) {
+  const generator::Stream stream(spec);
+  Input input{stream.batches(), [stream](uint64_t number) { return stream.batch(number); }};
+  for (const generator::Campaign& campaign : stream.campaigns()) {
+    if (!is_planted(campaign.kind) || campaign.first_hour == 0) continue;
+    if (campaign.kind == generator::Kind::kBeacon) continue;  // Too faint to earn a component.
+    if (const auto first = stream.first_batch(campaign)) {
+      input.planted.push_back(study::planted(campaign, *first));
+    }
+  }
+  return input;
+}
+
+Input Input::sliced(tensor::Entries entries, size_t batch_entries) {
+  const uint64_t batches = (entries.size() + batch_entries - 1) / batch_entries;
+  return {batches, [all = std::move(entries), batch_entries](uint64_t number) {
+            const size_t first = number * batch_entries;
+            const size_t end = std::min(first + batch_entries, all.size());
+            tensor::Entries batch;
+            for (const auto& keys : all.keys) {
+              batch.keys.emplace_back(keys.begin() + first, keys.begin() + end);
+            }
+            batch.counts.assign(all.counts.begin() + first, all.counts.begin() + end);
+            return batch;
+          }};
+}
+
+Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::VerifyEffort effort) {
+  std::set<uint64_t> checked;
+  for (size_t i = 0; i < checks; ++i) {
+    checked.insert((i * input.batches + mix(mix(setup.seed) + i) % input.batches) / checks);
+  }
+  Replay replay(setup);
+  std::vector<Input::Planted> waiting = input.planted;
+  Outcome outcome{.late_campaigns = waiting.size()};
+  for (uint64_t batch = 0; batch < input.batches; ++batch) {
+    const cp::ComponentId next_id = replay.summary().next_id;
+    replay.ingest(input.batch(batch));
+    if (!waiting.empty() && replay.summary().next_id != next_id) {
+      note_detections(replay, batch, waiting, outcome);
+    }
+    if (checked.contains(batch) || (setup.measure_all && !replay.summary().exact)) {
+      outcome.fit_errors.push_back(std::abs(cp::fit(replay.summary()) - replay.exact_fit()));
+    }
+    if (checked.contains(batch)) check_version(replay, effort, outcome);
+  }
+  outcome.costs = replay.costs();
+  return outcome;
+}
+
+double quantile(std::vector<double> values, double share) {
+  if (values.empty()) return 0;
+  std::ranges::sort(values);
+  return values[std::lround(share * (values.size() - 1))];
+}
+
+}  // namespace tidecp::study
