@@ -1,9 +1,12 @@
 """The client in python/, against real clusters."""
 
+import ipaddress
 import os
 import shutil
 import subprocess
 import sys
+from datetime import datetime
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +61,15 @@ def test_every_form_of_a_batch_is_the_same_batch(cluster: Cluster) -> None:
         {"dst": ["::ffff:10.0.0.2"], "port": [443.0]},
         {"ts": np.array(["2026-01-01T00:59:59.9"], "datetime64[ms]")},
         {"ts": pd.Series([pd.Timestamp("2026-01-01T05:30+05:30")]), "src": pd.Series(["10.0.0.1"], dtype="category")},
+        {"port": pd.array([443], "UInt16"), "ts": pd.Series([HOUR], dtype="Int64"), "count": pd.array([1], "Int8")},
+        {"src": pd.array([0x0A000001], "UInt32"), "dst": pd.array(["10.0.0.2"], "string")},
+        {"port": pd.array([443], "Float64"), "ts": pd.array([HOUR + 0.5], "Float64"), "count": [Decimal(1)]},
+        {"port": pd.Series([443], dtype=object), "src": pd.Series([0x0A000001], dtype=object)},
+        {"port": pd.Series([443], dtype="Int64").astype("category"), "count": pd.Series([1], dtype="Sparse[int]")},
+        {"ts": pd.Series([pd.Timestamp("2026-01-01T05:30+05:30")], dtype="category")},
+        {"ts": [datetime.fromisoformat("2025-12-31T19:30-05:00")], "dst": [ipaddress.ip_address("10.0.0.2")]},
+        {"ts": [datetime(2026, 1, 1)], "port": np.ma.array([443])},  # type: ignore[no-untyped-call]
+        dict(pd.DataFrame(ONE_FLOW).convert_dtypes()),
     ]
     for form in forms:
         assert client.send("forms", 0, ONE_FLOW | form).entries == 1
@@ -77,6 +89,14 @@ def test_every_form_of_a_batch_is_the_same_batch(cluster: Cluster) -> None:
         ({"dst": [2**32]}, "dst must hold"),
         ({"ts": [float("nan")]}, "ts must hold"),
         ({"ts": np.array(["NaT"], "datetime64[s]")}, "ts must hold"),
+        ({"port": pd.array([None], "Int64")}, "port has no value in row 0"),
+        ({"count": pd.array([None], "Float64")}, "count has no value in row 0"),
+        ({"src": pd.array([None], "string")}, "src has no value in row 0"),
+        ({"ts": [None]}, "ts has no value in row 0"),
+        ({"port": np.ma.array([443], mask=[True])}, "port has no value in row 0"),  # type: ignore[no-untyped-call]
+        ({"port": pd.array([-1], "Int64")}, "port must hold"),
+        ({"ts": np.array([HOUR], np.float32)}, "ts must hold"),
+        ({"count": [pd.NA]}, "count must hold numbers"),
         ({"count": [float("nan")]}, "400: entry 1: count"),
     ],
 )
@@ -91,6 +111,8 @@ def test_a_generic_tensor_keeps_its_64_bit_labels(start_cluster: StartCluster) -
     client = Client(start_cluster(1, "--modes", 3, "--values", "count", rank=1).urls[0])
     last = np.array([0, 2**64 - 1], np.uint64)
     ack = client.send("t", 0, {"mode1": [300, 300], "mode2": last, "mode3": [70_000, 70_000], "value": [2, -4]})
+    for same in (last.tolist(), pd.array(last, "UInt64")):
+        assert client.send("t", 0, {"mode1": [300] * 2, "mode2": same, "mode3": [70_000] * 2, "value": [2, -4]}) == ack
     model = client.read(min_version=ack.version)
     assert model.labels["mode2"].tolist() == last.tolist()
     assert value_at(model, 300, last[1], 70_000) == pytest.approx(-4, rel=0.02)

@@ -1,8 +1,11 @@
 """The binary body of a batch, as docs/batches.md describes it."""
 
 import ipaddress
+import numbers
 import struct
 from collections.abc import Sequence
+from datetime import UTC, datetime
+from decimal import Decimal
 from typing import Any, Protocol
 
 import numpy as np
@@ -30,10 +33,10 @@ def encode(columns: Columns, modes: Sequence[str]) -> bytes:
             _unsigned("port", _column(columns, "port")),
             _unsigned("ts", _epoch_seconds(_column(columns, "ts"))),
         ]
-        counts = [_column(columns, "count").astype("<f8")] if "count" in columns else []
+        counts = [_reals("count", _column(columns, "count"))] if "count" in columns else []
     else:
         labels = [_unsigned(name, _column(columns, name)) for name in modes]
-        counts = [_column(columns, "value").astype("<f8")]
+        counts = [_reals("value", _column(columns, "value"))]
 
     entries = len(labels[0])
     if any(len(column) != entries for column in labels + counts):
@@ -52,14 +55,51 @@ def _column(columns: Columns, name: str) -> NDArray[Any]:
     # Asking for the type turns times that have a zone into UTC, and not into objects.
     is_time = getattr(getattr(values, "dtype", None), "kind", None) == "M"
     column = np.asarray(values, dtype="datetime64[s]" if is_time else None)
+    if column.dtype.kind == "f" and isinstance(values, list | tuple):
+        column = np.array(values, object)  # NumPy rounds a list that mixes small integers with those past 2^63.
     if column.ndim != 1:
         raise ValueError(f"{name} must have one dimension")
+    if hasattr(values, "isna"):
+        _refuse_missing(name, np.asarray(values.isna()))
+    if isinstance(values, np.ma.MaskedArray):
+        _refuse_missing(name, np.asarray(values.mask))
+    return _unboxed(name, column) if column.dtype.kind == "O" else column
+
+
+def _refuse_missing(name: str, missing: NDArray[Any]) -> None:
+    if missing.any():
+        raise ValueError(f"{name} has no value in row {missing.argmax()}, counting from 0")
+
+
+def _unboxed(name: str, column: NDArray[Any]) -> NDArray[Any]:
+    """Gives a column of Python objects, which is how pandas hands over its own types, the type that they have."""
+    items = column.tolist()
+    kinds = set(map(type, items))
+    if type(None) in kinds:
+        _refuse_missing(name, np.array([item is None for item in items]))
+    if all(issubclass(kind, numbers.Integral) for kind in kinds):
+        whole = [int(item) for item in items]
+        if min(whole, default=0) >= 0 and max(whole, default=0) < 2**64:
+            return np.array(whole, np.uint64)
+    if all(issubclass(kind, numbers.Real | Decimal) for kind in kinds):
+        return column.astype(np.float64)
+    if all(issubclass(kind, datetime) for kind in kinds):
+        return np.array([(item if item.tzinfo else item.replace(tzinfo=UTC)).timestamp() for item in items])
     return column
 
 
+def _reals(name: str, column: NDArray[Any]) -> NDArray[Any]:
+    try:
+        return column.astype("<f8")
+    except (TypeError, ValueError):
+        raise ValueError(f"{name} must hold numbers") from None
+
+
 def _unsigned(name: str, column: NDArray[Any], bits: int = 64) -> NDArray[Any]:
-    # Past 2^53 a float may stand for its neighbour.
-    exact = column.dtype.kind == "f" and np.all((column == np.floor(column)) & (np.abs(column) <= 2**53))
+    # Past 2^53 a float may stand for its neighbour, and a float32 past 2^24.
+    exact = column.dtype.kind == "f" and np.all(
+        (column == np.floor(column)) & (np.abs(column) < 2 ** (np.finfo(column.dtype).nmant + 1))
+    )
     if not (exact or column.dtype.kind in "iu") or np.any(column < 0) or int(column.max(initial=0)) >> bits:
         raise ValueError(f"{name} must hold whole numbers from 0 to 2^{bits} - 1")
     width = np.min_scalar_type(int(column.max(initial=0))).itemsize
@@ -73,7 +113,7 @@ def _epoch_seconds(column: NDArray[Any]) -> NDArray[Any]:
 
 
 def _addresses(name: str, column: NDArray[Any]) -> NDArray[Any]:
-    if column.dtype.kind in "iu":
+    if column.dtype.kind in "iuf":
         return _unsigned(name, column, bits=32).astype(">u4")
     distinct, where = np.unique(column.astype(str), return_inverse=True)
     try:
