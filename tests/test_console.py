@@ -1,5 +1,6 @@
 """The web console, in a real browser, on a real cluster."""
 
+import math
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -45,7 +46,8 @@ def test_leads_from_a_live_finding_to_its_traffic(browser: Browser, flows: Path)
         browser.wait_for(".tabs button", "Beacon0")
         assert browser.texts("tbody .badge") == ["Port scan"]
 
-        browser.click("tbody a[href^='#/components']")
+        browser.click("tbody a[href^='#/findings']")
+        browser.click(".heading a[href^='#/components']")
         browser.wait_for(".loadings", SCANNER)
         assert len(browser.texts(".loadings")) == 3
         assert len(browser.texts(".time-plot rect")) == 24
@@ -67,6 +69,52 @@ def test_leads_from_a_live_finding_to_its_traffic(browser: Browser, flows: Path)
         assert all(name.startswith(url) for name in loaded)
     browser.wait_for("#notice", "does not answer")
     browser.wait_for("#staleness.late")
+
+
+def test_shows_a_host_and_a_finding_only_their_own(browser: Browser, tmp_path: Path) -> None:
+    """At rank 1, one component holds two beacons, and a host whose only flow is next to nothing."""
+    quiet, busy, bystander = "10.0.0.1", "10.0.0.2", "10.0.0.3"
+    rows = [
+        f"{source},192.0.2.1,443,{START + 3600 * hour},{count}"
+        for source, count in ((quiet, 12), (busy, 60))
+        for hour in range(48)
+    ]
+    rows.append(f"{bystander},192.0.2.1,443,{START},1")
+    (flows := tmp_path / "flows.csv").write_text("\n".join(["src,dst,port,ts,count", *rows, ""]))
+    with local_cluster(1, "--rank", 1, "--threads", 1) as url:
+        tidecp("ingest", "--url", url, flows)
+        for source in (quiet, busy):
+            browser.open(f"{url}/#/")
+            browser.click(f"tbody a[href^='#/findings/beacon/{source}/']")
+            browser.wait_for("h2", "Its largest cells")
+            assert browser.texts("main > div > div:last-child tbody td:first-child") == [source] * 48
+
+        browser.enter("#search input", bystander)
+        browser.wait_for(".empty", "no component describes it")
+        assert browser.texts("main .badge, main .meter") == []
+        browser.enter("#search input", quiet)
+        browser.wait_for("h2", "Findings that name it")
+        bar = browser.run("return [...document.querySelectorAll('.meter span')].at(-1).style.width")
+        assert float(bar.rstrip("%")) == pytest.approx(100 * math.log1p(12) / math.log1p(60), abs=2)
+
+
+def test_a_mistyped_filter_does_not_stop_the_list(browser: Browser, flows: Path) -> None:
+    lines = flows.read_text().splitlines(keepends=True)
+    (beacon_only := flows.with_name("first.csv")).write_text("".join(lines[: 1 + 12 * 24]))
+    flows.write_text("".join(lines[:1] + lines[1 + 12 * 24 :]))
+    with local_cluster(1, "--rank", 2, "--threads", 1) as url:
+        tidecp("ingest", "--url", url, beacon_only)
+        browser.open(url)
+        browser.wait_for("tbody .badge", "Beacon")
+        browser.enter("[name=hide]", "10.0.0/8")
+        browser.wait_for(".fault:not([hidden])", "10.0.0/8")
+        tidecp("ingest", "--url", url, flows)
+        browser.wait_for("tbody .badge", "Port scan")
+        browser.enter("[name=hide]", "10.0.0.0/8")
+        browser.wait_for(".tabs button", "Beacon0")
+        assert browser.texts(".fault:not([hidden])") == []
+        browser.enter("[name=since]", "yesterday")
+        browser.wait_for(".fault:not([hidden])", "since must be")
 
 
 def test_asks_for_a_token(browser: Browser, tmp_path: Path) -> None:

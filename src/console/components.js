@@ -4,9 +4,11 @@ import { findingsTable } from "./findings.js";
 import { badgesOf, componentLink, count, label, labels, modeTitle, real } from "./format.js";
 import { loadingPlot, meter, timePlot } from "./plots.js";
 
-// Far weaker labels are the fit's noise.
+// Labels that are far weaker than the strongest of their column are the fit's noise.
+export const NOISE_SHARE = 0.02;
+
 function strong(loadings) {
-  return loadings.filter((it) => Math.abs(it.value) > 0.02 * Math.abs(loadings[0].value));
+  return loadings.filter((it) => Math.abs(it.value) > NOISE_SHARE * Math.abs(loadings[0].value));
 }
 
 export function componentsPage() {
@@ -77,7 +79,11 @@ export function componentPage(refresh, id) {
     drill = true;
     refresh();
   };
-  const drillDown = card("Strongest cells", el("button", { onclick }, "Read the cells"), cells);
+  const drillDown = card(
+    "Strongest cells of the whole component",
+    el("button", { onclick }, "Read the cells"),
+    cells,
+  );
   drillDown.hidden = true;
 
   async function update(version, cluster) {

@@ -1,9 +1,13 @@
 import { readJson } from "./api.js";
 import { el, empty, figures, table } from "./dom.js";
-import { KINDS, badge, componentLink, count, labels, time } from "./format.js";
+import { KINDS, badge, count, labels, time } from "./format.js";
 import { activityStrip, meter, timeAxis } from "./plots.js";
 
-export function findingsTable(findings, cluster) {
+function findingLink({ kind, src, dst, port }) {
+  return el("a", { href: `#/findings/${[kind, src[0], dst[0], port[0]].join("/")}` }, "Details");
+}
+
+export function findingsTable(findings, cluster, linked = true) {
   const axis = timeAxis(
     findings.flatMap((it) => it.hours),
     cluster.bin_seconds,
@@ -17,10 +21,10 @@ export function findingsTable(findings, cluster) {
     el("span", { class: "reason" }, it.reason),
     activityStrip(it.hours, axis, it.kind),
     el("span", { class: "time" }, time(it.first_seen)),
-    componentLink(it.component),
+    linked && findingLink(it),
   ];
   const titles = ["Kind", "Score", "Source", "Destination", "Port", "Reason", "Active"];
-  return table([...titles, "First seen (UTC)", ">Component"], findings.map(row));
+  return table([...titles, "First seen (UTC)", ">"], findings.map(row));
 }
 
 function summary(version, cluster) {
@@ -37,20 +41,39 @@ export function findingsPage(refresh) {
   let kind = "";
   const field = (name, placeholder, onchange) =>
     el("input", { name, placeholder, "aria-label": placeholder, spellcheck: "false", onchange });
-  const since = field("since", "New since version", refresh);
-  const hide = field("hide", "Hide hosts or networks, as 10.0.0.0/8", () => {
+  // What is still being typed is no filter yet.
+  let query;
+  const apply = () => {
     localStorage.setItem("hide", hide.value);
+    query = { hide: hide.value.split(/[\s,]+/).join(",") };
+    if (since.value.trim()) query.since = since.value.trim();
     refresh();
-  });
+  };
+  const since = field("since", "New since version", apply);
+  const hide = field("hide", "Hide hosts or networks, as 10.0.0.0/8", apply);
   hide.value = localStorage.getItem("hide") ?? "";
+  apply();
+  const fault = el("p", { class: "fault", role: "alert", hidden: "" });
   const [top, tabs, list] = [el("div"), el("div", { class: "tabs" }), el("div")];
   const toolbar = el("div", { class: "toolbar" }, tabs, since, hide);
 
+  // A mistyped filter must not stop the list. It goes on with no filter, and says so.
+  async function readFindings(version) {
+    try {
+      const reply = await readJson(version, "findings", query);
+      fault.hidden = true;
+      return reply;
+    } catch (error) {
+      if (error.status !== 400) throw error;
+      fault.textContent = `The list is not filtered: ${error.message}.`;
+      fault.hidden = false;
+      return readJson(version, "findings");
+    }
+  }
+
   async function update(version, cluster) {
+    const { findings } = await readFindings(version);
     top.replaceChildren(summary(version, cluster));
-    const query = { hide: hide.value.split(/[\s,]+/).join(",") };
-    if (since.value.trim()) query.since = since.value.trim();
-    const { findings } = await readJson(version, "findings", query);
     const ofKind = (wanted) => findings.filter((it) => !wanted || it.kind === wanted);
     const tab = ([name, title]) => {
       const onclick = () => {
@@ -67,5 +90,6 @@ export function findingsPage(refresh) {
     list.replaceChildren(ofKind(kind).length ? findingsTable(ofKind(kind), cluster) : empty(none));
   }
 
-  return { element: el("div", {}, top, el("section", { class: "card" }, toolbar, list)), update };
+  const body = el("section", { class: "card" }, toolbar, fault, list);
+  return { element: el("div", {}, top, body), update };
 }

@@ -5,6 +5,7 @@
 
 import { getCluster, getLatest, useToken } from "./api.js";
 import { componentPage, componentsPage } from "./components.js";
+import { findingPage } from "./finding.js";
 import { findingsPage } from "./findings.js";
 import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
@@ -30,6 +31,7 @@ function route() {
   const argument = rest.length ? decodeURIComponent(rest.join("/")) : "";
   const pages = new Map([
     ["components", argument ? componentPage : componentsPage],
+    ["findings", argument ? findingPage : findingsPage],
     ["lookup", lookupPage],
     ["nodes", nodesPage],
   ]);
@@ -63,14 +65,20 @@ async function update() {
     if (current.needsNoVersion || (version && state !== drawn))
       await current.update(version, cluster);
   } catch (error) {
-    // That a label is unknown is a current answer too.
-    if (error.status === 404 || error.status === 400) showStaleness(version, askedAt);
+    // That a label or a component is unknown is a current answer too. What an earlier version
+    // said about it is not, so it must go before the header says that the page is fresh.
+    if (error.status === 404 || error.status === 400) {
+      current.element.hidden = true;
+      showStaleness(version, askedAt);
+    }
     throw error;
   }
   if (failure) throw failure;
+  current.element.hidden = false;
   drawn = state;
   showStaleness(version, askedAt);
-  say(version ? "" : "Nothing is published yet. Send flows with tidecp ingest or tidecp generate.");
+  if (version) say(cluster.certificate?.warning ?? "");
+  else say("Nothing is published yet. Send flows with tidecp ingest or tidecp generate.");
 }
 
 // Redrawing would drop the selection of someone who is copying an address.

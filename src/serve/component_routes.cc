@@ -87,6 +87,38 @@ std::vector<ModelledCell> strongest_cells(const View& view, size_t column, tenso
   return cells;
 }
 
+json::object cell_json(const Settings& settings, const Cell& cell) {
+  json::object item;
+  for (int mode = 0; mode < settings.schema.modes(); ++mode) {
+    item[settings.schema.mode_name(mode)] = label_json(settings.schema, mode, cell.keys[mode]);
+  }
+  item["count"] = cell.count;
+  item["value"] = float_json(static_cast<float>(tensor::value_of(settings.values, cell.count)));
+  return item;
+}
+
+void get_cells_at_labels(Service& service, Budget& drills, Call& call) {
+  const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
+  const Settings settings = service.settings();
+  const flows::Schema& schema = settings.schema;
+  std::vector<std::vector<Key>> among(schema.modes());
+  for (int mode = 0; mode < schema.modes(); ++mode) {
+    for (const std::string& label : call.list(std::string(schema.mode_name(mode)))) {
+      among[mode].push_back(schema.parse_label(mode, label));
+    }
+  }
+  if (among[0].empty() || among[0].size() > kDrilledSources) {
+    throw Error(Code::kInvalid, "{} must list 1 to {} labels", schema.mode_name(0),
+                kDrilledSources);
+  }
+  Budget::Lease turn(drills);
+  turn.grow_to(1);
+  const auto view = service.view(call.query());
+  json::array list;
+  for (const Cell& cell : view->cells(among, top)) list.push_back(cell_json(settings, cell));
+  call.reply(*view, json::object{{"version", view->info().version}, {"cells", std::move(list)}});
+}
+
 void get_cells(Service& service, Budget& drills, Call& call) {
   const uint64_t id = *call.integer("id");
   const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
@@ -97,12 +129,7 @@ void get_cells(Service& service, Budget& drills, Call& call) {
   json::array list;
   for (const auto& [cell, value, modelled] :
        strongest_cells(*view, column_of(view->info(), id), settings.values, top)) {
-    json::object item;
-    for (int mode = 0; mode < settings.schema.modes(); ++mode) {
-      item[settings.schema.mode_name(mode)] = label_json(settings.schema, mode, cell.keys[mode]);
-    }
-    item["count"] = cell.count;
-    item["value"] = float_json(static_cast<float>(value));
+    json::object item = cell_json(settings, cell);
     item["modelled"] = float_json(static_cast<float>(modelled));
     list.push_back(std::move(item));
   }
@@ -169,6 +196,8 @@ Routes component_routes(Service& service) {
        std::bind_front(get_component, std::ref(service))},
       {"GET", "/v1/versions/{version}/components/{id}/cells", Audience::kReader,
        [&service, drills](Call& call) { get_cells(service, *drills, call); }},
+      {"GET", "/v1/versions/{version}/cells", Audience::kReader,
+       [&service, drills](Call& call) { get_cells_at_labels(service, *drills, call); }},
       {"GET", "/v1/versions/{version}/lookup/{label}", Audience::kReader,
        std::bind_front(look_up, std::ref(service))},
   };
