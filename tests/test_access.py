@@ -1,6 +1,9 @@
 """TLS and tokens."""
 
+import shutil
+import ssl
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -41,6 +44,35 @@ def test_the_promises_hold_over_tls(secured: Cluster, start_trial: StartTrial) -
     leader.start()
     secured.await_repair()
     trial.finish()
+
+
+@pytest.mark.parametrize("has_authority_key", [True, False])
+def test_a_running_cluster_takes_a_renewed_certificate(
+    secured: Cluster, keys: Path, tmp_path: Path, has_authority_key: bool
+) -> None:
+    """Follows docs/operations.md. A folder that 0.3.0 made has no ca.key."""
+    master = shutil.copytree(keys, tmp_path / "master")
+    if not has_authority_key:
+        (master / "ca.key").unlink()
+    assert ("new authority" not in tidecp("keys", "--dir", master, "--renew")) == has_authority_key
+    client = transport_for(keys if has_authority_key else master, "admin")
+    secured.transport = client
+    for step, name in enumerate(["node.pem"] if has_authority_key else ["ca.pem", "node.pem"]):
+        shutil.copy(master / name, keys)
+        for number, node in enumerate(secured.nodes):
+            kill([node])
+            node.start()
+            secured.await_repair()
+            batch = f"{node.url}/v1/batches/step{step}/{number}"
+            assert client.request("PUT", batch, Workload().batch(number)).status in (200, 429)
+
+    url = secured.urls[0]
+    assert ssl.get_server_certificate(("127.0.0.1", int(url.split(":")[-1]))) == (master / "node.pem").read_text()
+    expires = client.get(f"{url}/v1/cluster").json()["certificate"]["expires"]
+    assert round((expires - time.time()) / 86_400) == 820
+    assert f"tidecp_certificate_expiry_timestamp_seconds {expires}" in client.get(f"{url}/metrics").body.decode()
+    status = tidecp("status", "--url", url, "--ca-file", keys / "ca.pem", "--token-file", keys / "read.token")
+    assert time.strftime("lasts until %F", time.gmtime(expires)) in status
 
 
 def test_each_token_may_do_only_its_own_work(secured: Cluster, keys: Path, tmp_path: Path) -> None:

@@ -7,7 +7,7 @@
 namespace tidecp::serve {
 namespace {
 
-void get_cluster(Service& service, Call& call) {
+void get_cluster(Service& service, std::optional<int64_t> certificate_expiry, Call& call) {
   const ClusterStatus status = service.cluster();
   const Settings& settings = status.settings;
   json::object document{{"leader", nullptr},
@@ -18,6 +18,10 @@ void get_cluster(Service& service, Call& call) {
                         {"bin_seconds", settings.schema.bin_seconds()},
                         {"refusing", !status.refusing.empty()},
                         {"refusal", status.refusing}};
+  if (certificate_expiry) {
+    document["certificate"] = {{"expires", *certificate_expiry},
+                               {"warning", os::expiry_warning(*certificate_expiry, time(nullptr))}};
+  }
   json::array nodes;
   for (const NodeStatus& node : status.nodes) {
     if (node.id == status.leader) document["leader"] = node.url;
@@ -63,10 +67,11 @@ void get_readiness(Service& service, Call& call) {
 
 }  // namespace
 
-Routes cluster_routes(Service& service) {
+Routes cluster_routes(Service& service, std::optional<int64_t> certificate_expiry) {
   const auto self = std::ref(service);
   return {
-      {"GET", "/v1/cluster", Audience::kAnyToken, std::bind_front(get_cluster, self)},
+      {"GET", "/v1/cluster", Audience::kAnyToken,
+       std::bind_front(get_cluster, self, certificate_expiry)},
       {"POST", "/v1/cluster/nodes", Audience::kAdmin, std::bind_front(add_node, self)},
       {"DELETE", "/v1/cluster/nodes/{id}", Audience::kAdmin, std::bind_front(remove_node, self)},
       {"POST", "/v1/verify", Audience::kAdmin, std::bind_front(verify, self)},

@@ -1,5 +1,6 @@
 #include "serve/metrics.h"
 
+#include <prometheus/gauge.h>
 #include <prometheus/text_serializer.h>
 
 #include <variant>
@@ -101,6 +102,15 @@ Metrics::Metrics()
                            .Name("tidecp_http_request_seconds")
                            .Help("Time from a request's header to the end of its reply")
                            .Register(registry_)) {}
+
+void Metrics::note_certificate(int64_t expiry) {
+  prometheus::BuildGauge()
+      .Name("tidecp_certificate_expiry_timestamp_seconds")
+      .Help("When the certificate that this node presents ends, in epoch seconds")
+      .Register(registry_)
+      .Add({})
+      .Set(static_cast<double>(expiry));
+}
 
 void Metrics::count_request(const std::string& route, int status, Duration took) {
   static const prometheus::Histogram::BucketBoundaries buckets = {0.001, 0.005, 0.02, 0.05, 0.2,

@@ -20,6 +20,7 @@ class Metrics {
 
   Metrics();
 
+  void note_certificate(int64_t expiry);
   void count_request(const std::string& route, int status, Duration took);
 
   // Works without a leader, which is when it is needed most.

@@ -27,7 +27,8 @@ Routes version_routes(Service& service);
 Routes factor_routes(Service& service);
 Routes component_routes(Service& service);
 Routes finding_routes(Service& service);
-Routes cluster_routes(Service& service);
+// `certificate_expiry` is in epoch seconds, and unset without credentials.
+Routes cluster_routes(Service& service, std::optional<int64_t> certificate_expiry);
 Routes console_routes();
 
 }  // namespace tidecp::serve

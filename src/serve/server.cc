@@ -1,6 +1,7 @@
 #include "serve/server.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "serve/errors.h"
@@ -21,10 +22,18 @@ class Server::Impl {
         options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
         loopback ? std::optional(options.host) : std::nullopt);
     routes_ = console_routes();
-    for (const auto routes_of : {batch_routes, version_routes, factor_routes, component_routes,
-                                 finding_routes, cluster_routes}) {
+    for (const auto routes_of :
+         {batch_routes, version_routes, factor_routes, component_routes, finding_routes}) {
       std::ranges::move(routes_of(service), std::back_inserter(routes_));
     }
+    std::optional<int64_t> expiry;
+    if (options.credentials) {
+      expiry = options.credentials->expiry();
+      metrics_.note_certificate(*expiry);
+      const std::string warning = os::expiry_warning(*expiry, time(nullptr));
+      if (!warning.empty()) spdlog::warn(warning);
+    }
+    std::ranges::move(cluster_routes(service, expiry), std::back_inserter(routes_));
     routes_.push_back({"GET", "/metrics", Audience::kReader, [this, &service](Call& call) {
                          call.exchange().reply(200, Metrics::kContentType,
                                                metrics_.scrape(service, listener_.connections()));

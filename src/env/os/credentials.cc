@@ -1,5 +1,6 @@
 #include "env/os/credentials.h"
 
+#include <fmt/chrono.h>
 #include <openssl/rand.h>
 
 #include <fstream>
@@ -22,6 +23,23 @@ std::string read_token(const fs::path& path) {
   std::string token;
   file >> token;
   return token;
+}
+
+std::string read_file(const fs::path& path) {
+  std::ifstream file(path);
+  if (!file) throw Error(Code::kInvalid, "cannot read {}", path.native());
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+mode_t mode_of(const fs::path& path) { return path.extension() == ".pem" ? 0644 : 0600; }
+
+// A crash leaves the old text or the new.
+void replace_file(const fs::path& path, const std::string& text) {
+  const fs::path draft = path.native() + ".new";
+  fs::remove(draft);
+  write_new_file(draft, text, mode_of(path));
+  fs::rename(draft, path);
+  sync_names_in(fs::absolute(path).parent_path());
 }
 
 std::string new_token() {
@@ -48,6 +66,8 @@ Credentials Credentials::load(const fs::path& dir) {
                          read_token(dir / "admin.token")};
   return credentials;
 }
+
+int64_t Credentials::expiry() const { return expiry_of(read_file(dir_ / "node.pem")); }
 
 ssl::context Credentials::server_context() const {
   ssl::context context(ssl::context::tls);
@@ -82,7 +102,8 @@ void create_credentials(const fs::path& dir, const std::vector<std::string>& hos
   const Certificates made = make_certificates(hosts);
   const std::vector<std::pair<std::string, std::string>> files = {
       {"node.key", made.node_key},   {"node.pem", made.node},      {"read.token", new_token()},
-      {"ingest.token", new_token()}, {"admin.token", new_token()}, {"ca.pem", made.authority}};
+      {"ingest.token", new_token()}, {"admin.token", new_token()}, {"ca.key", made.authority_key},
+      {"ca.pem", made.authorities}};
   make_folder(dir);
   std::error_code ignored;
   for (const auto& [name, text] : files) {
@@ -92,8 +113,35 @@ void create_credentials(const fs::path& dir, const std::vector<std::string>& hos
     }
   }
   for (const auto& [name, text] : files) {
-    write_new_file(dir / name, text, name.ends_with(".pem") ? 0644 : 0600);
+    write_new_file(dir / name, text, mode_of(name));
   }
+}
+
+bool renew_credentials(const fs::path& dir, const std::vector<std::string>& more_hosts) {
+  const Certificates old{
+      .authorities = read_file(dir / "ca.pem"),
+      .authority_key = fs::exists(dir / "ca.key") ? read_file(dir / "ca.key") : "",
+      .node = read_file(dir / "node.pem"),
+      .node_key = read_file(dir / "node.key")};
+  const Certificates made = renew_certificates(old, more_hosts);
+  // In this order the folder is usable after each step.
+  const bool has_new_authority = made.authorities != old.authorities;
+  if (has_new_authority) replace_file(dir / "ca.pem", made.authorities);
+  replace_file(dir / "node.pem", made.node);
+  if (has_new_authority) replace_file(dir / "ca.key", made.authority_key);
+  return has_new_authority;
+}
+
+std::string date_of(int64_t epoch_seconds) {
+  return fmt::format("{:%F}", fmt::gmtime(static_cast<time_t>(epoch_seconds)));
+}
+
+std::string expiry_warning(int64_t expiry, int64_t now) {
+  if (std::chrono::seconds(expiry - now) > std::chrono::days(CertificatePolicy::kWarningDays)) {
+    return "";
+  }
+  return fmt::format("This node's certificate {} on {}. Renew it with `tidecp keys --renew`.",
+                     expiry > now ? "expires" : "expired", date_of(expiry));
 }
 
 }  // namespace tidecp::os

@@ -1,7 +1,8 @@
 #pragma once
 
 // A cluster's keys: ca.pem, node.pem, node.key, read.token, ingest.token and admin.token in one
-// folder. A node needs them all. A client needs only ca.pem and its own token.
+// folder. A node needs them all. Only a renewal needs ca.key, which lies beside them. A client
+// needs only ca.pem and its own token.
 
 #include <boost/asio/ssl/context.hpp>
 #include <filesystem>
@@ -25,6 +26,9 @@ class Credentials {
 
   const Tokens& tokens() const { return tokens_; }
 
+  // When node.pem ends, in epoch seconds.
+  int64_t expiry() const;
+
   // For HTTPS: presents node.pem, and asks for no certificate.
   boost::asio::ssl::context server_context() const;
 
@@ -36,8 +40,20 @@ class Credentials {
   Tokens tokens_;
 };
 
-// Makes all six files, with a certificate for `hosts` (names or addresses) and for loopback. The
-// authority's key is not kept. Throws kConflict, and writes nothing, if any of the files exists.
+// Makes all the files, with a certificate for `hosts` (names or addresses) and for loopback. Throws
+// kConflict, and writes nothing, if any of the files exists.
 void create_credentials(const std::filesystem::path& dir, const std::vector<std::string>& hosts);
+
+// Replaces node.pem with a new certificate, also for `more_hosts`. Returns true if that took a new
+// authority, in which case everyone needs the new ca.pem before any node presents the new node.pem.
+bool renew_credentials(const std::filesystem::path& dir,
+                       const std::vector<std::string>& more_hosts);
+
+// "2029-04-05", in UTC.
+std::string date_of(int64_t epoch_seconds);
+
+// What to tell an operator about a certificate that ends at `expiry`. It is empty until that is
+// near.
+std::string expiry_warning(int64_t expiry, int64_t now);
 
 }  // namespace tidecp::os

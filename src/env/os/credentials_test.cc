@@ -1,8 +1,10 @@
 #include "env/os/credentials.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <openssl/x509v3.h>
 
+#include "env/os/certificates.h"
 #include "env/os/scratch_folder.h"
 
 namespace tidecp::os {
@@ -28,7 +30,7 @@ TEST(Credentials, SecretsArePrivateDistinctAndNeverOverwritten) {
   const ScratchFolder scratch;
   const fs::path dir = scratch / "keys";
   create_credentials(dir, {});
-  for (const char* name : {"node.key", "read.token", "ingest.token", "admin.token"}) {
+  for (const char* name : {"ca.key", "node.key", "read.token", "ingest.token", "admin.token"}) {
     EXPECT_EQ(fs::status(dir / name).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   }
   const Tokens tokens = Credentials::load(dir).tokens();
@@ -49,6 +51,48 @@ TEST(Credentials, AFolderWithOnlyTheAuthorityLoadsButServesNoPeer) {
   const Credentials credentials = Credentials::load(scratch / "");
   EXPECT_EQ(credentials.tokens().admin, "");
   EXPECT_THROW(credentials.peer_context(), Error);
+}
+
+TEST(Certificates, SpanNoMoreThanApplesClientsAccept) {
+  const ScratchFolder scratch;
+  create_credentials(scratch / "keys", {});
+  auto context = Credentials::load(scratch / "keys").server_context();
+  const X509* certificate = SSL_CTX_get0_certificate(context.native_handle());
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, X509_get0_notBefore(certificate),
+                 X509_get0_notAfter(certificate));
+  EXPECT_LT(days, 825);
+  EXPECT_GT(days, 800);
+}
+
+TEST(Certificates, ARenewalKeepsTheAuthorityUnlessItCannotSign) {
+  const std::vector<std::string> hosts = {"n1", "*.pool.example", "a_b", "2001:DB8:0::7",
+                                          "192.0.2.7"};
+  Certificates old = make_certificates(hosts);
+  const Certificates same = renew_certificates(old, hosts);
+  EXPECT_NE(same.node, old.node);
+  EXPECT_EQ(same.authorities, old.authorities);
+  EXPECT_TRUE(is_trusted(same.node, old.authorities));
+
+  const auto expect_new_authority = [&](const Certificates& made) {
+    EXPECT_FALSE(is_trusted(made.node, old.authorities));
+    EXPECT_TRUE(is_trusted(made.node, made.authorities));
+    EXPECT_TRUE(is_trusted(old.node, made.authorities));
+    EXPECT_EQ(renew_certificates(made, {}).authorities, made.authorities);
+  };
+  expect_new_authority(renew_certificates(old, {"bank.example"}));
+  expect_new_authority(renew_certificates(old, {"192.0.2.8"}));
+  old.authority_key.clear();
+  expect_new_authority(renew_certificates(old, {}));
+}
+
+TEST(Credentials, WarnsInTheLastNinetyDays) {
+  constexpr int64_t kEnd = 1'767'225'600;
+  constexpr int64_t kDay = 86'400;
+  EXPECT_EQ(expiry_warning(kEnd, kEnd - 91 * kDay), "");
+  EXPECT_THAT(expiry_warning(kEnd, kEnd - 89 * kDay), testing::HasSubstr("expires on 2026-01-01"));
+  EXPECT_THAT(expiry_warning(kEnd, kEnd + 1), testing::HasSubstr("expired on 2026-01-01"));
 }
 
 }  // namespace

@@ -10,6 +10,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+dev_t device_of(const fs::path& path) {
+  struct stat status{};
+  checked(stat(path.c_str(), &status), "look at", path.native());
+  return status.st_dev;
+}
+
+}  // namespace
+
 // A folder that cannot be read, or whose file system cannot sync, is not one that was just changed.
 void sync_names_in(const fs::path& folder) {
   const int opened = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -19,14 +27,6 @@ void sync_names_in(const fs::path& folder) {
     checked(-1, "sync", folder.native());
   }
 }
-
-dev_t device_of(const fs::path& path) {
-  struct stat status{};
-  checked(stat(path.c_str(), &status), "look at", path.native());
-  return status.st_dev;
-}
-
-}  // namespace
 
 // Folders that exist are synced too. Whoever made one a moment ago, such as mkdir or systemd, did
 // not sync its name, and a power loss could take it with all its synced files.

@@ -12,6 +12,9 @@ namespace tidecp::os {
 // Makes `path` and its parents where they are missing, and returns it as an absolute path.
 std::filesystem::path make_folder(const std::filesystem::path& path);
 
+// Makes the names in a folder durable, as after a rename.
+void sync_names_in(const std::filesystem::path& folder);
+
 // Fails if the file exists.
 void write_new_file(const std::filesystem::path& path, std::string_view text, mode_t mode = 0644);
 

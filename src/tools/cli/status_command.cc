@@ -1,4 +1,5 @@
 #include "base/error.h"
+#include "env/os/credentials.h"
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/table.h"
@@ -70,6 +71,11 @@ void print_summary(const json::value& cluster, const json::value& version) {
   if (total > 0) {
     const double balance = static_cast<double>(most) * up / total;
     rows.push_back({"Balance", fmt::format("the fullest node holds {:.2f}x the mean", balance)});
+  }
+  if (const json::value* certificate = cluster.as_object().if_contains("certificate")) {
+    const std::string warning = plain(certificate->at("warning"));
+    const std::string end = os::date_of(certificate->at("expires").to_number<int64_t>());
+    rows.push_back({"Certificate", warning.empty() ? "lasts until " + end : warning});
   }
   print_table(rows, 2);
 }
