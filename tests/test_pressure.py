@@ -92,7 +92,7 @@ class Pressure:
 
 
 def _generate(entries: int) -> Iterator[str]:
-    command = [str(TIDECP), "generate", "--entries", str(entries)]
+    command = [str(TIDECP), "generate", "--scenario", "classic", "--entries", str(entries)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as generator:
         assert generator.stdout
         header = next(generator.stdout)

@@ -49,7 +49,9 @@ def batches_of(lines: list[str], size: int) -> list[str]:
 
 
 def generated_batches(entries: int, size: int, *flags: object) -> list[str]:
-    return batches_of(tidecp("generate", "--entries", entries, *flags).splitlines(), size)
+    """Batches of the classic stream, whose few strong patterns show even in a tiny tensor, or of another scenario."""
+    scenario = () if "--scenario" in flags else ("--scenario", "classic")
+    return batches_of(tidecp("generate", "--entries", entries, *scenario, *flags).splitlines(), size)
 
 
 def deliver(client: Client, batch: BatchId, body: str) -> Put:

@@ -67,7 +67,9 @@ void run(const Options& options) {
   const std::string& url = local.urls().front();
   client::Cluster cluster(local.urls(), {});
 
-  const generator::Stream stream({.entries = kRate * options.seconds, .batch_entries = 5000});
+  const generator::Stream stream({.entries = kRate * options.seconds,
+                                  .batch_entries = 5000,
+                                  .scenario = generator::Scenario::kClassic});
   const bench::Feed feed{.producer = "demo",
                          .end_batch = stream.batches(),
                          .rate = kRate,

@@ -1,5 +1,7 @@
 #include "tools/cli/stream_options.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "flows/number.h"
@@ -37,8 +39,8 @@ void add_stream_options(CLI::App& command, generator::Spec& spec) {
   command.add_option_function<std::string>(
       "--scenario",
       [&spec](const std::string& name) { spec.scenario = generator::scenario_named(name); },
-      "standard (the default), steady, many-campaigns, shifting-heavy-hosts, backfill or "
-      "one-off-flood");
+      fmt::format("One of {}. The first is the default",
+                  fmt::join(generator::kScenarioNames, ", ")));
 }
 
 }  // namespace tidecp::cli

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -8,80 +10,74 @@
 
 namespace tidecp::generator {
 
-// The first four are planted: each is close to one rank-1 component. The others are noise.
-enum class Kind : uint8_t { kService, kPortScan, kHostScan, kBeacon, kHeavyHost, kChatter };
+// The first five are planted: each fills a block of sources, destinations and ports. The others
+// are noise.
+enum class Kind : uint8_t {
+  kService,
+  kPortScan,
+  kHostScan,
+  kBeacon,
+  kPoller,
+  kProxy,
+  kHeavyHost,
+  kChatter,
+};
 
-constexpr bool is_planted(Kind kind) { return kind < Kind::kHeavyHost; }
+constexpr bool is_planted(Kind kind) { return kind < Kind::kProxy; }
 std::string_view kind_name(Kind kind);
 
-// One source of traffic. No two campaigns of a stream share a cell, because each has either its
-// sources or its destinations to itself.
+// Where two services overlap: the last hosts of one are the first of the next.
+struct Overlap {
+  uint64_t sources = 0;
+  uint64_t destinations = 0;
+};
+
+// One source of traffic. Each cell of a stream is sent by just one campaign.
 struct Campaign {
   Kind kind = Kind::kChatter;
+  std::string_view name;  // Tells the attacks and pollers of one kind apart.
   Dice dice{0};
-  uint64_t first_hour = 0;  // It sends from this hour of the stream,
-  uint64_t end_hour = 0;    // until this one begins.
-  uint64_t lag_hours = 0;   // How old its flows are when they are sent.
-  double repeats = 0;       // Entries that hit an old cell, for each that makes a new one.
+  uint64_t first_bin = 0;  // It sends from this bin of the stream,
+  uint64_t end_bin = 0;    // until this one begins.
+  double repeats = 0;      // Entries that hit an old cell, for each that makes a new one.
 
   Hosts sources;
   Hosts destinations;
+  uint64_t turnover = 0;  // How far the window of sources moves with each bin.
 
-  // A planted campaign fills the block of sources, destinations and ports in each hour.
+  // Of planted campaigns.
   std::vector<uint16_t> ports;
   double level = 0;  // The typical log1p of an entry's count.
-  Hosts joiners;     // Sources that join a service one by one, over its life.
 
-  // Noise touches the block thinly, at ports that depend on the destination.
-  uint64_t cells = 0;     // In each hour.
-  uint64_t turnover = 0;  // How far the window of sources moves each hour.
+  // Of noise, which touches its block thinly.
+  uint64_t cells = 0;  // In each bin.
+
+  // Only in the standard stream.
+  double density = 1;   // The share of a service's block that it fills in a bin.
+  Overlap overlap;      // With the campaign before it, which sends those cells for both.
+  uint64_t period = 0;  // The seconds between the calls of a beacon or a poller,
+  double jitter = 0;    // and by what share of that they vary.
+  // The port on which each server is called by planted campaigns, and so never by noise. Servers
+  // have the odd places among the destinations.
+  std::shared_ptr<const std::vector<uint16_t>> served;
+
+  // Only in the classic stream.
+  uint64_t lag_hours = 0;  // How old its flows are when they are sent.
+  Hosts joiners;           // Sources that join a service one by one, over its life.
+
+  bool is_active(uint64_t bin) const { return first_bin <= bin && bin < end_bin; }
 };
 
-struct Flow {
-  Key src;
-  Key dst;
-  uint16_t port = 0;
-  uint32_t count = 0;
-  uint16_t hour = 0;  // Of the stream, which sets it.
-};
+// How busy a service is at this hour of its day. The mean is about 1.
+double daily_level(uint64_t hour);
 
-// Numbers the cells that a campaign makes in one hour. Different numbers give different cells,
-// which is what lets a stream count its cells without storing them. Borrows the campaign.
-class CampaignHour {
- public:
-  // `hour` is that of sending. Noise makes `cells` cells, and a planted campaign at most that.
-  CampaignHour(const Campaign& campaign, uint64_t hour, uint64_t cells);
+// The count whose log1p is nearest to `value`.
+uint32_t count_for(double value);
 
-  const Campaign& campaign() const { return *campaign_; }
-  uint64_t cells() const { return cells_; }
-  Flow operator[](uint64_t cell) const {
-    return is_planted(campaign_->kind) ? planted(cell) : noise(cell);
-  }
+// The count of an entry of noise.
+uint32_t small_count(Dice& dice);
 
- private:
-  // A permutation of the numbers below `size`, which must be below 2^32, that spreads neighbours.
-  struct Shuffle {
-    Shuffle() = default;
-    explicit Shuffle(uint64_t size);
-    uint64_t operator()(uint64_t index, Dice dice) const {
-      return (index * stride + dice.below(size)) % size;
-    }
-
-    uint64_t size = 1;
-    uint64_t stride = 1;
-  };
-
-  Flow planted(uint64_t cell) const;
-  Flow noise(uint64_t cell) const;
-
-  const Campaign* campaign_;
-  Dice dice_;
-  uint64_t cells_ = 0;
-  Shuffle order_;        // Of a block's sources, or of the cells of one source of noise.
-  double level_ = 0;     // Planted only.
-  Hosts sources_;        // The rest are for noise only.
-  uint64_t reach_ = 0;   // Destinations that exist by this hour.
-  uint64_t layers_ = 1;  // Ports per destination.
-};
+constexpr uint64_t divide_up(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
+constexpr uint64_t at_least_one(double amount) { return std::max(1.0, amount); }
 
 }  // namespace tidecp::generator

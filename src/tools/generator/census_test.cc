@@ -23,7 +23,7 @@ TEST(StandardStream, MeetsEachClause) {
 }
 
 TEST(PlantedFit, IsMeaningfulInEveryScenarioAndWithinHours) {
-  for (const char* name : {"standard", "steady", "many-campaigns", "shifting-heavy-hosts",
+  for (const char* name : {"classic", "steady", "many-campaigns", "shifting-heavy-hosts",
                            "backfill", "one-off-flood"}) {
     const Stream stream(
         {.entries = 240'000, .batch_entries = 1000, .scenario = scenario_named(name)});
@@ -36,7 +36,7 @@ TEST(PlantedFit, IsMeaningfulInEveryScenarioAndWithinHours) {
 }
 
 TEST(PlantedFit, IsMeaningfulFromTheStartOfAHugeStream) {
-  const Stream stream({.entries = 46'000'000'000});
+  const Stream stream({.entries = 46'000'000'000, .scenario = Scenario::kClassic});
   EXPECT_GE(stream.cells_before(stream.batches()), 30'000'000'000);
   EXPECT_NEAR(planted_fit(stream, 1), 0.55, 0.1);
   EXPECT_NEAR(planted_fit(stream, 50), 0.55, 0.1);

@@ -1,24 +1,21 @@
 #include "tools/generator/stream.h"
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 #include <numeric>
+#include <ranges>
 
 #include "base/error.h"
 #include "flows/batch.h"
-#include "tools/generator/cast.h"
 
 namespace tidecp::generator {
 namespace {
 
-constexpr uint64_t kMaxEntries = 100'000'000'000;
-constexpr uint64_t kMaxHours = 1000;
-constexpr uint64_t kMaxHourEntries = 4'000'000'000;  // Products of two such fit in 64 bits.
-constexpr double kEchoShare = 0.005;                 // Late entries that hit old cells.
-
 // With `part` marked items spread evenly among `whole`, how many are among the first `taken`. The
 // very first item is marked.
 uint64_t spread(uint64_t taken, uint64_t part, uint64_t whole) {
-  return whole == 0 ? 0 : (taken * part + whole - 1) / whole;
+  return whole == 0 ? 0 : (__uint128_t{taken} * part + whole - 1) / whole;
 }
 
 Spec checked(const Spec& spec) {
@@ -27,14 +24,17 @@ Spec checked(const Spec& spec) {
       throw Error(Code::kInvalid, "{} must be from 1 to {}, not {}", what, most, value);
     }
   };
-  require("a stream's hours", spec.hours, kMaxHours);
-  require("a stream's entries", spec.entries, std::min(kMaxEntries, spec.hours * kMaxHourEntries));
+  const bool classic = is_classic(spec.scenario);
+  require("a stream's hours", spec.hours, classic ? 1000 : 100'000);
+  require(
+      "a stream's entries", spec.entries,
+      classic ? std::min<uint64_t>(spec.hours, 25) * 4'000'000'000 : spec.hours * 8'000'000'000);
   require("a batch's entries", spec.batch_entries, flows::kMaxBatchEntries);
   return spec;
 }
 
 // Real batches come in no helpful order.
-tensor::Entries shuffled(const std::vector<Flow>& made, Dice dice) {
+tensor::Entries shuffled(const std::vector<Flow>& made, uint64_t bin_seconds, Dice dice) {
   std::vector<uint32_t> order(made.size());
   std::iota(order.begin(), order.end(), 0);
   for (size_t i = 1; i < order.size(); ++i) std::swap(order[i], order[dice.below(i + 1)]);
@@ -47,60 +47,84 @@ tensor::Entries shuffled(const std::vector<Flow>& made, Dice dice) {
     entries.keys[flows::kSrc][i] = flow.src;
     entries.keys[flows::kDst][i] = flow.dst;
     entries.keys[flows::kPort][i].low = flow.port;
-    entries.keys[flows::kHour][i].low = kStartSeconds + 3600 * flow.hour;
+    entries.keys[flows::kHour][i].low = kStartSeconds + bin_seconds * flow.bin;
     entries.counts[i] = flow.count;
   }
   return entries;
 }
 
+// How many new cells the lane's first `sent` entries make.
+uint64_t fresh_among(const Lane& lane, uint64_t sent) {
+  return lane.in_turn ? std::min(sent, lane.fresh) : spread(sent, lane.fresh, lane.entries);
+}
+
+void emit(const Lane& lane, uint64_t from, uint64_t to, uint64_t one_in, std::vector<Flow>& out) {
+  // Late lanes have the dice of the lane that they continue, so they sample the same cells.
+  const Dice repeats = lane.campaign->dice[~lane.bin];
+  const uint64_t salt = Dice(repeats).bits();
+  const uint64_t last_sampled = ~uint64_t{0} / one_in;
+  uint64_t made = fresh_among(lane, from);
+  for (uint64_t entry = from; entry < to; ++entry) {
+    const bool is_new = __uint128_t{entry + 1} * lane.fresh > __uint128_t{made} * lane.entries;
+    const uint64_t known = lane.earlier + made;
+    const uint64_t repeated = repeats[entry].below(known);
+    uint64_t cell = is_new ? known : repeated;
+    if (lane.in_turn) cell = entry % lane.fresh;
+    if (mix(cell + salt) <= last_sampled) out.emplace_back((*lane.cells)[cell]).bin = lane.bin;
+    made += is_new ? 1 : 0;
+  }
+}
+
 }  // namespace
 
+// What is sent during one bin. Each lane's entries are spread evenly over it.
+struct Stream::Plan {
+  uint64_t first_entry = 0;
+  uint64_t entries = 0;
+  std::vector<Lane> lanes;
+
+  // How many entries each lane has sent before this entry of the stream.
+  std::vector<uint64_t> split(uint64_t entry) const {
+    uint64_t sent = std::clamp(entry, first_entry, first_entry + entries) - first_entry;
+    uint64_t whole = entries;
+    std::vector<uint64_t> parts;
+    parts.reserve(lanes.size());
+    for (const Lane& lane : lanes) {
+      parts.push_back(spread(sent, lane.entries, whole));
+      sent -= parts.back();
+      whole -= lane.entries;
+    }
+    return parts;
+  }
+};
+
+// Makes plans on demand and keeps the recent ones, so that a stream may last for years.
+class Stream::Plans {
+ public:
+  Plans(const Spec& spec, const Script& script) : spec_(spec), script_(script) {}
+
+  std::shared_ptr<const Plan> at(uint64_t bin) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto kept = kept_.find(bin); kept != kept_.end()) return kept->second;
+    if (kept_.size() == kMostKept) kept_.clear();
+    const uint64_t first = first_entry_of(spec_, bin);
+    const uint64_t entries = first_entry_of(spec_, bin + 1) - first;
+    return kept_[bin] = std::make_shared<Plan>(Plan{first, entries, script_.lanes(bin)});
+  }
+
+ private:
+  static constexpr size_t kMostKept = 512;
+
+  const Spec spec_;
+  const Script& script_;
+  std::mutex mutex_;
+  std::map<uint64_t, std::shared_ptr<const Plan>> kept_;
+};
+
 Stream::Stream(const Spec& spec)
-    : spec_(checked(spec)), campaigns_(std::make_shared<std::vector<Campaign>>(cast(spec))) {
-  std::vector<Hour> hours;
-  hours.reserve(spec.hours);
-  for (uint64_t hour = 0; hour < spec.hours; ++hour) {
-    hours.push_back(plan(hour, hours.empty() ? nullptr : &hours.back()));
-  }
-  hours_ = std::make_shared<std::vector<Hour>>(std::move(hours));
-}
-
-Stream::Hour Stream::plan(uint64_t hour, const Hour* previous) const {
-  Hour plan{.first_entry = spec_.entries * hour / spec_.hours};
-  plan.entries = spec_.entries * (hour + 1) / spec_.hours - plan.first_entry;
-  uint64_t left = plan.entries;
-
-  if (previous != nullptr && previous->entries > 0) {
-    const Lane& echoed = *std::ranges::max_element(previous->lanes, {}, [](const Lane& lane) {
-      return lane.cells.campaign().kind == Kind::kService && !lane.echoes ? lane.entries : 0;
-    });
-    const uint64_t entries = echoed.cells.cells() == 0 ? 0 : kEchoShare * plan.entries;
-    plan.lanes.push_back({echoed.cells, entries, echoed.hour, true});
-    left -= entries;
-  }
-  for (const Campaign& campaign : *campaigns_) {
-    if (hour < campaign.first_hour || hour >= campaign.end_hour || left == 0) continue;
-    const bool takes_rest = &campaign == &campaigns_->back();
-    uint64_t most = std::max<uint64_t>(1, left / (1 + campaign.repeats));
-    if (!is_planted(campaign.kind) && !takes_rest) most = std::min(most, campaign.cells);
-    const CampaignHour cells(campaign, hour, most);
-    const uint64_t entries = takes_rest ? left : cells.cells() * (1 + campaign.repeats);
-    plan.lanes.push_back({cells, std::min(entries, left), hour - campaign.lag_hours});
-    left -= plan.lanes.back().entries;
-  }
-  return plan;
-}
-
-std::vector<uint64_t> Stream::Hour::split(uint64_t sent) const {
-  std::vector<uint64_t> parts;
-  uint64_t whole = entries;
-  for (const Lane& lane : lanes) {
-    parts.push_back(spread(sent, lane.entries, whole));
-    sent -= parts.back();
-    whole -= lane.entries;
-  }
-  return parts;
-}
+    : spec_(checked(spec)),
+      script_(is_classic(spec.scenario) ? classic_script(spec) : standard_script(spec)),
+      plans_(std::make_shared<Plans>(spec, *script_)) {}
 
 uint64_t Stream::batches_holding(uint64_t entries) const {
   return (std::min(entries, spec_.entries) + spec_.batch_entries - 1) / spec_.batch_entries;
@@ -122,66 +146,46 @@ uint64_t Stream::batch_at(uint64_t entry) const {
 
 tensor::Entries Stream::batch(uint64_t number) const { return sample(number, number + 1, 1); }
 
-tensor::Entries Stream::sample(uint64_t first_batch, uint64_t end_batch, uint64_t one_in) const {
+tensor::Entries Stream::sample(uint64_t first_batch, uint64_t end_batch, uint64_t one_in,
+                               Bins bins) const {
   const uint64_t first = entries_before(first_batch);
   const uint64_t end = entries_before(end_batch);
   std::vector<Flow> made;
   made.reserve((end - first) / one_in);
-  for (const Hour& hour : *hours_) {
-    const uint64_t hour_end = hour.first_entry + hour.entries;
-    if (hour_end <= first || hour.first_entry >= end) continue;
-    const auto from = hour.split(std::max(first, hour.first_entry) - hour.first_entry);
-    const auto to = hour.split(std::min(end, hour_end) - hour.first_entry);
-    for (size_t lane = 0; lane < hour.lanes.size(); ++lane) {
-      hour.lanes[lane].emit(from[lane], to[lane], one_in, made);
+  for (uint64_t entry = first; entry < end;) {
+    const auto plan = plans_->at(bin_sending(spec_, entry));
+    const auto from = plan->split(first);
+    const auto to = plan->split(end);
+    for (size_t i = 0; i < plan->lanes.size(); ++i) {
+      if (bins.contains(plan->lanes[i].bin)) emit(plan->lanes[i], from[i], to[i], one_in, made);
     }
+    entry = plan->first_entry + plan->entries;
   }
-  return shuffled(made, Dice(mix(first_batch)));
+  return shuffled(made, bin_seconds(spec_), Dice(mix(first_batch)));
 }
 
-void Stream::Lane::emit(uint64_t from, uint64_t to, uint64_t one_in, std::vector<Flow>& out) const {
-  const Dice repeats = cells.campaign().dice[~hour];
-  const uint64_t salt = Dice(repeats).bits();  // An echo has that of the lane that it repeats.
-  const uint64_t last_sampled = ~uint64_t{0} / one_in;
-  const uint64_t fresh = echoes ? 0 : cells.cells();
-  uint64_t made = echoes ? cells.cells() : spread(from, fresh, entries);
-  for (uint64_t entry = from; entry < to; ++entry) {
-    const bool is_new = (entry + 1) * fresh > made * entries;
-    const uint64_t repeated = repeats[entry].below(made);
-    const uint64_t cell = is_new ? made : repeated;
-    if (mix(cell + salt) <= last_sampled) out.emplace_back(cells[cell]).hour = hour;
-    made += is_new ? 1 : 0;
-  }
-}
-
-uint64_t Stream::cells_before(uint64_t batch) const {
+uint64_t Stream::cells_before(uint64_t batch, Bins bins) const {
   const uint64_t end = entries_before(batch);
   uint64_t cells = 0;
-  for (const Hour& hour : *hours_) {
-    if (hour.first_entry >= end) break;
-    const auto sent = hour.split(std::min(end - hour.first_entry, hour.entries));
-    for (size_t i = 0; i < hour.lanes.size(); ++i) {
-      const Lane& lane = hour.lanes[i];
-      if (!lane.echoes) cells += spread(sent[i], lane.cells.cells(), lane.entries);
+  for (uint64_t bin = bins.first; first_entry_of(spec_, bin) < end; ++bin) {
+    const auto plan = plans_->at(bin);
+    const auto sent = plan->split(end);
+    for (size_t i = 0; i < plan->lanes.size(); ++i) {
+      if (bins.contains(plan->lanes[i].bin)) cells += fresh_among(plan->lanes[i], sent[i]);
     }
   }
   return cells;
 }
 
 std::optional<uint64_t> Stream::first_batch(const Campaign& campaign) const {
-  for (const Hour& hour : *hours_) {
-    for (size_t i = 0; i < hour.lanes.size(); ++i) {
-      if (&hour.lanes[i].cells.campaign() != &campaign || hour.lanes[i].entries == 0) continue;
-      uint64_t low = 0;
-      for (uint64_t high = hour.entries - 1; low < high;) {
-        const uint64_t middle = std::midpoint(low, high);
-        if (hour.split(middle + 1)[i] > 0) {
-          high = middle;
-        } else {
-          low = middle + 1;
-        }
-      }
-      return (hour.first_entry + low) / spec_.batch_entries;
+  for (uint64_t bin = campaign.first_bin; bin < std::min(campaign.end_bin, bin_count(spec_));
+       ++bin) {
+    const auto plan = plans_->at(bin);
+    for (size_t i = 0; i < plan->lanes.size(); ++i) {
+      if (plan->lanes[i].campaign != &campaign || plan->lanes[i].entries == 0) continue;
+      const auto entries = std::views::iota(plan->first_entry, plan->first_entry + plan->entries);
+      const auto is_before = [&](uint64_t entry) { return plan->split(entry + 1)[i] == 0; };
+      return *std::ranges::partition_point(entries, is_before) / spec_.batch_entries;
     }
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/json.hpp>
+#include <ranges>
 #include <sstream>
 
 #include "tools/generator/tally.h"
@@ -13,9 +14,7 @@
 namespace tidecp::generator {
 namespace {
 
-constexpr std::array kScenarios = {Scenario::kStandard,      Scenario::kSteady,
-                                   Scenario::kManyCampaigns, Scenario::kShiftingHeavyHosts,
-                                   Scenario::kBackfill,      Scenario::kOneOffFlood};
+const auto kScenarios = kScenarioNames | std::views::transform(scenario_named);
 
 void expect_exact_cell_counts(const Spec& spec, uint64_t batches = ~uint64_t{0}) {
   SCOPED_TRACE(fmt::format("{}, {} entries, {} hours", scenario_name(spec.scenario), spec.entries,
@@ -93,7 +92,7 @@ TEST(Stream, EndsAndRefusesImpossibleSpecs) {
 }
 
 TEST(Truth, NamesEachCampaignsFirstBatch) {
-  const Stream stream({.entries = 200'000, .batch_entries = 500});
+  const Stream stream({.entries = 200'000, .batch_entries = 500, .scenario = Scenario::kClassic});
   std::map<Key, uint64_t> first_seen;
   for (uint64_t number = 0; number < stream.batches(); ++number) {
     const tensor::Entries batch = stream.batch(number);

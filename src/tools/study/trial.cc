@@ -64,8 +64,10 @@ Input Input::generated(const generator::Spec& spec) {
   const generator::Stream stream(spec);
   Input input{stream.batches(), [stream](uint64_t number) { return stream.batch(number); }};
   for (const generator::Campaign& campaign : stream.campaigns()) {
-    if (!is_planted(campaign.kind) || campaign.first_hour == 0) continue;
-    if (campaign.kind == generator::Kind::kBeacon) continue;  // Too faint to earn a component.
+    if (!is_planted(campaign.kind) || campaign.first_bin == 0) continue;
+    // Beacons, and attacks of a fixed size, are too faint to earn a component.
+    if (campaign.kind == generator::Kind::kBeacon) continue;
+    if (campaign.kind != generator::Kind::kService && !is_classic(spec.scenario)) continue;
     if (const auto first = stream.first_batch(campaign)) {
       input.planted.push_back(study::planted(campaign, *first));
     }

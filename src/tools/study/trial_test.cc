@@ -39,7 +39,7 @@ TEST_P(Promise, HoldsOnAShortStream) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Streams, Promise,
-                         testing::Values(Case{Scenario::kStandard, 32, Values::kLog1p, 3, 0},
+                         testing::Values(Case{Scenario::kClassic, 32, Values::kLog1p, 3, 0},
                                          Case{Scenario::kSteady, 8, Values::kCount, 1, 1},
                                          Case{Scenario::kManyCampaigns, 8, Values::kLog1p, 1, 0},
                                          Case{Scenario::kShiftingHeavyHosts, 16, Values::kBinary, 1,
@@ -49,7 +49,8 @@ INSTANTIATE_TEST_SUITE_P(Streams, Promise,
 
 // Too many cells to gather on the root, so every step of a refresh and of verify is spread out.
 TEST(Spread, HoldsThePromiseOnATensorThatStaysSpread) {
-  const Input input = Input::generated({.entries = 1'600'000, .batch_entries = 800'000});
+  const Input input = Input::generated(
+      {.entries = 1'600'000, .batch_entries = 800'000, .scenario = Scenario::kClassic});
   expect_the_promise(input, {.settings = {.rank = 8}, .members = 3},
                      {.random_starts = 0, .most_sweeps = 3, .contests = 3});
 }

@@ -1,4 +1,4 @@
-#include "tools/generator/cast.h"
+#include "tools/generator/classic_cast.h"
 
 #include <algorithm>
 #include <array>
@@ -42,32 +42,10 @@ Recipe recipe_for(Scenario scenario) {
     case Scenario::kBackfill:
     case Scenario::kOneOffFlood:
       return {.service_share = 0.025, .late_service_share = 0.02, .scan_share = 0.015};
-    case Scenario::kStandard:
-      break;
+    default:
+      return {};
   }
-  return {};
 }
-
-uint64_t at_least_one(double amount) { return std::max(1.0, amount); }
-
-// Random numbers that fill their range evenly, so that their sum barely depends on the seed.
-class EvenDraws {
- public:
-  EvenDraws(double low, double high, double step, Dice& dice)
-      : low_(low), high_(high), step_(step), place_(dice.between(0, 1)) {}
-
-  double next() {
-    place_ += step_;
-    place_ -= static_cast<int>(place_);
-    return low_ + (high_ - low_) * place_;
-  }
-
- private:
-  double low_;
-  double high_;
-  double step_;
-  double place_;
-};
 
 class Caster {
  public:
@@ -123,10 +101,8 @@ class Caster {
   }
 
   Campaign& add(Kind kind, uint64_t first_hour) {
-    return campaigns_.emplace_back(Campaign{.kind = kind,
-                                            .dice = Dice(dice_.bits()),
-                                            .first_hour = first_hour,
-                                            .end_hour = spec_.hours});
+    return campaigns_.emplace_back(Campaign{
+        .kind = kind, .dice = Dice(dice_.bits()), .first_bin = first_hour, .end_bin = spec_.hours});
   }
 
   Campaign& add_noise(Kind kind, uint64_t first_hour, Hosts sources, double share) {
@@ -172,7 +148,7 @@ class Caster {
     Campaign& scan = add(of_ports ? Kind::kPortScan : Kind::kHostScan, first_hour);
     if (!recipe_.all_start_at_once) {
       const uint64_t hours = at_least_one(spec_.hours * dice_.between(0.2, 0.36));
-      scan.end_hour = std::min(spec_.hours, first_hour + hours);
+      scan.end_bin = std::min(spec_.hours, first_hour + hours);
     }
     scan.level = dice_.between(1.4, 1.9);
     if (of_ports) {
@@ -195,7 +171,7 @@ class Caster {
       for (uint64_t from = 0, to = 2 - stagger; from < halves; from = to, to += 2) {
         add_noise(Kind::kHeavyHost, spec_.hours * from / halves, take(Pool::kActors, 1),
                   recipe_.heavy_share)
-            .end_hour = spec_.hours * std::min(to, halves) / halves;
+            .end_bin = spec_.hours * std::min(to, halves) / halves;
       }
     }
   }
@@ -216,7 +192,7 @@ class Caster {
     add_noise(Kind::kChatter, lag, take(Pool::kInside, at_least_one(sources_ / 10.0)), 0.08);
     for (size_t i = first; i < campaigns_.size(); ++i) {
       campaigns_[i].lag_hours = lag;
-      campaigns_[i].end_hour = std::min(spec_.hours, 2 * lag - lag / 4);
+      campaigns_[i].end_bin = std::min(spec_.hours, 2 * lag - lag / 4);
     }
   }
 
@@ -224,7 +200,7 @@ class Caster {
     constexpr uint64_t kFarFromOtherVisitors = uint64_t{1} << 40;
     const Hosts hosts{Pool::kVisitors, kFarFromOtherVisitors, at_least_one(0.45 * cells_)};
     Campaign& flood = add_noise(Kind::kChatter, spec_.hours / 3, hosts, 0);
-    flood.end_hour = flood.first_hour + at_least_one(spec_.hours / 4.0);
+    flood.end_bin = flood.first_bin + at_least_one(spec_.hours / 4.0);
     flood.turnover = hosts.count;
     flood.repeats = 0;
   }
@@ -256,6 +232,6 @@ class Caster {
 
 }  // namespace
 
-std::vector<Campaign> cast(const Spec& spec) { return Caster(spec).run(); }
+std::vector<Campaign> classic_cast(const Spec& spec) { return Caster(spec).run(); }
 
 }  // namespace tidecp::generator
