@@ -55,12 +55,21 @@ void check_contents(const VersionDocument& version, const Expected& expected, Re
       {expected.first_batch, expected.end_batch - 1}};
   if (version.covered != sent)
     record.note_fault("the last version does not cover just the batches that were sent");
-  const uint64_t cells = expected.stream.cells_before(expected.end_batch);
+  const generator::Stream& stream = expected.stream;
+  const generator::Bins window = window_of(stream, version);
+  if (window.first > expected.latest_window) {
+    record.note_fault(
+        "cells expired that should have been kept; does --retain-hours match the cluster's?");
+  }
+  const uint64_t cells = stream.cells_before(expected.end_batch, window);
   if (version.nonzeros != cells) {
     record.note_fault(
         fmt::format("the last version has {} nonzeros, and {} were sent", version.nonzeros, cells));
   }
-  if (version.cell_digest != expected.cell_digest) {
+  const uint64_t expired =
+      stream.digest(0, expected.start_batch, {expected.start_window, window.first}) +
+      stream.digest(expected.start_batch, expected.end_batch, {.end = window.first});
+  if (version.cell_digest != expected.cell_digest - expired) {
     record.note_fault("the digest of the stored cells is not that of the entries that were sent");
   }
 }
@@ -100,7 +109,8 @@ void compare_rows(const std::string& url, const client::Credentials& credentials
 void check_fit(const VersionDocument& version, const std::vector<Factor>& factors,
                const Expected& expected, Record& record, json::object& found) {
   const auto [fit, error, one_cell_in] =
-      recompute_fit(expected.stream, expected.end_batch, expected.values, version.weights, factors);
+      recompute_fit(expected.stream, expected.end_batch, window_of(expected.stream, version),
+                    expected.values, version.weights, factors);
   found["recomputed_fit"] = fit;
   found["recomputed_standard_error"] = error;
   found["recomputed_from_one_cell_in"] = one_cell_in;
@@ -129,18 +139,24 @@ void check_last_version(std::span<client::Connection> nodes, const client::Crede
   pinned.require_success();
   const auto version = VersionDocument::parse(pinned.json(), expected.producer);
   found = {{"version", version.version}, {"nonzeros", version.nonzeros}, {"fit", version.fit}};
-  check_contents(version, expected, record);
 
   std::vector<Factor> factors(flows::kFlowModes);
   for (int mode = 0; mode < flows::kFlowModes; ++mode) {
-    factors[mode] = download_factor(nodes.first<3>(), version, mode);
+    factors[mode] = download_factor(
+        nodes.first<3>(), version, flows::Schema::flows(bin_seconds(expected.stream.spec())), mode);
   }
   found["bytes_compared"] = "all factors";
   compare_rows(nodes[0].url(), credentials, version.version, factors, record);
+  check_contents(version, expected, record);
   check_fit(version, factors, expected, record, found);
 }
 
 }  // namespace
+
+generator::Bins window_of(const generator::Stream& stream, const VersionDocument& version) {
+  const uint64_t start = std::max(version.window_start, generator::kStartSeconds);
+  return {.first = (start - generator::kStartSeconds) / bin_seconds(stream.spec())};
+}
 
 json::object audit(client::Cluster& cluster, const Expected& expected, bool refit, Record& record) {
   const Time start = now();

@@ -14,39 +14,18 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr uint64_t kAssumedTopRate = 2'000'000;  // Sizes the stream of a run with no rate.
 constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kMetricsDelay = 1500ms;  // Nodes report their counters about once a second.
 constexpr Duration kProgressPeriod = 5s;
-
-uint64_t round_up(uint64_t entries, const generator::Spec& spec) {
-  return (entries + spec.batch_entries - 1) / std::max<uint64_t>(spec.batch_entries, 1) *
-         spec.batch_entries;
-}
-
-uint64_t timed_entries(const Plan& plan) {
-  return round_up((plan.rate != 0 ? plan.rate : kAssumedTopRate) * plan.seconds, plan.spec);
-}
-
-generator::Spec spec_for(const Plan& plan) {
-  generator::Spec spec = plan.spec;
-  const uint64_t start = plan.from + round_up(plan.preload, spec);
-  if (spec.entries == 0 && plan.from != 0)
-    throw Error(Code::kInvalid, "--from needs the --entries of the stream that it continues");
-  if (spec.entries == 0) spec.entries = start + timed_entries(plan);
-  if (spec.entries <= start ||
-      (plan.rate != 0 && round_up(spec.entries, spec) < start + timed_entries(plan))) {
-    throw Error(Code::kInvalid, "a stream of {} entries ends before this run does", spec.entries);
-  }
-  return spec;
-}
+constexpr Duration kGaugePeriod = 500ms;
+constexpr double kOpeningShare = 0.03;  // A bin with less of its entries need not expire another.
 
 class Benchmark {
  public:
   Benchmark(client::Cluster& cluster, Plan plan)
       : cluster_(cluster),
-        plan_(std::move(plan)),
-        stream_(spec_for(plan_)),
+        plan_(completed(std::move(plan))),
+        stream_(plan_.spec),
         patience_(from_seconds(plan_.patience_seconds)),
         settings_(cluster.discover()),
         expected_{.stream = stream_,
@@ -54,8 +33,10 @@ class Benchmark {
                   .first_batch = stream_.batch_at(plan_.from),
                   .end_batch = stream_.batch_at(plan_.from),
                   .values = settings_.values} {
-    if (settings_.schema != flows::Schema())
-      throw Error(Code::kInvalid, "the benchmark needs a cluster of flows in hourly bins");
+    if (const uint64_t seconds = bin_seconds(plan_.spec);
+        settings_.schema != flows::Schema::flows(seconds)) {
+      throw Error(Code::kInvalid, "this stream needs a cluster of flows in bins of {} s", seconds);
+    }
   }
 
   json::object run() && {
@@ -66,7 +47,8 @@ class Benchmark {
     report_ = {{"nodes", cluster_.urls().size()},
                {"rank", settings_.rank},
                {"rate", plan_.rate},
-               {"readers", plan_.readers}};
+               {"readers", plan_.readers},
+               {"retain_hours", plan_.retain_hours}};
     report_["stream"] = json::object{{"scenario", generator::scenario_name(spec.scenario)},
                                      {"seed", spec.seed},
                                      {"entries", spec.entries},
@@ -97,13 +79,16 @@ class Benchmark {
 
   // Batches that the cluster already has would be acknowledged at once, and flatter it.
   void await_start() {
-    const uint64_t cells = stream_.cells_before(expected_.first_batch);
+    const auto cells_for = [&](const VersionDocument& version) {
+      return stream_.cells_before(expected_.first_batch, window_of(stream_, version));
+    };
     if (!await([&] { return record_.versions_seen() > 0; }, patience_)) {
       throw Error(Code::kUnavailable, "no node gives its latest version{}",
                   record_.faults().empty() ? "" : ": " + record_.faults()[0]);
     }
-    await([&] { return record_.newest().nonzeros >= cells; }, patience_);
+    await([&] { return record_.newest().nonzeros >= cells_for(record_.newest()); }, patience_);
     const VersionDocument start = record_.newest();
+    const uint64_t cells = cells_for(start);
     if (start.nonzeros != cells) {
       throw Error(Code::kInvalid,
                   "the cluster holds {} nonzeros, and the stream's first {} entries make {}; use a "
@@ -111,6 +96,13 @@ class Benchmark {
                   start.nonzeros, plan_.from, cells);
     }
     expected_.cell_digest = start.cell_digest;
+    expected_.start_batch = expected_.first_batch;
+    expected_.start_window = window_of(stream_, start).first;
+    if (plan_.from_digest &&
+        *plan_.from_digest != start.cell_digest + stream_.digest(0, expected_.start_batch,
+                                                                 {.end = expected_.start_window})) {
+      record_.note_fault("the digest of the cells at the start is not the sum of --digests");
+    }
     if (!start.covered.empty()) expected_.first_batch = start.covered.front().first;
   }
 
@@ -143,6 +135,7 @@ class Benchmark {
     record_.check_acknowledgements(deliveries);
     expected_.end_batch = next.time_limit ? fed.end_batch : next.end_batch;
     expected_.cell_digest += fed.digest;
+    expected_.latest_window = oldest_kept(plan_, stream_.entries_before(expected_.end_batch));
     const uint64_t uncovered = expected_.end_batch - next.first_batch - freshness.seconds.size();
     if (uncovered > 0)
       record_.note_fault(fmt::format("{} batches were due and never seen covered", uncovered));
@@ -163,37 +156,83 @@ class Benchmark {
     return cluster_.get_json("/v1/cluster", 30s);
   }
 
-  ReadLoad read_load() const {
+  // The readers ask for sources that have cells now, and will still have some at `end_batch`.
+  ReadLoad read_load(uint64_t end_batch) const {
+    const uint64_t oldest = oldest_kept(plan_, stream_.entries_before(end_batch));
+    const uint64_t first = stream_.batches_holding(first_entry_of(plan_.spec, oldest));
     ReadLoad load{.readers = plan_.readers,
                   .exporter = plan_.exporter,
-                  .hosts_are_known = expected_.end_batch > 0};
+                  .hosts_are_known = expected_.end_batch > first};
     for (uint64_t part = 0; part < 8; ++part) {
-      const tensor::Entries batch = stream_.batch(expected_.end_batch * part / 8);
+      const uint64_t number = load.hosts_are_known
+                                  ? first + (expected_.end_batch - first) * part / 8
+                                  : expected_.end_batch;
+      const tensor::Entries batch =
+          stream_.sample(number, number + 1, 1, {.first = load.hosts_are_known ? oldest : 0});
       load.hosts.insert(load.hosts.end(), batch.keys[flows::kSrc].begin(),
                         batch.keys[flows::kSrc].end());
     }
     return load;
   }
 
-  void run_timed_load() {
-    const json::value before = read_metrics();
-    const Version first_version = record_.newest().version;
-    Feed timed{.end_batch = stream_.batches(), .rate = plan_.rate};
-    if (plan_.rate != 0) {
-      timed.end_batch = expected_.end_batch + timed_entries(plan_) / stream_.spec().batch_entries;
-      spdlog::info("sending {} entries/s for {} s", plan_.rate, plan_.seconds);
-    } else {
-      timed.time_limit = from_seconds(plan_.seconds);
-      spdlog::info("sending as fast as accepted for up to {} s", plan_.seconds);
+  void watch_gauges(const std::stop_token& stop, Peaks& peaks) {
+    while (sleep_until(now() + kGaugePeriod, stop)) {
+      try {
+        peaks.note(cluster_.get_json("/v1/cluster", 2s));
+      } catch (const Error& error) {
+        spdlog::debug("no figures from the cluster: {}", error.what());
+      }
     }
-    Readers readers(cluster_, record_, expected_.producer, read_load());
+  }
+
+  // Expiry is part of the work, so the figures wait for it. Returns how long that took.
+  double await_expiry() {
+    const Time start = now();
+    const uint64_t sent = stream_.entries_before(expected_.end_batch);
+    const uint64_t opening = kOpeningShare * first_entry_of(plan_.spec, 1);
+    const uint64_t due = oldest_kept(plan_, sent - std::min(sent, opening));
+    if (!await([&] { return window_of(stream_, record_.newest()).first >= due; },
+               complete_ ? patience_ : 0s)) {
+      record_.note_fault(
+          fmt::format("cells older than {} hours did not expire", plan_.retain_hours));
+    }
+    return to_seconds(now() - start);
+  }
+
+  Feed timed_feed() const {
+    if (plan_.timed_entries == 0) {
+      spdlog::info("sending as fast as accepted for up to {} s", plan_.seconds);
+      return {.end_batch = stream_.batches(), .time_limit = from_seconds(plan_.seconds)};
+    }
+    spdlog::info(
+        "sending {} entries {}", plan_.timed_entries,
+        plan_.rate == 0 ? "as fast as accepted" : fmt::format("at {} a second", plan_.rate));
+    return {.end_batch = expected_.end_batch + plan_.timed_entries / plan_.spec.batch_entries,
+            .rate = plan_.rate};
+  }
+
+  void run_timed_load() {
+    if (plan_.retain_hours != 0) await_expiry();
+    const json::value before = read_metrics();
+    const VersionDocument first = record_.newest();
+    const Feed timed = timed_feed();
+    Peaks peaks;
+    std::jthread gauges([&](const std::stop_token& stop) { watch_gauges(stop, peaks); });
+    Readers readers(cluster_, record_, expected_.producer, read_load(timed.end_batch));
     const std::jthread fault([this](const std::stop_token& stop) {
       if (plan_.fault && sleep_until(now() + from_seconds(plan_.fault_seconds), stop))
         inject_fault();
     });
     const json::object load = send(timed);
     const Reads reads = readers.stop();
-    const uint64_t versions = record_.newest().version - first_version;
+    const uint64_t versions = record_.newest().version - first.version;
+    if (plan_.retain_hours != 0) {
+      const double wait = await_expiry();
+      const uint64_t bins =
+          window_of(stream_, record_.newest()).first - window_of(stream_, first).first;
+      report_["expiry"] = json::object{{"bins", bins}, {"seconds_after_load", wait}};
+    }
+    gauges = {};
     auditing_ = true;
 
     report_["load"] = load;
@@ -203,7 +242,7 @@ class Benchmark {
                                     {"exported_bytes", reads.exported_bytes}};
     try {
       report_["server"] = server_figures(before, read_metrics(), load.at("entries").as_uint64(),
-                                         load.at("seconds").as_double(), versions);
+                                         load.at("seconds").as_double(), versions, peaks);
     } catch (const Error& error) {
       record_.note_fault(fmt::format("no node gave its figures: {}", error.what()));
     }

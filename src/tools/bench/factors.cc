@@ -24,15 +24,15 @@ struct Shard {
   std::vector<std::pair<Index, float>> entries;
 };
 
-void regenerate(const generator::Stream& stream, uint64_t batches, uint64_t one_in,
-                const std::vector<Factor>& factors, std::vector<Shard>& shards) {
+void regenerate(const generator::Stream& stream, uint64_t batches, generator::Bins bins,
+                uint64_t one_in, const std::vector<Factor>& factors, std::vector<Shard>& shards) {
   std::array<absl::flat_hash_map<Key, uint32_t>, kFlowModes> rows;
   parallel_for(kFlowModes, [&](size_t mode, int) {
     for (const Key label : factors[mode].labels) rows[mode].emplace(label, rows[mode].size());
   });
   parallel_for((batches + one_in - 1) / one_in, [&](size_t part, int) {
     const tensor::Entries batch =
-        stream.sample(part * one_in, std::min(batches, (part + 1) * one_in), one_in);
+        stream.sample(part * one_in, std::min(batches, (part + 1) * one_in), one_in, bins);
     for (size_t i = 0; i < batch.size(); ++i) {
       uint64_t cell = 0;
       for (const auto& keys : batch.keys) cell = hash(keys[i], cell);
@@ -87,8 +87,7 @@ RecomputedFit estimate(const Eigen::ArrayXd& energies, const Eigen::ArrayXd& pro
 }  // namespace
 
 Factor download_factor(std::span<client::Connection, 3> nodes, const VersionDocument& version,
-                       int mode) {
-  const flows::Schema schema;
+                       const flows::Schema& schema, int mode) {
   const auto fetch = [&](client::Connection& node, std::string_view format) {
     return std::async(std::launch::async, [&, format] {
       Bytes body;
@@ -119,12 +118,14 @@ Factor download_factor(std::span<client::Connection, 3> nodes, const VersionDocu
   return factor;
 }
 
-RecomputedFit recompute_fit(const generator::Stream& stream, uint64_t batches,
+RecomputedFit recompute_fit(const generator::Stream& stream, uint64_t batches, generator::Bins bins,
                             tensor::Values values, const std::vector<double>& weights,
                             const std::vector<Factor>& factors, uint64_t most_entries) {
-  const uint64_t one_in = 1 + stream.entries_before(batches) / (most_entries + 1);
+  const uint64_t end = stream.entries_before(batches);
+  const uint64_t one_in =
+      1 + (end - std::min(end, first_entry_of(stream.spec(), bins.first))) / (most_entries + 1);
   std::vector<Shard> shards(kShards);
-  regenerate(stream, batches, one_in, factors, shards);
+  regenerate(stream, batches, bins, one_in, factors, shards);
 
   const size_t rank = weights.size();
   Eigen::ArrayXd energies = Eigen::ArrayXd::Zero(kShards);

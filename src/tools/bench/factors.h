@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "flows/schema.h"
 #include "tensor/values.h"
 #include "tools/bench/version.h"
 #include "tools/client/connection.h"
@@ -19,7 +20,7 @@ struct Factor {
 // may be the same. Throws as Connection and Response do, and kCorrupt if an export does not decode
 // or the two differ.
 Factor download_factor(std::span<client::Connection, 3> nodes, const VersionDocument& version,
-                       int mode);
+                       const flows::Schema& schema, int mode);
 
 struct RecomputedFit {
   double fit = 0;
@@ -27,10 +28,10 @@ struct RecomputedFit {
   uint64_t one_cell_in = 1;  // Above 1, the sums over cells are estimates from a sample.
 };
 
-// The fit of these factors to the stream's first `batches` batches, on all threads. It makes about
-// `most_entries` of their entries again, at most, and shares no arithmetic with the engine. Throws
-// kNotFound if a label of those has no row.
-RecomputedFit recompute_fit(const generator::Stream& stream, uint64_t batches,
+// The fit of these factors to `bins` of the stream's first `batches` batches, on all threads. It
+// makes about `most_entries` of their entries again, at most, and shares no arithmetic with the
+// engine. Throws kNotFound if a label of those has no row.
+RecomputedFit recompute_fit(const generator::Stream& stream, uint64_t batches, generator::Bins bins,
                             tensor::Values values, const std::vector<double>& weights,
                             const std::vector<Factor>& factors, uint64_t most_entries = 30'000'000);
 

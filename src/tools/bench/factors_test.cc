@@ -31,9 +31,9 @@ TEST(RecomputedFit, MatchesAModelOfKnownResidual) {
       factors[mode].rows[index[mode] * kRank + weights.size()] = 1;
     weights.push_back(value);
   }
-  EXPECT_NEAR(recompute_fit(stream, 4, tensor::Values::kLog1p, weights, factors).fit,
+  EXPECT_NEAR(recompute_fit(stream, 4, {}, tensor::Values::kLog1p, weights, factors).fit,
               1 - std::sqrt(residual / energy), 1e-9);
-  EXPECT_THROW(recompute_fit(stream, 6, tensor::Values::kLog1p, weights, factors), Error);
+  EXPECT_THROW(recompute_fit(stream, 6, {}, tensor::Values::kLog1p, weights, factors), Error);
 }
 
 // The model is a constant on the cells of one server.
@@ -55,7 +55,7 @@ TEST(RecomputedFit, ASampleErrsByAboutItsStatedError) {
       for (int mode = 0; mode < flows::kFlowModes; ++mode) factors[mode].rows[index[mode]] = 1;
     }
     const auto fit = [&](uint64_t entries) {
-      return recompute_fit(stream, 10, tensor::Values::kLog1p, {2}, factors, entries);
+      return recompute_fit(stream, 10, {}, tensor::Values::kLog1p, {2}, factors, entries);
     };
     const RecomputedFit exact = fit(100'000);
     const RecomputedFit sampled = fit(10'000);

@@ -38,6 +38,15 @@ double sum_of(const json::value& node, std::initializer_list<std::string_view> n
   return sum;
 }
 
+// A gauge counts on the nodes that are not down.
+Column gauge_of(const json::value& status, std::string_view name) {
+  Column column;
+  for (const json::value& node : status.at("nodes").as_array()) {
+    if (node.at("state") != "down") column.values.push_back(sum_of(node, {name}));
+  }
+  return column;
+}
+
 // What all nodes' histograms of this name gained. One that has restarted began again from nothing.
 partition::Evenness::Histogram gain_of(std::string_view name, const json::value& before,
                                        const json::value& after) {
@@ -113,6 +122,19 @@ std::string fit_text(const Text& at) {
                      at("/audit/fit_over_refit", 3), at("/audit/fit_over_seeded_refit", 3));
 }
 
+// The main figures, one on each line, for scripts.
+std::string headlines(const Text& at) {
+  std::string text =
+      fmt::format("\nentries_per_core_second {}\nfreshness_p99_seconds {}\n",
+                  at("/server/entries_per_core_second"), at("/load/freshness/p99", 3));
+  for (const std::string name :
+       {"peak_memory_bytes_per_nonzero", "timed_peak_memory_bytes_per_nonzero",
+        "peak_disk_bytes_per_nonzero", "peer_bytes_per_entry"}) {
+    text += fmt::format("{} {}\n", name, at("/server/" + name, 1));
+  }
+  return text;
+}
+
 }  // namespace
 
 json::object percentiles(std::vector<double> values) {
@@ -122,21 +144,20 @@ json::object percentiles(std::vector<double> values) {
   return {{"count", values.size()}, {"p50", at(50)}, {"p99", at(99)}, {"worst", at(100)}};
 }
 
+void Peaks::note(const json::value& status) {
+  memory_bytes = std::max(memory_bytes, gauge_of(status, "memory_bytes").sum());
+  disk_bytes = std::max(disk_bytes, gauge_of(status, "disk_bytes").sum());
+}
+
 json::object server_figures(const json::value& before, const json::value& after, uint64_t entries,
-                            double seconds, uint64_t versions) {
+                            double seconds, uint64_t versions, Peaks peaks) {
+  peaks.note(after);
   std::map<uint64_t, const json::value*> earlier;
   for (const json::value& node : before.at("nodes").as_array())
     earlier[node.at("id").to_number<uint64_t>()] = &node;
 
-  // A gauge counts on the nodes that are not down. A counter counts on all, and from zero on a node
-  // that has restarted.
-  const auto gauge = [&](std::string_view name) {
-    Column column;
-    for (const json::value& node : after.at("nodes").as_array()) {
-      if (node.at("state") != "down") column.values.push_back(sum_of(node, {name}));
-    }
-    return column;
-  };
+  const auto gauge = [&](std::string_view name) { return gauge_of(after, name); };
+  // A counter counts on all nodes, and from zero on one that has restarted.
   const auto growth = [&](std::initializer_list<std::string_view> names, bool even_if_down = true) {
     Column column;
     for (const json::value& node : after.at("nodes").as_array()) {
@@ -171,6 +192,8 @@ json::object server_figures(const json::value& before, const json::value& after,
           {"row_bytes_per_nonzero", ratio(gauge("row_bytes").sum(), nonzeros)},
           {"memory_bytes_per_nonzero", ratio(gauge("memory_bytes").sum(), nonzeros)},
           {"peak_memory_bytes_per_nonzero", ratio(gauge("peak_memory_bytes").sum(), nonzeros)},
+          {"timed_peak_memory_bytes_per_nonzero", ratio(peaks.memory_bytes, nonzeros)},
+          {"peak_disk_bytes_per_nonzero", ratio(peaks.disk_bytes, nonzeros)},
           {"disk_bytes_per_nonzero", ratio(gauge("disk_bytes").sum(), nonzeros)}};
 }
 
@@ -202,6 +225,10 @@ std::string as_text(const json::object& report) {
        at("/server/versions"), at("/server/round_seconds", 0, 1e3),
        at("/server/bytes_per_round", 2, 1e-6),
        at("/server/busiest_round_bytes_per_second", 2, 1e-6));
+  if (at.has("/expiry")) {
+    line("expiry", "{} hours kept; {} bins expired, by {} s after the load", at("/retain_hours"),
+         at("/expiry/bins"), at("/expiry/seconds_after_load", 1));
+  }
   line("traffic", "{} bytes an entry between nodes; {} MB of tiles moved",
        at("/server/peer_bytes_per_entry"), at("/server/moved_bytes", 1, 1e-6));
   line("balance", "max/mean {} stored, {} arriving; in a round {} (p99 {}, by chance {}); {} tiles",
@@ -222,6 +249,7 @@ std::string as_text(const json::object& report) {
   if (faults.empty()) {
     line("checks", "passed: coverage, order, cell count and digest; same bytes for {}",
          at("/audit/bytes_compared"));
+    text += headlines(at);
   }
   return text;
 }

@@ -11,11 +11,19 @@ namespace tidecp::bench {
 // The count, and unless it is zero p50, p99 and worst, by nearest rank.
 boost::json::object percentiles(std::vector<double> values);
 
+// The most that all live nodes held at once, over some readings of /v1/cluster.
+struct Peaks {
+  double memory_bytes = 0;
+  double disk_bytes = 0;
+
+  void note(const boost::json::value& status);
+};
+
 // What the nodes did between two readings of /v1/cluster, during which they took `entries` over
 // `seconds` and published `versions`.
 boost::json::object server_figures(const boost::json::value& before,
                                    const boost::json::value& after, uint64_t entries,
-                                   double seconds, uint64_t versions);
+                                   double seconds, uint64_t versions, Peaks peaks = {});
 
 std::string as_text(const boost::json::object& report);
 

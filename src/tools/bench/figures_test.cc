@@ -42,6 +42,16 @@ TEST(Figures, CountADeadNodesWorkAndNotItsCells) {
   EXPECT_EQ(figures.at("busiest_round_bytes_per_second"), 6.0);
 }
 
+TEST(Figures, PeaksAreOfAllNodesAtOnce) {
+  Peaks peaks;
+  peaks.note(json::object{{"nodes", {node(0, 50), node(1, 10)}}});
+  peaks.note(json::object{{"nodes", {node(0, 10), node(1, 40)}}});
+  const json::object last{{"nodes", {node(0, 10), node(1, 10)}}};
+  const json::object figures = server_figures(last, last, 1, 1, 1, peaks);
+  EXPECT_EQ(figures.at("peak_disk_bytes_per_nonzero"), 3.0);
+  EXPECT_EQ(figures.at("timed_peak_memory_bytes_per_nonzero"), 3.0);
+}
+
 TEST(Figures, RoundBalanceIsOfTheTimedRoundsAlone) {
   json::object earlier = node(0, 10);
   json::object later = node(0, 20);
@@ -59,6 +69,7 @@ TEST(Figures, TextOfAFailedRunClaimsNothing) {
   EXPECT_THAT(text, testing::HasSubstr("FAILED     lost a batch"));
   EXPECT_THAT(text, testing::HasSubstr("not recomputed"));
   EXPECT_THAT(text, testing::Not(testing::HasSubstr("passed")));
+  EXPECT_THAT(text, testing::Not(testing::HasSubstr("entries_per_core_second")));
 }
 
 TEST(Cpus, AreParsedFromRanges) {

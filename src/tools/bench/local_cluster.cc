@@ -41,16 +41,17 @@ fs::path make_dir(const std::string& chosen) {
 }
 
 std::vector<std::string> up_arguments(const LocalOptions& options, const fs::path& dir, int port) {
-  std::vector<std::string> arguments = {fs::read_symlink("/proc/self/exe"),
-                                        "up",
-                                        "--nodes",
-                                        std::to_string(options.nodes),
-                                        "--dir",
-                                        dir,
-                                        "--port",
-                                        std::to_string(port),
-                                        "--rank",
-                                        std::to_string(options.rank)};
+  std::vector<std::string> arguments = {
+      fs::canonical(options.program.empty() ? "/proc/self/exe" : options.program),
+      "up",
+      "--nodes",
+      std::to_string(options.nodes),
+      "--dir",
+      dir,
+      "--port",
+      std::to_string(port),
+      "--rank",
+      std::to_string(options.rank)};
   if (options.threads != 0 || !options.cpus.empty()) {
     const int share = std::max<int>(1, options.cpus.size() / options.nodes);
     arguments.insert(arguments.end(),

@@ -11,6 +11,7 @@
 namespace tidecp::bench {
 
 struct LocalOptions {
+  std::string program;  // The tidecp to run, of any release. If empty, this one.
   int nodes = 3;
   int rank = 32;
   int port = 0;           // The first of 2 x nodes. Zero finds free ones.
@@ -25,7 +26,7 @@ std::vector<int> parse_cpus(std::string_view list);
 
 class PortClaim;
 
-// A cluster that this program's own `up` command runs in a child process, for as long as this
+// A cluster that `tidecp up` runs in a child process, for as long as this
 // object lives. SIGINT or SIGTERM cleans it up and ends the process. Create it on the main thread.
 class LocalCluster {
  public:

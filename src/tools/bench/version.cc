@@ -15,6 +15,10 @@ VersionDocument VersionDocument::parse(const boost::json::value& document,
         .nonzeros = document.at("nonzeros").to_number<uint64_t>(),
         .cell_digest = std::stoull(document.at("cell_digest").as_string().c_str(), nullptr, 16),
         .fit = document.at("fit").to_number<double>()};
+    if (const auto* start = document.as_object().if_contains("window_start");
+        start != nullptr && !start->is_null()) {
+      parsed.window_start = start->to_number<uint64_t>();
+    }
     for (const auto& component : document.at("components").as_array()) {
       parsed.component_ids.push_back(component.at("id").to_number<uint64_t>());
       parsed.weights.push_back(component.at("weight").to_number<double>());

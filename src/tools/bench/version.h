@@ -13,6 +13,7 @@ struct VersionDocument {
   Version version = 0;
   uint64_t nonzeros = 0;
   uint64_t cell_digest = 0;
+  uint64_t window_start = 0;  // In epoch seconds. It is zero without retention.
   double fit = 0;
   std::vector<uint64_t> component_ids;
   std::vector<double> weights;

@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/json.hpp>
@@ -15,10 +16,25 @@
 namespace tidecp::cli {
 namespace {
 
+// What --window and --quick change, of the flags that are not given.
+struct Preset {
+  uint64_t window;
+  uint64_t rate;
+  uint64_t timed_hours;
+  uint64_t retain_hours = 8;
+  size_t readers = 400;
+};
+constexpr Preset kSteady = {.window = 0, .rate = 1'500'000, .timed_hours = 1};
+constexpr Preset kQuick = {.window = 50'000'000, .rate = 1'000'000, .timed_hours = 2};
+
 struct Options {
   bench::Plan plan{.spec = {.entries = 0}};
   bench::LocalOptions local;
   ClientOptions client;
+  uint64_t window = 0;
+  bool quick = false;
+  bool only_plan = false;
+  std::vector<std::string> digests;
   std::string cpus;
   std::string kill;
   std::string json_path;
@@ -35,7 +51,46 @@ void kill_nodes(const bench::LocalCluster& local, client::Cluster& cluster,
   spdlog::info("killed {}; the leader was {}", fmt::join(urls, ", "), leader);
 }
 
-void run(Options options) {
+bench::Plan plan_for(const CLI::App& command, const Options& options) {
+  bench::Plan plan = options.plan;
+  for (const std::string& text : options.digests) {
+    uint64_t digest = 0;
+    if (!absl::SimpleHexAtoi(text, &digest)) {
+      throw Error(Code::kInvalid, "'{}' is not a digest in hexadecimal", text);
+    }
+    plan.from_digest = plan.from_digest.value_or(0) + digest;
+  }
+  const auto given = [&](const std::string& flag) { return command.count(flag) > 0; };
+  if (!given("--window") && !options.quick) return bench::completed(plan);
+  const Preset& preset = options.quick ? kQuick : kSteady;
+  if (!given("--rate")) plan.rate = preset.rate;
+  if (!given("--readers")) plan.readers = preset.readers;
+  if (!given("--retain-hours")) plan.retain_hours = preset.retain_hours;
+  plan = bench::steady_state(plan, given("--window") ? options.window : preset.window,
+                             given("--seconds") ? 0 : preset.timed_hours);
+  if (plan.rate != 0) plan.seconds = static_cast<double>(plan.timed_entries) / plan.rate;
+  return plan;
+}
+
+void print_preload_flags(const bench::Plan& plan) {
+  const generator::Spec& spec = plan.spec;
+  fmt::print("--scenario {} --seed {} --entries {} --hours {} --to {}\n",
+             generator::scenario_name(spec.scenario), spec.seed, spec.entries, spec.hours,
+             plan.from + plan.preload);
+}
+
+void add_node_flags(const bench::Plan& plan, std::vector<std::string>& flags) {
+  if (plan.retain_hours != 0) {
+    flags.insert(flags.end(), {"--retain-hours", std::to_string(plan.retain_hours)});
+  }
+  if (const uint64_t seconds = bin_seconds(plan.spec); seconds != 3600) {
+    flags.insert(flags.end(), {"--bin-seconds", std::to_string(seconds)});
+  }
+}
+
+void run(const CLI::App& command, Options options) {
+  options.plan = plan_for(command, options);
+  if (options.only_plan) return print_preload_flags(options.plan);
   if (!options.kill.empty() && options.local.nodes < 3)
     throw Error(Code::kInvalid, "--kill needs 3 nodes or more");
   if (!options.kill.empty() && options.plan.fault_seconds >= options.plan.seconds) {
@@ -44,6 +99,7 @@ void run(Options options) {
   std::optional<bench::LocalCluster> local;
   if (options.client.urls.empty()) {
     if (!options.cpus.empty()) options.local.cpus = bench::parse_cpus(options.cpus);
+    add_node_flags(options.plan, options.local.up_flags);
     options.client.urls = local.emplace(options.local).urls();
   }
   set_thread_count(std::clamp<int>(std::thread::hardware_concurrency(), 1, 8));
@@ -71,6 +127,9 @@ void add_cluster_options(CLI::App& command, Options& options) {
        {command.add_option("--nodes", local.nodes, "Nodes to start")
             ->check(CLI::Range(1, 1000))
             ->capture_default_str(),
+        command
+            .add_option("--server", local.program, "The tidecp that they run (default: this one)")
+            ->check(CLI::ExistingFile),
         command.add_option("--rank", local.rank, "Their rank")->capture_default_str(),
         command.add_option("--threads", local.threads, "Threads of each node"),
         command.add_option("--server-cpus", options.cpus,
@@ -88,6 +147,26 @@ void add_cluster_options(CLI::App& command, Options& options) {
         command.add_option("up-flags", local.up_flags, "After --: more flags for tidecp up")}) {
     option->excludes(url);
   }
+}
+
+void add_steady_state_options(CLI::App& command, Options& options) {
+  for (CLI::Option* option :
+       {add_amount(command, "--window", options.window,
+                   "Measure the steady state with this many nonzeros: one hour of the stream, "
+                   "across an expiry, at 1.5M entries/s with 400 readers")
+            ->check(CLI::Range(1e4, 4e10)),
+        command.add_flag("--quick", options.quick,
+                         "The steady state with 50M nonzeros: two hours at 1M entries/s")}) {
+    option->excludes("--preload")->excludes("--entries")->excludes("--hours");
+  }
+  command.add_option("--retain-hours", options.plan.retain_hours,
+                     "The hours that the cluster keeps (default: 8 in the steady state, else all)");
+  command.add_flag("--plan", options.only_plan,
+                   "Only print the flags with which tidecp generate sends the preload");
+  command
+      .add_option("--digests", options.digests,
+                  "The cell_digest of each generator that sent the entries before --from")
+      ->delimiter(',');
 }
 
 }  // namespace
@@ -125,7 +204,8 @@ void add_bench_command(CLI::App& app) {
                   "Write the figures to this file too, or with - print them in place of the text")
       ->expected(0, 1)
       ->default_str("-");
-  command.callback([options] { run(*options); });
+  add_steady_state_options(command, *options);
+  command.callback([&command, options] { run(command, *options); });
 }
 
 }  // namespace tidecp::cli

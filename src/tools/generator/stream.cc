@@ -1,12 +1,14 @@
 #include "tools/generator/stream.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <numeric>
 #include <ranges>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "flows/batch.h"
 
 namespace tidecp::generator {
@@ -162,6 +164,18 @@ tensor::Entries Stream::sample(uint64_t first_batch, uint64_t end_batch, uint64_
     entry = plan->first_entry + plan->entries;
   }
   return shuffled(made, bin_seconds(spec_), Dice(mix(first_batch)));
+}
+
+uint64_t Stream::digest(uint64_t first_batch, uint64_t end_batch, Bins bins) const {
+  constexpr uint64_t kPartEntries = 50'000;
+  if (bins.first >= bins.end) return 0;
+  const uint64_t step = divide_up(kPartEntries, spec_.batch_entries);
+  std::atomic<uint64_t> sum = 0;
+  parallel_for(divide_up(end_batch - first_batch, step), [&](size_t part, int) {
+    const uint64_t first = first_batch + part * step;
+    sum += sample(first, std::min(end_batch, first + step), 1, bins).digest();
+  });
+  return sum;
 }
 
 uint64_t Stream::cells_before(uint64_t batch, Bins bins) const {

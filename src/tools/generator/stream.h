@@ -48,6 +48,9 @@ class Stream {
   tensor::Entries sample(uint64_t first_batch, uint64_t end_batch, uint64_t one_in,
                          Bins bins = {}) const;
 
+  // The digest of the entries of these batches that lie in `bins`. It makes them, on all threads.
+  uint64_t digest(uint64_t first_batch, uint64_t end_batch, Bins bins) const;
+
   // The exact number of distinct cells of `bins` in the batches before this one. It makes none of
   // them.
   uint64_t cells_before(uint64_t batch, Bins bins = {}) const;
