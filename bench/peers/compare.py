@@ -112,8 +112,10 @@ def stream_ours(arguments: argparse.Namespace, rank: int, cpus: list[int]) -> Ti
     flags = (
         f"bench --nodes 1 --rank {rank} --threads {len(cpus)} --server-cpus {listed(cpus)} --preload 0"
         f" --entries {arguments.entries} --rate 0 --readers 0 --seconds 3600 --seed {arguments.seed}"
+        f" --scenario {arguments.scenario} --hours {arguments.hours}"
     )
-    text = output_of([arguments.ours, *flags.split()], len(cpus))
+    server = ["--server", arguments.server] if arguments.server else []
+    text = output_of([arguments.ours, *flags.split(), *server], len(cpus))
     seconds = last_number(rf"{arguments.entries} entries published in ({NUMBER}) s", text)
     return Timing(seconds, last_number(rf"({NUMBER}) recomputed", text))
 
@@ -122,7 +124,17 @@ def listed(cpus: list[int]) -> str:
     return ",".join(map(str, cpus))
 
 
+def write_stream(arguments: argparse.Namespace) -> None:
+    """Writes the file afresh, so that both programs are sure to get the same stream."""
+    flags = (
+        f"generate --format tns --log1p --entries {arguments.entries} --seed {arguments.seed}"
+        f" --scenario {arguments.scenario} --hours {arguments.hours}"
+    )
+    output_of([arguments.ours, *flags.split(), "-o", str(arguments.tensor)], 1)
+
+
 def stream(arguments: argparse.Namespace) -> None:
+    write_stream(arguments)
     print("| Rank | Threads | Program | Seconds | Entries/s | Fit | Load average |")
     print("|---" * 7 + "|")
     for rank, threads in itertools.product(arguments.ranks, arguments.threads):
@@ -154,8 +166,11 @@ def main() -> None:
     command.add_argument("--alto-stream", required=True, help="ALTO-stream's cpd64")
     command.add_argument("--model", default="cpstream_alto", choices=["cpstream_alto", "spcpstream_alto"])
     command.add_argument("--ours", default="build/tidecp")
-    command.add_argument("--entries", type=int, required=True, help="of the standard stream in the file")
+    command.add_argument("--entries", type=int, required=True, help="of the stream, which is written to the file")
     command.add_argument("--seed", type=int, default=1, help="of that stream")
+    command.add_argument("--scenario", default="standard", help="of that stream")
+    command.add_argument("--hours", type=int, default=24, help="of that stream")
+    command.add_argument("--server", help="another release's tidecp, which --ours then drives")
     command.add_argument("--first-cpu", type=int, default=0, help="both run on the cores from this one on")
     command.set_defaults(run=stream)
 

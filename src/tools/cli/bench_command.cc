@@ -166,7 +166,8 @@ void add_steady_state_options(CLI::App& command, Options& options) {
   command
       .add_option("--digests", options.digests,
                   "The cell_digest of each generator that sent the entries before --from")
-      ->delimiter(',');
+      ->delimiter(',')
+      ->allow_extra_args(false);
 }
 
 }  // namespace

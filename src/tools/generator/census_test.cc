@@ -19,7 +19,27 @@ TEST(StandardStream, MeetsEachClause) {
     EXPECT_NEAR(census.most_new_share, 0.15, 0.01);
     EXPECT_NEAR(census.repeat_share, 0.35, 0.1);
     EXPECT_NEAR(census.late_share, 0.01, 0.001);
+    EXPECT_LT(census.adjacent_share, 0.05);
+    EXPECT_LT(census.same_port_share, 0.3);
+    EXPECT_NEAR(census.mixing, 1, 0.05);
   }
+}
+
+TEST(Census, SeesWhatIsKindInTheClassicStream) {
+  const Census census = take_census(Stream(
+      {.entries = 600'000, .batch_entries = 500, .hours = 4, .scenario = Scenario::kClassic}));
+  EXPECT_GT(census.adjacent_share, 0.05);
+  EXPECT_GT(census.same_port_share, 0.7);
+  EXPECT_LT(census.mixing, 0.9);
+}
+
+TEST(Scenarios, HaveWhatTheyAreNamedFor) {
+  const auto census = [](Scenario scenario) {
+    return take_census(Stream({.entries = 480'000, .batch_entries = 500, .scenario = scenario}));
+  };
+  EXPECT_GT(census(Scenario::kHotDestination).hot_share, 0.5);
+  EXPECT_GT(census(Scenario::kSpoofedFlood).hosts, 240'000);
+  EXPECT_GT(census(Scenario::kDeepBackfill).late_share, 0.2);
 }
 
 TEST(PlantedFit, IsMeaningfulInEveryScenarioAndWithinHours) {

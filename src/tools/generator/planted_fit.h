@@ -4,6 +4,7 @@
 
 namespace tidecp::generator {
 
+// Only for the classic stream and its variants, whose campaigns do not overlap.
 // The exact fit, to the log1p values of the first `batches` batches, of a model with one component
 // for each of the `rank` strongest planted campaigns. So a good refit of that rank does at least as
 // well. It holds all of those batches in memory.

@@ -24,8 +24,14 @@ class Cells {
   virtual Flow operator[](uint64_t cell) const = 0;
 };
 
-// Entries that one campaign sends for one bin. Those that make new cells are evenly spread, and
-// each of the others repeats a random one made before it.
+// Which of a lane's entries make new cells.
+enum class Order : uint8_t {
+  kEven,    // They are evenly spread. Each of the others repeats a random cell made before it.
+  kRandom,  // The same, but repeats grow from none at the start, as they do in a shuffled list.
+  kInTurn,  // The lane goes round its cells again and again, as a timer does.
+};
+
+// Entries that one campaign sends for one bin.
 struct Lane {
   const Campaign* campaign = nullptr;
   std::shared_ptr<const Cells> cells;
@@ -33,7 +39,7 @@ struct Lane {
   uint64_t earlier = 0;  // The cells that were sent during earlier bins.
   uint64_t fresh = 0;    // The cells that it adds to those.
   uint64_t entries = 0;
-  bool in_turn = false;  // It goes round its cells in order instead, as a timer does.
+  Order order = Order::kEven;  // With kRandom, at least half of the entries must be fresh.
 };
 
 // Says what a stream sends during each bin. Immutable and thread-safe.

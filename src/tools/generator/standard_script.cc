@@ -55,6 +55,10 @@ class StandardScript : public Script {
 
   static void send(Lane lane, uint64_t& left, std::vector<Lane>& lanes) {
     shorten(lane, left);
+    // A late lane can repeat earlier cells from its first entry on.
+    if (lane.order == Order::kEven && lane.earlier == 0 && 2 * lane.fresh >= lane.entries) {
+      lane.order = Order::kRandom;
+    }
     if (lane.entries > 0) lanes.push_back(std::move(lane));
   }
 
@@ -78,7 +82,7 @@ class StandardScript : public Script {
       lane.cells = std::make_shared<BlockCells>(campaign, bin, 0);
       lane.fresh = block;
       lane.entries = block * std::lround(calls + stray);
-      lane.in_turn = true;
+      lane.order = Order::kInTurn;
       return lane;
     }
     if (campaign.kind == Kind::kService) {

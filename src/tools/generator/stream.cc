@@ -55,9 +55,23 @@ tensor::Entries shuffled(const std::vector<Flow>& made, uint64_t bin_seconds, Di
   return entries;
 }
 
+__uint128_t square(uint64_t number) { return __uint128_t{number} * number; }
+
 // How many new cells the lane's first `sent` entries make.
 uint64_t fresh_among(const Lane& lane, uint64_t sent) {
-  return lane.in_turn ? std::min(sent, lane.fresh) : spread(sent, lane.fresh, lane.entries);
+  if (lane.order == Order::kInTurn) return std::min(sent, lane.fresh);
+  if (lane.order == Order::kEven) return spread(sent, lane.fresh, lane.entries);
+  // Both entries of a cell that has two are among those sent with the square of their share.
+  return sent - square(sent) * (lane.entries - lane.fresh) / square(lane.entries);
+}
+
+// Whether fresh_among() grows with this entry, given that it is `made` before. It does not divide.
+bool is_fresh(const Lane& lane, uint64_t entry, uint64_t made) {
+  if (lane.order == Order::kRandom) {
+    return square(entry + 1) * (lane.entries - lane.fresh) <
+           square(lane.entries) * (entry - made + 1);
+  }
+  return __uint128_t{entry + 1} * lane.fresh > __uint128_t{made} * lane.entries;
 }
 
 void emit(const Lane& lane, uint64_t from, uint64_t to, uint64_t one_in, std::vector<Flow>& out) {
@@ -67,11 +81,11 @@ void emit(const Lane& lane, uint64_t from, uint64_t to, uint64_t one_in, std::ve
   const uint64_t last_sampled = ~uint64_t{0} / one_in;
   uint64_t made = fresh_among(lane, from);
   for (uint64_t entry = from; entry < to; ++entry) {
-    const bool is_new = __uint128_t{entry + 1} * lane.fresh > __uint128_t{made} * lane.entries;
+    const bool is_new = is_fresh(lane, entry, made);
     const uint64_t known = lane.earlier + made;
     const uint64_t repeated = repeats[entry].below(known);
     uint64_t cell = is_new ? known : repeated;
-    if (lane.in_turn) cell = entry % lane.fresh;
+    if (lane.order == Order::kInTurn) cell = entry % lane.fresh;
     if (mix(cell + salt) <= last_sampled) out.emplace_back((*lane.cells)[cell]).bin = lane.bin;
     made += is_new ? 1 : 0;
   }

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/json.hpp>
+#include <map>
 #include <ranges>
 #include <sstream>
 
@@ -77,6 +78,66 @@ TEST(Stream, IsTheSameHoweverItIsCutAndDiffersBySeed) {
   };
   EXPECT_EQ(digest(1, 777), digest(1, 100'000));
   EXPECT_NE(digest(1, 777), digest(2, 777));
+}
+
+TEST(Stream, BeginsWithAShorterOneOfTheSamePace) {
+  const Stream shorter({.entries = 90'000, .hours = 9});
+  const Stream year({.entries = 87'600'000, .hours = 8760});
+  EXPECT_EQ(shorter.digest(0, 9, {}), year.digest(0, 9, {}));
+  EXPECT_EQ(year.batch(8759).size(), 10'000);
+}
+
+TEST(Stream, KnowsTheCellsAndTheDigestOfAWindow) {
+  const Stream stream({.entries = 240'000, .scenario = Scenario::kDeepBackfill});
+  tensor::Entries kept;
+  for (uint64_t number = 0; number < 20; ++number) {
+    const auto [keys, counts] = stream.batch(number);
+    for (size_t i = 0; i < counts.size(); ++i) {
+      if (keys[3][i].low < kStartSeconds + uint64_t{12} * 3600) continue;
+      kept.append({keys[0][i], keys[1][i], keys[2][i], keys[3][i]}, counts[i]);
+    }
+  }
+  Tally tally;
+  tally.add(kept);
+  EXPECT_EQ(stream.cells_before(20, {.first = 12}), tally.cells().size());
+  EXPECT_EQ(stream.digest(0, 20, {.first = 12}), kept.digest());
+}
+
+TEST(Stream, ReachesTheFullLoadInEveryHour) {
+  const Stream stream({.entries = 24 * 5'400'000'000, .hours = 24});
+  EXPECT_GE(stream.cells_before(stream.batches(), {.first = 16}), 8 * 3'700'000'000);
+  EXPECT_EQ(stream.batch(stream.batches() - 1).size(), 10'000);
+}
+
+// The cells of each attack are counted in the stream itself, by the host that only it has.
+TEST(Truth, ListsEightAttacksOfFixedSize) {
+  const Stream stream({.entries = 5'600'000, .hours = 8});
+  const auto document = truth(stream);
+  absl::flat_hash_map<Key, std::string> names;
+  for (const auto& campaign : document.at("campaigns").as_array()) {
+    const std::string_view kind = campaign.at("kind").as_string();
+    if (kind != "beacon" && !kind.ends_with("scan")) continue;
+    const auto& own = campaign.at(kind == "beacon" ? "dst" : "src").at(0).as_string();
+    names[*flows::parse_address(own)] = campaign.at("name").as_string();
+  }
+  std::map<std::string, std::map<uint64_t, uint64_t>> entries;  // By name and hour.
+  for (uint64_t number = 0; number < stream.batches(); ++number) {
+    const auto [keys, counts] = stream.batch(number);
+    for (size_t i = 0; i < counts.size(); ++i) {
+      for (const Key host : {keys[0][i], keys[1][i]}) {
+        if (names.contains(host)) ++entries[names[host]][keys[3][i].low];
+      }
+    }
+  }
+  const std::map<std::string, uint64_t> hourly = {
+      {"1000-ports", 1000}, {"all-ports", 65535}, {"40-ports-an-hour", 40}, {"sweep-24", 254},
+      {"sweep-16", 65534},  {"steady", 12},       {"jittered", 12},         {"botnet", 600}};
+  ASSERT_EQ(entries.size(), hourly.size());
+  for (const auto& [name, hours] : entries) {
+    for (const auto& [hour, count] : hours) {
+      EXPECT_NEAR(count, hourly.at(name), name == "jittered" ? 2 : 0) << name;
+    }
+  }
 }
 
 TEST(Stream, EndsAndRefusesImpossibleSpecs) {
