@@ -10,15 +10,15 @@ tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
   return binary ? decode_binary(schema, values, body) : decode_csv(schema, values, body);
 }
 
-std::string_view count_fault(const Schema& schema, tensor::Values values, double count) {
+const char* count_fault(const Schema& schema, tensor::Values values, double count) {
   if (count > 0 && count <= kMaxCount) [[likely]]
-    return {};
+    return nullptr;
   if (std::isnan(count)) return "is not a number";
   if (std::abs(count) > kMaxCount) return "is beyond 1e15";
   if (schema.is_flows()) return "is not positive";
   if (count < 0 && values != tensor::Values::kCount)
     return "is negative, which needs --values count";
-  return {};
+  return nullptr;
 }
 
 }  // namespace tidecp::flows

@@ -30,7 +30,7 @@ tensor::Entries decode_binary(const Schema& schema, tensor::Values values, Bytes
 Bytes encode_csv(const Schema& schema, const tensor::Entries& entries, bool with_header = true);
 Bytes encode_binary(const Schema& schema, const tensor::Entries& entries);
 
-// Why a batch may not hold this count, or nothing if it may.
-std::string_view count_fault(const Schema& schema, tensor::Values values, double count);
+// Why a batch may not hold this count, or null if it may.
+const char* count_fault(const Schema& schema, tensor::Values values, double count);
 
 }  // namespace tidecp::flows

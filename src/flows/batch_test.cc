@@ -45,7 +45,10 @@ Entries random_entries(std::mt19937_64& random, const Schema& schema) {
     std::vector<Key> cell(schema.modes());
     for (Key& key : cell) key.low = random() >> shift;
     if (schema.is_flows())
-      cell = {host(), host(), {0, cell[0].low % 65536}, schema.bin_of(cell[1].low >> 28)};
+      cell = {host(),
+              host(),
+              {0, cell[0].low % 65536},
+              schema.bin_of(100'000'000 + (cell[1].low >> 28))};
     entries.append(cell, unit * (1 + (random() >> std::max(shift, 20) >> 1)));
   }
   return entries;
@@ -60,13 +63,37 @@ TEST(CsvBody, TakesColumnsInAnyOrderAndTheUsualQuirks) {
   EXPECT_EQ(decode("src,dst,port,ts\n"), Entries(4));
 }
 
+TEST(CsvBody, ReadsNumbersInEverySpellingThatIsNotAmbiguous) {
+  for (const auto& [text, count] :
+       std::vector<std::pair<std::string, double>>{{"2,5", 2.5},
+                                                   {"0.125", 0.125},
+                                                   {"1.250,5", 1250.5},
+                                                   {"1,250.5", 1250.5},
+                                                   {"1 250", 1250},
+                                                   {"1'250", 1250},
+                                                   {"1\u202f250", 1250},
+                                                   {"1250.125", 1250.125}}) {
+    EXPECT_EQ(decode("src;dst;port;ts;count\n10.0.0.1;::1;53,000000;0;" + text),
+              one_flow(53, 0, count));
+  }
+  for (const std::string text : {"1.250", "1,250", "1.25.0", "12 50", "1,250.000,5"}) {
+    EXPECT_THAT(fault("src;dst;port;ts;count\n::1;::1;1;0;" + text), HasSubstr("line 2: count"));
+  }
+  EXPECT_EQ(decode("src,dst,port,ts,count\n10.0.0.1,::1,53,0,1.250"), one_flow(53, 0, 1.25));
+}
+
+TEST(CsvBody, AStrayQuoteSwallowsNoRow) {
+  EXPECT_THAT(fault("src,dst,port,ts,note\n::1,::1,1,0,\"a\n::1,::1,2,0,b\"\n"),
+              HasSubstr("line 2: a quote is not closed"));
+}
+
 TEST(CsvBody, NamesTheLineAndTheCause) {
   EXPECT_THAT(fault(""), HasSubstr("line 1: the header src,dst,port,ts,count is missing"));
   EXPECT_THAT(fault("::1,::1,1,1\n"), HasSubstr("line 1: the header has no 'src' column"));
   EXPECT_THAT(fault("src,dst,port,ts,SRC\n"), HasSubstr("names 'src' twice"));
   const std::vector<std::pair<std::string, std::string>> rows = {
       {"::1,::1,1,1", "4 fields, but the header has 5"},
-      {"::1,::1,1,1,1,", "6 fields"},
+      {"::1,::1,1,1,1,1", "6 fields"},
       {"::1,1.2.3,1,1,1", "dst '1.2.3' is not an IPv4 or IPv6 address"},
       {"\xff,::1,1,1,1", "src '\\xff' is not"},
       {"::1,::1,65536,1,1", "port '65536' is not a port"},
@@ -77,7 +104,7 @@ TEST(CsvBody, NamesTheLineAndTheCause) {
       {"::1,::1,1,1,inf", "count 'inf' is beyond 1e15"},
       {"::1,::1,1,1,2x", "count '2x' is not a number"},
       {"\"::1,::1,1,1,1", "a quote is not closed"},
-      {"\"::1\"x,::1,1,1,1", "text follows a closing quote"}};
+      {"\"::1\"x,::1,1,1,1", "src '\\\"::1\\\"x' is not"}};
   for (const auto& [row, cause] : rows) {
     EXPECT_THAT(fault("src,dst,port,ts,count\n::1,::1,1,1,1\n\n" + row),
                 HasSubstr("line 4: " + cause));

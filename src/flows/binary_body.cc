@@ -186,8 +186,7 @@ tensor::Entries decode_binary(const Schema& schema, tensor::Values values, Bytes
 
   if (schema.is_flows()) check_ports_and_bin_times(schema, entries);
   for (size_t i = 0; i < entries.size(); ++i) {
-    const std::string_view fault = count_fault(schema, values, entries.counts[i]);
-    if (!fault.empty())
+    if (const char* fault = count_fault(schema, values, entries.counts[i]))
       throw Error(Code::kInvalid, "entry {}: count {} {}", i + 1, entries.counts[i], fault);
   }
   return entries;

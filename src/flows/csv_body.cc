@@ -1,14 +1,14 @@
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "flows/batch.h"
+#include "flows/csv.h"
 #include "flows/number.h"
+#include "flows/text.h"
 
 namespace tidecp::flows {
 namespace {
 
-constexpr size_t kMaxColumns = 256;
+constexpr size_t kMaxLinesOfRow = 100;
 
 // The column of a mode, or with `mode` equal to the number of modes, that of the count.
 std::string_view column_name(const Schema& schema, int mode) {
@@ -25,124 +25,140 @@ std::string header_of(const Schema& schema) {
   return header;
 }
 
-std::string_view trimmed(std::string_view text) {
-  const auto blank = [](char c) { return c == ' ' || c == '\t' || c == '\r'; };
-  while (!text.empty() && blank(text.front())) text.remove_prefix(1);
-  while (!text.empty() && blank(text.back())) text.remove_suffix(1);
-  return text;
-}
-
-// Takes the first field off a line, leaving the comma after it. No label holds a quote, so a
-// doubled quote is passed over and not undone.
-std::string_view take_field(std::string_view& line) {
-  const size_t comma = std::min(line.find(','), line.size());
-  const std::string_view field = trimmed(line.substr(0, comma));
-  if (!field.starts_with('"')) [[likely]] {
-    line.remove_prefix(comma);
-    return field;
-  }
-  const size_t open = field.data() - line.data();
-  size_t close = line.find('"', open + 1);
-  while (close != line.npos && line.substr(close).starts_with("\"\""))
-    close = line.find('"', close + 2);
-  if (close == line.npos) throw Error(Code::kInvalid, "a quote is not closed");
-  const std::string_view inside = line.substr(open + 1, close - open - 1);
-  line = trimmed(line.substr(close + 1));
-  if (!line.empty() && line.front() != ',')
-    throw Error(Code::kInvalid, "text follows a closing quote");
-  return trimmed(inside);
-}
-
 class CsvDecoder {
  public:
-  CsvDecoder(const Schema& schema, tensor::Values values) : schema_(schema), values_(values) {}
+  CsvDecoder(const Schema& schema, tensor::Values values, BytesView body)
+      : schema_(schema), values_(values), rest_(body) {}
 
-  tensor::Entries decode(BytesView body) && {
-    if (body.starts_with("\xef\xbb\xbf")) body.remove_prefix(3);
-    entries_.reserve(std::min<size_t>(std::ranges::count(body, '\n'), kMaxBatchEntries));
-    for (size_t number = 1; !body.empty(); ++number) {
-      const size_t end = std::min(body.find('\n'), body.size());
-      const std::string_view line = trimmed(body.substr(0, end));
-      body.remove_prefix(std::min(end + 1, body.size()));
+  tensor::Entries decode() && {
+    consume(rest_, "\xef\xbb\xbf");
+    entries_.reserve(std::min<size_t>(std::ranges::count(rest_, '\n'), kMaxBatchEntries));
+    while (!rest_.empty()) {
+      const size_t number = lines_ + 1;
       try {
-        if (!line.empty()) read_line(line);
+        read_line(take_line());
       } catch (const Error& error) {
         throw Error(Code::kInvalid, "line {}: {}", number, error.what());
       }
     }
-    if (width_ == 0)
+    if (header_.empty())
       throw Error(Code::kInvalid, "line 1: the header {} is missing", header_of(schema_));
     return std::move(entries_);
   }
 
  private:
-  void read_line(std::string_view line) {
-    fields_.clear();
-    for (;; line.remove_prefix(1)) {
-      if (fields_.size() == kMaxColumns)
-        throw Error(Code::kInvalid, "over {} columns", kMaxColumns);
-      fields_.push_back(take_field(line));
-      if (line.empty()) break;
-    }
-    width_ == 0 ? read_header() : read_row();
+  // A line ends with LF, with CR, or with both.
+  std::string_view take_line() {
+    const std::string_view line = rest_.substr(0, rest_.find_first_of("\r\n"));
+    rest_.remove_prefix(line.size());
+    consume(rest_, "\r");
+    consume(rest_, "\n");
+    ++lines_;
+    return line;
   }
 
-  void read_header() {
-    width_ = fields_.size();
+  void read_line(std::string_view line) {
+    if (is_filler(line) || line == header_) return;
+    header_.empty() ? read_header(line) : read_row(line);
+  }
+
+  void read_header(std::string_view line) {
+    std::string_view missing;
+    for (const char separator : kSeparators) {
+      csv_ = Csv(separator);
+      if (csv_.split(line) != Csv::Outcome::kWhole) continue;
+      const std::string_view lacks = find_columns();
+      if (lacks.empty()) {
+        csv_.take_as_header();
+        header_ = line;
+        return;
+      }
+      if (missing.empty() || columns_[0]) missing = lacks;
+    }
+    throw Error(Code::kInvalid, "the header has no '{}' column; it should be like {}",
+                missing.empty() ? column_name(schema_, 0) : missing, header_of(schema_));
+  }
+
+  // Returns the first name that the header lacks, if any.
+  std::string_view find_columns() {
+    columns_ = {};
     for (int mode = 0; mode <= schema_.modes(); ++mode) {
       const std::string_view name = column_name(schema_, mode);
-      for (size_t column = 0; column < width_; ++column) {
-        if (absl::AsciiStrToLower(std::string(fields_[column])) != name) continue;
+      for (size_t column = 0; column < csv_.fields().size(); ++column) {
+        if (lowered(csv_.fields()[column]) != name) continue;
         if (columns_[mode]) throw Error(Code::kInvalid, "the header names '{}' twice", name);
         columns_[mode] = column;
       }
-      if (!columns_[mode] && name != "count") {
-        throw Error(Code::kInvalid, "the header has no '{}' column; it should be like {}", name,
-                    header_of(schema_));
-      }
+      if (!columns_[mode] && name != "count") return name;
     }
+    return {};
   }
 
-  void read_row() {
-    if (fields_.size() != width_) {
-      throw Error(Code::kInvalid, "{} fields, but the header has {}", fields_.size(), width_);
+  // A quoted field may span lines. But a stray quote must not swallow the rows after it, so a line
+  // that is a row by itself is never taken for a continuation.
+  void split(std::string_view row) {
+    Csv::Outcome outcome = csv_.split(row);
+    for (size_t lines = 1; outcome == Csv::Outcome::kUnclosed; ++lines) {
+      const std::string_view next = take_line();
+      if (lines == kMaxLinesOfRow || csv_.split(next) == Csv::Outcome::kWhole)
+        throw Error(Code::kInvalid, "a quote is not closed");
+      outcome = csv_.split(std::string_view(row.begin(), next.end()));
     }
+    if (outcome == Csv::Outcome::kWhole) return;
+    throw Error(Code::kInvalid, "{} fields, but the header has {}", csv_.fields().size(),
+                csv_.width());
+  }
+
+  void read_row(std::string_view line) {
+    split(line);
     if (entries_.size() == kMaxBatchEntries) {
       throw Error(Code::kInvalid, "a batch holds at most {} entries", kMaxBatchEntries);
     }
-    int mode = 0;
-    try {
-      for (; mode < schema_.modes(); ++mode) {
-        entries_.keys[mode].push_back(schema_.parse_label(mode, fields_[*columns_[mode]]));
+    const DecimalMark mark = csv_.decimal_mark();
+    const int modes = schema_.modes();
+    if (!schema_.is_flows()) {
+      for (int mode = 0; mode < modes; ++mode) {
+        entries_.keys[mode].push_back({0, checked(mode, read_index(field(mode), mark))});
       }
-      entries_.counts.push_back(columns_[mode] ? read_count(fields_[*columns_[mode]]) : 1);
-    } catch (const Error& error) {
-      throw Error(Code::kInvalid, "{} {}", column_name(schema_, mode), error.what());
+      entries_.counts.push_back(checked(modes, read_count(field(modes), mark, schema_, values_)));
+      return;
     }
+    Reading<double> count{1};
+    if (columns_[modes] && !field(modes).empty()) {
+      count = read_count(field(modes), mark, schema_, values_);
+      if (count && count.value == 0) count.fault = count_fault(schema_, values_, 0);
+    }
+    const std::array<Key, kFlowModes> cell = {
+        checked(kSrc, read_address(field(kSrc))), checked(kDst, read_address(field(kDst))),
+        Key{0, checked(kPort, read_port(field(kPort), mark))},
+        schema_.bin_of(checked(kHour, times_.read(field(kHour), mark, Epoch::kSeconds)))};
+    entries_.append(cell, checked(modes, count));
   }
 
-  double read_count(std::string_view text) const {
-    if (schema_.is_flows() && text.empty()) return 1;
-    const auto whole = parse_number<uint32_t>(text);
-    const auto count = whole ? std::optional<double>(*whole) : parse_number<double>(text);
-    const std::string_view fault =
-        count ? count_fault(schema_, values_, *count) : "is not a number";
-    if (!fault.empty()) throw Error(Code::kInvalid, "{} {}", excerpt(text), fault);
-    return *count;
+  std::string_view field(int mode) const { return csv_.fields()[*columns_[mode]]; }
+
+  template <class T>
+  T checked(int mode, const Reading<T>& reading) const {
+    if (reading) return reading.value;
+    throw Error(Code::kInvalid, "{} {} {}", column_name(schema_, mode), excerpt(field(mode)),
+                reading.fault);
   }
 
   const Schema& schema_;
   const tensor::Values values_;
-  tensor::Entries entries_{schema_.modes()};
-  size_t width_ = 0;  // Zero until the header is read.
+  const TimeReader times_;
+  std::string_view rest_;
+  size_t lines_ = 0;
+  std::string_view header_;
+  Csv csv_;
   std::array<std::optional<size_t>, kMaxModes + 1> columns_;
-  std::vector<std::string_view> fields_;
+  tensor::Entries entries_{schema_.modes()};
 };
 
 }  // namespace
 
 tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body) {
-  return CsvDecoder(schema, values).decode(body);
+  return CsvDecoder(schema, values, body).decode();
 }
 
 Bytes encode_csv(const Schema& schema, const tensor::Entries& entries, bool with_header) {

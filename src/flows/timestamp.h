@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -7,11 +9,19 @@
 
 namespace tidecp::flows {
 
-// The last second of the year 9999. Epoch milliseconds lie beyond it, and so are refused.
+// The last second of the year 9999.
 inline constexpr uint64_t kMaxTimestamp = 253'402'300'799;
 
-// Whole epoch seconds, rounded down, from "1700000000", "1700000000.25", "1.7e9" or ISO 8601:
-// "2023-11-14T22:13:20.25+01:00", with T or a space. A time with no zone is in UTC.
+// These give whole epoch seconds, rounded down.
+
+// From "1700000000", "1700000000.25" or "1.7e9".
+std::optional<uint64_t> parse_epoch_seconds(std::string_view text);
+
+// From "2023-11-14T22:13:20.25+01:00" and its usual variants: slashes, a space for the T, no
+// seconds, a decimal comma, and "UTC" or "GMT" for the Z. A time with no offset is in `zone`.
+std::optional<uint64_t> parse_iso_time(std::string_view text, absl::TimeZone zone);
+
+// Either of the two, in UTC.
 std::optional<uint64_t> parse_timestamp(std::string_view text);
 
 // As in "2023-11-14T22:13:20Z".

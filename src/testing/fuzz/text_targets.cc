@@ -54,7 +54,7 @@ void read_log(BytesView bytes) {
   const absl::Cleanup close_file = [file] { close(file); };
   check(write(file, bytes.data(), bytes.size()) == bytes.size(), "there is memory for the log");
   ingest::Input input(fmt::format("/proc/self/fd/{}", file));
-  ingest::Log log(input, options, false, [](uint64_t, std::string_view) {});
+  ingest::Log log(input, options, [](uint64_t, std::string_view) {});
   while (log.next(true) != nullptr) log.cut_forms();
 }
 

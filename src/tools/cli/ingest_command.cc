@@ -12,6 +12,7 @@ struct Flags {
   ClientOptions client;
   ingest::Plan plan;
   std::vector<std::string> columns;
+  std::string time_format;
   std::string time_zone = "UTC";
   double patience_seconds = 600;
   int modes = 0;
@@ -34,16 +35,11 @@ void run(Flags& flags) {
   ingest::Plan& plan = flags.plan;
   ingest::Options& options = plan.options;
   options.mapping = ingest::parse_mapping(flags.columns);
-  if (!absl::LoadTimeZone(flags.time_zone, &options.time_zone)) {
+  absl::TimeZone zone;
+  if (!absl::LoadTimeZone(flags.time_zone, &zone)) {
     throw Error(Code::kInvalid, "{} is not a time zone, such as Europe/Prague", flags.time_zone);
   }
-  // Abseil matches these fields and then ignores them, which would put every row on the 1st.
-  const auto has = [&](const char* field) {
-    return options.time_format.find(field) != std::string::npos;
-  };
-  if ((has("%j") || has("%V")) && !has("%d")) {
-    throw Error(Code::kInvalid, "--time-format cannot take the date from %j or %V: use %m and %d");
-  }
+  options.times = flows::TimeReader(flags.time_format, zone);
   if (plan.paths.empty()) {
     if (isatty(STDIN_FILENO))
       throw Error(Code::kInvalid, "name a file or a folder, or pipe a log in");
@@ -78,6 +74,9 @@ void run(Flags& flags) {
   fmt::print(flags.dry_run ? stderr : stdout, "{}{}\n", flags.dry_run ? "dry run: " : "",
              totals.summary());
   if (totals.files == 0 && !plan.follow) throw Error(Code::kInvalid, "no flow log was found");
+  if (totals.tally.others > 0 && totals.tally.others == totals.tally.rows() && !plan.follow) {
+    throw Error(Code::kInvalid, "no row is a connection; --all-records sends the others");
+  }
   const bool strict = flags.strict || !options.schema.is_flows();
   if (totals.failed_files > 0 || (strict && totals.tally.broken > 0)) throw CLI::RuntimeError(1);
 }
@@ -99,13 +98,15 @@ void add_ingest_command(CLI::App& app) {
   command.add_option("--fields", plan.options.fields, "The columns of a table that has no header")
       ->delimiter(',')
       ->allow_extra_args(false);
-  command.add_option("--time-format", plan.options.time_format, "Such as '%d/%m/%Y %H:%M:%S'");
+  command.add_option("--time-format", flags->time_format, "Such as '%d/%m/%Y %H:%M:%S'");
   command.add_option("--time-zone", flags->time_zone, "Of times that name none")
       ->capture_default_str();
   command.add_flag("--portless", plan.options.portless, "Send ICMP and the like too, as port 0");
+  command.add_flag("--all-records", plan.options.all_records,
+                   "Send Zeek's other logs and Suricata's other events too");
   command.add_flag_function(
       "--one-way,!--two-way", [flags](int64_t votes) { flags->plan.options.one_way = votes > 0; },
-      "Whether replies have rows of their own, to be left out; by default only nfdump's do");
+      "Whether replies have rows of their own, to be left out; by default the columns tell");
   command
       .add_option("--sensor", plan.upload.sensor,
                   "Begins producer names, and tells equal logs apart")

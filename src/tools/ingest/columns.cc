@@ -7,24 +7,10 @@
 
 #include "base/error.h"
 #include "flows/schema.h"
+#include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {
-
-// In their plain form. If a file has several of a role's names, the first here wins.
-const std::array<std::vector<std::string_view>, kRoles> kUsualNames = {{
-    {"src", "idorigh", "sa", "srcip", "srcaddr", "sourceip", "sourceaddress", "srcaddress", "saddr",
-     "sip", "ipsrc", "ipv4srcaddr", "origh", "source"},
-    {"dst", "idresph", "da", "dstip", "dstaddr", "destip", "destinationip", "destinationaddress",
-     "dstaddress", "daddr", "dip", "ipdst", "ipv4dstaddr", "resph", "dest", "destination"},
-    {"idrespp", "dp", "dstport", "dport", "destport", "destinationport", "portdst", "l4dstport",
-     "respp", "port"},
-    {"ts", "timestamp", "starttime", "firstseen", "stime", "start", "datetime", "time"},
-    {"count"},
-    {"proto", "pr", "protocol", "networktransport"},
-    {"idorigp", "sp", "srcport", "sport", "sourceport", "portsrc", "l4srcport", "origp"},
-    {"flg", "tcpflags", "flags"},
-}};
 
 std::string plain(std::string_view name) {
   std::string letters;
@@ -32,6 +18,57 @@ std::string plain(std::string_view name) {
     if (absl::ascii_isalnum(c) || !absl::ascii_isascii(c)) letters += absl::ascii_tolower(c);
   }
   return letters;
+}
+
+std::vector<std::string> plain_list(std::string_view list) {
+  std::vector<std::string_view> names;
+  split_into(names, list, ' ', absl::SkipEmpty());
+  std::vector<std::string> plains(names.size());
+  std::ranges::transform(names, plains.begin(), plain);
+  return plains;
+}
+
+// The names of a log's columns.
+class Header {
+ public:
+  explicit Header(std::span<const std::string_view> names) : plains_(names.size()) {
+    std::ranges::transform(names, plains_.begin(), plain);
+  }
+
+  size_t size() const { return plains_.size(); }
+  size_t count(std::string_view name) const { return std::ranges::count(plains_, name); }
+  size_t position(std::string_view name) const {
+    return std::ranges::find(plains_, name) - plains_.begin();
+  }
+
+  // Those of a list that are here, in the list's order.
+  std::vector<std::string> among(std::string_view list) const {
+    std::vector<std::string> names = plain_list(list);
+    std::erase_if(names, [&](const std::string& name) { return count(name) == 0; });
+    return names;
+  }
+
+  const Exporter& exporter() const {
+    for (const Exporter& exporter : exporters()) {
+      for (const std::string_view mark : exporter.marks) {
+        if (!mark.empty() && among(mark) == plain_list(mark)) return exporter;
+      }
+    }
+    return usual_names();
+  }
+
+ private:
+  std::vector<std::string> plains_;
+};
+
+// The name of a role's column, and then that of its stand-in, as far as the header has them.
+std::vector<std::string> names_for(Role role, const Header& header, const Exporter& exporter) {
+  if (exporter.names(role) == "!") return {};
+  std::vector<std::string> names = header.among(exporter.names(role));
+  if (!names.empty() && &exporter != &usual_names()) return names;
+  names = header.among(usual_names().names(role));
+  if (names.size() > 1) names.resize(1);
+  return names;
 }
 
 }  // namespace
@@ -51,26 +88,29 @@ Mapping parse_mapping(std::span<const std::string> settings) {
 }
 
 Columns Columns::find(std::span<const std::string_view> names, const Mapping& mapping) {
-  std::vector<std::string> plains(names.size());
-  std::ranges::transform(names, plains.begin(), plain);
-  const auto has = [&](std::string_view name) { return std::ranges::count(plains, name) > 0; };
-  Columns columns{.fields = names.size()};
-  columns.one_way = (has("sa") && has("sp")) || (has("firstseen") && has("srcaddr"));
+  const Header header(names);
+  Columns columns{.exporter = &header.exporter()};
+  columns.only_in_conn = !header.among(kOnlyInZeekConn).empty();
+  columns.foreign_to_conn = header.among(kAlsoInZeekConn).size() + header.count("") < header.size();
 
   std::vector<std::string> faults;
   for (size_t role = 0; role < kRoles; ++role) {
     const std::string mapped = plain(mapping[role]);
-    const auto usual = std::ranges::find_if(kUsualNames[role], has);
-    const std::string_view name =
-        !mapped.empty() || usual == kUsualNames[role].end() ? std::string_view(mapped) : *usual;
-    const size_t matches = name.empty() ? 0 : std::ranges::count(plains, name);
-    if (matches > 0) columns.index[role] = std::ranges::find(plains, name) - plains.begin();
-    if (matches > 1) {
+    const std::vector<std::string> found =
+        mapped.empty() ? names_for(Role(role), header, *columns.exporter) : header.among(mapped);
+    if (found.empty()) {
+      if (!mapped.empty()) {
+        faults.push_back(fmt::format("no column {}", flows::excerpt(mapping[role])));
+      } else if (role < kRequiredRoles) {
+        faults.push_back(fmt::format("no column for {}", kRoleNames[role]));
+      }
+      continue;
+    }
+    columns.index[role] = header.position(found[0]);
+    if (found.size() > 1) columns.stand_in[role] = header.position(found[1]);
+    if (role == kTs && found[0] == "ts") columns.epoch = flows::Epoch::kAnyUnit;
+    if (role != kKind && header.count(found[0]) > 1) {
       faults.push_back(fmt::format("two columns for {}", kRoleNames[role]));
-    } else if (matches == 0 && !mapped.empty()) {
-      faults.push_back(fmt::format("no column {}", flows::excerpt(mapping[role])));
-    } else if (matches == 0 && role < kRequiredRoles) {
-      faults.push_back(fmt::format("no column for {}", kRoleNames[role]));
     }
   }
   columns.fault = fmt::format("{}", fmt::join(faults, ", "));

@@ -78,7 +78,12 @@ bool is_other_zeek_log(std::string_view path) {
       "weird weird_stats x509 ";
   const std::string name = fs::path(path).filename();
   const std::string stem = name.substr(0, name.find('.'));
-  return contains(name, ".log") && !contains(stem, " ") && contains(kOthers, ' ' + stem + ' ');
+  return (contains(name, ".log") || contains(name, ".json")) && !contains(stem, " ") &&
+         contains(kOthers, ' ' + stem + ' ');
+}
+
+bool is_long_connections(std::string_view path) {
+  return fs::path(path).filename().string().starts_with("conn_long.");
 }
 
 }  // namespace tidecp::ingest

@@ -40,7 +40,12 @@ struct Found {
 // folders under a path are left out. "-" is standard input.
 std::vector<Found> find_files(std::span<const std::string> paths);
 
-// Whether the file is named as a Zeek log other than conn. Zeek's JSON logs say so in no other way.
+// Whether the file is named as a Zeek log other than conn. That excuses only its being unreadable,
+// as Zeek's stderr.log is. Rows that can be read are judged by what they hold.
 bool is_other_zeek_log(std::string_view path);
+
+// Whether it is named as Zeek's log of long connections. That repeats the rows of conn, and as JSON
+// it differs from conn in nothing but its name.
+bool is_long_connections(std::string_view path);
 
 }  // namespace tidecp::ingest

@@ -1,156 +1,169 @@
 #include "tools/ingest/flow.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
+#include <netdb.h>
 
 #include <algorithm>
 
-#include "flows/address.h"
-#include "flows/batch.h"
-#include "flows/number.h"
-#include "flows/timestamp.h"
 #include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {
 
-using flows::excerpt;
-using flows::parse_number;
+using flows::DecimalMark;
+using flows::Reading;
 
+constexpr uint8_t kTcp = 6;
+constexpr uint8_t kUdp = 17;
 constexpr uint8_t kUnnamed = 255;
 
-// Spreadsheets and pandas write whole numbers as "80.0".
-template <class T>
-std::optional<T> parse_whole(std::string_view text) {
-  const size_t point = text.find('.');
-  if (point != text.npos && text.find_first_not_of('0', point + 1) != text.npos) return {};
-  return parse_number<T>(text.substr(0, point));
+// Argus and others print a port by its name in /etc/services.
+std::optional<uint16_t> port_named(std::string_view name) {
+  static const auto kPorts = [] {
+    absl::flat_hash_map<std::string, uint16_t> ports;
+    while (const servent* service = getservent()) {
+      ports.emplace(service->s_name, ntohs(service->s_port));
+      for (char** alias = service->s_aliases; *alias != nullptr; ++alias) {
+        ports.emplace(*alias, ntohs(service->s_port));
+      }
+    }
+    endservent();
+    return ports;
+  }();
+  const auto found = kPorts.find(lowered(name));
+  return found == kPorts.end() ? std::nullopt : std::optional(found->second);
 }
 
-// The protocol's number if it has ports, and nothing if it is known to have none. Other names,
-// such as "dns", are taken to stand for something that has, except in nfdump's logs. Those name
-// only IP protocols, by over a hundred abbreviations of their own.
-std::optional<uint8_t> protocol_with_ports(std::string_view text, bool nfdump) {
-  if (text.empty()) return kUnnamed;
-  const std::string name = lowered(text);
-  if (name == "tcp") return 6;
-  if (name == "udp") return 17;
-  if (const auto number = parse_whole<uint8_t>(text)) {
-    constexpr uint8_t kWithPorts[] = {6, 17, 33, 132, 136};  // TCP, UDP, DCCP, SCTP and UDP-Lite.
-    return std::ranges::count(kWithPorts, *number) > 0 ? number : std::nullopt;
+Reading<uint16_t> read_port_or_name(std::string_view text, DecimalMark mark) {
+  const Reading<uint16_t> port = flows::read_port(text, mark);
+  if (port) return port;
+  const auto named = port_named(text);
+  return named ? Reading<uint16_t>{*named} : port;
+}
+
+// The protocol's number if it has ports, and nothing if it is known to have none. Other names, such
+// as "dns", are taken to stand for something that has, unless the exporter names only IP protocols.
+std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter& exporter) {
+  if (fields[kProto].empty()) return kUnnamed;
+  const std::string name = lowered(fields[kProto]);
+  if (name == "tcp") return kTcp;
+  if (name == "udp") return kUdp;
+  if (const auto number = flows::read_port(name, DecimalMark::kPoint)) {
+    // A log that adds up flows over all protocols has zero here, and still has the port.
+    if (number.value == 0 && !is_unset(fields[kPort])) return kUnnamed;
+    constexpr uint8_t kWithPorts[] = {kTcp, kUdp, 33, 132, 136};  // DCCP, SCTP and UDP-Lite.
+    if (std::ranges::count(kWithPorts, number.value) == 0) return {};
+    return number.value;
   }
-  if (nfdump && name != "dccp" && name != "sctp" && name != "udp-l") return {};
-  constexpr std::string_view kPortless[] = {"igmp", "gre",  "esp",   "ah",
-                                            "arp",  "ospf", "pim",   "vrrp",
-                                            "ipip", "ipv6", "eigrp", "unknown_transport"};
+  if (exporter.only_ip_protocols && name != "dccp" && name != "sctp" && !name.starts_with("udp")) {
+    return {};
+  }
+  constexpr std::string_view kPortless[] = {"igmp", "gre",  "esp",   "ah",  "arp",
+                                            "rarp", "llc",  "ospf",  "pim", "vrrp",
+                                            "ipip", "ipv6", "eigrp", "man", "unknown_transport"};
   if (contains(name, "icmp") || std::ranges::count(kPortless, name) > 0) return {};
   return kUnnamed;
 }
 
-// As nfdump's "...A..S.", or as a number.
+// From a number, from letters as in "...A..S.", or from words as in "SYN,ACK".
 uint8_t parse_flags(std::string_view text) {
   uint32_t flags = 0;
   if (text.starts_with("0x") ? absl::SimpleHexAtoi(to_absl(text), &flags)
                              : absl::SimpleAtoi(to_absl(text), &flags)) {
     return flags;
   }
-  for (const char letter : text) {
-    const size_t bit = std::string_view("FSRPAU").find(absl::ascii_toupper(letter));
-    if (bit != text.npos) flags |= 1 << bit;
+  constexpr std::string_view kWords[] = {"fin", "syn", "rst", "psh", "ack", "urg"};
+  const std::string lower = lowered(text);
+  uint8_t by_letter = 0;
+  uint8_t by_word = 0;
+  for (size_t bit = 0; bit < std::size(kWords); ++bit) {
+    if (lower.find(kWords[bit][0]) == lower.npos) continue;
+    by_letter |= 1 << bit;
+    by_word |= contains(lower, kWords[bit]) << bit;
   }
-  return flags;
+  return by_word != 0 ? by_word : by_letter;
 }
 
-std::optional<uint64_t> parse_formatted(std::string_view text, std::string_view format,
-                                        absl::TimeZone zone) {
-  absl::Time time;
-  if (!absl::ParseTime(to_absl(format), to_absl(text), zone, &time, nullptr)) return std::nullopt;
-  const int64_t seconds = absl::ToUnixSeconds(time);
-  if (seconds < 0 || seconds > flows::kMaxTimestamp) return std::nullopt;
-  return seconds;
+// What the row is if its exporter marks it as no flow, and otherwise kEntry.
+Row::Kind kind_of(std::string_view kind, const Columns& columns, const Options& options) {
+  bool is_flow = true;
+  switch (columns.exporter->kinds) {
+    case Exporter::Kinds::kOnlyFlows:
+      break;
+    case Exporter::Kinds::kZeekPath:
+      is_flow = is_zeek_conn(kind, columns);
+      break;
+    case Exporter::Kinds::kSuricataEvent:
+      is_flow = kind == "flow";
+      break;
+    case Exporter::Kinds::kAwsStatus:
+      if (kind == "NODATA" || kind == "SKIPDATA") return Row::Kind::kZero;
+  }
+  return is_flow || options.all_records ? Row::Kind::kEntry : Row::Kind::kOther;
 }
 
-// The number of digits tells seconds from finer units. Lengths that fit none are more likely to be
-// dates without punctuation. "1.7E+09" and the day number "45356.42" are what spreadsheets leave.
-std::optional<uint64_t> parse_epoch(std::string_view text) {
-  const size_t digits = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
-  if (digits == 13 || digits == 16 || digits == 19) {
-    return parse_number<double>(text) ? parse_number<uint64_t>(text.substr(0, 10)) : std::nullopt;
-  }
-  if (digits > 10 || (digits == 1 && text.size() < 14 && contains(text, "E+"))) return {};
-  if (digits == 5 && contains(text, ".") && !parse_whole<uint32_t>(text)) return {};
-  return flows::parse_timestamp(text);
-}
-
-std::optional<uint64_t> parse_time(std::string_view text, const Options& options) {
-  if (!options.time_format.empty()) {
-    // Abseil's %Y takes every digit, so it would swallow the rest of "20260101120000".
-    const std::string format =
-        absl::StrReplaceAll(options.time_format, {{"%%", "%%"}, {"%Y", "%E4Y"}});
-    return parse_formatted(text, format, options.time_zone);
-  }
-  if (text.size() < 5 || (text[4] != '-' && text[4] != '/')) return parse_epoch(text);
-  std::string iso(text);
-  std::ranges::replace(iso, '/', '-');
-  std::ranges::replace(iso, ',', '.');
-  if (const size_t space = iso.find(' '); space != iso.npos) iso[space] = 'T';
-  if (iso.ends_with("UTC") || iso.ends_with("GMT")) iso.replace(iso.size() - 3, 3, "Z");
-  std::erase(iso, ' ');
-  for (const char* format :
-       {"%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M", "%Y-%m-%dT%H:%M%Ez"}) {
-    if (const auto seconds = parse_formatted(iso, format, options.time_zone)) return seconds;
-  }
-  return std::nullopt;
+Row broken(const Fields& fields, Role role, std::string_view fault, std::string_view advice = {}) {
+  return Row::broken("{} {} {}{}", kRoleNames[role], flows::excerpt(fields[role]), fault, advice);
 }
 
 }  // namespace
 
-Row parse_flow(std::span<const std::string_view> fields, const Columns& columns,
+bool is_unset(std::string_view text) {
+  return text.empty() || text == "-" || text == "0" || text == "0.0.0.0" || text == "::" ||
+         text.starts_with("1970-01-01") || text.starts_with("0000-");
+}
+
+bool is_address(std::string_view text) { return static_cast<bool>(flows::read_address(text)); }
+
+// A site may write its connections under any path. But a log of long connections has the columns
+// of conn, and repeats its rows.
+bool is_zeek_conn(std::string_view path, const Columns& columns) {
+  if (path == "conn") return true;
+  if (contains(path, "long")) return false;
+  return columns.only_in_conn ||
+         (!columns.foreign_to_conn && (path.empty() || path.starts_with("conn")));
+}
+
+Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                const Options& options) {
-  const auto field = [&](Role role) {
-    return columns.index[role] ? fields[*columns.index[role]] : std::string_view();
-  };
-  Row row{.kind = Row::Kind::kEntry};
-  const auto protocol = protocol_with_ports(field(kProto), columns.one_way);
+  Row row{.kind = kind_of(fields[kKind], columns, options)};
+  if (row.kind != Row::Kind::kEntry) return row;
+  const auto protocol = protocol_with_ports(fields, *columns.exporter);
   if (!protocol && !options.portless) return {.kind = Row::Kind::kPortless};
 
   for (const Role role : {kSrc, kDst}) {
-    const auto host = flows::parse_address(field(role));
-    if (!host)
-      return Row::broken("{} {} is not an address", kRoleNames[role], excerpt(field(role)));
-    row.cell[role == kSrc ? flows::kSrc : flows::kDst] = *host;
+    const Reading<Key> host = flows::read_address(fields[role]);
+    if (!host) return broken(fields, role, host.fault);
+    row.cell[role == kSrc ? flows::kSrc : flows::kDst] = host.value;
   }
-  const auto port = protocol ? parse_whole<uint16_t>(field(kPort)) : 0;
-  if (!port) return Row::broken("port {} is not a number up to 65535", excerpt(field(kPort)));
-  row.cell[flows::kPort].low = *port;
+  const auto port = protocol ? read_port_or_name(fields[kPort], mark) : Reading<uint16_t>();
+  if (!port) return broken(fields, kPort, port.fault);
+  row.cell[flows::kPort].low = port.value;
 
-  const auto seconds = parse_time(field(kTs), options);
-  if (!seconds) {
-    return Row::broken("ts {} {}", excerpt(field(kTs)),
-                       options.time_format.empty()
-                           ? "is not an epoch or ISO 8601 time; --time-format reads others"
-                           : "does not match --time-format");
-  }
-  row.seconds = *seconds;
-  row.cell[flows::kHour] = options.schema.bin_of(*seconds);
+  const Reading<uint64_t> time = options.times.read(fields[kTs], mark, columns.epoch);
+  if (!time) return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
+  row.seconds = time.value;
+  row.cell[flows::kHour] = options.schema.bin_of(time.value);
 
-  if (columns.index[kCount]) {
-    const auto count = parse_number<double>(field(kCount));
-    if (count == 0.0 || field(kCount) == "-") return {.kind = Row::Kind::kZero};
-    const std::string_view fault =
-        count ? flows::count_fault(options.schema, options.values, *count) : "is not a number";
-    if (!fault.empty()) return Row::broken("count {} {}", excerpt(field(kCount)), fault);
-    row.count = *count;
+  // An empty `count` is one flow. But a column that the user named holds bytes or the like.
+  if (columns.index[kCount] && !(fields[kCount].empty() && options.mapping[kCount].empty())) {
+    if (fields[kCount].empty() || fields[kCount] == "-") return {.kind = Row::Kind::kZero};
+    const auto count = flows::read_count(fields[kCount], mark, options.schema, options.values);
+    if (!count) return broken(fields, kCount, count.fault);
+    if (count.value == 0) return {.kind = Row::Kind::kZero};
+    row.count = count.value;
   }
 
-  if (protocol && options.one_way.value_or(columns.one_way)) {
-    const auto src_port = parse_whole<uint16_t>(field(kSrcPort));
+  if (protocol && options.one_way.value_or(columns.exporter->one_way)) {
+    const auto src_port = read_port_or_name(fields[kSrcPort], mark);
     if (!src_port) {
-      return Row::broken("sport {} is not a port, so this may be a reply",
-                         excerpt(field(kSrcPort)));
+      return broken(fields, kSrcPort, src_port.fault,
+                    ", so this may be a reply; --two-way sends it anyway");
     }
-    row.direction = {*src_port, *protocol,
-                     *protocol == 17 ? uint8_t{0} : parse_flags(field(kFlags))};
+    row.direction = {src_port.value, *protocol,
+                     *protocol == kUdp ? uint8_t{0} : parse_flags(fields[kFlags]),
+                     columns.exporter->ack_marks_reply};
   }
   return row;
 }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <memory>
 
 #include "base/error.h"
+#include "flows/field.h"
 #include "flows/schema.h"
 #include "tensor/values.h"
 #include "tools/ingest/columns.h"
@@ -17,10 +16,10 @@ struct Options {
   tensor::Values values = tensor::Values::kLog1p;
   Mapping mapping;
   std::vector<std::string> fields;  // The columns of a table that has no header.
-  std::string time_format;          // As for strftime. Empty for epoch and ISO times.
-  absl::TimeZone time_zone;         // Of times that name none.
-  bool portless = false;            // Send ICMP and the like, with port 0.
-  std::optional<bool> one_way;      // Whether to leave out replies. If unset, the columns tell.
+  flows::TimeReader times;
+  bool portless = false;     // Send ICMP and the like, with port 0.
+  bool all_records = false;  // Send the rows of Zeek's other logs and Suricata's other events too.
+  std::optional<bool> one_way;  // Whether to leave out replies. If unset, the columns tell.
 };
 
 // What tells a request from a reply, in a log that has a row for each.
@@ -28,6 +27,7 @@ struct Direction {
   uint16_t src_port = 0;
   uint8_t protocol = 0;
   uint8_t tcp_flags = 0;
+  bool ack_marks_reply = false;
 };
 
 // What one line holds.
@@ -37,8 +37,9 @@ struct Row {
     kEntry,
     kPortless,
     kZero,
+    kOther,  // A record of something other than a flow, such as a DNS query or an alert.
     kBroken,
-    kUnclosed,  // It ends inside quotes, so the next line may go on with it.
+    kUnclosed,  // It ends inside quotes or braces, so the next line may go on with it.
   };
 
   Kind kind = Kind::kNothing;
@@ -63,15 +64,12 @@ class Format {
 
   // Why the lines so far cannot begin a log, or empty.
   virtual std::string doubt() const { return {}; }
-
-  // The kind of Zeek log that it says it is, such as "conn" or "dns", or empty.
-  virtual std::string_view zeek_path() const { return {}; }
 };
 
-// CSV, TSV, Zeek's TSV and nfdump's CSV.
+// Tables with any separator, Zeek's among them.
 std::unique_ptr<Format> make_table_format(const Options& options);
 
-// JSON Lines, Zeek's among them.
+// JSON objects, each on one line or between lines that hold only its braces.
 std::unique_ptr<Format> make_json_format(const Options& options);
 
 // FROSTT's .tns: a label for each mode and then a value.

@@ -59,8 +59,7 @@ TEST_F(FormatTest, EveryFormGivesTheSameEntries) {
 TEST_F(FormatTest, FlagsNameColumnsAndTimes) {
   plan_.options.mapping = parse_mapping({{"src=client", "dst=Server", "count=hits"}});
   plan_.options.fields = {"client", "server", "port", "ts", "hits"};
-  plan_.options.time_format = "%d/%m/%Y %H:%M";
-  plan_.options.time_zone = absl::FixedTimeZone(3600);
+  plan_.options.times = {"%d/%m/%Y %H:%M", absl::FixedTimeZone(3600)};
   EXPECT_EQ(read("10.0.0.1,10.0.0.2,80,14/11/2023 23:13,7\n::1,::2,1,14/11/2023 23:13,0\n"),
             "10.0.0.1,10.0.0.2,80,1699999200,7\n");
   EXPECT_EQ(totals_.tally.zeros, 1);
@@ -68,7 +67,7 @@ TEST_F(FormatTest, FlagsNameColumnsAndTimes) {
 }
 
 TEST_F(FormatTest, ATimeFormatNeedsNoPunctuation) {
-  plan_.options.time_format = "%Y%m%d%H%M%S";
+  plan_.options.times = {"%Y%m%d%H%M%S", absl::UTCTimeZone()};
   EXPECT_EQ(read("src,dst,port,ts\n::1,::2,80,20231114221320\n"), "::1,::2,80,1699999200,1\n");
 }
 
@@ -142,7 +141,7 @@ TEST_F(FormatTest, OtherFilesAreRefusedWithTheCause) {
            {"src,dst,port,ts,SRC\n::1,::2,0,0,::3\n", "two columns for src"},
            {"src,dst,port,ts\na,b,c,d\n", "line 2: src"},
            {"{\"a\": 1}\n{}\n", "no column for src"},
-           {"[\n {\n  \"ts\": 1\n }\n]\n", "jq -c"},
+           {"[{\"ts\": 1}, {\"ts\": 2}]\n", "jq -c"},
            {"src,dst,port,ts\n::1,::2,1,45356.42\n", "line 2: ts"},
            {"src;dst;port;ts;count\n::1;::2;1;0;1.200\n", "thousands"},
            {"\xff\xfes", "UTF-16"},
@@ -155,10 +154,11 @@ TEST_F(FormatTest, OtherFilesAreRefusedWithTheCause) {
 
 TEST_F(FormatTest, OtherZeekLogsInAFolderArePassedOver) {
   for (const char* name : {"dns.log", "modbus.00:00:00-01:00:00.log"}) {
-    write(name, R"({"ts":1,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":53})");
+    write(name,
+          R"({"ts":1,"id.orig_h":"::1","id.resp_h":"::2","id.resp_p":53,"uid":"C1","func":1})");
   }
   EXPECT_EQ(read("#path\thttp\n#fields\tts\tsrc\tdst\tport\n1\t::1\t::2\t80\n"), "");
-  EXPECT_EQ(totals_.other_logs, 3);
+  EXPECT_EQ(totals_.tally.others, 3);
   EXPECT_EQ(totals_.failed_files, 0);
 }
 

@@ -1,6 +1,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <simdjson.h>
 
+#include <algorithm>
+
 #include "flows/number.h"
 #include "tools/ingest/flow.h"
 #include "tools/ingest/text.h"
@@ -23,26 +25,26 @@ class JsonFormat final : public Format {
   explicit JsonFormat(const Options& options) : options_(options) {}
 
   Row parse(std::string_view line) override {
-    // An array that has an object on each line is as good as JSON Lines.
+    // An array that begins each object on a new line is as good as JSON Lines.
     line = trimmed(line);
     consume(line, "[");
     if (line.ends_with(',') || line.ends_with(']')) line.remove_suffix(1);
     if (line.empty() || line.starts_with('#')) return {};
+    if (is_unclosed(line)) return {.kind = Row::Kind::kUnclosed, .fault = "a brace is not closed"};
     dom::object object;
     if (parser_.parse(line.data(), line.size()).get(object) != simdjson::SUCCESS) {
       return Row::broken("it is not one whole JSON object{}",
-                         line.size() == 1 ? "; jq -c puts each object on one line" : "");
+                         contains(line, "},") ? "; jq -c '.[]' puts each on a line" : "");
     }
     names_.clear();
     values_.clear();
     flatten(object, "", 1);
 
     const Columns& columns = columns_of_shape();
-    fields_.assign(values_.size(), {});
-    for (size_t role = 0; role < kRoles; ++role) {
-      if (const auto at = columns.index[role]) fields_[*at] = text_of(values_[*at], numbers_[role]);
-    }
-    Row row = parse_flow(fields_, columns, options_);
+    size_t used = 0;
+    const Fields fields =
+        gather(columns, [&](size_t at) { return text_of(values_[at], numbers_[used++]); });
+    Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
     if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
         is_optional_in_zeek(options_.mapping[kCount])) {
       return {.kind = Row::Kind::kZero};
@@ -50,12 +52,33 @@ class JsonFormat final : public Format {
     // An ICMP flow may well have no port.
     if (columns.fault.empty() || row.kind == Row::Kind::kPortless) return row;
     if (row.kind == Row::Kind::kEntry && !columns.index[kPort]) return row;
+    if (row.kind == Row::Kind::kOther || is_other_event(columns))
+      return {.kind = Row::Kind::kOther};
     return Row::broken("it has {}; --column ROLE=NAME maps other names", columns.fault);
   }
 
-  std::string_view zeek_path() const override { return zeek_path_; }
-
  private:
+  // Whether this is the start of an object that is spread over lines. One that began on its first
+  // line is a line that was cut short.
+  static bool is_unclosed(std::string_view text) {
+    if (trimmed(text.substr(0, text.find('\n'))) != "{") return false;
+    return !text.ends_with('}') || std::ranges::count(text, '{') > std::ranges::count(text, '}');
+  }
+
+  // Zeek, Suricata and pmacct also log events that are not between two hosts, such as statistics.
+  bool is_other_event(const Columns& columns) const {
+    if (columns.index[kDst] && columns.index[kPort]) return false;
+    const std::string_view first = names_.c_str();
+    if (first == "_path" || contains(names_, "event_type")) return addresses() < 2;
+    return first == "ts" && (addresses() < 2 || contains(names_, "uid"));
+  }
+
+  size_t addresses() const {
+    return std::ranges::count_if(values_, [](dom::element value) {
+      return value.is_string() && is_address(value.get_string().value());
+    });
+  }
+
   // Nested members get names like "source.ip".
   void flatten(dom::object object, const std::string& prefix, int depth) {
     for (const auto [name, value] : object) {
@@ -63,7 +86,6 @@ class JsonFormat final : public Format {
         flatten(value.get_object(), prefix + std::string(name) + '.', depth + 1);
         continue;
       }
-      if (name == "_path" && value.is_string()) zeek_path_ = value.get_string().value();
       if (!values_.empty()) names_ += '\0';
       names_.append(prefix).append(name.substr(0, name.find('\0')));
       values_.push_back(value);
@@ -98,9 +120,7 @@ class JsonFormat final : public Format {
   std::string names_;  // Joined by NULs.
   std::vector<dom::element> values_;
   absl::flat_hash_map<std::string, Columns> shapes_;
-  std::array<std::string, kRoles> numbers_;
-  std::vector<std::string_view> fields_;
-  std::string zeek_path_;
+  std::array<std::string, 2 * kRoles> numbers_;
 };
 
 }  // namespace

@@ -21,10 +21,9 @@ bool starts_json(std::string_view line) {
 
 }  // namespace
 
-Log::Log(Input& input, const Options& options, bool only_conn, Complaint complain)
+Log::Log(Input& input, const Options& options, Complaint complain)
     : input_(input),
       options_(options),
-      only_conn_(only_conn),
       complain_(std::move(complain)),
       lines_(input),
       format_(first_format(options)) {}
@@ -47,10 +46,6 @@ const Row* Log::next(bool complete) {
       format_ = make_json_format(options_);
     }
     row_ = parse(line_ = *line);
-    if (const auto path = format_->zeek_path();
-        only_conn_ && !path.empty() && !path.starts_with("conn")) {
-      throw OtherLog();
-    }
     if (count(row_)) return &row_;
   }
   ended_ = input_.is_pipe() ? input_.is_closed() : complete;
@@ -93,7 +88,8 @@ Row Log::parse(std::string_view line) {
 
 void Log::give_up_quote() {
   for (uint64_t i = 0; i < unclosed_lines_; ++i) {
-    count_broken(unclosed_from_ + i, fmt::format("the quote on line {} is stray", unclosed_from_));
+    count_broken(unclosed_from_ + i,
+                 fmt::format("the quote or brace on line {} is not closed", unclosed_from_));
   }
   unclosed_lines_ = 0;
 }
@@ -110,6 +106,7 @@ bool Log::count(const Row& row) {
   ++(is_entry                      ? tally_.entries
      : row.kind == Kind::kEntry    ? tally_.replies
      : row.kind == Kind::kPortless ? tally_.portless
+     : row.kind == Kind::kOther    ? tally_.others
                                    : tally_.zeros);
   return is_entry;
 }

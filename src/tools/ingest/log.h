@@ -14,13 +14,11 @@ struct Tally {
   uint64_t portless = 0;
   uint64_t replies = 0;
   uint64_t zeros = 0;
+  uint64_t others = 0;
   uint64_t broken = 0;
 
-  uint64_t rows() const { return entries + portless + replies + zeros + broken; }
+  uint64_t rows() const { return entries + portless + replies + zeros + others + broken; }
 };
-
-// Thrown for a Zeek log other than conn. Those describe the same connections again, or none.
-struct OtherLog {};
 
 // The entries of one log, in whichever format its first lines show. Borrows its input and options.
 class Log {
@@ -28,8 +26,7 @@ class Log {
   // Hears of each broken row once, also if the log is read again.
   using Complaint = std::function<void(uint64_t line, std::string_view fault)>;
 
-  // With `only_conn`, next() throws OtherLog for a log that says it is one.
-  Log(Input& input, const Options& options, bool only_conn, Complaint complain);
+  Log(Input& input, const Options& options, Complaint complain);
 
   // The next entry, valid until the next call, or null for now. `complete` says that a file will
   // not grow. Throws kInvalid if this is not a log that can be read.
@@ -57,7 +54,6 @@ class Log {
 
   Input& input_;
   const Options& options_;
-  const bool only_conn_;
   Complaint complain_;
   Lines lines_;
   std::unique_ptr<Format> format_;

@@ -20,10 +20,13 @@ uint64_t flow_hash(Key from, uint64_t from_port, Key to, uint64_t to_port, uint8
 
 bool Replies::is_reply(const Row& row) {
   requests_.resize(kSlots);
-  const auto [src_port, protocol, flags] = *row.direction;
+  const auto [src_port, protocol, flags, ack_marks_reply] = *row.direction;
   const Key src = row.cell[flows::kSrc];
   const Key dst = row.cell[flows::kDst];
   const uint64_t dst_port = row.cell[flows::kPort].low;
+
+  if (src_port == 0) return false;  // The log adds up flows over their source ports.
+  if (ack_marks_reply && (flags & (kSyn | kAck)) == (kSyn | kAck)) return true;
 
   // A SYN with no ACK opens a connection whatever its ports, and scanners do send from low ones.
   if ((flags & (kSyn | kAck)) != kSyn) {

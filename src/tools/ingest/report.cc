@@ -38,9 +38,10 @@ std::string Totals::summary() const {
   mention(tally.portless, "left out for having no port (ICMP and the like)");
   mention(tally.replies, "left out as replies");
   mention(tally.zeros, "left out for a count of zero");
+  mention(tally.others, "left out as records other than connections");
   mention(tally.broken, "broken");
   if (other_logs > 0) {
-    text += "; passed over " + counted(other_logs, "Zeek log", "Zeek logs") + " other than conn";
+    text += "; passed over " + counted(other_logs, "file", "files") + " of Zeek's other than conn";
   }
   if (failed_files > 0) text += "; " + counted(failed_files, "file", "files") + " failed";
   return text;

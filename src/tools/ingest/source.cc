@@ -10,8 +10,7 @@ bool is_tns(std::string_view path) { return path.ends_with(".tns") || path.ends_
 struct Source::Open {
   explicit Open(Source& source)
       : input(source.file_.path),
-        log(input, source.plan_.options, source.file_.in_folder,
-            std::bind_front(&Source::complain, &source)),
+        log(input, source.plan_.options, std::bind_front(&Source::complain, &source)),
         upload(input, log, source.plan_.options, source.plan_.upload, source.destination_,
                [&source](std::string_view note) {
                  source.report_.say(fmt::format("{}: {}", source.file_.path, note));
@@ -35,11 +34,15 @@ bool Source::visit(const std::atomic<bool>& stop) {
     now_.failed_files = 0;
     send(stop);
     return false;
-  } catch (const OtherLog&) {
-    now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
   } catch (const Error& error) {
-    report_.say(fmt::format("{}: error: {}", file_.path, error.what()));
-    now_.failed_files = 1;
+    const bool no_flows =
+        error.code() == Code::kInvalid && open_ && open_->log.tally().entries == 0;
+    if (no_flows && is_other_zeek_log(file_.path)) {
+      now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
+    } else {
+      report_.say(fmt::format("{}: error: {}", file_.path, error.what()));
+      now_.failed_files = 1;
+    }
     cluster_failed = error.code() == Code::kUnavailable || error.code() == Code::kBusy;
   }
   // A file that is no log has no rows, broken or not.
@@ -51,7 +54,11 @@ bool Source::visit(const std::atomic<bool>& stop) {
 }
 
 void Source::send(const std::atomic<bool>& stop) {
-  if (file_.in_folder && is_other_zeek_log(file_.path)) throw OtherLog();
+  if (is_long_connections(file_.path) && !plan_.options.all_records) {
+    now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
+    closed_at_ = file_.stamp;
+    return;
+  }
   now_.files = 1;
   if (is_tns(file_.path) && plan_.options.schema.is_flows()) {
     throw Error(Code::kInvalid, "a .tns file needs a cluster that was started with --modes");

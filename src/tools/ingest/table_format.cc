@@ -1,46 +1,14 @@
-
 #include <algorithm>
 
+#include "flows/csv.h"
 #include "tools/ingest/flow.h"
 #include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {
 
-// A space stands for any run of blanks.
-constexpr std::string_view kSeparators = "\t,;| ";
-
-// Just past the quote that closes the one at `open`, or npos. A doubled quote closes nothing.
-size_t after_quotes(std::string_view line, size_t open) {
-  while (true) {
-    const size_t close = line.find('"', open + 1);
-    if (close == line.npos) return close;
-    open = close + 1;
-    if (open == line.size() || line[open] != '"') return open;
-  }
-}
-
-// Returns false if the line ends inside quotes. No field that is used can hold a quote, so doubled
-// ones are left as they are.
-bool split(std::string_view line, char separator, bool quoting,
-           std::vector<std::string_view>& fields) {
-  fields.clear();
-  if (separator == ' ') line = trimmed(line);
-  for (size_t start = 0, end = 0; start <= line.size(); start = end + 1) {
-    while (start < line.size() && line[start] == ' ') ++start;
-    const bool quoted = quoting && start < line.size() && line[start] == '"';
-    end = quoted ? after_quotes(line, start) : start;
-    if (end == line.npos) return false;
-    while (end < line.size() && line[end] != separator) ++end;
-    std::string_view field = line.substr(start, end - start);
-    while (field.ends_with(' ')) field.remove_suffix(1);
-    if (quoted && field.ends_with('"')) {
-      field = trimmed(field.substr(1, field.size() - 2));
-    }
-    fields.push_back(field);
-  }
-  return true;
-}
+using flows::Csv;
+using flows::kSeparators;
 
 class TableFormat final : public Format {
  public:
@@ -49,16 +17,21 @@ class TableFormat final : public Format {
   Row parse(std::string_view line) override {
     if (std::exchange(summary_follows_, false)) return {};
     if (line.starts_with('#')) return parse_comment(line.substr(1));
-    if (!columns_ && !options_.fields.empty() && !is_filler(line)) use_given_fields(line);
+    if (is_other_zeek_log_) return {.kind = line.empty() ? Row::Kind::kNothing : Row::Kind::kOther};
+    if (!columns_ && !is_filler(line)) assume_header(line);
 
     Row row = columns_ ? parse_data(line) : Row::broken("this is above the header");
-    if (row.kind != Row::Kind::kBroken) return row;
+    if (row.kind == Row::Kind::kEntry || row.kind == Row::Kind::kUnclosed) return row;
+    // A repeated header seems to name a protocol without ports, or another kind of record.
+    if (row.kind != Row::Kind::kBroken && std::ranges::any_of(csv_.fields(), is_address))
+      return row;
+    if (row.kind == Row::Kind::kZero) return row;
     if (is_filler(line) || take_header(line)) return {};
     return row;
   }
 
   std::string doubt() const override {
-    if (columns_) return {};
+    if (columns_ || is_other_zeek_log_) return {};
     if (nearest_.found() == 0) {
       return "it is not JSON Lines, and no line names the columns of a flow log; name them with "
              "--column, or with --fields if there is no header";
@@ -67,56 +40,63 @@ class TableFormat final : public Format {
                        nearest_.fault);
   }
 
-  std::string_view zeek_path() const override { return zeek_path_; }
-
  private:
   Row parse_data(std::string_view line) {
-    if (!split(line, separator_, !is_zeek_, fields_)) {
+    const Csv::Outcome outcome = csv_.split(line);
+    if (outcome == Csv::Outcome::kUnclosed) {
       return {.kind = Row::Kind::kUnclosed, .fault = "a quote is not closed"};
     }
-    while (fields_.size() > columns_->fields && fields_.back().empty()) fields_.pop_back();
-    if (fields_.size() < needed_fields_ || fields_.size() > columns_->fields) {
-      return Row::broken("it has {} fields, and the header {}", fields_.size(), needed_fields_);
+    if (outcome == Csv::Outcome::kWrongWidth) {
+      return Row::broken("it has {} fields, and the header {}", csv_.fields().size(), csv_.width());
     }
-    // Semicolons come from countries where a point groups thousands.
-    if (const auto at = columns_->index[kCount]; at && separator_ == ';') {
-      const std::string_view count = fields_[*at];
-      if (count.size() > 4 && count.size() < 8 && count[count.size() - 4] == '.' &&
-          count[0] != '0') {
-        return Row::broken("count {} may be in thousands; leave out the point",
-                           flows::excerpt(count));
-      }
-    }
-    return parse_flow(fields_, *columns_, options_);
+    Fields fields = gather(*columns_, [&](size_t at) { return csv_.fields()[at]; });
+    if (!zeek_path_.empty()) fields[kKind] = zeek_path_;
+    return parse_flow(fields, csv_.decimal_mark(), *columns_, options_);
   }
 
   Row parse_comment(std::string_view text) {
-    if (consume(text, "path")) {
-      zeek_path_ = trimmed(text.substr(text.starts_with(',')));
+    if (text.starts_with("separator") || text.starts_with("close")) {
+      zeek_path_.clear();
+      is_other_zeek_log_ = false;
+    } else if (consume(text, "path")) {
+      consume(text, ",");
+      zeek_path_ = trimmed(text.substr(0, text.find(',')));
     } else if (consume(text, "fields") && !text.empty()) {
-      // Rows must not be read by an earlier header if this one is of no use.
-      columns_.reset();
-      is_zeek_ = take_header(text.substr(1));
+      take_zeek_header(text[0], text.substr(1));
     } else if (!columns_) {
       take_header(text);
     }
     return {};
   }
 
-  // Rows that spreadsheets and nfdump add around the data.
-  bool is_filler(std::string_view line) {
-    summary_follows_ = line.starts_with("flows,bytes,packets");
-    return summary_follows_ || line.starts_with("Summary") || line.starts_with("sep=") ||
-           line == "No matching flows" || line.find_first_not_of("\t,;| \"[\x1a") == line.npos;
+  // Zeek escapes separators, and its quotes mean nothing.
+  void take_zeek_header(char separator, std::string_view names) {
+    columns_.reset();  // Rows must not be read by an earlier header if this one is of no use.
+    take_header(names, /*quoting=*/false);
+    Csv csv(separator);
+    csv.split(names);
+    is_other_zeek_log_ = !zeek_path_.empty() && !(options_.all_records && columns_) &&
+                         !is_zeek_conn(zeek_path_, Columns::find(csv.fields(), {}));
   }
 
-  bool take_header(std::string_view line) {
+  // Rows that spreadsheets, nfdump and pmacct add around the data, or the start of a JSON array.
+  bool is_filler(std::string_view line) {
+    summary_follows_ = line.starts_with("flows,bytes,packets");
+    return summary_follows_ || flows::is_filler(line) || line.starts_with("Summary") ||
+           line == "No matching flows" || line.starts_with("--START (") ||
+           line.starts_with("--END (") || line == "[" || line == "]";
+  }
+
+  bool take_header(std::string_view line, bool quoting = true) {
     for (const char separator : kSeparators) {
-      if (!split(line, separator, true, fields_)) continue;
-      Columns columns = Columns::find(fields_, options_.mapping);
+      Csv csv(separator, quoting);
+      if (csv.split(line) != Csv::Outcome::kWhole) continue;
+      if (csv.fields().size() < kRequiredRoles - 1) continue;
+      csv.take_as_header();
+      Columns columns = Columns::find(csv.fields(), options_.mapping);
       if (columns.fault.empty()) {
-        while (fields_.back().empty()) fields_.pop_back();
-        use(std::move(columns), separator, fields_.size());
+        columns_ = std::move(columns);
+        csv_ = std::move(csv);
         return true;
       }
       if (columns.found() > nearest_.found() && (separator != ' ' || columns.found() > 2)) {
@@ -127,31 +107,29 @@ class TableFormat final : public Format {
     return false;
   }
 
-  void use_given_fields(std::string_view line) {
+  // For a table that may have none.
+  void assume_header(std::string_view line) {
+    if (options_.fields.empty()) {
+      if (line.starts_with("2 ") && contains(line, " eni-")) take_header(kAwsDefaultHeader);
+      return;
+    }
     const std::vector<std::string_view> names(options_.fields.begin(), options_.fields.end());
     Columns columns = Columns::find(names, options_.mapping);
     if (!columns.fault.empty()) throw Error(Code::kInvalid, "--fields has {}", columns.fault);
-    const auto separator = std::ranges::find_first_of(kSeparators, line);
-    use(std::move(columns), separator == kSeparators.end() ? ',' : *separator, names.size());
-  }
-
-  void use(Columns columns, char separator, size_t needed_fields) {
     columns_ = std::move(columns);
-    separator_ = separator;
-    needed_fields_ = needed_fields;
-    is_zeek_ = false;
+    const auto separator = std::ranges::find_first_of(kSeparators, line);
+    csv_ = Csv(separator == kSeparators.end() ? ',' : *separator);
+    csv_.set_width(names.size());
   }
 
   const Options& options_;
   std::optional<Columns> columns_;
-  char separator_ = ',';
-  size_t needed_fields_ = 0;  // Up to the last that has a name.
-  bool is_zeek_ = false;      // Zeek escapes separators, and its quotes mean nothing.
-  bool summary_follows_ = false;
+  Csv csv_;
   std::string zeek_path_;
+  bool is_other_zeek_log_ = false;
+  bool summary_follows_ = false;
   Columns nearest_;  // The best of the lines that failed to be a header.
   std::string nearest_line_;
-  std::vector<std::string_view> fields_;
 };
 
 }  // namespace

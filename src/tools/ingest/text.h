@@ -1,42 +1,14 @@
 #pragma once
 
-// Debian's Abseil has a string_view of its own, so these stand between it and the standard one.
-
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-
-#include <string>
-#include <string_view>
-#include <vector>
+#include "flows/text.h"
 
 namespace tidecp::ingest {
 
-inline absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
-
-inline std::string_view trimmed(std::string_view text) {
-  const absl::string_view rest = absl::StripAsciiWhitespace(to_absl(text));
-  return {rest.data(), rest.size()};
-}
-
-inline std::string lowered(std::string_view text) { return absl::AsciiStrToLower(to_absl(text)); }
-
-inline bool contains(std::string_view text, std::string_view part) {
-  return text.find(part) != text.npos;
-}
-
-// Removes `prefix` if `text` starts with it, and says whether it did.
-inline bool consume(std::string_view& text, std::string_view prefix) {
-  if (!text.starts_with(prefix)) return false;
-  text.remove_prefix(prefix.size());
-  return true;
-}
-
-template <class... How>
-void split_into(std::vector<std::string_view>& parts, std::string_view text, How... how) {
-  parts.clear();
-  for (const absl::string_view part : absl::StrSplit(to_absl(text), how...)) {
-    parts.emplace_back(part.data(), part.size());
-  }
-}
+using flows::consume;
+using flows::contains;
+using flows::lowered;
+using flows::split_into;
+using flows::to_absl;
+using flows::trimmed;
 
 }  // namespace tidecp::ingest

@@ -1,0 +1,66 @@
+#pragma once
+
+// What the text of one field means, for batch bodies and for logs alike.
+
+#include <absl/time/time.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/key.h"
+#include "flows/schema.h"
+#include "tensor/values.h"
+
+namespace tidecp::flows {
+
+// A value, or else a phrase that follows the quoted text in a message, as in "is not a number".
+template <class T>
+struct Reading {
+  T value{};
+  const char* fault = nullptr;
+
+  explicit operator bool() const { return fault == nullptr; }
+};
+
+// Any number may have its thousands grouped, and a point or a comma before its fraction. This says
+// what to make of one that reads both ways, as "1.250" does. With kUnknown it is refused.
+enum class DecimalMark : uint8_t { kPoint, kUnknown };
+
+Reading<Key> read_address(std::string_view text);
+
+// Whole numbers may be written as "80.0" or "8e+01", as pandas and NumPy do.
+Reading<uint16_t> read_port(std::string_view text, DecimalMark mark);
+Reading<uint64_t> read_index(std::string_view text, DecimalMark mark);
+
+// Zero is read without a fault, although a batch of flows may not hold it.
+Reading<double> read_count(std::string_view text, DecimalMark mark, const Schema& schema,
+                           tensor::Values values);
+
+// What is known of a number in a column of times.
+enum class Epoch : uint8_t {
+  kSeconds,  // It is in epoch seconds, as in a batch body.
+  kAnyUnit,  // It counts from the epoch, in any unit from seconds to nanoseconds.
+  kUnsure,   // It may instead count from the start of a capture, so a small one is refused.
+};
+
+// Reads times as whole epoch seconds, rounded down. An immutable value.
+class TimeReader {
+ public:
+  // Reads ISO 8601 and epoch times.
+  TimeReader() = default;
+
+  // `format` is as for strftime, or empty for the above. `zone` is that of times that name none.
+  // Throws kInvalid for a format that does not give the whole date.
+  TimeReader(std::string_view format, absl::TimeZone zone);
+
+  // With the format "%s", every number is believed to count from the epoch.
+  Reading<uint64_t> read(std::string_view text, DecimalMark mark, Epoch epoch) const;
+
+ private:
+  Reading<uint64_t> read_formatted(std::string_view text) const;
+
+  std::string format_;
+  absl::TimeZone zone_;
+};
+
+}  // namespace tidecp::flows
