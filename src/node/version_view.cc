@@ -50,24 +50,39 @@ std::optional<std::vector<float>> VersionView::row(int mode, Key key) const {
   return values;
 }
 
-void VersionView::factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
-                         absl::FunctionRef<void(Key, std::span<const float>)> visit) const {
-  const auto factor = locked(env_, [&] {
+class VersionView::Pages final : public serve::FactorPages {
+ public:
+  Pages(const VersionView& view, int mode, std::unique_ptr<versions::Factor> factor)
+      : view_(view), mode_(mode), factor_(std::move(factor)) {}
+
+  size_t rows() const override { return factor_->size(); }
+
+  bool visit_next(Visit visit) override {
+    const factors::Table page = locked(view_.env_, [&] { return factor_->next(); });
+    std::vector<float> values;
+    for (size_t i = 0; i < page.keys.size(); ++i) {
+      view_.scale(mode_, std::data(page.values.row(i)), values);
+      visit(page.keys[i], values);
+    }
+    visited_ += page.keys.size();
+    return visited_ < rows();
+  }
+
+ private:
+  const VersionView& view_;
+  const int mode_;
+  const std::unique_ptr<versions::Factor> factor_;
+  size_t visited_ = 0;
+};
+
+std::unique_ptr<serve::FactorPages> VersionView::open_factor(int mode) const {
+  auto factor = locked(env_, [&] {
     const bool is_time =
         mode == flows::kHour && reads_.site().ledger.state().settings->schema.is_flows();
     return reader_.factor(location_, mode,
                           is_time ? versions::Length::kShort : versions::Length::kLong);
   });
-  begin(factor->size());
-  std::vector<float> values;
-  for (;;) {
-    const factors::Table page = locked(env_, [&] { return factor->next(); });
-    if (page.keys.empty()) return;
-    for (size_t i = 0; i < page.keys.size(); ++i) {
-      scale(mode, std::data(page.values.row(i)), values);
-      visit(page.keys[i], values);
-    }
-  }
+  return std::make_unique<Pages>(*this, mode, std::move(factor));
 }
 
 serve::Profile VersionView::top(size_t column, size_t k) const {

@@ -15,14 +15,15 @@ class VersionView final : public serve::View {
   const serve::VersionInfo& info() const override { return *info_; }
   serve::Staleness staleness() const override;
   std::optional<std::vector<float>> row(int mode, Key key) const override;
-  void factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
-              absl::FunctionRef<void(Key, std::span<const float>)> visit) const override;
+  std::unique_ptr<serve::FactorPages> open_factor(int mode) const override;
   serve::Profile top(size_t column, size_t k) const override;
   std::vector<serve::Profile> top_of_all(size_t k) const override;
   std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among,
                                  size_t limit) const override;
 
  private:
+  class Pages;
+
   void scale(int mode, const float* stored, std::vector<float>& out) const;
 
   const Reads& reads_;

@@ -4,17 +4,13 @@
 
 #include "base/error.h"
 #include "flows/batch.h"
+#include "serve/budget.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
 
 namespace tidecp::serve {
 namespace {
-
-struct Memory {
-  Budget bodies{"batches", kBodyBudgetBytes, kPatience};
-  Budget entries{"batches", kEntryBudgetBytes, kPatience};
-};
 
 std::string producer_of(const Call& call) {
   std::string name = *call.text("producer");
@@ -40,10 +36,9 @@ void refuse_other_formats(const Exchange& exchange) {
   }
 }
 
-tensor::Entries read_entries(Exchange& exchange, const Settings& settings, Budget& bodies,
+tensor::Entries read_entries(Exchange& exchange, const Settings& settings,
                              Budget::Lease& entry_memory) {
-  Budget::Lease body_memory(bodies);
-  const Bytes body = exchange.read_body(body_memory);
+  const Bytes body = exchange.take_body();
   // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
   const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
   entry_memory.grow_to(std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes);
@@ -53,14 +48,13 @@ tensor::Entries read_entries(Exchange& exchange, const Settings& settings, Budge
   return entries;
 }
 
-void put_batch(Service& service, Memory& memory, Call& call) {
+void put_batch(Service& service, Budget& memory, Call& call) {
   const std::string producer = producer_of(call);
   const uint64_t seq = *call.integer("seq", 0, kMaxSeq);
   refuse_other_formats(call.exchange());
-  Budget::Lease entry_memory(memory.entries);
+  Budget::Lease entry_memory(memory);
   const Acknowledgement ack =
-      service.put(producer, seq,
-                  read_entries(call.exchange(), service.settings(), memory.bodies, entry_memory));
+      service.put(producer, seq, read_entries(call.exchange(), service.settings(), entry_memory));
   call.reply(json::object{
       {"producer", producer}, {"seq", seq}, {"entries", ack.entries}, {"version", ack.version}});
 }
@@ -88,10 +82,10 @@ void get_producer(Service& service, Call& call) {
 }  // namespace
 
 Routes batch_routes(Service& service) {
-  auto memory = std::make_shared<Memory>();
+  auto memory = std::make_shared<Budget>("batches", kEntryBudgetBytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}", Audience::kCollector,
-       [&service, memory](Call& call) { put_batch(service, *memory, call); }},
+       [&service, memory](Call& call) { put_batch(service, *memory, call); }, Work::kBatch},
       {"GET", "/v1/producers/{producer}", Audience::kAnyToken,
        std::bind_front(get_producer, std::ref(service))},
   };

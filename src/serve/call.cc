@@ -46,7 +46,9 @@ bool Call::match(std::string_view pattern) {
   Arguments arguments;
   for (size_t i = 0; i < parts.size(); ++i) {
     if (parts[i].starts_with('{')) {
-      arguments.emplace(parts[i].substr(1, parts[i].size() - 2), path_[i]);
+      const std::vector<std::string> name = split(parts[i].substr(1, parts[i].size() - 2), '=');
+      if (name.size() > 1 && name[1] != path_[i]) return false;
+      arguments.emplace(name[0], path_[i]);
     } else if (parts[i] != path_[i]) {
       return false;
     }

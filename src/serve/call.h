@@ -19,7 +19,8 @@ class Call {
 
   Exchange& exchange() { return exchange_; }
 
-  // Whether the path is like "/v1/versions/{version}". If so, its parts become arguments.
+  // Whether the path is like "/v1/versions/{version}". If so, its parts become arguments. A part
+  // such as "{mode=hour}" matches only that value.
   bool match(std::string_view pattern);
 
   // An argument from the path or the query. Of repeats, text() gives the first, and list() all of

@@ -71,13 +71,13 @@ Routes cluster_routes(Service& service, std::optional<int64_t> certificate_expir
   const auto self = std::ref(service);
   return {
       {"GET", "/v1/cluster", Audience::kAnyToken,
-       std::bind_front(get_cluster, self, certificate_expiry)},
+       std::bind_front(get_cluster, self, certificate_expiry), Work::kStatus},
       {"POST", "/v1/cluster/nodes", Audience::kAdmin, std::bind_front(add_node, self)},
       {"DELETE", "/v1/cluster/nodes/{id}", Audience::kAdmin, std::bind_front(remove_node, self)},
       {"POST", "/v1/verify", Audience::kAdmin, std::bind_front(verify, self)},
-      {"GET", "/readyz", Audience::kAnyone, std::bind_front(get_readiness, self)},
+      {"GET", "/readyz", Audience::kAnyone, std::bind_front(get_readiness, self), Work::kStatus},
       {"GET", "/healthz", Audience::kAnyone,
-       [](Call& call) { call.reply(json::object{{"status", "alive"}}); }},
+       [](Call& call) { call.reply(json::object{{"status", "alive"}}); }, Work::kInstant},
   };
 }
 

@@ -97,7 +97,7 @@ json::object cell_json(const Settings& settings, const Cell& cell) {
   return item;
 }
 
-void get_cells_at_labels(Service& service, Budget& drills, Call& call) {
+void get_cells_at_labels(Service& service, Call& call) {
   const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
   const Settings settings = service.settings();
   const flows::Schema& schema = settings.schema;
@@ -111,20 +111,16 @@ void get_cells_at_labels(Service& service, Budget& drills, Call& call) {
     throw Error(Code::kInvalid, "{} must list 1 to {} labels", schema.mode_name(0),
                 kDrilledSources);
   }
-  Budget::Lease turn(drills);
-  turn.grow_to(1);
   const auto view = service.view(call.query());
   json::array list;
   for (const Cell& cell : view->cells(among, top)) list.push_back(cell_json(settings, cell));
   call.reply(*view, json::object{{"version", view->info().version}, {"cells", std::move(list)}});
 }
 
-void get_cells(Service& service, Budget& drills, Call& call) {
+void get_cells(Service& service, Call& call) {
   const uint64_t id = *call.integer("id");
   const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
   const Settings settings = service.settings();
-  Budget::Lease turn(drills);
-  turn.grow_to(1);
   const auto view = service.view(call.query());
   json::array list;
   for (const auto& [cell, value, modelled] :
@@ -188,16 +184,15 @@ void look_up(Service& service, Call& call) {
 }  // namespace
 
 Routes component_routes(Service& service) {
-  auto drills = std::make_shared<Budget>("drill-downs", kMaxDrillDowns, kPatience);
   return {
       {"GET", "/v1/versions/{version}/components", Audience::kReader,
        std::bind_front(get_components, std::ref(service))},
       {"GET", "/v1/versions/{version}/components/{id}", Audience::kReader,
        std::bind_front(get_component, std::ref(service))},
       {"GET", "/v1/versions/{version}/components/{id}/cells", Audience::kReader,
-       [&service, drills](Call& call) { get_cells(service, *drills, call); }},
+       std::bind_front(get_cells, std::ref(service)), Work::kDrillDown},
       {"GET", "/v1/versions/{version}/cells", Audience::kReader,
-       [&service, drills](Call& call) { get_cells_at_labels(service, *drills, call); }},
+       std::bind_front(get_cells_at_labels, std::ref(service)), Work::kDrillDown},
       {"GET", "/v1/versions/{version}/lookup/{label}", Audience::kReader,
        std::bind_front(look_up, std::ref(service))},
   };

@@ -1,155 +1,153 @@
 #include "serve/connection.h"
 
-#include <boost/asio/write.hpp>
-#include <boost/beast/http.hpp>
+#include <absl/cleanup/cleanup.h>
 
-#include "base/error.h"
+#include <boost/beast/core/string.hpp>
+
 #include "serve/errors.h"
-#include "serve/limits.h"
 
 namespace tidecp::serve {
 namespace {
 
-namespace asio = boost::asio;
-namespace http = boost::beast::http;
-
-constexpr size_t kReadBytes = size_t{64} << 10;
-
-class SocketExchange final : public Exchange {
- public:
-  SocketExchange(Socket& socket, boost::beast::flat_buffer& input, bool may_keep_alive)
-      : socket_(socket), input_(input), keep_alive_(may_keep_alive) {
-    parser_.header_limit(kMaxHeaderBytes);
-    parser_.body_limit(kMaxBodyBytes);
-  }
-
-  void read_header() {
-    socket_.expire_after(kPatience);
-    Socket::ErrorCode error;
-    http::read_header(socket_, input_, parser_, error);
-    reject_on(error);
-    reply_.version(parser_.get().version());
-  }
-
-  std::string_view method() const override { return parser_.get().method_string(); }
-  std::string_view target() const override { return parser_.get().target(); }
-  std::string_view header(std::string_view name) const override { return parser_.get()[name]; }
-
-  Bytes read_body(Budget::Lease& memory) override {
-    memory.grow_to(parser_.content_length().value_or(0));
-    if (!parser_.is_done() && boost::beast::iequals(header("Expect"), "100-continue")) {
-      socket_.expire_after(kPatience);
-      asio::write(socket_, asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
-    }
-    input_.reserve(kReadBytes);
-    Bytes& body = parser_.get().body();
-    const Time start = std::chrono::steady_clock::now();
-    while (!parser_.is_done()) {
-      socket_.expire_at(start + kPatience + 1s * (body.size() / kSlowestBytesPerSecond));
-      Socket::ErrorCode error;
-      http::read_some(socket_, input_, parser_, error);
-      reject_on(error);
-      memory.grow_to(body.size());
-    }
-    return std::move(body);
-  }
-
-  void set_header(std::string_view name, std::string_view value) override {
-    reply_.set(name, value);
-  }
-
-  void reply(int status, std::string_view content_type, BytesView body) override {
-    reply_.content_length(body.size());
-    if (parser_.get().method() != http::verb::head) reply_.body() = {body.data(), body.size()};
-    begin(status, content_type);
-    http::write(socket_, reply_);
-    complete_ = true;
-  }
-
-  void begin_stream(std::string_view content_type) override {
-    // HTTP/1.0 has no chunks, and ends a body by closing.
-    reply_.chunked(reply_.version() > 10);
-    keep_alive_ = keep_alive_ && reply_.chunked();
-    begin(200, content_type);
-    http::response_serializer<Body> serializer(reply_);
-    http::write_header(socket_, serializer);
-  }
-
-  void write(BytesView piece) override {
-    if (piece.empty()) return;
-    socket_.expire_after(kPatience);
-    if (reply_.chunked()) {
-      asio::write(socket_, http::make_chunk(asio::buffer(piece)));
-    } else {
-      asio::write(socket_, asio::buffer(piece));
-    }
-  }
-
-  void end_stream() override {
-    socket_.expire_after(kPatience);
-    if (reply_.chunked()) asio::write(socket_, http::make_chunk_last());
-    complete_ = true;
-  }
-
-  int status() const override { return status_; }
-
-  bool leaves_connection_usable() const { return complete_ && keep_alive_; }
-
- private:
-  using Body = http::span_body<const char>;
-
-  void begin(int status, std::string_view content_type) {
-    status_ = status;
-    // The rest of an unread body would be taken for the next request.
-    keep_alive_ = keep_alive_ && parser_.is_done() && parser_.keep_alive();
-    reply_.result(status);
-    reply_.keep_alive(keep_alive_);
-    reply_.set(http::field::content_type, content_type);
-    reply_.set(http::field::cache_control, "no-store");
-    reply_.set("X-Content-Type-Options", "nosniff");
-    socket_.expire_after(kPatience + 1s * (reply_.body().size() / kSlowestBytesPerSecond));
-  }
-
-  void reject_on(const Socket::ErrorCode& error) {
-    if (!error) return;
-    keep_alive_ = false;
-    if (error == http::error::body_limit) {
-      throw Rejection(413, fmt::format("a body may hold at most {} bytes", kMaxBodyBytes));
-    }
-    if (error == http::error::header_limit) {
-      throw Rejection(431, fmt::format("a header may hold at most {} bytes", kMaxHeaderBytes));
-    }
-    if (error == asio::error::timed_out) throw Rejection(408, "the request came too slowly");
-    if (error.category() == make_error_code(http::error::bad_method).category()) {
-      throw Rejection(400, "the request is not valid HTTP: " + error.message());
-    }
-    throw boost::system::system_error(error);
-  }
-
-  Socket& socket_;
-  boost::beast::flat_buffer& input_;
-  http::request_parser<http::string_body> parser_;
-  http::response<Body> reply_;
-  int status_ = 0;
-  bool keep_alive_;
-  bool complete_ = false;
-};
+// std::string::reserve() would round up to twice the present capacity.
+void reserve_exactly(Bytes& bytes, size_t capacity) {
+  Bytes larger;
+  larger.reserve(capacity);
+  larger += bytes;
+  bytes.swap(larger);
+}
 
 }  // namespace
 
-bool Connection::serve_one(const Handler& handler, bool may_keep_alive) {
-  if (input_.size() == 0) {
-    socket_.expire_after(kIdleTimeout);
-    Socket::ErrorCode error;
-    input_.commit(socket_.read_some(input_.prepare(4096), error));
-    if (error) return false;
+awaitable<void> Connection::serve() {
+  for (;;) {
+    if (unparsed_.empty()) {
+      socket_.allow(policy_.idle);
+      unparsed_ = co_await socket_.read(ConnectionPolicy::kFirstReadBytes);
+      if (unparsed_.empty()) co_return;
+    }
+    if (!co_await serve_one()) break;
   }
-  SocketExchange exchange(socket_, input_, may_keep_alive);
-  reporting_errors(exchange, [&] {
-    exchange.read_header();
-    handler(exchange);
-  });
-  return exchange.leaves_connection_usable();
+  co_await socket_.finish(ConnectionPolicy::kLinger);
+}
+
+awaitable<bool> Connection::serve_one() {
+  Message message;
+  Plan plan;
+  const absl::Cleanup tell = [&] {
+    if (plan.done && message.status() != 0) plan.done();
+  };
+  std::optional<Quota::Lease> memory;
+  try {
+    co_await answer(message, plan, memory);
+  } catch (...) {
+    Bytes().swap(message.body());
+    reporting_errors(message, [] { throw; });
+  }
+  if (!memory) memory.emplace(workers_.memory(Work::kInstant), socket_);
+  co_await send(message.take_output(), *memory);
+  while (message.has_more()) {
+    co_await run(plan.work, message, *memory, [&] { message.make_more(); });
+    co_await send(message.take_output(), *memory);
+  }
+  co_return message.keeps_alive();
+}
+
+awaitable<void> Connection::answer(Message& message, Plan& plan,
+                                   std::optional<Quota::Lease>& memory) {
+  co_await read_header(message);
+  router_(message, plan);
+  memory.emplace(workers_.memory(plan.work), socket_);
+  if (plan.work == Work::kBatch) co_await read_body(message, *memory);
+  if (plan.work == Work::kInstant) {
+    plan.answer();
+  } else {
+    // Errors such as 404 and 429 are common, and unwinding them here spares the loop that work.
+    co_await run(plan.work, message, *memory, [&] {
+      reporting_errors(message, plan.answer);
+      Bytes().swap(message.body());
+    });
+  }
+}
+
+awaitable<void> Connection::read_header(Message& message) {
+  Quota::Lease memory(workers_.header_memory(), socket_);
+  socket_.allow(policy_.patience);
+  size_t bytes = unparsed_.size();
+  parse(message, {});
+  for (; !message.has_header(); bytes = std::max(bytes, unparsed_.size())) {
+    memory.settle(bytes);
+    co_await read_more(message, ConnectionPolicy::kFirstReadBytes);
+  }
+}
+
+// Memory is taken for what has arrived and as much again, and never for what is only declared.
+awaitable<void> Connection::read_body(Message& message, Quota::Lease& memory) {
+  if (message.is_whole()) co_return;
+  if (boost::beast::iequals(message.header("Expect"), "100-continue")) {
+    co_await send("HTTP/1.1 100 Continue\r\n\r\n", memory);
+  }
+  socket_.allow(policy_.patience);
+  parse(message, {});
+  Bytes& body = message.body();
+  const std::optional<size_t> length = message.declared_length();
+  size_t room = 0;
+  while (!message.is_whole()) {
+    if (body.size() >= room) {
+      const size_t at_hand = body.size() + socket_.available();
+      // One byte past the limit leaves room to read what follows the last chunk.
+      room = std::min(2 * at_hand + ConnectionPolicy::kFirstReadBytes,
+                      length.value_or(kMaxBodyBytes + 1));
+      co_await memory.grow_to(room);
+      reserve_exactly(body, room);
+    }
+    memory.note_progress(body.size(), length.value_or(2 * body.size()));
+    socket_.extend(policy_.patience +
+                   1s * (body.size() / ConnectionPolicy::kSlowestBytesPerSecond));
+    co_await read_more(message, room - body.size());
+  }
+  if (room == 0) co_await memory.grow_to(body.size());
+}
+
+awaitable<void> Connection::read_more(Message& message, size_t most) {
+  BytesView fresh;
+  try {
+    fresh = co_await socket_.read(most);
+  } catch (const boost::system::system_error& error) {
+    if (error.code() != boost::asio::error::timed_out) throw;
+    throw Rejection(408, "the request came too slowly");
+  }
+  if (fresh.empty()) throw Rejection(400, "the request was cut short");
+  parse(message, fresh);
+}
+
+// Keeps only what the message cannot use yet, so an idle connection holds no buffer.
+void Connection::parse(Message& message, BytesView fresh) {
+  const BytesView input = unparsed_.empty() ? fresh : BytesView(unparsed_ += fresh);
+  Bytes rest(input.substr(message.parse(input)));
+  unparsed_.swap(rest);
+}
+
+// A reply's size is unknown until it is made, so a job starts only while there is some room.
+awaitable<void> Connection::run(Work work, const Message& message, Quota::Lease& memory,
+                                std::function<void()> job) {
+  Quota::Lease thread(workers_.threads(work), socket_);
+  co_await thread.grow_to(1);
+  co_await memory.grow_to(1);
+  socket_.throw_if_cut();
+  co_await workers_.run(work, std::move(job));
+  memory.settle(message.output_bytes());
+}
+
+awaitable<void> Connection::send(Bytes bytes, Quota::Lease& memory) {
+  memory.settle(bytes.size());
+  socket_.allow(policy_.idle);
+  for (size_t sent = 0; sent < bytes.size();) {
+    memory.note_progress(sent, bytes.size());
+    sent += co_await socket_.write_some(BytesView(bytes).substr(sent));
+    socket_.extend(socket_.waited({}) + policy_.idle);
+  }
+  memory.settle(0);
 }
 
 }  // namespace tidecp::serve

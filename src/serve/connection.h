@@ -1,28 +1,50 @@
 #pragma once
 
-#include <boost/beast/core/flat_buffer.hpp>
 #include <functional>
 
-#include "serve/exchange.h"
+#include "serve/message.h"
 #include "serve/socket.h"
+#include "serve/workers.h"
 
 namespace tidecp::serve {
 
-// Replies to a request. If it throws instead, the client gets the error.
-using Handler = std::function<void(Exchange&)>;
+// What to do with one request.
+struct Plan {
+  Work work = Work::kInstant;
+  std::function<void()> answer;  // It replies. If it throws instead, the client gets the error.
+  std::function<void()> done;    // Optional. It is called once a reply has ended, whole or not.
+};
 
-// Speaks HTTP/1.1 with one client. It borrows the socket.
+// Fills in the plan from a request's header. It runs on the event loop, so it must never wait. If
+// it throws, the client gets the error, and no body is read.
+using Router = std::function<void(Exchange&, Plan&)>;
+
+// Speaks HTTP/1.1 with one client, on the event loop. A request has a thread only while its handler
+// runs: the body is read before that, and the reply is sent after it. It borrows its arguments.
 class Connection {
  public:
-  explicit Connection(Socket& socket) : socket_(socket) {}
+  Connection(Socket& socket, const Router& router, Workers& workers, const ConnectionPolicy& policy)
+      : socket_(socket), router_(router), workers_(workers), policy_(policy) {}
 
-  // Waits for a request and answers it. Returns whether another may follow, which it never does
-  // without `may_keep_alive`. Throws boost::system::system_error if the client has gone.
-  bool serve_one(const Handler& handler, bool may_keep_alive);
+  // Answers requests until the connection ends. Throws if it ends badly.
+  awaitable<void> serve();
 
  private:
+  awaitable<bool> serve_one();
+  awaitable<void> answer(Message& message, Plan& plan, std::optional<Quota::Lease>& memory);
+  awaitable<void> read_header(Message& message);
+  awaitable<void> read_body(Message& message, Quota::Lease& memory);
+  awaitable<void> read_more(Message& message, size_t most);
+  void parse(Message& message, BytesView fresh);
+  awaitable<void> run(Work work, const Message& message, Quota::Lease& memory,
+                      std::function<void()> job);
+  awaitable<void> send(Bytes bytes, Quota::Lease& memory);
+
   Socket& socket_;
-  boost::beast::flat_buffer input_{size_t{256} << 10};
+  const Router& router_;
+  Workers& workers_;
+  const ConnectionPolicy& policy_;
+  Bytes unparsed_;
 };
 
 }  // namespace tidecp::serve

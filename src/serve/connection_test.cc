@@ -5,6 +5,7 @@
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <latch>
 
 #include "base/error.h"
 #include "serve/access.h"
@@ -20,44 +21,90 @@ using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
 
-// Speaks raw bytes to a listener that echoes bodies of up to 16 bytes.
+using Client = asio::ip::tcp::socket;
+
+constexpr size_t kMebibyte = size_t{1} << 20;
+
+std::string upload_header(size_t length) {
+  return fmt::format("PUT /size HTTP/1.1\r\nContent-Length: {}\r\n\r\n", length);
+}
+
+// Speaks raw bytes to a listener that has one thread and one mebibyte for each kind of work. No
+// wait ends by itself unless a test shortens it, so a client that is held up hangs its test.
 class Http : public testing::Test {
  protected:
   Http() {
-    listener_.start([this](Exchange& exchange) {
-      access_.require(Audience::kAdmin, exchange);
-      if (exchange.target() == "/cut") {
-        exchange.begin_stream("text/plain");
-        exchange.write("half");
-        throw Error(Code::kGone, "the rest is lost");
-      }
-      Budget::Lease memory(budget_);
-      exchange.reply(200, "text/plain", "<" + exchange.read_body(memory) + ">");
-    });
-    connect();
+    for (auto& allowance : policy_.work) allowance = {"things", 1, 1};
+    policy_.patience = policy_.idle = 1h;
+    policy_.slow_after = 1h;
+    restart();
   }
 
-  void connect() {
-    client_ = asio::ip::tcp::socket(io_);
-    client_.connect(listener_.endpoint());
+  void restart() {
+    listener_.emplace("127.0.0.1", 0, nullptr, policy_);
+    listener_->start([this](Exchange& exchange, Plan& plan) {
+      access_.require(Audience::kAdmin, exchange);
+      plan.work = exchange.method() == "PUT" ? Work::kBatch : Work::kExport;
+      if (exchange.target() == "/healthz") plan.work = Work::kInstant;
+      plan.answer = [this, &exchange] { answer(exchange); };
+    });
+    client_ = connect();
+  }
+
+  void answer(Exchange& exchange) {
+    if (exchange.target() == "/cut") {
+      exchange.stream("text/plain", "half",
+                      [](Bytes&) -> bool { throw Error(Code::kGone, "the rest is lost"); });
+    } else if (exchange.target() == "/endless") {
+      exchange.stream("text/plain", "", [](Bytes& out) {
+        out.assign(kMebibyte / 2, 'x');
+        return true;
+      });
+    } else if (exchange.target() == "/size") {
+      exchange.reply(200, "text/plain", fmt::format("<{}>", exchange.take_body().size()));
+    } else {
+      if (exchange.target() == "/sleep") {
+        asleep_.count_down();
+        woken_.wait();
+      }
+      exchange.reply(200, "text/plain", "<" + exchange.take_body() + ">");
+    }
+  }
+
+  Client connect(std::string_view first_words = "") {
+    Client client(io_);
+    client.connect(listener_->endpoint());
+    asio::write(client, asio::buffer(first_words));
+    return client;
   }
 
   // Everything that the server says until it closes.
-  std::string converse(std::string_view request) {
-    asio::write(client_, asio::buffer(request));
-    client_.shutdown(asio::socket_base::shutdown_send);
+  static std::string hear(Client& client) {
     std::string heard;
     boost::system::error_code end;
-    asio::read(client_, asio::dynamic_buffer(heard), end);
-    connect();
+    asio::read(client, asio::dynamic_buffer(heard), end);
+    return heard;
+  }
+
+  static std::string converse(Client& client, std::string_view request) {
+    asio::write(client, asio::buffer(request));
+    client.shutdown(asio::socket_base::shutdown_send);
+    return hear(client);
+  }
+
+  std::string converse(std::string_view request) {
+    const std::string heard = converse(client_, request);
+    client_ = connect();
     return heard;
   }
 
   Access access_{std::nullopt, "127.0.0.1"};
-  Budget budget_{"bodies", 16, 0s};
-  Listener listener_{"127.0.0.1", 0, nullptr};
+  std::latch asleep_{1};
+  std::latch woken_{1};
+  ConnectionPolicy policy_;
+  std::optional<Listener> listener_;
   asio::io_context io_;
-  asio::ip::tcp::socket client_{io_};
+  Client client_{io_};
 };
 
 TEST_F(Http, AnswersPipelinedPlainAndChunkedRequests) {
@@ -85,6 +132,9 @@ TEST_F(Http, RefusesFromTheHeaderAlone) {
 }
 
 TEST_F(Http, AnswersALackOfMemoryWith503AndIgnoresTheUnreadBody) {
+  policy_.patience = 500ms;
+  policy_.work[static_cast<size_t>(Work::kBatch)].mebibytes = 0;
+  restart();
   const std::string heard =
       converse("PUT / HTTP/1.1\r\nContent-Length: 18\r\n\r\nGET / HTTP/1.1\r\n\r\n");
   EXPECT_THAT(heard, StartsWith("HTTP/1.1 503"));
@@ -111,13 +161,100 @@ TEST_F(Http, KeepsOutPagesOfOtherSites) {
 }
 
 TEST_F(Http, ASilentPeerMeetsTheDeadline) {
-  client_.non_blocking(true);
-  TimedStream stream(client_);
-  stream.expire_at(std::chrono::steady_clock::now() + 5ms);
-  char byte = 0;
-  TimedStream::ErrorCode error;
-  EXPECT_EQ(stream.read_some(asio::buffer(&byte, 1), error), 0);
-  EXPECT_EQ(error, asio::error::timed_out);
+  policy_.patience = 5ms;
+  restart();
+  for (const std::string& half : {std::string("GET / HT"), upload_header(2) + "a"}) {
+    Client client = connect(half);
+    EXPECT_THAT(hear(client), StartsWith("HTTP/1.1 408"));
+  }
+  policy_.idle = 5ms;
+  restart();
+  EXPECT_EQ(hear(client_), "");
+}
+
+TEST_F(Http, ReadsARequestThatComesAByteAtATime) {
+  client_.set_option(asio::ip::tcp::no_delay(true));
+  for (const char byte : std::string("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                                     "2\r\nab\r\n1\r\nc\r\n0\r\n\r\n")) {
+    asio::write(client_, asio::buffer(&byte, 1));
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_THAT(converse(""), EndsWith("<abc>"));
+}
+
+TEST_F(Http, RefusesAChunkLineThatNeverEnds) {
+  EXPECT_THAT(converse("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" +
+                       std::string(100'000, 'x')),
+              HasSubstr(" 431 "));
+}
+
+TEST_F(Http, SlowUploadsHoldNeitherThreadsNorWhatTheyOnlyDeclare) {
+  std::vector<Client> slow;
+  std::generate_n(std::back_inserter(slow), 40,
+                  [&] { return connect(upload_header(kMebibyte) + "x"); });
+  EXPECT_THAT(converse(upload_header(100'000) + std::string(100'000, 'x')), EndsWith("<100000>"));
+  for (Client& client : slow) {
+    EXPECT_THAT(converse(client, std::string(kMebibyte - 1, 'x')), EndsWith("<1048576>"));
+  }
+}
+
+TEST_F(Http, StalledUploadsGiveWayWhenMemoryIsShort) {
+  policy_.slow_after = 500ms;
+  restart();
+  Client stalled = connect(upload_header(kMebibyte) + std::string(kMebibyte - 1, 'x'));
+  // Once the server has taken those bytes, another upload is answered only at their cost.
+  while (stalled.available() == 0) {
+    ASSERT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
+  }
+  EXPECT_THAT(converse(stalled, ""), StartsWith("HTTP/1.1 408"));
+}
+
+TEST_F(Http, UploadsThatTogetherExceedTheMemoryAllFinish) {
+  const std::string request = upload_header(kMebibyte) + std::string(kMebibyte, 'x');
+  std::vector<std::jthread> senders;
+  for (int i = 0; i < 16; ++i) {
+    senders.emplace_back([&, client = connect()]() mutable {
+      EXPECT_THAT(converse(client, request), EndsWith("<1048576>"));
+    });
+  }
+}
+
+TEST_F(Http, StalledDownloadsHoldNoThreadAndGiveWayWhenMemoryIsShort) {
+  policy_.slow_after = 10ms;
+  restart();
+  std::vector<Client> stalled;
+  for (int i = 0; i < 6; ++i) {
+    char first = 0;
+    asio::read(stalled.emplace_back(connect("GET /endless HTTP/1.1\r\n\r\n")),
+               asio::buffer(&first, 1));
+  }
+  EXPECT_THAT(converse("GET / HTTP/1.1\r\n\r\n"), EndsWith("<>"));
+  // Only two pieces fit, so the others must go. The test's own connection is the third.
+  while (listener_->connections() > 3) {
+    ASSERT_THAT(converse("GET / HTTP/1.1\r\n\r\n"), EndsWith("<>"));
+  }
+}
+
+TEST_F(Http, OneKindOfWorkDoesNotHoldUpAnother) {
+  Client sleeper = connect("GET /sleep HTTP/1.1\r\n\r\n");
+  asleep_.wait();
+  Client queued = connect("GET / HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(converse("GET /healthz HTTP/1.1\r\n\r\n"), EndsWith("<>"));
+  EXPECT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
+  EXPECT_EQ(queued.available(), 0);
+  woken_.count_down();
+  EXPECT_THAT(converse(queued, ""), EndsWith("<>"));
+}
+
+TEST_F(Http, TheLongestSilentConnectionMakesRoomForANewOne) {
+  policy_.connections = 2;
+  policy_.slow_after = 10ms;
+  restart();
+  Client younger = connect();
+  Client newcomer = connect();
+  EXPECT_THAT(converse(newcomer, "GET / HTTP/1.1\r\n\r\n"), EndsWith("<>"));
+  EXPECT_EQ(hear(client_), "");
+  EXPECT_THAT(converse(younger, "GET / HTTP/1.1\r\n\r\n"), EndsWith("<>"));
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ Routes console_routes() {
   for (const console::Asset& asset : console::assets()) {
     routes.push_back({"GET",
                       asset.name == "index.html" ? "/" : fmt::format("/console/{}", asset.name),
-                      Audience::kAnyone, std::bind_front(get_asset, asset)});
+                      Audience::kAnyone, std::bind_front(get_asset, asset), Work::kInstant});
   }
   return routes;
 }

@@ -1,11 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 
 #include "base/types.h"
-#include "serve/budget.h"
 
 namespace tidecp::serve {
 
@@ -20,26 +20,30 @@ class Rejection : public std::runtime_error {
   int status_;
 };
 
-// One HTTP request, of which only the header has been read, and its reply. One thread at a time.
-// Calls throw boost::system::system_error if the client has gone.
+// One HTTP request and its reply, both in memory, so that no call waits for the client. One thread
+// at a time.
 class Exchange {
  public:
+  // Appends the next piece of a reply, and returns whether more follow. If it throws, the client
+  // sees that the reply was cut short.
+  using Source = std::function<bool(Bytes& out)>;
+
   virtual ~Exchange() = default;
 
   virtual std::string_view method() const = 0;
   virtual std::string_view target() const = 0;
   virtual std::string_view header(std::string_view name) const = 0;  // Empty if absent.
 
-  // Grows `memory` to the body's size before taking it in. Call it at most once.
-  virtual Bytes read_body(Budget::Lease& memory) = 0;
+  // Only Work::kBatch has a body. Call it at most once.
+  virtual Bytes take_body() = 0;
 
   virtual void set_header(std::string_view name, std::string_view value) = 0;
   virtual void reply(int status, std::string_view content_type, BytesView body) = 0;
 
-  // A reply of 200 in pieces. Without end_stream(), the client sees that it was cut short.
-  virtual void begin_stream(std::string_view content_type) = 0;
-  virtual void write(BytesView piece) = 0;
-  virtual void end_stream() = 0;
+  // A reply of 200 in pieces. Each piece after the first is made when the client has taken the
+  // last, after the handler has returned, so `rest` must own what it uses. It is null if there is
+  // none.
+  virtual void stream(std::string_view content_type, BytesView first, Source rest) = 0;
 
   virtual int status() const = 0;  // Zero until the reply has begun.
 };

@@ -10,8 +10,6 @@
 namespace tidecp::serve {
 namespace {
 
-constexpr size_t kChunkBytes = size_t{256} << 10;
-
 enum class Format : uint8_t { kCsv, kNpy, kLabels };
 
 Format format_of(const Call& call) {
@@ -62,14 +60,13 @@ struct FactorText {
 // rows' holders work for it at their own priority.
 class Pace {
  public:
-  // Call it after each piece of work, and resume() before the next.
+  // Call it after the work, which began when this was made.
   void rest() const {
     const Duration worked = std::chrono::steady_clock::now() - since_;
     if (background_cpu_seconds() > background_seconds_) {
       std::this_thread::sleep_for(std::min<Duration>(kRestPerWork * worked, 1s));
     }
   }
-  void resume() { *this = {}; }
 
  private:
   static constexpr int kRestPerWork = 4;
@@ -78,34 +75,28 @@ class Pace {
   double background_seconds_ = background_cpu_seconds();
 };
 
-void stream_factor(Call& call, const View& view, const FactorText& text) {
-  Exchange& exchange = call.exchange();
-  Bytes chunk;
-  Pace pace;
-  const auto begin = [&](size_t rows) {
-    call.stamp(view);
-    exchange.begin_stream(text.content_type());
-    chunk = text.header(view.info(), rows);
-  };
-  view.factor(text.mode, begin, [&](Key key, std::span<const float> values) {
-    text.append_row(chunk, key, values);
-    if (chunk.size() < kChunkBytes) return;
-    pace.rest();
-    exchange.write(chunk);
-    chunk.clear();
-    pace.resume();
-  });
-  exchange.write(chunk);
-  exchange.end_stream();
-}
-
-void get_factor(Service& service, Budget& exports, Call& call) {
+// Each page of rows is one piece of the reply, so an export holds nothing else while its client
+// reads.
+void get_factor(Service& service, Call& call) {
   const flows::Schema schema = service.settings().schema;
   const FactorText text{schema, mode_of(call, schema), format_of(call)};
-  Budget::Lease turn(exports);
-  // Times are few, and the console plots them, so they do not queue behind hosts.
-  if (!schema.is_flows() || text.mode != flows::kHour) turn.grow_to(1);
-  stream_factor(call, *service.view(call.query()), text);
+  const std::shared_ptr<const View> view = service.view(call.query());
+  const std::shared_ptr<FactorPages> pages = view->open_factor(text.mode);
+  const auto append_page = [text, view, pages](Bytes& out) {
+    return pages->visit_next(
+        [&](Key key, std::span<const float> values) { text.append_row(out, key, values); });
+  };
+  const auto append_paced = [append_page](Bytes& out) {
+    const Pace pace;
+    const bool has_more = append_page(out);
+    pace.rest();
+    return has_more;
+  };
+  Bytes first = text.header(view->info(), pages->rows());
+  const bool has_more = append_page(first);
+  call.stamp(*view);
+  call.exchange().stream(text.content_type(), first,
+                         has_more ? Exchange::Source(append_paced) : nullptr);
 }
 
 void get_row(Service& service, Call& call) {
@@ -129,10 +120,12 @@ void get_row(Service& service, Call& call) {
 }  // namespace
 
 Routes factor_routes(Service& service) {
-  auto exports = std::make_shared<Budget>("exports", kMaxExports, kPatience);
   return {
+      // Times are few, and the console plots them, so they do not queue behind hosts.
+      {"GET", "/v1/versions/{version}/factors/{mode=hour}", Audience::kReader,
+       std::bind_front(get_factor, std::ref(service))},
       {"GET", "/v1/versions/{version}/factors/{mode}", Audience::kReader,
-       [&service, exports](Call& call) { get_factor(service, *exports, call); }},
+       std::bind_front(get_factor, std::ref(service)), Work::kExport},
       {"GET", "/v1/versions/{version}/rows/{mode}/{label}", Audience::kReader,
        std::bind_front(get_row, std::ref(service))},
   };

@@ -12,6 +12,25 @@
 
 namespace tidecp::serve {
 
+// Each page has one row.
+class FakePages final : public FactorPages {
+ public:
+  using Rows = std::map<Key, std::vector<float>>;
+
+  explicit FakePages(const Rows& rows) : rows_(rows), next_(rows.begin()) {}
+
+  size_t rows() const override { return rows_.size(); }
+
+  bool visit_next(Visit visit) override {
+    visit(next_->first, next_->second);
+    return ++next_ != rows_.end();
+  }
+
+ private:
+  const Rows& rows_;
+  Rows::const_iterator next_;
+};
+
 class FakeView final : public View {
  public:
   static constexpr uint64_t kFirstHour = 1'700'002'800;
@@ -35,11 +54,9 @@ class FakeView final : public View {
     return factors_[mode].contains(key) ? std::optional(factors_[mode].at(key)) : std::nullopt;
   }
 
-  void factor(int mode, absl::FunctionRef<void(size_t)> begin,
-              absl::FunctionRef<void(Key, std::span<const float>)> visit) const override {
+  std::unique_ptr<FactorPages> open_factor(int mode) const override {
     if (mode == flows::kDst) throw Error(Code::kGone, "these rows were lost");
-    begin(factors_[mode].size());
-    for (const auto& [key, values] : factors_[mode]) visit(key, values);
+    return std::make_unique<FakePages>(factors_[mode]);
   }
 
   Profile top(size_t column, size_t k) const override {

@@ -2,26 +2,67 @@
 
 // The limits that docs/api.md states.
 
+#include <array>
+#include <string_view>
+
 #include "base/types.h"
 
 namespace tidecp::serve {
 
-inline constexpr size_t kMaxConnections = 4096;
+// Kinds of request. Each has threads and memory of its own, so that no kind can starve another.
+enum class Work : uint8_t {
+  kInstant,  // It never waits, so the event loop answers it, however busy the threads are.
+  kStatus,
+  kRead,
+  kExport,
+  kDrillDown,
+  kBatch,  // The only kind that has a body.
+};
+
+// How a node shares itself among its clients. Tests shrink the members that are not constants.
+struct ConnectionPolicy {
+  struct Allowance {
+    std::string_view name;
+    size_t threads;    // Handlers that may run at once.
+    size_t mebibytes;  // Bodies on their way in, and replies on their way out.
+  };
+
+  // In the order of Work. A batch's handler sleeps until its round, so there must be many.
+  std::array<Allowance, 6> work = {{{"requests", 1, 32},
+                                    {"requests for its status", 32, 32},
+                                    {"reads", 512, 64},
+                                    {"exports", 4, 256},
+                                    {"drill-downs", 2, 16},
+                                    {"batches", 4096, 256}}};
+  size_t header_mebibytes = 32;  // Of all the headers that are half read.
+
+  // With more connections, or fewer free descriptors, those silent for longest are closed.
+  size_t connections = 32'768;
+  static constexpr int kSpareDescriptors = 256;
+
+  // A request gets `patience` for its header, for each wait for room, and for its body. The body
+  // gets a further second for each kSlowestBytesPerSecond that has arrived.
+  Duration patience = 20s;
+  Duration idle = 120s;      // Between requests, and between the steps of a reply.
+  Duration slow_after = 1s;  // A client is slow once a transfer has waited this long for it.
+  static constexpr Duration kLinger = 5s;
+  static constexpr Duration kTick = 200ms;  // How often these times are checked.
+  static constexpr size_t kSlowestBytesPerSecond = size_t{32} << 10;
+
+  // A connection moves up to kStepBytes in one call, and then lets the others have their turn.
+  static constexpr size_t kFirstReadBytes = size_t{4} << 10;
+  static constexpr size_t kStepBytes = size_t{256} << 10;
+  static constexpr int kCallsInARow = 8;
+  static constexpr int kAcceptsInARow = 64;
+  static constexpr int kUnsentBytes = 128 << 10;  // That the kernel may hold for a connection.
+};
+
 inline constexpr size_t kMaxHeaderBytes = size_t{32} << 10;
 inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
 
-// Of all requests together: bodies that are being read, and their entries until they are admitted.
-inline constexpr size_t kBodyBudgetBytes = size_t{256} << 20;
+// The decoded entries of all batches until they are admitted, and how long one waits for room.
 inline constexpr size_t kEntryBudgetBytes = size_t{512} << 20;
-
-// At one time. An export holds a whole factor in memory, and a drill-down reads stored cells.
-inline constexpr size_t kMaxExports = 4;
-inline constexpr size_t kMaxDrillDowns = 2;
-
-// A request gets kPatience, and a further second for each kSlowestBytesPerSecond that it delivers.
-inline constexpr Duration kIdleTimeout = 120s;
 inline constexpr Duration kPatience = 20s;
-inline constexpr size_t kSlowestBytesPerSecond = size_t{32} << 10;
 
 inline constexpr size_t kMaxProducerBytes = 128;
 inline constexpr uint64_t kMaxSeq = (uint64_t{1} << 63) - 1;

@@ -1,49 +1,49 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
-#include <condition_variable>
 #include <list>
-#include <mutex>
 #include <thread>
 
 #include "serve/connection.h"
 
 namespace tidecp::serve {
 
-// Gives each connection a thread, because a request blocks: a batch waits for its round. Past
-// kMaxConnections, new clients wait in the kernel's backlog.
+// Accepts clients, and runs the event loop, which is the one thread that touches their sockets.
 class Listener {
  public:
-  // Binds, or throws kIo. `tls` may be null, and is borrowed.
-  Listener(const std::string& host, uint16_t port, boost::asio::ssl::context* tls);
+  // Binds, or throws kIo. `tls` may be null, and is borrowed. Workers describes
+  // `prepare_batch_thread`.
+  Listener(const std::string& host, uint16_t port, SSL_CTX* tls, const ConnectionPolicy& policy,
+           void (*prepare_batch_thread)() = nullptr);
 
   // Cuts every connection, and waits for the handlers that are running.
   ~Listener();
 
   const boost::asio::ip::tcp::endpoint& endpoint() const { return endpoint_; }
 
-  // The handler is called from many threads at once.
-  void start(Handler handler);
+  void start(Router router);
 
-  size_t connections() const;
+  size_t connections() const { return connections_; }
 
  private:
-  using Client = std::list<TimedStream::Tcp>::iterator;
+  awaitable<void> accept_all();
+  awaitable<void> serve(Socket::Tcp tcp);
+  awaitable<void> watch_times();
+  bool is_full();
+  bool close_most_silent();
 
-  void accept_all();
-  void serve(Client client);
-
-  boost::asio::io_context io_;
+  const ConnectionPolicy policy_;
+  SSL_CTX* const tls_;
+  Router router_;
+  boost::asio::io_context io_{1};
   boost::asio::ip::tcp::acceptor acceptor_{io_};
   boost::asio::ip::tcp::endpoint endpoint_;
-  boost::asio::ssl::context* const tls_;
-  Handler handler_;
-  std::thread accepting_;
-
-  mutable std::mutex mutex_;
-  std::condition_variable changed_;
-  std::list<TimedStream::Tcp> clients_;
-  bool stopping_ = false;
+  boost::asio::steady_timer tick_{io_};
+  Workers workers_;
+  std::list<Socket> clients_;
+  std::atomic<size_t> connections_ = 0;
+  std::thread loop_;
 };
 
 }  // namespace tidecp::serve

@@ -9,6 +9,7 @@
 
 #include "serve/access.h"
 #include "serve/call.h"
+#include "serve/limits.h"
 #include "serve/service.h"
 
 namespace tidecp::serve {
@@ -18,6 +19,7 @@ struct Route {
   std::string pattern;
   Audience audience;
   std::function<void(Call&)> answer;
+  Work work = Work::kRead;
 };
 
 using Routes = std::vector<Route>;

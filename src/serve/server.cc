@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
-#include "serve/errors.h"
 #include "serve/listener.h"
 #include "serve/metrics.h"
 #include "serve/routes.h"
@@ -16,7 +15,8 @@ class Server::Impl {
   Impl(Service& service, const Options& options)
       : tls_(options.credentials ? std::optional(options.credentials->server_context())
                                  : std::nullopt),
-        listener_(options.host, options.port, tls_ ? &*tls_ : nullptr) {
+        listener_(options.host, options.port, tls_ ? tls_->native_handle() : nullptr,
+                  options.policy, options.prepare_batch_thread) {
     const bool loopback = listener_.endpoint().address().is_loopback();
     access_.emplace(
         options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
@@ -34,30 +34,34 @@ class Server::Impl {
       if (!warning.empty()) spdlog::warn(warning);
     }
     std::ranges::move(cluster_routes(service, expiry), std::back_inserter(routes_));
-    routes_.push_back({"GET", "/metrics", Audience::kReader, [this, &service](Call& call) {
+    routes_.push_back({"GET", "/metrics", Audience::kReader,
+                       [this, &service](Call& call) {
                          call.exchange().reply(200, Metrics::kContentType,
                                                metrics_.scrape(service, listener_.connections()));
-                       }});
+                       },
+                       Work::kStatus});
   }
 
-  void start() {
-    listener_.start([this](Exchange& exchange) { answer(exchange); });
-  }
+  void start() { listener_.start(std::bind_front(&Impl::plan, this)); }
 
   uint16_t port() const { return listener_.endpoint().port(); }
 
  private:
-  void answer(Exchange& exchange) {
+  void plan(Exchange& exchange, Plan& plan) {
     const Time start = std::chrono::steady_clock::now();
-    const Route* route = nullptr;
-    reporting_errors(exchange, [&] {
-      Call call(exchange);
-      route = &route_for(call);
-      access_->require(route->audience, exchange);
-      route->answer(call);
-    });
-    metrics_.count_request(route != nullptr ? route->pattern : "none", exchange.status(),
-                           std::chrono::steady_clock::now() - start);
+    const auto counting_as = [this, &exchange, start](std::string_view route) {
+      return [this, &exchange, start, route] {
+        metrics_.count_request(std::string(route), exchange.status(),
+                               std::chrono::steady_clock::now() - start);
+      };
+    };
+    plan.done = counting_as("none");
+    Call call(exchange);
+    const Route& route = route_for(call);
+    plan.done = counting_as(route.pattern);
+    access_->require(route.audience, exchange);
+    plan.work = route.work;
+    plan.answer = [&route, call = std::move(call)]() mutable { route.answer(call); };
   }
 
   const Route& route_for(Call& call) const {
@@ -66,7 +70,7 @@ class Server::Impl {
     for (const Route& route : routes_) {
       if (!call.match(route.pattern)) continue;
       if (route.method == exchange.method()) return route;
-      allowed.push_back(route.method);
+      if (std::ranges::count(allowed, route.method) == 0) allowed.push_back(route.method);
     }
     if (allowed.empty()) throw Error(Code::kNotFound, "nothing is at {:.200}", exchange.target());
     const std::string methods = fmt::to_string(fmt::join(allowed, ", "));

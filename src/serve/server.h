@@ -5,6 +5,7 @@
 #include <string>
 
 #include "env/os/credentials.h"
+#include "serve/limits.h"
 #include "serve/service.h"
 
 namespace tidecp::serve {
@@ -13,6 +14,8 @@ struct Options {
   std::string host = "127.0.0.1";              // An address or a name.
   uint16_t port = 0;                           // Zero picks a free one.
   std::optional<os::Credentials> credentials;  // With them it speaks HTTPS and needs tokens.
+  void (*prepare_batch_thread)() = nullptr;    // Called once on each thread for batches.
+  ConnectionPolicy policy;
 };
 
 // A node's HTTP interface and console. It borrows the service, and calls it from threads of its

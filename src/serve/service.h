@@ -70,6 +70,19 @@ struct Cell {
   double count = 0;
 };
 
+// One mode's rows, in key order. Between calls it holds none of them, except before the first.
+class FactorPages {
+ public:
+  using Visit = absl::FunctionRef<void(Key, std::span<const float>)>;
+
+  virtual ~FactorPages() = default;
+
+  virtual size_t rows() const = 0;  // In all.
+
+  // Fetches the next page, and visits its rows. Returns whether more follow.
+  virtual bool visit_next(Visit visit) = 0;
+};
+
 // One published version. Columns have unit norm, and are in the order of info().components.
 class View {
  public:
@@ -81,10 +94,17 @@ class View {
   // Nothing for a label that the version has not seen.
   virtual std::optional<std::vector<float>> row(int mode, Key key) const = 0;
 
-  // Fetches the whole factor first, so it throws before the first call or not at all. Then calls
-  // `begin` with the number of rows, and `visit` for each row in key order.
-  virtual void factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
-                      absl::FunctionRef<void(Key, std::span<const float>)> visit) const = 0;
+  // The result borrows this view.
+  virtual std::unique_ptr<FactorPages> open_factor(int mode) const = 0;
+
+  // Calls `begin` with the number of rows, and then `visit` for each row in key order.
+  void factor(int mode, absl::FunctionRef<void(size_t rows)> begin,
+              FactorPages::Visit visit) const {
+    const std::unique_ptr<FactorPages> pages = open_factor(mode);
+    begin(pages->rows());
+    while (pages->visit_next(visit)) {
+    }
+  }
 
   virtual Profile top(size_t column, size_t k) const = 0;  // k is at most 1,000.
   virtual std::vector<Profile> top_of_all(size_t k) const = 0;

@@ -1,103 +1,81 @@
 #pragma once
 
-#include <poll.h>
+#include <openssl/ssl.h>
 
+#include <boost/asio/awaitable.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
+#include <memory>
 #include <optional>
+#include <span>
 
 #include "base/types.h"
 
 namespace tidecp::serve {
 
-// Asio's blocking calls have no timeouts. This stream's calls fail with timed_out at a deadline.
-class TimedStream {
- public:
-  using Tcp = boost::asio::ip::tcp::socket;
-  using ErrorCode = boost::system::error_code;
-  using executor_type = Tcp::executor_type;
-  using lowest_layer_type = Tcp::lowest_layer_type;
+using boost::asio::awaitable;
 
-  explicit TimedStream(Tcp& tcp) : tcp_(tcp) {}
-
-  void expire_at(Time deadline) { deadline_ = deadline; }
-
-  template <class Buffers>
-  size_t read_some(const Buffers& buffers, ErrorCode& error) {
-    return when_ready(POLLIN, error, [&] { return tcp_.read_some(buffers, error); });
-  }
-
-  template <class Buffers>
-  size_t write_some(const Buffers& buffers, ErrorCode& error) {
-    return when_ready(POLLOUT, error, [&] { return tcp_.write_some(buffers, error); });
-  }
-
-  executor_type get_executor() { return tcp_.get_executor(); }
-  lowest_layer_type& lowest_layer() { return tcp_.lowest_layer(); }
-
- private:
-  template <class Attempt>
-  size_t when_ready(short event, ErrorCode& error, Attempt attempt) {
-    while (std::chrono::steady_clock::now() < deadline_) {
-      const size_t bytes = attempt();
-      if (error != boost::asio::error::would_block) return bytes;
-      await(event);
-    }
-    error = boost::asio::error::timed_out;
-    return 0;
-  }
-
-  void await(short event);
-
-  Tcp& tcp_;
-  Time deadline_;
-};
-
-// One client's connection, plain or TLS, as a stream for Beast. It borrows `tcp`. One thread at a
-// time. Failures throw boost::system::system_error.
+// One client's connection, plain or TLS. It belongs to the thread of the event loop, which must
+// block SIGPIPE. Failures throw boost::system::system_error, with timed_out if the client has used
+// up the time that it was allowed.
+//
+// OpenSSL works on the descriptor itself, because Asio's TLS stream keeps four buffers of 17 KB for
+// every connection, idle or not (journal/http.md).
 class Socket {
  public:
-  using ErrorCode = TimedStream::ErrorCode;
+  using Tcp = boost::asio::ip::tcp::socket;
 
-  // Shakes hands, if there is a TLS context.
-  Socket(TimedStream::Tcp& tcp, boost::asio::ssl::context* tls);
+  // `tls` may be null. The handshake happens within the first read.
+  Socket(Tcp tcp, SSL_CTX* tls);
 
-  void expire_after(Duration span) { expire_at(std::chrono::steady_clock::now() + span); }
-  void expire_at(Time deadline) { plain_.expire_at(deadline); }
+  // Waits for at least one byte, and returns none at the end of the input. The bytes lie in a
+  // buffer that all sockets share, so they must be used before the caller next waits.
+  awaitable<BytesView> read(size_t most);
+
+  // Waits until it has sent at least one byte, and returns how many.
+  awaitable<size_t> write_some(BytesView bytes);
 
   // Ends the connection. Closing with input unread would reset it, and could destroy the last reply
-  // on its way, so this first discards what the client still sends, for a short while.
-  void finish();
+  // on its way, so this first discards what the client still sends, for up to `linger`.
+  awaitable<void> finish(Duration linger);
 
-  template <class Buffers>
-  size_t read_some(const Buffers& buffers, ErrorCode& error) {
-    return tls_ ? tls_->read_some(buffers, error) : plain_.read_some(buffers, error);
-  }
+  // How many bytes have arrived that are not read yet.
+  size_t available() const;
 
-  template <class Buffers>
-  size_t write_some(const Buffers& buffers, ErrorCode& error) {
-    return tls_ ? tls_->write_some(buffers, error) : plain_.write_some(buffers, error);
-  }
+  // Only time spent waiting for the client counts against it. allow() starts a new count, and
+  // extend() changes the limit of the present one.
+  void allow(Duration span);
+  void extend(Duration span) { allowed_ = span; }
+  Duration waited(Time now) const { return waited_ + silence(now); }
+  Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
+  bool is_overdue(Time now) const { return waiting_since_ && waited(now) > allowed_; }
 
-  template <class Buffers>
-  size_t read_some(const Buffers& buffers) {
-    ErrorCode error;
-    const size_t bytes = read_some(buffers, error);
-    if (error) throw boost::system::system_error(error);
-    return bytes;
-  }
+  // Makes the present wait fail with timed_out. A reply may still follow.
+  void expire();
 
-  template <class Buffers>
-  size_t write_some(const Buffers& buffers) {
-    ErrorCode error;
-    const size_t bytes = write_some(buffers, error);
-    if (error) throw boost::system::system_error(error);
-    return bytes;
-  }
+  // Makes the present wait and every later call fail.
+  void cut();
+  void throw_if_cut() const;
 
  private:
-  TimedStream plain_;
-  std::optional<boost::asio::ssl::stream<TimedStream&>> tls_;
+  // Either the bytes that a call moved, or what it must wait for before it is tried again.
+  struct Outcome {
+    size_t bytes = 0;
+    std::optional<Tcp::wait_type> needs;
+  };
+
+  Outcome try_read(std::span<char> into);
+  Outcome try_write(BytesView bytes);
+  Outcome tls_outcome(int succeeded, size_t bytes);
+  awaitable<void> wait(Tcp::wait_type event);
+  awaitable<void> let_others_run();
+
+  Tcp tcp_;
+  std::unique_ptr<SSL, void (*)(SSL*)> tls_{nullptr, SSL_free};
+  std::optional<Time> waiting_since_;
+  Duration waited_{};
+  Duration allowed_{};
+  int calls_in_a_row_ = 0;
+  bool is_cut_ = false;
 };
 
 }  // namespace tidecp::serve

@@ -1,3 +1,4 @@
+#include <jemalloc/jemalloc.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -111,6 +112,13 @@ std::vector<consensus::Member> founders(const Flags& flags, const std::string& a
   return members;
 }
 
+// Thousands of handlers may sleep until their batches are admitted, and the allocator's cache would
+// make each of their threads cost five times the memory (journal/http.md).
+void forgo_allocator_cache() {
+  bool enabled = false;
+  mallctl("thread.tcache.enabled", nullptr, nullptr, &enabled, sizeof enabled);
+}
+
 [[noreturn]] void run(const Flags& flags) {
   spdlog::set_level(spdlog::level::from_str(flags.node.log_level()));
   set_thread_count(flags.node.threads());
@@ -150,7 +158,7 @@ std::vector<consensus::Member> founders(const Flags& flags, const std::string& a
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
-    serve::Server server(*node, {flags.host, flags.port, credentials});
+    serve::Server server(*node, {flags.host, flags.port, credentials, forgo_allocator_cache});
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);

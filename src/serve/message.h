@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/beast/http/parser.hpp>
+#include <map>
+
+#include "serve/exchange.h"
+
+namespace tidecp::serve {
+
+// An Exchange in the syntax of HTTP/1.1. It does no I/O: its owner feeds it the request's bytes,
+// and takes away the reply's.
+class Message final : public Exchange {
+ public:
+  Message();
+
+  // Parses a step further: to the end of the header, or else as much of the body as there is.
+  // Returns how many bytes it used. Throws a Rejection of 400, 413 or 431.
+  size_t parse(BytesView input);
+  bool has_header() const { return parser_.is_header_done(); }
+  bool is_whole() const { return parser_.is_done(); }
+
+  // The body so far. Its owner decides how much is reserved for it.
+  Bytes& body() { return parser_.get().body(); }
+  std::optional<size_t> declared_length() const;
+
+  // The reply's bytes that are ready, and whether make_more() would give others.
+  Bytes take_output() { return std::exchange(output_, {}); }
+  size_t output_bytes() const { return output_.size(); }
+  bool has_more() const { return source_ != nullptr; }
+  void make_more();
+
+  // Whether another request may follow, once the whole reply is sent.
+  bool keeps_alive() const { return keeps_alive_; }
+
+  std::string_view method() const override { return parser_.get().method_string(); }
+  std::string_view target() const override { return parser_.get().target(); }
+  std::string_view header(std::string_view name) const override { return parser_.get()[name]; }
+  Bytes take_body() override { return std::exchange(body(), {}); }
+  void set_header(std::string_view name, std::string_view value) override;
+  void reply(int status, std::string_view content_type, BytesView body) override;
+  void stream(std::string_view content_type, BytesView first, Source rest) override;
+  int status() const override { return status_; }
+
+ private:
+  // Beast's string_body would reserve the length that a client declares, before any of it arrives.
+  struct Body {
+    using value_type = Bytes;
+
+    struct reader {  // NOLINT(readability-identifier-naming): Beast asks for this name.
+      reader(auto& /*header*/, Bytes& body) : body(body) {}
+      static void init(const auto& /*length*/, boost::system::error_code& error) { error = {}; }
+      static void finish(boost::system::error_code& error) { error = {}; }
+      size_t put(boost::asio::const_buffer bytes, boost::system::error_code& error) {
+        error = {};
+        body.append(static_cast<const char*>(bytes.data()), bytes.size());
+        return bytes.size();
+      }
+
+      Bytes& body;
+    };
+  };
+
+  bool has_chunks() const { return parser_.get().version() > 10; }
+  void begin(int status, std::string_view content_type);
+  void add_piece(BytesView piece);
+
+  boost::beast::http::request_parser<Body> parser_;
+  std::map<std::string, std::string> headers_;
+  Bytes output_;
+  Source source_;
+  int status_ = 0;
+  bool keeps_alive_ = false;
+};
+
+}  // namespace tidecp::serve

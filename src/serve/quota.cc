@@ -1,0 +1,98 @@
+#include "serve/quota.h"
+
+#include <algorithm>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "base/error.h"
+
+namespace tidecp::serve {
+
+namespace asio = boost::asio;
+
+awaitable<void> Quota::Lease::grow_to(size_t amount) {
+  if (amount <= amount_) co_return;
+  if (quota_.overdrawn_ == this || (quota_.waiters_.empty() && quota_.fits(*this, amount))) {
+    quota_.set(*this, amount);
+    co_return;
+  }
+  Waiter waiter{*this, amount, {co_await asio::this_coro::executor, quota_.policy_.patience}};
+  const auto place = quota_.waiters_.insert(quota_.waiters_.end(), &waiter);
+  quota_.grant_waiters();
+  if (waiter.is_granted) co_return;
+  quota_.reclaim(std::chrono::steady_clock::now());
+  boost::system::error_code woken;
+  co_await waiter.wake.async_wait(asio::redirect_error(asio::use_awaitable, woken));
+  if (waiter.is_granted) co_return;
+  quota_.waiters_.erase(place);
+  quota_.grant_waiters();
+  throw Error(Code::kUnavailable, "this node is busy with too many {}", quota_.holders_);
+}
+
+void Quota::Lease::settle(size_t amount) {
+  if (amount == amount_) return;
+  quota_.set(*this, amount);
+  quota_.grant_waiters();
+}
+
+void Quota::Lease::note_progress(size_t done, size_t total) {
+  left_per_done_ = static_cast<double>(total - done) / static_cast<double>(done + 1);
+}
+
+bool Quota::fits(const Lease& lease, size_t amount) const {
+  return used_ - lease.amount_ + amount <= capacity_;
+}
+
+void Quota::set(Lease& lease, size_t amount) {
+  if (lease.amount_ == 0) leases_.insert(&lease);
+  if (amount == 0) leases_.erase(&lease);
+  if (amount == 0 && overdrawn_ == &lease) overdrawn_ = nullptr;
+  used_ = used_ - lease.amount_ + amount;
+  lease.amount_ = amount;
+}
+
+void Quota::grant_waiters() {
+  const auto grant = [this](std::list<Waiter*>::iterator place) {
+    Waiter& waiter = **place;
+    waiters_.erase(place);
+    set(waiter.lease, waiter.amount);
+    waiter.is_granted = true;
+    waiter.wake.cancel();
+  };
+  while (!waiters_.empty() && fits(waiters_.front()->lease, waiters_.front()->amount)) {
+    grant(waiters_.begin());
+  }
+  // There is no need to search a long queue for threads, where no waiter holds any.
+  if (waiters_.empty() || overdrawn_ != nullptr || used_ == leases_.size()) return;
+  const auto largest =
+      std::ranges::max_element(waiters_, {}, [](const Waiter* it) { return it->lease.amount_; });
+  if ((*largest)->lease.amount_ == 0) return;
+  overdrawn_ = &(*largest)->lease;
+  grant(largest);
+}
+
+void Quota::reclaim(Time now) {
+  if (waiters_.empty() && used_ <= capacity_) return;
+  if (now - reclaimed_at_ < ConnectionPolicy::kTick / 2) return;
+  reclaimed_at_ = now;
+  std::vector<std::pair<double, Lease*>> slow;  // With the seconds that each is likely to need.
+  size_t held = 0;
+  for (Lease* lease : leases_) {
+    const Duration waited = lease->client_.waited(now);
+    const Duration silence = lease->client_.silence(now);
+    if (silence == Duration{} || waited < policy_.slow_after) continue;
+    slow.emplace_back(to_seconds(silence) + to_seconds(waited) * lease->left_per_done_, lease);
+    held += lease->amount_;
+  }
+  std::ranges::sort(slow, std::greater());
+  for (const auto& [seconds, lease] : slow) {
+    // Every waiter may depend on the lease that is overdrawn.
+    const bool is_in_the_way =
+        lease == overdrawn_ && !waiters_.empty() && seconds > to_seconds(policy_.slow_after);
+    if (held <= capacity_ / 2 && !is_in_the_way) continue;
+    held -= lease->amount_;
+    lease->client_.expire();
+  }
+}
+
+}  // namespace tidecp::serve

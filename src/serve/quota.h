@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+#include <string>
+
+#include "serve/limits.h"
+#include "serve/socket.h"
+
+namespace tidecp::serve {
+
+// An amount of something, such as memory or threads, that connections share. It is Budget's
+// counterpart on the event loop, and only that thread may use it. Waiters are served in order.
+class Quota {
+ public:
+  // One connection's share, which starts empty. It borrows the quota and the socket.
+  class Lease {
+   public:
+    Lease(Quota& quota, Socket& client) : quota_(quota), client_(client) {}
+    Lease(const Lease&) = delete;
+    Lease& operator=(const Lease&) = delete;
+    ~Lease() { settle(0); }
+
+    // Waits for room. Throws kUnavailable if none comes: never kBusy, because a request that has
+    // not been read may be the resend of an admitted batch.
+    awaitable<void> grow_to(size_t amount);
+
+    // Sets the share to what is really in use, even if that overdraws the quota.
+    void settle(size_t amount);
+
+    // Says how much of a transfer is done, which tells how soon the share will be given back.
+    void note_progress(size_t done, size_t total);
+
+   private:
+    friend Quota;
+
+    Quota& quota_;
+    Socket& client_;
+    size_t amount_ = 0;
+    double left_per_done_ = 1;
+  };
+
+  // `holders` completes the error "this node is busy with too many ...". Borrows the policy.
+  Quota(std::string holders, size_t capacity, const ConnectionPolicy& policy)
+      : holders_(std::move(holders)), capacity_(capacity), policy_(policy) {}
+
+  // While room is short, slow clients may hold only half of it. This expires the sockets of those
+  // that are furthest from finishing. Call it a few times a second.
+  void reclaim(Time now);
+
+ private:
+  struct Waiter {
+    Lease& lease;
+    size_t amount;
+    boost::asio::steady_timer wake;
+    bool is_granted = false;
+  };
+
+  bool fits(const Lease& lease, size_t amount) const;
+  void set(Lease& lease, size_t amount);
+  void grant_waiters();
+
+  const std::string holders_;
+  const size_t capacity_;
+  const ConnectionPolicy& policy_;
+  size_t used_ = 0;
+  absl::flat_hash_set<Lease*> leases_;  // Those that are not empty.
+  std::list<Waiter*> waiters_;
+  Time reclaimed_at_;
+
+  // Bodies grow as they arrive, so half-read ones could fill the quota and wait for each other. To
+  // prevent that, one lease at a time may go past the capacity, until it is given back.
+  Lease* overdrawn_ = nullptr;
+};
+
+}  // namespace tidecp::serve

@@ -1,0 +1,50 @@
+#include "serve/workers.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+namespace tidecp::serve {
+
+namespace asio = boost::asio;
+
+Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
+    : header_memory_("headers", policy.header_mebibytes << 20, policy),
+      prepare_batch_thread_(prepare_batch_thread) {
+  for (const auto& [name, threads, mebibytes] : policy.work) {
+    memory_.emplace_back(std::string(name), mebibytes << 20, policy);
+    threads_.emplace_back(std::string(name), threads, policy);
+  }
+}
+
+awaitable<void> Workers::run(Work work, std::function<void()> job) {
+  // The loop must not end while the job runs, since the job's end resumes this coroutine there.
+  const auto loop = asio::prefer(co_await asio::this_coro::executor,
+                                 asio::execution::outstanding_work_t::tracked);
+  const bool is_batch = work == Work::kBatch;
+  std::exception_ptr failure;
+  const auto start = [&](auto resume) {
+    const auto shared = std::make_shared<decltype(resume)>(std::move(resume));
+    const auto on_thread = [&, shared] {
+      thread_local bool is_prepared = false;
+      if (is_batch && !std::exchange(is_prepared, true) && prepare_batch_thread_ != nullptr) {
+        prepare_batch_thread_();
+      }
+      try {
+        job();
+      } catch (...) {
+        failure = std::current_exception();
+      }
+      asio::post(std::move(*shared));
+    };
+    (is_batch ? batch_threads_ : other_threads_).run(on_thread, Priority::kNormal);
+  };
+  co_await asio::async_initiate<decltype(asio::use_awaitable), void()>(start, asio::use_awaitable);
+  if (failure) std::rethrow_exception(failure);
+}
+
+void Workers::reclaim(Time now) {
+  header_memory_.reclaim(now);
+  for (Quota& quota : memory_) quota.reclaim(now);
+}
+
+}  // namespace tidecp::serve

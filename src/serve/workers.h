@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "env/os/thread_cache.h"
+#include "serve/limits.h"
+#include "serve/quota.h"
+
+namespace tidecp::serve {
+
+// The threads on which handlers run, and the quotas of each kind of work. Only the thread of the
+// event loop may use it.
+class Workers {
+ public:
+  // Borrows the policy. `prepare_batch_thread` may be null. Each thread for batches calls it before
+  // its first handler.
+  Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)());
+
+  Quota& header_memory() { return header_memory_; }
+  Quota& memory(Work work) { return memory_[static_cast<size_t>(work)]; }
+  Quota& threads(Work work) { return threads_[static_cast<size_t>(work)]; }
+
+  // Runs `job` on another thread, and throws what it throws. The caller holds a lease of threads().
+  awaitable<void> run(Work work, std::function<void()> job);
+
+  // Takes memory back from slow clients where it is short.
+  void reclaim(Time now);
+
+ private:
+  Quota header_memory_;
+  std::deque<Quota> memory_;
+  std::deque<Quota> threads_;
+  void (*const prepare_batch_thread_)();
+  os::ThreadCache batch_threads_;
+  os::ThreadCache other_threads_;
+};
+
+}  // namespace tidecp::serve
