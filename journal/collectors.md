@@ -33,15 +33,43 @@ tell apart logs that begin alike. The price is one batch in flight for each log.
   the last row of many finished files. So it is sent, and a later run whose digest differs tries the
   prefixes of that line before it concludes that this is another log. A test grows a file by random
   numbers of bytes, with lost answers and stale receipts, and counts each row.
-- **A rotated copy can be shorter than what was sent**: a gzip still being written, or a copy made just
-  before the last rows. A followed file is not judged until it is quiet, a cut gzip never is, and a log
-  whose first 1,000 entries or more match whole receipts is believed to be a copy.
 - **Small files wait for acknowledgements, not for parsing.** 2,000 files of 20 rows took 3.6 s with 32
   in flight and 1.8 s with 128, on under 1 s of processor time. An earlier run with 32 took 41 s on the
   same processor time, so the cluster's pace decides. Large files stay at 16, to bound memory.
 
 One 3-million-row CSV took 3.1 s to a three-node cluster, and 0.6 s to check again. All figures are
 from a shared 32-core machine with a load average of 50 to 140.
+
+## Logs that partly match
+
+0.3.0 guessed when a log matched only in part. One that differed was sent again whole, and one that ended
+inside a receipt was believed to be a copy if 1,000 entries had matched. Four small cases showed both
+guesses wrong: joined logs gave 9 entries for 6, an older copy 10 for 6, a cut first line 2 for 1, and a
+second log with the same first 1,000 rows lost its other 5. The root is that a count and a digest say nothing
+about part of a batch: 4 rows against a receipt of 6 look the same whether they are old or new.
+
+| Option | Verdict |
+|---|---|
+| Always stop at a partial match | Safe, but it refuses joined logs and shared starts, where the answer can be known. It is now the last resort. |
+| A digest of each row in the ledger | Exact, also for a piece from the middle of a log. But it costs 8 bytes a row in replicated memory, more than the tensor's cell. Not built. |
+| Ask whether the row's cell exists | An absent cell proves a row new, but a present one proves nothing. Cells expire, and a collector's token cannot read them. Not built. |
+| **Two batches of one entry wherever a run starts to add, and a list of the logs' names** | Chosen. |
+
+The lone entries show whether another log goes on in the same way at the one place where copies really part: the
+end of an earlier run. They cost two more acknowledgements for each log and run. Digests add up, so a sliding sum
+finds a later batch at any offset, which tells an edit at that very row from a log that parts there.
+
+With the names in a hash set, every row can be tested for being the start of a known log, which finds a join
+with no header. One equal row is no proof, since equal flows in one second often straddle a rotation, so the match
+is a trial until more receipts agree. A repeated header always starts a new producer, so that the parts are known if
+they come later. Receipts are checked across headers, since 0.3.0 sent a joined file as one log.
+
+- **A cut first line keeps its wrong value.** `...,44` with no ending is also how editors save a finished file, and an
+  entry cannot be taken back. It is sent under a name apart, so that `...,443` finds it later, but never mistakes
+  another log's whole `...,44` for its own beginning. A later join with no header does not find such a log.
+- **Files that begin alike go shortest first.** The older copy then ends at a receipt, and passes at every later run.
+- **A quiet file kept no descriptor**, so a rename took its last rows out of reach. Now it keeps one, and only the
+  parser's buffers are freed. After a truncation the reader moves to the copy that holds its last 256 bytes.
 
 ## Reading
 

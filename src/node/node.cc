@@ -102,6 +102,20 @@ std::vector<ledger::Account> Node::receipts(const std::string& producer) {
   });
 }
 
+std::vector<std::string> Node::producers(const std::string& prefix) {
+  return locked(env_, [&] {
+    await_arrival();
+    ledger_.confirm();
+    const ledger::Coverage& admitted = ledger_.state().book.admitted;
+    std::vector<std::string> names;
+    for (auto it = admitted.lower_bound(prefix);
+         it != admitted.end() && it->first.starts_with(prefix); ++it) {
+      names.push_back(it->first);
+    }
+    return names;
+  });
+}
+
 std::shared_ptr<const serve::View> Node::view(const serve::Query& query) {
   return locked(env_, [&] { return reads_.view(query); });
 }

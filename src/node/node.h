@@ -19,6 +19,7 @@ class Node final : public serve::Service {
   serve::Acknowledgement put(const std::string& producer, uint64_t seq,
                              tensor::Entries entries) override;
   std::vector<ledger::Account> receipts(const std::string& producer) override;
+  std::vector<std::string> producers(const std::string& prefix) override;
   std::shared_ptr<const serve::View> view(const serve::Query& query) override;
   std::shared_ptr<const serve::View> pin(Duration duration) override;
   serve::ClusterStatus cluster() override;

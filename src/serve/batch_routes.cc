@@ -79,6 +79,11 @@ void get_producer(Service& service, Call& call) {
                           {"receipts", std::move(receipts)}});
 }
 
+void list_producers(Service& service, Call& call) {
+  const std::vector<std::string> names = service.producers(call.text("prefix").value_or(""));
+  call.reply(json::object{{"producers", json::array(names.begin(), names.end())}});
+}
+
 }  // namespace
 
 Routes batch_routes(Service& service) {
@@ -86,6 +91,8 @@ Routes batch_routes(Service& service) {
   return {
       {"PUT", "/v1/batches/{producer}/{seq}", Audience::kCollector,
        [&service, memory](Call& call) { put_batch(service, *memory, call); }, Work::kBatch},
+      {"GET", "/v1/producers", Audience::kAnyToken,
+       std::bind_front(list_producers, std::ref(service))},
       {"GET", "/v1/producers/{producer}", Audience::kAnyToken,
        std::bind_front(get_producer, std::ref(service))},
   };

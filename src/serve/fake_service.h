@@ -116,6 +116,8 @@ class FakeService final : public Service {
     return accounts;
   }
 
+  std::vector<std::string> producers(const std::string& prefix) override { return {prefix + "a"}; }
+
   std::shared_ptr<const View> view(const Query& query) override {
     if (query.version.value_or(42) < 42) throw Error(Code::kGone, "that version has expired");
     if (query.version > 42U) throw Error(Code::kNotFound, "that version is not published");

@@ -189,6 +189,9 @@ class Service {
   // What a producer's admitted batches held, ascending, including those that no version covers yet.
   virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;
 
+  // The names that begin with `prefix` and have an admitted batch, ascending.
+  virtual std::vector<std::string> producers(const std::string& prefix) = 0;
+
   // Throws kNotFound, kGone or kUnavailable. A view stays usable for at least 10 s.
   virtual std::shared_ptr<const View> view(const Query& query) = 0;
 

@@ -55,7 +55,7 @@ void read_log(BytesView bytes) {
   check(write(file, bytes.data(), bytes.size()) == bytes.size(), "there is memory for the log");
   ingest::Input input(fmt::format("/proc/self/fd/{}", file));
   ingest::Log log(input, options, [](uint64_t, std::string_view) {});
-  while (log.next(true) != nullptr) log.cut_forms();
+  while (const ingest::Entry* const entry = log.next(true)) log.cut_forms(*entry);
 }
 
 std::vector<Bytes> sample_logs() {

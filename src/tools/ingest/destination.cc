@@ -14,6 +14,16 @@ class ToCluster final : public Destination {
   ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience)
       : cluster_(cluster), schema_(schema), patience_(patience) {}
 
+  std::vector<std::string> producers(const std::string& prefix) override {
+    const auto document =
+        cluster_.get_json("/v1/producers?prefix=" + client::percent_encode(prefix), patience_);
+    try {
+      return boost::json::value_to<std::vector<std::string>>(document.at("producers"));
+    } catch (const std::exception&) {
+      throw Error(Code::kCorrupt, "the cluster's list of producers is malformed");
+    }
+  }
+
   std::vector<Receipt> receipts(const std::string& producer) override {
     const auto document =
         cluster_.get_json("/v1/producers/" + client::percent_encode(producer), patience_);
@@ -46,6 +56,8 @@ class ToCluster final : public Destination {
 class ToStandardOutput final : public Destination {
  public:
   explicit ToStandardOutput(flows::Schema schema) : schema_(schema) {}
+
+  std::vector<std::string> producers(const std::string& /*prefix*/) override { return {}; }
 
   std::vector<Receipt> receipts(const std::string& /*producer*/) override { return {}; }
 

@@ -22,10 +22,14 @@ class Destination {
  public:
   virtual ~Destination() = default;
 
+  // The producers whose names begin with `prefix`.
+  virtual std::vector<std::string> producers(const std::string& prefix) = 0;
+
   // In order of seq. The newest may be missing.
   virtual std::vector<Receipt> receipts(const std::string& producer) = 0;
 
-  // Returns once the batch is acknowledged. Throws kConflict if its id has other content.
+  // Returns once the batch is acknowledged. Throws kConflict if its id has other content, and kGone
+  // if the id is taken and its content can no longer be compared.
   virtual void put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) = 0;
 };
 

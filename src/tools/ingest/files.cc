@@ -66,6 +66,24 @@ std::vector<Found> find_files(std::span<const std::string> paths) {
   return std::move(finder.found);
 }
 
+std::vector<std::string> rotated_from(const std::string& path,
+                                      std::chrono::system_clock::time_point since) {
+  const fs::path file = fs::absolute(path);
+  std::vector<std::string> copies;
+  std::error_code error;
+  for (fs::directory_iterator other(file.parent_path(), error), end; other != end;
+       other.increment(error)) {
+    struct stat status{};
+    if (other->path() != file &&
+        other->path().filename().string().starts_with(file.stem().string()) &&
+        stat(other->path().c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
+        access(other->path().c_str(), R_OK) == 0 && Stamp::of(status).written >= since) {
+      copies.push_back(other->path());
+    }
+  }
+  return copies;
+}
+
 bool is_other_zeek_log(std::string_view path) {
   constexpr std::string_view kOthers =
       " analyzer analyzer_debug broker capture_loss cluster config conn-summary dce_rpc dhcp "

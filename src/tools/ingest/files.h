@@ -40,6 +40,11 @@ struct Found {
 // folders under a path are left out. "-" is standard input.
 std::vector<Found> find_files(std::span<const std::string> paths);
 
+// Where a rotation may have copied `path` to: the other files of its folder whose names begin like
+// its own, and that were written at `since` or later.
+std::vector<std::string> rotated_from(const std::string& path,
+                                      std::chrono::system_clock::time_point since);
+
 // Whether the file is named as a Zeek log other than conn. That excuses only its being unreadable,
 // as Zeek's stderr.log is. Rows that can be read are judged by what they hold.
 bool is_other_zeek_log(std::string_view path);

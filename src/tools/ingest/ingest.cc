@@ -1,5 +1,6 @@
 #include "tools/ingest/ingest.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <thread>
@@ -18,8 +19,19 @@ class Ingest {
   Ingest(const Plan& plan, Destination& destination, Report& report, const std::atomic<bool>& stop)
       : plan_(plan), destination_(destination), report_(report), stop_(stop) {}
 
-  // A file that was rotated out of sight is still visited while it is open, for its last rows.
   void pass() {
+    cluster_failed_ = false;
+    const std::vector<Source*> due = find_due();
+    if (std::ranges::any_of(due, &Source::starts_anew) && !learn_starts()) return;
+    for (const std::vector<Source*>& wave : into_waves(due)) visit(wave);
+    starts_.pending.clear();
+    std::vector<Source*> blocked;
+    std::ranges::copy_if(due, std::back_inserter(blocked), &Source::is_blocked);
+    visit(blocked);
+  }
+
+ private:
+  std::vector<Source*> find_due() {
     std::vector<Source*> due;
     std::set<FileId> listed;
     for (Found& file : find_files(plan_.paths)) {
@@ -29,30 +41,78 @@ class Ingest {
       }
       if (!plan_.follow) report_.add({.expected_bytes = file.stamp.bytes});
       listed.insert(file.id);
-      Source& source = sources_.try_emplace(file.id, plan_, destination_, report_).first->second;
+      Source& source =
+          sources_.try_emplace(file.id, plan_, starts_, destination_, report_).first->second;
       source.found(std::move(file));
       if (source.needs_visit()) due.push_back(&source);
     }
-    std::erase_if(sources_, [&](const auto& entry) {
-      return !listed.contains(entry.first) && !entry.second.is_open();
-    });
-    for (auto& [id, source] : sources_) {
-      if (!listed.contains(id)) due.push_back(&source);
+    for (auto it = sources_.begin(); it != sources_.end();) {
+      auto& [id, source] = *it;
+      const bool is_listed = listed.contains(id);
+      if (!is_listed && !source.lost()) {
+        it = sources_.erase(it);
+        continue;
+      }
+      if (!is_listed && source.needs_visit()) due.push_back(&source);
+      ++it;
     }
-    visit(due);
+    return due;
   }
 
- private:
+  // A follower waits for the cluster, however long it is away.
+  bool learn_starts() {
+    try {
+      starts_.learn(destination_, plan_.upload.sensor);
+      return true;
+    } catch (const Error& error) {
+      if (!plan_.follow || error.code() != Code::kUnavailable) throw;
+      report_.say(fmt::format("waiting: {}", error.what()));
+      return false;
+    }
+  }
+
+  // Files that begin alike go one after another, the shortest first. An older copy then ends where
+  // a receipt does, and so can be checked at every later run.
+  std::vector<std::vector<Source*>> into_waves(const std::vector<Source*>& due) {
+    std::vector<std::optional<Source::Glance>> glances(due.size());
+    if (due.size() > 1) {
+      std::atomic<size_t> next = 0;
+      std::vector<std::jthread> jobs(std::min({plan_.jobs, kLargeJobs, due.size()}));
+      for (std::jthread& job : jobs) {
+        job = std::jthread([&] {
+          for (size_t i; (i = next++) < due.size();) {
+            if (due[i]->starts_anew()) glances[i] = due[i]->glance();
+          }
+        });
+      }
+    }
+    std::map<uint64_t, std::multimap<uint64_t, size_t>> alike;
+    for (size_t i = 0; i < due.size(); ++i) {
+      if (glances[i]) alike[glances[i]->name].emplace(glances[i]->bytes, i);
+    }
+    std::vector<size_t> wave_of(due.size());
+    for (const auto& [name, files] : alike) {
+      starts_.known.insert(name);
+      starts_.pending.insert(name);
+      for (size_t wave = 0; const auto& [bytes, i] : files) wave_of[i] = wave++;
+    }
+    std::vector<std::vector<Source*>> waves;
+    for (size_t i = 0; i < due.size(); ++i) {
+      waves.resize(std::max(waves.size(), wave_of[i] + 1));
+      waves[wave_of[i]].push_back(due[i]);
+    }
+    return waves;
+  }
+
   void visit(const std::vector<Source*>& due) {
     std::array<std::vector<Source*>, 2> queues;
     for (Source* source : due) {
       queues[plan_.jobs > kLargeJobs && source->bytes() > kLargeBytes].push_back(source);
     }
     std::array<std::atomic<size_t>, 2> next{};
-    std::atomic<bool> cluster_failed = false;
     const auto work = [&](bool large) {
-      for (size_t i; (i = next[large]++) < queues[large].size() && !stop_ && !cluster_failed;) {
-        if (queues[large][i]->visit(stop_)) cluster_failed = true;
+      for (size_t i; (i = next[large]++) < queues[large].size() && !stop_ && !cluster_failed_;) {
+        if (queues[large][i]->visit(stop_)) cluster_failed_ = true;
       }
     };
     std::vector<std::jthread> jobs;
@@ -74,6 +134,8 @@ class Ingest {
   Destination& destination_;
   Report& report_;
   const std::atomic<bool>& stop_;
+  std::atomic<bool> cluster_failed_ = false;
+  Starts starts_;
   std::map<FileId, Source> sources_;
   std::set<std::string> unreadable_;
 };

@@ -18,6 +18,10 @@ struct Plan {
   bool follow = false;
   Duration poll = 1s;
   Duration settle = 60s;
+
+  // A writer may go on with a file that was rotated out of the paths. That file is followed until
+  // it has been quiet for this long.
+  Duration watch_rotated = 10min;
 };
 
 // Sends the logs, and returns when all are done or soon after `stop`. A file that fails is reported

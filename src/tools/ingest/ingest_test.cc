@@ -4,11 +4,14 @@
 #include <random>
 
 #include "tools/ingest/testing.h"
+#include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::string_literals;
+using testing::HasSubstr;
 
 const std::string kHeader = "src,dst,ts,port,count\n";
 
@@ -89,14 +92,29 @@ TEST_F(OnceTest, CrashesStaleReceiptsAndCutsAtAnyByteAddNothingTwice) {
   EXPECT_EQ(held(), ports({{0, 400}}));
 }
 
-TEST_F(OnceTest, LogsThatBeginAlikeAreEachSentOnce) {
+TEST_F(OnceTest, LogsThatPartInsideABatchAreRefusedUntilTheyHaveAnotherSensor) {
   write("a.csv", kHeader + rows(0, 3) + rows(100, 130));
-  write("b.csv", kHeader + rows(0, 3) + rows(200, 202));
-  write("c.csv", kHeader + rows(0, 3) + rows(300, 340));
-  write("copy.csv", kHeader + rows(0, 3) + rows(300, 340));
-  EXPECT_EQ(run(cluster_).failed_files, 0);
-  EXPECT_EQ(run(cluster_).sent, 0);
-  EXPECT_EQ(held(), ports({{0, 3}, {0, 3}, {0, 3}, {100, 130}, {200, 202}, {300, 340}}));
+  run(cluster_);
+  write("a.csv", kHeader + rows(0, 3) + rows(200, 230));
+  EXPECT_EQ(run(cluster_).failed_files, 1);
+  EXPECT_THAT(messages_, HasSubstr("from line 4 on it may be edited"));
+  EXPECT_EQ(held(), ports({{0, 3}, {100, 130}}));
+  plan_.upload.sensor = "other";
+  EXPECT_EQ(run(cluster_).sent, 33);
+}
+
+TEST_F(OnceTest, AnEditAtAnyRowButTheFirstAddsNoOtherRow) {
+  for (const int size : {12, 25}) {
+    write("a.csv", kHeader + rows(0, size));
+    run(cluster_);
+  }
+  for (int at = 1; at < 24; ++at) {
+    for (const std::string& edit : {""s, rows(99, 100), rows(99, 100) + rows(at, at + 1)}) {
+      write("a.csv", kHeader + rows(0, at) + edit + rows(at + 1, 25));
+      EXPECT_EQ(run(cluster_).failed_files, 1) << at << edit;
+    }
+  }
+  EXPECT_EQ(held(), ports({{0, 25}}));
 }
 
 TEST_F(OnceTest, AnEarlierCopyAndACutGzipAddNothing) {
@@ -105,17 +123,122 @@ TEST_F(OnceTest, AnEarlierCopyAndACutGzipAddNothing) {
   run(cluster_);
   write("copy.csv", kHeader + rows(0, 2500));
   fs::resize_file(folder_ / "a.gz", fs::file_size(folder_ / "a.gz") / 3);
-  EXPECT_EQ(run(cluster_).failed_files, 1);
-  EXPECT_THAT(messages_, testing::HasSubstr("ends early"));
-  EXPECT_THAT(messages_, testing::HasSubstr("earlier copy"));
+  EXPECT_EQ(run(cluster_).failed_files, 2);
+  EXPECT_THAT(messages_, HasSubstr("ends early"));
+  EXPECT_THAT(messages_, HasSubstr("older copy"));
   EXPECT_EQ(held(), ports({{0, 3000}}));
+}
+
+TEST_F(OnceTest, AFlowThatEqualsTheFirstOfAnotherLogStillCounts) {
+  write("a.csv", kHeader + rows(0, 21));
+  write("b.csv", kHeader + rows(20, 30) + rows(0, 1) + rows(30, 35) + rows(20, 21));
+  EXPECT_EQ(run(cluster_).sent, 38);
+  EXPECT_EQ(run(cluster_).summary(), "38 rows in 2 files: 0 sent, 38 sent before");
+}
+
+TEST_F(OnceTest, AnIdTooOldToCompareIsSettledByTheReceipts) {
+  write("a.csv", kHeader + rows(0, 25));
+  run(cluster_);
+  append("a.csv", rows(25, 30));
+  cluster_.forgets = true;
+  cluster_.stale_answers = 1;
+  EXPECT_EQ(run(cluster_).summary(), "30 rows in 1 file: 5 sent, 25 sent before");
+  EXPECT_EQ(held(), ports({{0, 30}}));
 }
 
 TEST_F(OnceTest, APipeIsCheckedLikeAFile) {
   EXPECT_EQ(run_piped(kHeader + rows(0, 15)).sent, 15);
   EXPECT_EQ(run_piped(kHeader + rows(0, 18)).sent, 3);
-  EXPECT_EQ(run_piped(kHeader + rows(0, 1) + rows(50, 80)).sent, 31);
-  EXPECT_EQ(held(), ports({{0, 18}, {0, 1}, {50, 80}}));
+  EXPECT_EQ(run_piped(kHeader + rows(0, 1) + rows(50, 80)).sent, 30);
+  EXPECT_EQ(run_piped(kHeader + rows(80, 90) + rows(0, 18)).sent, 10);
+  EXPECT_EQ(held(), ports({{0, 18}, {50, 90}}));
+}
+
+// A folder of logs that grow by any number of bytes, rotate, and are copied and joined.
+class HistoryTest : public OnceTest {
+ protected:
+  void begin(uint32_t seed) {
+    random_.seed(seed);
+    plan_.upload.sensor = fmt::format("seed{}", seed);
+    plan_.upload.batch_entries = 3 + below(20);
+    for (const auto& file : fs::directory_iterator(folder_)) fs::remove(file);
+    finished_.clear();
+    text_ = kHeader;
+    written_ = 0;
+  }
+
+  size_t below(size_t end) { return random_() % end; }
+  std::string new_name() { return fmt::format("{}.csv", files_++); }
+
+  void grow(bool to_the_end) {
+    const int more = 1 + below(below(3) == 0 ? 40 : 4);
+    text_ += rows(rows_, rows_ + more);
+    rows_ += more;
+    const size_t size = text_.size() - (to_the_end ? 0 : below(text_.size() - written_));
+    append("live.csv", text_.substr(written_, size - written_));
+    written_ = size;
+  }
+
+  void rotate() {
+    grow(true);
+    if (below(2) == 0) {
+      fs::rename(folder_ / "live.csv", folder_ / new_name());
+    } else {
+      append_gzip(new_name() + ".gz", text_);
+      write("live.csv", "");
+    }
+    finished_.push_back(std::exchange(text_, kHeader));
+    written_ = 0;
+  }
+
+  void join() {
+    std::string text = kHeader;
+    const bool with_headers = below(2) == 0;
+    for (size_t parts = 2 + below(2); parts-- > 0;) {
+      const std::string& part = finished_[below(finished_.size())];
+      if (contains(text, part.substr(kHeader.size()))) continue;
+      text += part.substr(with_headers ? 0 : kHeader.size());
+    }
+    write(new_name(), text);
+  }
+
+  // An older copy may be refused. It is taken away after one run.
+  void act() {
+    const size_t action = below(10);
+    if (action < 5) grow(false);
+    if (action == 5 || action == 6) rotate();
+    if (action == 7 && !finished_.empty()) join();
+    if (action == 8 && !finished_.empty()) write(new_name(), finished_[below(finished_.size())]);
+    if (action == 9)
+      write("older.csv", text_.substr(0, text_.rfind('\n', below(written_ + 1)) + 1));
+  }
+
+  std::mt19937 random_;
+  std::vector<std::string> finished_;
+  std::string text_;  // Of the live log, of which `written_` bytes are in its file.
+  size_t written_ = 0;
+  int rows_ = 0;
+  int files_ = 0;
+};
+
+TEST_F(HistoryTest, EveryRowCountsOnceWhateverHappensToItsLog) {
+  for (uint32_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    begin(seed);
+    for (int step = 0; step < 25; ++step) {
+      act();
+      if (below(2) == 0) continue;
+      cluster_.answers_left = below(3) == 0 ? below(6) : 1 << 30;
+      run(cluster_);
+      fs::remove(folder_ / "older.csv");
+    }
+    grow(true);
+    fs::remove(folder_ / "older.csv");
+    cluster_.answers_left = 1 << 30;
+    ASSERT_EQ(run(cluster_).failed_files, 0) << messages_;
+    ASSERT_EQ(held(), ports({{0, std::exchange(rows_, 0)}}));
+    cluster_.clear();
+  }
 }
 
 TEST_F(OnceTest, SensorsKeepEqualLogsApart) {

@@ -26,9 +26,11 @@ size_t checked(ssize_t result, std::string_view doing) {
 
 }  // namespace
 
-Input::Input(const std::string& path)
-    : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open it")),
-      gzip_(std::make_unique<z_stream>()) {
+Input::Input(const std::string& path, uint64_t limit)
+    : Input(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), limit) {}
+
+Input::Input(int fd, uint64_t limit)
+    : fd_(checked(fd, "open it")), limit_(limit), gzip_(std::make_unique<z_stream>()) {
   is_pipe_ = !S_ISREG(status().st_mode) || lseek(fd_, 0, SEEK_CUR) != 0;
   check(inflateInit2(gzip_.get(), MAX_WBITS + 16) == Z_OK, "zlib starts");
 }
@@ -49,6 +51,8 @@ bool Input::read(Bytes& out) {
   for (bool more = true; more && out.size() == before;) {
     more = packing_ == Packing::kGzip && !raw_.empty() ? true : fill();
     if (packing_ == Packing::kUnknown) {
+      // A writer that keeps its place in a truncated file leaves a hole of zeros before its rows.
+      raw_.erase(0, raw_.find_first_not_of('\0'));
       if (kGzipMagic.starts_with(raw_)) continue;
       packing_ = raw_.starts_with(kGzipMagic) ? Packing::kGzip : Packing::kPlain;
     }
@@ -63,13 +67,17 @@ bool Input::read(Bytes& out) {
 }
 
 bool Input::fill() {
+  if (offset_ >= limit_) return false;
   const size_t old = raw_.size();
   raw_.resize(old + kChunkBytes);
-  const size_t size = is_pipe_ ? read_pipe(&raw_[old], kChunkBytes)
-                               : checked(pread(fd_, &raw_[old], kChunkBytes, offset_), "read it");
+  size_t size = is_pipe_ ? read_pipe(&raw_[old], kChunkBytes)
+                         : checked(pread(fd_, &raw_[old], kChunkBytes, offset_), "read it");
+  // The look comes after the read, so that bytes of the file's next life are never taken.
+  if (size > 0 && was_rewritten()) size = 0;
   raw_.resize(old + size);
   offset_ += size;
-  if (size > 0) tail_ = raw_.substr(raw_.size() - std::min(size, kTailBytes));
+  tail_.append(raw_, raw_.size() - std::min(size, kTailBytes));
+  tail_.erase(0, tail_.size() - std::min(tail_.size(), kTailBytes));
   return size > 0;
 }
 
@@ -124,11 +132,29 @@ void Input::rewind() {
   closed_ = in_member_ = false;
 }
 
-bool Input::was_rewritten() const {
-  if (is_pipe_) return false;
+bool Input::holds_what_was_read(int fd) const {
   Bytes now(tail_.size(), '\0');
-  now.resize(checked(pread(fd_, now.data(), now.size(), offset_ - now.size()), "read it"));
-  return now != tail_;
+  now.resize(checked(pread(fd, now.data(), now.size(), offset_ - now.size()), "read it"));
+  return now == tail_;
+}
+
+bool Input::move_to(const std::string& path) {
+  Input copy(path);
+  if (!holds_what_was_read(copy.fd_)) return false;
+  std::swap(fd_, copy.fd_);
+  return true;
+}
+
+std::unique_ptr<Input> Input::reopen() const {
+  return std::unique_ptr<Input>(new Input(dup(fd_), limit_));
+}
+
+uint64_t Input::text_bytes() const {
+  const uint64_t bytes = status().st_size;
+  uint32_t trailer = 0;
+  if (!is_gzip() || bytes < sizeof trailer) return bytes;
+  checked(pread(fd_, &trailer, sizeof trailer, bytes - sizeof trailer), "read it");
+  return trailer;
 }
 
 }  // namespace tidecp::ingest

@@ -16,8 +16,8 @@ namespace tidecp::ingest {
 // throw kIo, or kCorrupt for damaged gzip. One thread at a time.
 class Input {
  public:
-  // "-" is standard input.
-  explicit Input(const std::string& path);
+  // "-" is standard input. A file seems to end at `limit`, if it is longer.
+  explicit Input(const std::string& path, uint64_t limit = UINT64_MAX);
   Input(const Input&) = delete;
   ~Input();
 
@@ -32,12 +32,28 @@ class Input {
   bool is_closed() const { return closed_; }       // A pipe whose writer has gone.
   bool inside_gzip() const { return in_member_; }  // To end here would be to end early.
   uint64_t offset() const { return offset_; }      // Before gunzipping.
+  bool is_gzip() const { return packing_ == Packing::kGzip; }
   struct stat status() const;
 
-  // Whether what was read is no longer in the file, as after a rotation by copy and truncate.
-  bool was_rewritten() const;
+  // The size of a file that has been read from. For gzip it is what the last member says it holds.
+  uint64_t text_bytes() const;
+
+  // Whether what was read is no longer in the file, as after a rotation by copy and truncate. Such
+  // a file gives no more bytes until it is rewound.
+  bool was_rewritten() const { return !is_pipe_ && !holds_what_was_read(fd_); }
+
+  // Goes on in the file at `path`, if that is a copy of what was read, and says whether it is.
+  bool move_to(const std::string& path);
+
+  // Another handle on the same file, whatever its name is by now, at its start.
+  std::unique_ptr<Input> reopen() const;
+
+  // Frees the buffer of a file that is left alone for now.
+  void rest() { raw_.shrink_to_fit(); }
 
  private:
+  Input(int fd, uint64_t limit);
+  bool holds_what_was_read(int fd) const;
   bool fill();
   size_t read_pipe(char* into, size_t size);
   void inflate_into(Bytes& out);
@@ -45,6 +61,7 @@ class Input {
   using File = std::unique_ptr<FILE, int (*)(FILE*)>;
 
   int fd_;
+  const uint64_t limit_;
   bool is_pipe_ = false;
   bool closed_ = false;
   bool keeping_ = true;

@@ -45,6 +45,7 @@ std::optional<std::string_view> Lines::next(bool complete) {
     if (end != text_.npos) return take(end - start_, true);
   } while (fill());
   if (start_ == text_.size() || !(input_->is_pipe() ? input_->is_closed() : complete)) return {};
+  if (input_->was_rewritten()) return {};  // The rest of this line is lost.
   return take(text_.size() - start_, false);
 }
 

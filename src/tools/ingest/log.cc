@@ -1,5 +1,7 @@
 #include "tools/ingest/log.h"
 
+#include "base/bytes.h"
+#include "tensor/entries.h"
 #include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
@@ -37,16 +39,31 @@ void Log::rewind() {
   last_time_ = unclosed_lines_ = 0;
   ended_ = false;
   complaints_.clear();
+  inherit(inherited_);
 }
 
-const Row* Log::next(bool complete) {
+void Log::inherit(std::string header) {
+  header_ = inherited_ = std::move(header);
+  if (!header_.empty()) format_->parse(header_);
+}
+
+const Entry* Log::next(bool complete) {
+  line_ = {};
   while (const auto line = lines_.next(complete)) {
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
       format_ = make_json_format(options_);
     }
-    row_ = parse(line_ = *line);
-    if (count(row_)) return &row_;
+    const Row row = parse(*line);
+    if (count(row)) {
+      entry_ = entry_of(row, line_ = *line);
+      entry_.follows_header = std::exchange(follows_header_, false);
+      return &entry_;
+    }
+    if (row.kind == Kind::kNothing && is_header(*line)) {
+      header_ = *line;
+      follows_header_ = true;
+    }
   }
   ended_ = input_.is_pipe() ? input_.is_closed() : complete;
   if (ended_) {
@@ -54,6 +71,28 @@ const Row* Log::next(bool complete) {
     if (tally_.broken > 0 && tally_.broken == tally_.rows()) refuse();
   }
   return nullptr;
+}
+
+bool Log::is_header(std::string_view line) const {
+  if (!options_.schema.is_flows() || !options_.fields.empty() || starts_json(line)) return false;
+  const std::unique_ptr<Format> table = make_table_format(options_);
+  table->parse(line);
+  return table->doubt().empty();
+}
+
+// Clusters hold names that earlier releases made, so this formula cannot change. It leaves out the
+// line's last field, which may have been cut short at an earlier run.
+Entry Log::entry_of(const Row& row, std::string_view line) const {
+  uint64_t cell = 0;
+  for (int mode = 0; mode < options_.schema.modes(); ++mode) {
+    cell += tensor::digest_term(mode, row.cell[mode]);
+  }
+  return {.cell = row.cell,
+          .count = row.count,
+          .digest = tensor::cell_digest(cell, row.count),
+          .name = checksum(line.substr(0, line.find_last_of("\t,;| ")), cell + row.seconds),
+          .line = lines_.number(),
+          .is_whole = lines_.was_ended()};
 }
 
 // A quoted field may span lines. But a stray quote must not swallow the good rows after it, so a
@@ -135,13 +174,14 @@ void Log::refuse() const {
   throw Error(Code::kInvalid, "no row of it can be read; line {}: {}", line, fault);
 }
 
-std::vector<Row> Log::cut_forms() {
-  std::vector<Row> rows;
-  for (size_t size = line_.size(); size-- > 0;) {
-    Row row = format_->parse(line_.substr(0, size));
-    if (row.kind == Kind::kEntry) rows.push_back(std::move(row));
+std::vector<Entry> Log::cut_forms(const Entry& entry) {
+  std::vector<Entry> forms;
+  if (entry.line != entry_.line || starts_json(line_)) return forms;
+  for (size_t size = line_.size(); size-- > 1;) {
+    const Row row = format_->parse(line_.substr(0, size));
+    if (row.kind == Kind::kEntry) forms.push_back(entry_of(row, line_.substr(0, size)));
   }
-  return rows;
+  return forms;
 }
 
 }  // namespace tidecp::ingest

@@ -20,6 +20,17 @@ struct Tally {
   uint64_t rows() const { return entries + portless + replies + zeros + others + broken; }
 };
 
+// A row that is to be counted, and what tells it from others.
+struct Entry {
+  std::array<Key, kMaxModes> cell;
+  double count = 1;
+  uint64_t digest = 0;  // Its part of a receipt's digest.
+  uint64_t name = 0;    // That of a log which begins with it.
+  uint64_t line = 0;
+  bool follows_header = false;
+  bool is_whole = true;  // Its line has an ending, and so was not cut short.
+};
+
 // The entries of one log, in whichever format its first lines show. Borrows its input and options.
 class Log {
  public:
@@ -30,22 +41,32 @@ class Log {
 
   // The next entry, valid until the next call, or null for now. `complete` says that a file will
   // not grow. Throws kInvalid if this is not a log that can be read.
-  const Row* next(bool complete);
+  const Entry* next(bool complete);
 
   // Whether the last null meant that there will be no more.
   bool ended() const { return ended_; }
 
+  // Whether it stops in the middle of gzip data, which is a fault of the file and not of its rows.
+  bool is_cut_off() const { return input_.inside_gzip(); }
+
   void rewind();
 
-  // Of the last entry: its line, and what it would have been had that line been cut short.
-  std::string_view line() const { return line_; }
+  // The header in force, or empty. A truncated file goes on under the one that it had, which
+  // inherit() passes on before the first entry is read.
+  const std::string& header() const { return header_; }
+  void inherit(std::string header);
+
   uint64_t line_number() const { return lines_.number(); }
-  std::vector<Row> cut_forms();
+
+  // What `entry` would have been had its line been cut short. Empty unless it is the last given.
+  std::vector<Entry> cut_forms(const Entry& entry);
 
   const Tally& tally() const { return tally_; }
 
  private:
   Row parse(std::string_view line);
+  bool is_header(std::string_view line) const;
+  Entry entry_of(const Row& row, std::string_view line) const;
   bool count(const Row& row);
   void count_broken(uint64_t line, std::string_view fault);
   void give_up_quote();
@@ -59,8 +80,11 @@ class Log {
   std::unique_ptr<Format> format_;
   Replies replies_;
   Tally tally_;
-  Row row_;
-  std::string_view line_;
+  Entry entry_;
+  std::string_view line_;  // That of `entry_`, until the next call.
+  std::string inherited_;
+  std::string header_;
+  bool follows_header_ = false;
   uint64_t last_time_ = 0;
   bool ended_ = false;
 

@@ -18,6 +18,15 @@ namespace tidecp::ingest {
 // Admits batches by the cluster's rules.
 class FakeCluster final : public Destination {
  public:
+  std::vector<std::string> producers(const std::string& prefix) override {
+    const std::lock_guard lock(mutex_);
+    std::vector<std::string> names;
+    for (const auto& [name, batches] : batches_) {
+      if (name.starts_with(prefix) && !batches.empty()) names.push_back(name);
+    }
+    return names;
+  }
+
   std::vector<Receipt> receipts(const std::string& producer) override {
     const std::lock_guard lock(mutex_);
     std::vector<Receipt> receipts;
@@ -34,6 +43,7 @@ class FakeCluster final : public Destination {
   void put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
     const std::lock_guard lock(mutex_);
     const auto [stored, is_new] = batches_[producer].emplace(seq, entries);
+    if (!is_new && forgets) throw Error(Code::kGone, "it can no longer be compared");
     if (stored->second != entries) throw Error(Code::kConflict, "other content");
     if (is_new) all_.append(entries);
     if (--answers_left < 0) throw Error(Code::kUnavailable, "stored, but the answer was lost");
@@ -44,6 +54,12 @@ class FakeCluster final : public Destination {
     return all_;
   }
 
+  void clear() {
+    batches_.clear();
+    all_ = {};
+  }
+
+  bool forgets = false;
   int stale_answers = 0;
   int answers_left = 1 << 30;
 

@@ -1,20 +1,15 @@
 #pragma once
 
-#include <deque>
 #include <future>
 
-#include "tools/ingest/destination.h"
-#include "tools/ingest/log.h"
+#include "tools/ingest/matcher.h"
 
 namespace tidecp::ingest {
 
-// Sends each entry of one log exactly once, with no state but the cluster's receipts.
+// Sends the entries of one log that the cluster lacks.
 //
-// The log's first entry names its producer, so the name survives growth, renaming and gzip. Batches
-// go one at a time, as seq 0, 1, 2 and so on, so what is admitted is always a prefix of the log.
-// An upload first checks the log against the receipts, and sends what follows them. If they are of
-// another log that begins alike, it moves on to the next name. An id takes only one content, so of
-// two uploads that race, one gets a conflict and starts over.
+// Batches go one at a time, so what is admitted is always the start of a chain. An id takes only
+// one content, so of two uploads that race, one is refused and reads the receipts again.
 //
 // Borrows what it is given. One thread at a time.
 class Upload {
@@ -24,44 +19,49 @@ class Upload {
     size_t batch_entries = 1 << 17;
   };
 
-  using Note = std::function<void(std::string_view)>;
-
   Upload(Input& input, Log& log, const Options& options, const Settings& settings,
-         Destination& destination, Note note);
+         const Starts& starts, Destination& destination, Matcher::Note note);
 
   // Handles up to a batch of entries, and returns whether there may be more right now. When it
-  // returns false, all that was read is acknowledged. `complete` says that a file will not grow.
+  // returns false, all that was new is acknowledged. `complete` says that a file will not grow.
   bool step(bool complete);
 
+  // Whether the last step ended at the start of a pending log.
+  bool is_blocked() const { return is_blocked_; }
+
   uint64_t sent() const { return sent_; }  // Entries that this upload had acknowledged.
-  uint64_t safe() const { return safe_; }  // Entries that the cluster is known to have.
+
+  // Entries that the cluster is known to have.
+  uint64_t safe() const { return matcher_->matched() + sent_ - sent_before_start_; }
 
  private:
   bool advance(bool complete);
-  void look_up(const Row& first);
-  bool matches_receipts(const Row& row);
-  bool is_accounted_for();
-  uint64_t name_of(const Row& row) const;
-  uint64_t digest_of(const Row& row) const;
+  void add(const Entry& entry);
   void send();
+  void flush();
   void await_acknowledgement();
-  void start_over();
+  void start();
 
   Input& input_;
   Log& log_;
   const size_t modes_;
   const Settings& settings_;
+  const Starts& starts_;
   Destination& destination_;
-  Note note_;
+  Matcher::Note note_;
 
-  size_t rivals_ = 0;  // Other logs that begin alike and came first.
+  size_t rival_ = 0;
+  std::optional<Matcher> matcher_;
+  bool is_blocked_ = false;
+
+  size_t chains_ = 0;  // As the matcher counted them when `producer_` was taken.
   std::string producer_;
-  std::deque<Receipt> unchecked_;
-  Receipt checked_;  // What the log has given so far toward the first of those.
   uint64_t next_seq_ = 0;
+  size_t lone_entries_ = 0;  // How many more go in batches of their own.
   tensor::Entries batch_;
+
   uint64_t sent_ = 0;
-  uint64_t safe_ = 0;
+  uint64_t sent_before_start_ = 0;
   size_t conflicts_ = 0;
   std::future<size_t> in_flight_;
 };

@@ -1,0 +1,246 @@
+#include "tools/ingest/matcher.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace tidecp::ingest {
+namespace {
+
+// Old receipts are merged, and may stand for more entries than memory should hold.
+constexpr size_t kMaxHeldEntries = 1 << 18;
+
+// How many entries an edit may have put in, for the copy still to be known as edited.
+constexpr size_t kMaxInsertedEntries = 1 << 14;
+
+constexpr size_t kNameDigits = 16;
+
+// A first line that may have been cut short gets a name apart, so that the whole line can later
+// find it, and never takes another log's first line for a part of itself.
+uint64_t unended(uint64_t name) { return mix(name); }
+
+bool holds_run(const std::deque<Entry>& entries, const Receipt& receipt) {
+  uint64_t digest = 0;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    digest += entries[i].digest;
+    if (i >= receipt.entries) digest -= entries[i - receipt.entries].digest;
+    if (i + 1 >= receipt.entries && digest == receipt.digest) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Starts::learn(Destination& destination, const std::string& sensor) {
+  for (const std::string& producer : destination.producers(sensor + '-')) {
+    const std::string_view digits = std::string_view(producer).substr(sensor.size() + 1);
+    uint64_t name = 0;
+    const auto parsed = std::from_chars(digits.data(), digits.data() + digits.size(), name, 16);
+    if (parsed.ptr == digits.data() + kNameDigits) known.insert(name);
+  }
+}
+
+Matcher::Matcher(Log& log, const Starts& starts, std::string sensor, size_t rival, LookUp look_up,
+                 Note note)
+    : log_(log),
+      starts_(starts),
+      sensor_(std::move(sensor)),
+      rival_(rival),
+      look_up_(std::move(look_up)),
+      note_(std::move(note)) {}
+
+Matcher::Step Matcher::next(bool complete) {
+  if (cursor_ == held_.size() && !read(complete)) {
+    const bool ends_unmatched =
+        log_.ended() && !log_.is_cut_off() && (cursor_ > 0 || checked_.entries > 0);
+    return ends_unmatched ? mismatch(complete) : Step::kNothing;
+  }
+  if (chains_ == 0) enter(rival_ == 0 ? chain_for(held_[0]) : fetch(held_[0].name, rival_));
+  if (!trial_ && chain_.unchecked.empty()) return place();
+  return check() ? Step::kProgress : mismatch(complete);
+}
+
+bool Matcher::read(bool complete) {
+  const Entry* const entry = log_.next(complete);
+  if (entry != nullptr) held_.push_back(*entry);
+  return entry != nullptr;
+}
+
+Matcher::Chain Matcher::fetch(uint64_t name, size_t rival) {
+  Chain chain{name, fmt::format("{}-{:0{}x}", sensor_, name, kNameDigits)};
+  if (rival > 0) chain.producer += fmt::format("-{}", rival);
+  for (const Receipt& receipt : look_up_(chain.producer)) {
+    if (receipt.first != chain.next_seq) break;
+    if (receipt.entries > 0) chain.unchecked.push_back(receipt);
+    chain.next_seq = receipt.last + 1;
+  }
+  return chain;
+}
+
+Matcher::Chain Matcher::chain_for(const Entry& first) {
+  Chain chain = fetch(first.name);
+  if (!chain.unchecked.empty()) return chain;
+  std::vector<Entry> forms = log_.cut_forms(first);
+  forms.insert(forms.begin(), first);
+  for (const Entry& form : forms) {
+    if (starts_.known.contains(unended(form.name))) return fetch(unended(form.name));
+  }
+  // Release 0.3.0 did not mark a first line that had no ending.
+  for (const Entry& form : forms) {
+    if (form.name == first.name || !starts_.known.contains(form.name)) continue;
+    const Chain other = fetch(form.name);
+    if (other.unchecked.size() == 1 && other.unchecked[0].digest == form.digest) {
+      stop(fmt::format("line {} may have been sent before it was whole", first.line));
+    }
+  }
+  return first.is_whole ? chain : fetch(unended(first.name));
+}
+
+void Matcher::enter(Chain chain) {
+  chain_ = std::move(chain);
+  ++chains_;
+  cursor_ = 0;
+  checked_ = {};
+  is_placed_ = true;
+}
+
+// The chain has no more receipts, so the first held entry is new unless another log begins there.
+Matcher::Step Matcher::place() {
+  const Entry& first = held_.front();
+  if (!is_placed_ && first.follows_header) {
+    if (first.name != chain_.name && starts_.pending.contains(first.name)) return Step::kBlocked;
+    enter(chain_for(first));
+    return Step::kProgress;
+  }
+  for (const uint64_t name : {first.name, unended(first.name)}) {
+    if (is_placed_ || name == chain_.name || !starts_.known.contains(name)) continue;
+    if (starts_.pending.contains(name)) return Step::kBlocked;
+    const auto seen = repeated_.find(name);
+    fetched_ = seen == repeated_.end() ? fetch(name) : seen->second;
+    if (fetched_.unchecked.empty()) continue;
+    trial_ = fetched_;
+    return Step::kProgress;
+  }
+  entry_ = first;
+  held_.pop_front();
+  is_placed_ = false;
+  return Step::kNew;
+}
+
+// Compares one more entry. Returns false if that shows a receipt not to match.
+bool Matcher::check() {
+  Chain& chain = trial_ ? *trial_ : chain_;
+  const Receipt receipt = chain.unchecked.front();
+  const Entry& entry = held_[cursor_++];
+  if (checked_.entries == 0) checked_from_line_ = entry.line;
+  const uint64_t before = std::exchange(checked_.digest, checked_.digest + entry.digest);
+  if (++checked_.entries < receipt.entries) {
+    if (cursor_ > kMaxHeldEntries) {
+      if (trial_ && trial_was_chance()) return true;
+      held_.erase(held_.begin(), held_.begin() + std::exchange(cursor_, 0));
+    }
+    return true;
+  }
+  if (checked_.digest != receipt.digest) {
+    const auto fits = [&](const Entry& cut) { return before + cut.digest == receipt.digest; };
+    if (std::ranges::none_of(log_.cut_forms(entry), fits)) return false;
+    note_(fmt::format("line {} was sent before it was whole, and is not sent again", entry.line));
+  }
+  chain.unchecked.pop_front();
+  chain.matched += receipt.entries;
+  checked_ = {};
+  if (!trial_) {
+    matched_ += receipt.entries;
+  } else if (receipt.entries > 1 || chain.unchecked.empty()) {
+    accept_trial();
+  } else {
+    return true;
+  }
+  held_.erase(held_.begin(), held_.begin() + std::exchange(cursor_, 0));
+  is_placed_ = false;
+  return true;
+}
+
+void Matcher::accept_trial() {
+  chain_ = *std::exchange(trial_, std::nullopt);
+  ++chains_;
+  matched_ += chain_.matched;
+}
+
+// Equal flows in one second are common, so one entry that equals another log's first is no sign of
+// that log, and neither are two in a log that repeats them. If the trial was not chance, it becomes
+// the chain.
+bool Matcher::trial_was_chance() {
+  const uint64_t name = trial_->name;
+  const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
+  if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) ||
+      std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
+    repeated_.try_emplace(name, std::move(fetched_));
+    trial_.reset();
+    cursor_ = 0;
+    checked_ = {};
+    is_placed_ = true;
+    return true;
+  }
+  accept_trial();
+  held_.erase(held_.begin(), held_.begin() + chain_.matched);
+  cursor_ -= chain_.matched;
+  return false;
+}
+
+// The next receipt does not match, or the log has ended inside it.
+Matcher::Step Matcher::mismatch(bool complete) {
+  if (trial_ && (trial_was_chance() || checked_.entries == 0)) return Step::kProgress;
+  if (chains_ == 1 && !fetch(chain_.name, rival_ + 1).unchecked.empty()) return Step::kRestart;
+
+  const uint64_t size = chain_.unchecked.front().entries;
+  if (chain_.matched > 0 && checked_.entries == cursor_) {
+    const Entry first = held_.front();
+    Chain other = chain_for(first);
+    const bool is_known = !other.unchecked.empty() && other.name != chain_.name;
+    const bool parts_here = size == 1 && first.is_whole && rival_ == 0 && other.unchecked.empty();
+    if (parts_here && resumes_later(complete)) {
+      stop(
+          fmt::format("it is an edited copy of a log that was sent: line {} differs, and later "
+                      "lines match",
+                      first.line));
+    }
+    if (parts_here) {
+      note_(
+          fmt::format("it begins like a log that was sent, and is sent from line {}, where they "
+                      "part",
+                      first.line));
+    }
+    if (is_known || parts_here) {
+      enter(std::move(other));
+      return Step::kProgress;
+    }
+  }
+  stop(fmt::format("it begins like a log that was sent, but from line {} on it {} a batch of {} {}",
+                   checked_from_line_,
+                   checked_.entries < size
+                       ? "may be an older copy: it ends inside"
+                       : "may be edited, or read with other flags: it differs from",
+                   size, size == 1 ? "entry" : "entries"));
+}
+
+// Whether one of the batches that the chain has next is further on in the log.
+bool Matcher::resumes_later(bool complete) {
+  const size_t receipts = std::min(chain_.unchecked.size(), kLoneEntries + 1);
+  for (size_t i = 0; i < receipts; ++i) {
+    const Receipt& receipt = chain_.unchecked[i];
+    const size_t wanted = std::min(receipt.entries, kMaxHeldEntries) + kMaxInsertedEntries;
+    while (held_.size() < wanted && read(complete)) {
+    }
+    if (holds_run(held_, receipt)) return true;
+  }
+  return false;
+}
+
+void Matcher::stop(std::string_view how) const {
+  throw Error(Code::kInvalid,
+              "{}. The rest is not sent, since it could count twice. Put the rows that are new in "
+              "a file of their own, or send all of it under another --sensor than {}",
+              how, sensor_);
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "tools/ingest/destination.h"
+#include "tools/ingest/log.h"
+
+namespace tidecp::ingest {
+
+// The names of the logs that are known, any of which may turn up inside another.
+struct Starts {
+  absl::flat_hash_set<uint64_t> known;
+  absl::flat_hash_set<uint64_t> pending;  // Those of them that this ingest has yet to send.
+
+  // Adds the logs that `destination` has from `sensor`.
+  void learn(Destination& destination, const std::string& sensor);
+};
+
+// Finds the entries of a log that the cluster lacks, with no state but the cluster's receipts.
+//
+// The cluster holds chains. A chain is a run of entries, sent in order as seq 0, 1, 2 and so on of
+// a producer that is named after the first of them. A log is usually one chain. Another begins
+// after a repeated header, where a known log begins, and where the log parts from what was sent.
+//
+// A receipt has a count and a digest, so it shows whether a whole batch matches and nothing about a
+// part of one. Where that leaves it open which entries were sent, the matcher stops.
+//
+// Borrows what it is given. One thread at a time.
+class Matcher {
+ public:
+  // The first entries that a run adds to a chain go in batches of their own. Their receipts show
+  // whether another log goes on in the same way at that point.
+  static constexpr size_t kLoneEntries = 2;
+
+  using Note = std::function<void(std::string_view)>;
+  using LookUp = std::function<std::vector<Receipt>(const std::string& producer)>;
+
+  enum class Step : uint8_t {
+    kNew,       // The cluster lacks entry().
+    kProgress,  // Call again.
+    kNothing,   // The log has no more for now.
+    kBlocked,   // The next entry begins a pending log, which must be sent first.
+    kRestart,   // Rewind the log, and match it against the next rival.
+  };
+
+  // Release 0.3.0 sent a log that began like an earlier one under the same name with "-1", "-2" and
+  // so on. `rival` is the number to match against, or 0.
+  Matcher(Log& log, const Starts& starts, std::string sensor, size_t rival, LookUp look_up,
+          Note note);
+
+  // `complete` says that a file will not grow. Throws kInvalid if it cannot tell what is new.
+  Step next(bool complete);
+
+  // After kNew: the entry, and the chain that it goes on. chains() counts the chains so far, and
+  // first_seq() is the first that was free in this one.
+  const Entry& entry() const { return entry_; }
+  size_t chains() const { return chains_; }
+  const std::string& producer() const { return chain_.producer; }
+  uint64_t first_seq() const { return chain_.next_seq; }
+
+  uint64_t matched() const { return matched_; }  // Entries that the receipts account for.
+
+ private:
+  struct Chain {
+    uint64_t name = 0;
+    std::string producer;
+    std::deque<Receipt> unchecked;
+    uint64_t next_seq = 0;
+    uint64_t matched = 0;
+  };
+
+  bool read(bool complete);
+  Chain fetch(uint64_t name, size_t rival = 0);
+  Chain chain_for(const Entry& first);
+  void enter(Chain chain);
+  Step place();
+  bool check();
+  Step mismatch(bool complete);
+  bool trial_was_chance();
+  void accept_trial();
+  bool resumes_later(bool complete);
+  [[noreturn]] void stop(std::string_view how) const;
+
+  Log& log_;
+  const Starts& starts_;
+  const std::string sensor_;
+  const size_t rival_;
+  const LookUp look_up_;
+  const Note note_;
+
+  Chain chain_;
+  size_t chains_ = 0;
+  std::optional<Chain> trial_;  // A known log that may begin at the first held entry.
+  Chain fetched_;               // The same, as it was before any of it was compared.
+  absl::flat_hash_map<uint64_t, Chain> repeated_;  // Logs whose first entry came up by chance.
+
+  std::deque<Entry> held_;  // Read, and not yet found to be sent or new.
+  size_t cursor_ = 0;       // How many of them have been compared.
+  bool is_placed_ = false;  // The first of them is known to belong to `chain_`.
+  Receipt checked_;         // What the log has given so far toward the next receipt.
+  uint64_t checked_from_line_ = 0;
+  uint64_t matched_ = 0;
+  Entry entry_;
+};
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,219 @@
+"""Logs that overlap, rotate or were sent by an earlier release, through `tidecp ingest` on a running cluster."""
+
+import gzip
+import itertools
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import Cluster, eventually
+from trial import TIDECP, run
+
+HEADER = "src,dst,port,ts,count\n"
+HOSTS = (f"192.0.2.{number}" for number in itertools.count(2))
+
+
+class Site:
+    """One test's logs. They have a source of their own, and row i has port i, so the cells show each row's fate."""
+
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self.cluster, self.folder, self.host = cluster, folder, next(HOSTS)
+        self.command = ["ingest", "--url", ",".join(cluster.urls)]
+
+    def rows(self, *ports: Iterable[int]) -> str:
+        return "".join(f"{self.host},198.51.100.7,{port},1767225600,1\n" for port in itertools.chain(*ports))
+
+    def write(self, name: str, text: str) -> Path:
+        (self.folder / name).write_text(text)
+        return self.folder / name
+
+    def log(self, name: str, *ports: Iterable[int]) -> Path:
+        return self.write(name, HEADER + self.rows(*ports))
+
+    def append(self, path: Path, text: str) -> None:
+        with path.open("a") as file:
+            file.write(text)
+
+    def ingest(self, *paths: Path, status: int = 0) -> str:
+        done = run(*self.command, *paths)
+        assert done.returncode == status, done.stderr
+        return done.stderr
+
+    @contextmanager
+    def following(self, path: Path) -> Iterator[None]:
+        with subprocess.Popen([TIDECP, *self.command, "--follow", path]) as self.follower:
+            try:
+                yield
+            finally:
+                self.follower.terminate()
+        assert self.follower.returncode == 0
+
+    @contextmanager
+    def between_two_looks(self) -> Iterator[None]:
+        self.follower.send_signal(signal.SIGSTOP)
+        try:
+            os.waitpid(self.follower.pid, os.WUNTRACED)
+            yield
+        finally:
+            self.follower.send_signal(signal.SIGCONT)
+
+    def held(self) -> Counter[int] | None:
+        """Nothing until a version covers every acknowledged batch."""
+        url, get = self.cluster.urls[0], self.cluster.transport.get
+        latest = get(f"{url}/v1/versions/latest")
+        if latest.status != 200 or latest.json()["staleness"]["batches_behind"]:
+            return None
+        reply = get(f"{url}/v1/versions/latest/cells?src={self.host}&top=1000")
+        return Counter({int(c["port"]): c["count"] for c in reply.json()["cells"]}) if reply.status == 200 else None
+
+    def await_rows(self, *ports: Iterable[int]) -> None:
+        wanted = Counter(itertools.chain(*ports))
+        assert (
+            eventually("the rows", lambda: (held := self.held()) and held.total() >= wanted.total() and held) == wanted
+        )
+
+
+@pytest.fixture
+def site(cluster: Cluster, tmp_path: Path) -> Site:
+    return Site(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("header", [HEADER, ""], ids=["with its header", "with none"])
+@pytest.mark.parametrize("sent_before", ["ab", "a", "b", ""])
+def test_joined_logs(site: Site, header: str, sent_before: str) -> None:
+    parts = {"a": site.log("a.csv", range(1, 8)), "b": site.log("b.csv", range(8, 15))}
+    site.write("day.csv", parts["a"].read_text() + header + site.rows(range(8, 15)))
+    for part in sent_before:
+        site.ingest(parts[part])
+    site.ingest(site.folder / "day.csv" if sent_before == "ab" else site.folder)
+    site.await_rows(range(1, 15))
+
+
+def test_the_parts_of_a_joined_log_that_was_sent_first(site: Site) -> None:
+    site.ingest(site.write("day.csv", HEADER + site.rows(range(1, 8)) + HEADER + site.rows(range(8, 15))))
+    site.ingest(site.log("a.csv", range(1, 8)), site.log("b.csv", range(8, 15)))
+    site.await_rows(range(1, 15))
+
+
+def test_an_older_copy_is_refused(site: Site) -> None:
+    site.ingest(site.log("a.csv", range(1, 7)))
+    assert "may be an older copy" in site.ingest(site.log("backup.csv", range(1, 5)), status=1)
+    site.await_rows(range(1, 7))
+
+
+def test_an_older_copy_beside_its_log_passes_at_every_run(site: Site) -> None:
+    site.log("a.csv", range(1, 70))
+    (site.folder / "backup.gz").write_bytes(gzip.compress((HEADER + site.rows(range(1, 50))).encode()))
+    assert site.ingest(site.folder) == site.ingest(site.folder) == ""
+    site.await_rows(range(1, 70))
+
+
+def test_a_first_line_that_was_cut_counts_once(site: Site) -> None:
+    text = f"ts,src,dst,port\n1767225600,{site.host},198.51.100.7,"
+    site.ingest(site.write("a.csv", text + "44"))
+    assert "line 2 was sent before it was whole" in site.ingest(site.write("a.csv", text + "443\n"))
+    site.await_rows([44])
+
+
+def test_a_whole_first_line_is_not_taken_for_a_cut_one(site: Site) -> None:
+    text = f"ts,src,dst,port\n1767225600,{site.host},198.51.100.7,"
+    site.ingest(site.write("a.csv", f"{text}44\n1767225600,{site.host},198.51.100.7,80\n"))
+    site.ingest(site.write("b.csv", text + "443\n"))
+    site.await_rows([44, 80, 443])
+
+
+def test_a_second_log_that_begins_like_the_first(site: Site) -> None:
+    site.ingest(site.log("a.csv", range(1, 901)))
+    site.ingest(site.log("a.csv", range(1, 911)))
+    assert "is sent from line 902" in site.ingest(site.log("b.csv", range(1, 901), range(2001, 2006)))
+    assert site.ingest(site.folder) == ""
+    site.await_rows(range(1, 911), range(2001, 2006))
+
+
+def test_logs_of_release_0_3_0_are_not_sent_again(site: Site) -> None:
+    """The names and batches are those that 0.3.0 gives these logs. It sent the joined one as one log."""
+    site.host = "192.0.2.1"
+    batches = {
+        "log-68175914bd668987/0": range(1, 7),
+        "log-68175914bd668987/1": range(7, 10),
+        "log-68175914bd668987-1/0": [1, 2, 21, 22],
+        "log-d205ddfe606f8c15/0": range(31, 37),
+    }
+    for batch, ports in batches.items():
+        url = f"{site.cluster.urls[0]}/v1/batches/{batch}"
+        assert site.cluster.transport.request("PUT", url, HEADER + site.rows(ports)).status == 200
+    site.log("grown.csv", range(1, 12))
+    site.log("alike.csv", [1, 2, 21, 22, 23])
+    site.write("joined.csv", HEADER + site.rows(range(31, 34)) + HEADER + site.rows(range(34, 37)))
+    assert site.ingest(site.folder) == site.ingest(site.folder) == ""
+    site.await_rows(range(1, 12), [1, 2, 21, 22, 23], range(31, 37))
+
+
+@pytest.mark.parametrize("by_folder", [False, True], ids=["by name", "by folder"])
+def test_a_quiet_log_gets_rows_and_is_rotated_away(site: Site, by_folder: bool) -> None:
+    (site.folder / "current").mkdir()
+    log = site.log("current/conn.csv", [1, 2])
+    os.utime(log, (time.time() - 61, time.time() - 61))
+    with site.following(log.parent if by_folder else log):
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            site.append(log, site.rows([3, 4]))
+            old = log.rename(site.folder / "old.csv")
+            site.log("current/conn.csv", [5, 6])
+        site.await_rows(range(1, 7))
+        site.append(old, site.rows([7]))
+        site.await_rows(range(1, 8))
+
+
+@pytest.mark.parametrize("quiet_seconds", [0, 61])
+def test_a_log_is_copied_and_truncated(site: Site, quiet_seconds: int) -> None:
+    log = site.log("conn.csv", [1, 2])
+    os.utime(log, (time.time() - quiet_seconds, time.time() - quiet_seconds))
+    with site.following(log):
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            log.write_text(site.rows([3, 4]))
+        site.await_rows(range(1, 5))
+        with site.between_two_looks():
+            site.append(log, site.rows([5, 6]))
+            shutil.copy(log, site.folder / "conn.csv.1")
+            hole = "\0" * log.stat().st_size  # As a writer leaves it that did not open the file to append.
+            log.write_text(hole + site.rows([7]))
+        site.await_rows(range(1, 8))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_histories_count_each_row_once(site: Site, seed: int) -> None:
+    """The unit tests run many more seeds against a model of the cluster."""
+    draw, live, finished, end = random.Random(seed), site.log("live.csv"), [], 1
+    for step in range(16):
+        ports = range(end, end := end + draw.randint(1, 40))
+        site.append(live, site.rows(ports))
+        action = draw.choice(["rename", "gzip", "copy", "join", "join", "grow"])
+        if action in ("rename", "gzip"):
+            finished.append(live.read_text())
+            if action == "gzip":
+                (site.folder / f"{step}.gz").write_bytes(gzip.compress(live.read_bytes()))
+            else:
+                live.rename(site.folder / f"{step}.csv")
+            live.write_text(HEADER)
+        elif action == "copy":
+            shutil.copy(live, site.folder / f"{step}.csv")
+        elif action == "join" and len(finished) > 1:
+            first, second = draw.sample(finished, 2)
+            site.write(f"{step}.csv", first + second.removeprefix(draw.choice([HEADER, ""])))
+        if draw.random() < 0.5:
+            with subprocess.Popen([TIDECP, *site.command, site.folder]) as sender:
+                time.sleep(draw.uniform(0, 0.1))
+                sender.kill()
+    site.ingest(site.folder)
+    site.await_rows(range(1, end))
