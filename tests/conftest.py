@@ -21,6 +21,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--soak-seed", type=int, default=1, help="the seed of its faults and its stream")
     parser.addoption("--soak-episodes", help="only these, with commas")
     parser.addoption("--soak-hold", type=float, default=0, help="seconds that a fault stays after publishing resumes")
+    parser.addoption("--spec-large", action="store_true", help="also check the large sizes in test_spec.py")
     parser.addoption("--pressure-seconds", type=float, default=0, help="the length of each phase in test_pressure.py")
     parser.addoption("--soak-heavy", action="store_true", help="rank 32, and enough cells that refreshes only scout")
     parser.addoption("--relay-nodes", type=int, default=0, help="the size of the long test's cluster in test_relays.py")
