@@ -1,5 +1,6 @@
 #include "env/os/thread_cache.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -18,22 +19,25 @@ ThreadCache::ThreadCache() : starter_([this] { start_threads(); }) {}
 void ThreadCache::run(std::function<void()> job, Priority priority) {
   std::unique_lock lock(mutex_);
   if (stopped_) return;
-  const bool cached = priority == Priority::kNormal && jobs_.size() < idle_;
-  if (cached) {
-    jobs_.push_back(std::move(job));
+  if (priority == Priority::kNormal && !idle_.empty()) {
+    const std::shared_ptr<Sleeper> sleeper = std::move(idle_.back());
+    idle_.pop_back();
+    sleeper->job = std::move(job);
+    lock.unlock();
+    sleeper->woken.notify_one();
   } else {
     starts_.push_back({std::move(job), priority});
+    lock.unlock();
+    starter_needed_.notify_one();
   }
-  lock.unlock();
-  (cached ? job_ready_ : starter_needed_).notify_one();
 }
 
 void ThreadCache::stop() {
   {
     const std::lock_guard lock(mutex_);
     if (std::exchange(stopped_, true)) return;
+    for (const auto& sleeper : idle_) sleeper->woken.notify_one();
   }
-  job_ready_.notify_all();
   starter_needed_.notify_one();
   starter_.join();
 }
@@ -62,21 +66,19 @@ void ThreadCache::work(Start start) {
   if (start.priority == Priority::kBackground) enter_background();
   std::exchange(start.job, nullptr)();
   if (start.priority == Priority::kNormal) {
-    while (const auto job = next_job()) job();
+    const auto self = std::make_shared<Sleeper>();
+    while (const auto job = next_job(self)) job();
   }
   const std::lock_guard lock(mutex_);
   if (--threads_ == 0) starter_needed_.notify_one();
 }
 
-std::function<void()> ThreadCache::next_job() {
+std::function<void()> ThreadCache::next_job(const std::shared_ptr<Sleeper>& self) {
   std::unique_lock lock(mutex_);
-  ++idle_;
-  job_ready_.wait_for(lock, kIdleLife, [this] { return stopped_ || !jobs_.empty(); });
-  --idle_;
-  if (jobs_.empty()) return nullptr;
-  auto job = std::move(jobs_.front());
-  jobs_.pop_front();
-  return job;
+  idle_.push_back(self);
+  self->woken.wait_for(lock, kIdleLife, [&] { return stopped_ || self->job; });
+  if (!self->job) idle_.erase(std::ranges::find(idle_, self));
+  return std::exchange(self->job, nullptr);
 }
 
 }  // namespace tidecp::os

@@ -9,7 +9,9 @@
 
 namespace tidecp::os {
 
-// Gives each job a thread at once, and keeps idle threads for a while. Any thread may use it.
+// Gives each job a thread at once, and keeps idle threads for a while. The thread that has
+// been idle for the shortest time gets the next job, because its caches are warm, and so that the
+// threads of a past burst can end. Any thread may use it.
 class ThreadCache {
  public:
   ThreadCache();
@@ -27,16 +29,19 @@ class ThreadCache {
     Priority priority;
   };
 
+  struct Sleeper {
+    std::condition_variable woken;
+    std::function<void()> job;
+  };
+
   void start_threads();
   void work(Start start);
-  std::function<void()> next_job();
+  std::function<void()> next_job(const std::shared_ptr<Sleeper>& self);
 
   std::mutex mutex_;
-  std::condition_variable job_ready_;
   std::condition_variable starter_needed_;
-  std::deque<std::function<void()>> jobs_;  // Each is promised to an idle thread.
+  std::deque<std::shared_ptr<Sleeper>> idle_;  // The longest idle is first.
   std::deque<Start> starts_;
-  size_t idle_ = 0;
   size_t threads_ = 0;
   bool stopped_ = false;
   // A new thread inherits its maker's priority, so one ordinary thread makes them all.
