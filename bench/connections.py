@@ -117,9 +117,10 @@ def exchange_all(clients: list[socket.socket], request: Callable[[int], bytes]) 
 
 
 def idle(node: Node, count: int) -> Iterator[tuple[str, object]]:
-    before = node.status("VmRSS")
+    before, cpu_before = node.status("VmRSS"), node.cpu_seconds()
     clients = open_many(node, count)
     yield "opened", len(clients)
+    yield "us each", round(1e6 * (node.cpu_seconds() - cpu_before) / len(clients))
     yield "healthz", node.probe("GET", "/healthz")
     yield "kB each", round((node.status("VmRSS") - before) / len(clients), 1)
 
@@ -180,7 +181,7 @@ def reads(node: Node, _: int) -> Iterator[tuple[str, object]]:
 def bodies(node: Node, _: int) -> Iterator[tuple[str, object]]:
     """Processor time of a body's byte. Its first bytes are refused, so that reading it is all the work."""
     for size in (100_000, 2_000_000):
-        client, count = node.connect(), 2_000_000_000 // size
+        client, count = node.connect(), 500_000_000 // size
         request = node.request("PUT", "/v1/batches/bad/0", "x,y\n".ljust(size, "\n"))
         before = node.cpu_seconds()
         for _ in range(count):

@@ -20,6 +20,8 @@ void reserve_exactly(Bytes& bytes, size_t capacity) {
 }  // namespace
 
 awaitable<void> Connection::serve() {
+  socket_.allow(policy_.patience);
+  co_await socket_.shake_hands(std::bind_front(&Connection::run_handshake_step, this));
   for (;;) {
     if (unparsed_.empty()) {
       socket_.allow(policy_.idle);
@@ -29,6 +31,13 @@ awaitable<void> Connection::serve() {
     if (!co_await serve_one()) break;
   }
   co_await socket_.finish(ConnectionPolicy::kLinger);
+}
+
+awaitable<void> Connection::run_handshake_step(std::function<void()> step) {
+  Quota::Lease thread(workers_.threads(Work::kHandshake), socket_);
+  co_await thread.grow_to(1);
+  socket_.throw_if_cut();
+  co_await workers_.run(Work::kHandshake, std::move(step));
 }
 
 awaitable<bool> Connection::serve_one() {

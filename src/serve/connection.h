@@ -30,6 +30,7 @@ class Connection {
   awaitable<void> serve();
 
  private:
+  awaitable<void> run_handshake_step(std::function<void()> step);
   awaitable<bool> serve_one();
   awaitable<void> answer(Message& message, Plan& plan, std::optional<Quota::Lease>& memory);
   awaitable<void> read_header(Message& message);

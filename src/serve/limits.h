@@ -11,7 +11,8 @@ namespace tidecp::serve {
 
 // Kinds of request. Each has threads and memory of its own, so that no kind can starve another.
 enum class Work : uint8_t {
-  kInstant,  // It never waits, so the event loop answers it, however busy the threads are.
+  kInstant,    // It never waits, so the event loop answers it, however busy the threads are.
+  kHandshake,  // Of TLS, which takes as long as a hundred requests.
   kStatus,
   kRead,
   kExport,
@@ -28,7 +29,8 @@ struct ConnectionPolicy {
   };
 
   // In the order of Work. A batch's handler sleeps until its round, so there must be many.
-  std::array<Allowance, 6> work = {{{"requests", 1, 32},
+  std::array<Allowance, 7> work = {{{"requests", 1, 32},
+                                    {"new connections", 8, 0},
                                     {"requests for its status", 32, 32},
                                     {"reads", 512, 64},
                                     {"exports", 4, 256},

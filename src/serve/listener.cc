@@ -5,7 +5,6 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
-#include <csignal>
 
 #include "base/error.h"
 
@@ -47,10 +46,6 @@ void Listener::start(Router router) {
   asio::co_spawn(io_, watch_times(), asio::detached);
   loop_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "http");
-    sigset_t broken_pipe;
-    sigemptyset(&broken_pipe);
-    sigaddset(&broken_pipe, SIGPIPE);
-    pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
     io_.run();
   });
 }

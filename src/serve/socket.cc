@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <csignal>
 
 #include "serve/limits.h"
 
@@ -19,6 +20,18 @@ using Clock = std::chrono::steady_clock;
 std::span<char> shared_buffer() {
   thread_local std::vector<char> buffer(ConnectionPolicy::kStepBytes);
   return buffer;
+}
+
+// OpenSSL needs this thread's queue of errors empty, and its writes to a client that has gone would
+// raise SIGPIPE.
+void prepare_for_tls() {
+  ERR_clear_error();
+  thread_local bool is_blocked = false;
+  if (std::exchange(is_blocked, true)) return;
+  sigset_t broken_pipe;
+  sigemptyset(&broken_pipe);
+  sigaddset(&broken_pipe, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
 }
 
 }  // namespace
@@ -39,6 +52,17 @@ Socket::Socket(Tcp tcp, SSL_CTX* tls) : tcp_(std::move(tcp)) {
   SSL_set_mode(tls_.get(), SSL_MODE_RELEASE_BUFFERS);
   // HTTP's own framing shows whether a request was cut short.
   SSL_set_options(tls_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
+}
+
+awaitable<void> Socket::shake_hands(Offload offload) {
+  if (!tls_) co_return;
+  for (Outcome outcome{.needs = Tcp::wait_read}; outcome.needs;) {
+    co_await wait(*outcome.needs);
+    co_await offload([&] {
+      prepare_for_tls();
+      outcome = tls_outcome(SSL_accept(tls_.get()), 0);
+    });
+  }
 }
 
 awaitable<BytesView> Socket::read(size_t most) {
@@ -64,6 +88,7 @@ awaitable<size_t> Socket::write_some(BytesView bytes) {
 }
 
 awaitable<void> Socket::finish(Duration linger) {
+  throw_if_cut();
   if (tls_) SSL_shutdown(tls_.get());  // Sends the closing alert, and waits for none.
   tls_.reset();
   tcp_.shutdown(Tcp::shutdown_send);
@@ -98,7 +123,7 @@ Socket::Outcome Socket::try_read(std::span<char> into) {
   throw_if_cut();
   size_t bytes = 0;
   if (tls_) {
-    ERR_clear_error();
+    prepare_for_tls();
     const int succeeded = SSL_read_ex(tls_.get(), into.data(), into.size(), &bytes);
     return tls_outcome(succeeded, bytes);
   }
@@ -113,7 +138,7 @@ Socket::Outcome Socket::try_write(BytesView bytes) {
   throw_if_cut();
   size_t sent = 0;
   if (tls_) {
-    ERR_clear_error();
+    prepare_for_tls();
     const int succeeded = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &sent);
     return tls_outcome(succeeded, sent);
   }

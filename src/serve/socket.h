@@ -4,6 +4,7 @@
 
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -14,8 +15,8 @@ namespace tidecp::serve {
 
 using boost::asio::awaitable;
 
-// One client's connection, plain or TLS. It belongs to the thread of the event loop, which must
-// block SIGPIPE. Failures throw boost::system::system_error, with timed_out if the client has used
+// One client's connection, plain or TLS. It belongs to the thread of the event loop.
+// Failures throw boost::system::system_error, with timed_out if the client has used
 // up the time that it was allowed.
 //
 // OpenSSL works on the descriptor itself, because Asio's TLS stream keeps four buffers of 17 KB for
@@ -24,8 +25,14 @@ class Socket {
  public:
   using Tcp = boost::asio::ip::tcp::socket;
 
-  // `tls` may be null. The handshake happens within the first read.
+  // Runs a job on another thread, and waits for it.
+  using Offload = std::function<awaitable<void>(std::function<void()>)>;
+
+  // `tls` may be null.
   Socket(Tcp tcp, SSL_CTX* tls);
+
+  // Call it first. It does nothing without TLS.
+  awaitable<void> shake_hands(Offload offload);
 
   // Waits for at least one byte, and returns none at the end of the input. The bytes lie in a
   // buffer that all sockets share, so they must be used before the caller next waits.
