@@ -66,6 +66,7 @@ class Node:
 
     def connect(self, first_words: bytes = b"") -> socket.socket:
         client = socket.create_connection(("127.0.0.1", int(self.url.split(":")[-1])), PATIENCE)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client = self.stack.enter_context(
             self.tls.wrap_socket(client, server_hostname="localhost") if self.tls else client
         )

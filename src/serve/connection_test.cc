@@ -212,6 +212,7 @@ TEST_F(Http, StalledUploadsGiveWayWhenMemoryIsShort) {
 TEST_F(Http, UploadsThatTogetherExceedTheMemoryAllFinish) {
   const std::string request = upload_header(kMebibyte) + std::string(kMebibyte, 'x');
   std::vector<std::jthread> senders;
+  senders.reserve(16);
   for (int i = 0; i < 16; ++i) {
     senders.emplace_back([&, client = connect()]() mutable {
       EXPECT_THAT(converse(client, request), EndsWith("<1048576>"));
