@@ -337,13 +337,3 @@ def test_a_version_expires_unless_it_is_pinned(start_cluster: StartCluster) -> N
     assert all(client.factors(url, pinned) for url in cluster.urls)
     publish(client, "last", [workload.batch(seq)])
     judge(cluster, client.record)
-
-
-def test_a_pin_too_many_gets_429_and_the_others_stay(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, rank=2)
-    api = Api(cluster)
-    *pinned, refusal = (api.publish(f"p/{seq}", csv(GOOD)) for seq in range(65))
-    assert len({document["version"] for document in pinned}) == 64
-    assert "pinned" in refusal["error"]
-    assert api.request("POST", "/v1/versions/latest/pin?seconds=1").status == 429
-    assert all(api.get(f"/v1/versions/{document['version']}/factors/src").status == 200 for document in pinned)

@@ -31,7 +31,7 @@ export async function getCluster() {
 // Null before the first version. A node that is cut off serves what it has, and says so.
 export async function getLatest(allowStale = false) {
   try {
-    return await (await get("versions/latest", { allow_stale: allowStale })).json();
+    return await (await get("versions/latest", { allow_stale: allowStale, covers: false })).json();
   } catch (error) {
     if (error.status === 404) return null;
     if (error.status === 503 && !allowStale) return getLatest(true);

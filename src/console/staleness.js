@@ -15,9 +15,10 @@ function troubleOf(staleness) {
 function draw() {
   if (!shown) return;
   const { version, staleness } = shown.version;
-  const seconds = staleness.seconds + (performance.now() - shown.askedAt) / 1000;
+  const seconds = (staleness.seconds ?? Infinity) + (performance.now() - shown.askedAt) / 1000;
   const trouble = troubleOf(staleness);
-  const parts = [`Version ${version}`, `at most ${Math.ceil(seconds)} s stale`, trouble];
+  const bound = Number.isFinite(seconds) ? `at most ${Math.ceil(seconds)} s stale` : "staleness unknown";
+  const parts = [`Version ${version}`, bound, trouble];
   element.textContent = parts.filter(Boolean).join(" · ");
   element.title = staleness.refusal || `${staleness.batches_behind} batches behind`;
   element.className = trouble || seconds > LATE_SECONDS ? "late" : "fresh";

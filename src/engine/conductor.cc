@@ -27,6 +27,7 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
   for (const Tally& tally : tallies) {
     figures.nonzeros += static_cast<uint64_t>(tally.load.stored);
     figures.cell_digest += tally.digest;
+    figures.energy += tally.energy;
   }
   return figures;
 }
@@ -52,14 +53,14 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
     // Expiry takes a refresh of its own.
-    if (!closed) step.retain_bins = window_.take_check();
+    if (!closed) step.window_check = window_.take_check();
   }
   // A refresh that has to open the gate starts from all that is admitted, and rounds wait for it.
   const bool behind = closed && now.share.through < state.catalog.last();
-  if (!now.refreshing && !step.retain_bins && !behind) {
+  if (!now.refreshing && !step.window_check && !behind) {
     step.start_refresh = refreshes_.take_start(summary);
   }
-  const bool between = !now.refreshing && !step.start_refresh && !step.retain_bins;
+  const bool between = !now.refreshing && !step.start_refresh && !step.window_check;
   const bool loading = refreshes_.is_bulk_loading();
   const bool held = now.checkpointing && !closed && !loading &&
                     log_outruns_checkpoints(state, attempt_.version_entries());
@@ -75,7 +76,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.start_rebalance = rebalances_.take_start(tallies_);
 
   const bool busy = step.start_checkpoint || step.start_verify || step.reading ||
-                    step.replay_refresh || step.finish_refresh || step.retain_bins ||
+                    step.replay_refresh || step.finish_refresh || step.window_check ||
                     step.start_refresh || step.through > now.share.through ||
                     step.finish_rebalance || step.start_rebalance ||
                     (now.unpublished && !closed && !held);

@@ -16,6 +16,8 @@ using partition::Placement;
 // read as much as this many rounds.
 constexpr size_t kMostRoundsAtOnce = 8;
 
+constexpr double kEnergyTolerance = 1e-5;  // Values are rounded to floats, by up to 6e-8.
+
 struct Plan {
   fragments::NodeSet survivors;
   partition::Edits edits;
@@ -157,21 +159,39 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
 // The last line of defence: never build on cells that differ from those of the published version.
 void check_cells(const Attempt& attempt, Team& team, const ledger::Figures& published,
                  const tensor::CellStore& store) {
-  uint64_t nonzeros = 0;
-  uint64_t digest = 0;
-  for (const auto& part :
-       team.gather(std::pair<uint64_t, uint64_t>(store.nonzeros(), store.digest()))) {
-    nonzeros += part.first;
-    digest += part.second;
+  ledger::Figures found;
+  for (const ledger::Figures& part :
+       team.gather(ledger::Figures{.nonzeros = static_cast<uint64_t>(store.nonzeros()),
+                                   .cell_digest = store.digest(),
+                                   .energy = store.energy()})) {
+    found.nonzeros += part.nonzeros;
+    found.cell_digest += part.cell_digest;
+    found.energy += part.energy;
   }
-  // Sums of fractions depend on their order, so only whole counts give the same cells again.
-  const bool same = nonzeros == published.nonzeros && digest == published.cell_digest;
-  if (!team.agree(same || !attempt.settings.schema.is_flows())) {
+  const ledger::CountKinds counts = locked(attempt.env(), [&] { return attempt.state().counts; });
+  if (!team.agree(have_same_cells(published, found, attempt.settings, counts))) {
     throw Error(Code::kCorrupt, "the recovered cells differ from those of the latest version");
   }
 }
 
 }  // namespace
+
+bool have_same_cells(const ledger::Figures& published, const ledger::Figures& found,
+                     const ledger::Settings& settings, ledger::CountKinds counts) {
+  const bool same_number = found.nonzeros == published.nonzeros;
+  const bool flows = settings.schema.is_flows();
+  if (!counts.inexact && (flows || !counts.unknown)) {
+    return same_number && found.cell_digest == published.cell_digest;
+  }
+  // Rounded sums depend on their order, which changes the digest. With both signs, the order also
+  // decides whether a cell cancels exactly, and the rounding is relative to what cancelled.
+  const bool may_cancel = !flows && settings.values == tensor::Values::kCount &&
+                          (counts.unknown || counts.negative_squares > 0);
+  if (!same_number && !may_cancel) return false;
+  if (counts.unknown && published.energy == 0) return true;  // That release published none.
+  const double slack = kEnergyTolerance * (std::abs(published.energy) + counts.negative_squares);
+  return std::abs(found.energy - published.energy) <= slack;
+}
 
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept) {

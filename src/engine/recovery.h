@@ -14,4 +14,9 @@ namespace tidecp::engine {
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept);
 
+// Whether the cells that were `found` can be the published ones, as far as that can be told for
+// counts of these kinds. It looks at their number, their digest and their energy.
+bool have_same_cells(const ledger::Figures& published, const ledger::Figures& found,
+                     const ledger::Settings& settings, ledger::CountKinds counts);
+
 }  // namespace tidecp::engine

@@ -7,35 +7,48 @@ namespace {
 
 constexpr int64_t kLeastCells = 10;
 constexpr double kLeastShareOfMeanBin = 0.01;
+constexpr double kLeastShareWhileFull = 0.0001;  // The mean may be that of a surge.
+
+std::optional<Key> window_ending_at(uint64_t time, uint64_t bins, uint64_t width) {
+  if (time / width < bins) return std::nullopt;
+  return Key{0, (time / width - (bins - 1)) * width};
+}
 
 }  // namespace
 
-std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t bins,
+std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
+                                 const WindowCheck& check, std::optional<Key> current,
                                  const flows::Schema& schema, int64_t wall_seconds) {
   const uint64_t width = std::max<uint64_t>(schema.bin_seconds(), 1);
+  std::optional<Key> least;
+  if (check.overdue && current) {
+    least = std::min(std::optional(Key{0, current->low + width}),
+                     window_ending_at(wall_seconds, check.bins, width));
+  }
+
   double total = 0;
   for (const auto& [time, nonzeros] : nonzeros_by_time) total += nonzeros;
-  const double enough =
-      std::max<double>(kLeastCells, kLeastShareOfMeanBin * total / nonzeros_by_time.size());
+  const double share = check.full ? kLeastShareWhileFull : kLeastShareOfMeanBin;
+  const double enough = std::max<double>(kLeastCells, share * total / nonzeros_by_time.size());
   for (const auto& [time, nonzeros] : std::views::reverse(nonzeros_by_time)) {
-    const bool ahead = schema.is_flows() && time.low > wall_seconds + width;
+    const bool ahead = time.low > wall_seconds + width;
     if (ahead || nonzeros < enough) continue;
-    if (time.low / width < bins) break;
-    return Key{time.high, time.low - (bins - 1) * width};
+    return std::max(least, window_ending_at(time.low, check.bins, width));
   }
-  return std::nullopt;
+  return least;
 }
 
-std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team, uint64_t bins,
-                                                 const Share& share) {
+std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team,
+                                                 const WindowCheck& check, const Share& share) {
   std::map<Key, int64_t> by_time;
   for (const auto& part : team.gather(share.store.nonzeros_by_time())) {
     for (const auto& [time, nonzeros] : part) by_time[time] += nonzeros;
   }
   const int64_t wall_seconds = locked(attempt.env(), [&] { return attempt.env().wall_seconds(); });
-  const auto chosen = choose_window(by_time, bins, attempt.settings.schema, wall_seconds);
+  const auto chosen =
+      choose_window(by_time, check, share.window_start, attempt.settings.schema, wall_seconds);
   const auto [start, drops] =
-      team.agree(std::pair(chosen, chosen && by_time.begin()->first < *chosen));
+      team.agree(std::pair(chosen, !by_time.empty() && by_time.begin()->first < chosen));
   if (start <= share.window_start) return std::nullopt;
   return std::pair(*start, drops);
 }
@@ -55,17 +68,26 @@ tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
       [&](const tensor::Block& block, size_t i) { return bins[block.index[time][i]] >= start_; });
 }
 
-std::optional<uint64_t> WindowSchedule::take_check() {
+std::optional<WindowCheck> WindowSchedule::take_check() {
   const ledger::State& state = attempt_.state();
-  const uint64_t bins = state.retained_bins;
-  if (bins == 0 || state.latest() == nullptr || attempt_.env().now() < next_) return std::nullopt;
-  const uint64_t width = std::max<uint64_t>(attempt_.settings.schema.bin_seconds(), 1);
-  const Key start = state.latest()->figures.window_start.value_or(Key());
-  const bool passed = newest_time_ > start && (newest_time_.low - start.low) / width >= bins;
-  if (bins == checked_bins_ && !passed) return std::nullopt;
-  next_ = attempt_.env().now() + 2s;
+  const Time now = attempt_.env().now();
+  if (state.retained_bins == 0 || state.latest() == nullptr || now < next_) return std::nullopt;
+
+  WindowCheck check{.bins = state.retained_bins, .full = !state.refusing.empty()};
+  const Duration bin_time = std::chrono::seconds(attempt_.settings.schema.bin_seconds());
+  if (!check.full) {
+    overdue_at_.reset();
+  } else if (!overdue_at_ || now >= *overdue_at_) {
+    check.overdue = overdue_at_.has_value();
+    overdue_at_ = overdue_at_.value_or(now) + bin_time;
+  }
+  const bool passed = newest_time_.low >= state.window_end().value_or(1);
+  if (!passed && !check.overdue && check.bins == last_.bins && check.full == last_.full) {
+    return std::nullopt;
+  }
+  next_ = now + 2s;
   newest_time_ = {};
-  return checked_bins_ = bins;
+  return last_ = check;
 }
 
 }  // namespace tidecp::engine

@@ -2,20 +2,21 @@
 
 #include <map>
 
-#include "engine/share.h"
-#include "engine/site.h"
+#include "engine/step.h"
 
 namespace tidecp::engine {
 
-// The first time label of a window of `bins` bins that ends at the newest bin with real traffic.
+// The first time label of a window that ends at the newest bin with real traffic.
 // A bin that lies ahead of the wall clock, or has only a few stray cells, never ends the window.
-std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t bins,
+// An overdue check moves it a bin past `current` in any case, but never past the wall clock's.
+std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
+                                 const WindowCheck& check, std::optional<Key> current,
                                  const flows::Schema& schema, int64_t wall_seconds);
 
 // The start of a later window, if the data has moved on. The flag says whether cells lie before it.
 // Collective.
-std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team, uint64_t bins,
-                                                 const Share& share);
+std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team,
+                                                 const WindowCheck& check, const Share& share);
 
 // The dropping of the cells before a time. A refresh does it to its frozen share, while versions go
 // on with the old window. When that refresh is finished, the live share follows, at little cost.
@@ -38,15 +39,16 @@ class WindowSchedule {
  public:
   explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // The bins to retain, if it is time for later_window(), which must then be called.
-  std::optional<uint64_t> take_check();
+  // If it returns a check, later_window() must be called with it.
+  std::optional<WindowCheck> take_check();
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
 
  private:
   const Attempt& attempt_;
   Time next_;
-  uint64_t checked_bins_ = 0;
+  WindowCheck last_;
+  std::optional<Time> overdue_at_;
   Key newest_time_;  // Among the entries since the last check.
 };
 

@@ -8,10 +8,12 @@ namespace {
 constexpr uint64_t kHour = 3600;
 
 // The first hour of a window of three, at hour 100 by the wall clock.
-std::optional<uint64_t> window(const std::map<uint64_t, int64_t>& nonzeros_by_hour) {
+std::optional<uint64_t> window(const std::map<uint64_t, int64_t>& nonzeros_by_hour,
+                               WindowCheck check = {3}, uint64_t current = 0) {
   std::map<Key, int64_t> by_time;
   for (const auto& [hour, nonzeros] : nonzeros_by_hour) by_time[{0, hour * kHour}] = nonzeros;
-  const auto start = choose_window(by_time, 3, flows::Schema::flows(), 100 * kHour);
+  const auto start =
+      choose_window(by_time, check, Key{0, current * kHour}, flows::Schema::flows(), 100 * kHour);
   return start ? std::optional(start->low / kHour) : std::nullopt;
 }
 
@@ -26,6 +28,18 @@ TEST(Retention, TheFutureExpiresNothing) {
 TEST(Retention, StrayCellsExpireNothing) {
   EXPECT_EQ(window({{50, 500}, {90, 3}}), 48);
   EXPECT_EQ(window({{50, 1'000'000}, {90, 50}}), 48);
+}
+
+TEST(Retention, InAFullClusterATrickleOutweighsASurge) {
+  EXPECT_EQ(window({{50, 1'000'000}, {51, 500}}), 48);
+  EXPECT_EQ(window({{50, 1'000'000}, {51, 500}}, {.bins = 3, .full = true}), 49);
+}
+
+TEST(Retention, AClusterThatStaysFullLosesABinAtATimeUpToTheClock) {
+  constexpr WindowCheck kOverdue{3, true, true};
+  EXPECT_EQ(window({{50, 500}}, kOverdue, 48), 49);
+  EXPECT_EQ(window({{50, 500}, {60, 500}}, kOverdue, 48), 58);
+  EXPECT_EQ(window({{99, 500}}, kOverdue, 98), 98);
 }
 
 TEST(Retention, TooLittleDataHasNoWindow) {

@@ -18,6 +18,7 @@ void tally_store(const tensor::CellStore& store, Tally& tally) {
   tally.load = total_load(loads);
   tally.tiles = loads.size();
   tally.digest = store.digest();
+  tally.energy = store.energy();
   for (const partition::TileLoad& load : loads) {
     tally.largest_tile.stored = std::max<double>(tally.largest_tile.stored, load.stored);
     tally.largest_tile.arriving = std::max(tally.largest_tile.arriving, load.arriving);
@@ -59,7 +60,7 @@ void Rounds::run() {
     if (step.reading) cp::correct(share_.model.summary, *step.reading);
     if (step.replay_refresh) replay_refresh();
     if (step.finish_refresh) finish_refresh();
-    if (step.retain_bins) changed |= move_window(*step.retain_bins, mix(step.version));
+    if (step.window_check) changed |= move_window(*step.window_check, mix(step.version));
     if (step.start_refresh) start_refresh(*step.start_refresh);
     if (!step.spread.empty()) spread_heavy_sources(step.spread);
     const size_t pieces = step.through > share_.through ? absorb(step, tally) : 0;

@@ -29,7 +29,7 @@ class Rounds {
   void keep(Version version);
 
   // In rounds_refresh.cc.
-  bool move_window(uint64_t bins, uint64_t seed);
+  bool move_window(const WindowCheck& check, uint64_t seed);
   void start_refresh(uint64_t seed);
   void set_refresh_priority(uint64_t round_entries) const;
   void replay_refresh();

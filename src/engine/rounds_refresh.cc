@@ -9,8 +9,8 @@
 namespace tidecp::engine {
 
 // Returns whether it has moved already. If cells expire, it moves when a refresh without them ends.
-bool Rounds::move_window(uint64_t bins, uint64_t seed) {
-  const auto later = later_window(attempt_, team_, bins, share_);
+bool Rounds::move_window(const WindowCheck& check, uint64_t seed) {
+  const auto later = later_window(attempt_, team_, check, share_);
   if (!later) return false;
   const auto [start, drops] = *later;
   if (drops) {

@@ -6,6 +6,13 @@
 
 namespace tidecp::engine {
 
+// The workers see whether the retention window should move.
+struct WindowCheck {
+  uint64_t bins = 0;
+  bool full = false;     // Batches are refused, so little traffic can reach the later bins.
+  bool overdue = false;  // That has lasted for another bin's time.
+};
+
 // What all workers do next, in the order of these fields. The root decides, and broadcasts it.
 struct Step {
   Version version = 0;  // The one being computed.
@@ -14,7 +21,7 @@ struct Step {
   std::optional<cp::Reading> reading;    // Correct the fit by what the refresh has measured.
   bool replay_refresh = false;           // Bring its model up to date, still in the background.
   bool finish_refresh = false;
-  std::optional<uint64_t> retain_bins;    // Move the retention window, if the data says so.
+  std::optional<WindowCheck> window_check;
   std::optional<uint64_t> start_refresh;  // With this seed.
   partition::Edits spread;                // Cut the sources that the round will find heavy.
   ledger::StripeNumber through = 0;       // Run a round on the stripes up to this one.
@@ -29,6 +36,7 @@ struct Tally {
   partition::Load largest_tile;
   uint64_t tiles = 0;
   uint64_t digest = 0;
+  double energy = 0;
   uint64_t arrived = 0;  // The entries of this step,
   Key newest_time;       // and the latest time among them.
 };

@@ -6,6 +6,10 @@
 namespace tidecp::intake {
 namespace {
 
+using ledger::Admission;
+
+constexpr const char* kQueueIsFull = "batches arrive faster than they are published";
+
 constexpr Duration kPatience = 20s;
 constexpr Duration kLeaderlessPatience = 5s;
 constexpr size_t kQueueBatches = 4096;
@@ -21,7 +25,7 @@ constexpr size_t kLargeFragmentBytes = 1024;
 struct Deposit {
   static constexpr net::MessageKind kKind = 66;
   static constexpr Lane kLane = Lane::kRound;
-  using Reply = Version;
+  using Reply = Admission;
   Batch batch;
 };
 
@@ -34,8 +38,8 @@ Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint
       kMostDeposits);
 }
 
-Version Intake::put(Batch batch) {
-  if (const auto version = outcome(batch.stub)) return *version;
+Admission Intake::put(Batch batch) {
+  if (const auto admission = outcome(batch.stub)) return *admission;
   // Once it has left it hears nothing more, and would keep the batch waiting.
   if (const ledger::Member* self = ledger_.state().roster.find(rpc_.self());
       self && self->leaving) {
@@ -46,24 +50,44 @@ Version Intake::put(Batch batch) {
 }
 
 // Applied records are committed, so even a node that lags can answer for the batches that it knows.
-std::optional<Version> Intake::outcome(const ledger::BatchStub& stub) const {
-  const auto admission = ledger_.state().book.find(stub.id);
-  if (!admission) return std::nullopt;
-  if (admission->digest.value_or(stub.digest) != stub.digest) {
-    throw Error(Code::kConflict, "batch {} of {} was already sent with other content", stub.id.seq,
-                stub.id.producer);
-  }
-  return admission->version;
+std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
+  if (!is_admitted(stub)) return std::nullopt;
+  const ledger::BatchBook& book = ledger_.state().book;
+  const auto admission = book.find(stub.id);
+  if (admission && admission->digest == stub.digest) return admission;
+  throw Error(admission ? Code::kConflict : Code::kGone,
+              "batch {} of {} was already sent{}; new rows need an unused seq, such as {}",
+              stub.id.seq, stub.id.producer,
+              admission ? " with other content" : ", too long ago for its content to be compared",
+              book.admitted.at(stub.id.producer).back().second + 1);
 }
 
-std::string Intake::refusal(uint64_t entries) const {
-  if (!ledger_.state().refusing.empty()) return ledger_.state().refusing;
+bool Intake::has_room_in_queue(uint64_t entries) const {
   const bool few_write = ledger_.state().workers->size() > net::kMostFullyConnected;
   const uint64_t most = queue_entries_ * (few_write ? kFewWritersQueues : 1);
   const bool full = writer_.waiting_batches() >= kQueueBatches ||
                     (writer_.waiting_entries() + entries) * writer_.surcharge() > most;
-  if (writer_.waiting_batches() > 0 && full) return "batches arrive faster than they are published";
-  return {};
+  return writer_.waiting_batches() == 0 || !full;
+}
+
+std::string Intake::refusing() const {
+  const std::string& cause = ledger_.state().refusing;
+  return cause.empty() && !has_room_in_queue(1) ? kQueueIsFull : cause;
+}
+
+std::optional<Error> Intake::refusal(const Batch& batch) {
+  const ledger::State& state = ledger_.state();
+  if (const std::string cause = state.book.objection(batch.stub.id); !cause.empty()) {
+    return Error(Code::kInvalid, "{}", cause);
+  }
+  const bool has_room = has_room_in_queue(batch.stub.entries);
+  if (state.refusing.empty()) {
+    reserve_.release_all();
+    if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
+  } else if (!has_room || !reserve_.take(state, batch)) {
+    return Error(Code::kBusy, "{}", state.refusing);
+  }
+  return std::nullopt;
 }
 
 NodeId Intake::choose_writer(const Batch& batch) const {
@@ -78,15 +102,15 @@ NodeId Intake::choose_writer(const Batch& batch) const {
   return workers[workers.size() - 1 - turn * (workers.size() / 2 / writers + 1) % workers.size()];
 }
 
-Version Intake::forward(Batch batch) {
+Admission Intake::forward(Batch batch) {
   const NodeId writer = choose_writer(batch);
   const ledger::BatchStub stub = batch.stub;
   const auto pointless = [&] { return is_admitted(stub) || !ledger_.state().is_worker(writer); };
   try {
     return rpc_.call(writer, Deposit{std::move(batch)}, kPatience, pointless);
   } catch (const Error& error) {
-    if (error.code() == Code::kBusy) return refuse(stub, error.what());
-    if (const auto version = outcome(stub)) return *version;
+    if (error.code() == Code::kBusy) return refuse(stub, error);
+    if (const auto admission = outcome(stub)) return *admission;
     throw;
   }
 }
@@ -95,7 +119,7 @@ bool Intake::is_admitted(const ledger::BatchStub& stub) const {
   return covers(ledger_.state().book.admitted, stub.id);
 }
 
-Version Intake::write_here(Batch batch) {
+Admission Intake::write_here(Batch batch) {
   const ledger::BatchStub stub = batch.stub;
   const auto led = [&] { return ledger_.consensus().leader() && ledger_.state().attempt != 0; };
   if (!ledger_.wait_until(rpc_.env().now() + kLeaderlessPatience, led)) {
@@ -104,7 +128,7 @@ Version Intake::write_here(Batch batch) {
 
   auto ticket = writer_.find(stub.id);
   if (!ticket && !is_admitted(stub)) {
-    if (const std::string cause = refusal(stub.entries); !cause.empty()) return refuse(stub, cause);
+    if (const auto cause = refusal(batch)) return refuse(stub, *cause);
     ticket = writer_.submit(std::move(batch));
   }
 
@@ -116,18 +140,18 @@ Version Intake::write_here(Batch batch) {
     const Time given_up_at = std::min(deadline, rpc_.env().now() + kLeaderlessPatience);
     if (!ledger_.wait_until(given_up_at, [&] { return settled() || led(); })) break;
   }
-  if (const auto version = outcome(stub)) return *version;
+  if (const auto admission = outcome(stub)) return *admission;
   if (!ticket->failure) throw Error(Code::kUnavailable, "the batch is not admitted yet");
-  if (ticket->failure->code() == Code::kBusy) return refuse(stub, ticket->failure->what());
+  if (ticket->failure->code() == Code::kBusy) return refuse(stub, *ticket->failure);
   throw Error(*ticket->failure);
 }
 
 // A refusal must never answer a batch that another node has admitted.
-Version Intake::refuse(const ledger::BatchStub& stub, const std::string& cause) {
+Admission Intake::refuse(const ledger::BatchStub& stub, const Error& cause) {
   ledger_.confirm();
-  if (const auto version = outcome(stub)) return *version;
-  ++refused_;
-  throw Error(Code::kBusy, "{}", cause);
+  if (const auto admission = outcome(stub)) return *admission;
+  if (cause.code() == Code::kBusy) ++refused_;
+  throw Error(cause);
 }
 
 }  // namespace tidecp::intake

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "intake/reserve.h"
 #include "intake/stripe_writer.h"
 
 namespace tidecp::intake {
@@ -10,27 +11,30 @@ class Intake {
  public:
   Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries);
 
-  // Returns the first version that will cover the batch, once it is admitted. Throws kConflict,
-  // kBusy if this attempt had no effect, or kUnavailable if the outcome is unknown.
-  Version put(Batch batch);
+  // Returns once the batch is admitted. Throws kConflict if its id has other content, kGone if that
+  // can no longer be told, kInvalid if the ledger may not grow by its id, kBusy if this attempt had
+  // no effect, or kUnavailable if the outcome is unknown.
+  ledger::Admission put(Batch batch);
 
   // Why a new batch would be refused here, or empty.
-  std::string refusing() const { return refusal(1); }
+  std::string refusing() const;
   uint64_t refused() const { return refused_; }
 
  private:
   bool is_admitted(const ledger::BatchStub& stub) const;
-  std::optional<Version> outcome(const ledger::BatchStub& stub) const;
-  std::string refusal(uint64_t entries) const;
+  std::optional<ledger::Admission> outcome(const ledger::BatchStub& stub) const;
+  bool has_room_in_queue(uint64_t entries) const;
+  std::optional<Error> refusal(const Batch& batch);
   NodeId choose_writer(const Batch& batch) const;
-  Version forward(Batch batch);
-  Version write_here(Batch batch);
-  Version refuse(const ledger::BatchStub& stub, const std::string& cause);
+  ledger::Admission forward(Batch batch);
+  ledger::Admission write_here(Batch batch);
+  ledger::Admission refuse(const ledger::BatchStub& stub, const Error& cause);
 
   net::Rpc& rpc_;
   ledger::Ledger& ledger_;
   StripeWriter& writer_;
   const uint64_t queue_entries_;
+  Reserve reserve_;
   uint64_t refused_ = 0;
 };
 

@@ -6,13 +6,9 @@
 
 #include "cluster/ledger/ledger.h"
 #include "fragments/store.h"
+#include "intake/batch.h"
 
 namespace tidecp::intake {
-
-struct Batch {
-  ledger::BatchStub stub;
-  Bytes entries;  // Encoded.
-};
 
 // Packs batches into stripes, makes each durable, and offers it to the leader until it is admitted.
 // Use it under the node's lock. It lives as long as the node.

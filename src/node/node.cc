@@ -82,16 +82,25 @@ serve::Settings Node::settings() {
 
 serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq,
                                  tensor::Entries entries) {
-  const uint64_t size = entries.size();
-  intake::Batch batch{{{producer, seq}, entries.digest(), size}, wire::encode(entries)};
-  entries = {};
-  return {size, locked(env_, [&] {
-            await_arrival();
-            if (presence_.is_sidelined()) {
-              throw Error(Code::kUnavailable, "this node is losing packets: use another");
-            }
-            return intake_.put(std::move(batch));
-          })};
+  const auto horizon = locked(env_, [&]() -> std::optional<uint64_t> {
+    // This node's own flag counts for the moments before a new cluster has agreed on retention.
+    if (ledger_.state().retained_bins == 0 && options_.retain_seconds == 0) return std::nullopt;
+    return intake::horizon(ledger_.state(), env_.wall_seconds());
+  });
+  auto made = intake::make_batch({producer, seq}, std::move(entries), horizon);
+  return locked(env_, [&] {
+    await_arrival();
+    if (presence_.is_sidelined()) {
+      throw Error(Code::kUnavailable, "this node is losing packets: use another");
+    }
+    const ledger::Admission batch = intake_.put(std::move(made.first));
+    const ledger::Published* latest = ledger_.state().latest();
+    const uint64_t late =
+        latest == nullptr ? 0 : intake::entries_before(made.second, latest->figures.window_start);
+    return serve::Acknowledgement{batch.entries, batch.version,
+                                  std::min(late + batch.ahead_of_clock, batch.entries),
+                                  batch.ahead_of_clock};
+  });
 }
 
 std::vector<ledger::Account> Node::receipts(const std::string& producer) {
@@ -120,8 +129,15 @@ std::shared_ptr<const serve::View> Node::view(const serve::Query& query) {
   return locked(env_, [&] { return reads_.view(query); });
 }
 
-std::shared_ptr<const serve::View> Node::pin(Duration duration) {
-  return locked(env_, [&] { return reads_.pin(duration); });
+std::shared_ptr<const serve::View> Node::pin(Duration duration, const std::string& name) {
+  return locked(env_, [&] { return reads_.pin(duration, name); });
+}
+
+void Node::unpin(const std::string& name) {
+  env_.locked([&] {
+    await_arrival();
+    ledger_.propose(ledger::Unpin{name});
+  });
 }
 
 serve::ClusterStatus Node::cluster() {

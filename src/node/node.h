@@ -21,7 +21,8 @@ class Node final : public serve::Service {
   std::vector<ledger::Account> receipts(const std::string& producer) override;
   std::vector<std::string> producers(const std::string& prefix) override;
   std::shared_ptr<const serve::View> view(const serve::Query& query) override;
-  std::shared_ptr<const serve::View> pin(Duration duration) override;
+  std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name) override;
+  void unpin(const std::string& name) override;
   serve::ClusterStatus cluster() override;
   serve::NodeMetrics metrics() override;
   bool is_ready() override;

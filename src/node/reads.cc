@@ -24,11 +24,10 @@ struct AskCells {
   size_t limit = 0;
 };
 
-serve::VersionInfo info_of(const ledger::State& state, const ledger::Published& published) {
+serve::VersionInfo info_of(const ledger::Published& published) {
   const ledger::Figures& figures = published.figures;
   serve::VersionInfo info{.version = published.version,
                           .retired = *published.retired,
-                          .covers = state.coverage(published.version),
                           .nonzeros = figures.nonzeros,
                           .cell_digest = figures.cell_digest,
                           .fit = figures.fit,
@@ -74,29 +73,40 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   return open(version, !query.allow_stale);
 }
 
-std::shared_ptr<const serve::View> Reads::pin(Duration duration) {
+std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::string& name) {
   view({});
+  const ledger::State& state = site_.ledger.state();
+  if (!state.has_room_for_pin(name)) {
+    throw Error(Code::kBusy, "the cluster has its limit of {} pins or {} pinned versions",
+                ledger::kPolicy.most_pins, ledger::kPolicy.most_pinned_versions);
+  }
   const Time asked_at = site_.rpc.env().now();
-  const uint64_t index = site_.ledger.propose(ledger::Pin{duration});
-  // After a pause here its version may have expired, and an older one be taken for it.
+  const uint64_t index = site_.ledger.propose(ledger::Pin{duration, name});
   if (site_.rpc.env().now() - asked_at > std::max(duration, ledger::kUnpinnedLife) * 9 / 10) {
     throw Error(Code::kUnavailable, "the pin ran out before this node learnt of it");
   }
-  for (const auto& [version, retained] : std::views::reverse(site_.ledger.state().versions)) {
-    if (retained.published->index > index) continue;
-    if (retained.pinned_for >= duration) return open(version, true);
-    break;
+  const auto pin = state.pins.find(name);
+  if (pin == state.pins.end() || pin->second.index < index) {
+    throw Error(Code::kUnavailable, "the pin has ended already, or another took the last room");
   }
-  throw Error(Code::kBusy, "{} versions are pinned already", ledger::kMaxPinnedVersions);
+  return open(pin->second.version, true);
+}
+
+const ledger::Retained& Reads::retained(Version version) const {
+  const ledger::Versions& versions = site_.ledger.state().versions;
+  const auto found = versions.find(version);
+  if (found == versions.end()) throw Error(Code::kGone, "version {} has expired", version);
+  return found->second;
+}
+
+ledger::Coverage Reads::coverage(Version version, Version known) const {
+  return site_.ledger.state().book.coverage(retained(version).published->version, known);
 }
 
 std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
-  const ledger::State& state = site_.ledger.state();
-  const auto retained = state.versions.find(version);
-  if (retained == state.versions.end()) throw Error(Code::kGone, "version {} has expired", version);
-  const ledger::Shared<ledger::Published> published = retained->second.published;
+  const ledger::Shared<ledger::Published> published = retained(version).published;
   if (!last_info_ || last_info_->version != version) {
-    last_info_ = std::make_shared<const serve::VersionInfo>(info_of(state, *published));
+    last_info_ = std::make_shared<const serve::VersionInfo>(info_of(*published));
   }
   auto view = std::make_shared<const VersionView>(*this, published, last_info_,
                                                   site_.ledger.learnt_at(version), confirmed);
@@ -122,9 +132,9 @@ void Reads::borrow_staleness(ledger::StripeNumber through) {
 serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_at,
                                   bool confirmed) const {
   Env& env = site_.rpc.env();
-  // When no node's clock spans a restart, nothing tighter than the age of Unix time is certain.
+  // When no node's clock spans a restart, there is no bound.
   const std::optional<Duration> bound = site_.ledger.staleness(version.through);
-  return {.seconds = bound ? 1.001 * to_seconds(*bound) : static_cast<double>(env.wall_seconds()),
+  return {.seconds = bound ? 1.001 * to_seconds(*bound) : serve::Staleness::kUnknown,
           .batches_behind = site_.ledger.state().book.count - version.batches,
           .age_seconds = to_seconds(env.now() - learnt_at),
           .confirmed = confirmed,

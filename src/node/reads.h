@@ -13,15 +13,17 @@ class Reads {
   Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake);
 
   std::shared_ptr<const serve::View> view(const serve::Query& query);
-  std::shared_ptr<const serve::View> pin(Duration duration);
+  std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name);
 
   const engine::Site& site() const { return site_; }
   serve::Staleness staleness(const ledger::Published& version, Time learnt_at,
                              bool confirmed) const;
+  ledger::Coverage coverage(Version version, Version known) const;
   std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit) const;
 
  private:
   std::shared_ptr<const serve::View> open(Version version, bool confirmed);
+  const ledger::Retained& retained(Version version) const;
   void borrow_staleness(ledger::StripeNumber through);
 
   const engine::Site& site_;

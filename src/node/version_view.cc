@@ -31,6 +31,10 @@ VersionView::VersionView(const Reads& reads, ledger::Shared<ledger::Published> p
   };
 }
 
+serve::Coverage VersionView::coverage(Version known) const {
+  return locked(env_, [&] { return reads_.coverage(published_->version, known); });
+}
+
 serve::Staleness VersionView::staleness() const {
   return locked(env_, [&] { return reads_.staleness(*published_, learnt_at_, confirmed_); });
 }

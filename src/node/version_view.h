@@ -13,6 +13,7 @@ class VersionView final : public serve::View {
               std::shared_ptr<const serve::VersionInfo> info, Time learnt_at, bool confirmed);
 
   const serve::VersionInfo& info() const override { return *info_; }
+  serve::Coverage coverage(Version known) const override;
   serve::Staleness staleness() const override;
   std::optional<std::vector<float>> row(int mode, Key key) const override;
   std::unique_ptr<serve::FactorPages> open_factor(int mode) const override;

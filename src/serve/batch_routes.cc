@@ -1,5 +1,3 @@
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "base/error.h"
@@ -11,17 +9,6 @@
 
 namespace tidecp::serve {
 namespace {
-
-std::string producer_of(const Call& call) {
-  std::string name = *call.text("producer");
-  if (name.empty() || name.size() > kMaxProducerBytes ||
-      !std::ranges::all_of(name, absl::ascii_isgraph)) {
-    throw Error(Code::kInvalid,
-                "a producer's name must be 1 to {} printable ASCII characters, with no space",
-                kMaxProducerBytes);
-  }
-  return name;
-}
 
 // Any type but these is read as a batch, because curl calls every body a form.
 void refuse_other_formats(const Exchange& exchange) {
@@ -49,18 +36,22 @@ tensor::Entries read_entries(Exchange& exchange, const Settings& settings,
 }
 
 void put_batch(Service& service, Budget& memory, Call& call) {
-  const std::string producer = producer_of(call);
+  const std::string producer = name_of(call, "producer");
   const uint64_t seq = *call.integer("seq", 0, kMaxSeq);
   refuse_other_formats(call.exchange());
   Budget::Lease entry_memory(memory);
   const Acknowledgement ack =
       service.put(producer, seq, read_entries(call.exchange(), service.settings(), entry_memory));
-  call.reply(json::object{
-      {"producer", producer}, {"seq", seq}, {"entries", ack.entries}, {"version", ack.version}});
+  call.reply(json::object{{"producer", producer},
+                          {"seq", seq},
+                          {"entries", ack.entries},
+                          {"version", ack.version},
+                          {"outside_window", ack.outside_window},
+                          {"ahead_of_clock", ack.ahead_of_clock}});
 }
 
 void get_producer(Service& service, Call& call) {
-  const std::string producer = producer_of(call);
+  const std::string producer = name_of(call, "producer");
   Coverage::mapped_type admitted;
   json::array receipts;
   for (const ledger::Account& account : service.receipts(producer)) {

@@ -104,7 +104,9 @@ Staleness Call::stamp(const View& view) {
   staleness.seconds = std::ceil(staleness.seconds * 1000) / 1000;
   staleness.age_seconds = std::ceil(staleness.age_seconds * 1000) / 1000;
   exchange_.set_header("Tidecp-Version", std::to_string(view.info().version));
-  exchange_.set_header("Tidecp-Staleness-Seconds", fmt::format("{:.3f}", staleness.seconds));
+  exchange_.set_header("Tidecp-Staleness-Seconds", staleness.seconds == Staleness::kUnknown
+                                                       ? "Infinity"
+                                                       : fmt::format("{:.3f}", staleness.seconds));
   return staleness;
 }
 

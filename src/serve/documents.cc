@@ -1,10 +1,12 @@
 #include "serve/documents.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "serve/limits.h"
 
 namespace tidecp::serve {
 
@@ -22,6 +24,17 @@ json::array labels_json(const flows::Schema& schema, int mode, std::span<const K
   json::array labels;
   for (const Key key : keys) labels.push_back(label_json(schema, mode, key));
   return labels;
+}
+
+std::string name_of(const Call& call, const std::string& argument) {
+  std::string name = *call.text(argument);
+  if (name.empty() || name.size() > kMaxProducerBytes ||
+      !std::ranges::all_of(name, absl::ascii_isgraph)) {
+    throw Error(Code::kInvalid,
+                "a {}'s name must be 1 to {} printable ASCII characters, with no space", argument,
+                kMaxProducerBytes);
+  }
+  return name;
 }
 
 int mode_of(const Call& call, const flows::Schema& schema) {

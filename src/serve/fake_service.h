@@ -48,6 +48,7 @@ class FakeView final : public View {
   }
 
   const VersionInfo& info() const override { return info_; }
+  Coverage coverage(Version) const override { return {{"sensor-a", {{0, 118}, {120, 120}}}}; }
   Staleness staleness() const override { return {.seconds = 0.2501, .batches_behind = 2}; }
 
   std::optional<std::vector<float>> row(int mode, Key key) const override {
@@ -86,7 +87,6 @@ class FakeView final : public View {
   VersionInfo info_{.version = 42,
                     .components = {{7, 12.5, 1}, {9, 7, 40}},
                     .retired = {{3, 1, 40}, {8, 35, 38}},
-                    .covers = {{"sensor-a", {{0, 118}, {120, 120}}}},
                     .nonzeros = 125,
                     .fit = 0.47};
   std::array<std::map<Key, std::vector<float>>, flows::kFlowModes> factors_;
@@ -125,7 +125,8 @@ class FakeService final : public Service {
     return view_;
   }
 
-  std::shared_ptr<const View> pin(Duration) override { return view_; }
+  std::shared_ptr<const View> pin(Duration, const std::string&) override { return view_; }
+  void unpin(const std::string&) override {}
 
   ClusterStatus cluster() override {
     return {settings(), 0, 42, "", {{0, "http://a:1", "a:2", true, "up", metrics()}}};

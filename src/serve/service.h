@@ -25,7 +25,9 @@ using ledger::Settings;
 
 struct Acknowledgement {
   uint64_t entries = 0;
-  Version version = 0;  // The first version that covers the batch.
+  Version version = 0;          // The first version that covers the batch.
+  uint64_t outside_window = 0;  // Entries that retention leaves out of the tensor.
+  uint64_t ahead_of_clock = 0;  // Those of them that lie in the future. The rest are too old.
 };
 
 struct Component {
@@ -39,7 +41,6 @@ struct VersionInfo {
   Version version = 0;
   std::vector<Component> components;
   std::vector<Retired> retired;  // The most recent few hundred, oldest first.
-  Coverage covers;
   uint64_t nonzeros = 0;
   uint64_t cell_digest = 0;  // Of the stored cells, as tensor::Entries::digest() defines it.
   double fit = 0;
@@ -48,6 +49,8 @@ struct VersionInfo {
 };
 
 struct Staleness {
+  static constexpr double kUnknown = std::numeric_limits<double>::infinity();
+
   double seconds = 0;
   uint64_t batches_behind = 0;
   double age_seconds = 0;   // Since this node learnt of the version.
@@ -90,6 +93,9 @@ class View {
 
   virtual const VersionInfo& info() const = 0;
   virtual Staleness staleness() const = 0;  // As of this call.
+
+  // If an earlier version is `known`, the producers that are the same in both may be left out.
+  virtual Coverage coverage(Version known) const = 0;
 
   // Nothing for a label that the version has not seen.
   virtual std::optional<std::vector<float>> row(int mode, Key key) const = 0;
@@ -182,7 +188,7 @@ class Service {
   // Throws kUnavailable until the node knows them.
   virtual Settings settings() = 0;
 
-  // Returns once the batch is admitted. Throws kConflict, kBusy or kUnavailable.
+  // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
   virtual Acknowledgement put(const std::string& producer, uint64_t seq,
                               tensor::Entries entries) = 0;
 
@@ -195,8 +201,9 @@ class Service {
   // Throws kNotFound, kGone or kUnavailable. A view stays usable for at least 10 s.
   virtual std::shared_ptr<const View> view(const Query& query) = 0;
 
-  // The latest version. Throws kBusy if too many are pinned.
-  virtual std::shared_ptr<const View> pin(Duration duration) = 0;
+  // The latest version. It replaces any pin of that name. Throws kBusy if there are too many.
+  virtual std::shared_ptr<const View> pin(Duration duration, const std::string& name) = 0;
+  virtual void unpin(const std::string& name) = 0;
 
   virtual ClusterStatus cluster() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;    // This node's.

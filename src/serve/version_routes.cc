@@ -1,4 +1,7 @@
+#include <random>
+
 #include "base/error.h"
+#include "serve/covers.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
@@ -44,17 +47,17 @@ json::array ids_of(const json::array& components) {
   return ids;
 }
 
-void reply_with_version(Call& call, const View& view) {
+// `covers` can be megabytes, so it is shared by all requests as text, and joins the rest last.
+void reply_with_version(Call& call, const View& view, CoversCache& cache) {
   const VersionInfo& info = view.info();
-  json::object covers;
-  for (const auto& [producer, ranges] : info.covers) covers[producer] = ranges_json(ranges);
+  const bool wants_covers = !call.text("covers") || call.flag("covers");
+  const std::shared_ptr<const Covers> covers = wants_covers ? cache.of(view) : nullptr;
   json::array components;
   for (const Component& it : info.components) components.push_back(component_json(it));
   json::object document{{"version", info.version},
                         {"components", std::move(components)},
                         {"born", ids_of(born_after(info, info.version - 1))},
                         {"retired", ids_of(retired_after(info, info.version - 1))},
-                        {"covers", std::move(covers)},
                         {"nonzeros", info.nonzeros},
                         {"cell_digest", fmt::format("{:016x}", info.cell_digest)},
                         {"fit", info.fit},
@@ -62,16 +65,31 @@ void reply_with_version(Call& call, const View& view) {
                         {"window_start", nullptr}};
   if (info.window_start) document["window_start"] = info.window_start->low;
   document["staleness"] = staleness_json(call.stamp(view));
-  call.reply(document);
+  std::string text = to_text(document);
+  if (covers) {
+    const std::optional<std::string> producer = call.text("producer");
+    const std::string_view members = producer ? covers->only(*producer) : covers->all();
+    text.resize(text.rfind('}'));
+    text.reserve(text.size() + members.size() + 32);
+    text.append(R"(, "covers": {)").append(members).append("}}\n");
+  }
+  call.exchange().reply(200, kJsonType, text);
 }
 
-void get_version(Service& service, Call& call) {
-  reply_with_version(call, *service.view(call.query()));
-}
-
-void pin_latest(Service& service, Call& call) {
+void pin_latest(Service& service, CoversCache& cache, Call& call) {
   const double seconds = call.real("seconds", 0, kMaxPinSeconds).value_or(kDefaultPinSeconds);
-  reply_with_version(call, *service.pin(from_seconds(seconds)));
+  std::random_device random;
+  const std::string name =
+      call.text("pin") ? name_of(call, "pin") : fmt::format("{:08x}{:08x}", random(), random());
+  const auto view = service.pin(from_seconds(seconds), name);
+  call.exchange().set_header("Tidecp-Pin", name);
+  reply_with_version(call, *view, cache);
+}
+
+void unpin(Service& service, Call& call) {
+  const std::string name = name_of(call, "pin");
+  service.unpin(name);
+  call.reply(json::object{{"pin", name}});
 }
 
 void get_changes(Service& service, Call& call) {
@@ -88,11 +106,15 @@ void get_changes(Service& service, Call& call) {
 }  // namespace
 
 Routes version_routes(Service& service) {
+  auto cache = std::make_shared<CoversCache>();
   return {
       {"GET", "/v1/versions/{version}", Audience::kAnyToken,
-       std::bind_front(get_version, std::ref(service))},
+       [&service, cache](Call& call) {
+         reply_with_version(call, *service.view(call.query()), *cache);
+       }},
       {"POST", "/v1/versions/latest/pin", Audience::kReader,
-       std::bind_front(pin_latest, std::ref(service))},
+       [&service, cache](Call& call) { pin_latest(service, *cache, call); }},
+      {"DELETE", "/v1/pins/{pin}", Audience::kReader, std::bind_front(unpin, std::ref(service))},
       {"GET", "/v1/versions/{version}/changes", Audience::kReader,
        std::bind_front(get_changes, std::ref(service))},
   };

@@ -1,6 +1,7 @@
 """The HTTP interface, with every request and its reply written to a record."""
 
 import json
+import math
 import random
 import time
 
@@ -98,7 +99,8 @@ class Client:
             return found | {"content": digest(reply.text)}, reply.text
         body = reply.json()
         if staleness := body.pop("staleness", None):
-            found["staleness"] = min(staleness["seconds"], found.get("staleness", staleness["seconds"]))
+            seconds = math.inf if staleness["seconds"] is None else staleness["seconds"]
+            found["staleness"] = min(seconds, found.get("staleness", seconds))
             found["batches_behind"] = staleness["batches_behind"]
         if "version" in body:
             found["version"] = body["version"]

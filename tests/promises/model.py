@@ -5,12 +5,13 @@ import json
 import math
 import random
 import statistics
+import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 from .history import History
 from .protocol import Verdicts, unless
-from .record import MODES, factor_part
+from .record import MODES, BatchId, factor_part
 from .refit import Refitter
 from .tensor import Entries, Factors, Tensor, align, parse_factor
 
@@ -50,13 +51,25 @@ def _refit(version: int, x: Tensor, published: Factors, rank: int) -> Refit:
     )
 
 
+def _stored(history: History, batch: BatchId) -> str | None:
+    """A batch less the rows that its acknowledgement says were ahead of the clock, which must be its latest."""
+    body = history.content(batch)
+    ahead = max((put.reply.get("ahead_of_clock", 0) for put in history.attempts[batch]), default=0)
+    if body is None or not ahead:
+        return body
+    header, *lines = body.splitlines()
+    lines.sort(key=lambda line: float(line.split(",")[3]))
+    future = sum(float(line.split(",")[3]) > time.time() for line in lines)
+    return "\n".join([header, *lines[: len(lines) - min(ahead, future)]])
+
+
 class Models:
     """The versions whose cells the record determines, and those among them whose factors it kept."""
 
     def __init__(self, history: History) -> None:
         self._history = history
         record = history.record
-        batches = [(history.first_covering(batch), history.content(batch)) for batch in history.attempts]
+        batches = [(history.first_covering(batch), _stored(history, batch)) for batch in history.attempts]
         unknown_from = min((version for version, body in batches if body is None), default=math.inf)
         self.versions = [] if history.has_other_producers() else [v for v in history.versions if v < unknown_from]
         self._entries = Entries(((v, body) for v, body in batches if body and v < math.inf), record.settings)

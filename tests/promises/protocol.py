@@ -16,7 +16,6 @@ from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read
 Verdicts = Iterator[str | None]
 
 UNPINNED_SECONDS = 10
-REMEMBERED_BATCHES = 1_000_000
 FAILOVER_SECONDS = 5  # A version that was complete when its holders failed may be published this much later.
 CLOCK_RATE_ERROR = 1e-3  # Between the monotonic clocks of two machines.
 
@@ -41,23 +40,13 @@ def acknowledged_is_published(history: History) -> Verdicts:
 
 
 def acknowledgement_is_true(history: History) -> Verdicts:
-    """It repeats the id, counts the entries, and names the first version that covers the batch.
-
-    A resend may name a later version only once the cluster has more batches than it remembers.
-    """
-    last = history.documents[history.versions[-1]]["covers"] if history.versions else {}
-    may_forget = sum(b - a + 1 for ranges in last.values() for a, b in ranges) > REMEMBERED_BATCHES
+    """It repeats the id, counts the entries, and names the first version that covers the batch."""
     for put in history.record.puts:
         if put.status == 200:
             entries = history.record.texts[put.body].count("\n") - 1
             lacking, covering = history.last_lacking(put.batch), history.first_covering(put.batch)
             echo = [put.reply.get(name) for name in ("producer", "seq", "entries")]
-            named = put.reply.get("version", 0)
-            is_forgotten = may_forget and any(
-                other is not put and other.start < put.end and may_have_stored(other)
-                for other in history.attempts[put.batch]
-            )
-            held = echo == [*put.batch, entries] and lacking < named and (is_forgotten or named <= covering)
+            held = echo == [*put.batch, entries] and lacking < put.reply.get("version", 0) <= covering
             yield unless(held, f"{entries} entries, not in version {lacking}, in version {covering}:", put)
 
 

@@ -1,8 +1,11 @@
 import io
 import json
+import math
 import os
 import time
-from collections.abc import Sequence
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
@@ -19,6 +22,7 @@ from ._transport import Error, Transport
 class Ack:
     entries: int
     version: int  # The first that covers the batch.
+    outside_window: int = 0  # Entries that retention leaves out of the tensor.
 
 
 @dataclass(frozen=True, eq=False)
@@ -27,7 +31,7 @@ class Model:
 
     version: int
     fit: float
-    staleness_seconds: float  # As of the pin.
+    staleness_seconds: float  # As of the pin. Infinite if no node knows.
     weights: NDArray[np.float64] = field(repr=False)
     factors: list[NDArray[np.float32]] = field(repr=False)  # In the order of `labels`.
     labels: dict[str, NDArray[Any]] = field(repr=False)
@@ -68,20 +72,43 @@ class Client:
         return json.loads(self._request("GET", path))
 
     def send(self, producer: str, seq: int, columns: Columns) -> Ack:
-        """Returns once the batch is acknowledged. To send it again is safe: it counts once."""
+        """Returns once the batch is acknowledged. To send it again is safe: it counts once.
+
+        An id that is taken raises an Error at once: 409 if its content differs, and 410 if it is too old to compare.
+        """
         target = f"/v1/batches/{quote(producer, safe='')}/{seq:d}"
         reply = json.loads(self._request("PUT", target, encode(columns, self.modes)))
-        return Ack(reply["entries"], reply["version"])
+        return Ack(reply["entries"], reply["version"], reply["outside_window"])
+
+    def next_seq(self, producer: str) -> int:
+        """The seq after the producer's highest, or 0. A collector that has lost its count goes on from here."""
+        admitted = self.get(f"/v1/producers/{quote(producer, safe='')}")["admitted"]
+        return int(admitted[-1][1]) + 1 if admitted else 0
 
     def read(self, *, min_version: int = 1, pin_seconds: int = 60) -> Model:
-        """Waits for `min_version` or a later one, pins it for `pin_seconds`, and fetches it."""
+        """Waits for `min_version` or a later one, and fetches it under a pin of at most `pin_seconds`."""
         self._await_version(min_version)
-        document = json.loads(self._request("POST", f"/v1/versions/latest/pin?seconds={pin_seconds:d}"))
+        with self.pin(pin_seconds) as document:
+            return self._fetch(document)
+
+    @contextmanager
+    def pin(self, seconds: int = 60) -> Iterator[dict[str, Any]]:
+        """Gives the latest version's document, and keeps that version until the block ends or the time is up."""
+        name = uuid.uuid4().hex
+        document = json.loads(self._request("POST", f"/v1/versions/latest/pin?seconds={seconds:d}&pin={name}"))
+        try:
+            yield document
+        finally:
+            with suppress(Error):  # It runs out by itself.
+                self._transport.request("DELETE", f"/v1/pins/{name}", time.monotonic())
+
+    def _fetch(self, document: dict[str, Any]) -> Model:
+        staleness = document["staleness"]["seconds"]
         prefix = f"/v1/versions/{document['version']}/factors"
         return Model(
             version=document["version"],
             fit=document["fit"],
-            staleness_seconds=document["staleness"]["seconds"],
+            staleness_seconds=math.inf if staleness is None else staleness,
             weights=np.array([component["weight"] for component in document["components"]], np.float64),
             factors=[np.load(io.BytesIO(self._request("GET", f"{prefix}/{mode}?format=npy"))) for mode in self.modes],
             labels={mode: _labels(mode, self._request("GET", f"{prefix}/{mode}?format=labels")) for mode in self.modes},
@@ -93,7 +120,8 @@ class Client:
         deadline = time.monotonic() + self._patience
         while True:
             try:
-                if json.loads(self._transport.request("GET", "/v1/versions/latest", deadline))["version"] >= version:
+                latest = self._transport.request("GET", "/v1/versions/latest?covers=false", deadline)
+                if json.loads(latest)["version"] >= version:
                     return
             except Error as error:
                 if error.status != 404:

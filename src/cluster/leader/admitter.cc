@@ -59,7 +59,8 @@ void Admitter::advance_forever() {
       ledger_.wait_until(kNever, [&] { return consensus.is_leader(); });
     }
     const ledger::Advance advance = compose();
-    if (!advance.publish && advance.admit.empty() && advance.expire.empty()) {
+    if (!advance.publish && advance.admit.empty() && advance.expire.empty() &&
+        advance.run_out.empty()) {
       const bool resting = !offers_.empty() && env_.now() < next_admission_;
       wake_->wait(resting ? next_admission_ : env_.now() + 100ms);
       continue;
@@ -97,6 +98,7 @@ ledger::Advance Admitter::compose() {
 
   if (now >= next_expiry_) {
     advance.expire = ledger_.expired_versions();
+    advance.run_out = ledger_.expired_pins();
     next_expiry_ = now + 1s;
   }
   return advance;

@@ -1,1 +1,1 @@
-tidecp_folder(ledger USES consensus fragments partition versions flows absl::btree)
+tidecp_folder(ledger USES consensus fragments partition versions flows)

@@ -1,78 +1,188 @@
 #include "cluster/ledger/batch_book.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidecp::ledger {
 namespace {
 
-void join_adjacent(std::vector<Account>& accounts) {
-  std::ranges::sort(accounts, {}, &Account::first);
-  std::vector<Account> joined;
-  for (const Account& account : accounts) {
-    if (joined.empty() || joined.back().last + 1 != account.first) {
-      joined.push_back(account);
-    } else {
-      joined.back().last = account.last;
-      joined.back().entries += account.entries;
-      joined.back().digest += account.digest;
+// Batches are forgotten at the end of each period, and this many periods make up the newest ones.
+constexpr uint64_t kNewestPeriods = 4;
+constexpr size_t kMostSenders = 1 << 15;
+
+uint64_t period_length(const Policy& policy) { return policy.newest_batches / kNewestPeriods; }
+
+void append_joined(std::vector<Account>& accounts, const Account& next) {
+  if (accounts.empty() || accounts.back().last + 1 != next.first) {
+    accounts.push_back(next);
+    return;
+  }
+  accounts.back().last = next.last;
+  accounts.back().entries += next.entries;
+  accounts.back().digest += next.digest;
+}
+
+Account account_of(const Admission& batch) {
+  return {batch.seq, batch.seq, batch.entries, batch.digest};
+}
+
+void forget_oldest(BatchBook::Producer& producer, uint64_t batches) {
+  std::vector<Account> accounts = std::exchange(producer.forgotten, {});
+  for (BatchPage& page : producer.pages) {
+    if (batches == 0) break;
+    for (const Admission& batch : std::exchange(page, {.period = page.period}).batches()) {
+      if (batches == 0) {
+        page.append(batch);
+      } else {
+        append_joined(accounts, account_of(batch));
+        --batches;
+      }
     }
   }
-  accounts = std::move(joined);
+  std::erase_if(producer.pages, [](const BatchPage& page) { return page.size == 0; });
+  std::ranges::sort(accounts, {}, &Account::first);
+  for (const Account& account : accounts) append_joined(producer.forgotten, account);
+}
+
+// The most that each may keep so that all together stay within the budget.
+uint64_t fair_share(std::vector<uint64_t> wanted, uint64_t budget) {
+  std::ranges::sort(wanted);
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const uint64_t share = budget / (wanted.size() - i);
+    if (wanted[i] > share) return share;
+    budget -= wanted[i];
+  }
+  return UINT64_MAX;
 }
 
 }  // namespace
 
 std::optional<Admission> BatchBook::find(const BatchId& id) const {
   if (!covers(admitted, id)) return std::nullopt;
-  if (const auto producer = remembered.find(id.producer); producer != remembered.end()) {
-    if (const auto batch = producer->second.find(id.seq); batch != producer->second.end()) {
-      return Admission{batch->second.version, batch->second.digest};
+  for (const BatchPage& page : std::views::reverse(producers.at(id.producer).pages)) {
+    if (id.seq < page.least_seq || id.seq > page.greatest_seq) continue;
+    for (const Admission& batch : page.batches()) {
+      if (batch.seq == id.seq) return batch;
     }
   }
-  return Admission{forgotten_through};
+  return std::nullopt;
 }
 
 std::vector<Account> BatchBook::accounts(const std::string& producer) const {
-  std::vector<Account> all;
-  if (const auto old = forgotten.find(producer); old != forgotten.end()) all = old->second;
-  if (const auto batches = remembered.find(producer); batches != remembered.end()) {
-    for (const auto& [seq, batch] : batches->second) {
-      all.push_back({seq, seq, batch.entries, batch.digest});
-    }
+  const auto found = producers.find(producer);
+  if (found == producers.end()) return {};
+  std::vector<Account> all = found->second.forgotten;
+  for (const BatchPage& page : found->second.pages) {
+    std::ranges::transform(page.batches(), std::back_inserter(all), account_of);
   }
   std::ranges::sort(all, {}, &Account::first);
   return all;
 }
 
-bool BatchBook::admit(const BatchStub& batch, Version version, size_t remember) {
+Coverage BatchBook::coverage(Version version, Version known) const {
+  Coverage covered;
+  const auto add = [&](const std::string& producer) {
+    SeqRanges seqs = ranges_in(version, producer);
+    if (!seqs.empty()) covered.emplace_hint(covered.end(), producer, std::move(seqs));
+  };
+  if (known == 0 || known < senders_after) {
+    for (const std::string& producer : std::views::keys(admitted)) add(producer);
+    return covered;
+  }
+  using Sender = decltype(senders)::value_type;
+  for (auto sender = std::ranges::upper_bound(senders, known, {}, &Sender::first);
+       sender != senders.end() && sender->first <= version; ++sender) {
+    if (!covered.contains(sender->second)) add(sender->second);
+  }
+  return covered;
+}
+
+SeqRanges BatchBook::ranges_in(Version version, const std::string& producer) const {
+  SeqRanges seqs = admitted.at(producer);
+  for (const BatchPage& page : std::views::reverse(producers.at(producer).pages)) {
+    if (page.last_version <= version) break;
+    if (page.first_version > version && !page.has_gaps()) {
+      erase(seqs, page.least_seq, page.greatest_seq);
+      continue;
+    }
+    const std::vector<Admission> batches = page.batches();
+    for (const Admission& batch : std::views::reverse(batches)) {
+      if (batch.version > version) erase(seqs, batch.seq, batch.seq);
+    }
+  }
+  return seqs;
+}
+
+std::string BatchBook::objection(const BatchId& id, const Policy& policy) const {
+  if (covers(admitted, {id.producer, id.seq - 1}) || covers(admitted, {id.producer, id.seq + 1})) {
+    return {};
+  }
+  const auto known = admitted.find(id.producer);
+  const size_t own = known == admitted.end() ? 0 : known->second.size();
+  const bool full = ranges >= policy.most_ranges;
+  if (own == 0 && full) {
+    return fmt::format(
+        "the cluster has its limit of {} producers and ranges of seq: send this batch as the next "
+        "of a producer that it knows",
+        policy.most_ranges);
+  }
+  if (own < (full ? policy.assured_ranges_of_producer : policy.most_ranges_of_producer)) return {};
+  return fmt::format(
+      "{} has {} separate ranges of seq, and may start no more: number its batches consecutively, "
+      "going on from {}",
+      id.producer, own, known->second.back().second + 1);
+}
+
+bool BatchBook::admit(const BatchStub& batch, Version version, Version oldest,
+                      const Policy& policy) {
   if (covers(admitted, batch.id)) return false;
-  insert(admitted, batch.id);
-  remembered[batch.id.producer][batch.id.seq] = {version, batch.digest, batch.entries};
-  ++count;
-  if (++remembered_count > remember + remember / 4) forget_oldest(remember);
+  SeqRanges& seqs = admitted[batch.id.producer];
+  ranges -= seqs.size();
+  insert(seqs, batch.id.seq);
+  ranges += seqs.size();
+  remember(batch.id.producer,
+           {batch.id.seq, version, batch.digest, batch.entries, batch.ahead_of_clock}, policy);
+  note_sender(version, batch.id.producer);
+  if (count % period_length(policy) == 0) forget_old(oldest, policy);
   return true;
 }
 
-void BatchBook::forget_oldest(size_t keep) {
-  std::vector<Version> versions;
-  for (const auto& [producer, batches] : remembered) {
-    for (const auto& [seq, batch] : batches) versions.push_back(batch.version);
+void BatchBook::remember(const std::string& producer, const Admission& batch,
+                         const Policy& policy) {
+  const uint64_t period = count++ / period_length(policy);
+  std::vector<BatchPage>& pages = producers[producer].pages;
+  if (pages.empty() || pages.back().period != period ||
+      pages.back().size == BatchPage::kMostBatches) {
+    if (!pages.empty()) pages.back().encoded.shrink_to_fit();
+    pages.push_back({.period = period});
   }
-  const auto oldest_kept = versions.end() - static_cast<ptrdiff_t>(keep);
-  std::ranges::nth_element(versions, oldest_kept);
-  forgotten_through = std::max(forgotten_through, *oldest_kept - 1);
-  for (auto& [producer, batches] : remembered) {
-    const size_t before = batches.size();
-    absl::erase_if(batches, [&](const auto& entry) {
-      const auto& [seq, batch] = entry;
-      if (batch.version > forgotten_through) return false;
-      forgotten[producer].push_back({seq, seq, batch.entries, batch.digest});
-      return true;
-    });
-    if (batches.size() < before) join_adjacent(forgotten[producer]);
-    remembered_count -= before - batches.size();
+  pages.back().append(batch);
+}
+
+void BatchBook::note_sender(Version version, const std::string& producer) {
+  if (!senders.empty() && senders.back() == std::pair(version, producer)) return;
+  senders.emplace_back(version, producer);
+  if (senders.size() <= kMostSenders) return;
+  senders_after = senders.front().first;
+  senders.pop_front();
+}
+
+void BatchBook::forget_old(Version oldest, const Policy& policy) {
+  const uint64_t period = count / period_length(policy);
+  std::vector<uint64_t> old;
+  for (const Producer& producer : std::views::values(producers)) {
+    uint64_t& batches = old.emplace_back();
+    for (const BatchPage& page : producer.pages) {
+      if (page.period + kNewestPeriods >= period || page.last_version > oldest) break;
+      batches += page.size;
+    }
   }
-  std::erase_if(remembered, [](const auto& producer) { return producer.second.empty(); });
+  const uint64_t share = fair_share(old, policy.older_batches);
+  auto batches = old.begin();
+  for (Producer& producer : std::views::values(producers)) {
+    if (*batches > share) forget_oldest(producer, *batches - share);
+    ++batches;
+  }
 }
 
 }  // namespace tidecp::ledger

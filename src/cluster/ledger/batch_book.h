@@ -1,20 +1,13 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <deque>
 #include <optional>
 
+#include "cluster/ledger/batch_page.h"
+#include "cluster/ledger/policy.h"
 #include "cluster/ledger/records.h"
 
 namespace tidecp::ledger {
-
-// Digests are kept for this many of the newest batches. Ids are kept for ever, as ranges.
-inline constexpr size_t kRememberedBatches = 1'000'000;
-
-struct Admission {
-  Version version = 0;             // The first to cover the batch, or a later one if forgotten.
-  std::optional<uint64_t> digest;  // Unset if forgotten.
-};
 
 // What consecutive batches of one producer held, so that it can tell how far it has got.
 struct Account {
@@ -26,31 +19,47 @@ struct Account {
   bool operator==(const Account&) const = default;
 };
 
-// Every batch that was ever admitted.
+// Every batch that was ever admitted. Its id is kept for ever. Its digest and its version are
+// remembered for as long as the policy allows, and are then summed into an account.
 struct BatchBook {
-  struct Remembered {
-    Version version = 0;
-    uint64_t digest = 0;
-    uint64_t entries = 0;
+  struct Producer {
+    std::vector<Account> forgotten;  // Ascending.
+    std::vector<BatchPage> pages;    // Oldest first.
   };
 
   Coverage admitted;
   uint64_t count = 0;
-  std::map<std::string, absl::btree_map<uint64_t, Remembered>> remembered;
-  std::map<std::string, std::vector<Account>> forgotten;
-  uint64_t remembered_count = 0;
-  Version forgotten_through = 0;
+  uint64_t ranges = 0;  // In `admitted`.
+  std::map<std::string, Producer> producers;
+  // Who sent into each version after `senders_after`, so that coverage can be brought up to date.
+  std::deque<std::pair<Version, std::string>> senders;
+  Version senders_after = 0;
 
+  // Nothing for a batch that was never admitted, or whose content is forgotten.
   std::optional<Admission> find(const BatchId& id) const;
 
   // Ascending: one for each remembered batch, and one for each stretch of forgotten ones.
   std::vector<Account> accounts(const std::string& producer) const;
 
-  // Returns false, and changes nothing, if the id is taken.
-  bool admit(const BatchStub& batch, Version version, size_t remember = kRememberedBatches);
+  // What `version` covers. If an earlier version is `known`, the producers that are the same in
+  // both may be left out. `version` must not be before any `oldest` that admit() was given.
+  Coverage coverage(Version version, Version known = 0) const;
+
+  // Why a new batch would take the book past its limits, or empty.
+  std::string objection(const BatchId& id, const Policy& policy = kPolicy) const;
+
+  // Returns false, and changes nothing, if the id is taken. Batches that came after the version
+  // `oldest` are never forgotten, because its coverage is worked out from them.
+  bool admit(const BatchStub& batch, Version version, Version oldest,
+             const Policy& policy = kPolicy);
+
+  // Counts a batch whose id is in `admitted` already. Versions must not descend.
+  void remember(const std::string& producer, const Admission& batch, const Policy& policy);
 
  private:
-  void forget_oldest(size_t keep);
+  SeqRanges ranges_in(Version version, const std::string& producer) const;
+  void note_sender(Version version, const std::string& producer);
+  void forget_old(Version oldest, const Policy& policy);
 };
 
 }  // namespace tidecp::ledger

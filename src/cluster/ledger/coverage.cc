@@ -19,27 +19,24 @@ bool covers(const Coverage& coverage, const BatchId& id) {
   return range != producer->second.end() && range->first <= id.seq;
 }
 
-void insert(Coverage& coverage, const BatchId& id) {
-  auto& ranges = coverage[id.producer];
-  auto range = ranges.insert(reaching(ranges, id.seq), {id.seq, id.seq});
-  if (const auto next = range + 1; next != ranges.end() && next->first - 1 == id.seq) {
+void insert(SeqRanges& ranges, uint64_t seq) {
+  auto range = ranges.insert(reaching(ranges, seq), {seq, seq});
+  if (const auto next = range + 1; next != ranges.end() && next->first - 1 == seq) {
     range->second = next->second;
     range = ranges.erase(next) - 1;
   }
-  if (range != ranges.begin() && (range - 1)->second + 1 == id.seq) {
+  if (range != ranges.begin() && (range - 1)->second + 1 == seq) {
     (range - 1)->second = range->second;
     ranges.erase(range);
   }
 }
 
-void erase(Coverage& coverage, const BatchId& id) {
-  auto& ranges = coverage.at(id.producer);
-  auto range = reaching(ranges, id.seq);
-  const auto [first, last] = *range;
+void erase(SeqRanges& ranges, uint64_t first, uint64_t last) {
+  auto range = reaching(ranges, first);
+  const auto [least, greatest] = *range;
   range = ranges.erase(range);
-  if (id.seq < last) range = ranges.insert(range, {id.seq + 1, last});
-  if (first < id.seq) ranges.insert(range, {first, id.seq - 1});
-  if (ranges.empty()) coverage.erase(id.producer);
+  if (last < greatest) range = ranges.insert(range, {last + 1, greatest});
+  if (least < first) ranges.insert(range, {least, first - 1});
 }
 
 }  // namespace tidecp::ledger

@@ -16,13 +16,16 @@ struct BatchId {
   friend auto operator<=>(const BatchId&, const BatchId&) = default;
 };
 
-// Per producer, ascending inclusive ranges of seq that neither touch nor overlap.
-using Coverage = std::map<std::string, std::vector<std::pair<uint64_t, uint64_t>>>;
+// Ascending inclusive ranges of seq that neither touch nor overlap.
+using SeqRanges = std::vector<std::pair<uint64_t, uint64_t>>;
+using Coverage = std::map<std::string, SeqRanges>;  // By producer.
 
 bool covers(const Coverage& coverage, const BatchId& id);
 
-// `id` must be absent for the first, and present for the second.
-void insert(Coverage& coverage, const BatchId& id);
-void erase(Coverage& coverage, const BatchId& id);
+// `seq` must be absent.
+void insert(SeqRanges& ranges, uint64_t seq);
+
+// All from `first` to `last` must be present.
+void erase(SeqRanges& ranges, uint64_t first, uint64_t last);
 
 }  // namespace tidecp::ledger

@@ -26,20 +26,21 @@ TEST(Coverage, FollowsASetAtBothEndsOfTheNumbers) {
     const BatchId id{random() % 2 == 0 ? "a" : "b", random() % 12 - 6};
     ASSERT_EQ(covers(coverage, id), ids.contains(id));
     if (ids.insert(id).second) {
-      insert(coverage, id);
+      insert(coverage[id.producer], id.seq);
     } else {
       ids.erase(id);
-      erase(coverage, id);
+      erase(coverage[id.producer], id.seq, id.seq);
+      if (coverage[id.producer].empty()) coverage.erase(id.producer);
     }
     ASSERT_EQ(coverage, ranges_of(ids));
   }
 }
 
-TEST(Coverage, ForgetsAProducerWithItsLastBatch) {
-  Coverage coverage;
-  insert(coverage, {"a", 7});
-  erase(coverage, {"a", 7});
-  EXPECT_TRUE(coverage.empty());
+TEST(Coverage, ErasesAStretch) {
+  SeqRanges ranges{{0, 9}, {20, 29}};
+  erase(ranges, 3, 6);
+  erase(ranges, 20, 29);
+  EXPECT_EQ(ranges, (SeqRanges{{0, 2}, {7, 9}}));
 }
 
 }  // namespace

@@ -57,8 +57,19 @@ std::vector<Version> Ledger::expired_versions() const {
   std::vector<Version> expired;
   const Time now = env_.now();
   for (const auto& [version, times] : times_) {
-    if (times.keep_until < now && version != state_.latest_version()) expired.push_back(version);
+    const bool wanted = version == state_.latest_version() || state_.versions.at(version).pins > 0;
+    if (times.keep_until < now && !wanted) expired.push_back(version);
   }
+  return expired;
+}
+
+std::vector<uint64_t> Ledger::expired_pins() const {
+  std::vector<uint64_t> expired;
+  const Time now = env_.now();
+  for (const auto& [name, pin] : state_.pins) {
+    if (pinned_until_.at(name) < now) expired.push_back(pin.index);
+  }
+  std::ranges::sort(expired);
   return expired;
 }
 
@@ -79,11 +90,11 @@ void Ledger::note_complete(StripeNumber through, Time at) {
 }
 
 template <class T>
-T Ledger::decode(BytesView bytes, Bytes (*upgrade)(BytesView)) {
+T Ledger::decode(BytesView bytes, T (*upgrade)(uint32_t, BytesView)) {
   try {
     wire::Reader reader(bytes);
-    if (reader.format("a record", 2, kFormat) == kFormat) return wire::decode<T>(reader.rest());
-    return wire::decode<T>(upgrade(reader.rest()));
+    const uint32_t format = reader.format("a record", 2, kFormat);
+    return format == kFormat ? wire::decode<T>(reader.rest()) : upgrade(format, reader.rest());
   } catch (const Error& error) {
     env_.die(fmt::format("cannot read the control log: {}", error.what()));
   }
@@ -97,14 +108,20 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
   const Version latest = state_.latest_version();
   if (latest != before) {
     times_[latest].learnt_at = env_.now();
-    keep(before, kUnpinnedLife);
+    if (state_.versions.contains(before)) times_[before].keep_until = promised_until(kUnpinnedLife);
   }
-  if (const auto* pin = std::get_if<Pin>(&record); pin != nullptr && latest != 0) {
-    keep(latest, std::min(pin->duration, state_.versions[latest].pinned_for));
+  if (const auto* pin = std::get_if<Pin>(&record); pin && state_.pins.contains(pin->name)) {
+    if (state_.pins.at(pin->name).index == index)
+      pinned_until_[pin->name] = promised_until(pin->duration);
   }
+  if (const auto* unpin = std::get_if<Unpin>(&record)) pinned_until_.erase(unpin->name);
   if (const auto* advance = std::get_if<Advance>(&record)) {
     for (const Version version : advance->expire) {
       if (!state_.versions.contains(version)) times_.erase(version);
+    }
+    if (!advance->run_out.empty()) {
+      std::erase_if(pinned_until_,
+                    [&](const auto& pin) { return !state_.pins.contains(pin.first); });
     }
   }
 }
@@ -118,17 +135,15 @@ Bytes Ledger::snapshot() { return encode(state_); }
 void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {
   state_ = decode<State>(snapshot, upgrade_snapshot);
   times_.clear();
-  for (const auto& [version, retained] : state_.versions) {
-    times_[version].learnt_at = env_.now();
-    keep(version, std::max(kUnpinnedLife, retained.pinned_for));
+  for (const Version version : std::views::keys(state_.versions)) {
+    times_[version] = {env_.now(), promised_until(kUnpinnedLife)};
   }
+  pinned_until_.clear();
+  for (const auto& [name, pin] : state_.pins) pinned_until_[name] = promised_until(pin.duration);
 }
 
-void Ledger::keep(Version version, Duration duration) {
-  if (const auto times = times_.find(version); times != times_.end()) {
-    const Time until = env_.now() + duration + duration / 100 + kExpirySlack;
-    times->second.keep_until = std::max(times->second.keep_until, until);
-  }
+Time Ledger::promised_until(Duration duration) const {
+  return env_.now() + duration + duration / 100 + kExpirySlack;
 }
 
 }  // namespace tidecp::ledger

@@ -46,6 +46,7 @@ class Ledger : private consensus::StateMachine {
 
   // By this node's clock, which never runs ahead of the promise made to readers.
   std::vector<Version> expired_versions() const;
+  std::vector<uint64_t> expired_pins() const;  // As Advance::run_out lists them.
   Time learnt_at(Version version) const;
 
   // An upper bound on how long ago any batch in a stripe after `through` was acknowledged. It is
@@ -65,14 +66,15 @@ class Ledger : private consensus::StateMachine {
   void restore(uint64_t index, BytesView snapshot) override;
 
   template <class T>
-  T decode(BytesView bytes, Bytes (*upgrade)(BytesView));
-  void keep(Version version, Duration duration);
+  T decode(BytesView bytes, T (*upgrade)(uint32_t, BytesView));
+  Time promised_until(Duration duration) const;
   Time deadline() const;
 
   net::Rpc& rpc_;
   Env& env_;
   State state_;
   std::map<Version, Times> times_;
+  std::map<std::string, Time> pinned_until_;
   std::map<StripeNumber, Time> complete_at_;  // No later stripe had been admitted at that time.
   consensus::Consensus consensus_;
 };

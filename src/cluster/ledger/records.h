@@ -13,7 +13,7 @@
 namespace tidecp::ledger {
 
 // Starts every record and every snapshot. See upgrade.h for older ones.
-inline constexpr uint32_t kFormat = 3;
+inline constexpr uint32_t kFormat = 4;
 
 using StripeNumber = uint64_t;  // In order of admission, from 1.
 using AttemptNumber = uint64_t;
@@ -43,10 +43,19 @@ struct Attempt {
   std::vector<NodeId> workers;  // Ascending.
 };
 
+// How far the sums of some counts can depend on the order in which they are added.
+struct CountKinds {
+  bool inexact = false;         // Some are fractions, or so large that their sums may be rounded.
+  double negative_squares = 0;  // The sum of the squares of those that could cancel others.
+  bool unknown = false;         // Some were admitted by a release that noted neither.
+};
+
 struct BatchStub {
   BatchId id;
-  uint64_t digest = 0;
+  uint64_t digest = 0;  // This and `entries` are of the batch as it was sent.
   uint64_t entries = 0;
+  uint64_t ahead_of_clock = 0;  // Entries that were left out, as too far in the future.
+  CountKinds counts;
 };
 
 // A durable stripe that asks to be admitted.
@@ -72,6 +81,7 @@ struct Figures {
   double fit = 0;
   bool fit_is_exact = false;
   std::optional<Key> window_start;
+  double energy = 0;  // The sum of the squares of the cells' values.
 };
 
 // Rejected unless its attempt is the current one and it covers the last admission.
@@ -87,7 +97,8 @@ struct Publication {
 struct Advance {
   std::optional<Publication> publish;
   std::vector<Offer> admit;
-  std::vector<Version> expire;
+  std::vector<Version> expire;    // A pinned version stays all the same.
+  std::vector<uint64_t> run_out;  // Pins, by the indexes of their records, ascending.
 };
 
 // The cells of some tiles as of one version, and perhaps its model. For those cells it replaces the
@@ -111,9 +122,14 @@ struct Checkpoint {
 // Frees the fragments of a checkpoint that failed, by voiding every receipt not yet admitted.
 struct Discard {};
 
-// Keeps the version that is the latest when this is applied.
+// Keeps the version that is the latest when this is applied. It replaces a pin of the same name.
 struct Pin {
   Duration duration;
+  std::string name;
+};
+
+struct Unpin {
+  std::string name;
 };
 
 // Starts refusing batches everywhere, or stops if `cause` is empty.
@@ -137,6 +153,6 @@ struct Retain {
 };
 
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
-                            Leave, Prepare, Retain>;
+                            Leave, Prepare, Retain, Unpin>;
 
 }  // namespace tidecp::ledger

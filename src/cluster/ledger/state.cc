@@ -33,12 +33,18 @@ const Published* State::latest() const {
   return versions.empty() ? nullptr : &*versions.rbegin()->second.published;
 }
 
-Coverage State::coverage(Version version) const {
-  Coverage covered = book.admitted;
-  for (auto later = versions.find(version); later != versions.end(); ++later) {
-    for (const BatchId& id : later->second.lacks) erase(covered, id);
-  }
-  return covered;
+std::optional<uint64_t> State::window_end() const {
+  if (retained_bins == 0 || versions.empty() || !settings) return std::nullopt;
+  const std::optional<Key> start = latest()->figures.window_start;
+  if (!start) return std::nullopt;
+  return start->low + retained_bins * settings->schema.bin_seconds();
+}
+
+bool State::has_room_for_pin(const std::string& name) const {
+  const auto is_pinned = [](const auto& version) { return version.second.pins > 0; };
+  if (versions.empty() || (pins.size() >= kPolicy.most_pins && !pins.contains(name))) return false;
+  return is_pinned(*versions.rbegin()) ||
+         std::cmp_less(std::ranges::count_if(versions, is_pinned), kPolicy.most_pinned_versions);
 }
 
 bool State::is_worker(NodeId node) const { return std::ranges::binary_search(*workers, node); }
@@ -115,6 +121,10 @@ void State::on(uint64_t index, const Advance& advance) {
   for (const Offer& offer : advance.admit) {
     if (accepts(offer.receipt)) admit(offer);
   }
+  for (auto pin = pins.begin(); pin != pins.end() && !advance.run_out.empty();) {
+    const auto& [name, pinned] = *pin++;
+    if (std::ranges::binary_search(advance.run_out, pinned.index)) on(index, Unpin{name});
+  }
   for (const Version version : advance.expire) expire(version);
 }
 
@@ -138,13 +148,15 @@ void State::on(uint64_t /*index*/, const Checkpoint& checkpoint) {
 
 void State::on(uint64_t index, const Discard& /*discard*/) { oldest_era = index; }
 
-void State::on(uint64_t /*index*/, const Pin& pin) {
-  if (versions.empty()) return;
-  Duration& pinned_for = versions.rbegin()->second.pinned_for;
-  const size_t pinned = std::ranges::count_if(
-      versions, [](const auto& version) { return version.second.pinned_for > 0s; });
-  if (pinned_for > 0s || pinned < kMaxPinnedVersions)
-    pinned_for = std::max(pinned_for, pin.duration);
+void State::on(uint64_t index, const Pin& pin) {
+  if (!has_room_for_pin(pin.name)) return;
+  on(index, Unpin{pin.name});
+  pins[pin.name] = {latest_version(), pin.duration, index};
+  ++versions.rbegin()->second.pins;
+}
+
+void State::on(uint64_t /*index*/, const Unpin& unpin) {
+  if (const auto pin = pins.extract(unpin.name)) --versions.at(pin.mapped().version).pins;
 }
 
 void State::on(uint64_t /*index*/, const Refuse& refuse) { refusing = refuse.cause; }
@@ -186,14 +198,17 @@ void State::publish(uint64_t index, const Publication& publication) {
 void State::admit(const Offer& offer) {
   Stripe stripe{
       .receipt = roster.vetted(offer.receipt), .writer = offer.writer, .degraded = is_degraded()};
+  const Version oldest = versions.empty() ? 0 : versions.begin()->first;
   for (uint32_t place = 0; place < offer.batches.size(); ++place) {
     const BatchStub& batch = offer.batches[place];
-    if (!book.admit(batch, latest_version() + 1)) {
+    if (!book.admit(batch, latest_version() + 1, oldest)) {
       stripe.repeats.push_back(place);
       continue;
     }
     stripe.entries += batch.entries;
-    if (!versions.empty()) versions.rbegin()->second.lacks.push_back(batch.id);
+    counts.inexact |= batch.counts.inexact;
+    counts.unknown |= batch.counts.unknown;
+    counts.negative_squares += batch.counts.negative_squares;
   }
   if (stripe.repeats.size() == offer.batches.size()) return;
   pending_entries += stripe.entries;
@@ -202,10 +217,7 @@ void State::admit(const Offer& offer) {
 
 void State::expire(Version version) {
   const auto expired = versions.find(version);
-  if (expired == versions.end() || version == latest_version()) return;
-  if (expired != versions.begin()) {
-    std::ranges::move(expired->second.lacks, std::back_inserter(std::prev(expired)->second.lacks));
-  }
+  if (expired == versions.end() || version == latest_version() || expired->second.pins > 0) return;
   versions.erase(expired);
 }
 

@@ -3,16 +3,14 @@
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/catalog.h"
 #include "cluster/ledger/roster.h"
-#include "cluster/ledger/version.h"
+#include "cluster/ledger/versions.h"
 
 namespace tidecp::ledger {
 
-inline constexpr size_t kMaxPinnedVersions = 64;
-
-struct Retained {
-  Shared<Published> published;
-  std::vector<BatchId> lacks;  // Admitted after it, and covered by the next retained version.
-  Duration pinned_for{};       // The longest pin on it.
+struct PinnedVersion {
+  Version version = 0;
+  Duration duration{};
+  uint64_t index = 0;  // Of the Pin record.
 };
 
 // What the control log adds up to: the same on every node that has applied the same records. A
@@ -25,13 +23,15 @@ struct State {
   Shared<std::vector<NodeId>> workers;
 
   BatchBook book;
+  CountKinds counts;  // Of all admitted batches.
   Catalog catalog;
   fragments::Era oldest_era =
       0;                      // Receipts from before this are refused, so their fragments can go.
   bool needs_repair = false;  // The catalog is damaged, or unsafe under the next membership.
 
-  std::map<Version, Retained> versions;
-  uint64_t pending_entries = 0;  // Admitted, and not covered by the latest version.
+  Versions versions;
+  std::map<std::string, PinnedVersion> pins;  // By name.
+  uint64_t pending_entries = 0;               // Admitted, and not covered by the latest version.
   std::string refusing;
   uint64_t retained_bins = 0;
 
@@ -40,8 +40,11 @@ struct State {
   Version latest_version() const { return versions.empty() ? 0 : versions.rbegin()->first; }
   StripeNumber published_through() const { return versions.empty() ? 0 : latest()->through; }
 
-  // `version` must be retained.
-  Coverage coverage(Version version) const;
+  // With retention, the first time after the latest version's window.
+  std::optional<uint64_t> window_end() const;
+
+  // Whether the latest version can take a pin of this name.
+  bool has_room_for_pin(const std::string& name) const;
 
   bool is_worker(NodeId node) const;
 
@@ -67,6 +70,7 @@ struct State {
   void on(uint64_t index, const Checkpoint& checkpoint);
   void on(uint64_t index, const Discard& discard);
   void on(uint64_t index, const Pin& pin);
+  void on(uint64_t index, const Unpin& unpin);
   void on(uint64_t index, const Refuse& refuse);
   void on(uint64_t index, const Leave& leave);
   void on(uint64_t index, const Prepare& prepare);

@@ -47,7 +47,7 @@ class StateTest : public testing::Test {
 TEST_F(StateTest, OneRecordPublishesAVersionAndAdmitsIntoTheNext) {
   admit(offer({0}));
   apply(Advance{publication(), {offer({1})}});
-  EXPECT_EQ(state_.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state_.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
   EXPECT_EQ(state_.book.find({"p", 1})->version, 2);
   EXPECT_EQ(state_.pending_entries, 1);
 }
@@ -162,17 +162,48 @@ TEST_F(StateTest, ExpiryLeavesTheCoverageOfOtherVersionsAndTheLatest) {
   }
   apply(Advance{.expire = {2, 3}});
   EXPECT_EQ(state_.versions.size(), 2);
-  EXPECT_EQ(state_.coverage(1), (Coverage{{"p", {{0, 0}}}}));
-  EXPECT_EQ(state_.coverage(3), (Coverage{{"p", {{0, 2}}}}));
+  EXPECT_EQ(state_.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
+  EXPECT_EQ(state_.book.coverage(3), (Coverage{{"p", {{0, 2}}}}));
 }
 
 TEST_F(StateTest, OnlySoManyVersionsArePinned) {
-  for (size_t i = 0; i <= kMaxPinnedVersions; ++i) {
+  for (size_t i = 1; i <= kPolicy.most_pinned_versions + 1; ++i) {
     publish();
-    apply(Pin{1min});
+    apply(Pin{1min, std::to_string(i)});
   }
-  EXPECT_EQ(state_.versions.at(kMaxPinnedVersions).pinned_for, 1min);
-  EXPECT_EQ(state_.versions.at(kMaxPinnedVersions + 1).pinned_for, 0s);
+  EXPECT_EQ(state_.versions.at(kPolicy.most_pinned_versions).pins, 1);
+  EXPECT_EQ(state_.versions.at(kPolicy.most_pinned_versions + 1).pins, 0);
+}
+
+TEST_F(StateTest, OnlySoManyPinsAreHeld) {
+  publish();
+  for (size_t i = 0; i <= kPolicy.most_pins; ++i) apply(Pin{1min, std::to_string(i)});
+  EXPECT_EQ(state_.pins.size(), kPolicy.most_pins);
+  EXPECT_TRUE(state_.has_room_for_pin("0"));
+}
+
+TEST_F(StateTest, AVersionStaysUntilItsLastPinEnds) {
+  publish();
+  for (const char* name : {"released", "moved", "ran out"}) apply(Pin{1min, name});
+  const std::vector<uint64_t> indexes{index_ - 1, index_};
+  publish();
+  apply(Unpin{"released"});
+  apply(Pin{1min, "moved"});
+  apply(Advance{.expire = {1}});
+  EXPECT_TRUE(state_.versions.contains(1));
+  apply(Advance{.expire = {1}, .run_out = indexes});
+  EXPECT_FALSE(state_.versions.contains(1));
+  EXPECT_EQ(state_.pins.at("moved").version, 2);
+}
+
+TEST_F(StateTest, ASnapshotHoldsWhatVersionsShareOnce) {
+  Publication first = publication();
+  first.edits = partition::Placement().edits_to(partition::Placement::even(*state_.workers, 1000));
+  apply(Advance{first});
+  const size_t one = wire::encode(state_).size();
+  for (int i = 0; i < 100; ++i) publish();
+  EXPECT_LT(wire::encode(state_).size(), 2 * one);
+  EXPECT_EQ(wire::decode<State>(wire::encode(state_)).latest()->placement->size(), 3000);
 }
 
 TEST_F(StateTest, TheLastVoterCannotLeave) {
@@ -196,14 +227,14 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
   admit(offer({0}));
   publish();
   apply(checkpoint());
-  apply(Pin{1min});
+  apply(Pin{1min, "a"});
   admit(offer({0, 1}));
   auto restored = wire::decode<State>(wire::encode(state_));
   const Advance next{publication(), {offer({1, 2})}};
   apply(next);
   restored.apply(index_, next);
   EXPECT_EQ(wire::encode(restored), wire::encode(state_));
-  EXPECT_EQ(restored.coverage(2), (Coverage{{"p", {{0, 1}}}}));
+  EXPECT_EQ(restored.book.coverage(2), (Coverage{{"p", {{0, 1}}}}));
 }
 
 }  // namespace

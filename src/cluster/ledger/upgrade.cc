@@ -1,10 +1,15 @@
 #include "cluster/ledger/upgrade.h"
 
-#include "cluster/ledger/state.h"
+#include <algorithm>
 
 namespace tidecp::ledger {
 namespace {
 
+// The layouts that have changed since. Any other type here is today's, so whoever changes one of
+// those must first copy it to this place.
+namespace old {
+
+// In format 2, a checkpoint was always whole.
 struct WholeCheckpoint {
   AttemptNumber attempt = 0;
   StripeNumber through = 0;
@@ -14,45 +19,190 @@ struct WholeCheckpoint {
   std::vector<fragments::Receipt> receipts;
 };
 
-// The fields of State as far as the catalog's checkpoint. The later ones have not changed.
-struct SnapshotStart {
-  struct Unchanged {
-    std::optional<Settings> settings;
-    Roster roster;
-    AttemptNumber attempt = 0;
-    std::vector<NodeId> workers;
-    BatchBook book;
-  };
-
-  Unchanged unchanged;
-  WholeCheckpoint checkpoint;
-  bool damaged = false;
-  bool degraded = false;
+struct BatchStub {
+  BatchId id;
+  uint64_t digest = 0;
+  uint64_t entries = 0;
 };
 
-Checkpoint upgrade(const WholeCheckpoint& old) {
-  Checkpoint checkpoint{old.attempt, old.through, old.window_start, {},
-                        true,        old.writers, old.receipts};
-  for (size_t tile = 0; tile < old.placement.size(); ++tile) {
-    checkpoint.tiles.push_back({old.placement.range(tile), old.placement.owner(tile), true});
+struct Offer {
+  fragments::Receipt receipt;
+  NodeId writer = 0;
+  std::vector<BatchStub> batches;
+};
+
+struct Figures {
+  std::vector<Column> columns;
+  uint64_t next_component_id = 1;
+  uint64_t nonzeros = 0;
+  uint64_t cell_digest = 0;
+  double fit = 0;
+  bool fit_is_exact = false;
+  std::optional<Key> window_start;
+};
+
+struct Publication {
+  AttemptNumber attempt = 0;
+  Version version = 0;
+  StripeNumber through = 0;
+  std::vector<partition::Placement::Edit> edits;
+  Figures figures;
+};
+
+struct Advance {
+  std::optional<Publication> publish;
+  std::vector<Offer> admit;
+  std::vector<Version> expire;
+};
+
+struct Pin {
+  Duration duration;
+};
+
+template <class Saving>
+using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Saving, Discard, Pin, Refuse,
+                            Leave, Prepare, Retain>;
+
+struct BatchBook {
+  struct Remembered {
+    Version version = 0;
+    uint64_t digest = 0;
+    uint64_t entries = 0;
+  };
+
+  Coverage admitted;
+  uint64_t count = 0;
+  std::map<std::string, std::vector<std::pair<uint64_t, Remembered>>> remembered;
+  std::map<std::string, std::vector<Account>> forgotten;
+  uint64_t remembered_count = 0;
+  Version forgotten_through = 0;
+};
+
+struct Retained {
+  Version version = 0;
+  AttemptNumber attempt = 0;
+  uint64_t index = 0;
+  StripeNumber through = 0;
+  uint64_t batches = 0;
+  Shared<partition::Placement> placement;
+  Shared<std::vector<NodeId>> workers;
+  Figures figures;
+  std::vector<Version> born;
+  Shared<std::vector<Retired>> retired;
+  std::vector<BatchId> lacks;
+  Duration pinned_for{};
+};
+
+}  // namespace old
+
+template <class T>
+T upgrade(const T& unchanged) {
+  return unchanged;
+}
+
+Checkpoint upgrade(const old::WholeCheckpoint& whole) {
+  Checkpoint checkpoint{whole.attempt, whole.through, whole.window_start, {},
+                        true,          whole.writers, whole.receipts};
+  for (size_t tile = 0; tile < whole.placement.size(); ++tile) {
+    checkpoint.tiles.push_back({whole.placement.range(tile), whole.placement.owner(tile), true});
   }
   return checkpoint;
 }
 
-}  // namespace
-
-Bytes upgrade_record(BytesView bytes) {
-  wire::Reader reader(bytes);
-  if (reader.get<size_t>() != Record(Checkpoint()).index()) return Bytes(bytes);
-  return wire::encode(Record(upgrade(wire::decode<WholeCheckpoint>(reader.rest()))));
+Figures upgrade(const old::Figures& figures) {
+  return {figures.columns, figures.next_component_id, figures.nonzeros,    figures.cell_digest,
+          figures.fit,     figures.fit_is_exact,      figures.window_start};
 }
 
-Bytes upgrade_snapshot(BytesView bytes) {
+Advance upgrade(const old::Advance& before) {
+  Advance advance{.expire = before.expire};
+  if (const auto& it = before.publish) {
+    advance.publish = {it->attempt, it->version, it->through, it->edits, upgrade(it->figures)};
+  }
+  for (const old::Offer& offer : before.admit) {
+    advance.admit.push_back({offer.receipt, offer.writer});
+    for (const old::BatchStub& batch : offer.batches) {
+      advance.admit.back().batches.push_back(
+          {batch.id, batch.digest, batch.entries, 0, {.unknown = true}});
+    }
+  }
+  return advance;
+}
+
+Unpin upgrade(const old::Pin& /*pin*/) { return {}; }
+
+BatchBook upgrade(const old::BatchBook& before) {
+  BatchBook book{.admitted = before.admitted, .count = before.count - before.remembered_count};
+  for (const auto& [producer, seqs] : before.admitted) {
+    book.ranges += seqs.size();
+    book.producers[producer] = {};
+  }
+  for (const auto& [producer, accounts] : before.forgotten) {
+    book.producers[producer].forgotten = accounts;
+  }
+  std::vector<std::pair<const std::string*, Admission>> batches;
+  for (const auto& [producer, remembered] : before.remembered) {
+    for (const auto& [seq, batch] : remembered) {
+      batches.push_back({&producer, {seq, batch.version, batch.digest, batch.entries}});
+    }
+  }
+  std::ranges::stable_sort(batches, {}, [](const auto& batch) { return batch.second.version; });
+  for (const auto& [producer, batch] : batches) book.remember(*producer, batch, kPolicy);
+  if (!batches.empty()) book.senders_after = batches.back().second.version;
+  return book;
+}
+
+Catalog read_catalog(uint32_t format, wire::Reader& reader) {
+  if (format > 2) return reader.get<Catalog>();
+  return {{{upgrade(reader.get<old::WholeCheckpoint>()),
+            {Range()},
+            reader.get<bool>(),
+            reader.get<bool>()}},
+          reader.get<std::deque<Stripe>>(),
+          reader.get<uint64_t>(),
+          reader.get<uint64_t>()};
+}
+
+// The coverage of a version from before `forgotten_through` could no longer be worked out.
+Versions read_versions(wire::Reader& reader, Version forgotten_through) {
+  Versions versions;
+  for (const auto& [version, it] : reader.get<std::map<Version, old::Retained>>()) {
+    if (!versions.empty() && versions.begin()->first < forgotten_through) versions.clear();
+    versions[version].published =
+        Shared(Published{it.version, it.attempt, it.index, it.through, it.batches, it.placement,
+                         it.workers, upgrade(it.figures), it.born, it.retired});
+  }
+  return versions;
+}
+
+}  // namespace
+
+Record upgrade_record(uint32_t format, BytesView bytes) {
+  const auto current = [](const auto& record) { return Record(upgrade(record)); };
+  return format == 2 ? std::visit(current, wire::decode<old::Record<old::WholeCheckpoint>>(bytes))
+                     : std::visit(current, wire::decode<old::Record<Checkpoint>>(bytes));
+}
+
+State upgrade_snapshot(uint32_t format, BytesView bytes) {
   wire::Reader reader(bytes);
-  const auto start = reader.get<SnapshotStart>();
-  const std::vector<Saved> checkpoints{
-      {upgrade(start.checkpoint), {Range()}, start.damaged, start.degraded}};
-  return wire::encode(start.unchanged) + wire::encode(checkpoints) + Bytes(reader.rest());
+  const auto take = [&]<class Field>(Field& field) { field = reader.get<Field>(); };
+  State state;
+  take(state.settings);
+  take(state.roster);
+  take(state.attempt);
+  take(state.workers);
+  const auto book = reader.get<old::BatchBook>();
+  state.book = upgrade(book);
+  state.counts.unknown = true;
+  state.catalog = read_catalog(format, reader);
+  take(state.oldest_era);
+  take(state.needs_repair);
+  state.versions = read_versions(reader, book.forgotten_through);
+  take(state.pending_entries);
+  take(state.refusing);
+  take(state.retained_bins);
+  if (!reader.rest().empty()) throw Error(Code::kCorrupt, "bytes are left over");
+  return state;
 }
 
 }  // namespace tidecp::ledger

@@ -1,12 +1,13 @@
 #pragma once
 
-#include "base/types.h"
+#include "cluster/ledger/state.h"
 
 namespace tidecp::ledger {
 
-// These take the bytes of format 2, in which a checkpoint was always whole, and give those of the
-// same value in the current format. They throw kCorrupt.
-Bytes upgrade_record(BytesView bytes);
-Bytes upgrade_snapshot(BytesView bytes);
+// These read what follows the format's number in a record or a snapshot of format 2 or 3. Pins are
+// dropped, since no version's rows outlive the stop that an upgrade from those takes. They throw
+// kCorrupt.
+Record upgrade_record(uint32_t format, BytesView bytes);
+State upgrade_snapshot(uint32_t format, BytesView bytes);
 
 }  // namespace tidecp::ledger

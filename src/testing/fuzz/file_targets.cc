@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "cluster/ledger/upgrade.h"
+#include "cluster/ledger/upgrade_samples.h"
 #include "consensus/applier.h"
 #include "consensus/messages.h"
 #include "consensus/storage.h"
@@ -108,27 +109,20 @@ std::vector<Bytes> recorded_records() {
   return records;
 }
 
-// What 0.1.0 wrote: a record, or after a letter, the ledger's state.
+// What earlier releases wrote: a format's number, and then a record or the ledger's state.
 void upgrade(BytesView bytes) {
-  if (bytes.starts_with('s')) {
-    wire::decode<ledger::State>(ledger::upgrade_snapshot(bytes.substr(1)));
+  wire::Reader reader(bytes);
+  const uint32_t format = reader.format("a record", 2, ledger::kFormat - 1);
+  if (reader.get<bool>()) {
+    ledger::upgrade_snapshot(format, reader.rest());
   } else {
-    apply_record(ledger::upgrade_record(bytes));
+    apply_record(wire::encode(ledger::upgrade_record(format, reader.rest())));
   }
 }
 
 std::vector<Bytes> old_samples() {
-  const Bytes checkpoint = absl::HexStringToBytes(
-      "030100018080808080808080800101010200010203050101030a010304050101030a0103");
-  // The state began and ended as it does now, and had that checkpoint in place of a list of them.
-  const ledger::State& state = recording().state;
-  const Bytes start = wire::encode(state.settings) + wire::encode(state.roster) +
-                      wire::encode(state.attempt) + wire::encode(state.workers) +
-                      wire::encode(state.book);
-  const Bytes end =
-      wire::encode(state).substr(start.size() + wire::encode(state.catalog.checkpoints).size());
-  return {wire::encode(ledger::Record(ledger::Checkpoint()).index()) + checkpoint,
-          "s" + start + checkpoint + wire::encode(std::pair(false, false)) + end};
+  return {wire::encode(std::pair(2U, false)) + absl::HexStringToBytes(ledger::kRecordOfFormat2),
+          wire::encode(std::pair(2U, true)) + absl::HexStringToBytes(ledger::kSnapshotOfFormat2)};
 }
 
 }  // namespace

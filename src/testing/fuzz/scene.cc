@@ -6,7 +6,7 @@ namespace tidecp::fuzz {
 namespace {
 
 void read_everything(node::Node& node) {
-  const auto view = node.pin(1s);
+  const auto view = node.pin(1s, "fuzz");
   const std::vector<Key> sources = sample_flows(8, 0).keys[flows::kSrc];
   for (const Key source : sources) view->row(flows::kSrc, source);
   view->factor(flows::kSrc, [](size_t) {}, [](Key, std::span<const float>) {});

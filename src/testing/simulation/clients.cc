@@ -141,11 +141,11 @@ void Clients::browse() {
   }
 }
 
-std::optional<serve::VersionInfo> Clients::read(NodeId node, const serve::Query& query) {
+std::optional<Document> Clients::read(NodeId node, const serve::Query& query) {
   return open(node, {query}, [](const serve::View&) {});
 }
 
-std::optional<serve::VersionInfo> Clients::pin(NodeId node, Duration duration) {
+std::optional<Document> Clients::pin(NodeId node, Duration duration) {
   return open(node, {.pinned_for = duration}, [](const serve::View&) {});
 }
 
@@ -156,13 +156,13 @@ bool Clients::read_factors(NodeId node, Version version) {
   return open(node, {{.version = version}}, read_all).has_value();
 }
 
-std::optional<serve::VersionInfo> Clients::open(NodeId node, Read read, Use use) {
+std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
   read.began = cluster_.now();
   const Version published = cluster_.highest_version();
   const auto error = cluster_.ask(node, [&](serve::Service& service) {
-    const auto view =
-        read.pinned_for > 0s ? service.pin(read.pinned_for) : service.view(read.query);
-    read.info = view->info();
+    const auto view = read.pinned_for > 0s ? service.pin(read.pinned_for, std::to_string(++pins_))
+                                           : service.view(read.query);
+    read.info = {view->info(), view->coverage(0)};
     read.staleness_seconds = view->staleness().seconds;
     read.ended = cluster_.now();
     history_.reads.push_back(read);

@@ -24,8 +24,8 @@ class Clients {
   // Single requests. The last three return nothing, or false, after an error.
   ledger::BatchId new_batch(const std::string& producer);
   const Put& put(NodeId node, const ledger::BatchId& id, size_t content = 0);
-  std::optional<serve::VersionInfo> read(NodeId node, const serve::Query& query = {});
-  std::optional<serve::VersionInfo> pin(NodeId node, Duration duration);
+  std::optional<Document> read(NodeId node, const serve::Query& query = {});
+  std::optional<Document> pin(NodeId node, Duration duration);
   bool read_factors(NodeId node, Version version);
 
   // Sends a batch until it is settled, as a client of its own.
@@ -40,7 +40,7 @@ class Clients {
   void produce(const std::string& producer);
   void browse();
 
-  std::optional<serve::VersionInfo> open(NodeId node, Read read, Use use);
+  std::optional<Document> open(NodeId node, Read read, Use use);
   void read_factor(const serve::View& view, int mode);
   void read_row(const serve::View& view);
 
@@ -48,6 +48,7 @@ class Clients {
   History history_;
   std::map<std::string, uint64_t> next_seq_;
   int running_ = 0;
+  uint64_t pins_ = 0;
   bool finishing_ = false;
 };
 

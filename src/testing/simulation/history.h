@@ -32,11 +32,15 @@ struct Batch {
 };
 
 // A version document that was served.
+struct Document : serve::VersionInfo {
+  ledger::Coverage covers;
+};
+
 struct Read {
   serve::Query query;
   Time began;
   Time ended;
-  serve::VersionInfo info;
+  Document info;
   double staleness_seconds = 0;
   Duration pinned_for{};
 

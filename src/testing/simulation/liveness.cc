@@ -33,7 +33,7 @@ std::string compare_cells(Cluster& cluster, const History& history) {
     for (const auto& cell : view->cells({{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20)) {
       stored[cell.keys] = cell.count;
     }
-    const CellCounts expected = expected_cells(history, view->info());
+    const CellCounts expected = expected_cells(history, {view->info(), view->coverage(0)});
     if (stored != expected) {
       throw Error(Code::kCorrupt, "the {} stored cells are not the clients' {}", stored.size(),
                   expected.size());

@@ -12,13 +12,17 @@ constexpr Duration kUnpinnedLife = 10s;
 
 std::string name(const ledger::BatchId& id) { return fmt::format("{}/{}", id.producer, id.seq); }
 
-std::map<Version, const serve::VersionInfo*> versions_of(const History& history) {
-  std::map<Version, const serve::VersionInfo*> versions;
+std::map<Version, const Document*> versions_of(const History& history) {
+  std::map<Version, const Document*> versions;
   for (const Read& read : history.reads) versions.emplace(read.info.version, &read.info);
   return versions;
 }
 
-void check_cells(const History& history, const serve::VersionInfo& version) {
+Bytes bytes_of(const Document& version) {
+  return wire::encode<serve::VersionInfo>(version) + wire::encode(version.covers);
+}
+
+void check_cells(const History& history, const Document& version) {
   tensor::Entries cells;
   for (const auto& [keys, count] : expected_cells(history, version)) cells.append(keys, count);
   require(version.nonzeros == cells.size() && version.cell_digest == cells.digest(),
@@ -76,7 +80,7 @@ void check_labels(const FactorRead& factor, const CellCounts& cells, bool window
 
 }  // namespace
 
-CellCounts expected_cells(const History& history, const serve::VersionInfo& version) {
+CellCounts expected_cells(const History& history, const Document& version) {
   CellCounts cells;
   for (const auto& [producer, ranges] : version.covers) {
     for (const auto& [first, last] : ranges) {
@@ -126,7 +130,7 @@ void check_exact_coverage(const History& history) {
 void check_identical_factors(const History& history) {
   const auto versions = versions_of(history);
   for (const Read& read : history.reads) {
-    require(wire::encode(read.info) == wire::encode(*versions.at(read.info.version)),
+    require(bytes_of(read.info) == bytes_of(*versions.at(read.info.version)),
             "version {} has two documents", read.info.version);
   }
   check_ids_are_not_reused(history);
@@ -140,7 +144,7 @@ void check_identical_factors(const History& history) {
         "a row of version {} is not finite", row.version);
   }
   for (const FactorRead& factor : history.factors) {
-    const serve::VersionInfo& info = *versions.at(factor.version);
+    const Document& info = *versions.at(factor.version);
     check_labels(factor, expected_cells(history, info), info.window_start.has_value());
   }
 }

@@ -23,6 +23,6 @@ void check_backpressure(const History& history);
 
 // The summed count of each cell that `version` should hold.
 using CellCounts = std::map<std::vector<Key>, double>;
-CellCounts expected_cells(const History& history, const serve::VersionInfo& version);
+CellCounts expected_cells(const History& history, const Document& version);
 
 }  // namespace tidecp::simulation

@@ -323,7 +323,7 @@ TEST_F(Traps, APinThatRanOutDuringAPauseNamesNoOlderVersion) {
     ASSERT_TRUE(clients().pin(leader, 40s));
     demand_progress(cluster(), clients(), {leader});
     for (const NodeId node : {0, 1, 2}) drive(node).conditions().sync_latency = 200ms;
-    std::optional<std::optional<serve::VersionInfo>> answer;
+    std::optional<std::optional<Document>> answer;
     world().spawn([&] { answer = clients().pin(paused, 1s); });
     world().run_for(20ms);
     cluster().machine(paused).pause();

@@ -43,7 +43,7 @@ void await_acknowledged(client::Cluster& cluster) {
   for (const Time end = std::chrono::steady_clock::now() + kPatience;
        std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(100ms)) {
     try {
-      const boost::json::value latest = cluster.get_json("/v1/versions/latest");
+      const boost::json::value latest = cluster.get_json("/v1/versions/latest?covers=false");
       const auto version = latest.at("version").to_number<Version>();
       if (!behind) behind = version;
       if (version > *behind || latest.at("staleness").at("batches_behind") == 0) return;

@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <simdjson.h>
 
 #include <filesystem>
@@ -100,6 +101,14 @@ void run(const ExportOptions& options) {
   const client::Response pinned =
       node.post(fmt::format("/v1/versions/latest/pin?seconds={}", options.pin_seconds));
   pinned.require_success();
+  const absl::Cleanup unpin = [&] {
+    try {
+      client::Connection(node.url(), cluster.credentials(), 5s)
+          .request("DELETE", "/v1/pins/" + pinned.headers.at("tidecp-pin"));
+    } catch (const std::exception&) {
+      fmt::print(stderr, "The pin could not be released, and will run out by itself.\n");
+    }
+  };
   const std::string version = plain(pinned.json().at("version"));
   const std::vector<Component> components = components_of(pinned.body);
 

@@ -20,7 +20,8 @@ uint64_t whole(const json::value& object, std::string_view name) {
 
 // A stale version is better than none when the cluster is in trouble.
 json::value latest_version(client::Cluster& cluster) {
-  for (const char* target : {"/v1/versions/latest", "/v1/versions/latest?allow_stale=true"}) {
+  for (const char* target :
+       {"/v1/versions/latest?covers=false", "/v1/versions/latest?covers=false&allow_stale=true"}) {
     try {
       return cluster.get_json(target, 0s);
     } catch (const Error& error) {
@@ -32,9 +33,11 @@ json::value latest_version(client::Cluster& cluster) {
 }
 
 std::string describe_staleness(const json::value& staleness) {
-  std::string text =
-      fmt::format("{:.1f} s; batches behind: {}", staleness.at("seconds").to_number<double>(),
-                  whole(staleness, "batches_behind"));
+  const json::value& seconds = staleness.at("seconds");
+  std::string text = fmt::format(
+      "{}; batches behind: {}",
+      seconds.is_null() ? "unknown" : fmt::format("{:.1f} s", seconds.to_number<double>()),
+      whole(staleness, "batches_behind"));
   if (!staleness.at("confirmed").as_bool()) text += "; this node cannot confirm that it is current";
   if (staleness.at("refreshing").as_bool()) text += "; waiting for a refresh";
   if (staleness.at("recovering").as_bool()) text += "; rebuilding lost tiles";

@@ -25,8 +25,10 @@ Duration jittered(Duration pause) { return pause + pause * (std::random_device()
 Ack ack_of(const Response& response, const std::string& url) {
   try {
     const boost::json::value document = response.json();
+    const boost::json::value* outside = document.as_object().if_contains("outside_window");
     return {document.at("entries").to_number<uint64_t>(),
-            document.at("version").to_number<Version>(), url};
+            document.at("version").to_number<Version>(), url,
+            outside == nullptr ? 0 : outside->to_number<uint64_t>()};
   } catch (const std::exception&) {
     throw Error(Code::kCorrupt, "{} did not answer with an acknowledgement", url);
   }

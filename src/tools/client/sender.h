@@ -10,8 +10,9 @@ namespace tidecp::client {
 
 struct Ack {
   uint64_t entries = 0;
-  Version version = 0;  // The first that covers the batch.
-  std::string url;      // The node that answered.
+  Version version = 0;          // The first that covers the batch.
+  std::string url;              // The node that answered.
+  uint64_t outside_window = 0;  // Entries that retention leaves out of the tensor.
 };
 
 struct SenderOptions {
@@ -30,8 +31,10 @@ class Sender {
 
   explicit Sender(Cluster& cluster, SenderOptions options = {});
 
-  // Waits out refusals, and moves to another node after a 503 or no answer. Throws kInvalid or
-  // kConflict if the cluster rejects the batch, and the last failure once patience runs out.
+  // Waits out refusals, and moves to another node after a 503 or no answer. Throws the last
+  // failure once patience runs out. Throws at once if trying again cannot help: kInvalid for a bad
+  // batch, kConflict if its id has other content, and kGone if the id is taken by content that the
+  // cluster can no longer compare.
   Ack send(std::string_view producer, uint64_t seq, std::string_view content_type, BytesView body);
 
   const Counters& counters() const { return counters_; }

@@ -77,12 +77,13 @@ TEST(Sender, LeavesAHungNodeForAnother) {
 }
 
 TEST(Sender, GivesUpOnRejectionAndWhenPatienceEnds) {
-  FakeNode node(script({{400, R"({"error": "line 2: bad"})"}, {409}, {503}}));
+  FakeNode node(script({{400, R"({"error": "line 2: bad"})"}, {409}, {410}, {503}}));
   Cluster cluster({node.url()}, {});
   Sender sender(cluster, {.patience = 50ms});
   const auto send = [&] { sender.send("p", 0, "text/csv", "body"); };
   EXPECT_THAT(failure_of(send).what(), HasSubstr("line 2: bad"));
   EXPECT_EQ(failure_of(send).code(), Code::kConflict);
+  EXPECT_EQ(failure_of(send).code(), Code::kGone);
   EXPECT_EQ(failure_of(send).code(), Code::kUnavailable);
 }
 

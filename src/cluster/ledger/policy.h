@@ -1,0 +1,27 @@
+#pragma once
+
+// The limits on what the ledger holds. docs/api.md states them.
+
+#include "base/types.h"
+
+namespace tidecp::ledger {
+
+struct Policy {
+  // A resend can be compared with any of the newest batches. The producers share a further budget
+  // evenly for older ones, so a busy producer cannot push out the last batches of a quiet one.
+  uint64_t newest_batches = 1'000'000;
+  uint64_t older_batches = 500'000;
+
+  // Ids are kept for ever, as ranges of seq. Once the cluster has its most, it takes no new
+  // producer, and the others keep just enough room to send a few batches out of order.
+  size_t most_ranges = 1'000'000;
+  size_t most_ranges_of_producer = 10'000;
+  size_t assured_ranges_of_producer = 16;
+
+  size_t most_pins = 10'000;
+  size_t most_pinned_versions = 1024;
+};
+
+inline constexpr Policy kPolicy;
+
+}  // namespace tidecp::ledger
