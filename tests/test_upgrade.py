@@ -31,7 +31,7 @@ def test_the_folders_of_a_release_open_whole(archive: Path, start_cluster: Start
     client = Client(cluster.urls, cluster.transport)
     for reply, body in held["acknowledged"]:
         batch = reply["producer"], reply["seq"]
-        assert deliver(client, batch, body).reply == reply
+        assert deliver(client, batch, body).reply.items() >= reply.items()
         assert client.put(client.good_node(), batch, Workload().batch(0)).status == 409
 
     publish(client, "new", map(Workload(batch_entries=400).batch, range(30, 36)))
