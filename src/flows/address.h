@@ -12,7 +12,15 @@ namespace tidecp::flows {
 constexpr Key ipv4(uint32_t address) { return {0, 0xffff00000000U | address}; }
 constexpr bool is_ipv4(Key key) { return key.high == 0 && key.low >> 32 == 0xffff; }
 
-std::optional<Key> parse_address(std::string_view text);
+std::optional<uint32_t> parse_ipv4(std::string_view text);
+std::optional<Key> parse_ipv6(std::string_view text);
+
+// Inline, so that the usual key stays in registers. Written to memory in halves and then read
+// whole, it would stall the processor.
+inline std::optional<Key> parse_address(std::string_view text) {
+  if (const auto address = parse_ipv4(text)) return ipv4(*address);
+  return parse_ipv6(text);
+}
 
 // The canonical text of RFC 5952, except that an IPv4-mapped address prints as IPv4.
 void append_address(std::string& out, Key key);

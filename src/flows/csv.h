@@ -38,7 +38,7 @@ class Csv {
   // Takes the width from the row that was split last, up to its last field that is not empty.
   void take_as_header();
 
-  std::span<const std::string_view> fields() const { return fields_; }
+  std::span<const std::string_view> fields() const { return {fields_.data(), size_}; }
   size_t width() const { return width_; }
 
   // Tabs and semicolons are what spreadsheets write where a point groups thousands.
@@ -48,10 +48,14 @@ class Csv {
   }
 
  private:
+  bool split_plain(std::string_view row);
+  Outcome split_quoted(std::string_view row);
+
   char separator_;
   bool quoting_;
-  size_t width_ = 0;  // Zero allows any.
-  std::vector<std::string_view> fields_;
+  size_t width_ = 0;                      // Zero allows any.
+  std::vector<std::string_view> fields_;  // Only grows.
+  size_t size_ = 0;                       // How many of them the last row has.
 };
 
 }  // namespace tidecp::flows

@@ -3,12 +3,16 @@
 #include "flows/batch.h"
 #include "flows/csv.h"
 #include "flows/number.h"
+#include "flows/scan.h"
 #include "flows/text.h"
 
 namespace tidecp::flows {
 namespace {
 
 constexpr size_t kMaxLinesOfRow = 100;
+
+// Room is made for rows of this length. That spares a pass to count them.
+constexpr size_t kShortRowBytes = 36;
 
 // The column of a mode, or with `mode` equal to the number of modes, that of the count.
 std::string_view column_name(const Schema& schema, int mode) {
@@ -32,7 +36,7 @@ class CsvDecoder {
 
   tensor::Entries decode() && {
     consume(rest_, "\xef\xbb\xbf");
-    entries_.reserve(std::min<size_t>(std::ranges::count(rest_, '\n'), kMaxBatchEntries));
+    entries_.reserve(std::min<size_t>(rest_.size() / kShortRowBytes, kMaxBatchEntries));
     while (!rest_.empty()) {
       const size_t number = lines_ + 1;
       try {
@@ -49,7 +53,8 @@ class CsvDecoder {
  private:
   // A line ends with LF, with CR, or with both.
   std::string_view take_line() {
-    const std::string_view line = rest_.substr(0, rest_.find_first_of("\r\n"));
+    const auto is_line_end = [](Block bytes) { return (bytes == '\n') | (bytes == '\r'); };
+    const std::string_view line = rest_.substr(0, find_byte(rest_, is_line_end));
     rest_.remove_prefix(line.size());
     consume(rest_, "\r");
     consume(rest_, "\n");
@@ -116,32 +121,37 @@ class CsvDecoder {
     }
     const DecimalMark mark = csv_.decimal_mark();
     const int modes = schema_.modes();
-    if (!schema_.is_flows()) {
+    if (schema_.is_flows()) {
+      for (const int mode : {kSrc, kDst}) add(mode, checked(mode, read_address(field(mode))));
+      add(kPort, {0, checked(kPort, read_port(field(kPort), mark))});
+      add(kHour, schema_.bin_of(checked(kHour, times_.read(field(kHour), mark, Epoch::kSeconds))));
+    } else {
       for (int mode = 0; mode < modes; ++mode) {
-        entries_.keys[mode].push_back({0, checked(mode, read_index(field(mode), mark))});
+        add(mode, {0, checked(mode, read_index(field(mode), mark))});
       }
-      entries_.counts.push_back(checked(modes, read_count(field(modes), mark, schema_, values_)));
-      return;
     }
     Reading<double> count{1};
-    if (columns_[modes] && !field(modes).empty()) {
+    if (!schema_.is_flows() || (columns_[modes] && !field(modes).empty())) {
       count = read_count(field(modes), mark, schema_, values_);
       if (count && count.value == 0) count.fault = count_fault(schema_, values_, 0);
     }
-    const std::array<Key, kFlowModes> cell = {
-        checked(kSrc, read_address(field(kSrc))), checked(kDst, read_address(field(kDst))),
-        Key{0, checked(kPort, read_port(field(kPort), mark))},
-        schema_.bin_of(checked(kHour, times_.read(field(kHour), mark, Epoch::kSeconds)))};
-    entries_.append(cell, checked(modes, count));
+    entries_.counts.push_back(checked(modes, count));
   }
+
+  // Not push_back, which would take the key through memory.
+  void add(int mode, Key key) { entries_.keys[mode].emplace_back() = key; }
 
   std::string_view field(int mode) const { return csv_.fields()[*columns_[mode]]; }
 
   template <class T>
-  T checked(int mode, const Reading<T>& reading) const {
-    if (reading) return reading.value;
+  T checked(int mode, Reading<T> reading) const {
+    if (!reading) refuse(mode, reading.fault);
+    return reading.value;
+  }
+
+  [[noreturn]] void refuse(int mode, const char* fault) const {
     throw Error(Code::kInvalid, "{} {} {}", column_name(schema_, mode), excerpt(field(mode)),
-                reading.fault);
+                fault);
   }
 
   const Schema& schema_;

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "flows/address.h"
 #include "flows/batch.h"
 #include "flows/number.h"
+#include "flows/scan.h"
 #include "flows/text.h"
 #include "flows/timestamp.h"
 
@@ -51,7 +51,7 @@ std::string respelled(std::string_view text, char decimal) {
 
 // Reads a number in any spelling, given a way to read a plain one.
 template <class ReadPlain>
-auto read_number(std::string_view text, DecimalMark mark, ReadPlain read_plain) {
+[[gnu::noinline]] auto read_number(std::string_view text, DecimalMark mark, ReadPlain read_plain) {
   auto reading = read_plain(text);
   const bool certain = reading && (mark == DecimalMark::kPoint || !contains(text, "."));
   if (certain || text.size() > kLongestNumber) return reading;
@@ -109,6 +109,16 @@ const char* doubt_of_early(std::string_view text, uint64_t seconds, Epoch epoch)
                                  : "is too small for epoch seconds, so its date is unknown";
 }
 
+// Nearly all epoch times are ten digits, and perhaps a fraction.
+std::optional<uint64_t> parse_usual_epoch(std::string_view text) {
+  if (text.size() < 10 || text[0] == '0') return std::nullopt;
+  if (text.size() > 10 && (text[10] != '.' || !parse_few_digits(text.substr(11)))) return {};
+  const auto high = parse_few_digits({text.data(), 2});
+  const auto low = parse_few_digits({text.data() + 2, 8});
+  if (!high || !low) return std::nullopt;
+  return uint64_t{*high} * 100'000'000 + *low;
+}
+
 std::optional<absl::Time> parse_as(std::string_view format, std::string_view text,
                                    absl::TimeZone zone) {
   absl::Time time;
@@ -118,13 +128,10 @@ std::optional<absl::Time> parse_as(std::string_view format, std::string_view tex
 
 }  // namespace
 
-Reading<Key> read_address(std::string_view text) {
-  const auto key = parse_address(text);
-  if (!key) return {.fault = "is not an IPv4 or IPv6 address"};
-  return {*key};
-}
-
 Reading<uint16_t> read_port(std::string_view text, DecimalMark mark) {
+  if (const auto port = parse_few_digits(text); port && *port <= 65'535) {
+    return {static_cast<uint16_t>(*port)};
+  }
   return read_number(text, mark, [](std::string_view plain) -> Reading<uint16_t> {
     const auto port = parse_whole(plain);
     if (!port || *port > 65'535) return {.fault = "is not a port from 0 to 65535"};
@@ -133,6 +140,7 @@ Reading<uint16_t> read_port(std::string_view text, DecimalMark mark) {
 }
 
 Reading<uint64_t> read_index(std::string_view text, DecimalMark mark) {
+  if (const auto index = parse_few_digits(text)) return {*index};
   return read_number(text, mark, [](std::string_view plain) -> Reading<uint64_t> {
     const auto index = parse_whole(plain);
     if (!index) return {.fault = "is not a whole number from 0 to 2^64 - 1"};
@@ -142,8 +150,8 @@ Reading<uint64_t> read_index(std::string_view text, DecimalMark mark) {
 
 Reading<double> read_count(std::string_view text, DecimalMark mark, const Schema& schema,
                            tensor::Values values) {
+  if (const auto whole = parse_few_digits(text)) return {static_cast<double>(*whole)};
   Reading<double> count = read_number(text, mark, [](std::string_view plain) -> Reading<double> {
-    if (const auto whole = parse_number<uint32_t>(plain)) return {static_cast<double>(*whole)};
     if (const auto real = parse_number<double>(plain)) return {*real};
     return {.fault = "is not a number"};
   });
@@ -175,6 +183,7 @@ TimeReader::TimeReader(std::string_view format, absl::TimeZone zone)
 
 Reading<uint64_t> TimeReader::read(std::string_view text, DecimalMark mark, Epoch epoch) const {
   if (!format_.empty() && format_ != "%s") return read_formatted(text);
+  if (const auto seconds = parse_usual_epoch(text)) return {*seconds};
   if (text.size() > 4 && (text[4] == '-' || text[4] == '/')) {
     const auto seconds = parse_iso_time(text, zone_);
     return {seconds.value_or(0), seconds ? nullptr : kNotATime};

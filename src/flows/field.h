@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/key.h"
+#include "flows/address.h"
 #include "flows/schema.h"
 #include "tensor/values.h"
 
@@ -26,7 +26,11 @@ struct Reading {
 // what to make of one that reads both ways, as "1.250" does. With kUnknown it is refused.
 enum class DecimalMark : uint8_t { kPoint, kUnknown };
 
-Reading<Key> read_address(std::string_view text);
+inline Reading<Key> read_address(std::string_view text) {
+  const auto key = parse_address(text);
+  if (!key) return {.fault = "is not an IPv4 or IPv6 address"};
+  return {*key};
+}
 
 // Whole numbers may be written as "80.0" or "8e+01", as pandas and NumPy do.
 Reading<uint16_t> read_port(std::string_view text, DecimalMark mark);

@@ -1,5 +1,6 @@
 #include "flows/schema.h"
 
+#include <arpa/inet.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -42,6 +43,31 @@ TEST(Address, RefusesOtherText) {
     EXPECT_EQ(parse_address(text), std::nullopt) << text;
   }
   EXPECT_EQ(parse_address(std::string_view("::1\0x", 5)), std::nullopt);
+}
+
+TEST(Address, AgreesWithTheCLibrary) {
+  std::mt19937 random(1);
+  for (int i = 0; i < 300'000; ++i) {
+    std::string text = format_address(ipv4(random() & random() & (i % 2 == 0 ? ~0U : 0x0f0f0f0f)));
+    for (int changes = i % 3; changes > 0; --changes) {
+      text.replace(random() % text.size(), random() % 2, random() % 2,
+                   "..00129/:,\xba"[random() % 11]);
+    }
+    in_addr known{};
+    const bool valid = inet_pton(AF_INET, text.c_str(), &known) == 1;
+    ASSERT_EQ(parse_ipv4(text), valid ? std::optional(ntohl(known.s_addr)) : std::nullopt) << text;
+  }
+}
+
+TEST(Timestamp, AgreesWithAbseil) {
+  std::mt19937_64 random(1);
+  for (int i = 0; i < 20'000; ++i) {
+    const uint64_t seconds = random() % (kMaxTimestamp - 86'400);
+    const absl::TimeZone zone = absl::FixedTimeZone(900 * (static_cast<int>(random() % 97) - 48));
+    const char* const formats[] = {"%Y-%m-%dT%H:%M:%E3S%Ez", "%Y/%m/%d %H:%M:%S %z", "%F %T"};
+    const std::string text = absl::FormatTime(formats[i % 3], absl::FromUnixSeconds(seconds), zone);
+    ASSERT_EQ(parse_iso_time(text, i % 3 == 2 ? zone : absl::UTCTimeZone()), seconds) << text;
+  }
 }
 
 TEST(Timestamp, ReadsEpochAndIsoTimes) {

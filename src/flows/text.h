@@ -14,8 +14,9 @@ namespace tidecp::flows {
 inline absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
 
 inline std::string_view trimmed(std::string_view text) {
-  const absl::string_view rest = absl::StripAsciiWhitespace(to_absl(text));
-  return {rest.data(), rest.size()};
+  while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
+  while (!text.empty() && absl::ascii_isspace(text.back())) text.remove_suffix(1);
+  return text;
 }
 
 inline std::string lowered(std::string_view text) { return absl::AsciiStrToLower(to_absl(text)); }

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
 #include "flows/schema.h"
@@ -20,11 +21,14 @@ std::string plain(std::string_view name) {
   return letters;
 }
 
-std::vector<std::string> plain_list(std::string_view list) {
+// The same few lists are asked for at every header, and at every row that might be one.
+const std::vector<std::string>& plain_list(std::string_view list) {
+  thread_local std::map<std::string, std::vector<std::string>, std::less<>> known;
+  if (const auto found = known.find(list); found != known.end()) return found->second;
   std::vector<std::string_view> names;
   split_into(names, list, ' ', absl::SkipEmpty());
-  std::vector<std::string> plains(names.size());
-  std::ranges::transform(names, plains.begin(), plain);
+  std::vector<std::string>& plains = known[std::string(list)];
+  std::ranges::transform(names, std::back_inserter(plains), plain);
   return plains;
 }
 

@@ -46,16 +46,20 @@ Reading<uint16_t> read_port_or_name(std::string_view text, DecimalMark mark) {
 // as "dns", are taken to stand for something that has, unless the exporter names only IP protocols.
 std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter& exporter) {
   if (fields[kProto].empty()) return kUnnamed;
-  const std::string name = lowered(fields[kProto]);
-  if (name == "tcp") return kTcp;
-  if (name == "udp") return kUdp;
-  if (const auto number = flows::read_port(name, DecimalMark::kPoint)) {
+  if (fields[kProto] == "tcp" || fields[kProto] == "TCP") return kTcp;
+  if (fields[kProto] == "udp" || fields[kProto] == "UDP") return kUdp;
+  if (absl::ascii_isdigit(fields[kProto][0])) {
+    const auto number = flows::read_port(fields[kProto], DecimalMark::kPoint);
+    if (!number) return kUnnamed;
     // A log that adds up flows over all protocols has zero here, and still has the port.
     if (number.value == 0 && !is_unset(fields[kPort])) return kUnnamed;
     constexpr uint8_t kWithPorts[] = {kTcp, kUdp, 33, 132, 136};  // DCCP, SCTP and UDP-Lite.
     if (std::ranges::count(kWithPorts, number.value) == 0) return {};
     return number.value;
   }
+  const std::string name = lowered(fields[kProto]);
+  if (name == "tcp") return kTcp;
+  if (name == "udp") return kUdp;
   if (exporter.only_ip_protocols && name != "dccp" && name != "sctp" && !name.starts_with("udp")) {
     return {};
   }
@@ -69,20 +73,32 @@ std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter&
 // From a number, from letters as in "...A..S.", or from words as in "SYN,ACK".
 uint8_t parse_flags(std::string_view text) {
   uint32_t flags = 0;
-  if (text.starts_with("0x") ? absl::SimpleHexAtoi(to_absl(text), &flags)
-                             : absl::SimpleAtoi(to_absl(text), &flags)) {
-    return flags;
+  if (text.empty() || absl::ascii_isdigit(text[0])) {
+    if (!text.starts_with("0x")) return flows::read_port(text, DecimalMark::kPoint).value;
+    return absl::SimpleHexAtoi(to_absl(text), &flags) ? flags : 0;
   }
-  constexpr std::string_view kWords[] = {"fin", "syn", "rst", "psh", "ack", "urg"};
-  const std::string lower = lowered(text);
-  uint8_t by_letter = 0;
-  uint8_t by_word = 0;
-  for (size_t bit = 0; bit < std::size(kWords); ++bit) {
-    if (lower.find(kWords[bit][0]) == lower.npos) continue;
-    by_letter |= 1 << bit;
-    by_word |= contains(lower, kWords[bit]) << bit;
+  constexpr std::string_view kWords[] = {"FIN", "SYN", "RST", "PSH", "ACK", "URG"};
+  bool only_letters = true;
+  for (const char letter : text) {
+    const auto is_initial = [&](std::string_view word) {
+      return word[0] == absl::ascii_toupper(letter);
+    };
+    const size_t bit = std::ranges::find_if(kWords, is_initial) - kWords;
+    flags |= 1 << bit;
+    only_letters &=
+        bit < std::size(kWords) || !absl::ascii_isalpha(letter) || contains("CEW", {&letter, 1});
   }
-  return by_word != 0 ? by_word : by_letter;
+  if (only_letters) return flags;
+  flags = 0;
+  const std::string upper = absl::AsciiStrToUpper(to_absl(text));
+  for (size_t bit = 0; bit < std::size(kWords); ++bit) flags |= contains(upper, kWords[bit]) << bit;
+  return flags;
+}
+
+// So that a damaged field is not taken for a protocol without ports.
+bool may_name_protocol(std::string_view text) {
+  const auto fits = [](char c) { return absl::ascii_isalnum(c) || contains("-_/+. ", {&c, 1}); };
+  return std::ranges::all_of(text, fits) && !text.ends_with('.');
 }
 
 // What the row is if its exporter marks it as no flow, and otherwise kEntry.
@@ -130,6 +146,9 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   Row row{.kind = kind_of(fields[kKind], columns, options)};
   if (row.kind != Row::Kind::kEntry) return row;
   const auto protocol = protocol_with_ports(fields, *columns.exporter);
+  if (!protocol && !may_name_protocol(fields[kProto])) {
+    return broken(fields, kProto, "is not a protocol");
+  }
   if (!protocol && !options.portless) return {.kind = Row::Kind::kPortless};
 
   for (const Role role : {kSrc, kDst}) {

@@ -1,19 +1,38 @@
-#include <absl/container/flat_hash_map.h>
 #include <simdjson.h>
 
 #include <algorithm>
+#include <forward_list>
 
-#include "flows/number.h"
+#include "flows/scan.h"
 #include "tools/ingest/flow.h"
 #include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
 namespace {
 
-namespace dom = simdjson::dom;
+namespace json = simdjson::ondemand;
 
-constexpr size_t kMaxShapes = 1024;
+constexpr size_t kMaxShapes = 1 << 15;
 constexpr int kMaxDepth = 3;
+
+// The names of a row's members, up to some point. A log's rows leave out the members that they do
+// not need, but only in a few ways. So the shapes form a small tree, in which a row finds its
+// columns with about one comparison for each name.
+struct Shape {
+  std::string last_name;  // As written, with its closing quote. Or a brace, around nested members.
+  uint32_t parent = 0;
+  uint32_t first_child = 0;  // Zero for none, since that is the root.
+  uint32_t next_sibling = 0;
+  std::unique_ptr<Columns> columns;  // Once a row has ended here.
+};
+
+// Whether the JSON text at `at`, which has padding after it, begins with `name`.
+bool begins_with(const char* at, std::string_view name) {
+  for (; name.size() > 8; name.remove_prefix(8), at += 8) {
+    if (flows::load<uint64_t>(at) != flows::load<uint64_t>(name.data())) return false;
+  }
+  return std::equal(name.begin(), name.end(), at, [](char a, char b) { return a == b; });
+}
 
 // Zeek leaves these unset for a connection of one packet. Its JSON then lacks the member.
 bool is_optional_in_zeek(std::string_view name) {
@@ -31,19 +50,12 @@ class JsonFormat final : public Format {
     if (line.ends_with(',') || line.ends_with(']')) line.remove_suffix(1);
     if (line.empty() || line.starts_with('#')) return {};
     if (is_unclosed(line)) return {.kind = Row::Kind::kUnclosed, .fault = "a brace is not closed"};
-    dom::object object;
-    if (parser_.parse(line.data(), line.size()).get(object) != simdjson::SUCCESS) {
+    if (!read_members(line)) {
       return Row::broken("it is not one whole JSON object{}",
                          contains(line, "},") ? "; jq -c '.[]' puts each on a line" : "");
     }
-    names_.clear();
-    values_.clear();
-    flatten(object, "", 1);
-
     const Columns& columns = columns_of_shape();
-    size_t used = 0;
-    const Fields fields =
-        gather(columns, [&](size_t at) { return text_of(values_[at], numbers_[used++]); });
+    const Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
     Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
     if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
         is_optional_in_zeek(options_.mapping[kCount])) {
@@ -61,66 +73,134 @@ class JsonFormat final : public Format {
   // Whether this is the start of an object that is spread over lines. One that began on its first
   // line is a line that was cut short.
   static bool is_unclosed(std::string_view text) {
-    if (trimmed(text.substr(0, text.find('\n'))) != "{") return false;
+    if (text.starts_with("{\"") || trimmed(text.substr(0, text.find('\n'))) != "{") return false;
     return !text.ends_with('}') || std::ranges::count(text, '{') > std::ranges::count(text, '}');
   }
 
   // Zeek, Suricata and pmacct also log events that are not between two hosts, such as statistics.
-  bool is_other_event(const Columns& columns) const {
+  bool is_other_event(const Columns& columns) {
     if (columns.index[kDst] && columns.index[kPort]) return false;
-    const std::string_view first = names_.c_str();
-    if (first == "_path" || contains(names_, "event_type")) return addresses() < 2;
-    return first == "ts" && (addresses() < 2 || contains(names_, "uid"));
+    const std::vector<std::string> names = names_of_shape();
+    const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
+    const bool two_hosts = std::ranges::count_if(values_, [&](std::string_view value) {
+                             return is_address(text_of(value));
+                           }) >= 2;
+    if (has("_path") || has("event_type")) return !two_hosts;
+    return has("ts") && names[0] == "ts" && (!two_hosts || has("uid") || has("uids"));
   }
 
-  size_t addresses() const {
-    return std::ranges::count_if(values_, [](dom::element value) {
-      return value.is_string() && is_address(value.get_string().value());
-    });
+  // Finds the line's shape and values. Only those that are used will be parsed.
+  bool read_members(std::string_view line) {
+    if (shapes_.size() > kMaxShapes) shapes_.clear();
+    if (shapes_.empty()) shapes_.emplace_back();
+    shape_ = 0;
+    values_.clear();
+    unescaped_.clear();
+    padded_.resize(std::max(padded_.size(), line.size() + simdjson::SIMDJSON_PADDING));
+    line.copy(padded_.data(), line.size());
+    json::document document;
+    json::object object;
+    return parser_.iterate(padded_.data(), line.size(), padded_.size()).get(document) == kFine &&
+           document.get_object().get(object) == kFine && read_object(object, 1) &&
+           document.current_location().error() == simdjson::OUT_OF_BOUNDS;
   }
 
-  // Nested members get names like "source.ip".
-  void flatten(dom::object object, const std::string& prefix, int depth) {
-    for (const auto [name, value] : object) {
-      if (value.is_object() && depth < kMaxDepth) {
-        flatten(value.get_object(), prefix + std::string(name) + '.', depth + 1);
+  bool read_object(json::object object, int depth) {
+    for (auto member : object) {
+      json::field field;
+      if (std::move(member).get(field) != kFine) return false;
+      follow(field.key().raw());
+      const std::string_view token = field.value().raw_json_token();
+      if (!token.starts_with('{') || depth == kMaxDepth) {
+        values_.push_back(token);
         continue;
       }
-      if (!values_.empty()) names_ += '\0';
-      names_.append(prefix).append(name.substr(0, name.find('\0')));
-      values_.push_back(value);
+      json::object nested;
+      follow_child("{");
+      if (field.value().get_object().get(nested) != kFine || !read_object(nested, depth + 1)) {
+        return false;
+      }
+      follow_child("}");
     }
+    return true;
   }
 
-  // Rows leave out the members that they do not need, but only in a few ways.
+  // Goes on to the shape that has one more member, whose name begins at `name`.
+  void follow(const char* name) {
+    for (uint32_t at = shapes_[shape_].first_child; at != 0; at = shapes_[at].next_sibling) {
+      const std::string& known = shapes_[at].last_name;
+      if (known.back() != '"' || !begins_with(name, known)) continue;
+      shape_ = at;
+      return;
+    }
+    size_t size = 0;
+    while (name[size] != '"') size += name[size] == '\\' ? 2 : 1;
+    follow_child({name, size + 1});
+  }
+
+  void follow_child(std::string_view name) {
+    uint32_t at = shapes_[shape_].first_child;
+    while (at != 0 && shapes_[at].last_name != name) at = shapes_[at].next_sibling;
+    if (at == 0) {
+      at = shapes_.size();
+      shapes_.push_back({std::string(name), shape_, 0, shapes_[shape_].first_child});
+      shapes_[shape_].first_child = at;
+    }
+    shape_ = at;
+  }
+
+  // One for each value. Nested members get names like "source.ip".
+  std::vector<std::string> names_of_shape() {
+    std::vector<std::string_view> steps;
+    for (uint32_t at = shape_; at != 0; at = shapes_[at].parent) {
+      steps.push_back(shapes_[at].last_name);
+    }
+    std::vector<std::string> names;
+    std::vector<std::string> prefixes(1);
+    for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
+      if (*step == "{") {
+        prefixes.push_back(names.back() + '.');
+        names.pop_back();
+      } else if (*step == "}") {
+        prefixes.pop_back();
+      } else {
+        names.push_back(prefixes.back() + std::string(text_of('"' + std::string(*step))));
+      }
+    }
+    return names;
+  }
+
   const Columns& columns_of_shape() {
-    if (const auto known = shapes_.find(names_); known != shapes_.end()) return known->second;
-    if (shapes_.size() == kMaxShapes) shapes_.clear();
-    std::vector<std::string_view> names;
-    split_into(names, names_, absl::ByChar('\0'));
-    return shapes_[names_] = Columns::find(names, options_.mapping);
+    std::unique_ptr<Columns>& columns = shapes_[shape_].columns;
+    if (!columns) {
+      const std::vector<std::string> names = names_of_shape();
+      const std::vector<std::string_view> views(names.begin(), names.end());
+      columns = std::make_unique<Columns>(Columns::find(views, options_.mapping));
+    }
+    return *columns;
   }
 
-  static std::string_view text_of(dom::element value, std::string& text) {
-    if (value.is_string()) return trimmed(value.get_string().value());
-    if (value.is_null()) return "-";  // As Zeek's tables write it.
-    text.clear();
-    if (value.is_int64()) {
-      flows::append_number(text, value.get_int64().value());
-    } else if (value.is_number()) {
-      fmt::format_to(std::back_inserter(text), "{}", value.get_double().value());
-    } else {
-      text = simdjson::minify(value);
-    }
-    return text;
+  // What a table would hold for this value. It lasts as long as the token, and until the next row.
+  std::string_view text_of(std::string_view token) {
+    token = trimmed(token);
+    if (token == "null") return "-";
+    if (!token.starts_with('"')) return token;
+    if (!contains(token, "\\")) return trimmed(token.substr(1, token.size() - 2));
+    std::string_view text;
+    if (strings_.parse(token.data(), token.size()).get(text) != kFine) return token;
+    return unescaped_.emplace_front(trimmed(text));
   }
+
+  static constexpr auto kFine = simdjson::SUCCESS;
 
   const Options& options_;
-  dom::parser parser_;
-  std::string names_;  // Joined by NULs.
-  std::vector<dom::element> values_;
-  absl::flat_hash_map<std::string, Columns> shapes_;
-  std::array<std::string, 2 * kRoles> numbers_;
+  json::parser parser_;
+  simdjson::dom::parser strings_;  // For the rare string with an escape.
+  std::string padded_;
+  std::vector<Shape> shapes_;
+  uint32_t shape_ = 0;
+  std::vector<std::string_view> values_;  // As written in `padded_`.
+  std::forward_list<std::string> unescaped_;
 };
 
 }  // namespace
