@@ -188,6 +188,14 @@ LOGS: dict[str, tuple[Logs, list[str]]] = {
         text("ts,sa,da,sp,dp,pr", *(f"2026-01-01 00:00:05,{A},{B},0,{port},0" for port in (443, 8080, 0))),
         [entry(), entry(8080)],
     ),
+    "nfdump with the reply first": (
+        text(
+            "firstSeen,proto,srcAddr,srcPort,dstAddr,dstPort,flags",
+            f"2026-01-01 00:00:05.010,6,{B},50051,{A},41000,...AP.SF",
+            f"2026-01-01 00:00:05.000,6,{A},41000,{B},50051,...AP.SF",
+        ),
+        [entry(50051)],
+    ),
     "argus": (
         text(
             "StartTime,Proto,SrcAddr,Sport,Dir,DstAddr,Dport",

@@ -95,6 +95,19 @@ uint8_t parse_flags(std::string_view text) {
   return flags;
 }
 
+// From the digits after the decimal mark, or after the ten of an epoch time in finer units.
+uint32_t microseconds_of(std::string_view time) {
+  const auto mark = std::ranges::find_if(time, [](char c) { return c == '.' || c == ','; });
+  if (mark == time.end() && !std::ranges::all_of(time, absl::ascii_isdigit)) return 0;
+  auto digit = mark != time.end() ? mark + 1 : time.begin() + std::min<size_t>(10, time.size());
+  uint32_t microseconds = 0;
+  for (int place = 0; place < 6; ++place) {
+    const bool more = digit != time.end() && absl::ascii_isdigit(*digit);
+    microseconds = microseconds * 10 + (more ? *digit++ - '0' : 0);
+  }
+  return microseconds;
+}
+
 // So that a damaged field is not taken for a protocol without ports.
 bool may_name_protocol(std::string_view text) {
   const auto fits = [](char c) { return absl::ascii_isalnum(c) || contains("-_/+. ", {&c, 1}); };
@@ -182,7 +195,7 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
     }
     row.direction = {src_port.value, *protocol,
                      *protocol == kUdp ? uint8_t{0} : parse_flags(fields[kFlags]),
-                     columns.exporter->ack_marks_reply};
+                     columns.exporter->ack_marks_reply, microseconds_of(fields[kTs])};
   }
   return row;
 }

@@ -28,6 +28,7 @@ struct Direction {
   uint8_t protocol = 0;
   uint8_t tcp_flags = 0;
   bool ack_marks_reply = false;
+  uint32_t microseconds = 0;  // Of its start, past Row::seconds.
 };
 
 // What one line holds.

@@ -108,6 +108,53 @@ TEST_F(FormatTest, RepliesAreLeftOutOfOneWayFlows) {
   EXPECT_EQ(messages_, "");
 }
 
+TEST_F(FormatTest, BetweenHighPortsTheFlowThatBeganFirstIsTheRequest) {
+  std::mt19937 random(1);
+  std::vector<std::pair<size_t, std::string>> rows;
+  for (size_t i = 0; i < 3000; ++i) {
+    const size_t port = 40'000 + i;
+    rows.emplace_back(i + random() % 100, fmt::format("{}.25,::1,::2,{},50051,udp\n", i, port));
+    if (i % 7 == 0) continue;
+    rows.emplace_back(i + random() % 100, fmt::format("{}.3,::2,::1,50051,{},udp\n", i, port));
+  }
+  std::ranges::sort(rows);
+  std::string text = "ts,sa,da,sp,dp,pr\n";
+  for (const auto& [place, row] : rows) text += row;
+  std::string expected;
+  for (size_t i = 0; i < 3000; ++i) expected += "::1,::2,50051,0,1\n";
+  EXPECT_TRUE(read(text) == expected);
+  EXPECT_EQ(totals_.tally.entries, 3000);
+  EXPECT_EQ(totals_.tally.replies, rows.size() - 3000);
+}
+
+TEST_F(FormatTest, AnEntryThatWaitedIsNotSentAgainWhenTheLogGrows) {
+  FakeCluster cluster;
+  write("log", "ts,sa,da,sp,dp,pr\n");
+  for (int i = 0; i < 12; ++i) {
+    append("log",
+           fmt::format("{0},::1,::2,{1},50051,udp\n{0},::1,::2,{1},53,udp\n", i, 40'000 + i));
+    EXPECT_EQ(run(cluster).sent, 2);
+    EXPECT_EQ(messages_, "");
+  }
+}
+
+TEST_F(FormatTest, JsonIsReadWithEscapesAndRefusedWhenTorn) {
+  EXPECT_EQ(read(R"({"ts":"1970\/01\/01 02:00", "a\"b":{}, "\u0073rc" : "::1","dst":"::2","port":1 }
+                    {"ts":7200,"src":"::1","dst":"::2","port":2{"ts":0,"src":"::1","dst":"::2","port":3}
+                    {"ts":7200,"src":"::1","dst":"::2","port":4}{"ts":0}
+                    {"ts":7200,"src":"::1","dst":"::2","port":5,"x":{"y":1}
+                    {"ts":7200,"src":"::1","dst":"::2","port":6,"proto":"\uff54cp","x":[{"y":1}]}
+                    {"ts":7200,"srcs":"::3","src":"::1","dst":"::2","port":7,"x":[{"y":1}]})"),
+            "::1,::2,1,7200,1\n::1,::2,6,7200,1\n::1,::2,7,7200,1\n");
+  EXPECT_EQ(totals_.tally.broken, 3);
+}
+
+TEST_F(FormatTest, ADamagedProtocolIsBrokenAndNotPortless) {
+  EXPECT_EQ(read("ts,sa,da,sp,dp,pr\n0,::1,::2,40000,80,TCP.\n0,::1,::2,40000,81,TCP\n"),
+            "::1,::2,81,0,1\n");
+  EXPECT_THAT(messages_, HasSubstr("line 2: proto 'TCP.' is not a protocol"));
+}
+
 TEST_F(FormatTest, NfdumpsOwnProtocolNamesAndItsNewerHeaderAreRead) {
   EXPECT_EQ(read("ts,sa,da,sp,dp,pr\n0,::1,::2,0,0,Frag6\n0,::1,::2,0,0,RSVP\n0,::1,::2,0,0,L2TP\n"
                  "0,::1,::2,40000,2905,SCTP\n"

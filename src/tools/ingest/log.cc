@@ -49,28 +49,57 @@ void Log::inherit(std::string header) {
 
 const Entry* Log::next(bool complete) {
   line_ = {};
-  while (const auto line = lines_.next(complete)) {
+  while (!release(false)) {
+    const auto line = lines_.next(complete);
+    if (!line) return at_end(complete);
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
       format_ = make_json_format(options_);
     }
     const Row row = parse(*line);
-    if (count(row)) {
-      entry_ = entry_of(row, line_ = *line);
-      entry_.follows_header = std::exchange(follows_header_, false);
-      return &entry_;
-    }
+    if (count(row) && admit(row, *line)) return &entry_;
     if (row.kind == Kind::kNothing && is_header(*line)) {
       header_ = *line;
       follows_header_ = true;
     }
   }
+  return &entry_;
+}
+
+// A file's entries wait for as long as it may grow. A pipe's go as soon as it is quiet.
+const Entry* Log::at_end(bool complete) {
+  if ((complete || input_.is_pipe()) && release(true)) return &entry_;
   ended_ = input_.is_pipe() ? input_.is_closed() : complete;
   if (ended_) {
     give_up_quote();
     if (tally_.broken > 0 && tally_.broken == tally_.rows()) refuse();
   }
   return nullptr;
+}
+
+// Returns whether the row is now `entry_`. One that waits counts as a reply until it is released.
+bool Log::admit(const Row& row, std::string_view line) {
+  const Replies::Verdict verdict = replies_.judge(row);
+  ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
+  if (verdict == Replies::Verdict::kReply) return false;
+  entry_ = entry_of(row, line);
+  entry_.follows_header = std::exchange(follows_header_, false);
+  if (verdict == Replies::Verdict::kWait) {
+    replies_.hold({entry_, std::string(line)});
+    return false;
+  }
+  line_ = line;
+  return true;
+}
+
+bool Log::release(bool hurry) {
+  std::optional<Replies::Waiting> waiting = replies_.release(hurry);
+  if (!waiting) return false;
+  --tally_.replies;
+  ++tally_.entries;
+  entry_ = waiting->entry;
+  line_ = released_line_ = std::move(waiting->line);
+  return true;
 }
 
 bool Log::is_header(std::string_view line) const {
@@ -133,7 +162,7 @@ void Log::give_up_quote() {
   unclosed_lines_ = 0;
 }
 
-// Returns whether the row is an entry.
+// Returns whether the row is an entry or a reply, which is still to be counted.
 bool Log::count(const Row& row) {
   if (row.kind == Kind::kNothing || row.kind == Kind::kUnclosed) return false;
   if (row.kind == Kind::kBroken) {
@@ -141,13 +170,11 @@ bool Log::count(const Row& row) {
     return false;
   }
   flush_complaints();
-  const bool is_entry = row.kind == Kind::kEntry && !(row.direction && replies_.is_reply(row));
-  ++(is_entry                      ? tally_.entries
-     : row.kind == Kind::kEntry    ? tally_.replies
-     : row.kind == Kind::kPortless ? tally_.portless
-     : row.kind == Kind::kOther    ? tally_.others
-                                   : tally_.zeros);
-  return is_entry;
+  if (row.kind == Kind::kEntry) return true;
+  ++(row.kind == Kind::kPortless ? tally_.portless
+     : row.kind == Kind::kOther  ? tally_.others
+                                 : tally_.zeros);
+  return false;
 }
 
 void Log::count_broken(uint64_t line, std::string_view fault) {

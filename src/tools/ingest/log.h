@@ -20,17 +20,6 @@ struct Tally {
   uint64_t rows() const { return entries + portless + replies + zeros + others + broken; }
 };
 
-// A row that is to be counted, and what tells it from others.
-struct Entry {
-  std::array<Key, kMaxModes> cell;
-  double count = 1;
-  uint64_t digest = 0;  // Its part of a receipt's digest.
-  uint64_t name = 0;    // That of a log which begins with it.
-  uint64_t line = 0;
-  bool follows_header = false;
-  bool is_whole = true;  // Its line has an ending, and so was not cut short.
-};
-
 // The entries of one log, in whichever format its first lines show. Borrows its input and options.
 class Log {
  public:
@@ -68,6 +57,9 @@ class Log {
   bool is_header(std::string_view line) const;
   Entry entry_of(const Row& row, std::string_view line) const;
   bool count(const Row& row);
+  bool admit(const Row& row, std::string_view line);
+  bool release(bool hurry);
+  const Entry* at_end(bool complete);
   void count_broken(uint64_t line, std::string_view fault);
   void give_up_quote();
   void flush_complaints();
@@ -82,6 +74,7 @@ class Log {
   Tally tally_;
   Entry entry_;
   std::string_view line_;  // That of `entry_`, until the next call.
+  std::string released_line_;
   std::string inherited_;
   std::string header_;
   bool follows_header_ = false;

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <array>
+
+#include "base/key.h"
+#include "base/types.h"
+
+namespace tidecp::ingest {
+
+// A row that is to be counted, and what tells it from others.
+struct Entry {
+  std::array<Key, kMaxModes> cell;
+  double count = 1;
+  uint64_t digest = 0;  // Its part of a receipt's digest.
+  uint64_t name = 0;    // That of a log which begins with it.
+  uint64_t line = 0;
+  bool follows_header = false;
+  bool is_whole = true;  // Its line has an ending, and so was not cut short.
+};
+
+}  // namespace tidecp::ingest
