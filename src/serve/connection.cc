@@ -66,7 +66,10 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
                                    std::optional<Quota::Lease>& memory) {
   co_await read_header(message);
   router_(message, plan);
-  memory.emplace(workers_.memory(plan.work), socket_);
+  const bool is_small_batch = plan.work == Work::kBatch && message.declared_length().value_or(
+                                                               SIZE_MAX) < policy_.small_body_bytes;
+  memory.emplace(is_small_batch ? workers_.small_body_memory() : workers_.memory(plan.work),
+                 socket_);
   if (plan.work == Work::kBatch) co_await read_body(message, *memory);
   if (plan.work == Work::kInstant) {
     plan.answer();

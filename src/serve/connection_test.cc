@@ -37,6 +37,7 @@ class Http : public testing::Test {
     for (auto& allowance : policy_.work) allowance = {"things", 1, 1};
     policy_.patience = policy_.idle = 1h;
     policy_.slow_after = 1h;
+    policy_.small_body_bytes = 0;
     restart();
   }
 
@@ -207,6 +208,16 @@ TEST_F(Http, StalledUploadsGiveWayWhenMemoryIsShort) {
     ASSERT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
   }
   EXPECT_THAT(converse(stalled, ""), StartsWith("HTTP/1.1 408"));
+}
+
+TEST_F(Http, ASmallBatchNeedsNoneOfTheLargeOnesMemory) {
+  policy_.small_body_bytes = 100;
+  policy_.work[static_cast<size_t>(Work::kBatch)].mebibytes = 0;
+  restart();
+  Client large = connect(upload_header(kMebibyte) + "x");
+  EXPECT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
+  listener_.reset();  // It ends at once, although that upload is waiting for room.
+  EXPECT_EQ(hear(large), "");
 }
 
 TEST_F(Http, UploadsThatTogetherExceedTheMemoryAllFinish) {

@@ -35,8 +35,13 @@ struct ConnectionPolicy {
                                     {"reads", 512, 64},
                                     {"exports", 4, 256},
                                     {"drill-downs", 2, 16},
-                                    {"batches", 4096, 256}}};
+                                    {"batches", 4096, 192}}};
   size_t header_mebibytes = 32;  // Of all the headers that are half read.
+
+  // Taking memory back from a slow client takes a second. Ordinary batches have memory of their
+  // own, so that they do not wait for that when large ones stall.
+  size_t small_body_bytes = size_t{2} << 20;
+  size_t small_body_mebibytes = 128;
 
   // With more connections, or fewer free descriptors, those silent for longest are closed.
   size_t connections = 32'768;

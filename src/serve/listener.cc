@@ -36,6 +36,7 @@ Listener::~Listener() {
     acceptor_.close();
     tick_.cancel();
     for (Socket& client : clients_) client.cut();
+    workers_.for_each_quota([](Quota& quota) { quota.dismiss_waiters(); });
   });
   loop_.join();
 }
@@ -96,7 +97,7 @@ awaitable<void> Listener::watch_times() {
     for (Socket& client : clients_) {
       if (client.is_overdue(now)) client.expire();
     }
-    workers_.reclaim(now);
+    workers_.for_each_quota([now](Quota& quota) { quota.reclaim(now); });
     tick_.expires_after(ConnectionPolicy::kTick);
     co_await tick_.async_wait(asio::use_awaitable);
   }

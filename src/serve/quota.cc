@@ -16,6 +16,7 @@ awaitable<void> Quota::Lease::grow_to(size_t amount) {
     quota_.set(*this, amount);
     co_return;
   }
+  client_.throw_if_cut();
   Waiter waiter{*this, amount, {co_await asio::this_coro::executor, quota_.policy_.patience}};
   const auto place = quota_.waiters_.insert(quota_.waiters_.end(), &waiter);
   quota_.grant_waiters();
@@ -62,13 +63,18 @@ void Quota::grant_waiters() {
   while (!waiters_.empty() && fits(waiters_.front()->lease, waiters_.front()->amount)) {
     grant(waiters_.begin());
   }
-  // There is no need to search a long queue for threads, where no waiter holds any.
-  if (waiters_.empty() || overdrawn_ != nullptr || used_ == leases_.size()) return;
+  // Threads are leased one each, and their waiters hold none, so their long queues need no search.
+  const bool is_one_each = used_ == leases_.size();
+  if (waiters_.empty() || overdrawn_ != nullptr || is_one_each) return;
   const auto largest =
       std::ranges::max_element(waiters_, {}, [](const Waiter* it) { return it->lease.amount_; });
   if ((*largest)->lease.amount_ == 0) return;
   overdrawn_ = &(*largest)->lease;
   grant(largest);
+}
+
+void Quota::dismiss_waiters() {
+  for (Waiter* waiter : waiters_) waiter->wake.cancel();
 }
 
 void Quota::reclaim(Time now) {

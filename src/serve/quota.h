@@ -50,6 +50,9 @@ class Quota {
   // that are furthest from finishing. Call it a few times a second.
   void reclaim(Time now);
 
+  // Ends the present waits as if their patience had run out.
+  void dismiss_waiters();
+
  private:
   struct Waiter {
     Lease& lease;

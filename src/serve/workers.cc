@@ -9,6 +9,7 @@ namespace asio = boost::asio;
 
 Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
     : header_memory_("headers", policy.header_mebibytes << 20, policy),
+      small_body_memory_("batches", policy.small_body_mebibytes << 20, policy),
       prepare_batch_thread_(prepare_batch_thread) {
   for (const auto& [name, threads, mebibytes] : policy.work) {
     memory_.emplace_back(std::string(name), mebibytes << 20, policy);
@@ -42,9 +43,11 @@ awaitable<void> Workers::run(Work work, std::function<void()> job) {
   if (failure) std::rethrow_exception(failure);
 }
 
-void Workers::reclaim(Time now) {
-  header_memory_.reclaim(now);
-  for (Quota& quota : memory_) quota.reclaim(now);
+void Workers::for_each_quota(absl::FunctionRef<void(Quota&)> visit) {
+  visit(header_memory_);
+  visit(small_body_memory_);
+  std::ranges::for_each(memory_, visit);
+  std::ranges::for_each(threads_, visit);
 }
 
 }  // namespace tidecp::serve

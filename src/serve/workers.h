@@ -18,17 +18,18 @@ class Workers {
   Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)());
 
   Quota& header_memory() { return header_memory_; }
+  Quota& small_body_memory() { return small_body_memory_; }
   Quota& memory(Work work) { return memory_[static_cast<size_t>(work)]; }
   Quota& threads(Work work) { return threads_[static_cast<size_t>(work)]; }
 
   // Runs `job` on another thread, and throws what it throws. The caller holds a lease of threads().
   awaitable<void> run(Work work, std::function<void()> job);
 
-  // Takes memory back from slow clients where it is short.
-  void reclaim(Time now);
+  void for_each_quota(absl::FunctionRef<void(Quota&)> visit);
 
  private:
   Quota header_memory_;
+  Quota small_body_memory_;
   std::deque<Quota> memory_;
   std::deque<Quota> threads_;
   void (*const prepare_batch_thread_)();
