@@ -6,6 +6,7 @@
 #include <boost/json/parse.hpp>
 #include <filesystem>
 
+#include "env/os/scratch_folder.h"
 #include "flows/batch.h"
 #include "serve/fake_service.h"
 #include "serve/json.h"
@@ -186,7 +187,8 @@ TEST_F(Api, ServesOperators) {
 }
 
 TEST(Tokens, SeparateReadingIngestAndAdministration) {
-  const std::filesystem::path dir = fmt::format("{}serve-keys-{}", testing::TempDir(), getpid());
+  const os::ScratchFolder scratch;
+  const std::filesystem::path dir = scratch / "keys";
   os::create_credentials(dir, {});
   const os::Credentials credentials = os::Credentials::load(dir);
   FakeService service;
@@ -206,7 +208,6 @@ TEST(Tokens, SeparateReadingIngestAndAdministration) {
   EXPECT_EQ(statuses(tokens.read), (std::vector{200, 200, 200, 403, 403}));
   EXPECT_EQ(statuses(tokens.ingest), (std::vector{200, 200, 403, 200, 403}));
   EXPECT_EQ(statuses(tokens.admin), (std::vector{200, 200, 200, 200, 200}));
-  std::filesystem::remove_all(dir);
 }
 
 }  // namespace
