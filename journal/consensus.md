@@ -1,5 +1,8 @@
 # The control log
 
+The poll that this entry describes was released in 0.1.0 to 0.3.0, and lost batches. [Agreement](agreement.md) has what replaced it.
+The welcome, the timing, the relays and the storage are still as described here.
+
 ## The problem
 
 Any minority may fail, 499 of 1,000 included, so every node votes. A failed node may also come back

@@ -14,6 +14,12 @@ using NodeId = uint32_t;   // Small and dense. A removed node's id may be given 
 using BootId = uint64_t;   // Random, new at each start of a node.
 using Version = uint64_t;  // The first published version is 1.
 
+// Random, and made once when a cluster is founded. A node that does not know it yet has 0.
+using ClusterId = uint64_t;
+
+// Tells apart the disks and machines that have had one NodeId. It only grows, and is 0 at first.
+using Incarnation = uint64_t;
+
 inline constexpr NodeId kMaxNodes = 2048;
 inline constexpr int kMinModes = 3;
 inline constexpr int kMaxModes = 5;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "consensus/forwarder.h"
+#include "consensus/mandates.h"
 
 namespace tidecp::consensus {
 namespace {
@@ -42,15 +43,36 @@ Index await_commit(Driver& driver, EntryId id, Time deadline) {
 
 }  // namespace
 
-Consensus::Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders,
-                     size_t least_log_bytes)
-    : driver_(
-          std::make_unique<Driver>(rpc, machine, in_order(std::move(founders)), least_log_bytes)),
-      forwarder_(std::make_unique<Forwarder>(rpc, *driver_)) {}
+Consensus::Consensus(net::Rpc& rpc, StateMachine& machine, Options options) {
+  options.founders = in_order(std::move(options.founders));
+  driver_ = std::make_unique<Driver>(rpc, machine, std::move(options));
+  forwarder_ = std::make_unique<Forwarder>(rpc, *driver_);
+  mandates_ = std::make_unique<Mandates>(rpc, *driver_);
+}
 
 Consensus::~Consensus() = default;
 
 void Consensus::start() { driver_->start(); }
+
+void Consensus::found() { mandates_->found(); }
+
+std::optional<Shortfall> Consensus::resume(BytesView record, bool only_copies) {
+  return mandates_->resume(pack_record(record), only_copies);
+}
+
+std::string Consensus::obstacle() const {
+  const Raft& raft = driver_->raft();
+  if (raft.leader() || !driver_->started()) return {};
+  if (raft.shortfall()) return explain(raft.log().members(), *raft.shortfall());
+  if (raft.log().last().index > 0) return {};
+  return "this node is empty, and waits to hear from its cluster: if that is a new one, found it "
+         "with `tidecp init`";
+}
+
+Error Consensus::unavailable(std::string_view otherwise) const {
+  const std::string cause = obstacle();
+  return {Code::kUnavailable, "{}", cause.empty() ? otherwise : cause};
+}
 
 std::optional<NodeId> Consensus::leader() const { return driver_->raft().leader(); }
 bool Consensus::is_leader() const { return driver_->serving() != nullptr; }
@@ -63,7 +85,7 @@ uint64_t Consensus::propose(Bytes record, Time deadline) {
   Bytes packed = pack_record(record);
   const auto ready = [this] { return is_leader() || (leader() && !driver_->raft().leading()); };
   if (!changed().wait_until(deadline, ready)) {
-    throw Error(Code::kUnavailable, "the cluster has no leader that this node can reach");
+    throw unavailable("the cluster has no leader that this node can reach");
   }
   const EntryId id = is_leader() ? EntryId{term(), driver_->serving()->propose(std::move(packed))}
                                  : forwarder_->forward(*leader(), std::move(packed), deadline);
@@ -85,7 +107,7 @@ void Consensus::barrier(Time deadline) {
     const auto passed = [&] { return driver_->passed_ticket() >= ticket; };
     if (driver_->barrier_passed().wait_until(deadline, passed)) return;
   }
-  throw Error(Code::kUnavailable, "no majority confirmed that this node is current");
+  throw unavailable("no majority confirmed that this node is current");
 }
 
 void Consensus::change_members(std::vector<Member> members, Time deadline) {

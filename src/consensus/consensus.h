@@ -3,29 +3,42 @@
 #include <memory>
 #include <optional>
 
-#include "consensus/state_machine.h"
+#include "consensus/options.h"
+#include "consensus/quorum.h"
 #include "net/rpc.h"
 
 namespace tidecp::consensus {
 
 class Driver;
 class Forwarder;
-
-// A shorter control log is never worth a snapshot.
-inline constexpr size_t kLeastLogBytes = 1 << 20;
+class Mandates;
 
 // One node's part in the control log. Use it under the node's lock. It has tasks, so it must live
 // as long as the node, as must `rpc` and `machine`. It keeps the network's addresses current.
 class Consensus {
  public:
-  // `founders` is the cluster's first configuration, and matters only while the disk holds no later
-  // one. A node that joins later passes none: it waits to be contacted and never founds a cluster.
-  Consensus(net::Rpc& rpc, StateMachine& machine, std::vector<Member> founders,
-            size_t least_log_bytes = kLeastLogBytes);
+  Consensus(net::Rpc& rpc, StateMachine& machine, Options options);
   ~Consensus();
 
   // Reads the disk and starts the tasks. Call it from a task, once.
   void start();
+
+  // Makes a cluster of the founders, which must all be running and empty. Throws kConflict if one
+  // exists already, and otherwise kUnavailable if it is worth another try.
+  void found();
+
+  // Lets a cluster that has no quorum go on from the best log of those present, and commits
+  // `record` first. They must be a majority, or with `only_copies` all voters, each damaged.
+  // Returns what was at risk, or nothing if there is a quorum and it did nothing. Throws as found()
+  // does.
+  std::optional<Shortfall> resume(BytesView record, bool only_copies);
+
+  // Empty, unless this node knows that there can be no leader until something changes. Then it says
+  // what, for an operator.
+  std::string obstacle() const;
+
+  // A kUnavailable that names the obstacle, or `otherwise` if none is known.
+  Error unavailable(std::string_view otherwise) const;
 
   // The leader that this node has heard from lately, perhaps itself.
   std::optional<NodeId> leader() const;
@@ -34,7 +47,7 @@ class Consensus {
   bool is_leader() const;
   uint64_t term() const;
 
-  // Whether this boot has stopped abstaining, and has applied all that was committed before it.
+  // Whether this boot is sound, and has applied all that was committed before it.
   bool caught_up() const;
   uint64_t applied_index() const;
 
@@ -50,7 +63,8 @@ class Consensus {
 
   // On the leader: replaces the configuration, and returns once that is applied. Learners and
   // addresses change freely, but at most one voter comes or goes (kInvalid). A new voter must be a
-  // learner that is caught up, and no other change may be under way (kBusy).
+  // learner that is caught up, and no other change may be under way (kBusy). A new address replaces
+  // that member's machine, and the old one never counts again.
   void change_members(std::vector<Member> members, Time deadline);
 
   // On the leader: steps down. It may be elected again.
@@ -68,6 +82,7 @@ class Consensus {
  private:
   std::unique_ptr<Driver> driver_;
   std::unique_ptr<Forwarder> forwarder_;
+  std::unique_ptr<Mandates> mandates_;
 };
 
 }  // namespace tidecp::consensus

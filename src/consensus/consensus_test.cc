@@ -27,7 +27,7 @@ struct Ledger final : StateMachine {
 
 struct Node {
   Node(Env& env, NodeId id, std::vector<Member> founders)
-      : rpc(env, id), consensus(rpc, ledger, std::move(founders)) {}
+      : rpc(env, id), consensus(rpc, ledger, {std::move(founders)}) {}
 
   Time soon() { return rpc.env().now() + 10s; }
 
@@ -51,6 +51,8 @@ class Cluster {
         return node;
       });
     }
+    world_.run_for(100ms);
+    check(on(0, [](Node& node) { node.consensus.found(); }), "the cluster is founded");
   }
 
   sim::World& world() { return world_; }
@@ -195,7 +197,7 @@ TEST(Consensus, SnapshotsBoundTheDiskAndBringANewVoterUp) {
   }));
   EXPECT_EQ(cluster.read(3).value().size(), 150);
   EXPECT_EQ(cluster[3].ledger.restores, 1);
-  EXPECT_EQ(cluster[3].ledger.members.back(), (Member{3, "host:2", true}));
+  EXPECT_TRUE(is_voter(cluster[3].ledger.members, 3));
 }
 
 TEST(Consensus, ALargeSnapshotCrossesASlowLinkOnceAndDisturbsNobody) {
@@ -216,9 +218,7 @@ TEST(Consensus, ALargeSnapshotCrossesASlowLinkOnceAndDisturbsNobody) {
   EXPECT_LT(bulk_bytes, 20'000'000);
 }
 
-// More than the log can survive: all the voters that this node knows of are damaged.
-TEST(Consensus, AFounderThatBeganASecondHistoryStopsAndThenRejoins) {
-  Cluster cluster(1, 1, 2);
+void grow_to_three(Cluster& cluster) {
   ASSERT_TRUE(cluster.on(cluster.leader(), [&](Node& node) {
     std::vector<Member> members = {{0, "host:1", true}, {1, "host:2", false}, {2, "host:3", false}};
     node.consensus.change_members(members, node.soon());
@@ -227,18 +227,81 @@ TEST(Consensus, AFounderThatBeganASecondHistoryStopsAndThenRejoins) {
       members[id].voter = true;
       node.consensus.change_members(members, node.soon());
     }
-    node.consensus.propose("first", node.soon());
   }));
+}
+
+// No rule can see this coming: the only voter that node 0 knows of has rebooted from a snapshot.
+TEST(Consensus, TwoHistoriesThatMeetNeverOverwriteEachOther) {
+  // With many records, one or both of the histories have become snapshots.
+  for (const auto& [firsts, seconds] : {std::pair(2, 2), {40, 2}, {2, 40}, {40, 80}, {80, 40}}) {
+    Cluster cluster(1, 1, 2);
+    sim::Machine& founder = cluster.world().machine(0);
+    const sim::Drive::Image alone = founder.drive().save();
+    grow_to_three(cluster);
+    for (int i = 0; i < firsts; ++i) ASSERT_TRUE(cluster.propose(0, cluster.large_record(i)));
+    const auto first = cluster.read(1).value();
+    founder.lose_power();
+    founder.drive().restore(alone);
+    cluster.world().fabric().partition({0});
+    founder.restart();
+    for (int i = 0; i < seconds; ++i) ASSERT_TRUE(cluster.propose(0, cluster.large_record(-i)));
+    const auto second = cluster.read(0).value();
+
+    cluster.world().fabric().heal();
+    for (int restarts = 0; restarts < 3; ++restarts) {
+      ASSERT_TRUE(cluster.world().run_until([&] { return !founder.up(); }, 10s));
+      founder.restart();
+    }
+    cluster.world().fabric().partition({0});
+    EXPECT_EQ(cluster.read(0), second);
+    EXPECT_EQ(cluster.read(1), first);
+  }
+}
+
+TEST(Consensus, ClustersThatWereFoundedApartIgnoreEachOther) {
+  Cluster cluster(1, 1, 2);
+  grow_to_three(cluster);
+  ASSERT_TRUE(cluster.propose(0, "first"));
   sim::Machine& founder = cluster.world().machine(0);
   founder.crash();
   founder.drive().wipe();
   cluster.world().fabric().partition({0});
   founder.restart();
+  EXPECT_FALSE(cluster.propose(0, "unfounded"));
+  EXPECT_NE(cluster[0].consensus.obstacle().find("tidecp init"), std::string::npos);
+  ASSERT_TRUE(cluster.on(0, [](Node& node) { node.consensus.found(); }));
   ASSERT_TRUE(cluster.propose(0, "second"));
   cluster.world().fabric().heal();
-  ASSERT_TRUE(cluster.world().run_until([&] { return !founder.up(); }, 10s));
-  founder.restart();
-  EXPECT_EQ(cluster.read(0), std::vector<Bytes>{"first"});
+  cluster.world().run_for(10s);
+  EXPECT_EQ(cluster.read(0), std::vector<Bytes>{"second"});
+  EXPECT_EQ(cluster.read(1), std::vector<Bytes>{"first"});
+}
+
+TEST(Consensus, AResumeTakesTheBestLogPresentAndTheAbsentRejoin) {
+  Cluster cluster(1, 5);
+  const auto resume = [&](NodeId id, bool only_copies) {
+    std::optional<Shortfall> risk;
+    cluster.on(id, [&](Node& node) { risk = node.consensus.resume("resumed", only_copies); });
+    return risk;
+  };
+  EXPECT_FALSE(resume(1, false));
+  cluster.world().fabric().partition({3, 4});
+  ASSERT_TRUE(cluster.propose(0, "first"));
+  EXPECT_FALSE(cluster.on(3, [](Node& node) { node.consensus.found(); }));
+  for (NodeId id = 0; id < 5; ++id) cluster.world().machine(id).lose_power();
+  cluster.world().fabric().heal();
+  for (const NodeId id : {3, 4}) cluster.world().machine(id).restart();
+  EXPECT_FALSE(resume(4, false));
+
+  cluster.world().machine(2).restart();
+  EXPECT_FALSE(cluster.read(4));
+  EXPECT_NE(cluster[4].consensus.obstacle().find("awaits nodes 0 (host:1) and 1"),
+            std::string::npos);
+  EXPECT_FALSE(resume(4, true));
+  EXPECT_EQ(resume(4, false).value().absent, (std::vector<NodeId>{0, 1}));
+  cluster.world().machine(1).restart();
+  EXPECT_EQ(cluster.read(1), (std::vector<Bytes>{"first", "resumed"}));
+  EXPECT_TRUE(cluster.world().run_until([&] { return cluster[1].consensus.caught_up(); }, 1s));
 }
 
 TEST(Consensus, AStallOfEveryProcessChangesNoLeader) {

@@ -4,14 +4,13 @@
 
 namespace tidecp::consensus {
 
-Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t least_log_bytes)
+Driver::Driver(net::Rpc& rpc, StateMachine& machine, Options options)
     : rpc_(rpc),
       env_(rpc.env()),
       machine_(machine),
-      founders_(std::move(founders)),
-      least_log_bytes_(least_log_bytes),
+      options_(std::move(options)),
       relay_(rpc),
-      storage_(env_),
+      storage_(env_, options_.trusts_rebooted_disks),
       applier_(machine),
       raft_(std::in_place, rpc.self(), 0, Write{}, Members{}, Time{}),
       wake_(env_.make_signal()),
@@ -20,26 +19,21 @@ Driver::Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t le
       barrier_passed_(env_.make_signal()) {}
 
 void Driver::start() {
-  const bool sealed = env_.disk().is_sealed();
-  Write stored = storage_.load();
+  const Write stored = storage_.load();
   clock_read_at_ = env_.now();
-  raft_.emplace(rpc_.self(), env_.random(), std::move(stored), founders_, clock_);
-  if (!sealed) {
-    raft_->note_copied_disk();
-    env_.spawn([this] { seal_once_caught_up(); });
+  raft_.emplace(rpc_.self(), env_.random(), stored, options_.founders, clock_);
+  started_ = true;
+  if (raft_->log().last().index > 0 && stored.update.soundness != Soundness::kSound) {
+    spdlog::info("this disk {}, so it is part of no majority until it has caught up",
+                 stored.update.soundness == Soundness::kDamaged
+                     ? "is not as this node left it"
+                     : "has no witness, as after a reboot");
   }
+  update_addresses();
+  update_badges();
   relay_.start(std::bind_front(&Driver::receive, this), [this] { wake(); });
   env_.spawn([this] { run(); });
   env_.spawn([this] { write_forever(); });
-}
-
-void Driver::seal_once_caught_up() {
-  changed_->wait_until(kNever, [this] { return caught_up_; });
-  try {
-    env_.disk().seal();
-  } catch (const Error& error) {
-    spdlog::warn("the next start will take this disk for a copy: {}", error.what());
-  }
 }
 
 void Driver::wake() {
@@ -54,7 +48,11 @@ void Driver::receive(NodeId from, Message message) {
   } catch (const Error& error) {
     fatal = error.what();
   }
-  if (!fatal.empty()) env_.die(fatal + "; if this recurs, start this node with an empty disk");
+  if (!fatal.empty()) {
+    env_.die(fatal +
+             ": the two have different histories, and this node keeps its own. Empty the "
+             "folders of the nodes whose history is not wanted");
+  }
   wake();
 }
 
@@ -74,6 +72,7 @@ void Driver::run() {
     advance_clock();
     update_addresses();
     std::vector<Envelope> out = raft_->step();
+    update_badges();
     // A leader's own barrier would otherwise wait for four more threads to be scheduled.
     const auto own = std::ranges::stable_partition(
         out, [this](const Envelope& envelope) { return envelope.to != rpc_.self(); });
@@ -106,14 +105,32 @@ void Driver::update_addresses() {
   addressed_ = log.members();
 }
 
+// Only a committed configuration may shut a peer out, since any other may yet be undone.
+void Driver::update_badges() {
+  if (std::exchange(shown_, raft_->badge()) != raft_->badge()) {
+    relay_.set_badge(shown_);
+    env_.network().set_badge(shown_);
+  }
+  const Log& log = raft_->log();
+  const std::pair source(log.id_at(log.members_index()), log.members_index() <= raft_->commit());
+  if (std::exchange(expected_from_, source) == source) return;
+  const Members& committed = log.members_at(raft_->commit());
+  for (const Member& member : log.members()) {
+    const Member* before = find_member(committed, member.id);
+    env_.network().expect(member.id, before != nullptr ? before->incarnation : 0,
+                          member.incarnation);
+  }
+}
+
 void Driver::announce() {
-  caught_up_ = !raft_->abstaining();
+  caught_up_ = raft_->caught_up();
   const Leader* leader = raft_->leading();
   if (leader != nullptr && leader->established() && serving_term_ != raft_->term()) {
     serving_term_ = raft_->term();
     spdlog::info("node {} leads in term {}", rpc_.self(), raft_->term());
   }
-  const std::tuple state(raft_->leader(), raft_->term(), applied(), caught_up_, serving_term_);
+  const std::tuple state(raft_->leader(), raft_->term(), applied(), caught_up_, serving_term_,
+                         raft_->shortfall().has_value());
   if (std::exchange(announced_, state) != state) changed_->notify();
   if (raft_->barriers().passed() > passed_ticket_) {
     passed_ticket_ = raft_->barriers().passed();
@@ -124,7 +141,7 @@ void Driver::announce() {
 bool Driver::wants_snapshot() const {
   const Snapshot& snapshot = *raft_->log().snapshot();
   return raft_->log().bytes_between(snapshot.last.index, applied()) >
-         std::max(least_log_bytes_, snapshot.state.size());
+         std::max(options_.least_log_bytes, snapshot.state.size());
 }
 
 void Driver::write_forever() {

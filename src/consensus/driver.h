@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consensus/applier.h"
+#include "consensus/options.h"
 #include "consensus/relay.h"
 #include "consensus/storage.h"
 
@@ -10,9 +11,10 @@ namespace tidecp::consensus {
 // lock. It has tasks, so it must live as long as the node.
 class Driver {
  public:
-  Driver(net::Rpc& rpc, StateMachine& machine, Members founders, size_t least_log_bytes);
+  Driver(net::Rpc& rpc, StateMachine& machine, Options options);
 
   void start();
+  bool started() const { return started_; }
 
   // Before start() this is a Raft with an empty log, which hears nothing.
   Raft& raft() { return *raft_; }
@@ -35,8 +37,8 @@ class Driver {
   void advance_clock();
   void run();
   void update_addresses();
+  void update_badges();
   void announce();
-  void seal_once_caught_up();
   void write_forever();
   bool try_write(const Write& write);
   bool wants_snapshot() const;
@@ -44,8 +46,7 @@ class Driver {
   net::Rpc& rpc_;
   Env& env_;
   StateMachine& machine_;
-  const Members founders_;
-  const size_t least_log_bytes_;
+  const Options options_;
   Relay relay_;
   Storage storage_;
   Applier applier_;
@@ -53,6 +54,7 @@ class Driver {
 
   Time clock_;
   Time clock_read_at_;
+  bool started_ = false;
   bool woken_ = false;
   std::unique_ptr<Signal> wake_;
   std::unique_ptr<Signal> write_due_;
@@ -61,10 +63,12 @@ class Driver {
 
   bool caught_up_ = false;
   std::optional<Term> serving_term_;
-  std::tuple<std::optional<NodeId>, Term, Index, bool, std::optional<Term>> announced_;
+  std::tuple<std::optional<NodeId>, Term, Index, bool, std::optional<Term>, bool> announced_;
   uint64_t passed_ticket_ = 0;
   std::optional<EntryId> addresses_from_;
   Members addressed_;
+  Badge shown_;
+  std::optional<std::pair<EntryId, bool>> expected_from_;  // And whether that was committed.
 };
 
 }  // namespace tidecp::consensus

@@ -27,7 +27,8 @@ class FakeCluster {
   // Sees each message as it is sent, may change it, and returns whether it gets through.
   using Filter = std::function<bool(NodeId from, Envelope& envelope)>;
 
-  // Nodes below `founders` found the cluster, and the others wait to be added. All are started.
+  // Node 0 is told to found a cluster of those below `founders`, and the others wait to be added.
+  // All are started.
   FakeCluster(uint64_t seed, size_t founders, size_t nodes);
 
   Conditions conditions;
@@ -45,10 +46,17 @@ class FakeCluster {
   void start(NodeId id);
   void crash(NodeId id);  // A write under way may or may not survive.
   void restart(NodeId id);
+  void lose_power(NodeId id);  // A crash that leaves the disk unproven.
   const Write& disk(NodeId id) const { return nodes_[id].disk; }
 
-  // Crashes the node, which is then damaged until it is next welcomed.
+  // Reboots the node, which is then damaged until it is next welcomed. It can tell only if `disk`
+  // is empty.
   void replace_disk(NodeId id, Write disk);
+
+  // Brings back an earlier machine with this id, whose witness vouches for `disk`.
+  void revive(NodeId id, Write disk);
+
+  void mandate(NodeId id, Mandate mandate);
 
   // These return nothing if the node does not lead, or refuses.
   std::optional<Index> propose(NodeId id, Bytes record);
@@ -77,16 +85,10 @@ class FakeCluster {
   struct Counts {
     size_t messages = 0;
     size_t elections = 0;
-    size_t polls = 0;
-    size_t leaders_polls = 0;  // Begun within a term.
+    size_t unsound_leaders = 0;
     size_t installs = 0;
-    size_t tails = 0;
     size_t barriers = 0;
   } counts;
-
-  // The log is safe if every poll reaches a majority of sound disks. With this set, a leader whose
-  // poll did not is crashed before it acts, so that faults may be drawn with no further limit.
-  bool enforces_assumption = false;
 
  private:
   struct Node {
@@ -95,9 +97,7 @@ class FakeCluster {
     std::optional<Write> writing;
     uint64_t boot = 0;
     Time step_at = kNever;
-    Time sound_since;  // kNever while it is damaged.
-    Time poll_since;   // When its term began, or it last led without a poll.
-    Term term = 0;
+    bool damaged = false;
     Index applied = 0;
     uint64_t digest = 0;
     std::map<uint64_t, Index> barriers;  // What was committed as each ticket was taken.
@@ -115,7 +115,6 @@ class FakeCluster {
   void deliver(NodeId from, const Envelope& envelope);
   void write(NodeId id);
   void store(Node& node);
-  bool breaks_assumption(NodeId id);
   void check_leader(NodeId id);
   void check_commits(NodeId id);
   void check_barriers(NodeId id);

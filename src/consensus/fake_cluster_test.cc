@@ -9,6 +9,7 @@ FakeCluster::FakeCluster(uint64_t seed, size_t founders, size_t nodes)
   for (NodeId id = 0; id < founders; ++id) founders_.push_back({id, "", true});
   members_ = founders_;
   for (NodeId id = 0; id < nodes; ++id) start(id);
+  mandate(0, {});
 }
 
 void FakeCluster::run(Duration duration) {
@@ -34,10 +35,9 @@ bool FakeCluster::settle(Duration limit) {
     if (!id) return false;
     const Log& log = raft(*id).log();
     return std::ranges::all_of(log.members(), [&](const Member& member) {
-      return !is_up(member.id) ||
-             (raft(member.id).leader() == id && !raft(member.id).abstaining() &&
-              raft(*id).leading()->is_caught_up(member.id) &&
-              nodes_[member.id].applied == log.last().index);
+      return !is_up(member.id) || (raft(member.id).leader() == id && raft(member.id).caught_up() &&
+                                   raft(*id).leading()->is_caught_up(member.id) &&
+                                   nodes_[member.id].applied == log.last().index);
     });
   });
 }
@@ -53,7 +53,7 @@ void FakeCluster::start(NodeId id) {
 void FakeCluster::crash(NodeId id) {
   Node& node = nodes_[id];
   if (node.writing && chance(0.5)) store(node);
-  node = {.disk = std::move(node.disk), .boot = node.boot + 1, .sound_since = node.sound_since};
+  node = {.disk = std::move(node.disk), .boot = node.boot + 1, .damaged = node.damaged};
 }
 
 void FakeCluster::restart(NodeId id) {
@@ -61,10 +61,27 @@ void FakeCluster::restart(NodeId id) {
   start(id);
 }
 
+void FakeCluster::lose_power(NodeId id) {
+  crash(id);
+  Soundness& soundness = nodes_[id].disk.update.soundness;
+  soundness = std::min(soundness, Soundness::kUnproven);
+}
+
 void FakeCluster::replace_disk(NodeId id, Write disk) {
+  revive(id, std::move(disk));
+  lose_power(id);
+}
+
+void FakeCluster::revive(NodeId id, Write disk) {
   crash(id);
   nodes_[id].disk = std::move(disk);
-  nodes_[id].sound_since = kNever;
+  nodes_[id].damaged = true;
+}
+
+void FakeCluster::mandate(NodeId id, Mandate mandate) {
+  raft(id).set_time(now_);
+  raft(id).set_mandate(std::move(mandate));
+  wake(id, now_);
 }
 
 std::optional<Index> FakeCluster::lead(NodeId id, absl::FunctionRef<Index(Leader&)> action) {
@@ -112,9 +129,7 @@ std::optional<NodeId> FakeCluster::leader() {
   return best;
 }
 
-size_t FakeCluster::damaged() const {
-  return std::ranges::count(nodes_, kNever, &Node::sound_since);
-}
+size_t FakeCluster::damaged() const { return std::ranges::count(nodes_, true, &Node::damaged); }
 
 bool FakeCluster::is_committed(const Bytes& record) const {
   return std::ranges::any_of(committed_, [&](const Committed& committed) {
@@ -138,16 +153,9 @@ void FakeCluster::wake(NodeId id, Time time) {
 void FakeCluster::step(NodeId id) {
   Node& node = nodes_[id];
   node.step_at = kNever;
-  if (breaks_assumption(id)) return restart(id);
   node.raft->set_time(now_);
-  const bool led_by_majority = raft(id).leading() && raft(id).leading()->poll().empty();
   std::vector<Envelope> outbox = node.raft->step();
-  if (node.term != node.raft->term() || led_by_majority) node.poll_since = now_;
-  node.term = node.raft->term();
-  if (breaks_assumption(id)) return restart(id);
-  counts.leaders_polls +=
-      led_by_majority && raft(id).leading() && !raft(id).leading()->poll().empty();
-  if (!node.raft->abstaining()) node.sound_since = std::min(node.sound_since, now_);
+  if (node.raft->caught_up()) node.damaged = false;
   check_leader(id);
   check_commits(id);
   check_barriers(id);
@@ -170,7 +178,6 @@ void FakeCluster::transmit(NodeId from, Envelope envelope) {
 
 void FakeCluster::deliver(NodeId from, const Envelope& envelope) {
   if (!is_up(envelope.to)) return;
-  counts.tails += std::holds_alternative<Tail>(envelope.message);
   counts.installs += std::holds_alternative<Install>(envelope.message);
   raft(envelope.to).set_time(now_);
   try {
@@ -205,21 +212,12 @@ void FakeCluster::store(Node& node) {
   }
 }
 
-bool FakeCluster::breaks_assumption(NodeId id) {
-  const Leader* leader = raft(id).leading();
-  if (!enforces_assumption || leader == nullptr || leader->poll().empty()) return false;
-  const size_t sound = std::ranges::count_if(leader->poll().voters(), [&](NodeId voter) {
-    return nodes_[voter].sound_since <= nodes_[id].poll_since;
-  });
-  return sound <= count_voters(raft(id).log().members()) / 2;
-}
-
 void FakeCluster::check_leader(NodeId id) {
   if (!raft(id).leading()) return;
   const auto [known, is_new] = leaders_.emplace(raft(id).term(), id);
   expect(known->second == id, "a term has one leader");
   counts.elections += is_new;
-  counts.polls += is_new && !raft(id).leading()->poll().empty();
+  counts.unsound_leaders += is_new && raft(id).voice().soundness != Soundness::kSound;
 }
 
 void FakeCluster::check_commits(NodeId id) {

@@ -20,37 +20,44 @@ void Follower::receive(Append append) {
   matched_ = std::max(matched_, index);
   replica_.commit = std::max(replica_.commit, std::min(append.commit, matched_));
 
-  if (!welcome_ && append.welcome && append.welcome->boot == replica_.boot) {
-    welcome_ = append.welcome->index;
+  if (const auto& welcome = append.welcome; welcome && welcome->boot == replica_.boot) {
+    if (!welcome_ || welcome->index > welcome_->index) welcome_ = welcome;
   }
   if (append.wants_ack) acknowledge();
 }
 
 void Follower::receive(Install install) {
   const EntryId last = install.snapshot.last;
-  if (!agrees_with(last)) replica_.log.adopt(std::move(install.snapshot));
+  if (!agrees_with(last)) {
+    if (install.snapshot.contradicts(replica_.log.id_at(replica_.commit))) refuse(replica_.commit);
+    replica_.log.adopt(std::move(install.snapshot));
+  }
   matched_ = std::max(matched_, last.index);
   replica_.commit = std::max(replica_.commit, last.index);
   acknowledge();
 }
 
 void Follower::step() {
-  const bool welcomed =
-      replica_.abstaining && welcome_ && *welcome_ <= std::min(replica_.commit, durable());
-  if (welcomed) replica_.abstaining = false;
-  if (welcomed || durable() > acknowledged_) acknowledge();
+  if (welcome_ && welcome_->index <= matched_) replica_.heed(*welcome_);
+  const std::pair news(replica_.caught_up(), replica_.badge.incarnation);
+  if (std::exchange(told_, news) != news || durable() > acknowledged_) acknowledge();
 }
 
 bool Follower::agrees_with(EntryId id) const {
-  if (id.index < replica_.log.base().index || replica_.log.holds(id)) return true;
-  if (id.index > replica_.commit) return false;
-  throw Error(Code::kConflict, "leader {} contradicts committed entry {}", leader_, id.index);
+  const Log& log = replica_.log;
+  if (id.index < log.base().index ? !log.snapshot()->contradicts(id) : log.holds(id)) return true;
+  if (id.index <= replica_.commit) refuse(id.index);
+  return false;
+}
+
+void Follower::refuse(Index index) const {
+  throw Error(Code::kConflict, "leader {} contradicts committed entry {}", leader_, index);
 }
 
 void Follower::acknowledge(std::optional<Mismatch> mismatch) {
   acknowledged_ = durable();
-  replica_.send(leader_, Ack{replica_.term, replica_.boot, replica_.abstaining,
-                             replica_.shows_damage(), beat_, matched_, acknowledged_, mismatch});
+  replica_.send(leader_, Ack{replica_.term, replica_.voice(), replica_.caught_up(), beat_, matched_,
+                             acknowledged_, mismatch});
 }
 
 }  // namespace tidecp::consensus

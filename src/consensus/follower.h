@@ -16,11 +16,12 @@ class Follower {
   void receive(Append append);
   void receive(Install install);
 
-  // Tells the leader what has reached the disk, and ends the abstention once the welcome has.
+  // Tells the leader what has reached the disk, and heeds the welcome once that has.
   void step();
 
  private:
   bool agrees_with(EntryId id) const;
+  [[noreturn]] void refuse(Index index) const;
   void acknowledge(std::optional<Mismatch> mismatch = std::nullopt);
   Index durable() const { return std::min(matched_, replica_.log.durable()); }
 
@@ -29,7 +30,8 @@ class Follower {
   uint64_t beat_ = 0;
   Index matched_ = 0;
   Index acknowledged_ = 0;
-  std::optional<Index> welcome_;
+  std::optional<Welcome> welcome_;
+  std::pair<bool, Incarnation> told_;  // Whether the last ack said caught up, and as whom.
 };
 
 }  // namespace tidecp::consensus

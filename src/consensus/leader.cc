@@ -12,17 +12,24 @@ constexpr double kSlowestSnapshotBytesPerSecond = 1e6;
 
 }  // namespace
 
-Leader::Leader(Replica& replica, Poll poll)
+Leader::Leader(Replica& replica)
     : replica_(replica),
       timing_(replica.timing()),
       elected_at_(replica.now),
+      mandate_(std::exchange(replica.mandate, std::nullopt)),
       first_index_(replica.log.last().index + 1),
-      poll_(std::move(poll)),
-      awaited_{first_index_, 0, replica.now},
       beat_at_(replica.now - timing_.heartbeat) {
+  replica_.shortfall.reset();
   add_peers();
-  // The founders go into the log, so that later nodes need no other source for them.
-  append(first_index_ == 1 ? Entry::Payload(replica.log.members()) : Noop{});
+  if (const auto own = peers_.find(replica_.self); own != peers_.end()) {
+    hear(replica_.self, own->second, replica_.voice(), replica_.caught_up());
+  }
+  if (mandate_ && mandate_->record) append(*mandate_->record);
+  // This also puts the founders into the log, so that later nodes need no other source for them.
+  if (mandate_ || seats_due_) grant_seats(mandate_ ? mandate_->absent : std::vector<NodeId>());
+  if (replica_.log.cluster() == 0) append(Founding{replica_.random() | 1});
+  if (replica_.log.last().index < first_index_) append(Noop{});
+  first_index_ = replica_.log.last().index;
 }
 
 void Leader::receive(NodeId from, const Ack& ack) {
@@ -30,19 +37,31 @@ void Leader::receive(NodeId from, const Ack& ack) {
   const Index last = replica_.log.last().index;
   if (found == peers_.end() || ack.matched > last || ack.durable > ack.matched) return;
   Peer& peer = found->second;
-  if (peer.boot != ack.boot) {
-    if (ack.beat < peer.beat) return;  // From an earlier boot.
-    // What an earlier boot stored may be gone.
-    peer = {.feed = peer.feed, .voter = peer.voter, .boot = ack.boot, .welcome = last + 1};
-    if (ack.abstaining) newest_welcome_ = peer.welcome;
-  }
-  peer.heard = replica_.now;
-  peer.counts = peer.counts || !ack.abstaining;
-  peer.damaged = ack.damaged && !peer.counts;
+  const bool other_boot = peer.voice && peer.voice->boot != ack.voice.boot;
+  if (other_boot && ack.beat < peer.beat) return;  // From an earlier boot.
+  hear(from, peer, ack.voice, ack.caught_up);
   peer.durable = std::max(peer.durable, ack.durable);
   peer.beat = std::max(peer.beat, std::min(ack.beat, beat_));
   peer.feed.receive(ack, replica_.log);
   if (!peer.feed.needs_snapshot()) peer.snapshot_deadline = {};
+}
+
+void Leader::hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up) {
+  if (!peer.voice || peer.voice->boot != voice.boot) {
+    if (mandate_ && mandate_->is_outlived_by(id, voice.boot)) mandate_.reset();
+    // What an earlier boot stored may be gone.
+    peer = {.feed = peer.feed, .voice = voice, .welcome = replica_.log.last().index + 1};
+    if (!caught_up) newest_welcome_ = peer.welcome;
+  }
+  // Within a boot the voice only improves, but acks may come out of order.
+  const auto rank = [](const Voice& one) { return std::pair(one.soundness, one.incarnation); };
+  if (rank(voice) > rank(*peer.voice)) peer.voice = voice;
+  peer.heard = replica_.now;
+  peer.caught_up = peer.caught_up || caught_up;
+  if (needs_seat(id, peer)) {
+    seats_due_ = true;
+    fresh_beat_ = beat_ + 1;
+  }
 }
 
 void Leader::receive(NodeId from, const ReadRequest& request) {
@@ -60,6 +79,7 @@ bool Leader::step() {
     beat_at_ = now;
     advance();  // This node may be a quorum by itself.
   }
+  if (seats_due_ && (heartbeat || replica_.commit >= log.members_index())) grant_seats();
   // Any new entry serves as a welcome, so nodes that start together share one.
   if (newest_welcome_ > log.last().index && (heartbeat || replica_.commit == log.last().index)) {
     append(Noop{});
@@ -69,16 +89,15 @@ bool Leader::step() {
 
   // Those who leave are fed until they have been told that their removal is committed.
   if (replica_.commit >= std::max(log.members_index(), first_index_)) {
-    if (!is_voter(log.members(), replica_.self) && poll_.empty()) return false;
+    if (!is_voter(log.members(), replica_.self) && !mandate_) return false;
     if (peers_.size() > log.members().size()) {
       std::erase_if(peers_,
                     [&](const auto& peer) { return !find_member(log.members(), peer.first); });
     }
   }
-  if (!heartbeat) return true;
-  watch_laggards();
-  if (now < elected_at_ + timing_.longest_election_timeout()) return true;
-  return !replica_.disk_lags() && hears_quorum();
+  if (!heartbeat || now < elected_at_ + timing_.longest_election_timeout()) return true;
+  return !replica_.disk_lags() &&
+         agreed([this](const Peer& peer) { return is_responsive(peer); }, 0) > 0;
 }
 
 Time Leader::wake_at() const {
@@ -99,8 +118,8 @@ Index Leader::propose(Bytes record) {
 
 Index Leader::change_members(Members members) {
   const Members& current = replica_.log.members();
-  if (replica_.log.members_index() > replica_.commit || !poll_.empty()) {
-    throw Error(Code::kBusy, "another change of members, or a recovery, is under way");
+  if (replica_.log.members_index() > replica_.commit) {
+    throw Error(Code::kBusy, "another change of members is under way");
   }
   size_t changes = 0;
   for (const Member& member : current) changes += member.voter && !is_voter(members, member.id);
@@ -112,7 +131,18 @@ Index Leader::change_members(Members members) {
       throw Error(Code::kBusy, "node {} must catch up as a learner before it votes", member.id);
     }
   }
+  std::vector<NodeId> moved;
+  for (Member& member : members) {
+    const Member* before = find_member(current, member.id);
+    const bool stays = before != nullptr && before->address == member.address;
+    member.incarnation = stays ? before->incarnation : replica_.log.last().index + 1;
+    if (!stays) moved.push_back(member.id);
+  }
   if (!has_live_majority(members)) throw Error(Code::kBusy, "too few of those voters are up");
+  for (const NodeId id : moved) {
+    const auto peer = peers_.find(id);
+    if (peer != peers_.end()) peer->second = {peer->second.feed, peer->second.heard};
+  }
   const Index index = append(std::move(members));
   add_peers();
   return index;
@@ -126,48 +156,77 @@ Duration Leader::silence(NodeId node) const {
 
 bool Leader::is_caught_up(NodeId node) const {
   const auto found = peers_.find(node);
-  return found != peers_.end() && found->second.counts;
+  return found != peers_.end() && found->second.caught_up &&
+         soundness_of(node, found->second) == Soundness::kSound;
 }
 
-uint64_t Leader::agreed_by_majority(Measure value) const {
-  std::vector<uint64_t> values;
-  values.reserve(peers_.size());
-  for (const auto& [id, peer] : peers_) {
-    if (peer.voter) values.push_back(peer.counts ? value(peer) : 0);
+Soundness Leader::soundness_of(NodeId id, const Peer& peer) const {
+  const Member* member = find_member(replica_.log.members(), id);
+  if (!peer.voice) return Soundness::kUnproven;
+  return member == nullptr ? peer.voice->soundness : peer.voice->as(*member);
+}
+
+bool Leader::needs_seat(NodeId id, const Peer& peer) const {
+  const Member* member = find_member(replica_.log.members(), id);
+  return member != nullptr && peer.voice && peer.voice->as(*member) != Soundness::kSound &&
+         peer.granted != member->incarnation;
+}
+
+std::optional<Welcome> Leader::welcome_for(NodeId id, const Peer& peer) const {
+  const Member* member = find_member(replica_.log.members(), id);
+  if (member == nullptr || !peer.voice || needs_seat(id, peer)) return std::nullopt;
+  if (peer.caught_up && peer.voice->as(*member) == Soundness::kSound) return std::nullopt;
+  return Welcome{peer.voice->boot, peer.welcome, member->incarnation};
+}
+
+// A disk that is not sound may have a twin that is, such as a paused machine. So it comes back only
+// as a new incarnation, by an entry that commits without that seat or by every voter. Any majority
+// that the twin could join then holds the entry, and does not count it.
+void Leader::grant_seats(const std::vector<NodeId>& retired) {
+  seats_due_ = false;
+  newest_seats_ = replica_.log.last().index + 1;
+  Members members = replica_.log.members();
+  for (Member& member : members) {
+    Peer& peer = peers_.at(member.id);
+    if (needs_seat(member.id, peer)) {
+      peer.granted = member.incarnation = peer.welcome = newest_seats_;
+    } else if (std::ranges::binary_search(retired, member.id)) {
+      member.incarnation = newest_seats_;
+    }
   }
-  const auto by_majority = values.begin() + largest_minority(values.size());
-  std::nth_element(values.begin(), by_majority, values.end());
-  return *by_majority;
+  append(std::move(members));
 }
 
-uint64_t Leader::agreed(Measure value) const {
-  if (poll_.empty()) return agreed_by_majority(value);
-  uint64_t by_poll = UINT64_MAX;
-  for (const NodeId id : poll_.voters()) by_poll = std::min(by_poll, value(peers_.at(id)));
-  return std::max(agreed_by_majority(value), by_poll);
+Agreed Leader::count_in(const Members& members, Measure value) const {
+  return count(members, mandate_, [&](const Member& member) {
+    const auto found = peers_.find(member.id);
+    if (found == peers_.end()) return Say();
+    return Say{value(found->second), soundness_of(member.id, found->second)};
+  });
+}
+
+// A majority of the voters after a removal holds more than a minority of those before it. That is
+// not so for an addition, which therefore needs a quorum of both until it is committed.
+uint64_t Leader::agreed(Measure value, uint64_t floor) const {
+  const auto agreed_in = [&](const Members& members) {
+    const Agreed agreed = count_in(members, value);
+    return std::max(agreed.by_sound_majority, agreed.by_everyone >= floor ? agreed.by_everyone : 0);
+  };
+  const Log& log = replica_.log;
+  const uint64_t in_newest = agreed_in(log.members());
+  const Members* before = log.members_before_new_voter(replica_.commit);
+  return before != nullptr ? std::min(in_newest, agreed_in(*before)) : in_newest;
 }
 
 bool Leader::is_responsive(const Peer& peer) const {
   return replica_.now < peer.heard + timing_.longest_election_timeout();
 }
 
-bool Leader::hears_quorum() const {
-  if (agreed([this](const Peer& peer) { return is_responsive(peer); }) > 0) return true;
-  return !poll_.empty() &&
-         poll_of([this](NodeId id) { return is_responsive(peers_.at(id)); }).suffices();
-}
-
-Poll Leader::poll_of(Poll::Test passes) const {
-  Poll poll(replica_.log);
-  for (const auto& [id, peer] : peers_) {
-    if (peer.voter && passes(id)) poll.add(id, peer.damaged);
-  }
-  return poll;
-}
-
 bool Leader::has_live_majority(const Members& members) const {
   const size_t live = std::ranges::count_if(members, [this](const Member& member) {
-    return member.voter && is_caught_up(member.id) && is_responsive(peers_.at(member.id));
+    if (!member.voter || !is_caught_up(member.id)) return false;
+    const Peer& peer = peers_.at(member.id);
+    return peer.voice->as(member) == Soundness::kSound && is_responsive(peer);
   });
   return live > count_voters(members) / 2;
 }
@@ -182,51 +241,31 @@ void Leader::add_peers() {
   for (const Member& member : members) {
     peers_.try_emplace(member.id, Peer{Feed(replica_.log.last().index), replica_.now});
   }
-  for (auto& [id, peer] : peers_) peer.voter = is_voter(members, id);
   timing_ = replica_.timing();
 }
 
 void Leader::advance() {
-  if (const auto found = peers_.find(replica_.self); found != peers_.end()) {
-    Peer& own = found->second;
-    own.heard = replica_.now;
-    own.counts = !replica_.abstaining;
-    own.damaged = replica_.shows_damage();
-    own.durable = replica_.log.durable();
-    own.beat = beat_;
+  const auto own = peers_.find(replica_.self);
+  if (own != peers_.end()) {
+    hear(replica_.self, own->second, replica_.voice(), replica_.caught_up());
+    own->second.durable = replica_.log.durable();
+    own->second.beat = beat_;
   }
   // Copies of an older term's entry prove nothing: a later leader may still replace it.
   const auto durable = [](const Peer& peer) { return peer.durable; };
-  const Index stored = agreed(durable);
+  const Index stored = agreed(durable, seats_due_ ? UINT64_MAX : newest_seats_);
   if (stored >= first_index_) replica_.commit = std::max(replica_.commit, stored);
-  if (replica_.abstaining && established() && replica_.log.durable() >= first_index_) {
-    replica_.abstaining = false;
-    return advance();  // This node counts from now on.
+  if (own != peers_.end()) {
+    if (const auto welcome = welcome_for(replica_.self, own->second)) replica_.heed(*welcome);
   }
-  if (!poll_.empty() && has_live_majority(replica_.log.members()) &&
-      agreed_by_majority(durable) >= awaited_.index) {
-    poll_ = {};
+  if (mandate_ && count_in(replica_.log.members(), durable).by_sound_majority >= first_index_) {
+    mandate_.reset();
   }
 
-  confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; });
+  confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; }, fresh_beat_);
   for (; !reads_.empty() && reads_.front().beat <= confirmed_beat_; reads_.pop_front()) {
     if (reads_.front().reply.index > replica_.commit) break;
     replica_.send(reads_.front().from, reads_.front().reply);
-  }
-}
-
-// A node whose links come and go may answer every poll, and never store an entry in time. The poll
-// goes on without it as it would have without its vote. If a slow disk is needed for a majority
-// that counts, nobody can be welcomed, so a poll begins here.
-void Leader::watch_laggards() {
-  const auto keeps_up = [this](NodeId id) {
-    const Peer& peer = peers_.at(id);
-    return peer.durable >= awaited_.index && peer.beat >= awaited_.beat;
-  };
-  if (replica_.commit >= awaited_.index && poll_.all(keeps_up)) {
-    awaited_ = {replica_.log.last().index, beat_, replica_.now};
-  } else if (replica_.now >= awaited_.since + timing_.patience) {
-    if (Poll poll = poll_of(keeps_up); poll.suffices()) poll_ = std::move(poll);
   }
 }
 
@@ -236,7 +275,7 @@ void Leader::replicate(bool heartbeat) {
     std::optional<Append> append = peer.feed.next(replica_, heartbeat);
     if (!append) continue;
     append->beat = beat_;
-    if (peer.boot && !peer.counts) append->welcome = {*peer.boot, peer.welcome};
+    append->welcome = welcome_for(id, peer);
     replica_.send(id, *std::move(append));
   }
 }

@@ -3,15 +3,14 @@
 #include <map>
 
 #include "consensus/feed.h"
-#include "consensus/poll.h"
 
 namespace tidecp::consensus {
 
 // Leads for one term: commits entries, confirms barriers, and welcomes nodes that have started.
 class Leader {
  public:
-  // `replica` must outlive it. `poll` is the winning campaign's.
-  Leader(Replica& replica, Poll poll);
+  // `replica` must outlive it. It takes over the replica's mandate.
+  explicit Leader(Replica& replica);
 
   void receive(NodeId from, const Ack& ack);
   void receive(NodeId from, const ReadRequest& request);
@@ -20,15 +19,13 @@ class Leader {
   bool step();
   Time wake_at() const;
 
-  // Whether an entry of this term is committed, and with it all of earlier terms.
-  bool established() const { return replica_.commit >= first_index_; }
+  // Whether an entry of this term is committed, and with it all of earlier terms, and no mandate is
+  // needed any longer.
+  bool established() const { return replica_.commit >= first_index_ && !mandate_; }
 
   // These need established(), and throw kBusy or kInvalid without effect.
   Index propose(Bytes record);
   Index change_members(Members members);
-
-  // Not empty while this leader relies on a poll.
-  const Poll& poll() const { return poll_; }
 
   Duration silence(NodeId node) const;
   bool is_caught_up(NodeId node) const;
@@ -38,11 +35,10 @@ class Leader {
   struct Peer {
     Feed feed;
     Time heard;
-    bool voter = false;
-    std::optional<BootId> boot;
-    bool counts = false;
-    bool damaged = false;
+    std::optional<Voice> voice;
+    bool caught_up = false;
     Index welcome = 0;
+    std::optional<Incarnation> granted;  // To this boot, by this leader.
     Index durable = 0;
     uint64_t beat = 0;
     Time snapshot_deadline;  // A snapshot is on its way until then.
@@ -54,38 +50,38 @@ class Leader {
     uint64_t beat;  // The first heartbeat after the request.
   };
 
-  // What must be committed next, and reached by all who were polled.
-  struct Awaited {
-    Index index;
-    uint64_t beat;
-    Time since;
-  };
-
-  // The greatest value that a quorum has reached: a majority that counts, or all who were polled.
+  // The greatest value that a quorum has reached. That of every voter counts only from `floor` on.
   using Measure = absl::FunctionRef<uint64_t(const Peer&)>;
-  uint64_t agreed(Measure value) const;
-  uint64_t agreed_by_majority(Measure value) const;
+  uint64_t agreed(Measure value, uint64_t floor) const;
+  Agreed count_in(const Members& members, Measure value) const;
+  Soundness soundness_of(NodeId id, const Peer& peer) const;
+  bool needs_seat(NodeId id, const Peer& peer) const;
+  std::optional<Welcome> welcome_for(NodeId id, const Peer& peer) const;
   bool is_responsive(const Peer& peer) const;
-  bool hears_quorum() const;
-  Poll poll_of(Poll::Test passes) const;
   bool has_live_majority(const Members& members) const;
   bool read_needs_beat() const;
 
   Index append(Entry::Payload payload);
   void add_peers();
   void advance();
-  void watch_laggards();
+  void hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up);
+  void grant_seats(const std::vector<NodeId>& retired = {});
   void replicate(bool heartbeat);
   void send_snapshots();
 
   Replica& replica_;
   Timing timing_;
   const Time elected_at_;
-  const Index first_index_;
-  Poll poll_;
-  Awaited awaited_;
+  std::optional<Mandate> mandate_;
+  Index first_index_;  // The last of the entries that open the term.
   std::map<NodeId, Peer> peers_;
   Index newest_welcome_ = 0;
+
+  // Boots that are not sound add up to every voter only if all were alive at one moment. So they
+  // must have an entry, or echo a beat, from after the last of them was first heard.
+  bool seats_due_ = false;
+  Index newest_seats_ = 0;
+  uint64_t fresh_beat_ = 0;
 
   uint64_t beat_ = 0;
   uint64_t confirmed_beat_ = 0;

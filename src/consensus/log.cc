@@ -46,13 +46,20 @@ size_t count_voters(const Members& members) {
   return std::ranges::count(members, true, &Member::voter);
 }
 
+bool Snapshot::contradicts(EntryId id) const {
+  const auto later = std::ranges::upper_bound(terms, id.index, {}, &EntryId::index);
+  return id.index <= last.index && later != terms.begin() && std::prev(later)->term != id.term;
+}
+
 void Write::merge(Update later) {
   if (later.first < update.first || later.first - update.first > update.entries.size()) {
     throw Error(Code::kCorrupt, "entry {} does not follow the stored log", later.first);
   }
-  update.term = later.term;
   update.entries.resize(later.first - update.first);
   std::ranges::move(later.entries, std::back_inserter(update.entries));
+  later.first = update.first;
+  later.entries = std::move(update.entries);
+  update = std::move(later);
 }
 
 Log::Log(Write stored, Members founders)
@@ -97,6 +104,31 @@ Index Log::members_index() const {
   return configurations_.empty() ? snapshot_->last.index : configurations_.back();
 }
 
+const Members* Log::members_before_new_voter(Index commit) const {
+  const size_t voters = commit < members_index() ? count_voters(members()) : 0;
+  for (size_t i = configurations_.size(); i-- > 0 && configurations_[i] > commit;) {
+    if (i == 0 && snapshot_->last.index == 0) break;  // The founders follow nobody.
+    const Members& before = members_at(configurations_[i] - 1);
+    if (count_voters(before) != voters) return count_voters(before) < voters ? &before : nullptr;
+  }
+  return nullptr;
+}
+
+ClusterId Log::cluster_at(Index index) const {
+  if (snapshot_->cluster != 0) return snapshot_->cluster;
+  return founding_ && founding_->first <= index ? founding_->second : 0;
+}
+
+Snapshot Log::snapshot_at(Index index, Bytes state) const {
+  constexpr size_t kMostTerms = 4096;
+  std::vector<EntryId> terms = snapshot_->terms;
+  for (Index next = snapshot_->last.index + 1; next <= index; ++next) {
+    if (terms.empty() || terms.back().term != at(next).term) terms.push_back(id_at(next));
+  }
+  if (terms.size() > kMostTerms) terms.erase(terms.begin(), terms.end() - kMostTerms);
+  return {id_at(index), members_at(index), std::move(state), cluster_at(index), std::move(terms)};
+}
+
 bool Log::has_records() const {
   return snapshot_->last.index > 0 || std::ranges::any_of(slots_, [](const Slot& slot) {
            return std::holds_alternative<Bytes>(slot.entry.payload);
@@ -105,6 +137,9 @@ bool Log::has_records() const {
 
 void Log::append(Entry entry) {
   if (std::holds_alternative<Members>(entry.payload)) configurations_.push_back(last().index + 1);
+  if (const auto* founding = std::get_if<Founding>(&entry.payload); founding && !founding_) {
+    founding_ = {last().index + 1, founding->cluster};
+  }
   const size_t end_bytes = bytes_through(last().index) + size_bytes(entry);
   slots_.push_back({std::move(entry), end_bytes});
 }
@@ -118,6 +153,7 @@ void Log::truncate(Index first) {
   check(first > snapshot_->last.index, "a snapshot is never undone");
   slots_.resize(first - base_.index - 1);
   std::erase_if(configurations_, [&](Index index) { return index >= first; });
+  if (founding_ && founding_->first >= first) founding_.reset();
   unwritten_ = std::min(unwritten_, first);
   writing_ = std::min(writing_, first - 1);
   durable_ = std::min(durable_, first - 1);

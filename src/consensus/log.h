@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "consensus/state_machine.h"
+#include "env/env.h"
 
 namespace tidecp::consensus {
 
@@ -31,8 +32,15 @@ struct Noop {
   friend bool operator==(Noop, Noop) = default;
 };
 
+// Gives the cluster its id. A leader appends it if its log has none.
+struct Founding {
+  ClusterId cluster = 0;
+
+  friend bool operator==(Founding, Founding) = default;
+};
+
 struct Entry {
-  using Payload = std::variant<Noop, Bytes, Members>;
+  using Payload = std::variant<Noop, Bytes, Members, Founding>;
 
   Term term = 0;
   Payload payload;
@@ -47,13 +55,28 @@ struct Snapshot {
   EntryId last;
   Members members;
   Bytes state;
+  ClusterId cluster = 0;
+  std::vector<EntryId> terms;  // The first entry of each of the latest terms that it replaces.
+
+  // Whether it shows that its history has another entry in the place of `id`.
+  bool contradicts(EntryId id) const;
 };
 
-// Replaces the stored term, and the stored entries from `first` on.
+// What a node knows of its own disk, from worst to best.
+enum class Soundness : uint8_t {
+  kDamaged,   // It is not as the node left it: empty, copied, restored or corrupt.
+  kUnproven,  // The machine has rebooted, so it may be a snapshot.
+  kSound,     // It holds all that the node ever said it had stored.
+};
+
+// Replaces the stored entries from `first` on, and each of the other fields.
 struct Update {
   Term term = 0;
   Index first = 1;
   std::vector<Entry> entries;
+  Index commit = 0;
+  Badge badge;
+  Soundness soundness = Soundness::kDamaged;
 };
 
 // With a snapshot it replaces all that is stored, and its entries follow the snapshot's last.
@@ -90,11 +113,19 @@ class Log {
   const Members& members_at(Index index) const;
   Index members_index() const;
 
+  // Null unless the latest change of voters added one, and lies after `commit`.
+  const Members* members_before_new_voter(Index commit) const;
+
+  ClusterId cluster() const { return cluster_at(last().index); }  // 0 if it has none yet.
+
   // Whether a leader has served on this history, and not merely been elected.
   bool has_records() const;
 
   void append(Entry entry);
   void replace_from(Index first, Entry entry);  // It may also come straight after the last.
+
+  // A snapshot of this log as far as `index`, where the state machine had `state`.
+  Snapshot snapshot_at(Index index, Bytes state) const;
 
   // Adopts a newer snapshot. If it is of this log, the entries since the one before stay in memory
   // for followers that lag a little. Otherwise all entries go.
@@ -112,6 +143,7 @@ class Log {
     size_t end_bytes;
   };
 
+  ClusterId cluster_at(Index index) const;
   size_t bytes_through(Index index) const;
   void truncate(Index first);
 
@@ -121,6 +153,7 @@ class Log {
   size_t base_bytes_ = 0;
   std::deque<Slot> slots_;
   std::vector<Index> configurations_;  // Those after the snapshot.
+  std::optional<std::pair<Index, ClusterId>> founding_;
 
   bool rewrite_ = true;  // Each boot begins a fresh file, so it never appends to a torn one.
   Index unwritten_ = 1;

@@ -23,11 +23,13 @@ struct Counter final : StateMachine {
 };
 
 struct Node {
-  explicit Node(NodeId id) : id(id), env({.self = id, .dir = folder / "data"}) {}
+  explicit Node(NodeId id)
+      : id(id), env({.self = id, .dir = folder / "data", .witness_dir = folder / "witness"}) {}
   ~Node() { env.stop(); }
 
   void start(const std::vector<Member>& founders) {
-    env.locked([&] { consensus.emplace(rpc.emplace(env, id), counter, founders).start(); });
+    env.locked(
+        [&] { consensus.emplace(rpc.emplace(env, id), counter, Options{founders}).start(); });
   }
 
   // Each returns the milliseconds that it took.
@@ -67,7 +69,7 @@ TEST(Loopback, CommitsAndFailsOver) {
   for (NodeId id = 0; id < size; ++id)
     founders.push_back({id, nodes.emplace_back(id).env.address()});
   for (Node& node : nodes) node.start(founders);
-  fmt::print("first barrier: {:.0f} ms\n", nodes[0].barrier());
+  fmt::print("founding: {:.0f} ms\n", nodes[0].timed([&] { nodes[0].consensus->found(); }));
 
   std::vector<double> commits;
   std::vector<double> barriers;

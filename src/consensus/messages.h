@@ -2,19 +2,19 @@
 
 // What replicas tell each other. Any of it may be lost, late or repeated.
 
-#include "consensus/log.h"
+#include "consensus/quorum.h"
 #include "net/rpc.h"
 
 namespace tidecp::consensus {
 
-// The pre-vote, which is also the poll. It binds nobody.
+// The pre-vote. It binds nobody.
 struct Canvass {
   static constexpr net::MessageKind kKind = 16;
   static constexpr Lane kLane = Lane::kControl;
 
   uint64_t campaign = 0;
   EntryId last;
-  bool polling = false;  // Enough have answered, and the sender only waits out the rest.
+  std::optional<Shortfall> shortfall;  // Of the last canvass, so that any node can explain a wait.
 };
 
 struct Opinion {
@@ -23,10 +23,8 @@ struct Opinion {
 
   uint64_t campaign = 0;
   Term term = 0;
-  bool willing = false;  // To vote for a log that is as good as `last`.
-  bool abstaining = false;
-  bool damaged = false;  // The sender's disk is empty, or is known to be a copy.
-  EntryId last;
+  bool willing = false;
+  Voice voice;
 };
 
 struct VoteRequest {
@@ -35,10 +33,6 @@ struct VoteRequest {
 
   Term term = 0;
   EntryId last;
-  std::optional<uint64_t> poll;  // The campaign, if it is one.
-  bool founding = false;         // The candidate knows of no history.
-  bool leaves_out = false;       // The poll goes on without some voters.
-  int64_t asked = 0;             // The candidate's clock.
 };
 
 struct Vote {
@@ -47,38 +41,15 @@ struct Vote {
 
   Term term = 0;
   bool granted = false;
-  bool abstaining = false;
-  bool damaged = false;
-  int64_t asked = 0;  // Echoes the request, so that a late vote shows its age.
+  Voice voice;
 };
 
-// From a candidate, to a voter whose log is the better.
-struct TailRequest {
-  static constexpr net::MessageKind kKind = 30;
-  static constexpr Lane kLane = Lane::kControl;
-
-  EntryId last;
-  Index commit = 0;
-};
-
-// The sender's log after `previous`, and up to there as well if the candidate may lack that.
-struct Tail {
-  static constexpr net::MessageKind kKind = 31;
-  static constexpr Lane kLane = Lane::kBulk;
-
-  EntryId last() const {
-    return {entries.empty() ? previous.term : entries.back().term, previous.index + entries.size()};
-  }
-
-  std::optional<Snapshot> snapshot;
-  EntryId previous;
-  std::vector<Entry> entries;
-};
-
-// The entry at `index` was appended after `boot` began. Its commit ends that boot's abstention.
+// The entry at `index` was appended after `boot` began. Once that is committed and on its disk, the
+// node is caught up and sound, and has this incarnation.
 struct Welcome {
   BootId boot = 0;
   Index index = 0;
+  Incarnation incarnation = 0;
 
   friend bool operator==(const Welcome&, const Welcome&) = default;
 };
@@ -116,9 +87,8 @@ struct Ack {
   static constexpr Lane kLane = Lane::kControl;
 
   Term term = 0;
-  BootId boot = 0;
-  bool abstaining = false;
-  bool damaged = false;
+  Voice voice;
+  bool caught_up = false;
   uint64_t beat = 0;
   Index matched = 0;  // The sender has the leader's log up to here,
   Index durable = 0;  // and up to here on its disk.
@@ -141,8 +111,8 @@ struct ReadReply {
   Index index = 0;
 };
 
-using Message = std::variant<Canvass, Opinion, VoteRequest, Vote, TailRequest, Tail, Append,
-                             Install, Ack, ReadRequest, ReadReply>;
+using Message =
+    std::variant<Canvass, Opinion, VoteRequest, Vote, Append, Install, Ack, ReadRequest, ReadReply>;
 
 struct Envelope {
   NodeId to = 0;

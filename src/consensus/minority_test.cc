@@ -1,5 +1,4 @@
-// A fixed minority does anything but lie, while the rest only lag or lose power for a moment. No
-// leader is stopped for a poll that missed the sound disks, since the protocol has to see to that.
+// A fixed minority does anything but lie, while the rest only lag or lose power for a moment.
 
 #include <gtest/gtest.h>
 
@@ -81,7 +80,7 @@ class Minority {
     const bool all = cluster_.chance(0.5);
     for (NodeId id = 0; id < cluster_.size(); ++id) {
       if (!all && cluster_.chance(0.4)) continue;
-      cluster_.crash(id);
+      cluster_.lose_power(id);
       if (id < faulty() && cluster_.chance(0.7)) roll_back(id);
       if (id < faulty() && cluster_.chance(0.5)) cut_links(id);
       cluster_.after(cluster_.draw(Duration(2s)), [this, id] { cluster_.start(id); });

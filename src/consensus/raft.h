@@ -6,7 +6,6 @@
 #include "consensus/campaign.h"
 #include "consensus/follower.h"
 #include "consensus/leader.h"
-#include "consensus/turns.h"
 
 namespace tidecp::consensus {
 
@@ -16,11 +15,8 @@ namespace tidecp::consensus {
 class Raft {
  public:
   // `boot` is random, and seeds all other choices.
-  Raft(NodeId self, BootId boot, Write stored, Members founders, Time now);
+  Raft(NodeId self, BootId boot, const Write& stored, Members founders, Time now);
   Raft(const Raft&) = delete;
-
-  // Says that `stored` comes from a copy of the disk, which may be old.
-  void note_copied_disk() { replica_.doubts_disk = true; }
 
   void set_time(Time now) { replica_.now = now; }
 
@@ -42,7 +38,10 @@ class Raft {
   std::optional<NodeId> leader() const;
   Term term() const { return replica_.term; }
   Index commit() const { return replica_.commit; }
-  bool abstaining() const { return replica_.abstaining; }
+  bool caught_up() const { return replica_.caught_up(); }
+  Badge badge() const { return replica_.badge; }
+  Voice voice() const { return replica_.voice(); }
+  const std::optional<Shortfall>& shortfall() const { return replica_.shortfall; }
   const Log& log() const { return replica_.log; }
   Barriers& barriers() { return barriers_; }
 
@@ -51,6 +50,9 @@ class Raft {
   }
 
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
+
+  // With a mandate this node stands at once, and until it leads or follows.
+  void set_mandate(std::optional<Mandate> mandate);
 
   // Null unless this node leads. Valid until the next receive() or step().
   Leader* leading() { return std::get_if<Leader>(&role_); }
@@ -62,22 +64,16 @@ class Raft {
   void handle(NodeId from, const Opinion& opinion);
   void handle(NodeId from, const VoteRequest& request);
   void handle(NodeId from, const Vote& vote);
-  void handle(NodeId from, const TailRequest& request);
-  void handle(NodeId from, Tail tail);
   void handle(NodeId from, Append append);
   void handle(NodeId from, Install install);
   void handle(NodeId from, const Ack& ack);
   void handle(NodeId from, const ReadRequest& request);
   void handle(NodeId from, const ReadReply& reply);
 
+  Soundness soundness_to_write() const;
   void observe(Term term);
   Follower* follow(NodeId from, Term term);
-  bool may_be_outgrown_by(NodeId node) const;
-  void ask_stranger(NodeId stranger);
-  void step_speech();
-  void postpone_speech();
-  void hear_speech(NodeId from, EntryId theirs);
-  void speak();
+  void note_stranger(NodeId node, EntryId last);
   void stand_back();
   void postpone_election();
   void make_way();
@@ -86,23 +82,20 @@ class Raft {
   Replica replica_;
   std::variant<Idle, Follower, Campaign, Leader> role_;
   Barriers barriers_{replica_};
-  Turns turns_{replica_};
 
   // Not stored: a node votes only as it enters a term, so it never votes in the one it starts with.
   std::optional<std::pair<Term, NodeId>> vote_;
-  const Term first_term_;
-  const Time booted_;
-  EntryId voted_last_;
+  EntryId strangers_last_;  // The best log heard of lately from outside this node's voters.
+  Time stranger_heard_;
   Time leader_heard_;
   Time election_at_;
-  Time stand_by_;  // Making way does not postpone the election past this.
-  Time speak_at_;
-  bool seeks_log_ = false;  // It has asked for a better log since it last spoke.
-  bool drafted_ = false;    // A campaign took this node for a voter, and found its log the better.
+  Time stand_by_;         // Making way does not postpone the election past this.
+  bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
   bool reluctant_ = false;
-  bool asked_stranger_ = false;
 
   Term written_term_;
+  Badge written_badge_;
+  Soundness written_soundness_;
   bool writing_ = false;
   std::vector<Envelope> after_write_;
 };

@@ -57,7 +57,8 @@ class RaftTest : public testing::Test {
     std::ranges::sort(members, {}, &Member::id);
     ASSERT_TRUE(cluster_->change_members(*cluster_->leader(), members));
     ASSERT_TRUE(cluster_->settle());
-    ASSERT_EQ(cluster_->committed_members(), members);
+    ASSERT_EQ(cluster_->committed_members().size(), members.size());
+    ASSERT_EQ(is_voter(cluster_->committed_members(), id), voter.value_or(false));
   }
 
   void heal() {
@@ -88,15 +89,22 @@ class RaftTest : public testing::Test {
     cluster_->run(4s);
   }
 
-  // Three nodes restart and elect node 0, which gets no acks from node 2.
-  void elect_by_a_poll_with_a_laggard() {
-    found(3);
-    ASSERT_TRUE(commit("first"));
-    filter_ = [](NodeId from, Envelope& envelope) {
-      return from != 2 || !std::holds_alternative<Ack>(envelope.message);
-    };
-    for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
-    elect(0, {});
+  void reboot(const Group& nodes) {
+    for (const NodeId id : nodes) {
+      cluster_->lose_power(id);
+      cluster_->start(id);
+    }
+  }
+
+  // A planted bug: every node says that it is sound, and of the newest incarnation.
+  static void feign_soundness(Message& message) {
+    std::visit(
+        [](auto& chosen) {
+          if constexpr (requires { chosen.voice; }) {
+            chosen.voice = {chosen.voice.boot, UINT64_MAX, Soundness::kSound};
+          }
+        },
+        message);
   }
 
   // A bare majority, from node 0 on, commits a record. Nodes 2 to `last` then get a disk without
@@ -110,20 +118,6 @@ class RaftTest : public testing::Test {
     ASSERT_TRUE(commit("acknowledged"));
     for (NodeId id = 2; id <= last; ++id) cluster_->replace_disk(id, old);
     side_.clear();
-  }
-
-  // Three nodes become seven. All restart, and the three with their disks from before.
-  void outgrow_three_disks(uint64_t seed) {
-    found(3, 4, seed);
-    ASSERT_TRUE(commit("first"));
-    ASSERT_TRUE(cluster_->settle());
-    const std::array old = {cluster_->disk(0), cluster_->disk(1), cluster_->disk(2)};
-    for (NodeId id = 3; id < 7; ++id) {
-      change(id, false);
-      change(id, true);
-    }
-    for (NodeId id = 0; id < 3; ++id) cluster_->replace_disk(id, old[id]);
-    for (NodeId id = 0; id < 7; ++id) cluster_->restart(id);
   }
 
   // Node 2 votes for node 3 and forgets it. Nodes 0 and 1 are still in the term before, and node

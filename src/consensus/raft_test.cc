@@ -1,4 +1,4 @@
-// Scripted cases of elections, polls, commits and changes of members.
+// Scripted cases of elections, commits and changes of members.
 
 #include "consensus/raft_script.h"
 
@@ -42,14 +42,10 @@ TEST_F(RaftTest, AnOldDiskElectsNobody) {
   EXPECT_TRUE(holds(1, "acknowledged") && holds(2, "acknowledged"));
 }
 
-TEST_F(RaftTest, AnOldDiskThatDidNotAbstainWouldLoseARecord) {
+TEST_F(RaftTest, AnOldDiskThatPassedForSoundWouldLoseARecord) {
   found(3);
   filter_ = [](NodeId, Envelope& envelope) {
-    std::visit(
-        [](auto& message) {
-          if constexpr (requires { message.abstaining; }) message.abstaining = false;
-        },
-        envelope.message);
+    feign_soundness(envelope.message);
     return true;
   };
   candidate_ = 2;
@@ -121,48 +117,16 @@ TEST_F(RaftTest, APowerLossWithAMinorityOfBadDisksLosesNothing) {
   const Write old = cluster_->disk(1);
   side_ = {0, 1, 2};
   ASSERT_TRUE(commit("acknowledged"));
-  for (NodeId id = 0; id < 5; ++id) cluster_->crash(id);
+  for (NodeId id = 0; id < 5; ++id) cluster_->lose_power(id);
   cluster_->replace_disk(0, {});
   cluster_->replace_disk(1, old);
   side_.clear();
   for (const NodeId id : {0, 1, 3, 4}) cluster_->start(id);
-  cluster_->run(4s);  // The only node with the record is slow to boot.
+  cluster_->run(60s);  // The only node with the record is slow to boot.
   const Time complete = cluster_->now();
   heal();
   EXPECT_LT(cluster_->now() - complete, 3s);
   for (NodeId id = 0; id < 5; ++id) EXPECT_TRUE(holds(id, "acknowledged"));
-}
-
-TEST_F(RaftTest, APollCountsTheSilentAndTheWipedAgainstF) {
-  found(5);
-  ASSERT_TRUE(commit("first"));
-  cluster_->crash(3);
-  cluster_->crash(4);
-  cluster_->restart(0);
-  EXPECT_TRUE(commit("two are silent"));
-  ASSERT_TRUE(cluster_->settle());
-
-  cluster_->crash(2);
-  cluster_->run(2s);
-  EXPECT_FALSE(commit("three are silent"));
-  cluster_->replace_disk(2, {});
-  cluster_->start(2);
-  EXPECT_FALSE(commit("two are silent and one is wiped"));
-  cluster_->start(3);
-  EXPECT_TRUE(commit("one is silent and one is wiped"));
-}
-
-TEST_F(RaftTest, APollGoesOnWithoutALaggardOnlyOnTheTermsOfASilentVoter) {
-  elect_by_a_poll_with_a_laggard();
-  cluster_->run(Timing(3).patience - 100ms);
-  EXPECT_EQ(cluster_->leader(), std::nullopt);
-  cluster_->run(300ms);
-  EXPECT_EQ(cluster_->leader(), 0);
-
-  cluster_->replace_disk(1, {});
-  for (NodeId id = 0; id < 3; ++id) cluster_->restart(id);
-  candidate_ = 0;
-  EXPECT_FALSE(commit("one lags and one is wiped"));
 }
 
 TEST_F(RaftTest, AVoterThatCountsAndNeverVotesBlocksNoElection) {
@@ -173,72 +137,6 @@ TEST_F(RaftTest, AVoterThatCountsAndNeverVotesBlocksNoElection) {
   cluster_->restart(1);
   cluster_->run(2s);
   EXPECT_TRUE(commit("without node 2"));
-}
-
-TEST_F(RaftTest, AVoterThatCountsAndStoresNothingIsLeftOutUnlessDamageShows) {
-  found(3);
-  filter_ = [](NodeId from, Envelope& envelope) {
-    if (auto* ack = std::get_if<Ack>(&envelope.message); ack != nullptr && from == 2) {
-      ack->durable = 0;
-    }
-    return from != 2 || !std::holds_alternative<Canvass>(envelope.message);
-  };
-  const auto is_welcomed = [&] { return !raft(1).abstaining(); };
-  cluster_->restart(1);
-  EXPECT_FALSE(cluster_->run_until(Timing(3).patience - 100ms, is_welcomed));
-  EXPECT_TRUE(cluster_->run_until(1s, is_welcomed));
-
-  ASSERT_TRUE(commit("history"));
-  cluster_->replace_disk(1, {});
-  cluster_->start(1);
-  EXPECT_FALSE(cluster_->run_until(60s, is_welcomed));
-}
-
-TEST_F(RaftTest, APollTakesBackAVoterThatItLeftOut) {
-  found(5);
-  Group slow = {3, 4};
-  filter_ = [&](NodeId from, Envelope& envelope) {
-    if (auto* append = std::get_if<Append>(&envelope.message)) append->welcome.reset();
-    auto* ack = std::get_if<Ack>(&envelope.message);
-    if (ack != nullptr && slow.contains(from)) ack->durable = 0;
-    return from == 0 || !std::holds_alternative<Canvass>(envelope.message);
-  };
-  cluster_->restart(2);
-  cluster_->run(10s);
-  ASSERT_TRUE(commit("without 3 and 4"));
-  slow = {1, 3, 4};
-  cluster_->propose(0, "without 1 and 4");
-  cluster_->run(1s);
-  slow = {1, 4};
-  EXPECT_TRUE(cluster_->run_until(10s, [&] { return cluster_->is_committed("without 1 and 4"); }));
-}
-
-TEST_F(RaftTest, AWipedNodeThatTookABetterLogStillCountsAgainstF) {
-  found(3);
-  ASSERT_TRUE(commit("first"));
-  side_ = {0, 1};
-  ASSERT_TRUE(commit("acknowledged"));
-  cluster_->crash(0);
-  cluster_->replace_disk(1, {});
-  cluster_->start(1);
-  side_.clear();
-  candidate_ = 1;
-  EXPECT_FALSE(commit("too early"));
-  EXPECT_TRUE(holds(1, "first"));
-  candidate_.reset();
-  heal();
-  EXPECT_TRUE(holds(1, "acknowledged"));
-}
-
-TEST_F(RaftTest, FoundersThatVotedGoOnWithoutTheirFirstLeader) {
-  FakeCluster& cluster = cluster_.emplace(1, 3, 3);
-  cluster.filter = [](NodeId, Envelope& envelope) {
-    if (auto* append = std::get_if<Append>(&envelope.message)) append->welcome.reset();
-    return true;
-  };
-  ASSERT_TRUE(commit("before any welcome"));
-  cluster.crash(*cluster.leader());
-  EXPECT_TRUE(commit("after"));
 }
 
 TEST_F(RaftTest, AWipedFounderDoesNotFoundTheClusterAgain) {
@@ -343,7 +241,7 @@ TEST_F(RaftTest, AThousandVotersSurviveLosingTheLeaderAndALargestMinority) {
              cluster.counts.messages - messages);
   EXPECT_LT(cluster.counts.messages - messages, 50 * kNodes);
 
-  for (NodeId id = 0; id < kNodes; ++id) cluster.restart(id);
+  for (NodeId id = 0; id < kNodes; ++id) reboot({id});
   const Time restarted = cluster.now();
   messages = cluster.counts.messages;
   ASSERT_TRUE(cluster.settle());

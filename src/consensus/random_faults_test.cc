@@ -10,17 +10,16 @@
 namespace tidecp::consensus {
 namespace {
 
-enum class Bug : uint8_t { kNone, kSkippedAbstention, kSkippedSync, kIgnoredLog };
+enum class Bug : uint8_t { kNone, kFeignedSoundness, kSkippedSync, kIgnoredLog };
 
 void plant(Bug bug, Message& message) {
   std::visit(
-      [&]<class Kind>(Kind& chosen) {
-        if constexpr (requires { chosen.abstaining; }) {
-          if (bug == Bug::kSkippedAbstention) chosen.abstaining = false;
+      [&](auto& chosen) {
+        if constexpr (requires { chosen.voice; }) {
+          if (bug == Bug::kFeignedSoundness)
+            chosen.voice = {chosen.voice.boot, UINT64_MAX, Soundness::kSound};
         }
-        if constexpr (std::is_same_v<Kind, Opinion>) {
-          if (bug == Bug::kIgnoredLog) chosen.last.index = 0;
-        } else if constexpr (requires { chosen.last.index; }) {
+        if constexpr (requires { chosen.last.index; }) {
           if (bug == Bug::kIgnoredLog) chosen.last.index += 1000;
         }
       },
@@ -31,7 +30,6 @@ class Scenario {
  public:
   Scenario(uint64_t seed, Bug bug)
       : founders_(1 + mix(seed) % 7), cluster_(seed, founders_, founders_ + 2), bug_(bug) {
-    cluster_.enforces_assumption = true;
     cluster_.conditions.snapshot_every = 2 + cluster_.draw(60);
     cluster_.filter = [this](NodeId from, Envelope& envelope) { return passes(from, envelope); };
     backups_.resize(cluster_.size());
@@ -39,6 +37,7 @@ class Scenario {
 
   // Returns the property that broke, or nothing.
   std::string run() {
+    cluster_.settle();
     const Duration gap = 300ms + cluster_.draw(Duration(4s));
     for (int faults = 0; faults < 40; ++faults) {
       draw_fault();
@@ -68,7 +67,7 @@ class Scenario {
   void draw_fault() {
     switch (cluster_.draw(16)) {
       case 0:
-        return cluster_.crash(victim());
+        return cluster_.chance(0.5) ? cluster_.crash(victim()) : cluster_.lose_power(victim());
       case 1:
         return cluster_.restart(victim());
       case 2:
@@ -104,7 +103,7 @@ class Scenario {
   }
 
   void lose_power() {
-    for (NodeId id = 0; id < cluster_.size(); ++id) cluster_.crash(id);
+    for (NodeId id = 0; id < cluster_.size(); ++id) cluster_.lose_power(id);
     while (cluster_.chance(0.6)) damage(any_node());
     for (NodeId id = 0; id < cluster_.size(); ++id) {
       if (cluster_.chance(0.9)) cluster_.start(id);
@@ -160,7 +159,8 @@ class Scenario {
     conditions.skips_sync = bug_ == Bug::kSkippedSync;
   }
 
-  // They outlast a poll's wait, while a node that has restarted needs them for its welcome.
+  // They outlast a candidate's patience, while a node that has restarted needs them for its
+  // welcome.
   void slow_down_disks() {
     start_all();
     cuts_.clear();
@@ -235,22 +235,17 @@ TEST(RandomFaults, BreakNoProperty) {
     Scenario scenario(seed, Bug::kNone);
     EXPECT_EQ(scenario.run(), "") << "seed " << seed;
     total.elections += scenario.counts().elections;
-    total.polls += scenario.counts().polls;
-    total.leaders_polls += scenario.counts().leaders_polls;
+    total.unsound_leaders += scenario.counts().unsound_leaders;
     total.installs += scenario.counts().installs;
-    total.tails += scenario.counts().tails;
     total.barriers += scenario.counts().barriers;
   }
-  fmt::print("{} seeds: {} elections, {} by poll, and {} polls within a term\n", count,
-             total.elections, total.polls, total.leaders_polls);
-  fmt::print("{} snapshots and {} tails sent, {} barriers\n", total.installs, total.tails,
-             total.barriers);
+  fmt::print(
+      "{} seeds: {} elections, {} of a node that was not sound, {} snapshots sent, {} barriers\n",
+      count, total.elections, total.unsound_leaders, total.installs, total.barriers);
   if (count < 100) return;
-  EXPECT_GT(total.elections, total.polls);
-  EXPECT_GT(total.polls, count);
-  EXPECT_GT(total.leaders_polls, count / 20);
+  EXPECT_GT(total.elections, total.unsound_leaders + count);
+  EXPECT_GT(total.unsound_leaders, 2 * count);
   EXPECT_GT(total.installs, count);
-  EXPECT_GT(total.tails, count / 4);
 }
 
 // A peer that lies can break any property, but must not make a node misbehave in memory.
@@ -290,7 +285,7 @@ bool is_caught(Bug bug) {
   return false;
 }
 
-TEST(RandomFaults, CatchASkippedAbstention) { EXPECT_TRUE(is_caught(Bug::kSkippedAbstention)); }
+TEST(RandomFaults, CatchAFeignedSoundness) { EXPECT_TRUE(is_caught(Bug::kFeignedSoundness)); }
 TEST(RandomFaults, CatchASkippedSync) { EXPECT_TRUE(is_caught(Bug::kSkippedSync)); }
 TEST(RandomFaults, CatchAVoteThatIgnoresTheLog) { EXPECT_TRUE(is_caught(Bug::kIgnoredLog)); }
 

@@ -16,31 +16,39 @@ constexpr Duration kGatherFor = 20ms;
 
 }  // namespace
 
+template <class Any, class Handler>
+void Relay::on(Handler handler) {
+  rpc_.on<Stamped<Any>>([this, handler](NodeId from, Stamped<Any> stamped) {
+    if (!badge_.is_foreign(stamped.cluster)) handler(from, std::move(stamped.inner));
+  });
+}
+
 template <class... Messages>
 void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
-  (rpc_.on<Messages>([this](NodeId from, Messages message) {
-    if (std::is_same_v<Messages, Append>) route_.reset();
-    receiver_(from, std::move(message));
-  }),
+  (on<Messages>([this](NodeId from, Messages message) {
+     if (std::is_same_v<Messages, Append>) route_.reset();
+     receiver_(from, std::move(message));
+   }),
    ...);
 }
 
 template <class Any>
 void Relay::transmit(NodeId to, const Any& message) {
-  if (rpc_.env().network().queued_bytes(to, Any::kLane) <= kMaxQueuedBytes) rpc_.send(to, message);
+  if (rpc_.env().network().queued_bytes(to, Any::kLane) > kMaxQueuedBytes) return;
+  rpc_.send(to, Stamped<Any>{message, badge_.cluster});
 }
 
 void Relay::start(Receiver receiver, std::function<void()> wake) {
   receiver_ = std::move(receiver);
   wake_ = std::move(wake);
   listen(std::type_identity<Message>());
-  rpc_.on<Spread>(std::bind_front(&Relay::pass_on, this));
-  rpc_.on<PassedAppend>([this](NodeId relay, PassedAppend passed) {
+  on<Spread>(std::bind_front(&Relay::pass_on, this));
+  on<PassedAppend>([this](NodeId relay, PassedAppend passed) {
     route_ = {net::checked_id(passed.leader), relay};
     receiver_(passed.leader, std::move(passed.inner));
   });
-  rpc_.on<PassedAck>(std::bind_front(&Relay::gather, this));
-  rpc_.on<Acks>([this](NodeId, const Acks& row) {
+  on<PassedAck>(std::bind_front(&Relay::gather, this));
+  on<Acks>([this](NodeId, const Acks& row) {
     for (const auto& [follower, ack] : row.acks) receiver_(net::checked_id(follower), ack);
   });
 }

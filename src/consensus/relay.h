@@ -20,11 +20,23 @@ class Relay {
   // Begins to listen. `wake` asks for a call of send().
   void start(Receiver receiver, std::function<void()> wake);
 
+  // Messages from another cluster are dropped, once this node knows its own.
+  void set_badge(Badge own) { badge_ = own; }
+
   // Sends what a step of `raft` gave, and the Acks that are due.
   void send(Raft& raft, std::vector<Envelope> envelopes);
   Time wake_at() const { return gathered_.acks.empty() ? kNever : gathered_until_; }
 
  private:
+  // Every message travels in this.
+  template <class Inner>
+  struct Stamped {
+    static constexpr net::MessageKind kKind = Inner::kKind;
+    static constexpr Lane kLane = Inner::kLane;
+    Inner inner;
+    ClusterId cluster;
+  };
+
   // To a relay, for itself and the others in its row.
   struct Spread {
     static constexpr net::MessageKind kKind = 26;
@@ -58,6 +70,8 @@ class Relay {
 
   template <class... Messages>
   void listen(std::type_identity<std::variant<Messages...>>);
+  template <class Any, class Handler>
+  void on(Handler handler);
   template <class Any>
   void transmit(NodeId to, const Any& message);
   absl::flat_hash_map<NodeId, NodeId> choose_relays(const Leader& leader, const Members& members);
@@ -66,6 +80,7 @@ class Relay {
   void return_acks();
 
   net::Rpc& rpc_;
+  Badge badge_;
   Receiver receiver_;
   std::function<void()> wake_;
 

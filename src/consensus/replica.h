@@ -20,7 +20,15 @@ struct Replica {
     if (held.size() < 4 * kMaxNodes) held.push_back({to, std::move(message)});
   }
 
-  bool shows_damage() const { return doubts_disk && abstaining; }
+  Voice voice() const { return {boot, badge.incarnation, soundness}; }
+  bool caught_up() const { return welcomed && soundness == Soundness::kSound; }
+
+  // The entry that `welcome` names must be the one that its leader meant.
+  void heed(const Welcome& welcome) {
+    if (welcome.index > std::min(commit, log.durable())) return;
+    welcomed = true;
+    badge = {log.cluster(), welcome.incarnation};
+  }
 
   // A disk that is this far behind is given no more entries.
   bool disk_lags() const { return log.bytes_between(log.durable(), log.last().index) > (64 << 20); }
@@ -31,14 +39,16 @@ struct Replica {
   Log log;
   Index commit = 0;
 
-  // A node cannot tell whether its disk has gone backward. So from its start until it is welcomed
-  // it takes part in everything, but is left out of every majority.
-  bool abstaining = true;
-  bool doubts_disk = false;  // Sometimes it can tell: the disk was empty, or a copy.
+  Badge badge;
+  Soundness soundness = Soundness::kDamaged;  // After a welcome it improves with the next write.
+  bool welcomed = false;
 
-  // An old disk may name only a few of today's voters. So no poll ends before this, which gives the
-  // others time to speak.
+  // An old disk may name only a few of today's voters, and no count can show that. So a quorum that
+  // is not sound waits until then for the others to speak up. Safety by counting never rests on it.
   Time listen_until;
+
+  std::optional<Mandate> mandate;      // For this node's campaigns.
+  std::optional<Shortfall> shortfall;  // Of the latest canvass that found no quorum to ask.
 
   Time now;
   uint64_t draws = 0;

@@ -12,6 +12,9 @@ struct Member {
   std::string address;
   bool voter = true;  // Otherwise a learner, which gets the log and counts for nothing.
 
+  // The index of the entry that gave this seat to its present disk. Only the leader sets it.
+  Incarnation incarnation = 0;
+
   friend bool operator==(const Member&, const Member&) = default;
 };
 

@@ -1,17 +1,20 @@
 #include "consensus/storage.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/wire.h"
+#include "consensus/upgrade.h"
 
 namespace tidecp::consensus {
 namespace {
 
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 constexpr std::array kNames = {"control-a", "control-b"};
 constexpr uint64_t kSpareBytes = 2 << 20;
 
 // The first frame of a file, after the format's number. The salt starts a new chain, which frames
-// left from the file's earlier use do not continue.
+// left from the file's earlier use do not continue. It also begins each later write to the file.
 struct Header {
   uint64_t generation = 0;
   uint64_t salt = 0;
@@ -33,54 +36,117 @@ BytesView get_frame(wire::Reader& in, uint64_t& chain) {
   return body;
 }
 
+// What the witness holds.
+struct Testimony {
+  uint64_t chain = 0;
+  Soundness soundness = Soundness::kDamaged;
+};
+
+std::optional<Testimony> testimony_of(Witness& witness) {
+  const std::optional<Bytes> bytes = witness.read();
+  try {
+    return bytes ? std::optional(wire::decode<Testimony>(*bytes)) : std::nullopt;
+  } catch (const Error&) {
+    return Testimony();
+  }
+}
+
+Bytes mark_of(uint64_t salt) { return {reinterpret_cast<const char*>(&salt), sizeof salt}; }
+
 struct Contents {
-  uint64_t generation = 0;  // Zero if the file is of no use.
-  Write write;
+  Header header;                 // Of generation zero if it cannot be read.
+  Write write;                   // With no snapshot if the file is of no use.
+  std::vector<uint64_t> chains;  // After each write.
+  bool rotten = false;           // A write is unreadable that was not the last, and so was synced.
 };
 
 Contents parse(BytesView bytes) {
   Contents contents;
   wire::Reader in(bytes);
   uint64_t chain = 1;
+  BytesView unread = bytes;
   try {
     wire::Reader first(get_frame(in, chain));
-    first.format("the control log", 1, kFormat, Code::kInvalid);
-    const auto header = first.get<Header>();
-    const auto snapshot = std::make_shared<Snapshot>(wire::decode<Snapshot>(get_frame(in, chain)));
+    const bool old = first.format("the control log", 1, kFormat, Code::kInvalid) < kFormat;
+    contents.header = first.get<Header>();
+    const auto decode_snapshot = old ? upgrade_snapshot : wire::decode<Snapshot>;
+    const auto decode_update = old ? upgrade_update : wire::decode<Update>;
+    const auto snapshot = std::make_shared<Snapshot>(decode_snapshot(get_frame(in, chain)));
     Write write{snapshot, {.first = snapshot->last.index + 1}};
-    write.merge(wire::decode<Update>(get_frame(in, chain)));
-    contents = {header.generation, std::move(write)};
-    while (true) contents.write.merge(wire::decode<Update>(get_frame(in, chain)));
+    write.merge(decode_update(get_frame(in, chain)));
+    contents.write = std::move(write);
+    while (true) {
+      contents.chains.push_back(chain);
+      unread = in.rest();
+      if (!old) in.raw(sizeof(Header::salt));
+      contents.write.merge(decode_update(get_frame(in, chain)));
+    }
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt) throw;
   }
+  contents.rotten = contents.header.generation > 0 &&
+                    unread.find(mark_of(contents.header.salt), 1) != unread.npos;
   return contents;
 }
 
 }  // namespace
 
 Write Storage::load() {
+  const std::optional<Testimony> testimony = testimony_of(env_.witness());
   Write stored;
+  bool witnessed = false;
+  uint64_t rotten_generation = 0;
   for (size_t i = 0; i < files_.size(); ++i) {
     files_[i] = env_.disk().open(kNames[i]);
     files_[i]->sync();  // The last boot may have died between a write and its sync.
     Contents contents = parse(files_[i]->read(0, files_[i]->size()));
-    if (contents.generation <= generation_) continue;
+    witnessed |= testimony && std::ranges::count(contents.chains, testimony->chain) > 0;
+    if (contents.rotten)
+      rotten_generation = std::max(rotten_generation, contents.header.generation);
+    if (!contents.write.snapshot || contents.header.generation <= generation_) continue;
     current_ = i;
-    generation_ = contents.generation;
+    generation_ = contents.header.generation;
+    chain_ = contents.chains.back();
     stored = std::move(contents.write);
   }
   env_.disk().sync_names();
+
+  // Only a welcome improves the soundness. A restart that did would launder a rollback.
+  Soundness& soundness = stored.update.soundness;
+  if (testimony) {
+    soundness = witnessed ? std::min(soundness, testimony->soundness) : Soundness::kDamaged;
+  } else if (rotten_generation >= generation_ || env_.disk().is_copy()) {
+    soundness = Soundness::kDamaged;
+  } else if (!trusts_reboots_) {
+    soundness = std::min(soundness, Soundness::kUnproven);
+  }
+  testify(soundness);
   return stored;
 }
 
 void Storage::write(const Write& write) {
-  if (write.snapshot) return start_file(write);
+  write.snapshot ? start_file(write) : append(write.update);
+  testify(write.update.soundness);
+  if (sealed_) return;
+  // The log itself now says whether this disk is damaged, so the sign of a copy can go.
+  try {
+    env_.disk().seal();
+    sealed_ = true;
+  } catch (const Error& error) {
+    if (error.code() != Code::kFull) throw;
+  }
+}
+
+void Storage::testify(Soundness soundness) {
+  env_.witness().write(wire::encode(Testimony{chain_, soundness}));
+}
+
+void Storage::append(const Update& update) {
   check(end_ > 0, "a boot's first write has a snapshot");
   wire::Writer out;
   uint64_t chain = chain_;
-  put_frame(out, chain, wire::encode(write.update));
-  const Bytes bytes = out.take();
+  put_frame(out, chain, wire::encode(update));
+  const Bytes bytes = mark_of(salt_) + out.take();
   if (end_ + bytes.size() + kSpareBytes / 2 > reserved_) reserve(end_ + bytes.size() + kSpareBytes);
   files_[current_]->write(end_, bytes);
   files_[current_]->sync();
@@ -105,6 +171,7 @@ void Storage::start_file(const Write& write) {
   file.sync();
   current_ = 1 - current_;
   generation_ = header.generation;
+  salt_ = header.salt;
   end_ = bytes.size();
   chain_ = chain;
 }

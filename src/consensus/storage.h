@@ -7,17 +7,23 @@
 
 namespace tidecp::consensus {
 
-// The control log on disk. One task at a time may use it, under the node's lock.
+// The control log on disk, and what is known about that disk. One task at a time may use it, under
+// the node's lock.
 //
 // Two files take turns. Each holds a snapshot and then updates, as frames whose checksums form a
 // chain. A new snapshot overwrites the other file, so nothing is ever renamed and the room that was
-// reserved is never given back. Reading stops at the first bad frame: a torn write was never
-// acknowledged, and any other damage makes this an old disk, which the protocol allows for.
+// reserved is never given back. Reading stops at the first bad frame.
+//
+// After each sync the end of the chain goes to the machine's witness. A disk whose chain passes
+// through that is as the node left it. With no witness, as after a reboot, nothing proves it.
 class Storage {
  public:
-  explicit Storage(Env& env) : env_(env) {}
+  // With `trusts_reboots`, a disk that was sound and shows no damage stays sound with no witness.
+  explicit Storage(Env& env, bool trusts_reboots = false)
+      : env_(env), trusts_reboots_(trusts_reboots) {}
 
-  // Call it first. What it returns is durable. Throws kInvalid for a format that it does not know.
+  // Call it first. What it returns is durable, and its soundness is that of the disk as it is now.
+  // Throws kInvalid for a format that it does not know.
   Write load();
 
   // Durable on return. The first write must have a snapshot. After kFull it may be tried again.
@@ -25,15 +31,20 @@ class Storage {
 
  private:
   void start_file(const Write& write);
+  void append(const Update& update);
   void reserve(uint64_t size);
+  void testify(Soundness soundness);
 
   Env& env_;
+  const bool trusts_reboots_;
   std::array<std::shared_ptr<File>, 2> files_;
   size_t current_ = 1;
   uint64_t generation_ = 0;
+  uint64_t salt_ = 0;
   uint64_t end_ = 0;
   uint64_t chain_ = 0;
   uint64_t reserved_ = 0;
+  bool sealed_ = false;
 };
 
 }  // namespace tidecp::consensus

@@ -9,7 +9,9 @@ namespace tidecp::consensus {
 namespace {
 
 Bytes describe(const Write& write) {
-  return write.snapshot ? wire::encode(std::pair(*write.snapshot, write.update)) : Bytes();
+  Update update = write.update;
+  update.soundness = {};
+  return write.snapshot ? wire::encode(std::pair(*write.snapshot, update)) : Bytes();
 }
 
 // One machine that stores random writes, beside a model of each state that the disk went through.
@@ -22,10 +24,12 @@ class Bench {
   const std::vector<Bytes>& states() const { return states_; }
   size_t acknowledged() const { return acknowledged_; }
 
+  Soundness soundness() const { return model_.update.soundness; }
+
   // Returns which of states() was found, or states().size() if none of them.
-  size_t boot() {
-    machine().start([this](Env& env) {
-      storage_ = std::make_shared<Storage>(env);
+  size_t boot(bool trusts_reboots = false) {
+    machine().start([=, this](Env& env) {
+      storage_ = std::make_shared<Storage>(env, trusts_reboots);
       model_ = storage_->load();
       return storage_;
     });
@@ -34,10 +38,17 @@ class Bench {
     return acknowledged_ = std::ranges::find(states_, describe(model_)) - states_.begin();
   }
 
-  void write_one() {
+  void write(int count, Soundness soundness = Soundness::kSound) {
+    world_.call(0, [&] {
+      for (int i = 0; i < count; ++i) write_one(soundness);
+    });
+  }
+
+  void write_one(Soundness soundness = Soundness::kSound) {
     const Term term = states_.size();
     const Index last = model_.update.first + model_.update.entries.size() - 1;
     Write write{.update = {term, std::max(model_.update.first, last + 1 - draw(2))}};
+    write.update.soundness = soundness;
     for (size_t left = draw(4); left > 0; --left) {
       write.update.entries.push_back({term, Bytes(draw(2000), static_cast<char>(draw(256)))});
     }
@@ -68,6 +79,7 @@ class Bench {
 TEST(Storage, KeepsEveryAcknowledgedWriteThroughCrashesAndPowerLoss) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Bench bench(seed);
+    bench.write(1);
     for (int boot = 0; boot < 10; ++boot) {
       bench.machine().spawn([&] {
         while (true) bench.write_one();
@@ -77,6 +89,7 @@ TEST(Storage, KeepsEveryAcknowledgedWriteThroughCrashesAndPowerLoss) {
       const size_t acknowledged = bench.acknowledged();
       const size_t found = bench.boot();
       ASSERT_TRUE(found == acknowledged || found == bench.states().size() - 1) << "seed " << seed;
+      ASSERT_NE(bench.soundness(), Soundness::kDamaged) << "seed " << seed;
     }
   }
 }
@@ -85,16 +98,58 @@ TEST(Storage, ACorruptDiskReadsAsAnEarlierOne) {
   size_t went_back = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Bench bench(seed);
-    bench.world().call(0, [&] {
-      for (int i = 0; i < 20; ++i) bench.write_one();
-    });
+    bench.write(20);
     bench.machine().crash();
     for (int flips = 0; flips < 2; ++flips) bench.machine().drive().flip_byte("control-");
     const size_t found = bench.boot();
     ASSERT_LT(found, bench.states().size()) << "seed " << seed;
-    went_back += found < bench.states().size() - 1;
+    const bool lost = found < bench.states().size() - 1;
+    EXPECT_EQ(bench.soundness(), lost ? Soundness::kDamaged : Soundness::kSound) << "seed " << seed;
+    went_back += lost;
   }
   EXPECT_GT(went_back, 50);
+}
+
+TEST(Storage, ARestartNeverImprovesTheSoundness) {
+  Bench bench(1);
+  const auto restart = [&](bool reboots, bool trusts_reboots = false) {
+    reboots ? bench.machine().lose_power() : bench.machine().crash();
+    bench.boot(trusts_reboots);
+    return bench.soundness();
+  };
+  EXPECT_EQ(bench.soundness(), Soundness::kDamaged);
+  bench.write(5);
+  const sim::Drive::Image old = bench.machine().drive().save();
+  EXPECT_EQ(restart(false), Soundness::kSound);
+  EXPECT_EQ(restart(true, true), Soundness::kSound);
+  EXPECT_EQ(restart(true), Soundness::kUnproven);
+  EXPECT_EQ(restart(false, true), Soundness::kUnproven);
+
+  bench.write(1);
+  bench.machine().crash();
+  bench.machine().drive().restore(old);
+  EXPECT_EQ(restart(false), Soundness::kDamaged);
+  EXPECT_EQ(restart(false), Soundness::kDamaged);
+  bench.write(1, Soundness::kDamaged);
+  EXPECT_EQ(restart(true, true), Soundness::kDamaged);
+
+  bench.write(1);
+  bench.machine().drive().mark_copied();
+  EXPECT_EQ(restart(true, true), Soundness::kDamaged);
+}
+
+TEST(Storage, RotBeforeTheLastWriteShowsWithNoWitness) {
+  size_t seen = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Bench bench(seed);
+    bench.write(20);
+    bench.machine().lose_power();
+    bench.machine().drive().flip_byte("control-");
+    const size_t lost = bench.states().size() - 1 - bench.boot();
+    EXPECT_EQ(bench.soundness() == Soundness::kDamaged, lost > 1) << "seed " << seed;
+    seen += lost > 1;
+  }
+  EXPECT_GT(seen, 20);
 }
 
 TEST(Storage, GoesOnWhenOthersHaveFilledTheDisk) {

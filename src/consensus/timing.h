@@ -15,9 +15,6 @@ struct Timing {
   // How much longer a node makes way for rivals. A few of any number of nodes stand per timeout.
   Duration deference(uint64_t random) const { return timeout * (random % 1024) * nodes / 4096; }
 
-  // Time for a node to stand, be refused for its log, and stand again with a better one.
-  Duration turn_gap() const { return 2 * longest_election_timeout(); }
-
   // Shorter than any election timeout, so that the first node to stand finds the others willing.
   Duration leader_memory() const { return timeout - 2 * heartbeat; }
   Duration resend() const { return 2 * heartbeat; }
@@ -26,7 +23,7 @@ struct Timing {
   Duration heartbeat;
   Duration timeout;
   Duration spread;
-  Duration patience;  // How long a poll waits for an answer, for a vote, or for an entry's ack.
+  Duration patience;  // How much longer a candidate that nobody opposes waits for slow disks.
   Duration read_gap;  // The least time between heartbeats sent for the sake of barriers.
   Duration step_gap;  // The least time between a leader's steps, each of which visits every peer.
 };

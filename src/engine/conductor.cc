@@ -39,8 +39,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
   const cp::Summary& summary = now.share.model.summary;
   const bool closed = cp::need(summary) == cp::Need::kRefreshNow;
-  Step step{
-      .version = state.latest_version() + 1, .reading = now.reading, .through = now.share.through};
+  Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
 
   refreshes_.note_admissions();
   if (!now.unpublished) {
@@ -127,7 +126,7 @@ bool Conductor::publish(const Share& share) {
   if (cp::need(share.model.summary) == cp::Need::kRefreshNow) return false;
   const partition::Placement before =
       state.latest() != nullptr ? *state.latest()->placement : partition::Placement();
-  const ledger::PleasePublish request{{attempt_.number, state.latest_version() + 1, share.through,
+  const ledger::PleasePublish request{{attempt_.number, state.next_version(), share.through,
                                        before.edits_to(*share.placement),
                                        figures_of(share, tallies_)}};
   attempt_.site.ledger.petition(request, [&] { return !state.accepts(request.publication); });

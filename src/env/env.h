@@ -60,6 +60,15 @@ struct Transmissions {
   uint32_t resent = 0;
 };
 
+// What a node shows of itself to its peers, beside its id.
+struct Badge {
+  ClusterId cluster = 0;
+  Incarnation incarnation = 0;
+
+  bool is_foreign(ClusterId other) const { return cluster != 0 && other != 0 && cluster != other; }
+  friend bool operator==(const Badge&, const Badge&) = default;
+};
+
 // Messages arrive whole and at most once, and in order within a lane, but any may be lost.
 class Network {
  public:
@@ -72,6 +81,14 @@ class Network {
 
   // "host:port". A peer that calls in also tells its own address.
   virtual void set_address(NodeId peer, const std::string& address) = 0;
+
+  // Peers of another cluster are turned away.
+  virtual void set_badge(Badge /*own*/) {}
+
+  // A caller with an incarnation below `newest` cannot change the address that was set for it.
+  // Below `committed` it is turned away, unless it has that address, as the member with a new disk
+  // would.
+  virtual void expect(NodeId /*peer*/, Incarnation /*committed*/, Incarnation /*newest*/) {}
 
   // Never waits. A message to this node itself is delivered later, like any other.
   virtual void send(NodeId to, Lane lane, Bytes message) = 0;
@@ -118,10 +135,22 @@ class Disk {
   virtual void sync_names() = 0;
   virtual uint64_t free_bytes() = 0;
 
-  // A seal shows that the files were not copied or restored since it was set. It can prove that
-  // they were, but never that they are current: a disk may also go back below the file system.
-  virtual bool is_sealed() { return true; }
-  virtual void seal() {}
+  // Whether the files were copied or restored since seal(). This can prove that they were, but
+  // never that they are current: a disk may also go back below the file system.
+  virtual bool is_copy() = 0;
+  virtual void seal() = 0;
+};
+
+// A few bytes outside the node's folder, which outlive its process but not the machine's boot.
+// Calls keep the lock.
+class Witness {
+ public:
+  static constexpr size_t kMaxBytes = 100;
+
+  virtual ~Witness() = default;
+
+  virtual std::optional<Bytes> read() = 0;  // Throws kIo.
+  virtual void write(BytesView bytes) = 0;  // A failure never returns: it stops the node.
 };
 
 enum class Priority : uint8_t { kNormal, kBackground };
@@ -149,6 +178,7 @@ class Env {
 
   virtual Network& network() = 0;
   virtual Disk& disk() = 0;
+  virtual Witness& witness() = 0;
 
   void sleep(Duration duration) {
     make_signal()->wait_until(now() + duration, [] { return false; });

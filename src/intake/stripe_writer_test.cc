@@ -19,7 +19,7 @@ class Backlog : public testing::Test {
   struct Node {
     Node(Env& env, NodeId id, std::vector<consensus::Member> founders)
         : rpc(env, id),
-          ledger(rpc, std::move(founders), 1 << 20),
+          ledger(rpc, {std::move(founders)}),
           store(rpc, id + 1, {}),
           writer(rpc, ledger, store) {}
 
@@ -53,6 +53,7 @@ class Backlog : public testing::Test {
     }
     world_.run_for(10s);
     ASSERT_TRUE(world_.call(0, [&] {
+      node_->ledger.consensus().found();
       ledger::Attempt attempt;
       for (NodeId id = 0; id < kNodes; ++id) {
         node_->ledger.propose(ledger::Boot{id, id + 1});

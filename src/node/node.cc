@@ -23,7 +23,7 @@ Node::Node(Env& env, Options options)
              {.silence = [this] { return team_silence(); },
               .takes_detours =
                   [this] { return net::takes_detours(ledger_.state().roster.members.size()); }}),
-      ledger_(rpc_, options_.founders, options_.least_control_log_bytes),
+      ledger_(rpc_, options_.control),
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
       intake_(rpc_, ledger_, writer_, options_.queue_entries),
@@ -69,7 +69,16 @@ void Node::await_arrival() {
   if (ledger_.state().settings) ledger_.refuse_if_removed();
   const auto arrived = [this] { return presence_.has_arrived() && ledger_.state().settings; };
   if (!ledger_.wait_until(env_.now() + kArrivalPatience, arrived)) {
-    throw Error(Code::kUnavailable, "this node has not caught up with the cluster");
+    throw ledger_.consensus().unavailable("this node has not caught up with the cluster");
+  }
+}
+
+// A request that needs a quorum is told what the cluster awaits, if that is known.
+void Node::await_quorum() {
+  await_arrival();
+  const auto unhindered = [this] { return ledger_.consensus().obstacle().empty(); };
+  if (!ledger_.wait_until(env_.now() + kArrivalPatience, unhindered)) {
+    throw ledger_.consensus().unavailable("the cluster has no leader");
   }
 }
 
@@ -89,7 +98,7 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq,
   });
   auto made = intake::make_batch({producer, seq}, std::move(entries), horizon);
   return locked(env_, [&] {
-    await_arrival();
+    await_quorum();
     if (presence_.is_sidelined()) {
       throw Error(Code::kUnavailable, "this node is losing packets: use another");
     }
@@ -164,6 +173,19 @@ serve::Verification Node::verify(uint64_t seed) {
     return rpc_.call(ledger_.state().workers->front(), AskVerify{seed}, 24h,
                      [&] { return ledger_.state().attempt != attempt; });
   });
+}
+
+void Node::found() {
+  env_.locked([this] {
+    ledger_.consensus().found();
+    // With its first record in place, the cluster cannot be founded again.
+    ledger_.wait_until(env_.now() + kArrivalPatience,
+                       [this] { return ledger_.state().settings.has_value(); });
+  });
+}
+
+std::optional<consensus::Shortfall> Node::resume(bool only_copies) {
+  return locked(env_, [&] { return ledger_.resume(only_copies); });
 }
 
 NodeId Node::add_node(const std::string& address, std::optional<NodeId> replaces) {

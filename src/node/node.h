@@ -27,6 +27,8 @@ class Node final : public serve::Service {
   serve::NodeMetrics metrics() override;
   bool is_ready() override;
   serve::Verification verify(uint64_t seed) override;
+  void found() override;
+  std::optional<consensus::Shortfall> resume(bool only_copies) override;
   NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
   void remove_node(NodeId id) override;
 
@@ -38,6 +40,7 @@ class Node final : public serve::Service {
   void start();
   Duration team_silence() const;
   void await_arrival();
+  void await_quorum();
 
   Env& env_;
   const Options options_;

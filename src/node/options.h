@@ -18,8 +18,7 @@ struct Usage {
 
 struct Options {
   NodeId self = 0;
-  std::vector<consensus::Member> founders;  // Empty for a node that joins a running cluster.
-  std::string url;                          // Where clients reach it.
+  std::string url;  // Where clients reach it.
 
   ledger::Settings settings;        // Used if this node founds the cluster.
   bool insist_on_settings = false;  // Stop if the cluster has others.
@@ -27,7 +26,7 @@ struct Options {
 
   uint64_t memory_limit_bytes = 0;  // 0 means none.
   uint64_t queue_entries = 1'000'000;
-  size_t least_control_log_bytes = consensus::kLeastLogBytes;
+  consensus::Options control;
   engine::Options engine;
   fragments::Options log;
   std::function<Usage()> usage = [] { return Usage(); };

@@ -55,7 +55,7 @@ Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intak
 
 std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   if (!site_.ledger.consensus().caught_up()) {
-    throw Error(Code::kUnavailable, "this node has not caught up with the cluster");
+    throw site_.ledger.consensus().unavailable("this node has not caught up with the cluster");
   }
   if (!query.allow_stale) {
     site_.ledger.refuse_if_removed();

@@ -37,6 +37,20 @@ void get_cluster(Service& service, std::optional<int64_t> certificate_expiry, Ca
   call.reply(document);
 }
 
+void found(Service& service, Call& call) {
+  service.found();
+  call.reply(json::object{{"founded", true}});
+}
+
+void resume(Service& service, Call& call) {
+  const std::optional<consensus::Shortfall> risk = service.resume(call.flag("only_copies"));
+  const consensus::Shortfall nodes = risk.value_or(consensus::Shortfall());
+  call.reply(json::object{{"resumed", risk.has_value()},
+                          {"retired", json::value_from(nodes.absent)},
+                          {"unproven", json::value_from(nodes.unproven)},
+                          {"damaged", json::value_from(nodes.damaged)}});
+}
+
 void add_node(Service& service, Call& call) {
   const std::optional<std::string> address = call.text("address");
   if (!address) throw Error(Code::kInvalid, "give the node's peer address, as ?address=host:port");
@@ -72,6 +86,8 @@ Routes cluster_routes(Service& service, std::optional<int64_t> certificate_expir
   return {
       {"GET", "/v1/cluster", Audience::kAnyToken,
        std::bind_front(get_cluster, self, certificate_expiry), Work::kStatus},
+      {"POST", "/v1/cluster/init", Audience::kAdmin, std::bind_front(found, self)},
+      {"POST", "/v1/cluster/resume", Audience::kAdmin, std::bind_front(resume, self)},
       {"POST", "/v1/cluster/nodes", Audience::kAdmin, std::bind_front(add_node, self)},
       {"DELETE", "/v1/cluster/nodes/{id}", Audience::kAdmin, std::bind_front(remove_node, self)},
       {"POST", "/v1/verify", Audience::kAdmin, std::bind_front(verify, self)},

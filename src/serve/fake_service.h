@@ -139,6 +139,9 @@ class FakeService final : public Service {
   bool is_ready() override { return false; }
   Verification verify(uint64_t seed) override { return {.version = seed, .seeded_fit = 0.5}; }
 
+  void found() override { throw Error(Code::kConflict, "the cluster exists already"); }
+  std::optional<consensus::Shortfall> resume(bool) override { return std::nullopt; }
+
   NodeId add_node(const std::string&, std::optional<NodeId> replaces) override {
     return replaces.value_or(1);
   }

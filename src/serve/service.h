@@ -15,6 +15,7 @@
 #include "base/types.h"
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/version.h"
+#include "consensus/quorum.h"
 #include "tensor/entries.h"
 
 namespace tidecp::serve {
@@ -211,6 +212,14 @@ class Service {
 
   // Refits the latest version's cells in the background. May take as long as many refreshes.
   virtual Verification verify(uint64_t seed) = 0;
+
+  // Makes a cluster of the empty founders. Throws kConflict if there is one already.
+  virtual void found() = 0;
+
+  // Lets a cluster with no quorum go on, if a majority is present. With `only_copies`, every voter
+  // must be, on a copied folder. Returns the nodes that were not sound, or nothing if there was a
+  // quorum.
+  virtual std::optional<consensus::Shortfall> resume(bool only_copies) = 0;
 
   // Returns the id that the node at this peer address must start with. It begins to vote once the
   // log is safe under the larger membership. With `replaces`, it takes over that node's id.

@@ -56,7 +56,13 @@ void Membership::start() {
 
 NodeId Membership::add(const std::string& address, std::optional<NodeId> replaces) {
   const std::optional<NodeId> leader = ledger_.consensus().leader();
-  if (!leader) throw Error(Code::kUnavailable, "the cluster has no leader");
+  if (!leader) {
+    // A member that has lost its disk asks for its id again, and an election may be awaiting it.
+    for (const auto& [node, member] : ledger_.state().roster.members) {
+      if (member.address == address && replaces.value_or(node) == node) return node;
+    }
+    throw ledger_.consensus().unavailable("the cluster has no leader");
+  }
   return rpc_.call(*leader, Enrol{address, replaces}, kPatience,
                    [&] { return ledger_.consensus().leader() != leader; });
 }

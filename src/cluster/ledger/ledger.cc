@@ -17,8 +17,8 @@ Bytes encode(const T& value) {
 
 }  // namespace
 
-Ledger::Ledger(net::Rpc& rpc, std::vector<consensus::Member> founders, size_t least_log_bytes)
-    : rpc_(rpc), env_(rpc.env()), consensus_(rpc, *this, std::move(founders), least_log_bytes) {}
+Ledger::Ledger(net::Rpc& rpc, consensus::Options options)
+    : rpc_(rpc), env_(rpc.env()), consensus_(rpc, *this, std::move(options)) {}
 
 Time Ledger::deadline() const { return env_.now() + 3s + 10ms * state_.roster.members.size(); }
 
@@ -34,6 +34,14 @@ void Ledger::confirm() {
   const Time asked_at = env_.now();
   consensus_.barrier(deadline());
   note_complete(state_.catalog.last(), asked_at);
+}
+
+// Chance and the wall clock keep two resumptions from one backup apart.
+std::optional<consensus::Shortfall> Ledger::resume(bool only_copies) {
+  constexpr uint64_t kLeastGap = 1'000'000'000;
+  const Skip skip{kLeastGap + env_.random() % kLeastGap,
+                  1000 * static_cast<Version>(std::max<int64_t>(0, env_.wall_seconds()))};
+  return consensus_.resume(encode(Record(skip)), only_copies);
 }
 
 void Ledger::refuse_if_removed() const {

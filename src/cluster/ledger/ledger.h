@@ -11,7 +11,7 @@ inline constexpr Duration kUnpinnedLife = 10s;
 // References into state() last only until the next wait.
 class Ledger : private consensus::StateMachine {
  public:
-  Ledger(net::Rpc& rpc, std::vector<consensus::Member> founders, size_t least_log_bytes);
+  Ledger(net::Rpc& rpc, consensus::Options options);
 
   const State& state() const { return state_; }
   consensus::Consensus& consensus() { return consensus_; }
@@ -22,6 +22,9 @@ class Ledger : private consensus::StateMachine {
 
   // Returns once this node has applied everything that was committed before the call.
   void confirm();
+
+  // See Consensus::resume(). Version numbers then jump past any that the lost history gave out.
+  std::optional<consensus::Shortfall> resume(bool only_copies);
 
   // The leader sends nothing to a node that has left, so a wait there could only time out.
   void refuse_if_removed() const;

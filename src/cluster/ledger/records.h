@@ -152,7 +152,14 @@ struct Retain {
   uint64_t bins = 0;
 };
 
+// The cluster was resumed, and a history that is now lost may have used the next version numbers.
+// The next version is `gap` further on, and at least `least`.
+struct Skip {
+  uint64_t gap = 0;
+  Version least = 0;
+};
+
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
-                            Leave, Prepare, Retain, Unpin>;
+                            Leave, Prepare, Retain, Unpin, Skip>;
 
 }  // namespace tidecp::ledger

@@ -70,7 +70,7 @@ bool State::accepts(const fragments::Receipt& receipt) const {
 }
 
 bool State::accepts(const Publication& publication) const {
-  return publication.attempt == attempt && publication.version == latest_version() + 1 &&
+  return publication.attempt == attempt && publication.version == next_version() &&
          publication.through == catalog.last();
 }
 
@@ -178,6 +178,12 @@ void State::on(uint64_t /*index*/, const Prepare& prepare) {
 
 void State::on(uint64_t /*index*/, const Retain& retain) { retained_bins = retain.bins; }
 
+void State::on(uint64_t index, const Skip& skip) {
+  least_version = std::max(next_version() + skip.gap, skip.least);
+  // The workers may have staged rows under the number that is now skipped.
+  if (attempt != 0) on(index, Attempt{*workers});
+}
+
 void State::publish(uint64_t index, const Publication& publication) {
   const Published before = versions.empty() ? Published() : *latest();
   Published next{.version = publication.version,
@@ -201,7 +207,7 @@ void State::admit(const Offer& offer) {
   const Version oldest = versions.empty() ? 0 : versions.begin()->first;
   for (uint32_t place = 0; place < offer.batches.size(); ++place) {
     const BatchStub& batch = offer.batches[place];
-    if (!book.admit(batch, latest_version() + 1, oldest)) {
+    if (!book.admit(batch, next_version(), oldest)) {
       stripe.repeats.push_back(place);
       continue;
     }

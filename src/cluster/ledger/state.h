@@ -34,10 +34,12 @@ struct State {
   uint64_t pending_entries = 0;               // Admitted, and not covered by the latest version.
   std::string refusing;
   uint64_t retained_bins = 0;
+  Version least_version = 0;  // Of those to come.
 
   // Null before the first version.
   const Published* latest() const;
   Version latest_version() const { return versions.empty() ? 0 : versions.rbegin()->first; }
+  Version next_version() const { return std::max(latest_version() + 1, least_version); }
   StripeNumber published_through() const { return versions.empty() ? 0 : latest()->through; }
 
   // With retention, the first time after the latest version's window.
@@ -75,6 +77,7 @@ struct State {
   void on(uint64_t index, const Leave& leave);
   void on(uint64_t index, const Prepare& prepare);
   void on(uint64_t index, const Retain& retain);
+  void on(uint64_t index, const Skip& skip);
 
   void publish(uint64_t index, const Publication& publication);
   void admit(const Offer& offer);

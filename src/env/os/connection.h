@@ -21,7 +21,7 @@ namespace asio = boost::asio;
 using asio::awaitable;
 using asio::ip::tcp;
 
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 inline constexpr Duration kHandshakeTimeout = 10s;
 
 struct Preamble {
@@ -36,6 +36,7 @@ struct Hello {
   NodeId from = 0;
   NodeId to = 0;
   std::string address;
+  Badge badge;
 };
 
 // Who this node is. `tls` is null without credentials.
@@ -44,6 +45,7 @@ struct Identity {
   NodeId self = 0;
   std::string address;
   std::shared_ptr<asio::ssl::context> tls;
+  std::function<Badge()> badge = [] { return Badge(); };  // Any thread may call it.
 };
 
 struct HostPort {

@@ -177,11 +177,19 @@ std::string Folder::seal_name() const {
                      status.st_ctim.tv_nsec);
 }
 
-bool Folder::is_sealed() { return std::ranges::binary_search(list(), seal_name()); }
+bool Folder::is_copy() {
+  const std::vector<std::string> names = list();
+  const auto is_record = [](const std::string& name) {
+    return name.starts_with(kSeal) && name != kSeal;
+  };
+  return std::ranges::any_of(names, is_record) && !std::ranges::binary_search(names, seal_name());
+}
 
 void Folder::seal() {
+  if (std::ranges::binary_search(list(), seal_name())) return;
+  // The old record goes first, or a crash in between would make this folder look like a copy.
   for (const std::string& name : list()) {
-    if (name.starts_with(kSeal)) remove(name);
+    if (name.starts_with(kSeal) && name != kSeal) remove(name);
   }
   open(kSeal)->sync();
   open(seal_name());

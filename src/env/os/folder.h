@@ -21,7 +21,7 @@ class Folder final : public Disk {
   void remove(const std::string& name) override;
   void sync_names() override;
   uint64_t free_bytes() override;
-  bool is_sealed() override;
+  bool is_copy() override;
   void seal() override;
 
  private:

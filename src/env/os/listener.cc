@@ -97,13 +97,14 @@ awaitable<void> Listener::pass_to_lane(std::shared_ptr<Connection> connection) {
 // A caller sends nothing until it is welcomed, and has given up its older connection before it
 // dials. So if only the last one welcomed delivers, the lane keeps its order.
 awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lane) {
-  NodeId peer = 0;
+  Hello hello;
   try {
-    peer = co_await greet(*connection);
+    hello = co_await greet(*connection);
   } catch (const std::exception& error) {
     complain(cause_of(error));
     co_return;
   }
+  const NodeId peer = hello.from;
   if (const auto older = std::exchange(newest_[size_t(lane)][peer], connection).lock()) {
     older->close();
   }
@@ -111,22 +112,24 @@ awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lan
   connection->keep_open();
   for (;;) {
     std::vector<Bytes> messages = co_await connection->read_frames(kMaxMessageBytes);
-    if (!connection->socket().is_open()) co_return;
+    if (!connection->socket().is_open() || !handlers_.objection(hello).empty()) co_return;
     handlers_.received(peer, lane, std::move(messages));
   }
 }
 
-awaitable<NodeId> Listener::greet(Connection& connection) {
+awaitable<Hello> Listener::greet(Connection& connection) {
   connection.tune(kCallerSilence);
   connection.close_after(2 * kHandshakeTimeout);
   if (identity_.tls) co_await connection.start_tls(*identity_.tls, asio::ssl::stream_base::server);
   const auto hello = wire::decode<Hello>(co_await connection.read_greeting());
-  if (const std::string cause = refusal(hello, identity_); !cause.empty()) {
+  std::string cause = refusal(hello, identity_);
+  if (cause.empty()) cause = handlers_.objection(hello);
+  if (!cause.empty()) {
     co_await connection.write_frame(cause);
     throw Error(Code::kInvalid, "node {} called for node {}, but {}", hello.from, hello.to, cause);
   }
-  handlers_.greeted(hello.from, address_of(hello, connection.socket()));
-  co_return hello.from;
+  handlers_.greeted(hello, address_of(hello, connection.socket()));
+  co_return hello;
 }
 
 // Callers redial twice a second, and must not flood the log.

@@ -16,7 +16,9 @@ class Listener {
  public:
   // Called on the lanes' threads.
   struct Handlers {
-    std::function<void(NodeId peer, const std::string& address)> greeted;
+    // Why the caller is not, or is no longer, the member that it says it is. Or else nothing.
+    std::function<std::string(const Hello& hello)> objection;
+    std::function<void(const Hello& hello, const std::string& address)> greeted;
     std::function<void(NodeId peer, Lane lane, std::vector<Bytes> messages)> received;
   };
 
@@ -30,7 +32,7 @@ class Listener {
   awaitable<void> accept();
   awaitable<void> pass_to_lane(std::shared_ptr<Connection> connection);
   awaitable<void> serve(std::shared_ptr<Connection> connection, Lane lane);
-  awaitable<NodeId> greet(Connection& connection);
+  awaitable<Hello> greet(Connection& connection);
   void complain(std::string_view cause);
 
   LaneContexts& contexts_;

@@ -12,6 +12,7 @@
 #include "env/os/node_lock.h"
 #include "env/os/tcp_network.h"
 #include "env/os/thread_cache.h"
+#include "env/os/witness_file.h"
 
 namespace tidecp::os {
 namespace {
@@ -35,12 +36,14 @@ uint64_t random_seed() {
 struct RealEnv::Parts {
   Parts(Env& env, const Options& options)
       : folder(env, options.dir, options.disk_quota_bytes),
+        witness(env, options.witness_dir, options.dir),
         network(env, identity_of(options), options.listen) {
     for (const auto& [peer, address] : options.fixed_addresses) network.fix_address(peer, address);
   }
 
   NodeLock lock;
   Folder folder;
+  WitnessFile witness;
   TcpNetwork network;
   ThreadCache threads;
   std::atomic<uint64_t> random_state = random_seed();
@@ -93,5 +96,6 @@ void RealEnv::die(std::string_view cause) { os::die(cause); }
 
 Network& RealEnv::network() { return parts_->network; }
 Disk& RealEnv::disk() { return parts_->folder; }
+Witness& RealEnv::witness() { return parts_->witness; }
 
 }  // namespace tidecp::os

@@ -15,6 +15,7 @@ struct Options {
   std::string cluster;                 // Peers that give another name are turned away.
   std::optional<std::filesystem::path> credentials;  // Turns on mutual TLS between peers.
   uint64_t disk_quota_bytes = 0;                     // A bound on the folder. 0 means none.
+  std::filesystem::path witness_dir;                 // Empty means a folder under /dev/shm.
   std::map<NodeId, std::string> fixed_addresses;     // Peers for which set_address() is ignored.
 };
 
@@ -43,6 +44,7 @@ class RealEnv final : public Env {
   [[noreturn]] void die(std::string_view cause) override;
   Network& network() override;
   Disk& disk() override;
+  Witness& witness() override;
 
  private:
   struct Parts;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <fstream>
+
 #include "env/os/scratch_folder.h"
 
 namespace tidecp::os {
@@ -25,16 +27,31 @@ class RealEnvTest : public testing::Test {
 };
 
 TEST_F(RealEnvTest, ASealOutlivesARestartButNotACopy) {
-  EXPECT_FALSE(env_->disk().is_sealed());
+  EXPECT_FALSE(env_->disk().is_copy());
   env_->disk().seal();
   env_.emplace(options_);
-  EXPECT_TRUE(env_->disk().is_sealed());
+  EXPECT_FALSE(env_->disk().is_copy());
 
   std::filesystem::copy(options_.dir, scratch_ / "copy");
   env_.emplace(Options{.dir = scratch_ / "copy"});
-  EXPECT_FALSE(env_->disk().is_sealed());
+  EXPECT_TRUE(env_->disk().is_copy());
   env_->disk().seal();
-  EXPECT_TRUE(env_->disk().is_sealed());
+  EXPECT_FALSE(env_->disk().is_copy());
+}
+
+TEST_F(RealEnvTest, AWitnessBelongsToOneFolderAndOneBoot) {
+  const Options options{.dir = scratch_ / "one", .witness_dir = scratch_ / "witnesses"};
+  EXPECT_EQ(env_.emplace(options).witness().read(), std::nullopt);
+  env_->witness().write("a longer one");
+  env_->witness().write("short");
+  EXPECT_EQ(env_.emplace(options).witness().read(), "short");
+
+  const std::filesystem::path file = *std::filesystem::directory_iterator(options.witness_dir);
+  env_.emplace(Options{.dir = scratch_ / "two", .witness_dir = options.witness_dir});
+  EXPECT_EQ(env_->witness().read(), std::nullopt);
+
+  std::fstream(file) << "the id of another boot";
+  EXPECT_EQ(env_.emplace(options).witness().read(), std::nullopt);
 }
 
 TEST_F(RealEnvTest, TasksTakeTurnsOnTheLockAndMissNoSignal) {

@@ -18,6 +18,10 @@ TcpNetwork::TcpNetwork(Env& env, Identity identity, const std::string& listen)
     : env_(env), identity_(std::move(identity)), listener_(contexts_, identity_, listen) {
   if (identity_.address.empty()) identity_.address = listener_.address();
   HostPort::parse(identity_.address);
+  identity_.badge = [this] {
+    const std::lock_guard lock(mutex_);
+    return badge_;
+  };
   raise_file_limit();
   for (size_t lane = 0; lane < kLanes; ++lane) {
     threads_.emplace_back([this, lane] {
@@ -36,10 +40,15 @@ void TcpNetwork::stop() {
 void TcpNetwork::set_receiver(Receiver receiver) {
   env_.locked([&] { receiver_ = std::move(receiver); });
   std::call_once(listening_, [this] {
-    listener_.start({.greeted =
-                         [this](NodeId peer, const std::string& address) {
+    listener_.start({.objection = std::bind_front(&TcpNetwork::objection, this),
+                     .greeted =
+                         [this](const Hello& hello, const std::string& address) {
                            const std::lock_guard lock(mutex_);
-                           redirect(peers_[peer], address);
+                           Peer& peer = peers_[hello.from];
+                           if (hello.badge.incarnation >= peer.newest ||
+                               hello.address == peer.configured) {
+                             redirect(peer, address);
+                           }
                          },
                      .received = std::bind_front(&TcpNetwork::deliver, this)});
   });
@@ -49,6 +58,7 @@ void TcpNetwork::fix_address(NodeId peer, const std::string& address) {
   HostPort::parse(address);
   const std::lock_guard lock(mutex_);
   peers_[peer].fixed = true;
+  peers_[peer].configured = address;
   redirect(peers_[peer], address);
 }
 
@@ -61,6 +71,27 @@ void TcpNetwork::set_address(NodeId peer, const std::string& address) {
   for (const auto& link : known.links) {
     if (link) link->hang_up();
   }
+}
+
+void TcpNetwork::set_badge(Badge own) {
+  const std::lock_guard lock(mutex_);
+  badge_ = own;
+}
+
+void TcpNetwork::expect(NodeId peer, Incarnation committed, Incarnation newest) {
+  const std::lock_guard lock(mutex_);
+  peers_[peer].committed = committed;
+  peers_[peer].newest = newest;
+}
+
+std::string TcpNetwork::objection(const Hello& hello) {
+  const std::lock_guard lock(mutex_);
+  if (badge_.is_foreign(hello.badge.cluster)) return "the two nodes belong to different clusters";
+  const auto found = peers_.find(hello.from);
+  if (found == peers_.end()) return "";
+  const Peer& peer = found->second;
+  if (hello.badge.incarnation >= peer.committed || hello.address == peer.configured) return "";
+  return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.configured);
 }
 
 void TcpNetwork::redirect(Peer& peer, const std::string& address) {

@@ -24,6 +24,8 @@ class TcpNetwork final : public Network {
 
   void set_receiver(Receiver receiver) override;
   void set_address(NodeId peer, const std::string& address) override;
+  void set_badge(Badge own) override;
+  void expect(NodeId peer, Incarnation committed, Incarnation newest) override;
   void send(NodeId to, Lane lane, Bytes message) override;
   void dial(NodeId to, Lane lane) override;
   void vouch_for(const std::vector<NodeId>& ascending) override;
@@ -36,12 +38,15 @@ class TcpNetwork final : public Network {
   struct Peer {
     std::string configured;  // From set_address().
     std::string address;     // That, or what the peer has told since.
+    Incarnation committed = 0;
+    Incarnation newest = 0;
     bool fixed = false;
     bool vouched = false;
     std::array<std::unique_ptr<Link>, kLanes> links;
   };
 
   Link* link(NodeId to, Lane lane);
+  std::string objection(const Hello& hello);
   void redirect(Peer& peer, const std::string& address);
   void deliver(NodeId from, Lane lane, std::vector<Bytes> messages);
 
@@ -54,6 +59,7 @@ class TcpNetwork final : public Network {
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<NodeId, Peer> peers_;
+  Badge badge_;
 
   std::array<std::atomic<uint64_t>, kLanes> sent_{};
   std::array<std::atomic<uint64_t>, kLanes> received_{};

@@ -125,6 +125,28 @@ TEST_F(TcpNetworkTest, MessagesOfAnySizeArriveWholeAndInOrder) {
   }
 }
 
+TEST_F(TcpNetworkTest, AnotherClusterAndAReplacedMachineAreTurnedAway) {
+  Peer receiver(options(1));
+  Peer old(options(0));
+  Peer successor(options(0));
+  receiver.env.network().set_badge({7, 1});
+  for (Peer* caller : {&old, &successor})
+    caller->env.network().set_address(1, receiver.env.address());
+  old.env.network().set_badge({8, 1});
+  old.flush(1, "foreign");
+  old.env.network().set_badge({7, 1});
+  old.flush(1, "member");
+  ASSERT_EQ(receiver.await(1), std::vector<Bytes>{"member"});
+
+  receiver.env.network().set_address(0, successor.env.address());
+  receiver.env.network().expect(0, 2, 2);
+  for (int i = 0; i < 3; ++i) old.flush(1, "replaced");
+  successor.flush(1, "empty");
+  EXPECT_EQ(receiver.await(2), (std::vector<Bytes>{"member", "empty"}));
+  receiver.flush(0, "reply");
+  EXPECT_EQ(successor.await(1), std::vector<Bytes>{"reply"});
+}
+
 TEST_F(TcpNetworkTest, ANodeReachesItselfAndAnyoneWhoCalled) {
   Peer first(options(0));
   Peer second(options(1));

@@ -30,8 +30,9 @@ class Drive final : public Disk {
   // The files as the node sees them now, synced or not.
   Image save() const;
 
-  // For a node that is down.
+  // For a node that is down. A restore does not show, as with a snapshot, unless it is marked.
   void restore(const Image& image);
+  void mark_copied() { copied_ = true; }
   void wipe() { restore({}); }
 
   // Keeps, drops or tears each unsynced write, and keeps or drops each unsynced change of a name.
@@ -46,6 +47,8 @@ class Drive final : public Disk {
   void remove(const std::string& name) override;
   void sync_names() override;
   uint64_t free_bytes() override;
+  bool is_copy() override { return copied_; }
+  void seal() override { copied_ = false; }
 
  private:
   class Inode;
@@ -68,6 +71,7 @@ class Drive final : public Disk {
   Scheduler& scheduler_;
   Env& env_;
   Conditions conditions_;
+  bool copied_ = false;
   Names names_;
   Names durable_names_;
   std::vector<NameChange> unsynced_;

@@ -105,6 +105,7 @@ void Machine::stop(bool power_lost) {
   }
   if (power_lost) {
     drive_.lose_power();
+    witnessed_.reset();
     clock_offset_ = scheduler_.random().between(1h, 1000h);
   }
 }

@@ -10,7 +10,7 @@ namespace tidecp::sim {
 // Builds a node's objects, as its first task. What it returns lives until the node stops.
 using Boot = std::function<std::shared_ptr<void>(Env& env)>;
 
-class Machine final : public Env {
+class Machine final : public Env, private Witness {
  public:
   // May be changed at any time.
   struct Conditions {
@@ -23,6 +23,7 @@ class Machine final : public Env {
 
   Conditions& conditions() { return conditions_; }
   Drive& drive() { return drive_; }
+  std::optional<Bytes>& witness_memory() { return witnessed_; }  // A power loss empties it.
 
   bool up() const { return up_; }
   bool booted() const { return booted_; }  // Up, and its Boot has returned.
@@ -65,9 +66,13 @@ class Machine final : public Env {
   [[noreturn]] void die(std::string_view cause) override;
   Network& network() override { return port_; }
   Disk& disk() override { return drive_; }
+  Witness& witness() override { return *this; }
 
  private:
   class Condition;
+
+  std::optional<Bytes> read() override { return witnessed_; }
+  void write(BytesView bytes) override { witnessed_ = bytes; }
 
   void stop(bool power_lost);
   void with_lock(bool held, absl::FunctionRef<void()> body);
@@ -78,6 +83,7 @@ class Machine final : public Env {
   const NodeId self_;
   Port& port_;
   Drive drive_;
+  std::optional<Bytes> witnessed_;
   Conditions conditions_;
   Process process_;
   Boot boot_;

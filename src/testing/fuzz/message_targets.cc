@@ -31,7 +31,7 @@ std::vector<Bytes> sample_messages() {
     samples.push_back(wire::encode(kind) + Bytes(4, '\0'));
   }
   const consensus::Snapshot snapshot{{1 << 30, 1000}, {{0}, {1}}};
-  samples.push_back(net::pack(consensus::Tail{snapshot, snapshot.last, {{1 << 30}}}));
+  samples.push_back(net::pack(consensus::Install{1 << 30, snapshot}, wire::encode(ClusterId())));
   return samples;
 }
 

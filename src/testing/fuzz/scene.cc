@@ -55,10 +55,11 @@ std::shared_ptr<node::Node> make_node(Env& env, NodeId id, NodeId founders) {
   node::Options options{.self = id,
                         .settings = {.rank = 2},
                         .retain_seconds = 3 * 3600,
-                        .least_control_log_bytes = 1 << 10,
+                        .control = {.least_log_bytes = 1 << 10},
                         .engine = {.first_tiles_per_node = 2, .refresh_effort = 0.002}};
-  for (NodeId founder = 0; founder < founders; ++founder) options.founders.push_back({founder});
-  if (id >= founders) options.founders.clear();
+  for (NodeId founder = 0; founder < founders; ++founder)
+    options.control.founders.push_back({founder});
+  if (id >= founders) options.control.founders.clear();
   return std::make_shared<node::Node>(env, options);
 }
 
@@ -82,6 +83,7 @@ void Scene::play(absl::FunctionRef<bool()> enough) {
 }
 
 void Scene::act() {
+  eventually(0, [&] { nodes_[0]->found(); });
   put_and_read(0, sample_flows(20, 0));
   put_and_read(1, sample_flows(400, 1));
   if (founders_ == kSceneNodes) {

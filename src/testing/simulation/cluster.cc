@@ -9,6 +9,13 @@ Cluster::Cluster(Plan plan) : plan_(std::move(plan)), world_(plan_.seed) {
     members_.insert(id);
   }
   for (const NodeId id : members_) start(id);
+  world_.spawn([this] {
+    for (NodeId id = 0;; id = (id + 1) % plan_.nodes) {
+      world_.run_for(50ms);
+      if (newest_state().settings) return;
+      ask(id, [](node::Node& node) { node.found(); });
+    }
+  });
 }
 
 void Cluster::start(NodeId id) {
@@ -23,7 +30,7 @@ void Cluster::start(NodeId id) {
   machine(id).start([this, id](Env& env) {
     node::Options options = plan_.options;
     options.self = id;
-    options.founders = founders_;
+    options.control.founders = id < plan_.nodes ? founders_ : decltype(founders_)();
     auto node = std::make_shared<node::Node>(env, std::move(options));
     nodes_[id] = node.get();
     return node;
@@ -33,20 +40,17 @@ void Cluster::start(NodeId id) {
 void Cluster::stop(NodeId id, bool power_lost) {
   highest_version();
   absentees();
+  if (power_lost) arrived_.erase(id);
   power_lost ? machine(id).lose_power() : machine(id).crash();
 }
 
-// Once the membership has changed, no node is told of founders: one with an empty disk would take
-// them for the whole cluster.
 void Cluster::install(NodeId id) {
-  founders_.clear();
   members_.insert(id);
   machine(id).drive().wipe();
   start(id);
 }
 
 void Cluster::retire(NodeId id) {
-  founders_.clear();
   stop(id);
   members_.erase(id);
 }
@@ -101,7 +105,7 @@ std::set<NodeId> Cluster::absentees() {
     if (ledger(id) != nullptr && ledger(id)->consensus().caught_up()) arrived_.insert(id);
     if (!arrived_.contains(id)) absent.insert(id);
   }
-  return arrived_.empty() ? std::set<NodeId>() : absent;
+  return absent;
 }
 
 }  // namespace tidecp::simulation

@@ -8,7 +8,8 @@
 
 namespace tidecp::simulation {
 
-// Whole nodes on simulated machines, as their operator sees them. The founders start at once.
+// Whole nodes on simulated machines, as their operator sees them. The founders start at once, and
+// the cluster is founded as soon as it can be.
 class Cluster {
  public:
   explicit Cluster(Plan plan);
@@ -53,8 +54,8 @@ class Cluster {
   std::optional<NodeId> leader();
   Version highest_version();  // That any node has ever applied.
 
-  // The nodes that have never been seen caught up, if any other has. Their disks are as good as
-  // emptied.
+  // The nodes that have not been seen caught up since their machines booted. No majority counts
+  // them.
   std::set<NodeId> absentees();
 
  private:

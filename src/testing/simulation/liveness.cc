@@ -142,7 +142,7 @@ void demand_tidiness(Cluster& cluster) {
     }
     const Bytes agreed = wire::encode(state);
     const size_t most_control_bytes =
-        3 * cluster.plan().options.least_control_log_bytes + kSnapshotRoomBytes;
+        3 * cluster.plan().options.control.least_log_bytes + kSnapshotRoomBytes;
     for (const NodeId node : cluster.members()) {
       const ledger::Ledger* ledger = cluster.ledger(node);
       if (ledger == nullptr || wire::encode(ledger->state()) != agreed) {

@@ -27,7 +27,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
                     .rebalance_cells = one_of<uint64_t>(random, {20, 100'000}),
                     .least_log_bytes = one_of<uint64_t>(random, {30'000, 100'000, 1'000'000}),
                     .refresh_effort = 0.002};
-  options.least_control_log_bytes = one_of(random, {1 << 10, 1 << 13, 1 << 20});
+  options.control.least_log_bytes = one_of(random, {1 << 10, 1 << 13, 1 << 20});
   options.log.file_bytes = one_of(random, {1 << 10, 1 << 20});
 
   network.latency = one_of<Duration>(random, {100us, 300us, 2ms});

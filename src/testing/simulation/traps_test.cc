@@ -122,7 +122,7 @@ TEST_F(Traps, NodesThatCannotHearDoNotKeepTheRestFromElecting) {
 TEST_F(Traps, OneSlowDiskDoesNotKeepAClusterFromRestarting) {
   found(5);
   for (const Duration sync_latency : {2s, 4s, 8s}) {
-    for (const NodeId node : cluster().members()) cluster().stop(node, true);
+    for (const NodeId node : cluster().members()) cluster().stop(node);
     for (const NodeId node : cluster().members()) cluster().start(node);
     world().run_for(500ms);
     drive(0).conditions().sync_latency = sync_latency;
@@ -131,7 +131,7 @@ TEST_F(Traps, OneSlowDiskDoesNotKeepAClusterFromRestarting) {
   }
 }
 
-TEST_F(Traps, OneSlowDiskDoesNotKeepARestartedNodeAbstaining) {
+TEST_F(Traps, OneSlowDiskDoesNotKeepARestartedNodeFromCounting) {
   found(3);
   for (const NodeId offset : {0, 1}) {
     const NodeId leader = cluster().leader().value();
@@ -142,29 +142,14 @@ TEST_F(Traps, OneSlowDiskDoesNotKeepARestartedNodeAbstaining) {
     demand_progress(cluster(), clients(), all_but({slow}), 40s);
     drive(slow).conditions() = {};
     demand_convergence(cluster(), clients());
-    world().run_for(200s);  // A sync that has begun still takes that long.
+    world().run_for(2000s);  // A sync that has begun may take ten times as long as is typical.
   }
 }
 
-TEST_F(Traps, AFirstLeaderWithASlowDiskStillFoundsTheCluster) {
-  trial_.emplace(calm_plan(3));
-  NodeId first = 0;
-  const auto stands = [&] {
-    first = (first + 1) % 3;
-    return cluster().ledger(first) != nullptr && cluster().ledger(first)->consensus().term() > 0;
-  };
-  ASSERT_TRUE(world().run_until(stands, 5s, 10us));
-  world().run_for(100us);  // The sync of its own vote has begun.
-  drive(first).conditions().sync_latency = 200s;
-  demand_progress(cluster(), clients(), all_but({first}), 40s);
-  EXPECT_EQ(cluster().leader(), first);
-  drive(first).conditions() = {};
-}
-
-TEST_F(Traps, APollThatCannotEndDoesNotSilenceOneThatCan) {
+TEST_F(Traps, ACandidateThatCannotWinDoesNotSilenceOneThatCan) {
   found(7);
-  for (const NodeId node : cluster().members()) cluster().stop(node, true);
-  // Node 0 polls first. With 1, 2 and 6 silent and 5 emptied, it must wait for ever.
+  for (const NodeId node : cluster().members()) cluster().stop(node);
+  // Node 0 stands first. With 1, 2 and 6 silent and 5 emptied, it must wait for ever.
   drive(5).wipe();
   const auto cut = [this](std::vector<NodeId> senders, std::vector<NodeId> receivers) {
     for (const NodeId from : senders) {
@@ -188,7 +173,7 @@ TEST_F(Traps, LossyNodesDoNotKeepAClusterFromRestarting) {
     std::vector<NodeId> lossy(cluster().members().begin(), cluster().members().end());
     cluster().random().shuffle(lossy);
     lossy.resize(4);
-    for (const NodeId node : cluster().members()) cluster().stop(node, true);
+    for (const NodeId node : cluster().members()) cluster().stop(node);
     for (const NodeId node : cluster().members()) {
       cluster().start(node);
       for (const NodeId bad : lossy) world().fabric().lose_packets(bad, node, 0.5);

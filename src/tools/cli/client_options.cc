@@ -37,6 +37,25 @@ client::Credentials ClientOptions::credentials() const {
   return {token, ca_file};
 }
 
+boost::json::value ClientOptions::post_patiently(const std::string& target,
+                                                 Duration patience) const {
+  const auto give_up_at = std::chrono::steady_clock::now() + patience;
+  std::string last_cause;
+  for (size_t turn = 0;; ++turn, std::this_thread::sleep_for(200ms)) {
+    try {
+      const client::Response response =
+          client::Connection(urls[turn % urls.size()], credentials(), 3min).post(target);
+      response.require_success();
+      return response.json();
+    } catch (const Error& error) {
+      const bool overdue = turn + 1 >= urls.size() && std::chrono::steady_clock::now() > give_up_at;
+      if (error.code() != Code::kUnavailable || overdue) throw;
+      if (std::exchange(last_cause, error.what()) != error.what())
+        fmt::print(stderr, "waiting: {}\n", last_cause);
+    }
+  }
+}
+
 void await_acknowledged(client::Cluster& cluster) {
   constexpr Duration kPatience = 5s;
   std::optional<Version> behind;  // Any later version covers what this one lacks.

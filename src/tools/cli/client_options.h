@@ -21,6 +21,9 @@ struct ClientOptions {
   // The token is the file's, or else that of the environment's TIDECP_TOKEN.
   client::Credentials credentials() const;
   client::Cluster cluster() const { return {urls, credentials()}; }
+
+  // For a cluster that is not serving. Posts to each URL in turn while they are unavailable.
+  boost::json::value post_patiently(const std::string& target, Duration patience) const;
 };
 
 // Waits a few seconds for a version that covers all that has been acknowledged so far, as one who

@@ -138,12 +138,12 @@ void forgo_allocator_cache() {
   const std::string address = endpoint(name, peer_port);
 
   node::Options options = flags.node.options();
-  options.founders = founders(flags, address);
+  options.control.founders = founders(flags, address);
   options.self = identify(flags, address, credentials);
   options.url = (credentials ? "https://" : "http://") + endpoint(name, flags.port);
 
   std::map<NodeId, std::string> moved;
-  for (const consensus::Member& founder : options.founders) {
+  for (const consensus::Member& founder : options.control.founders) {
     if (flags.moved) moved[founder.id] = founder.address;
   }
   os::RealEnv env(
@@ -154,6 +154,7 @@ void forgo_allocator_cache() {
        .cluster = flags.cluster,
        .credentials = credentials ? std::optional(flags.node.credentials()) : std::nullopt,
        .disk_quota_bytes = flags.node.disk_limit_bytes(),
+       .witness_dir = flags.node.witness_dir(),
        .fixed_addresses = moved});
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });

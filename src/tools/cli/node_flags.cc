@@ -69,6 +69,15 @@ void NodeFlags::add_to(CLI::App& command) {
       ->capture_default_str();
   tuning_->add_flag("--bulk-load", bulk_load_,
                     "Under a lasting backlog, load faster and publish seldom");
+  tuning_
+      ->add_option(
+          "--witness-dir", witness_dir_,
+          "Where it notes that its folder is current, until a reboot [/dev/shm/tidecp-UID]")
+      ->envname("TIDECP_WITNESS_DIR")
+      ->transform([](const std::string& dir) { return std::filesystem::absolute(dir).string(); });
+  tuning_->add_flag(
+      "--trust-rebooted-disks", trust_rebooted_disks_,
+      "Resume after a power loss with any majority. Only if no snapshot is ever restored");
   tuning_->add_option("--log-level", log_level_)
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
       ->capture_default_str();
@@ -106,6 +115,7 @@ node::Options NodeFlags::options() const {
           .memory_limit_bytes = (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb())
                                 << 20,
           .queue_entries = std::max<uint64_t>(1'000'000, 2 * round_entries),
+          .control = {.trusts_rebooted_disks = trust_rebooted_disks_},
           .engine = {.strategy = strategy_names().at(partitioning_),
                      .round_entries = round_entries,
                      .rebalance_cells = 2 * round_entries,

@@ -95,6 +95,8 @@ class Children {
   std::vector<Child> all_;
 };
 
+fs::path founding_record(const Flags& flags) { return flags.dir / "founded-with"; }
+
 // Returns whether the folder's cluster was founded on other ports.
 bool claim_folder(const Flags& flags) {
   if (flags.port + 2 * flags.nodes - 1 > 65535)
@@ -102,10 +104,7 @@ bool claim_folder(const Flags& flags) {
   os::make_folder(flags.dir);
   int nodes = flags.nodes;
   int port = flags.port;
-  if (!fs::exists(flags.dir / "founded-with")) {
-    os::write_new_file(flags.dir / "founded-with", fmt::format("{} {}\n", nodes, port));
-  }
-  std::ifstream(flags.dir / "founded-with") >> nodes >> port;
+  std::ifstream(founding_record(flags)) >> nodes >> port;
   if (nodes != flags.nodes) {
     throw Error(Code::kConflict, "{} holds a cluster of {} nodes", flags.dir.string(), nodes);
   }
@@ -133,16 +132,38 @@ Child describe_node(const Flags& flags, int node, bool moved) {
   return child;
 }
 
-// Nodes that were added or removed since the founding are the operator's to start and stop.
-bool is_serving(const Flags& flags, const std::vector<Child>& children) {
+client::Connection connect(const Flags& flags, const Child& child, Duration timeout) {
   client::Credentials credentials;
   if (const std::string& dir = flags.node.credentials(); !dir.empty()) {
-    credentials = {os::Credentials::load(dir).tokens().read, dir + "/ca.pem"};
+    credentials = {os::Credentials::load(dir).tokens().admin, dir + "/ca.pem"};
   }
+  return {child.url, credentials, timeout};
+}
+
+// Founds the cluster of a new folder, or resumes that of a copied one if no member is absent.
+// Throws kUnavailable if it is too early for that.
+void set_going(const Flags& flags, const Child& asked) {
+  client::Connection connection = connect(flags, asked, 1min);
+  if (!fs::exists(founding_record(flags))) {
+    const client::Response response = connection.post("/v1/cluster/init");
+    if (response.status != 409) response.require_success();  // An earlier run may have got so far.
+    os::write_new_file(founding_record(flags), fmt::format("{} {}\n", flags.nodes, flags.port));
+    if (response.status != 409) return;
+  }
+  const client::Response response = connection.post("/v1/cluster/resume?only_copies=true");
+  response.require_success();
+  if (!response.json().at("resumed").as_bool()) return;
+  fmt::print(
+      stderr,
+      "{} was copied or restored. It goes on from what it holds, with a jump in version numbers.\n",
+      flags.dir.string());
+}
+
+// Nodes that were added or removed since the founding are the operator's to start and stop.
+bool is_serving(const Flags& flags, const std::vector<Child>& children) {
   for (const Child& asked : children | std::views::take(9)) {
     try {
-      const client::Response response =
-          client::Connection(asked.url, credentials, 10s).get("/v1/cluster");
+      const client::Response response = connect(flags, asked, 10s).get("/v1/cluster");
       response.require_success();
       const json::value cluster = response.json();
       return std::ranges::all_of(cluster.at("nodes").as_array(), [&](const json::value& node) {
@@ -184,6 +205,19 @@ void run(const Flags& flags) {
     throw Error(Code::kUnavailable, "the node at {} did not start: {}", child.url,
                 last_line(child.log()));
   };
+  auto explain_at = std::chrono::steady_clock::now() + 15s;
+  for (size_t turn = 0;; ++turn) {
+    if (!children.watch(fail)) return;
+    try {
+      set_going(flags, children.all()[turn % flags.nodes]);
+      break;
+    } catch (const Error& error) {
+      if (error.code() != Code::kUnavailable) throw;
+      if (std::chrono::steady_clock::now() < explain_at) continue;
+      explain_at += 1min;
+      fmt::print(stderr, "waiting: {}\n", error.what());
+    }
+  }
   do {
     if (!children.watch(fail)) return;
   } while (!is_serving(flags, children.all()));

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/driver.h"
+
+namespace tidecp::consensus {
+
+// Carries out an operator's word to found a cluster, or to resume one that has no quorum. It asks
+// the voters who is there, and has the one with the best log stand under a Mandate. Use it under
+// the node's lock. It must live as long as the node.
+class Mandates {
+ public:
+  Mandates(net::Rpc& rpc, Driver& driver);
+
+  // These are described in Consensus.
+  void found();
+  std::optional<Shortfall> resume(Bytes packed_record, bool only_copies);
+
+ private:
+  struct Inquiry;
+  struct Order;
+
+  struct Account {
+    Voice voice;
+    EntryId last;
+    bool has_records = false;
+    uint64_t addresses = 0;  // A checksum of those of its members.
+  };
+  using Accounts = std::map<NodeId, Account>;
+
+  Account own_account() const;
+  Accounts survey();
+  std::optional<Shortfall> carry_out(const Order& order);
+  void check_founders(const Accounts& accounts, const Shortfall& sorted) const;
+  void stand(Mandate mandate);
+
+  net::Rpc& rpc_;
+  Driver& driver_;
+};
+
+}  // namespace tidecp::consensus

@@ -1,0 +1,78 @@
+#pragma once
+
+// The one rule behind elections, commits and barriers. It takes more than half of all voters, each
+// of them sound, or else every voter, of which at most a minority is damaged. No timer enters it.
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <map>
+
+#include "consensus/log.h"
+
+namespace tidecp::consensus {
+
+// Who sent a vote or an ack, and what that node knows of its own disk.
+struct Voice {
+  BootId boot = 0;
+  Incarnation incarnation = 0;
+  Soundness soundness = Soundness::kUnproven;
+
+  // Once a later incarnation has the seat, no disk of an earlier one is known to be current.
+  Soundness as(const Member& member) const {
+    return incarnation < member.incarnation ? std::min(soundness, Soundness::kUnproven) : soundness;
+  }
+};
+
+// An operator's word that the voters who are present may go on, whatever their disks are like. They
+// are more than half of all voters, and each of them must take part.
+struct Mandate {
+  std::vector<NodeId> absent;  // Ascending.
+
+  // Unset to found a cluster. To resume one, this record is committed before any other.
+  std::optional<Bytes> record;
+
+  // Those that were found present. A later boot may have lost what this one would have objected to.
+  std::map<NodeId, BootId> boots;
+
+  bool is_outlived_by(NodeId node, BootId boot) const {
+    const auto found = boots.find(node);
+    return found != boots.end() && found->second != boot;
+  }
+};
+
+// How far one voter has come, by any measure that only grows. Zero is no answer.
+struct Say {
+  uint64_t value = 0;
+  Soundness soundness = Soundness::kUnproven;
+};
+
+// The greatest value that each kind of quorum has reached.
+struct Agreed {
+  uint64_t by_sound_majority = 0;
+  uint64_t by_everyone = 0;
+
+  bool any() const { return by_sound_majority > 0 || by_everyone > 0; }
+};
+
+Agreed count(const Members& members, const std::optional<Mandate>& mandate,
+             absl::FunctionRef<Say(const Member&)> say_of);
+
+// Why the voters that answered are no quorum.
+struct Shortfall {
+  std::vector<NodeId> absent;
+  std::vector<NodeId> unproven;
+  std::vector<NodeId> damaged;
+};
+
+// Sorts the voters by what `voice_of` gives for each, which is null for one that did not answer.
+Shortfall sort_voters(const Members& members, absl::FunctionRef<const Voice*(NodeId)> voice_of);
+bool is_quorum(const Members& members, const Shortfall& answered);
+
+// Such as "nodes 1 (b:7001) and 2 (c:7001)". A long list is cut short.
+std::string name_nodes(const Members& members, const std::vector<NodeId>& nodes);
+
+// Tells an operator what the cluster waits for, and what can be done about it.
+std::string explain(const Members& members, const Shortfall& shortfall);
+
+}  // namespace tidecp::consensus

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+
+#include "env/env.h"
+#include "env/os/descriptor.h"
+
+namespace tidecp::os {
+
+// The Witness of a real machine: a small file that is meant to lie in a tmpfs. It starts with the
+// kernel's boot id, so a reboot empties it wherever it lies.
+class WitnessFile final : public Witness {
+ public:
+  // The file is in `place`, or by default under /dev/shm, and is named after the node's `folder`.
+  // Nothing is made before the first call.
+  WitnessFile(Env& env, const std::filesystem::path& place, const std::filesystem::path& folder);
+
+  std::optional<Bytes> read() override;
+  void write(BytesView bytes) override;
+
+ private:
+  int descriptor();
+
+  Env& env_;
+  const std::filesystem::path path_;
+  std::optional<Descriptor> file_;
+  std::string boot_id_;
+};
+
+}  // namespace tidecp::os
