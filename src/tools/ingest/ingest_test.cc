@@ -241,6 +241,22 @@ TEST_F(HistoryTest, EveryRowCountsOnceWhateverHappensToItsLog) {
   }
 }
 
+TEST_F(OnceTest, LinesThatAreParsedAheadAreReadUnderTheirOwnHeader) {
+  plan_.upload.batch_entries = 5000;
+  std::string text = kHeader + rows(0, 25000) + "broken\nport,count,src,dst,ts\n";
+  for (int i = 25000; i < 65000; ++i) text += fmt::format("{},123,::1,::2,1700000000\n\n", i);
+  write("a.csv", text);
+  EXPECT_EQ(run(cluster_).summary(), "65001 rows in 1 file: 65000 sent, 1 broken");
+  EXPECT_THAT(messages_, HasSubstr("line 25002: "));
+  EXPECT_EQ(held(), ports({{0, 65000}}));
+  // Here both headers fit every row.
+  const std::string swapped = "src,dst,ts,count,port\n";
+  write("a.csv", kHeader + rows(1, 20000) + swapped + rows(20000, 60000));
+  cluster_.clear();
+  run(cluster_);
+  EXPECT_EQ(std::ranges::count(held(), 123), 40001);
+}
+
 TEST_F(OnceTest, SensorsKeepEqualLogsApart) {
   write("a.csv", kHeader + rows(0, 5));
   run(cluster_);

@@ -16,6 +16,7 @@ using namespace std::string_view_literals;
 
 constexpr size_t kChunkBytes = 128 << 10;
 constexpr size_t kTailBytes = 256;
+constexpr int kPipeBytes = 1 << 20;
 constexpr int kPipeWaitMs = 200;
 constexpr auto kGzipMagic = "\x1f\x8b"sv;
 
@@ -32,6 +33,7 @@ Input::Input(const std::string& path, uint64_t limit)
 Input::Input(int fd, uint64_t limit)
     : fd_(checked(fd, "open it")), limit_(limit), gzip_(std::make_unique<z_stream>()) {
   is_pipe_ = !S_ISREG(status().st_mode) || lseek(fd_, 0, SEEK_CUR) != 0;
+  if (is_pipe_) fcntl(fd_, F_SETPIPE_SZ, kPipeBytes);  // So its writer need not wait as often.
   check(inflateInit2(gzip_.get(), MAX_WBITS + 16) == Z_OK, "zlib starts");
 }
 
@@ -46,10 +48,11 @@ struct stat Input::status() const {
   return status;
 }
 
-bool Input::read(Bytes& out) {
+bool Input::read(Bytes& out, bool wait) {
+  if (packing_ == Packing::kPlain) return fill(out, wait);
   const size_t before = out.size();
   for (bool more = true; more && out.size() == before;) {
-    more = packing_ == Packing::kGzip && !raw_.empty() ? true : fill();
+    more = packing_ == Packing::kGzip && !raw_.empty() ? true : fill(raw_, wait);
     if (packing_ == Packing::kUnknown) {
       // A writer that keeps its place in a truncated file leaves a hole of zeros before its rows.
       raw_.erase(0, raw_.find_first_not_of('\0'));
@@ -66,27 +69,27 @@ bool Input::read(Bytes& out) {
   return out.size() > before;
 }
 
-bool Input::fill() {
+bool Input::fill(Bytes& into, bool wait) {
   if (offset_ >= limit_) return false;
-  const size_t old = raw_.size();
-  raw_.resize(old + kChunkBytes);
-  size_t size = is_pipe_ ? read_pipe(&raw_[old], kChunkBytes)
-                         : checked(pread(fd_, &raw_[old], kChunkBytes, offset_), "read it");
+  const size_t old = into.size();
+  into.resize(old + kChunkBytes);
+  size_t size = is_pipe_ ? read_pipe(&into[old], kChunkBytes, wait)
+                         : checked(pread(fd_, &into[old], kChunkBytes, offset_), "read it");
   // The look comes after the read, so that bytes of the file's next life are never taken.
   if (size > 0 && was_rewritten()) size = 0;
-  raw_.resize(old + size);
+  into.resize(old + size);
   offset_ += size;
-  tail_.append(raw_, raw_.size() - std::min(size, kTailBytes));
+  tail_.append(into, into.size() - std::min(size, kTailBytes));
   tail_.erase(0, tail_.size() - std::min(tail_.size(), kTailBytes));
   return size > 0;
 }
 
-size_t Input::read_pipe(char* into, size_t size) {
+size_t Input::read_pipe(char* into, size_t size, bool wait) {
   if (offset_ < piped_)
     return checked(pread(fileno(kept_.get()), into, size, offset_), "reread it");
   if (!keeping_) kept_.reset();
   pollfd readable{fd_, POLLIN, 0};
-  if (poll(&readable, 1, kPipeWaitMs) <= 0) return 0;
+  if (poll(&readable, 1, wait ? kPipeWaitMs : 0) <= 0) return 0;
   size = checked(::read(fd_, into, size), "read it");
   closed_ = size == 0;
   piped_ += size;

@@ -21,8 +21,9 @@ class Input {
   Input(const Input&) = delete;
   ~Input();
 
-  // Appends some bytes to `out`. Returns false if there are none for now.
-  bool read(Bytes& out);
+  // Appends some bytes to `out`. Returns false if there are none for now. With `wait`, a pipe is
+  // given a moment to bring some.
+  bool read(Bytes& out, bool wait);
 
   // A pipe can go back until forget(), because what it gives is kept in a temporary file.
   void rewind();
@@ -54,8 +55,8 @@ class Input {
  private:
   Input(int fd, uint64_t limit);
   bool holds_what_was_read(int fd) const;
-  bool fill();
-  size_t read_pipe(char* into, size_t size);
+  bool fill(Bytes& into, bool wait);
+  size_t read_pipe(char* into, size_t size, bool wait);
   void inflate_into(Bytes& out);
 
   using File = std::unique_ptr<FILE, int (*)(FILE*)>;

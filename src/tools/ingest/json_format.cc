@@ -69,6 +69,8 @@ class JsonFormat final : public Format {
     return Row::broken("it has {}; --column ROLE=NAME maps other names", columns.fault);
   }
 
+  std::unique_ptr<Format> clone() const override { return std::make_unique<JsonFormat>(options_); }
+
  private:
   // Whether this is the start of an object that is spread over lines. One that began on its first
   // line is a line that was cut short.

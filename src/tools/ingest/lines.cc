@@ -9,6 +9,7 @@ namespace {
 
 using namespace std::string_view_literals;
 
+constexpr size_t kBlockBytes = 512 << 10;
 constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv;
 
 void refuse_other_than_text(std::string_view start) {
@@ -32,37 +33,47 @@ void refuse_other_than_text(std::string_view start) {
 
 }  // namespace
 
-std::optional<std::string_view> Lines::next(bool complete) {
-  do {
-    if (ending_ == 0) {
-      refuse_other_than_text(text_);
-      // Only old Mac files end their lines with a bare CR.
-      const size_t first = text_.find_first_of("\r\n");
-      const size_t other = text_.find_first_not_of('\r', first);
-      if (other != text_.npos) ending_ = text_[other] == '\n' ? '\n' : '\r';
-    }
-    const size_t end = ending_ == 0 ? text_.npos : text_.find(ending_, start_);
-    if (end != text_.npos) return take(end - start_, true);
-  } while (fill());
-  if (start_ == text_.size() || !(input_->is_pipe() ? input_->is_closed() : complete)) return {};
-  if (input_->was_rewritten()) return {};  // The rest of this line is lost.
-  return take(text_.size() - start_, false);
-}
-
-bool Lines::fill() {
-  text_.erase(0, std::exchange(start_, 0));
-  if (text_.size() > kMaxBytes) text_.resize(kMaxBytes);
-  return input_->read(text_);
-}
-
-std::string_view Lines::take(size_t size, bool ended) {
-  std::string_view line = std::string_view(text_).substr(start_, std::min(size, kMaxBytes));
-  start_ += size + ended;
-  ++number_;
-  was_ended_ = ended;
+std::string_view Block::take_line(size_t& start) const {
+  const size_t size = std::min(text.find(ending, start), text.size()) - start;
+  std::string_view line = std::string_view(text).substr(start, std::min(size, Lines::kMaxBytes));
+  start += size + 1;
   if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
   while (line.ends_with('\r')) line.remove_suffix(1);
   return line;
+}
+
+std::optional<Block> Lines::next(bool complete, bool wait) {
+  size_t size = 0;
+  while (size == 0) {
+    if (text_.size() > kMaxBytes) text_.resize(kMaxBytes);
+    if (!input_->read(text_, wait)) break;
+    if (!input_->is_gzip() && text_.size() > kBlockBytes / 8) {
+      text_.reserve(kBlockBytes + kBlockBytes / 2);
+      while (text_.size() < kBlockBytes && input_->read(text_, false)) {
+      }
+    }
+    size = whole_bytes();
+  }
+  if (size == 0) {
+    if (text_.empty() || !(input_->is_pipe() ? input_->is_closed() : complete)) return {};
+    if (input_->was_rewritten()) return {};  // The rest of this line is lost.
+    size = text_.size();
+  }
+  Block block{std::exchange(text_, text_.substr(size)), ending_ == 0 ? '\n' : ending_};
+  block.text.resize(size);
+  return block;
+}
+
+// The length of the lines that have an ending.
+size_t Lines::whole_bytes() {
+  if (ending_ == 0) {
+    refuse_other_than_text(text_);
+    // Only old Mac files end their lines with a bare CR.
+    const size_t first = text_.find_first_of("\r\n");
+    const size_t other = text_.find_first_not_of('\r', first);
+    if (other != text_.npos) ending_ = text_[other] == '\n' ? '\n' : '\r';
+  }
+  return ending_ == 0 ? 0 : text_.rfind(ending_) + 1;
 }
 
 }  // namespace tidecp::ingest

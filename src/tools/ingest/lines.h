@@ -6,7 +6,17 @@
 
 namespace tidecp::ingest {
 
-// The lines of an Input, which it borrows, without their endings or a byte order mark.
+// Some lines in a row.
+struct Block {
+  Bytes text;
+  char ending = '\n';
+
+  // The line that begins at `start`, without its ending or a byte order mark. Moves `start` to the
+  // next line, or one past the end of `text` if this line has no ending.
+  std::string_view take_line(size_t& start) const;
+};
+
+// Cuts an Input, which it borrows, into blocks of lines.
 class Lines {
  public:
   // A longer line is cut to this length, and so fails to parse.
@@ -14,25 +24,17 @@ class Lines {
 
   explicit Lines(Input& input) : input_(&input) {}
 
-  // The next line, valid until the next call, or nothing for now. A last line with no ending may
-  // still be growing, so it is given only once the input is `complete`, or is a closed pipe.
+  // The next lines, or nothing for now. A last line with no ending may still be growing, so it is
+  // given only once the input is `complete`, or is a closed pipe. `wait` is as for Input::read().
   // Throws kInvalid if the input is not text.
-  std::optional<std::string_view> next(bool complete);
-
-  // Of the last line given.
-  uint64_t number() const { return number_; }
-  bool was_ended() const { return was_ended_; }
+  std::optional<Block> next(bool complete, bool wait);
 
  private:
-  bool fill();
-  std::string_view take(size_t size, bool ended);
+  size_t whole_bytes();
 
   Input* input_;
   Bytes text_;
-  size_t start_ = 0;
   char ending_ = 0;  // Known once the first line is.
-  uint64_t number_ = 0;
-  bool was_ended_ = true;
 };
 
 }  // namespace tidecp::ingest

@@ -32,7 +32,7 @@ Log::Log(Input& input, const Options& options, Complaint complain)
 
 void Log::rewind() {
   input_.rewind();
-  lines_ = Lines(input_);
+  lines_.emplace(input_);
   format_ = first_format(options_);
   replies_ = {};
   tally_ = {};
@@ -50,7 +50,7 @@ void Log::inherit(std::string header) {
 const Entry* Log::next(bool complete) {
   line_ = {};
   while (!release(false)) {
-    const auto line = lines_.next(complete);
+    const auto line = lines_->next(complete, tally_.entries > 0 ? format_.get() : nullptr);
     if (!line) return at_end(complete);
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
@@ -120,17 +120,19 @@ Entry Log::entry_of(const Row& row, std::string_view line) const {
           .count = row.count,
           .digest = tensor::cell_digest(cell, row.count),
           .name = checksum(line.substr(0, line.find_last_of("\t,;| ")), cell + row.seconds),
-          .line = lines_.number(),
-          .is_whole = lines_.was_ended()};
+          .line = lines_->number(),
+          .is_whole = lines_->was_ended()};
 }
 
 // A quoted field may span lines. But a stray quote must not swallow the good rows after it, so a
 // line that is a row by itself is never taken for a continuation.
 Row Log::parse(std::string_view line) {
-  Row row = format_->parse(line);
+  Row row = lines_->row() ? *lines_->row() : format_->parse(line);
+  if (row.kind == Kind::kNothing && !trimmed(line).empty()) lines_->format_changed();
   if (unclosed_lines_ > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&
       unclosed_.size() < Lines::kMaxBytes / 16) {
     ++unclosed_lines_;
+    lines_->format_changed();
     row = format_->parse(unclosed_.append("\n").append(line));
     if (row.kind == Kind::kBroken) {
       give_up_quote();
@@ -142,12 +144,12 @@ Row Log::parse(std::string_view line) {
   give_up_quote();
   if (row.kind == Kind::kUnclosed) {
     unclosed_ = line;
-    unclosed_from_ = lines_.number();
+    unclosed_from_ = lines_->number();
     unclosed_lines_ = 1;
   }
   if (row.kind != Kind::kEntry) return row;
   // An epoch time that has lost digits is still a number.
-  if (!lines_.was_ended() && last_time_ > 1'000'000'000 && row.seconds < last_time_ / 5) {
+  if (!lines_->was_ended() && last_time_ > 1'000'000'000 && row.seconds < last_time_ / 5) {
     return Row::broken("the last line is cut short");
   }
   last_time_ = row.seconds;
@@ -166,7 +168,7 @@ void Log::give_up_quote() {
 bool Log::count(const Row& row) {
   if (row.kind == Kind::kNothing || row.kind == Kind::kUnclosed) return false;
   if (row.kind == Kind::kBroken) {
-    count_broken(lines_.number(), row.fault);
+    count_broken(lines_->number(), row.fault);
     return false;
   }
   flush_complaints();

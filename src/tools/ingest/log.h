@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "tools/ingest/format.h"
-#include "tools/ingest/lines.h"
+#include "tools/ingest/read_ahead.h"
 #include "tools/ingest/replies.h"
 
 namespace tidecp::ingest {
@@ -45,7 +45,7 @@ class Log {
   const std::string& header() const { return header_; }
   void inherit(std::string header);
 
-  uint64_t line_number() const { return lines_.number(); }
+  uint64_t line_number() const { return lines_->number(); }
 
   // What `entry` would have been had its line been cut short. Empty unless it is the last given.
   std::vector<Entry> cut_forms(const Entry& entry);
@@ -68,7 +68,7 @@ class Log {
   Input& input_;
   const Options& options_;
   Complaint complain_;
-  Lines lines_;
+  std::optional<ReadAhead> lines_;
   std::unique_ptr<Format> format_;
   Replies replies_;
   Tally tally_;

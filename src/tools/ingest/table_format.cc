@@ -40,6 +40,8 @@ class TableFormat final : public Format {
                        nearest_.fault);
   }
 
+  std::unique_ptr<Format> clone() const override { return std::make_unique<TableFormat>(*this); }
+
  private:
   Row parse_data(std::string_view line) {
     const Csv::Outcome outcome = csv_.split(line);

@@ -38,6 +38,8 @@ class TnsFormat final : public Format {
     return row;
   }
 
+  std::unique_ptr<Format> clone() const override { return std::make_unique<TnsFormat>(*this); }
+
  private:
   static constexpr auto kMark = flows::DecimalMark::kPoint;
 

@@ -1,0 +1,89 @@
+#include "tools/ingest/read_ahead.h"
+
+#include <atomic>
+#include <future>
+
+namespace tidecp::ingest {
+namespace {
+
+// A smaller block is not worth a thread. It also shows that the input has no more for now.
+constexpr size_t kMinParallelBytes = 64 << 10;
+constexpr size_t kMaxParallelBlocks = 16;
+constexpr size_t kMaxRowsAhead = 1 << 15;  // Of one block, which may be all blank lines.
+
+std::atomic<size_t> parallel_blocks = 0;
+
+bool take_turn() {
+  for (size_t count = parallel_blocks; count < kMaxParallelBlocks;) {
+    if (parallel_blocks.compare_exchange_weak(count, count + 1)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+struct ReadAhead::Job {
+  explicit Job(Block lines) : block(std::move(lines)) {}
+  Job(const Job&) = delete;
+
+  ~Job() {
+    if (parsing.valid()) parsing.wait();
+    if (is_parallel) --parallel_blocks;
+  }
+
+  void parse(Format& format) {
+    for (size_t start = 0; start < block.text.size() && rows.size() < kMaxRowsAhead;) {
+      rows.push_back(format.parse(block.take_line(start)));
+      if (rows.size() == 1) rows.reserve(std::min(kMaxRowsAhead, 2 * block.text.size() / start));
+    }
+  }
+
+  const Block block;
+  bool is_parallel = false;
+  uint64_t changes = 0;  // Of the format, when it was cloned.
+  std::vector<Row> rows;
+  std::future<void> parsing;
+};
+
+ReadAhead::ReadAhead(Input& input) : lines_(input) {}
+
+ReadAhead::~ReadAhead() = default;
+
+std::optional<std::string_view> ReadAhead::next(bool complete, const Format* format) {
+  if (jobs_.empty() || start_ >= jobs_.front()->block.text.size()) {
+    if (!jobs_.empty()) jobs_.pop_front();
+    start_ = index_ = 0;
+    fill(complete, format);
+    if (jobs_.empty() && fault_) std::rethrow_exception(fault_);
+    if (jobs_.empty()) return {};
+    if (jobs_.front()->is_parallel) jobs_.front()->parsing.wait();
+  }
+  const Job& job = *jobs_.front();
+  const bool is_parsed = job.changes == changes_ && index_ < job.rows.size() &&
+                         job.rows[index_].kind != Row::Kind::kNothing;
+  row_ = is_parsed ? &job.rows[index_] : nullptr;
+  ++index_;
+  ++number_;
+  const std::string_view line = job.block.take_line(start_);
+  was_ended_ = start_ <= job.block.text.size();
+  return line;
+}
+
+// Reads until a block is left to the caller's thread. A line whose parsing throws is left to it too.
+void ReadAhead::fill(bool complete, const Format* format) try {
+  while (!fault_ && (jobs_.empty() || parallel_blocks < kMaxParallelBlocks)) {
+    if (jobs_.size() >= kMaxParallelBlocks) return;
+    std::optional<Block> block = lines_.next(complete, /*wait=*/jobs_.empty());
+    if (!block) return;
+    Job& job = *jobs_.emplace_back(std::make_unique<Job>(std::move(*block)));
+    job.is_parallel = format && job.block.text.size() >= kMinParallelBytes && take_turn();
+    if (!job.is_parallel) return;
+    job.changes = changes_;
+    job.parsing =
+        std::async(std::launch::async, [&job, clone = format->clone()] { job.parse(*clone); });
+  }
+} catch (const Error&) {
+  fault_ = std::current_exception();
+}
+
+}  // namespace tidecp::ingest
