@@ -2,6 +2,7 @@
 
 import gzip
 import itertools
+import json
 import os
 import random
 import shutil
@@ -16,7 +17,7 @@ from pathlib import Path
 import pytest
 
 from promises.nemesis import Cluster, eventually
-from trial import TIDECP, run
+from trial import TIDECP, StartCluster, run, tidecp
 
 HEADER = "src,dst,port,ts,count\n"
 HOSTS = (f"192.0.2.{number}" for number in itertools.count(2))
@@ -158,6 +159,15 @@ def test_logs_of_release_0_3_0_are_not_sent_again(site: Site) -> None:
     site.await_rows(range(1, 12), [1, 2, 21, 22, 23], range(31, 37))
 
 
+def test_a_log_that_was_read_in_another_way_is_refused(site: Site) -> None:
+    """Release 0.3.0 took Suricata's time of logging, which gives the log another name."""
+    flow = {"timestamp": "2026-01-01T02:01:10Z", "event_type": "flow", "src_ip": site.host, "dest_ip": "198.51.100.7"}
+    log = site.write("eve.json", json.dumps(flow | {"dest_port": 1, "flow": {"start": "2026-01-01T00:00:05Z"}}) + "\n")
+    tidecp(*site.command, "--column", "ts=timestamp", log)
+    assert "sent by an earlier release or with other flags" in site.ingest(log, status=1)
+    site.await_rows([1])
+
+
 @pytest.mark.parametrize("by_folder", [False, True], ids=["by name", "by folder"])
 def test_a_quiet_log_gets_rows_and_is_rotated_away(site: Site, by_folder: bool) -> None:
     (site.folder / "current").mkdir()
@@ -217,3 +227,11 @@ def test_random_histories_count_each_row_once(site: Site, seed: int) -> None:
                 sender.kill()
     site.ingest(site.folder)
     site.await_rows(range(1, end))
+
+
+def test_rows_that_retention_leaves_out_are_counted(start_cluster: StartCluster, tmp_path: Path) -> None:
+    site = Site(start_cluster(1, "--retain-hours", 2), tmp_path)
+    site.ingest(site.log("new.csv", [1]))
+    site.await_rows([1])
+    old = site.write("old.csv", HEADER + site.rows([2, 3, 4]).replace("1767225600", "1767000000"))
+    assert "3 sent, 3 of them outside the window" in tidecp(*site.command, old)

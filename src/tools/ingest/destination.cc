@@ -42,9 +42,10 @@ class ToCluster final : public Destination {
     return receipts;
   }
 
-  void put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    client::Sender(cluster_, {.patience = patience_})
-        .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries));
+  uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
+    return client::Sender(cluster_, {.patience = patience_})
+        .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries))
+        .outside_window;
   }
 
  private:
@@ -61,11 +62,12 @@ class ToStandardOutput final : public Destination {
 
   std::vector<Receipt> receipts(const std::string& /*producer*/) override { return {}; }
 
-  void put(const std::string& /*producer*/, uint64_t /*seq*/,
-           const tensor::Entries& entries) override {
+  uint64_t put(const std::string& /*producer*/, uint64_t /*seq*/,
+               const tensor::Entries& entries) override {
     const std::lock_guard lock(mutex_);
     fmt::print("{}", flows::encode_csv(schema_, entries, std::exchange(is_first_, false)));
     std::fflush(stdout);
+    return 0;
   }
 
  private:

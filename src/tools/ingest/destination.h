@@ -28,9 +28,11 @@ class Destination {
   // In order of seq. The newest may be missing.
   virtual std::vector<Receipt> receipts(const std::string& producer) = 0;
 
-  // Returns once the batch is acknowledged. Throws kConflict if its id has other content, and kGone
+  // Returns, once the batch is acknowledged, how many of its entries retention leaves out.
+  // Throws kConflict if its id has other content, and kGone
   // if the id is taken and its content can no longer be compared.
-  virtual void put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) = 0;
+  virtual uint64_t put(const std::string& producer, uint64_t seq,
+                       const tensor::Entries& entries) = 0;
 };
 
 // Borrows `cluster`, and tries each request for up to `patience`.

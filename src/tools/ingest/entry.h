@@ -4,6 +4,7 @@
 
 #include "base/key.h"
 #include "base/types.h"
+#include "tools/ingest/format.h"
 
 namespace tidecp::ingest {
 
@@ -17,5 +18,8 @@ struct Entry {
   bool follows_header = false;
   bool is_whole = true;  // Its line has an ending, and so was not cut short.
 };
+
+// Fills in what follows from the row and its line alone.
+Entry entry_of(const Row& row, std::string_view line, int modes);
 
 }  // namespace tidecp::ingest

@@ -33,7 +33,7 @@ std::vector<uint64_t> ports(std::initializer_list<std::pair<int, int>> spans) {
 
 class OnceTest : public IngestTest {
  protected:
-  OnceTest() { plan_.upload.batch_entries = 10; }
+  OnceTest() { plan_.upload = {.batch_entries = 10, .growth_entries = 0}; }
 
   std::vector<uint64_t> held() {
     const tensor::Entries all = cluster_.all();
@@ -161,6 +161,7 @@ class HistoryTest : public OnceTest {
     random_.seed(seed);
     plan_.upload.sensor = fmt::format("seed{}", seed);
     plan_.upload.batch_entries = 3 + below(20);
+    plan_.upload.growth_entries = below(100);
     for (const auto& file : fs::directory_iterator(folder_)) fs::remove(file);
     finished_.clear();
     text_ = kHeader;

@@ -1,7 +1,5 @@
 #include "tools/ingest/log.h"
 
-#include "base/bytes.h"
-#include "tensor/entries.h"
 #include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
@@ -11,6 +9,9 @@ using Kind = Row::Kind;
 
 // This many broken rows before any good one mean that the file is something else.
 constexpr size_t kMaxBrokenAtStart = 1000;
+
+constexpr size_t kMaxFirstLines = 1000;
+constexpr size_t kMaxFirstLineBytes = 16 << 10;
 
 std::unique_ptr<Format> first_format(const Options& options) {
   return options.schema.is_flows() ? make_table_format(options) : make_tns_format(options);
@@ -26,19 +27,21 @@ bool starts_json(std::string_view line) {
 Log::Log(Input& input, const Options& options, Complaint complain)
     : input_(input),
       options_(options),
+      modes_(options.schema.modes()),
       complain_(std::move(complain)),
-      lines_(input),
+      lines_(std::in_place, input, modes_),
       format_(first_format(options)) {}
 
 void Log::rewind() {
   input_.rewind();
-  lines_.emplace(input_);
+  lines_.emplace(input_, modes_);
   format_ = first_format(options_);
   replies_ = {};
   tally_ = {};
   last_time_ = unclosed_lines_ = 0;
   ended_ = false;
   complaints_.clear();
+  first_lines_.clear();
   inherit(inherited_);
 }
 
@@ -52,6 +55,9 @@ const Entry* Log::next(bool complete) {
   while (!release(false)) {
     const auto line = lines_->next(complete, tally_.entries > 0 ? format_.get() : nullptr);
     if (!line) return at_end(complete);
+    if (tally_.entries == 0 && first_lines_.size() < kMaxFirstLines) {
+      first_lines_.emplace_back(line->substr(0, kMaxFirstLineBytes));
+    }
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
       format_ = make_json_format(options_);
@@ -82,7 +88,10 @@ bool Log::admit(const Row& row, std::string_view line) {
   const Replies::Verdict verdict = replies_.judge(row);
   ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
   if (verdict == Replies::Verdict::kReply) return false;
-  entry_ = entry_of(row, line);
+  const ReadAhead::Parsed* const parsed = lines_->parsed();
+  entry_ = parsed && parsed->row.kind == Kind::kEntry ? parsed->entry : entry_of(row, line, modes_);
+  entry_.line = lines_->number();
+  entry_.is_whole = lines_->was_ended();
   entry_.follows_header = std::exchange(follows_header_, false);
   if (verdict == Replies::Verdict::kWait) {
     replies_.hold({entry_, std::string(line)});
@@ -109,25 +118,10 @@ bool Log::is_header(std::string_view line) const {
   return table->doubt().empty();
 }
 
-// Clusters hold names that earlier releases made, so this formula cannot change. It leaves out the
-// line's last field, which may have been cut short at an earlier run.
-Entry Log::entry_of(const Row& row, std::string_view line) const {
-  uint64_t cell = 0;
-  for (int mode = 0; mode < options_.schema.modes(); ++mode) {
-    cell += tensor::digest_term(mode, row.cell[mode]);
-  }
-  return {.cell = row.cell,
-          .count = row.count,
-          .digest = tensor::cell_digest(cell, row.count),
-          .name = checksum(line.substr(0, line.find_last_of("\t,;| ")), cell + row.seconds),
-          .line = lines_->number(),
-          .is_whole = lines_->was_ended()};
-}
-
 // A quoted field may span lines. But a stray quote must not swallow the good rows after it, so a
 // line that is a row by itself is never taken for a continuation.
 Row Log::parse(std::string_view line) {
-  Row row = lines_->row() ? *lines_->row() : format_->parse(line);
+  Row row = lines_->parsed() ? lines_->parsed()->row : format_->parse(line);
   if (row.kind == Kind::kNothing && !trimmed(line).empty()) lines_->format_changed();
   if (unclosed_lines_ > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&
       unclosed_.size() < Lines::kMaxBytes / 16) {
@@ -203,12 +197,31 @@ void Log::refuse() const {
   throw Error(Code::kInvalid, "no row of it can be read; line {}: {}", line, fault);
 }
 
+std::vector<uint64_t> Log::other_names(const Entry& first) const {
+  std::vector<uint64_t> names;
+  if (!options_.schema.is_flows()) return names;
+  for (const std::string& time : {options_.mapping[kTs], std::string("timestamp")}) {
+    if (!options_.fields.empty() && time != options_.mapping[kTs]) continue;
+    Options options = options_;
+    options.all_records = true;
+    options.mapping[kTs] = time;
+    const auto table = make_table_format(options);
+    const auto json = make_json_format(options);
+    for (const std::string& line :
+         std::span(first_lines_).first(std::min(first.line, first_lines_.size()))) {
+      const Row row = (starts_json(line) ? json : table)->parse(line);
+      if (row.kind == Kind::kEntry) names.push_back(entry_of(row, line, modes_).name);
+    }
+  }
+  return names;
+}
+
 std::vector<Entry> Log::cut_forms(const Entry& entry) {
   std::vector<Entry> forms;
   if (entry.line != entry_.line || starts_json(line_)) return forms;
   for (size_t size = line_.size(); size-- > 1;) {
     const Row row = format_->parse(line_.substr(0, size));
-    if (row.kind == Kind::kEntry) forms.push_back(entry_of(row, line_.substr(0, size)));
+    if (row.kind == Kind::kEntry) forms.push_back(entry_of(row, line_.substr(0, size), modes_));
   }
   return forms;
 }

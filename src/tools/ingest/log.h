@@ -50,12 +50,15 @@ class Log {
   // What `entry` would have been had its line been cut short. Empty unless it is the last given.
   std::vector<Entry> cut_forms(const Entry& entry);
 
+  // The names that the log has if it is read in other ways: with its replies, its other records,
+  // or the time of logging. Release 0.3.0 read some formats so, and flags can ask for it.
+  std::vector<uint64_t> other_names(const Entry& first) const;
+
   const Tally& tally() const { return tally_; }
 
  private:
   Row parse(std::string_view line);
   bool is_header(std::string_view line) const;
-  Entry entry_of(const Row& row, std::string_view line) const;
   bool count(const Row& row);
   bool admit(const Row& row, std::string_view line);
   bool release(bool hurry);
@@ -67,6 +70,7 @@ class Log {
 
   Input& input_;
   const Options& options_;
+  const int modes_;
   Complaint complain_;
   std::optional<ReadAhead> lines_;
   std::unique_ptr<Format> format_;
@@ -75,6 +79,7 @@ class Log {
   Entry entry_;
   std::string_view line_;  // That of `entry_`, until the next call.
   std::string released_line_;
+  std::vector<std::string> first_lines_;  // Up to the first entry, if that comes early.
   std::string inherited_;
   std::string header_;
   bool follows_header_ = false;

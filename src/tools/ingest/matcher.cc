@@ -84,6 +84,11 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
   for (const Entry& form : forms) {
     if (starts_.known.contains(unended(form.name))) return fetch(unended(form.name));
   }
+  for (const uint64_t name : chains_ == 0 ? log_.other_names(first) : std::vector<uint64_t>()) {
+    if (name != first.name && starts_.known.contains(name) && !fetch(name).unchecked.empty()) {
+      stop("it was sent by an earlier release or with other flags, which gave other entries");
+    }
+  }
   // Release 0.3.0 did not mark a first line that had no ending.
   for (const Entry& form : forms) {
     if (form.name == first.name || !starts_.known.contains(form.name)) continue;

@@ -9,7 +9,7 @@ namespace {
 // A smaller block is not worth a thread. It also shows that the input has no more for now.
 constexpr size_t kMinParallelBytes = 64 << 10;
 constexpr size_t kMaxParallelBlocks = 16;
-constexpr size_t kMaxRowsAhead = 1 << 15;  // Of one block, which may be all blank lines.
+constexpr size_t kMaxRowsAhead = 1 << 14;  // Of one block, which may be all blank lines.
 
 std::atomic<size_t> parallel_blocks = 0;
 
@@ -31,21 +31,24 @@ struct ReadAhead::Job {
     if (is_parallel) --parallel_blocks;
   }
 
-  void parse(Format& format) {
+  void parse(Format& format, int modes) {
     for (size_t start = 0; start < block.text.size() && rows.size() < kMaxRowsAhead;) {
-      rows.push_back(format.parse(block.take_line(start)));
-      if (rows.size() == 1) rows.reserve(std::min(kMaxRowsAhead, 2 * block.text.size() / start));
+      const std::string_view line = block.take_line(start);
+      Parsed& parsed = rows.emplace_back(Parsed{line, start, format.parse(line)});
+      if (parsed.row.kind == Row::Kind::kEntry) parsed.entry = entry_of(parsed.row, line, modes);
+      if (rows.size() == 1)
+        rows.reserve(std::min(kMaxRowsAhead, 5 * block.text.size() / start / 4));
     }
   }
 
   const Block block;
   bool is_parallel = false;
   uint64_t changes = 0;  // Of the format, when it was cloned.
-  std::vector<Row> rows;
+  std::vector<Parsed> rows;
   std::future<void> parsing;
 };
 
-ReadAhead::ReadAhead(Input& input) : lines_(input) {}
+ReadAhead::ReadAhead(Input& input, int modes) : lines_(input), modes_(modes) {}
 
 ReadAhead::~ReadAhead() = default;
 
@@ -59,17 +62,19 @@ std::optional<std::string_view> ReadAhead::next(bool complete, const Format* for
     if (jobs_.front()->is_parallel) jobs_.front()->parsing.wait();
   }
   const Job& job = *jobs_.front();
-  const bool is_parsed = job.changes == changes_ && index_ < job.rows.size() &&
-                         job.rows[index_].kind != Row::Kind::kNothing;
-  row_ = is_parsed ? &job.rows[index_] : nullptr;
+  const Parsed* const ahead = index_ < job.rows.size() ? &job.rows[index_] : nullptr;
+  const bool holds = ahead && job.changes == changes_ && ahead->row.kind != Row::Kind::kNothing;
+  parsed_ = holds ? ahead : nullptr;
   ++index_;
   ++number_;
-  const std::string_view line = job.block.take_line(start_);
+  const std::string_view line = ahead ? ahead->line : job.block.take_line(start_);
+  if (ahead) start_ = ahead->end;
   was_ended_ = start_ <= job.block.text.size();
   return line;
 }
 
-// Reads until a block is left to the caller's thread. A line whose parsing throws is left to it too.
+// Reads until a block is left to the caller's thread. A line whose parsing throws is left to it
+// too.
 void ReadAhead::fill(bool complete, const Format* format) try {
   while (!fault_ && (jobs_.empty() || parallel_blocks < kMaxParallelBlocks)) {
     if (jobs_.size() >= kMaxParallelBlocks) return;
@@ -79,8 +84,9 @@ void ReadAhead::fill(bool complete, const Format* format) try {
     job.is_parallel = format && job.block.text.size() >= kMinParallelBytes && take_turn();
     if (!job.is_parallel) return;
     job.changes = changes_;
-    job.parsing =
-        std::async(std::launch::async, [&job, clone = format->clone()] { job.parse(*clone); });
+    job.parsing = std::async(std::launch::async, [&job, modes = modes_, clone = format->clone()] {
+      job.parse(*clone, modes);
+    });
   }
 } catch (const Error&) {
   fault_ = std::current_exception();

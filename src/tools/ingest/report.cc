@@ -33,6 +33,7 @@ std::string Totals::summary() const {
   const auto mention = [&](uint64_t count, std::string_view what) {
     if (count > 0) text += fmt::format(", {} {}", count, what);
   };
+  mention(outside_window, "of them outside the window that the cluster retains");
   mention(safe - std::min(sent, safe), "sent before");
   mention(tally.entries - safe, "not acknowledged");
   mention(tally.portless, "left out for having no port (ICMP and the like)");

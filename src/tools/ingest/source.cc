@@ -14,13 +14,13 @@ struct Source::Open {
       : log(*source.input_, source.plan_.options, std::bind_front(&Source::complain, &source)),
         upload(*source.input_, log, source.plan_.options, source.plan_.upload, source.starts_,
                source.destination_, std::bind_front(&Source::say, &source)),
-        sent_earlier(source.now_.sent) {
+        sent_earlier{source.now_.sent, source.now_.outside_window} {
     log.inherit(source.inherited_header_);
   }
 
   Log log;
   Upload upload;
-  const uint64_t sent_earlier;
+  const Upload::Sent sent_earlier;
 };
 
 Source::Source(const Plan& plan, const Starts& starts, Destination& destination, Report& report)
@@ -167,7 +167,8 @@ void Source::complain(uint64_t line, std::string_view fault) {
 void Source::update_report() {
   if (open_) {
     now_.tally = open_->log.tally();
-    now_.sent = open_->sent_earlier + open_->upload.sent();
+    now_.sent = open_->sent_earlier.entries + open_->upload.sent().entries;
+    now_.outside_window = open_->sent_earlier.outside_window + open_->upload.sent().outside_window;
     now_.safe = open_->upload.safe();
     now_.bytes = input_->offset();
   }

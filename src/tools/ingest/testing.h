@@ -40,13 +40,14 @@ class FakeCluster final : public Destination {
     return receipts;
   }
 
-  void put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
+  uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
     const std::lock_guard lock(mutex_);
     const auto [stored, is_new] = batches_[producer].emplace(seq, entries);
     if (!is_new && forgets) throw Error(Code::kGone, "it can no longer be compared");
     if (stored->second != entries) throw Error(Code::kConflict, "other content");
     if (is_new) all_.append(entries);
     if (--answers_left < 0) throw Error(Code::kUnavailable, "stored, but the answer was lost");
+    return 0;
   }
 
   tensor::Entries all() {

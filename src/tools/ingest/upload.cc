@@ -1,5 +1,8 @@
 #include "tools/ingest/upload.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
 #include <thread>
 
 namespace tidecp::ingest {
@@ -11,6 +14,8 @@ constexpr size_t kMaxConflictsInARow = 100;
 
 // The longest that an entry of a pipe waits for its batch to fill.
 constexpr Duration kLinger = 1s;
+
+std::atomic<size_t> batches_in_flight = 0;  // Of all uploads.
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -61,8 +66,14 @@ bool Upload::advance(bool complete) {
     }
     if (input_.is_pipe() && !may_wait) break;
   }
-  send();
+  if (!may_grow()) send();
   return true;
+}
+
+bool Upload::may_grow() const {
+  const size_t share = settings_.growth_entries / std::max<size_t>(batches_in_flight, 1);
+  return batch_.size() + settings_.batch_entries <= share && in_flight_.valid() &&
+         in_flight_.wait_for(0s) != std::future_status::ready;
 }
 
 void Upload::add(const Entry& entry) {
@@ -87,8 +98,10 @@ void Upload::send() {
   in_flight_ =
       std::async(std::launch::async, [&destination = destination_, producer = producer_,
                                       seq = next_seq_++, batch = std::exchange(batch_, {})] {
-        destination.put(producer, seq, batch);
-        return batch.size();
+        ++batches_in_flight;
+        const absl::Cleanup landed = [] { --batches_in_flight; };
+        const uint64_t outside_window = destination.put(producer, seq, batch);
+        return Sent{batch.size(), outside_window};
       });
 }
 
@@ -99,8 +112,9 @@ void Upload::flush() {
 
 void Upload::await_acknowledgement() {
   if (!in_flight_.valid()) return;
-  const size_t entries = in_flight_.get();
-  sent_ += entries;
+  const Sent batch = in_flight_.get();
+  sent_.entries += batch.entries;
+  sent_.outside_window += batch.outside_window;
   conflicts_ = 0;
   if (lone_entries_ == 0) input_.forget();
 }
@@ -114,7 +128,7 @@ void Upload::start() {
   matcher_.emplace(log_, starts_, settings_.sensor, rival_, look_up, note_);
   chains_ = 0;
   batch_ = {};
-  sent_before_start_ = sent_;
+  sent_before_start_ = sent_.entries;
 }
 
 }  // namespace tidecp::ingest

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "flows/batch.h"
 #include "tools/ingest/matcher.h"
 
 namespace tidecp::ingest {
@@ -17,6 +18,15 @@ class Upload {
   struct Settings {
     std::string sensor = "log";  // Begins the producer's name.
     size_t batch_entries = 1 << 17;
+
+    // The cluster admits batches once for each version, however large they are. So a batch grows
+    // while the one before it is in flight, up to its share of this many entries.
+    size_t growth_entries = flows::kMaxBatchEntries;
+  };
+
+  struct Sent {
+    uint64_t entries = 0;
+    uint64_t outside_window = 0;  // Those of them that retention leaves out of the tensor.
   };
 
   Upload(Input& input, Log& log, const Options& options, const Settings& settings,
@@ -29,14 +39,15 @@ class Upload {
   // Whether the last step ended at the start of a pending log.
   bool is_blocked() const { return is_blocked_; }
 
-  uint64_t sent() const { return sent_; }  // Entries that this upload had acknowledged.
+  Sent sent() const { return sent_; }  // What this upload had acknowledged.
 
   // Entries that the cluster is known to have.
-  uint64_t safe() const { return matcher_->matched() + sent_ - sent_before_start_; }
+  uint64_t safe() const { return matcher_->matched() + sent_.entries - sent_before_start_; }
 
  private:
   bool advance(bool complete);
   void add(const Entry& entry);
+  bool may_grow() const;
   void send();
   void flush();
   void await_acknowledgement();
@@ -60,10 +71,10 @@ class Upload {
   size_t lone_entries_ = 0;  // How many more go in batches of their own.
   tensor::Entries batch_;
 
-  uint64_t sent_ = 0;
+  Sent sent_;
   uint64_t sent_before_start_ = 0;
   size_t conflicts_ = 0;
-  std::future<size_t> in_flight_;
+  std::future<Sent> in_flight_;
 };
 
 }  // namespace tidecp::ingest
