@@ -231,7 +231,5 @@ def test_random_histories_count_each_row_once(site: Site, seed: int) -> None:
 
 def test_rows_that_retention_leaves_out_are_counted(start_cluster: StartCluster, tmp_path: Path) -> None:
     site = Site(start_cluster(1, "--retain-hours", 2), tmp_path)
-    site.ingest(site.log("new.csv", [1]))
-    site.await_rows([1])
-    old = site.write("old.csv", HEADER + site.rows([2, 3, 4]).replace("1767225600", "1767000000"))
-    assert "3 sent, 3 of them outside the window" in tidecp(*site.command, old)
+    ahead = site.write("ahead.csv", HEADER + site.rows([2, 3, 4]).replace("1767225600", "4000000000"))
+    assert "3 sent, 3 of them outside the window" in tidecp(*site.command, ahead)
