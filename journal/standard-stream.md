@@ -10,6 +10,9 @@ be checkable. It has to do three things that pull apart:
   dense factors has a best fit near zero, and then "within 2%" means nothing.
 - Say how many cells a prefix has, so that a cluster's count can be checked without storing the cells.
 
+The first answer is now the scenario `classic`, and the next three sections are about it. [The second](#the-second-stream) kept its
+way of counting and replaced its traffic.
+
 ## Cells are numbered, not sampled
 
 The study's generator draws each entry from Zipf factors. How densely that fills a block depends on the
@@ -40,8 +43,92 @@ sort gets its work done for it.
 | The demo found none of its 8 scans | Clients who joined a service, a fifth of its size, made a second component that outweighed every scan. The engine also spent components on pairs that cancelled | Joiners are a sixteenth, and scans are longer and stronger (bae3243). The demo then found 7 of 8. That tuned the stream to be findable, so recall on it says little about real scans |
 | 8M entries/s from a few multiplications an entry | The guess was the shuffle of five columns, and rewriting it gained nothing. It was glibc returning each batch's memory to the kernel | 25M entries/s once the heap is kept. The binary links jemalloc |
 
-## What it does not have
+## What the classic stream does not have
 
 Hours are all the same size, where real traffic has fewer flows at night; only the counts are diurnal.
 Campaigns start on the hour. Noise rarely uses the same source, destination and port in two hours, except for
 popular destinations. Real logs are the check on all of these.
+
+## The second stream
+
+The classic stream was kind in four ways, and a design that seals hours and computes on strong rows would have been tuned to each:
+blocks filled source by source, runs of addresses with a port that follows from the destination, 26 disjoint campaigns under a rank of 32,
+and attacks that grew with the tensor. It also could not run on: its hosts were sized by its total length.
+
+| | Classic | Standard | An earlier throwaway stream with these properties |
+|---|---|---|---|
+| Mixing: pairs of source and port in an hour's first tenth, over a random tenth's | 0.55 | 1.01 | |
+| Two cells of a destination share a port | 99% | 13% | |
+| Fit at rank 32 | 0.46 | 0.337 | 0.28 |
+| Cells whose three rows each have an entry of energy over 0.01 | 46% | 37.6% | 31% |
+| Fibres of that core, for each cell | 0.068 | 0.073 | 0.084 |
+| Bytes a cell of a closed hour, as delta columns with zstd | 1.5 | 2.84 | 3.6 |
+| Million entries a second from one core | 17-25 | 10 | |
+
+The standard column's middle four rows are of 8 hours and 53.6M cells, seed 7, with the factors of 0.3.0. Those rows of the other columns
+were taken earlier with the same prototypes, at 272M and 107M cells. So the new stream folds and codes somewhat better than the throwaway one,
+and its core is larger. Its 2.84 bytes are at the low end of real logs, which took 2.8 to 3.1. It was not tuned to match either.
+
+### Keeping the count exact
+
+- **Random order.** A cell's number goes through a permutation of its block: three rounds of multiply and shift, repeated while the result
+  is too large. A service sends the first 80-98% of that permutation, which also picks who is absent in each hour.
+- **Shared cells.** Two overlapping services share a corner of their blocks. The earlier one sends it, with the sum of both values, and the
+  later one numbers its block without it. Cutting all blocks into disjoint rectangles would allow any overlap, but about triples the lanes that
+  each batch must be split over; it was not built. So a cell has at most two services, although a client has any number.
+- **Chatter that meets services.** Servers are among chatter's destinations. A table holds each server's port, and chatter that draws it
+  moves 10,000 ports up.
+- **Late rows** are the last numbers of each campaign's own hour, sent later, with repeats of any earlier cell. So they fall in strong blocks
+  too. The classic stream had separate late sensors and an echo. Raising the share to 36% gave `deep-backfill` with no other code.
+- **New hosts in known patterns.** A place among the residents gets a new address every 100 hours, at its own phase. Sliding the window of
+  residents instead would have replaced a small community within hours.
+- **Retention.** Each lane belongs to one bin, so a window's cells are a sum over lanes. An expired bin's digest needs its entries again:
+  about ten minutes of one core for an hour of the full load, by extrapolation, and the audit uses up to eight.
+
+### What went wrong
+
+The first version (6c9b47e) had a random order of cells and still mixed at only 0.81. Repeats came at a steady rate from the hour's start, so
+a third of the first entries hit the few cells already made, which a cache would have enjoyed. In a shuffled list, a cell with two entries has
+both in the first share t with chance t squared. Letting repeats follow that curve gave 1.01 (6f4b684), and the count stays a formula. It was
+found only because the census measures order against a random sample, and does not trust the construction.
+
+The census first counted neighbours among all hosts, and called the new stream less scattered than the old, 18% against 6%. Those were the
+victims of the /16 sweeps. It now counts sources.
+
+### Release 0.3.0 on it
+
+`tidecp bench --quick --server OLD`, with 51M nonzeros, 8 hours kept and 400 readers. The machine had 32 cores and was busy, so these
+show proportions and are no baseline. The first and third runs came before the change to repeats.
+
+| Nodes x threads | Rate | Load average | Entries/s a core | p99, s | Peak memory, bytes a nonzero | Peak disk | Traffic, bytes an entry |
+|---|---|---|---|---|---|---|---|
+| 1 x 5 | 1M | 16-17 | 147,000 | 4.1 | 72 | 14.7 | |
+| 1 x 5 | 1M | 29-37 | 227,000 | 12.3 | 58 | 16.7 | |
+| 3 x 2 | 500k | 17 at its start | 103,000 | 7.6 | | | |
+| 3 x 2 | 500k | 35-37 | 98,000 | 6.6 | 81 | 20.9 | 228 |
+
+The second run looks the most efficient because it was starved: it made 31 versions and 10 refreshes, against 72 and 17. So entries for each
+core mean nothing without the freshness beside them.
+
+`perf record -e cpu-clock` over the timed load of the second and fourth runs. Symbols are grouped by name, without call graphs, so a routine
+that two stages share is not split between them. Shares are sums of rounded figures.
+
+| Stage | One node, 4.4 us an entry | Three nodes, 10.2 us |
+|---|---|---|
+| Arithmetic of rounds and refreshes | 19% | 19% |
+| Decoding runs, for refreshes, merges and lookups | 8% | 7% |
+| Merging, renumbering and packing runs | 19% | 14% |
+| Looking up and storing cells | 10% | 6% |
+| Row layers and backups | 9% | 11% |
+| Digests of cells | 4% | 2% |
+| HTTP, routing, compression and checksums | 4% | 3% |
+| Dropping expired cells | 0.5% | 0.5% |
+| The kernel; on one node, half of it clears new pages | 19% | 25% |
+| libc and the allocator | 5% | 6% |
+| Other | 4% | 6% |
+
+### What it still lacks
+
+Hours are all the same size, and services and attacks start on a bin's edge. Chatter has no memory from hour to hour. Scanners do nothing else.
+A service's clients differ in their counts, but not in how many of its servers they call. The spoofed sources are all IPv6, because the
+reserved IPv4 networks are too small for them at the full load.

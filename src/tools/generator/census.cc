@@ -70,7 +70,7 @@ double adjacent_share(const Seen& seen) {
   double hosts = 0;
   double adjacent = 0;
   for (const auto& [host, bits] : seen.hosts) {
-    if (!flows::is_ipv4(host)) continue;
+    if (!flows::is_ipv4(host) || bits == kAsDestination) continue;
     ++hosts;
     adjacent += seen.hosts.contains(Key{host.high, host.low + 1}) ? 1 : 0;
   }

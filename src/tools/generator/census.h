@@ -16,7 +16,7 @@ struct Census {
   double most_new_share = 0;
   double heavy_share = 0;      // Of nonzeros: those of the three largest sources.
   double hot_share = 0;        // Of nonzeros: those of the largest destination.
-  double adjacent_share = 0;   // Of IPv4 hosts: those for which the next address is a host too.
+  double adjacent_share = 0;   // Of IPv4 sources: those for which the next address is a host too.
   double same_port_share = 0;  // How often a destination's first two cells have the same port.
 
   // The distinct pairs of source and port in the first tenth of the last hour, over those in a

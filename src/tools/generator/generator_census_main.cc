@@ -29,7 +29,7 @@ int main(int argc, char** argv) {
              100 * census.most_new_share);
   fmt::print("nonzeros of the top 3 sources {:.1f}%\n", 100 * census.heavy_share);
   fmt::print("nonzeros of the top destination {:.1f}%\n", 100 * census.hot_share);
-  fmt::print("hosts with a neighbour {:.1f}%\n", 100 * census.adjacent_share);
+  fmt::print("sources with a neighbour {:.1f}%\n", 100 * census.adjacent_share);
   fmt::print("two cells of a destination share a port {:.1f}%\n", 100 * census.same_port_share);
   fmt::print("mixing {:.3f}\n", census.mixing);
 }
