@@ -333,7 +333,8 @@ def test_tensor_files_as_other_programs_write_them(start_cluster: StartCluster, 
         "pyttb.tns": "sptensor\n3\n4 4 4\n2\n1 1 1 1.0000000000000000e+00\n2 3 4 2.5000000000000000e+00\n",
         "numpy.tns": text(*(" ".join(f"{x:.18e}" for x in row) for row in ((1, 1, 1, 1), (2, 3, 4, 2.5)))),
         "sizes.tns": "3 2\n4 4 4\n1 1 1 1\n2 3 4 2,5\n",
-        "table.tns": "i,j,k,value\n1,1,1,1\n2,3,4,2.5\n",
+        "table.tns": "sep=,\ni,j,k,value\n1,1,1,1\n2,3,4,2.5\n",
+        "commas.tns": "1 1 1 1,\n2 3 4 2.5,\n",
     }
     for name in forms:
         path = save(tmp_path, forms) / name

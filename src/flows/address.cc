@@ -18,10 +18,10 @@ std::optional<uint32_t> parse_ipv4(std::string_view text) {
   if (text.size() < 7 || text.size() > 15) return std::nullopt;
   const char* const end = text.data() + size;
   const uint64_t zeros = in_each_byte('0');
-  uint64_t front = load<uint32_t>(text.data()) | uint64_t{load<uint32_t>(text.data() + 3)} << 24;
+  uint64_t front = load<uint32_t>(&text[0]) | uint64_t{load<uint32_t>(&text[3])} << 24;
   uint64_t back = front << 8;
   if (size > 7) [[likely]] {
-    front = load<uint64_t>(text.data());
+    front = load<uint64_t>(&text[0]);
     back = load<uint64_t>(end - 8);
   }
   const uint64_t early = non_digits(front ^ zeros);

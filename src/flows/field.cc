@@ -113,8 +113,8 @@ const char* doubt_of_early(std::string_view text, uint64_t seconds, Epoch epoch)
 std::optional<uint64_t> parse_usual_epoch(std::string_view text) {
   if (text.size() < 10 || text[0] == '0') return std::nullopt;
   if (text.size() > 10 && (text[10] != '.' || !parse_few_digits(text.substr(11)))) return {};
-  const auto high = parse_few_digits({text.data(), 2});
-  const auto low = parse_few_digits({text.data() + 2, 8});
+  const auto high = parse_few_digits(text.substr(0, 2));
+  const auto low = parse_few_digits(text.substr(2, 8));
   if (!high || !low) return std::nullopt;
   return uint64_t{*high} * 100'000'000 + *low;
 }

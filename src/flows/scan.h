@@ -50,7 +50,7 @@ size_t find_byte(std::string_view text, Test test) {
   return text.size();
 }
 
-constexpr uint64_t in_each_byte(uint8_t byte) { return 0x0101010101010101 * byte; }
+constexpr uint64_t in_each_byte(uint8_t byte) { return 0x0101010101010101U * byte; }
 
 // Of a word of text from which '0' was taken by exclusive or: the top bit of each byte that was no
 // digit. A byte outside ASCII may also mark the next one.

@@ -48,7 +48,7 @@ TEST(Address, RefusesOtherText) {
 TEST(Address, AgreesWithTheCLibrary) {
   std::mt19937 random(1);
   for (int i = 0; i < 300'000; ++i) {
-    std::string text = format_address(ipv4(random() & random() & (i % 2 == 0 ? ~0U : 0x0f0f0f0f)));
+    std::string text = format_address(ipv4(random() & (i % 2 == 0 ? ~0U : 0x0f0f0f0f)));
     for (int changes = i % 3; changes > 0; --changes) {
       text.replace(random() % text.size(), random() % 2, random() % 2,
                    "..00129/:,\xba"[random() % 11]);

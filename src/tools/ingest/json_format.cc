@@ -29,7 +29,7 @@ struct Shape {
 // Whether the JSON text at `at`, which has padding after it, begins with `name`.
 bool begins_with(const char* at, std::string_view name) {
   for (; name.size() > 8; name.remove_prefix(8), at += 8) {
-    if (flows::load<uint64_t>(at) != flows::load<uint64_t>(name.data())) return false;
+    if (flows::load<uint64_t>(at) != flows::load<uint64_t>(&name[0])) return false;
   }
   return std::equal(name.begin(), name.end(), at, [](char a, char b) { return a == b; });
 }

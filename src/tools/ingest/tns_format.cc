@@ -15,7 +15,7 @@ class TnsFormat final : public Format {
     const size_t modes = options_.schema.modes();
     // Commas separate only where blanks do not, since they may be decimal marks.
     split_into(fields_, line, absl::ByAnyChar(" \t;\"\x1a"), absl::SkipEmpty());
-    if (fields_.size() != modes + 1 || fields_[0].ends_with(',')) {
+    if (fields_.size() != modes + 1 || fields_[0].ends_with(',') || fields_.back().ends_with(',')) {
       split_into(fields_, line, absl::ByAnyChar(" \t;\"\x1a,"), absl::SkipEmpty());
     }
     if (fields_.empty() || (in_header_ && is_header())) return {};
@@ -47,7 +47,7 @@ class TnsFormat final : public Format {
   // entries, each on a line. Others write both numbers and then the sizes, or names of columns.
   bool is_header() {
     const size_t modes = options_.schema.modes();
-    if (fields_.size() == 1 && fields_[0] == "sptensor") return true;
+    if (lowered(fields_[0]) == "sptensor" || fields_[0] == "sep=") return true;
     const auto is_name = [](std::string_view field) { return absl::ascii_isalpha(field[0]); };
     if (fields_.size() == modes + 1) return std::ranges::all_of(fields_, is_name);
     const auto first = flows::read_index(fields_[0], kMark);
