@@ -210,7 +210,7 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("reported_fit_is_true", model_of([*BODIES[:3], BODIES[0]])),
     ("within_two_percent", lambda r: publish(r, [0.93 * factor for factor in GOOD_MODEL])),
     ("within_two_percent", lambda r: publish(r, [factor[:1] for factor in GOOD_MODEL])),
-    ("near_the_seeded_refit", missing_component),
+    ("within_two_percent", missing_component),
 ]
 
 

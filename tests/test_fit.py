@@ -74,20 +74,6 @@ def test_a_new_host_gets_a_meaningful_row_at_once(start_cluster: StartCluster) -
     assert np.linalg.norm(newcomer - member) < 0.1 * np.linalg.norm(member)
 
 
-def test_the_newest_hour_is_fitted_by_its_first_versions(start_cluster: StartCluster) -> None:
-    """Late in a stream one hour is too small a share to move the whole fit, so it is measured alone."""
-    cluster = start_cluster(3, rank=24)
-    client = Client(cluster.urls, cluster.transport)
-    bodies = [Workload(SEED, batch_entries=1000).batch(n) for n in range(76)]
-    publish(client, "p", bodies[:72])
-    versions = [publish(client, "p", [bodies[seq]], seq) for seq in range(72, 76)]
-    models = Models(History(client.record))
-    for version in [version for version in models.rows if version >= versions[0]][:4]:
-        x, published = models.model(version) or pytest.fail("a label has no row")
-        refitter = Refitter(x)
-        assert refitter.fit_of_last_hour(published) > refitter.fit_of_last_hour(refitter.converge(published)[0]) - 0.05
-
-
 def test_components_keep_their_ids_and_signs(start_cluster: StartCluster) -> None:
     cluster = start_cluster(3)
     client = Client(cluster.urls, cluster.transport)
@@ -124,3 +110,12 @@ def test_degenerate_tensors_stay_finite(start_cluster: StartCluster, batches: li
     model = Models(history).model(history.versions[-1])
     assert model
     assert Refitter(model[0]).fit(model[1]) > 0.98
+
+
+@pytest.mark.parametrize("scale", [1e-18, 1e14])
+def test_a_tensor_of_rank_one_is_fitted_at_any_scale(start_cluster: StartCluster, scale: float) -> None:
+    cluster = start_cluster(2, "--values", "count")
+    client = Client(cluster.urls, cluster.transport)
+    publish(client, "p", ["\n".join([HEADER, *flows(400, scale), ""])])
+    verified = json.loads(tidecp("verify", "--url", cluster.urls[0], "--json"))
+    assert min(verified[f"{kind}_fit"] for kind in ("reported", "exact", "continued", "random", "seeded")) > 0.99

@@ -15,13 +15,17 @@ Small hadamard(const PerMode& parts, int skip) {
 }
 
 Eigen::VectorXd inverse_norms(const Small& gram) {
-  // Below this, the inverse would not fit in a float.
-  constexpr double kLeast = 1e-30;
+  constexpr double kLeast = 1e-70;  // Below this, the inverse would not fit in a float.
   return gram.diagonal().unaryExpr([](double x) { return x > kLeast ? 1 / std::sqrt(x) : 0; });
 }
 
+Eigen::VectorXd inverse_diagonal(const Small& normal) {
+  constexpr double kLeast = 1e-33;  // This leaves room for a normal matrix that is nearly singular.
+  return normal.diagonal().unaryExpr([](double x) { return x > kLeast ? 1 / x : 0; });
+}
+
 Small ridge_inverse(const Small& normal, double ridge) {
-  const Eigen::VectorXd scale = inverse_norms(normal);
+  const Eigen::VectorXd scale = inverse_diagonal(normal).cwiseSqrt();
   Small unit = scale.asDiagonal() * normal * scale.asDiagonal();
   // Rounding can leave a Gram matrix slightly indefinite. A larger ridge always mends that.
   for (; ridge < 1; ridge *= 100) {

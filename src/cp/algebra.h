@@ -19,6 +19,9 @@ Small hadamard(const PerMode& parts, int skip = -1);
 // 1 / sqrt of the diagonal, and 0 for a component of zeros.
 Eigen::VectorXd inverse_norms(const Small& gram);
 
+// 1 / the diagonal, and 0 where that would not fit in a float.
+Eigen::VectorXd inverse_diagonal(const Small& normal);
+
 // The inverse of `normal` with a ridge relative to its diagonal. Components of zeros stay zero.
 Small ridge_inverse(const Small& normal, double ridge);
 

@@ -118,7 +118,7 @@ void Als::trim(tensor::Matrix& part, size_t rows, const Small& normal) const {
   const double members = layout_.team().size();
   const double least =
       std::min(kTrimmedShare * energy_ / (members * members * rows), kMostTrimmed * unit());
-  cp::drop_faint(part, inverse_norms(normal).cwiseAbs2(), least);
+  cp::drop_faint(part, inverse_diagonal(normal), least);
 }
 
 Factors Als::zeros(int width) const {
@@ -135,7 +135,12 @@ Factors Als::random(int width, uint64_t seed) const {
       for (int r = 0; r < width; ++r) own(i, r) = (mix(row_seed + r) >> 40) * 0x1p-24F;
     });
   }
-  return factors(std::move(rows));
+  Factors start = factors(std::move(rows));
+  const double norm = std::pow(energy_, 0.5 / layout_.modes());
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    scale_columns(start.rows.own[mode], norm * inverse_norms(start.grams[mode]));
+  }
+  return factors(std::move(start.rows));
 }
 
 void Als::measure(Factors& factors) const {
@@ -143,11 +148,12 @@ void Als::measure(Factors& factors) const {
   layout_.team().sum({&factors.inner, 1});
 }
 
-double Als::sweep(Factors& factors, Restraint restraint) {
-  std::vector<int> order = time_near_last(layout_.modes());
-  std::rotate(order.begin(), order.end() - 2, order.end());
+double Als::sweep(Factors& factors, Restraint restraint, Order order) {
+  std::vector<int> modes = time_near_last(layout_.modes());
+  std::rotate(modes.begin(), modes.end() - 2, modes.end());
+  if (order == Order::kByNumber) std::ranges::sort(modes);
   ++sweeps_;
-  return solve(factors, order, restraint);
+  return solve(factors, modes, restraint);
 }
 
 double Als::solve_time(Factors& factors) const {
@@ -156,12 +162,13 @@ double Als::solve_time(Factors& factors) const {
 
 double Als::quick_sweep(Factors& factors) {
   ++sweeps_;
-  return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable);
+  return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable, /*sparing=*/true);
 }
 
-// If mode 0 comes first, faint rows sit out the later modes: they go unsent, and their cells
+// If `sparing`, faint rows sit out the later modes: they go unsent, and their cells
 // unread.
-double Als::solve(Factors& factors, std::span<const int> order, Restraint restraint) const {
+double Als::solve(Factors& factors, std::span<const int> order, Restraint restraint,
+                  bool sparing) const {
   tensor::Sweep passes;
   std::vector<SetAside> faint(layout_.modes());
   PerMode faint_grams(layout_.modes());
@@ -169,7 +176,7 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
   Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
   for (const int mode : order) {
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
-    const bool spares = order.front() == 0 && may_be_faint(mode);
+    const bool spares = sparing && may_be_faint(mode);
     const Small normal = hadamard(factors.grams, mode);
     tensor::Matrix& own = factors.rows.own[mode];
     tensor::Matrix kept;
@@ -209,10 +216,10 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
   return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
 }
 
-void Als::converge(Factors& factors, int most, double tolerance) {
+void Als::converge(Factors& factors, int most, double tolerance, Order order) {
   double before = -1;
   for (int done = 0; done < most; ++done) {
-    sweep(factors, Restraint::kNone);
+    sweep(factors, Restraint::kNone, order);
     const double now = fit(factors);
     if (layout_.team().agree(std::abs(now - before) <= tolerance * std::abs(now))) return;
     before = now;

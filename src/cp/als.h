@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+
 #include "cp/algebra.h"
 #include "cp/layout.h"
 
@@ -20,6 +23,14 @@ enum class Restraint : uint8_t {
   kReadable,  // Holds back components that cancel one another: they fit, but mean nothing.
 };
 
+// From a random start, neither order of the modes finds the better optimum on all tensors. On real
+// logs each beats the other by up to 6%.
+enum class Order : uint8_t {
+  kTimeFirst,  // The faster: two modes share a pass over the cells.
+  kByNumber,   // That of textbooks and of other programs.
+};
+inline constexpr std::array kOrders{Order::kByNumber, Order::kTimeFirst};
+
 // Exact alternating least squares on all of a team's cells. Methods are collective.
 class Als {
  public:
@@ -29,6 +40,7 @@ class Als {
   double energy() const { return energy_; }
   uint64_t nonzeros() const { return nonzeros_; }
   double unit() const;
+  double mean_energy() const { return energy_ / std::max<double>(nonzeros_, 1); }
   double residual_energy(const Factors& factors) const;
   double cost(const Factors& factors) const;  // That, plus a charge for cancelling.
   double fit(const Factors& factors) const;
@@ -39,14 +51,16 @@ class Als {
   Factors warm_start(const Model& model) const;
   void drop_faint(Spread& rows, const PerMode& grams) const;  // Local.
   Factors zeros(int width) const;
-  // Uniform in [0, 1), by key: the same model however the rows are spread.
+  // Uniform from zero up, with about the tensor's energy, and by key: the same model however the
+  // rows are spread.
   Factors random(int width, uint64_t seed) const;
 
   // Sets `inner`, in one pass over the cells.
   void measure(Factors& factors) const;
 
   // Solves each mode in turn, in one pass over the cells each. Returns the energy gained.
-  double sweep(Factors& factors, Restraint restraint = Restraint::kReadable);
+  double sweep(Factors& factors, Restraint restraint = Restraint::kReadable,
+               Order order = Order::kTimeFirst);
 
   // The same for only the time mode. It costs what measure() does.
   double solve_time(Factors& factors) const;
@@ -56,7 +70,7 @@ class Als {
   double quick_sweep(Factors& factors);
 
   // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
-  void converge(Factors& factors, int most, double tolerance);
+  void converge(Factors& factors, int most, double tolerance, Order order = Order::kTimeFirst);
 
   // The same for swept factors, with momentum, which crosses the long flats of ALS several times
   // faster. It holds two more copies of the rows.
@@ -66,7 +80,8 @@ class Als {
   int sweeps() const { return sweeps_; }
 
  private:
-  double solve(Factors& factors, std::span<const int> order, Restraint restraint) const;
+  double solve(Factors& factors, std::span<const int> order, Restraint restraint,
+               bool sparing = false) const;
   bool may_be_faint(int mode) const;
   void trim(tensor::Matrix& part, size_t rows, const Small& normal) const;
   double most_charge(const Small& overlap) const;

@@ -7,112 +7,163 @@
 namespace tidecp::cp {
 namespace {
 
-// What any refresh may spend, in cells swept at rank 32, some 30 ns each. A tensor is small if that
-// pays for a few sweeps.
-constexpr double kFreeWork = 2e6;
-constexpr double kSmallSweeps = 8;
+struct Policy {
+  // What any refresh may spend, in cells swept at rank 32, some 30 ns each. A tensor is small if
+  // that pays for a few sweeps, and a tiny one counts as small at any rank.
+  double free_work = 2e6;
+  double small_sweeps = 8;
+  double tiny_pieces = 100'000;
 
-// A tiny tensor is always small. If it is all new, and so inherits nothing from earlier searches,
-// and also fits poorly, where local optima differ most, it gets this many times the work.
-constexpr double kTinyPieces = 100'000;
-constexpr double kNewTensorBonus = 25;
-constexpr double kPoorFit = 0.45;
+  // Local optima differ most where a model fits poorly, or has a high rank and few cells. If such a
+  // tensor is all new, and so inherits nothing from earlier searches, it gets this many times the
+  // work.
+  double poor_fit = 0.45;
+  int high_rank = 64;
+  uint64_t few_cells = 10'000;
+  double new_tensor_bonus = 25;
 
-// They also differ at any fit when the rank is high and the cells are few.
-constexpr int kHighRank = 64;
-constexpr uint64_t kFewCells = 10'000;
+  // A model is tangled if its components have this many times its own energy, so that they cancel.
+  // ALS then creeps upward for hundreds of sweeps, and random starts may win.
+  double tangled = 1.1;
+  double tangled_bonus = 10;
+  double most_bonus = 50;  // Of the two together.
 
-// Gains, in shares of the gate's allowance.
-constexpr double kSomeGain = 0.02;
-constexpr double kUnsettled = 0.01;
-constexpr double kPromising = 0.15;
-constexpr double kLargeGain = 0.25;
-constexpr double kUpheaval = 5;
+  double settled = 1e-5;  // ALS stops once a sweep moves the fit by under this share of itself.
 
-constexpr int kMostContests = 60;
-constexpr int kMostSweeps = 8;
-constexpr int kMostIdleContests = 4;
+  // Gains, in shares of the gate's allowance.
+  double some_gain = 0.02;
+  double unsettled = 0.01;
+  double promising = 0.1;
+  double large_gain = 0.5;
+  double upheaval = 5;
 
-// About what a challenger of each kind takes.
-constexpr int kFreshSweeps = 30;
-constexpr int kRandomSweeps = 60;
-constexpr int kLuckySweeps = 100;
+  int most_contests = 60;
+  double most_idle_contests = 4;
+  double growth_for_a_contest = 0.1;  // Each such share of new energy allows another idle one.
+  int most_sweeps_on_counts = 8;
 
-// On most tensors random starts are hopeless, and two that end below this share of the fit show it.
-constexpr int kMostRandomStarts = 10;
-constexpr double kHopeless = 0.97;
+  // About what a move of each kind takes, in sweeps.
+  double contest_sweeps = 6;
+  double fresh_sweeps = 30;
+  double random_sweeps = 60;
+  double long_run = 100;
 
-void try_random_starts(Als& als, Search& search, double sweeps) {
-  for (int starts = 0, hopeless = 0; starts < kMostRandomStarts && hopeless < 2; ++starts) {
-    if (search.work() + kRandomSweeps > sweeps) return;
-    const double before = als.fit(search.incumbent());
-    const double reached = search.random_contest(std::min(sweeps - search.work(), 100.0));
-    hopeless += reached < kHopeless * before;
-    if (reached > before) search.contest();
+  // On most tensors random starts are hopeless, and two that end below this share of the fit show
+  // it.
+  int most_random_starts = 10;
+  double hopeless = 0.97;
+};
+constexpr Policy kPolicy;
+
+// Every member must make the same moves, so each choice is the root's.
+class Improver {
+ public:
+  Improver(Als& als, Search& search, Effort effort)
+      : als_(als), search_(search), effort_(effort), sweeps_(effort.sweeps) {}
+
+  void run() {
+    hold_contests();
+    if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * effort_.growth;
+    settle(sweeps_ / 3);
+    if (agree(tangled())) {
+      sweeps_ = std::max(
+          sweeps_, std::min(sweeps_ * kPolicy.tangled_bonus, effort_.sweeps * kPolicy.most_bonus));
+      settle(sweeps_ / 2);
+    }
+    if (affords(kPolicy.fresh_sweeps) && effort_.small()) search_.fresh_contest();
+    try_random_starts();
   }
-}
 
-void improve_small(Als& als, Search& search, Effort effort) {
-  double sweeps = effort.sweeps;
-  als.sweep(search.incumbent());
-  for (int contests = 0, idle = 0; contests < kMostContests; ++contests) {
-    const double gain = search.contest() / search.allowance();
-    idle = gain > kSomeGain ? 0 : idle + 1;
-    if (!(gain > kLargeGain) && (idle >= kMostIdleContests || search.work() > sweeps / 3)) break;
+ private:
+  bool agree(bool choice) const { return als_.layout().team().agree(choice); }
+  bool exceeds(double gain, double share) const {
+    return agree(gain > share * search_.allowance());
   }
-  const bool rugged = als.fit(search.incumbent()) < kPoorFit ||
-                      (search.incumbent().width() > kHighRank && als.nonzeros() < kFewCells);
-  if (effort.tiny && rugged) sweeps *= 1 + kNewTensorBonus * effort.growth;
-  als.accelerate(search.incumbent(), std::clamp(sweeps / 3, 2.0, 100.0), 1e-5);
-  if (search.work() + kFreshSweeps < sweeps) search.fresh_contest();
-  // If no refresh can afford a random start, one in several takes the work that the others saved.
-  if (effort.tiny && effort.luck * kLuckySweeps < sweeps / 2)
-    sweeps = std::max(sweeps, search.work() + kLuckySweeps);
-  try_random_starts(als, search, sweeps);
-}
+  bool affords(double sweeps) const { return search_.work() + sweeps <= sweeps_; }
 
-void improve_large(Als& als, Search& search, double growth) {
-  // A contest costs the same however little is new. So the more is, the less another must gain.
-  const double usually = std::clamp(0.03 / growth, 0.1, 1.0) * (search.has_miniature() ? 2 : 1);
-  const auto worth_more = [&](double gain, double share) {
-    return als.layout().team().agree(gain > share * search.allowance());
-  };
-  double gain = 0;
-  for (int contests = 0; contests < kMostContests; ++contests) {
-    // A miniature shows cheaply whether a sweep would pay, unless the model is far from settled.
-    const bool ask = contests > 0 && search.has_miniature() && !worth_more(gain, kUpheaval);
-    gain = ask ? search.hopeful_contest(kPromising * search.allowance()) : search.quick_contest();
-    // While there are unused columns, a contest is limited by its scouts and not by what is left.
-    const bool unused = hadamard(search.incumbent().grams).diagonal().minCoeff() == 0;
-    if (!worth_more(gain, unused ? kSomeGain : usually)) break;
+  bool rugged() const {
+    const Factors& model = search_.incumbent();
+    return als_.fit(model) < kPolicy.poor_fit ||
+           (model.width() > kPolicy.high_rank && als_.nonzeros() < kPolicy.few_cells);
   }
-  // On raw counts ALS converges slowly, and one sweep leaves most of 2% for a refit to gain.
-  if (als.layout().cells().values() != tensor::Values::kCount) return;
-  for (int sweeps = 0; sweeps < kMostSweeps && worth_more(gain, kUnsettled); ++sweeps) {
-    gain = als.sweep(search.incumbent());
+
+  bool tangled() const {
+    const Small overlap = hadamard(search_.incumbent().grams);
+    return overlap.trace() > kPolicy.tangled * overlap.sum();
   }
-}
+
+  // One contest can miss a pattern, and the next tries other hosts. Earlier refreshes have searched
+  // the old cells, so the more is new, the more contests must come up idle and the less each must
+  // gain.
+  void hold_contests() {
+    const double spare =
+        effort_.growth / kPolicy.growth_for_a_contest + sweeps_ / 3 / kPolicy.contest_sweeps;
+    const int most_idle = std::min(1 + spare, kPolicy.most_idle_contests);
+    const double enough = std::max(kPolicy.large_gain / (1 + 2 * spare), kPolicy.some_gain);
+    double gain = 0;
+    for (int contests = 0, idle = 0; contests < kPolicy.most_contests && idle < most_idle;
+         ++contests) {
+      // The scouts show whether a sweep would pay, unless the model is far from settled.
+      const bool ask = contests > 0 && !exceeds(gain, kPolicy.upheaval);
+      gain =
+          ask ? search_.hopeful_contest(std::min(kPolicy.promising, enough) * search_.allowance())
+              : search_.quick_contest();
+      // While there are unused columns, a contest is limited by its scouts and not by what is left.
+      const bool unused = hadamard(search_.incumbent().grams).diagonal().minCoeff() == 0;
+      idle = exceeds(gain, unused ? kPolicy.some_gain : enough) ? 0 : idle + 1;
+    }
+  }
+
+  void settle(double sweeps) {
+    if (sweeps >= 2)
+      return als_.accelerate(search_.incumbent(), std::min(sweeps, kPolicy.long_run),
+                             kPolicy.settled);
+    // On raw counts ALS converges slowly, and one sweep leaves most of 2% for a refit to gain.
+    if (als_.layout().cells().values() != tensor::Values::kCount) return;
+    for (int done = 0; done < kPolicy.most_sweeps_on_counts; ++done) {
+      if (!exceeds(als_.sweep(search_.incumbent()), kPolicy.unsettled)) return;
+    }
+  }
+
+  void try_random_starts() {
+    // If no refresh can afford a random start, one in several takes the work that the others saved.
+    const bool saves = sweeps_ >= 2 * kPolicy.small_sweeps && (effort_.small() || agree(tangled()));
+    if (saves && effort_.luck * kPolicy.long_run < sweeps_ / 2) {
+      sweeps_ = std::max(sweeps_, search_.work() + kPolicy.long_run);
+    }
+    for (int starts = 0, hopeless = 0;
+         starts < kPolicy.most_random_starts && hopeless < 2 && affords(kPolicy.random_sweeps);
+         ++starts) {
+      const double before = als_.fit(search_.incumbent());
+      const double reached =
+          search_.random_contest(std::min(sweeps_ - search_.work(), kPolicy.long_run));
+      hopeless += agree(reached < kPolicy.hopeless * before);
+      if (agree(reached > before)) search_.hopeful_contest(0);
+    }
+  }
+
+  Als& als_;
+  Search& search_;
+  const Effort effort_;
+  double sweeps_;  // The free work, with its bonuses.
+};
 
 }  // namespace
+
+bool Effort::small() const { return sweeps >= kPolicy.small_sweeps; }
 
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed) {
   const bool known = summary.accounts.trusted() && summary.energy > 0;
   const double growth = known ? std::min(unswept(summary.accounts) / summary.energy, 1.0) : 1;
   const double rank = settings.rank;
   const double one_sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;
-  double sweeps = kFreeWork / one_sweep;
-  const bool tiny = pieces < kTinyPieces;
-  if (tiny) sweeps = std::max(sweeps, 2 * kSmallSweeps);
-  sweeps *= settings.effort;
-  return {growth, sweeps < kSmallSweeps ? 0 : sweeps, tiny, (mix(seed) >> 11) * 0x1p-53};
+  double sweeps = kPolicy.free_work / one_sweep;
+  if (pieces < kPolicy.tiny_pieces) sweeps = std::max(sweeps, 2 * kPolicy.small_sweeps);
+  return {growth, sweeps * settings.effort, (mix(seed) >> 11) * 0x1p-53};
 }
 
 void improve(Als& als, Search& search, Effort effort) {
-  if (effort.small() && als.layout().team().size() == 1) {
-    improve_small(als, search, effort);
-  } else {
-    improve_large(als, search, effort.growth);
-  }
+  Improver(als, search, als.layout().team().agree(effort)).run();
 }
 
 }  // namespace tidecp::cp

@@ -8,18 +8,20 @@ namespace tidecp::cp {
 
 struct Effort {
   double growth = 0;  // The share of the tensor's energy that is new since the last sweep.
-  double sweeps = 0;  // What may be spent without regard to gain. Zero for a large tensor.
-  bool tiny = false;
+  // What may be spent without regard to gain, in sweeps. That is a fixed amount of work, so for a
+  // large tensor it is a small fraction of one sweep.
+  double sweeps = 0;
   double luck = 0;  // Uniform in [0, 1).
 
-  bool small() const { return sweeps > 0; }
+  // Whether a full refresh costs so little that there is no call for probes or a miniature.
+  bool small() const;
 };
 
 // `pieces` are those of the whole team's cells.
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed);
 
-// Runs contests until another is not worth its work, and leaves the incumbent swept. Collective;
-// for a small tensor, the team is of one.
+// Runs contests until another is not worth its work, spends the free work on slower moves, and
+// leaves the incumbent swept. Collective.
 void improve(Als& als, Search& search, Effort effort);
 
 }  // namespace tidecp::cp

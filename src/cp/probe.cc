@@ -20,6 +20,9 @@ constexpr double kFamiliarCosine = 0.7;
 // No scout shows that, so this share of what they leave unexplained is owed regardless.
 constexpr double kAbsorbedCounts = 0.25;
 
+// Recent changes are few, so this many on each member are a large share of them.
+constexpr double kSampleCells = 50'000;
+
 // What the rounds made of the recent changes: the model now less the model before, side by side.
 // Scouts are zero outside the rows that those changes name, so no other rows matter.
 Spread difference(const Layout& layout, const Model& now, Model before) {
@@ -81,10 +84,10 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   watch.base = {summary, frozen.rows};
 
   const std::vector<Seed> seeds =
-      draw_seeds(layout, seed_sample(layout, seed), explained,
+      draw_seeds(layout, seed_sample(layout, kSampleCells, seed), explained,
                  scout_count(context.settings.rank, recent.values()), seed);
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
-                                    unit_energy(summary.energy, summary.nonzeros));
+                                    summary.energy / std::max<double>(summary.nonzeros, 1));
   std::vector<double> found;
   found.reserve(scouts.finds.size());
   for (const auto [column, energy] : scouts.finds) {

@@ -1,18 +1,68 @@
 #include "cp/prune.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
+#include <optional>
+
+#include "base/types.h"
 
 namespace tidecp::cp {
 namespace {
 
-// Finds the cheapest components to drop from a model, one after another.
+// The best single component for a pair of them.
+struct Merger {
+  double loss = std::numeric_limits<double>::infinity();
+  std::array<Eigen::Vector2d, kMaxModes> blends;  // Per mode, how much it has of each of the two.
+};
+
+// Two components that are alike in all modes but two form a matrix of rank 2, which ALS may split
+// between them in any way. Each can then look strong although the matrix is nearly of rank 1.
+bool may_merge(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
+  constexpr double kLeastSquaredCosine = 0.5;
+  const auto alike = [&](const Small& gram) {
+    return gram(r, s) * gram(r, s) > kLeastSquaredCosine * gram(r, r) * gram(s, s);
+  };
+  return std::ranges::count_if(grams, alike) + 2 >= std::ssize(grams);
+}
+
+// Rank-1 ALS on the sum of components r and s, started at s.
+Merger merger(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
+  constexpr int kSweeps = 4;
+  const size_t modes = grams.size();
+  std::array<Eigen::Matrix2d, kMaxModes> pair;
+  Eigen::Matrix2d overlap = Eigen::Matrix2d::Ones();
+  Merger best;
+  for (size_t mode = 0; mode < modes; ++mode) {
+    pair[mode] = grams[mode](std::array{r, s}, std::array{r, s});
+    overlap.array() *= pair[mode].array();
+    best.blends[mode] = {0, 1};
+  }
+  for (size_t step = 0; step < kSweeps * modes; ++step) {
+    const size_t mode = step % modes;
+    Eigen::Array2d shared = Eigen::Array2d::Ones();
+    double normal = 1;
+    for (size_t other = 0; other < modes; ++other) {
+      if (other == mode) continue;
+      const Eigen::Vector2d inner = pair[other] * best.blends[other];
+      shared *= inner.array();
+      normal *= inner.dot(best.blends[other]);
+    }
+    if (!(normal > 0)) return {};
+    const Eigen::Vector2d& blend = best.blends[mode] = shared / normal;
+    best.loss = std::max(overlap.sum() - normal * blend.dot(pair[mode] * blend), 0.0);
+  }
+  return best;
+}
+
+// Gives up the cheapest components of a model, one after another.
 class Dropper {
  public:
   struct Choice {
-    double loss;
-    Eigen::Index component;
-    size_t mode;
+    double loss = std::numeric_limits<double>::infinity();
+    Eigen::Index component = 0;
+    size_t mode = 0;                      // The mode that is solved again,
+    std::optional<Eigen::Index> partner;  // unless the component merges into this one.
   };
 
   explicit Dropper(PerMode grams) : grams_(std::move(grams)), kept_(grams_[0].cols()) {
@@ -25,11 +75,14 @@ class Dropper {
   // Solving a whole mode again, and not just the weights, sees through blends: two components that
   // hold one strong pattern and one faint one each look strong by weight.
   Choice cheapest_for(Eigen::Index r) const {
-    Choice best{std::numeric_limits<double>::infinity(), r, 0};
+    Choice best{.component = r};
     for (size_t mode = 0; mode < grams_.size(); ++mode) {
       const double inverse = inverses_[mode](r, r);
       const double loss = inverse > 0 ? std::max(grams_[mode](r, r), 0.0) / inverse : 0;
       if (loss < best.loss) best = {loss, r, mode};
+    }
+    for (const auto [s, loss] : mergers_[r]) {
+      if (loss < best.loss) best = {loss, r, 0, s};
     }
     return best;
   }
@@ -38,10 +91,19 @@ class Dropper {
     return cheapest_for(std::ranges::min(kept_, {}, [&](auto r) { return cheapest_for(r).loss; }));
   }
 
-  // Returns how much of the dropped column each column of the chosen mode takes on.
-  Eigen::RowVectorXd drop(const Choice& choice) {
-    const auto [loss, r, mode] = choice;
+  // Makes the same change to the columns of `mix` as to those of the model.
+  void drop(const Choice& choice, PerMode& mix) {
+    const Eigen::Index r = choice.component;
     std::erase(kept_, r);
+    const bool reshaped = choice.partner ? merge(r, *choice.partner, mix) : hand_over(choice, mix);
+    for (Small& gram : grams_) gram(r, r) = 0;
+    reshaped ? invert() : downdate(r);
+  }
+
+ private:
+  // Each of these returns whether the other components changed much.
+  bool hand_over(const Choice& choice, PerMode& mix) {
+    const auto [loss, r, mode, partner] = choice;
     Eigen::RowVectorXd taken = Eigen::RowVectorXd::Zero(grams_[mode].cols());
     if (loss > 0) taken = -inverses_[mode].row(r) / inverses_[mode](r, r);
     taken[r] = -1;
@@ -52,16 +114,35 @@ class Dropper {
     const bool reshaped = (growth > 0.01 * gram.diagonal().array()).any();
     gram += Eigen::VectorXd(gram.col(r)) * taken;
     gram += taken.transpose() * Eigen::RowVectorXd(gram.row(r));
-    for (Small& other : grams_) other(r, r) = 0;
-    reshaped ? invert() : downdate(r);
-    return taken;
+    mix[mode] += Eigen::VectorXd(mix[mode].col(r)) * taken;
+    return reshaped;
   }
 
- private:
+  bool merge(Eigen::Index r, Eigen::Index s, PerMode& mix) {
+    const Merger merged = merger(grams_, r, s);
+    for (size_t mode = 0; mode < grams_.size(); ++mode) {
+      const Eigen::Vector2d& blend = merged.blends[mode];
+      Small& gram = grams_[mode];
+      gram.col(s) = blend[0] * gram.col(r) + blend[1] * gram.col(s);
+      gram.row(s) = blend[0] * gram.row(r) + blend[1] * gram.row(s);
+      mix[mode].col(s) = blend[0] * mix[mode].col(r) + blend[1] * mix[mode].col(s);
+    }
+    return true;
+  }
+
   void invert() {
     inverses_.clear();
     for (int mode = 0; mode < grams_.size(); ++mode) {
       inverses_.push_back(ridge_inverse(hadamard(grams_, mode), 1e-8));
+    }
+    const Eigen::VectorXd energy = hadamard(grams_).diagonal();
+    mergers_.assign(energy.size(), {});
+    for (const Eigen::Index r : kept_) {
+      for (const Eigen::Index s : kept_) {
+        if (std::pair(energy[r], r) < std::pair(energy[s], s) && may_merge(grams_, r, s)) {
+          mergers_[r].emplace_back(s, merger(grams_, r, s).loss);
+        }
+      }
     }
   }
 
@@ -71,10 +152,13 @@ class Dropper {
       const Eigen::VectorXd column = inverse.col(r);
       if (column[r] > 0) inverse.noalias() -= column * (column.transpose() / column[r]);
     }
+    for (auto& some : mergers_) std::erase_if(some, [r](const auto& it) { return it.first == r; });
   }
 
   PerMode grams_;
   PerMode inverses_;  // Of each mode's normal matrix.
+  // For each component, the stronger ones that it may merge into, and what each merger loses.
+  std::vector<std::vector<std::pair<Eigen::Index, double>>> mergers_;
   std::vector<Eigen::Index> kept_;
 };
 
@@ -93,8 +177,7 @@ class Narrow {
     while (dropper.kept().size() > 1) {
       const Dropper::Choice choice = dropper.cheapest();
       if (dropper.kept().size() <= width && choice.loss >= least_energy) break;
-      Small& mix = mix_[choice.mode];
-      mix += Eigen::VectorXd(mix.col(choice.component)) * dropper.drop(choice);
+      dropper.drop(choice, mix_);
     }
     for (size_t mode = 0; mode < mix_.size(); ++mode) {
       set(mode, mix_[mode](Eigen::all, dropper.kept()));

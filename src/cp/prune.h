@@ -6,8 +6,8 @@
 
 namespace tidecp::cp {
 
-// For each component, weakest first, the energy lost if it is dropped and the others take over what
-// they can of it, by solving again whichever mode loses least.
+// For each component, weakest first, the energy lost if it is given up. Either the others take over
+// what they can of it, by solving again whichever mode loses least, or it merges with one of them.
 std::vector<double> losses(const PerMode& grams);
 
 // Narrows a model to `rank` components. Returns a matrix T_n for each mode such that the factors

@@ -31,6 +31,19 @@ TEST(Prune, SeesTheFaintPatternInsideABlend) {
   EXPECT_NEAR(hadamard(grams_of(factors)).sum(), 100 + 9, 0.05);
 }
 
+// Components 0 and 1 split a matrix with singular values 10 and 1 so that neither can stand in for
+// the other by a change in one mode. Component 2 has weight 1.5.
+TEST(Prune, MergesTwoHalvesOfOnePattern) {
+  PerMode factors{Small::Identity(3, 3), Small::Identity(3, 3), Small{{1, 1, 0}, {0, 0, 1.5}}};
+  factors[0].topLeftCorner(2, 2) = Small{{10, 10}, {3, -3}};
+  factors[1].topLeftCorner(2, 2) = Small{{0.5, 0.5}, {1.0 / 6, -1.0 / 6}};
+  EXPECT_NEAR(losses(grams_of(factors))[0], 1, 0.01);
+
+  const PerMode mix = prune(grams_of(factors), 2, 0);
+  for (size_t mode = 0; mode < mix.size(); ++mode) factors[mode] *= mix[mode];
+  EXPECT_NEAR(hadamard(grams_of(factors)).sum(), 100 + 2.25, 0.05);
+}
+
 TEST(Prune, MergesTwinsAndLeavesTheSpareColumnEmpty) {
   PerMode factors(3, Small{{1, 1}, {2, 2}});
   const double energy = hadamard(grams_of(factors)).sum();

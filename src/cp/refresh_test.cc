@@ -25,7 +25,7 @@ TEST_P(RefreshTest, AnEmptyTensorHasNoComponents) {
 }
 
 TEST_P(RefreshTest, OneCellOfAnySizeIsOneComponent) {
-  for (const double count : {1e-6, 1.0, 1e15}) {
+  for (const double count : {1e-20, 1e-6, 1.0, 1e15}) {
     Replay replay(setup(4, GetParam()));
     tensor::Entries cell;
     cell.append({key(1), key(2), key(3), key(4)}, count);
@@ -34,6 +34,50 @@ TEST_P(RefreshTest, OneCellOfAnySizeIsOneComponent) {
     EXPECT_NEAR(describe(replay.summary()).components[0].weight / count, 1, 1e-3);
     EXPECT_GT(fit(replay.summary()), 0.998);
   }
+}
+
+// The fits of a short stream's last version and of its refits, with all counts scaled.
+Verification scaled_stream(study::Setup given, double scale) {
+  Replay replay(given);
+  for (int hour = 0; hour < 6; ++hour) {
+    tensor::Entries batch = ordinary_hour(hour);
+    for (double& count : batch.counts) count *= scale;
+    if (given.settings.modes == 3) batch.keys.erase(batch.keys.begin() + 2);
+    if (given.settings.modes == 5) batch.keys.insert(batch.keys.begin() + 1, batch.keys[2]);
+    replay.ingest(batch);
+    EXPECT_NEAR(fit(replay.summary()), measure(replay).fit, 0.005) << scale;
+  }
+  return replay.verify({.random_starts = 2, .contests = 2});
+}
+
+TEST_P(RefreshTest, TheScaleOfTheCountsChangesNoFit) {
+  study::Setup given = setup(3, GetParam());
+  for (const int modes : {3, 4, 5}) {
+    given.settings.modes = modes;
+    const Verification plain = scaled_stream(given, 1);
+    for (const double scale : {1e-18, 1e-9, 1e9, 1e17}) {
+      SCOPED_TRACE(fmt::format("{} modes, scaled by {}", modes, scale));
+      const Verification found = scaled_stream(given, scale);
+      EXPECT_NEAR(found.fit, plain.fit, 0.002);
+      EXPECT_NEAR(found.continued, plain.continued, 0.002);
+      EXPECT_NEAR(found.random, plain.random, 0.002);
+      EXPECT_NEAR(found.seeded, plain.seeded, 0.002);
+    }
+  }
+}
+
+TEST_P(RefreshTest, ATensorOfRankOneIsOneComponentAtAnyScale) {
+  for (const double scale : {1e-18, 1e18}) {
+    Replay replay(setup(4, GetParam()));
+    for (int hour = 0; hour < 40; ++hour) replay.ingest(block(1, hour, scale / 9));
+    EXPECT_THAT(live_ids(replay.summary()), ElementsAre(1)) << scale;
+    EXPECT_GT(measure(replay).fit, 0.995) << scale;
+  }
+}
+
+TEST(Verify, FailsIfNoRefitExplainsAnything) {
+  EXPECT_LT(Verification{.nonzeros = 1}.ratio(), kPromisedRatio);
+  EXPECT_EQ((Verification{.fit = 0.2, .continued = 0.2, .seeded = 0.4}.ratio()), 0.5);
 }
 
 TEST_P(RefreshTest, AHugeCountAmongOrdinaryOnesIsFitted) {
@@ -99,7 +143,7 @@ TEST(Refresh, CatchesUpWithRoundsAndMovesThatCameMeanwhile) {
   const Verification found = replay.verify({});
   EXPECT_EQ(replay.summary().nonzeros, found.nonzeros);
   EXPECT_GT(found.fit, 0.99 * found.seeded);
-  EXPECT_GT(found.newest_fit, found.newest_refit - 0.01);
+  EXPECT_GT(predicted(replay, {key(0), key(0), key(0), key(6)}), 0.9);
   EXPECT_TRUE(replay.members()[1].model.rows.empty());
 }
 
@@ -195,7 +239,7 @@ TEST(Refresh, WorksWithThreeModesAndWithFive) {
       if (modes == 5) batch.keys.insert(batch.keys.begin() + 1, std::vector(batch.size(), key(7)));
       replay.ingest(batch);
       const Verification found = replay.verify({});
-      EXPECT_GT(found.fit, 0.98 * std::max({found.continued, found.random, found.seeded}));
+      EXPECT_GT(found.ratio(), kPromisedRatio);
     }
   }
 }

@@ -15,13 +15,13 @@ using tensor::Matrix;
 // Scouts that are more alike than this have found the same thing.
 constexpr double kSameCosine = 0.5;
 
-Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode) {
+Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode, float height) {
   std::bitset<4096> maybe;
   for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
   Matrix rows(keys.size(), seeds.size());
   for_each_row(keys.size(), [&](size_t i) {
     if (!maybe[keys[i].low % maybe.size()]) return;
-    for (size_t s = 0; s < seeds.size(); ++s) rows(i, s) = keys[i] == seeds[s][mode] ? 1 : 0;
+    for (size_t s = 0; s < seeds.size(); ++s) rows(i, s) = keys[i] == seeds[s][mode] ? height : 0;
   });
   return rows;
 }
@@ -57,15 +57,19 @@ PerMode Scouts::choice(size_t count) const {
 }
 
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   int passes, double unit, const Weights& weights) {
+                   int passes, double mean_energy, const Weights& weights) {
   if (seeds.empty()) return {};
   const int modes = layout.modes();
-  Scouts scouts{{}, PerMode(modes, Small::Identity(seeds.size(), seeds.size()))};
+  const double unit = unit_energy(mean_energy, 1);
+  // A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
+  // no product of its rows leaves the range of floats, whatever the scale of the tensor.
+  const double square = std::pow(mean_energy, 1.0 / modes);
+  Scouts scouts{{}, PerMode(modes, square * Small::Identity(seeds.size(), seeds.size()))};
   PerMode& shared = scouts.shared;
   shared.resize(modes);
   std::vector<Small*> sums;
   for (int mode = 0; mode < modes; ++mode) {
-    scouts.rows.own.push_back(indicators(layout.keys(mode), seeds, mode));
+    scouts.rows.own.push_back(indicators(layout.keys(mode), seeds, mode, std::sqrt(square)));
     shared[mode] = tensor::cross(explained.own[mode], scouts.rows.own[mode]);
     sums.push_back(&shared[mode]);
   }
@@ -80,7 +84,7 @@ Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<cons
     Matrix& own = scouts.rows.own[mode];
     layout.mttkrp(scouts.rows, mode, own);
     tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
-    scale_columns(own, inverse_norms(normal).cwiseAbs2());
+    scale_columns(own, inverse_diagonal(normal));
     sparsify(own, normal.diagonal(), unit);
     scouts.grams[mode] = weights.empty() ? tensor::gram(own) : weigh(own, weights[mode]);
     layout.share(scouts.rows, mode);

@@ -26,9 +26,10 @@ struct Scouts {
 inline int quick_passes(int modes) { return modes + modes / 2; }
 
 // Starts a scout at each seed, and solves their modes in turn, `passes` times in all, against the
-// layout's cells less `explained`, of which only the owners' rows are read. `unit` is as in
-// sparsify(). With `weights`, all products are weighted, and so are the rows returned. Collective.
+// layout's cells less `explained`, of which only the owners' rows are read. `mean_energy` is that
+// of the tensor's cells. With `weights`, all products are weighted, and so are the rows returned.
+// Collective.
 Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
-                   int passes, double unit, const Weights& weights = {});
+                   int passes, double mean_energy, const Weights& weights = {});
 
 }  // namespace tidecp::cp

@@ -16,6 +16,14 @@ constexpr double kNegligible = 3e-7;
 // A scout grows once the incumbent makes way for it, so it need not beat the weakest outright.
 constexpr double kRival = 0.8;
 
+// A search sends this many times the scouts of a probe. A pass over the cells costs little more for
+// them, and they often make another contest needless.
+constexpr size_t kMoreScouts = 2;
+
+// On each member. A community that rivals the weakest component then has several cells in the
+// sample for each of its hosts, which tells it from the hundreds that do not.
+constexpr double kSampleCells = 200'000;
+
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
 
@@ -34,7 +42,7 @@ Search::Search(Als& als, Factors start, uint64_t seed, std::optional<Miniature> 
       incumbent_(std::move(start)),
       seed_(mix(seed)),
       miniature_(std::move(miniature)),
-      sample_(seed_sample(scouted(), seed)) {}
+      sample_(seed_sample(scouted(), kSampleCells, seed)) {}
 
 void Search::estimate_incumbent(double inner, double doubt) {
   incumbent_.inner = inner;
@@ -124,7 +132,7 @@ std::optional<Factors> Search::quick_challenger(double least_promise) {
 
 double Search::random_contest(int most_sweeps) {
   Factors challenger = als_.random(incumbent_.width(), ++seed_);
-  als_.sweep(challenger);
+  als_.sweep(challenger, Restraint::kReadable, kOrders[seed_ % kOrders.size()]);
   als_.accelerate(challenger, most_sweeps, 2e-5);
   const double reached = als_.fit(challenger);
   judge(std::move(challenger), kClearWin * allowance());
@@ -156,10 +164,10 @@ Scouts Search::scout_miniature(PerMode& grams) {
 }
 
 Scouts Search::scout(const Spread& explained, int passes) {
-  // In a miniature scouts are cheap, and more of them make a second contest needless.
-  const size_t count = scout_count(incumbent_.width(), sample_.values()) * (miniature_ ? 2 : 1);
-  const std::vector<Seed> seeds = draw_seeds(scouted(), sample_, explained, count, ++seed_);
-  Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.unit(),
+  const size_t count = scout_count(incumbent_.width(), sample_.values()) * kMoreScouts;
+  const std::vector<Seed> seeds = draw_seeds(scouted(), sample_, explained, count, ++seed_, tried_);
+  tried_.insert(tried_.end(), seeds.begin(), seeds.end());
+  Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(),
                               miniature_ ? miniature_->weights() : Weights());
   other_work_ += 3;
   rival_ = scouts.finds.empty() ? 0 : scouts.finds[0].energy;

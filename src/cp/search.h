@@ -5,7 +5,7 @@
 
 namespace tidecp::cp {
 
-// How many scouts go out together.
+// How many scouts go out together in a probe.
 size_t scout_count(int rank, tensor::Values values);
 
 // The search for a better model of all cells. An incumbent meets challengers, and is replaced only
@@ -25,7 +25,7 @@ class Search {
   // Scouts widen the incumbent, which is swept already. The wide model is swept, pruned, and swept.
   double contest();
 
-  // The same for a large tensor, in one sweep. The incumbent need not be swept, but is afterwards.
+  // The same in one sweep. The incumbent need not be swept, but is afterwards.
   // Only scouts that rival its weakest component join, so often there is no challenger.
   double quick_contest();
 
@@ -65,6 +65,7 @@ class Search {
   uint64_t seed_;
   std::optional<Miniature> miniature_;
   tensor::Cells sample_;
+  std::vector<Seed> tried_;
   std::optional<double> doubt_;  // Of the incumbent's `inner`, once it has one.
   double rival_ = 0;
   double other_work_ = 0;

@@ -1,30 +1,48 @@
 #include "cp/seeds.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "base/parallel.h"
 
 namespace tidecp::cp {
 namespace {
 
-// Each member's, so that a fiber of one source, which lies on one member, is well sampled.
-constexpr double kSampleCells = 50'000;
+// The first two modes hold the hosts at the two ends of a flow.
+constexpr std::array kHostModes{0, 1};
 
 struct Missed {
   std::array<tensor::Index, kMaxModes> index;
   uint64_t hash;  // The sum of a hash for each mode.
   double energy;
+  // The same if the model has nothing at the cell, and far less if it has. The cells of a block
+  // that is in the model are all underestimated too, since the block's zeros pull the model down.
+  double unknown;
 };
 
-// The draw is a race: each cell finishes after a random time whose rate is its weight.
+using Odds = std::vector<double>;  // For each missed cell, in proportion to its chance to be drawn.
+
+// A draw is a race: each cell finishes after a random time that is divided by its odds.
 struct Candidate {
   double time;
   Seed cell;
 };
 using Race = std::vector<Candidate>;
-using Races = std::array<Race, 3>;
+
+struct Draw {
+  double share;  // Of the seeds.
+  bool one_per_host;
+};
+
+// By host, by host among the newest cells, by fiber, by time bin, and by the cell alone. A draw
+// that has too few cells leaves its seeds to the next.
+constexpr std::array<Draw, 5> kDraws{
+    {{0.375, true}, {0.25, true}, {0.1875, false}, {0.125, false}, {1, false}}};
+using Races = std::array<Race, kDraws.size()>;
 
 uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
 
@@ -34,7 +52,9 @@ std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors ex
     for (size_t i = 0; i < block.size; ++i) {
       const double residual = block.value[i] - predicted[i];
       if (residual * block.value[i] <= 0) continue;
-      Missed& cell = by_slot[slot].emplace_back(Missed{{}, 0, residual * residual});
+      const double energy = residual * residual;
+      const double share = std::min(energy / block.value[i] / block.value[i], 1.0);
+      Missed& cell = by_slot[slot].emplace_back(Missed{{}, 0, energy, energy * share * share});
       for (int mode = 0; mode < sample.modes(); ++mode) {
         cell.index[mode] = block.index[mode][i];
         cell.hash += hash_in(mode, cell.index[mode]);
@@ -46,72 +66,158 @@ std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors ex
   return cells;
 }
 
-// For each cell, the missed energy of the worst fiber through it. Fibers that collide are summed.
-std::vector<double> worst_fibers(const std::vector<Missed>& cells, int modes) {
-  std::vector<double> worst(cells.size());
-  std::vector<float> fibers(std::bit_ceil(4 * cells.size()));
-  for (int mode = 0; mode < modes; ++mode) {
-    const auto fiber = [&](const Missed& cell) -> float& {
-      return fibers[(cell.hash - hash_in(mode, cell.index[mode])) & (fibers.size() - 1)];
-    };
-    std::ranges::fill(fibers, 0);
-    for (const Missed& cell : cells) fiber(cell) += cell.energy;
-    for (size_t i = 0; i < cells.size(); ++i)
-      worst[i] = std::max<double>(worst[i], fiber(cells[i]));
+// For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
+// Groups whose hashes collide are summed together.
+Odds sums_along(const std::vector<Missed>& cells, std::initializer_list<int> free,
+                const Odds& amounts) {
+  std::vector<double> groups(std::bit_ceil(4 * cells.size()));
+  std::vector<uint32_t> places(cells.size());
+  for (size_t i = 0; i < cells.size(); ++i) {
+    uint64_t hash = cells[i].hash;
+    for (const int mode : free) hash -= hash_in(mode, cells[i].index[mode]);
+    places[i] = hash & (groups.size() - 1);
+    groups[places[i]] += amounts[i];
   }
-  return worst;
+  Odds sums(cells.size());
+  for (size_t i = 0; i < cells.size(); ++i) sums[i] = groups[places[i]];
+  return sums;
 }
 
-// For each time bin, the missed energy of an average cell, to the fourth power. That singles out
-// the bins that are still filling, however their fibers are split among members.
-std::vector<double> bin_weights(const tensor::Cells& sample, const std::vector<Missed>& cells) {
+// Finds scans and beacons, whose single cells look like noise: by the worst fiber through a cell.
+Odds by_fiber(const std::vector<Missed>& cells, const Odds& energies, int modes) {
+  Odds odds(cells.size());
+  for (int mode = 0; mode < modes; ++mode) {
+    const Odds fibers = sums_along(cells, {mode}, energies);
+    for (size_t i = 0; i < cells.size(); ++i) {
+      odds[i] = std::max(odds[i], energies[i] * fibers[i] * fibers[i]);
+    }
+  }
+  return odds;
+}
+
+// Finds communities, whose fibers are all short: by what is missed at each of a cell's two hosts,
+// on its port. In a block of rank 1 the product of the two grows with the block's energy. A scan
+// has one end at which there is almost nothing.
+Odds by_host(const std::vector<Missed>& cells, const Odds& unknown, int modes) {
+  Odds odds = unknown;
+  for (const int other_end : kHostModes) {
+    const Odds slices = sums_along(cells, {other_end, modes - 1}, unknown);
+    for (size_t i = 0; i < cells.size(); ++i) odds[i] *= slices[i] * slices[i];
+  }
+  return odds;
+}
+
+// Finds the time bins that are still filling, however their fibers are split among members: by the
+// missed energy of an average cell of the bin, to the fourth power.
+Odds by_bin(const tensor::Cells& sample, const std::vector<Missed>& cells, Odds energies) {
   constexpr double kLeastCells = 32;  // So that a few stray cells do not count as a bin.
   const int time = sample.modes() - 1;
-  std::vector<double> weights(sample.labels(time).size());
-  std::vector<double> sizes(weights.size(), kLeastCells);
+  std::vector<double> bins(sample.labels(time).size());
+  std::vector<double> sizes(bins.size(), kLeastCells);
   for (const Missed& cell : cells) {
-    weights[cell.index[time]] += cell.energy;
+    bins[cell.index[time]] += cell.energy;
     ++sizes[cell.index[time]];
   }
-  for (size_t i = 0; i < weights.size(); ++i) weights[i] = std::pow(weights[i] / sizes[i], 4);
-  return weights;
+  for (size_t i = 0; i < bins.size(); ++i) bins[i] = std::pow(bins[i] / sizes[i], 4);
+  for (size_t i = 0; i < cells.size(); ++i) energies[i] *= bins[cells[i].index[time]];
+  return energies;
+}
+
+// Leaves little of the amounts in all but the newest fifth of the time bins. Earlier searches have
+// seen the rest, so a pattern that is on the rise is the likeliest to have been missed.
+Odds newest(const tensor::Cells& sample, const std::vector<Missed>& cells, Odds amounts) {
+  const tensor::Labels& bins = sample.labels(sample.modes() - 1);
+  std::vector<tensor::Index> order(bins.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](tensor::Index i) { return bins[i]; });
+  std::vector<double> kept(bins.size());
+  for (size_t i = 0; i < order.size(); ++i) kept[order[i]] = std::pow((i + 1.0) / order.size(), 6);
+  for (size_t i = 0; i < cells.size(); ++i) amounts[i] *= kept[cells[i].index[sample.modes() - 1]];
+  return amounts;
+}
+
+Odds untried(const tensor::Cells& sample, const std::vector<Missed>& cells,
+             std::span<const Seed> tried, Odds odds) {
+  constexpr double kSecondChance = 1e-6;
+  if (tried.empty()) return odds;
+  for (const int mode : kHostModes) {
+    absl::flat_hash_set<Key> hosts;
+    for (const Seed& seed : tried) hosts.insert(seed[mode]);
+    for (size_t i = 0; i < cells.size(); ++i) {
+      if (hosts.contains(sample.labels(mode)[cells[i].index[mode]])) odds[i] *= kSecondChance;
+    }
+  }
+  return odds;
 }
 
 // Whether two cells would probably grow into the same scout. Time does not tell them apart.
 template <class Cell>
-bool alike(const Cell& a, const Cell& b, int modes) {
+bool alike(const Cell& a, const Cell& b, int modes, bool one_per_host) {
+  const auto shared = [&](int mode) { return a[mode] == b[mode]; };
+  if (one_per_host && std::ranges::any_of(kHostModes, shared)) return true;
   int differences = 0;
-  for (int mode = 0; mode < modes - 1; ++mode) differences += a[mode] != b[mode];
+  for (int mode = 0; mode < modes - 1; ++mode) differences += !shared(mode);
   return differences <= (modes > kMinModes ? 1 : 0);
 }
 
-void add_if_unlike(Race& race, const Candidate& candidate, int modes) {
-  const auto like = [&](const Candidate& other) {
-    return alike(other.cell, candidate.cell, modes);
-  };
-  if (std::ranges::none_of(race, like)) race.push_back(candidate);
+// Adds the candidates, in order, that are unlike all in the race, until it has `count`.
+void fill(Race& race, const Race& candidates, size_t count, int modes, bool one_per_host) {
+  for (const Candidate& candidate : candidates) {
+    const auto like = [&](const Candidate& other) {
+      return alike(other.cell, candidate.cell, modes, one_per_host);
+    };
+    if (race.size() < count && std::ranges::none_of(race, like)) race.push_back(candidate);
+  }
 }
 
-template <class Weight>
-Race run_race(const tensor::Cells& sample, const std::vector<Missed>& cells, Weight weight,
-              size_t count, uint64_t seed) {
+Race run_race(const tensor::Cells& sample, const std::vector<Missed>& cells, const Odds& odds,
+              size_t count, bool one_per_host, uint64_t seed) {
   std::vector<std::pair<double, size_t>> times(cells.size());
   for (size_t i = 0; i < cells.size(); ++i) {
     const float uniform = ((mix(cells[i].hash + seed) >> 41) + 0.5F) * 0x1p-23F;
-    times[i] = {-std::log(uniform) / weight(i), i};
+    times[i] = {uniform / odds[i], i};
   }
+  std::vector<size_t> winners;
   Race race;
-  for (size_t left = count; left > 0 && !times.empty(); --left) {
-    const auto [time, first] = *std::ranges::min_element(times);
-    Candidate& winner = race.emplace_back(Candidate{time});
-    for (int mode = 0; mode < sample.modes(); ++mode) {
-      winner.cell[mode] = sample.labels(mode)[cells[first].index[mode]];
+  for (auto next = times.begin(), sorted = next; next != times.end() && race.size() < count;
+       ++next) {
+    // Few cells need to finish, so they are put in order a stretch at a time.
+    if (next == sorted) {
+      sorted += std::min<ptrdiff_t>(3 * (next - times.begin()) + 256, times.end() - next);
+      std::nth_element(next, sorted, times.end());
+      std::sort(next, sorted);
     }
-    std::erase_if(times, [&](const auto& other) {
-      return alike(cells[other.second].index, cells[first].index, sample.modes());
-    });
+    const auto [time, i] = *next;
+    const auto like = [&](size_t winner) {
+      return alike(cells[winner].index, cells[i].index, sample.modes(), one_per_host);
+    };
+    if (std::ranges::any_of(winners, like)) continue;
+    winners.push_back(i);
+    Seed& cell = race.emplace_back(Candidate{time}).cell;
+    for (int mode = 0; mode < sample.modes(); ++mode) {
+      cell[mode] = sample.labels(mode)[cells[i].index[mode]];
+    }
   }
   return race;
+}
+
+Races run_races(const tensor::Cells& sample, const std::vector<Missed>& cells, size_t count,
+                uint64_t seed, std::span<const Seed> tried) {
+  const int modes = sample.modes();
+  Odds energies, unknown;
+  for (const Missed& cell : cells) {
+    energies.push_back(cell.energy);
+    unknown.push_back(cell.unknown);
+  }
+  const std::array odds{
+      untried(sample, cells, tried, by_host(cells, unknown, modes)),
+      untried(sample, cells, tried, by_host(cells, newest(sample, cells, unknown), modes)),
+      by_fiber(cells, energies, modes), by_bin(sample, cells, energies), energies};
+  Races races;
+  parallel_for(races.size(), [&](size_t i, int /*slot*/) {
+    races[i] = run_race(sample, cells, odds[i], count, kDraws[i].one_per_host, seed + i);
+  });
+  return races;
 }
 
 Bytes merge_races(BytesView earlier, BytesView later, size_t count, int modes) {
@@ -121,47 +227,36 @@ Bytes merge_races(BytesView earlier, BytesView later, size_t count, int modes) {
     Race all = std::exchange(races[i], {});
     all.insert(all.end(), others[i].begin(), others[i].end());
     std::ranges::stable_sort(all, {}, &Candidate::time);
-    for (const Candidate& candidate : all) {
-      if (races[i].size() < count) add_if_unlike(races[i], candidate, modes);
-    }
+    fill(races[i], all, count, modes, kDraws[i].one_per_host);
   }
   return wire::encode(races);
 }
 
 }  // namespace
 
-tensor::Cells seed_sample(const Layout& layout, uint64_t seed) {
+tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
   std::array<double, 1> pieces{static_cast<double>(layout.cells().pieces())};
   layout.team().sum(pieces);
-  const double share = kSampleCells * layout.team().size() / std::max(pieces[0], 1.0);
+  const double share = cells * layout.team().size() / std::max(pieces[0], 1.0);
   return layout.cells().sample(std::min(share, 1.0), seed);
 }
 
 std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
-                             const Spread& explained, size_t count, uint64_t seed) {
+                             const Spread& explained, size_t count, uint64_t seed,
+                             std::span<const Seed> tried) {
   const int modes = layout.modes();
   Team& team = layout.team();
-  const std::vector<Missed> cells = missed_cells(sample, layout.for_cells(explained, sample));
-  const std::vector<double> fibers = worst_fibers(cells, modes);
-  const auto by_fiber = [&](size_t i) { return cells[i].energy * fibers[i] * fibers[i]; };
-  const std::vector<double> bins = bin_weights(sample, cells);
-  const auto by_bin = [&](size_t i) { return cells[i].energy * bins[cells[i].index[modes - 1]]; };
-  const auto by_cell = [&](size_t i) { return cells[i].energy; };
-  seed = mix(mix(seed) + team.seat());
-  const Races mine{run_race(sample, cells, by_fiber, count / 2, seed),
-                   run_race(sample, cells, by_bin, count / 2, seed + 2),
-                   run_race(sample, cells, by_cell, count, seed + 1)};
-
+  const Races mine = run_races(sample, missed_cells(sample, layout.for_cells(explained, sample)),
+                               count, mix(mix(seed) + team.seat()), tried);
   const auto races = wire::decode<Races>(
       team.broadcast(team.reduce(wire::encode(mine), [&](Bytes earlier, Bytes later) {
         return merge_races(earlier, later, count, modes);
       })));
-  const std::array<size_t, 3> filled{count / 2, 3 * count / 4, count};
   Race drawn;
+  double share = 0;
   for (size_t i = 0; i < races.size(); ++i) {
-    for (const Candidate& candidate : races[i]) {
-      if (drawn.size() < filled[i]) add_if_unlike(drawn, candidate, modes);
-    }
+    share = std::min(share + kDraws[i].share, 1.0);
+    fill(drawn, races[i], share * count, modes, kDraws[i].one_per_host);
   }
   std::vector<Seed> seeds;
   for (const Candidate& candidate : drawn) seeds.push_back(candidate.cell);

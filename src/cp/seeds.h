@@ -10,14 +10,15 @@ namespace tidecp::cp {
 // A cell's key in each mode.
 using Seed = std::array<Key, kMaxModes>;
 
-// The part of this member's cells in which to look for seeds.
-tensor::Cells seed_sample(const Layout& layout, uint64_t seed);
+// The part of this member's cells in which to look for seeds: about `cells` on each member, so that
+// a fiber of one source, which lies on one member, is as well sampled in a team of any size.
+tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed);
 
-// Draws up to `count` unlike cells that `explained` underestimates, the same on every member. Half
-// are drawn by the residual of the worst fiber through them, which finds scans and beacons whose
-// single cells look like noise. A quarter go by that of their time bin, and the rest by their own.
-// Collective.
+// Draws up to `count` unlike cells that `explained` underestimates, the same on every member. They
+// come from several draws, each for one shape of pattern, so that no shape can take all the seeds.
+// The draws that go by hosts avoid those of the seeds already `tried`. Collective.
 std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
-                             const Spread& explained, size_t count, uint64_t seed);
+                             const Spread& explained, size_t count, uint64_t seed,
+                             std::span<const Seed> tried = {});
 
 }  // namespace tidecp::cp

@@ -7,7 +7,7 @@ namespace tidecp::cp {
 
 // The defaults are those of the fit promise.
 struct VerifyEffort {
-  int random_starts = 5;
+  int random_starts = 5;  // Each is run with the modes in both orders.
   int most_sweeps = 300;  // ALS stops earlier once the fit moves by under 1e-5 of itself.
   int contests = 13;      // Of the seeded refit, which runs more if the rank needs them.
 };
@@ -19,12 +19,12 @@ struct Verification {
   double random = 0;     // The best of the random-start refits.
   double seeded = 0;     // Of a refit from scratch with scouts.
   uint64_t nonzeros = 0;
-  // On the newest time bin alone: the fit of the model, of the better of the first two refits, and
-  // of the seeded one.
-  double newest_fit = 0;
-  double newest_refit = 0;
-  double newest_seeded = 0;
+
+  // The model's fit over that of the best refit. The promise is that this is kPromisedRatio or
+  // more.
+  double ratio() const;
 };
+inline constexpr double kPromisedRatio = 0.98;
 
 // The model's fit, from one pass over the cells.
 double exact_fit(Context context, const Model& model, const tensor::Cells& all);

@@ -36,7 +36,6 @@ MODEL_CHECKS = (
     model.Models.components_match_factors,
     model.Models.reported_fit_is_true,
 )
-FIT_CHECKS = (model.within_two_percent, model.near_the_seeded_refit)
 
 
 @dataclass(frozen=True)
@@ -70,12 +69,8 @@ class Report:
         if delays := self.freshness:
             p50, p99 = (delays[math.ceil(share * len(delays)) - 1] for share in (0.5, 0.99))
             lines.append(f"freshness: p50 {p50:.2f} s, p99 {p99:.2f} s, worst {delays[-1]:.2f} s")
-        if self.refits:
-            for name, ratios in (
-                ("promised reference", [refit.promised_ratio for refit in self.refits]),
-                ("seeded refit", [refit.seeded_ratio for refit in self.refits]),
-            ):
-                lines.append(f"fit over the {name}: worst {min(ratios):.4f}, median {statistics.median(ratios):.4f}")
+        if ratios := [refit.promised_ratio for refit in self.refits]:
+            lines.append(f"fit over the best refit's: worst {min(ratios):.4f}, median {statistics.median(ratios):.4f}")
         if record.notes:
             lines.append("time, worst freshness of the batches due until the next note, time to resume, note")
         for (moment, note), (until, _) in itertools.pairwise([*record.notes, (math.inf, "")]):
@@ -95,7 +90,7 @@ def check(
     verdicts["versions_stay_readable"] = list(protocol.versions_stay_readable(history, versions_may_be_lost))
     verdicts["only_old_hours_expire"] = list(models.only_old_hours_expire(retain_hours))
     verdicts |= {check.__name__: list(check(models)) for check in MODEL_CHECKS}
-    verdicts |= {check.__name__: list(check(refitted)) for check in FIT_CHECKS}
+    verdicts["within_two_percent"] = list(model.within_two_percent(refitted))
     violations = {name: found for name, cases in verdicts.items() if (found := [case for case in cases if case])}
     cases = {name: len(cases) for name, cases in verdicts.items()}
     return Report(history, cases, violations, refitted, protocol.freshness(history))

@@ -4,7 +4,6 @@ import heapq
 import json
 import math
 import random
-import statistics
 import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -18,8 +17,6 @@ from .tensor import Entries, Factors, Tensor, align, parse_factor
 FIT_TOLERANCE = 0.005
 EXACT_FIT_TOLERANCE = 0.001  # Float factors, and a square root that magnifies their error near a fit of 1.
 PROMISED_RATIO = 0.98
-SEEDED_MEDIAN_RATIO = 0.98
-SEEDED_WORST_RATIO = 0.95
 RANDOM_STARTS = 5
 
 
@@ -33,11 +30,7 @@ class Refit:
 
     @property
     def promised_ratio(self) -> float:
-        return self.published / max(self.random, self.continued)
-
-    @property
-    def seeded_ratio(self) -> float:
-        return self.published / self.seeded
+        return self.published / max(self.random, self.continued, self.seeded)
 
 
 def _refit(version: int, x: Tensor, published: Factors, rank: int) -> Refit:
@@ -174,11 +167,3 @@ class Models:
 def within_two_percent(refits: list[Refit]) -> Verdicts:
     for refit in refits:
         yield unless(refit.promised_ratio >= PROMISED_RATIO, f"ratio {refit.promised_ratio:.4f}:", refit)
-
-
-def near_the_seeded_refit(refits: list[Refit]) -> Verdicts:
-    for refit in refits:
-        yield unless(refit.seeded_ratio >= SEEDED_WORST_RATIO, f"ratio {refit.seeded_ratio:.4f}:", refit)
-    if len(refits) >= 3:
-        median = statistics.median(refit.seeded_ratio for refit in refits)
-        yield unless(median >= SEEDED_MEDIAN_RATIO, f"median ratio {median:.4f}:", refits)

@@ -8,7 +8,7 @@ from .tensor import Factors, Floats, Indices, Tensor
 
 MAX_SWEEPS = 300
 TOLERANCE = 1e-5  # Of the fit itself.
-SCOUTS = 32
+SCOUTS = 48
 CONTEST_RIDGE = 1e-4
 
 
@@ -56,14 +56,6 @@ class Refitter:
         """1 - |X - M| / |X|, zeros included."""
         return self._fit(float(self._x.values @ self.predict(f)), _grams(f, f))
 
-    def fit_of_last_hour(self, f: Factors) -> float:
-        x = self._x
-        hour = max(range(self._sizes[3]), key=lambda place: int(x.labels[3][place]))
-        cells = x.index[3] == hour
-        index = [*(places[cells] for places in x.index[:3]), np.zeros(np.count_nonzero(cells), dtype=np.intp)]
-        last = Tensor([*x.labels[:3], [x.labels[3][hour]]], index, x.values[cells])
-        return Refitter(last).fit([*f[:3], f[3][:, [hour]]])
-
     def predict(self, f: Factors) -> Floats:
         total = np.zeros(len(self._x.values))
         for columns in zip(*f, strict=True):
@@ -94,7 +86,7 @@ class Refitter:
             challenger, fit = self._sweep(_prune(self._sweep(wide, CONTEST_RIDGE)[0], rank), CONTEST_RIDGE)
             if fit > best_fit:
                 best, best_fit = challenger, fit
-        return self.converge(best, 15)
+        return self.converge(best)
 
     def _fit(self, inner: float, grams: list[Floats]) -> float:
         return 1 - math.sqrt(max(0.0, self._energy - 2 * inner + float(_product(grams).sum())) / self._energy)
@@ -121,7 +113,7 @@ class Refitter:
         return _balance(f), self._fit(float(np.sum(right * f[3])), grams)
 
     def _scouts(self, f: Factors, rng: np.random.Generator) -> Factors:
-        """Unlike rank-1 fits to the residual. Half start at badly explained cells, half in badly explained fibers."""
+        """Unlike rank-1 fits to the residual. They start at badly explained cells, fibers and pairs of hosts."""
         index = self._x.index
         missed = np.maximum(self._x.values - self.predict(f), 0) ** 2 + 1e-30
         fiber_missed = np.zeros(len(missed))
@@ -129,9 +121,9 @@ class Refitter:
             key = self._pair_of_cell[1 - mode // 2] * self._sizes[mode ^ 1] + index[mode ^ 1]
             fiber = np.unique(key, return_inverse=True)[1]
             fiber_missed = np.maximum(fiber_missed, np.bincount(fiber, missed)[fiber])
-        cells = np.concatenate(
-            [rng.choice(len(p), SCOUTS // 2, p=p / p.sum()) for p in (missed, missed * fiber_missed)]
-        )
+        at_hosts = [np.bincount(index[mode], missed)[index[mode]] for mode in (0, 1)]
+        odds = (missed, missed * fiber_missed, missed * np.minimum(*at_hosts) ** 2)
+        cells = np.concatenate([rng.choice(len(p), SCOUTS // len(odds), p=p / p.sum()) for p in odds])
         s = [np.zeros((SCOUTS, size)) for size in self._sizes]
         for mode in range(4):
             s[mode][np.arange(SCOUTS), index[mode][cells]] = 1

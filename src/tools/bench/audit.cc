@@ -126,11 +126,11 @@ void check_against_refit(const std::string& url, const client::Credentials& cred
   response.require_success();
   const json::value fits = response.json();
   const auto fit = [&](std::string_view name) { return fits.at(name).to_number<double>(); };
-  const double ratio = fit("exact_fit") / std::max(fit("continued_fit"), fit("random_fit"));
+  const double ratio =
+      fit("exact_fit") / std::max({fit("continued_fit"), fit("random_fit"), fit("seeded_fit")});
   found["fit_over_refit"] = ratio;
-  found["fit_over_seeded_refit"] = fit("exact_fit") / fit("seeded_fit");
   if (!(ratio >= 0.98))
-    record.note_fault(fmt::format("the fit is only {:.3f} of a refit's", ratio));
+    record.note_fault(fmt::format("the fit is only {:.3f} of the best refit's", ratio));
 }
 
 void check_last_version(std::span<client::Connection> nodes, const client::Credentials& credentials,

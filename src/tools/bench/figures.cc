@@ -118,8 +118,7 @@ std::string fit_text(const Text& at) {
                         at("/audit/recomputed_standard_error", 5));
   }
   if (!at.has("/audit/fit_over_refit")) return text;
-  return fmt::format("{}; {} of a refit's, {} of a seeded one's", text,
-                     at("/audit/fit_over_refit", 3), at("/audit/fit_over_seeded_refit", 3));
+  return fmt::format("{}; {} of the best refit's", text, at("/audit/fit_over_refit", 3));
 }
 
 // The main figures, one on each line, for scripts.

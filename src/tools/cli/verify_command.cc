@@ -1,20 +1,18 @@
 #include "base/error.h"
+#include "cp/verify.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
 namespace {
 
-constexpr double kPromisedRatio = 0.98;
+using cp::kPromisedRatio;
 
 struct VerifyOptions {
   ClientOptions client;
   uint64_t seed = 1;
   bool json = false;
 };
-
-// A model that explains nothing is matched by any other.
-double ratio(double live, double reference) { return reference > 0 ? live / reference : 1; }
 
 void run(const VerifyOptions& options) {
   client::Cluster cluster = options.client.cluster();
@@ -25,13 +23,14 @@ void run(const VerifyOptions& options) {
   const boost::json::value result = response.json();
   const auto fit = [&](std::string_view name) { return result.at(name).to_number<double>(); };
   const double live = fit("exact_fit");
-  const double promised = ratio(live, std::max(fit("continued_fit"), fit("random_fit")));
+  const double promised =
+      cp::Verification{live, fit("continued_fit"), fit("random_fit"), fit("seeded_fit")}.ratio();
   if (options.json) {
     fmt::print("{}", response.body);
   } else {
     const auto refit = [&](const char* title, std::string_view name) {
       return TableRow{title, fmt::format("{:.5f}", fit(name)),
-                      fmt::format("{:.4f}", ratio(live, fit(name)))};
+                      fit(name) > 0 ? fmt::format("{:.4f}", live / fit(name)) : "-"};
     };
     print_table({{"Version " + plain(result.at("version")), "FIT", "LIVE / REFIT"},
                  {"Live model, as reported", fmt::format("{:.5f}", fit("reported_fit"))},
@@ -40,11 +39,12 @@ void run(const VerifyOptions& options) {
                  refit("Best of five random starts", "random_fit"),
                  refit("Seeded refit", "seeded_fit")},
                 1);
-    if (promised >= kPromisedRatio) fmt::print("\nThe version is within 2% of a refit.\n");
+    if (promised >= kPromisedRatio) fmt::print("\nThe version is within 2% of the best refit.\n");
   }
   if (promised < kPromisedRatio) {
-    throw Error(Code::kConflict, "the live fit is {:.4f} of a refit's, below the promised {}",
-                promised, kPromisedRatio);
+    throw Error(Code::kConflict,
+                "the live fit is {:.4f} of the best refit's, below the promised {}", promised,
+                kPromisedRatio);
   }
 }
 

@@ -3,24 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <fstream>
-#include <sstream>
 
 #include "base/parallel.h"
-#include "flows/batch.h"
 #include "tools/study/trial.h"
 
 namespace tidecp::study {
 namespace {
 
 void print_quality(const Outcome& o) {
-  fmt::print("fit {:.2f}-{:.2f} | to promised {:.3f} / {:.3f} | to seeded {:.3f} / {:.3f} | ",
-             quantile(o.fits, 0), quantile(o.fits, 1), quantile(o.to_promised, 0),
-             quantile(o.to_promised, 0.5), quantile(o.to_seeded, 0), quantile(o.to_seeded, 0.5));
-  fmt::print("fit error {:.4f} | newest hour {:.3f} / {:.3f} | ", quantile(o.fit_errors, 1),
-             quantile(o.newest_gaps, 1), quantile(o.newest_gaps, 0.5));
-  fmt::print("between refits {:.3f} / {:.3f} | ", quantile(o.refit_gaps, 1),
-             quantile(o.refit_gaps, 0.5));
+  fmt::print("fit {:.2f}-{:.2f} | to the best refit {:.3f} / {:.3f} | fit error {:.4f} | ",
+             quantile(o.fits, 0), quantile(o.fits, 1), quantile(o.ratios, 0),
+             quantile(o.ratios, 0.5), quantile(o.fit_errors, 1));
   fmt::print("inflation {:.1f} / {:.1f} | ", quantile(o.inflations, 1),
              quantile(o.inflations, 0.5));
   fmt::print("campaigns {} of {} after {} / {} batches | waits {} of {}\n", o.delays.size(),
@@ -42,12 +35,6 @@ void print_costs(const Costs& costs) {
   }
   fmt::print(" | refresh share {:.0f}%\n",
              100 * refreshes / (refreshes + costs.store.cpu_seconds + costs.rounds.cpu_seconds));
-}
-
-Input read_csv(const std::string& path, tensor::Values values, size_t batch_entries) {
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  return Input::sliced(flows::decode_csv(flows::Schema(), values, text.str()), batch_entries);
 }
 
 int run(int argc, char** argv) {
@@ -92,7 +79,7 @@ int run(int argc, char** argv) {
   setup.values = tensor::values_named(values);
   setup.seed = spec.seed;
   const Input input =
-      csv.empty() ? Input::generated(spec) : read_csv(csv, setup.values, spec.batch_entries);
+      csv.empty() ? Input::generated(spec) : Input::from_csv(csv, setup.values, spec.batch_entries);
   const Outcome outcome = run_trial(input, setup, checks, effort);
   print_quality(outcome);
   print_costs(outcome.costs);

@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 #include <set>
 
 #include "cp/algebra.h"
-#include "flows/schema.h"
+#include "flows/batch.h"
 
 namespace tidecp::study {
 namespace {
@@ -42,20 +43,14 @@ void note_detections(const Replay& replay, uint64_t batch, std::vector<Input::Pl
 void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   const cp::Verification found = replay.verify(effort);
   outcome.fits.push_back(found.fit);
-  outcome.to_promised.push_back(found.fit / std::max(found.continued, found.random));
-  if (effort.contests > 0) {
-    outcome.to_seeded.push_back(found.fit / found.seeded);
-    outcome.refit_gaps.push_back(std::abs(found.newest_refit - found.newest_seeded));
-  }
-  outcome.newest_gaps.push_back(found.newest_refit - found.newest_fit);
+  outcome.ratios.push_back(found.ratio());
   const cp::Small overlap =
       cp::hadamard(cp::unflattened(replay.summary().grams, replay.summary().ids.size()));
   outcome.inflations.push_back(overlap.trace() / overlap.sum());
   spdlog::debug(
-      "{} cells: reported {:.4f} exact {:.4f} continued {:.4f} random {:.4f} seeded {:.4f}, "
-      "newest hour {:.3f} of {:.3f}",
+      "{} cells: reported {:.4f} exact {:.4f} continued {:.4f} random {:.4f} seeded {:.4f}",
       found.nonzeros, cp::fit(replay.summary()), found.fit, found.continued, found.random,
-      found.seeded, found.newest_fit, found.newest_refit);
+      found.seeded);
 }
 
 }  // namespace
@@ -75,17 +70,18 @@ Input Input::generated(const generator::Spec& spec) {
   return input;
 }
 
-Input Input::sliced(tensor::Entries entries, size_t batch_entries) {
-  const uint64_t batches = (entries.size() + batch_entries - 1) / batch_entries;
-  return {batches, [all = std::move(entries), batch_entries](uint64_t number) {
-            const size_t first = number * batch_entries;
-            const size_t end = std::min(first + batch_entries, all.size());
-            tensor::Entries batch;
-            for (const auto& keys : all.keys) {
-              batch.keys.emplace_back(keys.begin() + first, keys.begin() + end);
-            }
-            batch.counts.assign(all.counts.begin() + first, all.counts.begin() + end);
-            return batch;
+Input Input::from_csv(const std::string& path, tensor::Values values, size_t batch_entries) {
+  std::ifstream file(path);
+  std::string header;
+  std::getline(file, header);
+  std::vector<std::string> bodies;
+  size_t lines = 0;
+  for (std::string line; std::getline(file, line); ++lines) {
+    if (lines % batch_entries == 0) bodies.push_back(header + '\n');
+    bodies.back().append(line).push_back('\n');
+  }
+  return {bodies.size(), [bodies = std::move(bodies), values](uint64_t number) {
+            return flows::decode_csv(flows::Schema(), values, bodies.at(number));
           }};
 }
 
@@ -100,6 +96,8 @@ Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::Ver
   for (uint64_t batch = 0; batch < input.batches; ++batch) {
     const cp::ComponentId next_id = replay.summary().next_id;
     replay.ingest(input.batch(batch));
+    spdlog::debug("batch {}: {} cells, reported fit {:.5f}", batch, replay.summary().nonzeros,
+                  cp::fit(replay.summary()));
     if (!waiting.empty() && replay.summary().next_id != next_id) {
       note_detections(replay, batch, waiting, outcome);
     }

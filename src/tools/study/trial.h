@@ -24,19 +24,17 @@ struct Input {
   std::vector<Planted> planted;
 
   static Input generated(const generator::Spec& spec);
-  static Input sliced(tensor::Entries entries, size_t batch_entries);
+  // The file has the form of a CSV batch, at any length.
+  static Input from_csv(const std::string& path, tensor::Values values, size_t batch_entries);
 };
 
 // One item for each version that was checked, unless noted.
 struct Outcome {
   std::vector<double> fits;
-  std::vector<double> to_promised;  // Fit over the better of continued and random-start ALS.
-  std::vector<double> to_seeded;
-  std::vector<double> fit_errors;   // Reported less exact, in absolute value.
-  std::vector<double> newest_gaps;  // How far the newest hour's fit is below the refit's.
-  std::vector<double> refit_gaps;   // How far apart two refits are on the newest hour.
-  std::vector<double>
-      inflations;              // The components' energies over the model's: above 1, they cancel.
+  std::vector<double> ratios;      // The fit over that of the best refit.
+  std::vector<double> fit_errors;  // Reported less exact, in absolute value.
+  // The components' energies over the model's. Above 1, they cancel.
+  std::vector<double> inflations;
   std::vector<double> delays;  // For each late campaign that got a component, in batches.
   size_t late_campaigns = 0;
   Costs costs;

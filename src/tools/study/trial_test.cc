@@ -19,9 +19,7 @@ struct Case {
 void expect_the_promise(const Input& input, const Setup& setup, cp::VerifyEffort effort) {
   const Outcome outcome = run_trial(input, setup, 3, effort);
   ASSERT_FALSE(outcome.fits.empty());
-  EXPECT_GE(quantile(outcome.to_promised, 0), 0.98);
-  EXPECT_GE(quantile(outcome.to_seeded, 0), 0.95);
-  EXPECT_GE(quantile(outcome.to_seeded, 0.5), 0.98);
+  EXPECT_GE(quantile(outcome.ratios, 0), cp::kPromisedRatio);
   EXPECT_LE(quantile(outcome.fit_errors, 1), 0.005);
 }
 
