@@ -217,11 +217,16 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
 }
 
 void Als::converge(Factors& factors, int most, double tolerance, Order order) {
-  double before = -1;
+  constexpr double kSetback = 0.01;
+  Restraint restraint = Restraint::kNone;
+  double before = 0;
   for (int done = 0; done < most; ++done) {
-    sweep(factors, Restraint::kNone, order);
+    sweep(factors, restraint, order);
     const double now = fit(factors);
     if (layout_.team().agree(std::abs(now - before) <= tolerance * std::abs(now))) return;
+    // Exact ALS never loses fit. In floats it does if it has more components than the data can
+    // tell apart, and it then needs a real ridge.
+    if (layout_.team().agree(now < before - kSetback)) restraint = Restraint::kReadable;
     before = now;
   }
 }

@@ -75,6 +75,12 @@ TEST_P(RefreshTest, ATensorOfRankOneIsOneComponentAtAnyScale) {
   }
 }
 
+TEST(Verify, RandomStartsConvergeWithFarMoreComponentsThanTheDataNeed) {
+  Replay replay(setup(32));
+  replay.ingest(block(1, 0));
+  EXPECT_GT(replay.verify({.random_starts = 1}).random, 0.99);
+}
+
 TEST(Verify, FailsIfNoRefitExplainsAnything) {
   EXPECT_LT(Verification{.nonzeros = 1}.ratio(), kPromisedRatio);
   EXPECT_EQ((Verification{.fit = 0.2, .continued = 0.2, .seeded = 0.4}.ratio()), 0.5);
