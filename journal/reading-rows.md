@@ -81,3 +81,9 @@ a Zeek row, and 20 members need about 1.5 ns each.
 So the parsers end 3 to 5 times above these estimates. What is left in a body is addresses (39%) and splitting (19%). In JSON it is
 the walk over members (36%), and the copy into a padded buffer (8%). The next step would need code for each instruction set, and input that is
 padded. It was not taken, since one core now parses the full feed of 1.5 million rows/s twice over in the slowest format.
+
+**The table times the parsers alone.** A whole `ingest --dry-run` of 1.06 million rows, which also reads, hashes and prints them on
+several threads, used no less processor time than 0.3.0's one thread: 0.79 s against 0.59 for Zeek TSV, and 1.42 against 1.40 for JSON,
+at a load average of 50. The same rows as 720 logs joined together took 2.45 s against 0.55. Part of that was the new table of exporters, whose
+lists were searched and copied at every header. Hashing the names brought it to 1.71 s. Much of the rest seems to be blocks that were parsed
+ahead and are parsed again after each header.

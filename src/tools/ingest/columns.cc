@@ -1,10 +1,12 @@
 #include "tools/ingest/columns.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <map>
+#include <functional>
 
 #include "base/error.h"
 #include "flows/schema.h"
@@ -21,13 +23,15 @@ std::string plain(std::string_view name) {
   return letters;
 }
 
-// The same few lists are asked for at every header, and at every row that might be one.
-const std::vector<std::string>& plain_list(std::string_view list) {
-  thread_local std::map<std::string, std::vector<std::string>, std::less<>> known;
-  if (const auto found = known.find(list); found != known.end()) return found->second;
+// For the constant lists of exporters.h, which are known by their place in memory. They are asked
+// for at every header, and at every row that might be one.
+std::span<const std::string> plain_list(std::string_view list) {
+  thread_local absl::flat_hash_map<std::pair<const void*, size_t>, std::vector<std::string>> known;
+  const auto [place, is_new] = known.try_emplace({list.begin(), list.size()});
+  std::vector<std::string>& plains = place->second;
+  if (!is_new) return plains;
   std::vector<std::string_view> names;
   split_into(names, list, ' ', absl::SkipEmpty());
-  std::vector<std::string>& plains = known[std::string(list)];
   std::ranges::transform(names, std::back_inserter(plains), plain);
   return plains;
 }
@@ -37,9 +41,11 @@ class Header {
  public:
   explicit Header(std::span<const std::string_view> names) : plains_(names.size()) {
     std::ranges::transform(names, plains_.begin(), plain);
+    present_.insert(plains_.begin(), plains_.end());
   }
 
   size_t size() const { return plains_.size(); }
+  bool has(const std::string& name) const { return present_.contains(name); }
   size_t count(std::string_view name) const { return std::ranges::count(plains_, name); }
   size_t position(std::string_view name) const {
     return std::ranges::find(plains_, name) - plains_.begin();
@@ -47,15 +53,19 @@ class Header {
 
   // Those of a list that are here, in the list's order.
   std::vector<std::string> among(std::string_view list) const {
-    std::vector<std::string> names = plain_list(list);
-    std::erase_if(names, [&](const std::string& name) { return count(name) == 0; });
+    std::vector<std::string> names;
+    for (const std::string& name : plain_list(list)) {
+      if (has(name)) names.push_back(name);
+    }
     return names;
   }
 
   const Exporter& exporter() const {
     for (const Exporter& exporter : exporters()) {
       for (const std::string_view mark : exporter.marks) {
-        if (!mark.empty() && among(mark) == plain_list(mark)) return exporter;
+        if (!mark.empty() &&
+            std::ranges::all_of(plain_list(mark), std::bind_front(&Header::has, this)))
+          return exporter;
       }
     }
     return usual_names();
@@ -63,6 +73,7 @@ class Header {
 
  private:
   std::vector<std::string> plains_;
+  absl::flat_hash_set<std::string> present_;
 };
 
 // The name of a role's column, and then that of its stand-in, as far as the header has them.
@@ -100,8 +111,12 @@ Columns Columns::find(std::span<const std::string_view> names, const Mapping& ma
   std::vector<std::string> faults;
   for (size_t role = 0; role < kRoles; ++role) {
     const std::string mapped = plain(mapping[role]);
-    const std::vector<std::string> found =
-        mapped.empty() ? names_for(Role(role), header, *columns.exporter) : header.among(mapped);
+    std::vector<std::string> found;
+    if (mapped.empty()) {
+      found = names_for(Role(role), header, *columns.exporter);
+    } else if (header.has(mapped)) {
+      found = {mapped};
+    }
     if (found.empty()) {
       if (!mapped.empty()) {
         faults.push_back(fmt::format("no column {}", flows::excerpt(mapping[role])));
