@@ -63,7 +63,9 @@ def api(cluster: Cluster) -> Api:
 
 @pytest.fixture(scope="module")
 def document(api: Api) -> Json:
-    return api.publish("base/0", Workload(batch_entries=5000).batch(1))
+    api.publish("base/0", Workload(batch_entries=5000).batch(1))
+    eventually("a survey", lambda: api.get("/v1/versions/latest/findings").json()["surveyed_batches"] > 0)
+    return api.request("POST", "/v1/versions/latest/pin?seconds=600").json()
 
 
 @pytest.fixture(scope="module")
@@ -321,7 +323,8 @@ def test_a_version_expires_unless_it_is_pinned(start_cluster: StartCluster) -> N
     client, workload = Client(cluster.urls, cluster.transport), Workload()
     assert [client.read(url)[0].status for url in cluster.urls] == [404] * 3
     api = Api(cluster)
-    pinned = publish(client, "p", [workload.batch(0)])
+    publish(client, "p", [workload.batch(0)])
+    pinned = api.request("POST", "/v1/versions/latest/pin?seconds=600").json()["version"]
     unpinned = client.put(cluster.urls[0], ("p", 1), workload.batch(1)).reply["version"]
     seq = 2
 

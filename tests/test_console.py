@@ -39,7 +39,7 @@ def test_leads_from_a_live_finding_to_its_traffic(browser: Browser, flows: Path)
         browser.wait_for("#notice", "Nothing is published yet")
         tidecp("ingest", "--url", url, flows)
         browser.wait_for("tbody tr", "about 12 flows")
-        browser.wait_for("tbody tr", "about 300 ports")
+        browser.wait_for("tbody tr", "Tried 300 ports")
         browser.wait_for("#staleness.fresh", "s stale")
 
         browser.enter("[name=hide]", "10.0.0.0/8")
@@ -47,6 +47,7 @@ def test_leads_from_a_live_finding_to_its_traffic(browser: Browser, flows: Path)
         assert browser.texts("tbody .badge") == ["Port scan"]
 
         browser.click("tbody a[href^='#/findings']")
+        browser.wait_for(".hosts", SCANNER)
         browser.click(".heading a[href^='#/components']")
         browser.wait_for(".loadings", SCANNER)
         assert len(browser.texts(".loadings")) == 3
@@ -83,11 +84,10 @@ def test_shows_a_host_and_a_finding_only_their_own(browser: Browser, tmp_path: P
     (flows := tmp_path / "flows.csv").write_text("\n".join(["src,dst,port,ts,count", *rows, ""]))
     with local_cluster(1, "--rank", 1, "--threads", 1) as url:
         tidecp("ingest", "--url", url, flows)
-        for source in (quiet, busy):
-            browser.open(f"{url}/#/")
-            browser.click(f"tbody a[href^='#/findings/beacon/{source}/']")
-            browser.wait_for("h2", "Its largest cells")
-            assert browser.texts("main > div > div:last-child tbody td:first-child") == [source] * 48
+        browser.open(f"{url}/#/")
+        browser.click("tbody a[href^='#/findings/']")
+        browser.wait_for("h2", "Its largest cells")
+        assert browser.texts("main > div > div:last-child tbody td:first-child") == [busy] * 48 + [quiet] * 48
 
         browser.enter("#search input", bystander)
         browser.wait_for(".empty", "no component describes it")
@@ -115,6 +115,40 @@ def test_a_mistyped_filter_does_not_stop_the_list(browser: Browser, flows: Path)
         assert browser.texts(".fault:not([hidden])") == []
         browser.enter("[name=since]", "yesterday")
         browser.wait_for(".fault:not([hidden])", "since must be")
+
+
+def test_updates_keep_the_readers_place_and_links_last(browser: Browser, tmp_path: Path) -> None:
+    def scans(sources: range, ports: int, hour: int = 0) -> Path:
+        rows = [f"198.51.100.{i},10.0.0.1,{p + 1},{START + 3600 * hour}" for i in sources for p in range(ports + i)]
+        (path := tmp_path / f"{sources[0]}.csv").write_text("\n".join(["src,dst,port,ts", *rows, ""]))
+        return path
+
+    with local_cluster(1, "--rank", 2, "--threads", 1, "--retain-hours", 4) as url:
+        tidecp("ingest", "--url", url, scans(range(60), 70))
+        browser.open(url)
+        browser.wait_for(".tabs button", "Port scan60")
+        browser.click(".tabs button:nth-child(2)")
+        browser.enter("[name=host]", "198.51.100.0/24")
+        browser.wait_for(".tabs [aria-pressed=true]", "Port scan")
+        browser.run("(window.link = document.querySelectorAll('tbody td:last-child a')[40]).focus()")
+        top = browser.run("return link.getBoundingClientRect().top")
+
+        tidecp("ingest", "--url", url, scans(range(60, 70), 200))
+        browser.wait_for(".tabs button", "Port scan70")
+        assert browser.run("return document.activeElement === link && link.isConnected")
+        assert browser.run("return link.getBoundingClientRect().top") == pytest.approx(top, abs=2)
+
+        browser.run("link.click()")
+        browser.wait_for(".hosts", "198.51.100.19")
+        address = browser.run("return location.href")
+        browser.run("history.back()")
+        browser.wait_for(".tabs [aria-pressed=true]", "Port scan")
+        assert browser.run("return document.querySelector('[name=host]').value") == "198.51.100.0/24"
+
+        tidecp("ingest", "--url", url, scans(range(100, 105), 200, hour=10))
+        browser.open(address)
+        browser.wait_for("dd", "Ended in version")
+        browser.wait_for(".hosts", "198.51.100.19")
 
 
 def test_asks_for_a_token(browser: Browser, tmp_path: Path) -> None:

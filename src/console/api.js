@@ -24,6 +24,10 @@ async function get(path, query = {}) {
   throw new ApiError(response.status, body.error ?? response.statusText);
 }
 
+export async function getJson(path, query = {}) {
+  return (await get(path, { ...query, allow_stale: true })).json();
+}
+
 export async function getCluster() {
   return (await get("cluster")).json();
 }

@@ -1,5 +1,5 @@
 import { read, readJson } from "./api.js";
-import { card, el, empty, figures, table } from "./dom.js";
+import { card, el, empty, figures, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
 import { badgesOf, componentLink, count, label, labels, modeTitle, real } from "./format.js";
 import { loadingPlot, meter, timePlot } from "./plots.js";
@@ -35,8 +35,8 @@ export function componentsPage() {
       count(it.born),
     ];
     const titles = ["Component", "Weight", ...modes.map(modeTitle), "Finding", ">Born in version"];
-    element.replaceChildren(
-      card("Components", "Heaviest first", table(titles, components.map(row))),
+    show(
+      element, card("Components", "Heaviest first", table(titles, components.map(row))),
     );
   }
 
@@ -110,12 +110,12 @@ export function componentPage(refresh, id) {
         modes.map((mode) => modeCard(mode, component.top[mode])),
       ),
     ];
-    live.replaceChildren(el("div", {}, page));
+    show(live, el("div", {}, page));
     drillDown.hidden = false;
     if (!drill) return;
     drill = false;
-    cells.replaceChildren(
-      cellsTable((await readJson(version, `${path}/cells`)).cells, cluster.modes),
+    show(
+      cells, cellsTable((await readJson(version, `${path}/cells`)).cells, cluster.modes),
     );
   }
 

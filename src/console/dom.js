@@ -2,7 +2,7 @@
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") element.addEventListener(name.slice(2), value);
+    if (typeof value === "function") element[name] = value;
     else element.setAttribute(name, value);
   }
   element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
@@ -17,6 +17,46 @@ export function svg(tag, attributes = {}, ...children) {
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+// Makes `old` like `fresh` in place, and returns the node that now stands for both.
+function patch(old, fresh) {
+  if (old?.nodeName !== fresh.nodeName) return fresh;
+  if (old.nodeType === Node.TEXT_NODE) {
+    if (old.data !== fresh.data) old.data = fresh.data;
+    return old;
+  }
+  for (const name of old.getAttributeNames()) {
+    if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  }
+  for (const { name, value } of fresh.attributes) {
+    // The content security policy allows styles only through the object model.
+    if (name === "style") old.style.cssText = value;
+    else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  old.onclick = fresh.onclick;
+  patchChildren(old, [...fresh.childNodes]);
+  return old;
+}
+
+// A child is matched by its `data-key`, or else by its place.
+function patchChildren(parent, children) {
+  const keyOf = (node, place) => node.dataset?.key ?? place;
+  const olds = new Map([...parent.childNodes].map((node, place) => [keyOf(node, place), node]));
+  const nodes = children.map((fresh, place) => patch(olds.get(keyOf(fresh, place)), fresh));
+  const kept = new Set(nodes);
+  for (const old of olds.values()) if (!kept.has(old)) old.remove();
+  const focused = document.activeElement;
+  nodes.forEach((node, place) => {
+    if (parent.childNodes[place] !== node) parent.insertBefore(node, parent.childNodes[place] ?? null);
+  });
+  if (focused !== document.activeElement) focused.focus({ preventScroll: true });
+}
+
+// Makes these the children of `parent`. What is already there is changed and not replaced, so an
+// update keeps the reader's scroll and focus, and does not swallow a click.
+export function show(parent, ...children) {
+  patchChildren(parent, [...el("div", {}, children).childNodes]);
+}
+
 export function card(title, note, ...children) {
   const heading = el("div", { class: "heading" }, el("h2", {}, title), el("span", {}, note));
   return el("section", { class: "card" }, heading, children);
@@ -26,14 +66,14 @@ export function empty(text) {
   return el("p", { class: "empty" }, text);
 }
 
-// A title that starts with ">" heads a column of numbers.
-export function table(titles, rows) {
+// A title that starts with ">" heads a column of numbers. `keys` tell rows apart across updates.
+export function table(titles, rows, keys = []) {
   const style = (column) => ({ class: titles[column].startsWith(">") ? "number" : "" });
   const head = titles.map((title, column) => el("th", style(column), title.replace(/^>/, "")));
-  const body = rows.map((row) =>
+  const body = rows.map((row, place) =>
     el(
       "tr",
-      {},
+      { "data-key": keys[place] ?? `row ${place}` },
       row.map((cell, i) => el("td", style(i), cell)),
     ),
   );

@@ -1,63 +1,61 @@
-// One finding, with the stored cells at its own labels. Its component will not do for that, because
-// one component often holds the traffic of several hosts.
+// One finding, by its id: every host that it names, and the stored cells at its own labels. The page
+// outlasts the finding, for as long as the cluster's history has it.
 
-import { readJson } from "./api.js";
-import { card, el, empty, table } from "./dom.js";
+import { getJson, readJson } from "./api.js";
+import { cellsCard } from "./cells.js";
+import { card, el, figures, show } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { KINDS, componentLink, count, label, modeTitle } from "./format.js";
+import { KINDS, componentLink, count, labels, modeTitle, time } from "./format.js";
 
-const MODES = ["src", "dst", "port"];
-// These keep the request for the cells within the limit of a header.
+// This keeps the request for the cells within the limit of a header.
 const MOST_LABELS = 64;
-const MOST_HOURS = 500;
+const TOTALS = { src: "sources", dst: "destinations", port: "ports" };
 
-// The address of a page holds the finding's strongest labels. A later version may rank them
-// otherwise, so the finding is the one of that kind that still names the most of them.
-function recognise(findings, kind, strongest) {
-  const named = (it) => MODES.filter((mode, i) => it[mode].map(String).includes(strongest[i]));
-  const wide = { port_scan: "port", host_scan: "dst" }[kind];
-  const isSame = (it) => MODES.every((mode) => mode === wide || named(it).includes(mode));
-  const candidates = findings.filter((it) => it.kind === kind && isSame(it));
-  return candidates.sort((a, b) => named(b).length - named(a).length)[0];
+// The mode that a scan ranges over is left open, since the finding lists only some of it.
+function readCells(version, finding) {
+  const wide = { port_scan: "port", host_scan: "dst" }[finding.kind];
+  const query = { top: 1000 };
+  for (const mode of Object.keys(TOTALS)) {
+    if (mode !== wide) query[mode] = finding[mode].slice(0, MOST_LABELS);
+  }
+  return readJson(version, "cells", query);
 }
 
-async function readCells(version, finding, modes) {
-  const query = { hour: finding.hours.slice(-MOST_HOURS), top: 50 };
-  for (const mode of MODES) query[mode] = finding[mode].slice(0, MOST_LABELS);
-  const { cells } = await readJson(version, "cells", query);
-  if (!cells.length) return empty("No stored cell lies at this finding's labels.");
-  const row = (cell) => [
-    ...modes.map((mode) => label(mode, cell[mode])),
-    cell.count.toLocaleString("en-US"),
-  ];
-  return table([...modes.map(modeTitle), ">Count"], cells.map(row));
+function labelsCard(finding, mode) {
+  const [listed, total] = [finding[mode].length, finding.counts[TOTALS[mode]]];
+  const note = listed < total ? `The first ${count(listed)} of ${count(total)}` : count(listed);
+  return card(modeTitle(mode), note, el("div", { class: "hosts" }, labels(mode, finding[mode], listed)));
 }
 
-export function findingPage(refresh, argument) {
-  const [kind, ...strongest] = argument.split("/");
-  const [live, cells] = [el("div"), el("div")];
-  // Reading cells takes work on many nodes, so it is done once, and again only when asked for.
-  let drill = true;
-  const onclick = () => {
-    drill = true;
-    refresh();
-  };
+export function findingPage(refresh, id) {
+  const live = el("div");
+  let finding;
+  const cells = cellsCard("Its largest cells", refresh, (version) => readCells(version, finding));
 
   async function update(version, cluster) {
-    const { findings } = await readJson(version, "findings", { top: 256 });
-    const finding = recognise(findings, kind, strongest);
-    if (!finding) {
-      live.replaceChildren(empty(`Version ${count(version.version)} does not have this finding.`));
-      return;
-    }
-    const shownBy = el("span", { class: "labels" }, "Shown by", finding.components.map(componentLink));
-    live.replaceChildren(card(KINDS[kind], shownBy, findingsTable([finding], cluster, false)));
-    if (!drill) return;
-    const body = await readCells(version, finding, cluster.modes);
-    drill = false;
-    const title = `Its largest cells, read at version ${count(version.version)}`;
-    cells.replaceChildren(card(title, el("button", { onclick }, "Read again"), body));
+    finding = await getJson(`findings/${encodeURIComponent(id)}`);
+    const component = finding.component;
+    const others =
+      component === null ? [] : (await readJson(version, "findings", { component })).findings;
+    const campaign = others.filter((it) => it.id !== finding.id);
+    const shownBy =
+      component === null
+        ? "No component shows it"
+        : el("span", { class: "labels" }, "Shown by", finding.components.map(componentLink));
+    show(
+      live,
+      figures([
+        ["Finding", `#${finding.id}`],
+        ["Status", finding.ended ? `Ended in version ${count(finding.ended)}` : "Listed"],
+        ["Flows", count(finding.counts.flows)],
+        ["Last seen (UTC)", time(finding.last_seen)],
+      ]),
+      card(KINDS[finding.kind], shownBy, findingsTable([finding], cluster, false)),
+      Object.keys(TOTALS).map((mode) => labelsCard(finding, mode)),
+      campaign.length > 0 && card("In the same component", "", findingsTable(campaign, cluster)),
+    );
+    await cells.update(version, cluster);
   }
 
-  return { element: el("div", {}, live, cells), update };
+  return { element: el("div", {}, live, cells.element), update };
 }

@@ -1,6 +1,7 @@
-import { readJson } from "./api.js";
+import { getJson, readJson } from "./api.js";
+import { cellsCard } from "./cells.js";
 import { NOISE_SHARE } from "./components.js";
-import { card, el, empty, table } from "./dom.js";
+import { card, el, empty, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
 import { badgesOf, componentLink, labels, modeTitle, real } from "./format.js";
 import { meter } from "./plots.js";
@@ -43,21 +44,26 @@ function membershipCard(mode, memberships, components, findings, cluster) {
 
 export function lookupPage(refresh, wanted) {
   const results = el("div");
+  const isPort = /^\d+$/.test(wanted);
+  const cells = cellsCard("What it sent", refresh, (version, after) =>
+    getJson(`hosts/${encodeURIComponent(wanted)}/cells`, { limit: 100, ...(after && { after }) }),
+  );
 
   async function update(version, cluster) {
-    const [{ label, modes }, { components }, { findings }] = await Promise.all([
-      readJson(version, `lookup/${encodeURIComponent(wanted)}`),
+    const { label, modes } = await readJson(version, `lookup/${encodeURIComponent(wanted)}`);
+    const [{ components }, { findings }] = await Promise.all([
       readJson(version, "components", { top: 1 }),
-      readJson(version, "findings", { top: 256 }),
+      readJson(version, "findings", { top: 1024, ...(!isPort && { host: label }) }),
     ]);
-    const own = findings.filter((it) => [it.src, it.dst, it.port].flat().includes(label));
+    const own = findings.filter((it) => !isPort || it.port.includes(label));
     const cards = Object.entries(modes).map(([mode, memberships]) => {
       const naming = own.filter((it) => it[mode].includes(label));
       return membershipCard(mode, memberships, components, naming, cluster);
     });
     if (own.length) cards.unshift(card("Findings that name it", "", findingsTable(own, cluster)));
-    results.replaceChildren(...cards);
+    show(results, cards);
+    if (modes.src) await cells.update(version, cluster);
   }
 
-  return { element: el("div", {}, el("h1", {}, wanted), results), update };
+  return { element: el("div", {}, el("h1", {}, wanted), results, cells.element), update };
 }

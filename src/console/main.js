@@ -27,7 +27,7 @@ function refresh() {
 }
 
 function route() {
-  const [, name, ...rest] = location.hash.split("/");
+  const [, name, ...rest] = location.hash.split("?")[0].split("/");
   const argument = rest.length ? decodeURIComponent(rest.join("/")) : "";
   const pages = new Map([
     ["components", argument ? componentPage : componentsPage],
@@ -67,7 +67,7 @@ async function update() {
   } catch (error) {
     // That a label or a component is unknown is a current answer too. What an earlier version
     // said about it is not, so it must go before the header says that the page is fresh.
-    if (error.status === 404 || error.status === 400) {
+    if ([400, 404, 410].includes(error.status)) {
       current.element.hidden = true;
       showStaleness(version, askedAt);
     }

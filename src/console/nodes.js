@@ -1,4 +1,4 @@
-import { card, el, figures, table } from "./dom.js";
+import { card, el, figures, show, table } from "./dom.js";
 import { badge, bytes, count } from "./format.js";
 import { meter } from "./plots.js";
 
@@ -25,8 +25,8 @@ export function nodesPage() {
       bytes(node.peer_bytes_sent),
     ];
     const titles = ["Id", "URL", "State", "Nonzeros", ">Tiles", ">Entries", ">Memory", ">Disk"];
-    element.replaceChildren(
-      figures([
+    show(
+      element, figures([
         ["Nodes up", `${nodes.filter((node) => node.up).length} of ${nodes.length}`],
         ["Stored cells, max / mean", balance(nodes, "nonzeros")],
         ["Arriving entries, max / mean", balance(nodes, "entries_applied")],

@@ -58,13 +58,13 @@ ledger::State loaded(NodeId nodes, int stripes) {
     workers.push_back(node);
     state.roster.members[node].voter = true;
   }
-  state.workers = ledger::Shared(workers);
+  state.workers = Shared(workers);
   const auto coded = [&](uint64_t bytes) {
     return fragments::Receipt{.k = nodes, .bytes = bytes, .holders = fragments::NodeSet(workers)};
   };
   state.catalog.add({.receipts = {coded(12'000)}}, false);
   while (stripes-- > 0) state.catalog.append({.receipt = coded(360), .entries = 10});
-  state.versions[1].published = ledger::Shared(ledger::Published{.figures = {.nonzeros = 1000}});
+  state.versions[1].published = Shared(ledger::Published{.figures = {.nonzeros = 1000}});
   state.pending_entries = 10;
   return state;
 }

@@ -45,6 +45,8 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (!now.unpublished) {
     step.start_checkpoint = !now.checkpointing && wants_checkpoint();
     step.start_verify = now.verify_seed;
+    if (!now.surveying) step.start_survey = take_survey();
+    step.show_findings = state.findings->awaits_version(state.latest_version());
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
@@ -74,11 +76,11 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
   step.start_rebalance = rebalances_.take_start(tallies_);
 
-  const bool busy = step.start_checkpoint || step.start_verify || step.reading ||
-                    step.replay_refresh || step.finish_refresh || step.window_check ||
-                    step.start_refresh || step.through > now.share.through ||
-                    step.finish_rebalance || step.start_rebalance ||
-                    (now.unpublished && !closed && !held);
+  const bool busy = step.start_checkpoint || step.start_verify || step.start_survey ||
+                    step.show_findings || step.reading || step.replay_refresh ||
+                    step.finish_refresh || step.window_check || step.start_refresh ||
+                    step.through > now.share.through || step.finish_rebalance ||
+                    step.start_rebalance || (now.unpublished && !closed && !held);
   return busy ? std::optional(step) : std::nullopt;
 }
 
@@ -103,6 +105,16 @@ bool Conductor::wants_checkpoint() const {
   return attempt_.env().now() >= next_checkpoint_ && checkpoint_is_due(attempt_, is_idle());
 }
 
+std::optional<SurveyKind> Conductor::take_survey() {
+  if (!attempt_.settings.schema.is_flows()) return std::nullopt;
+  const ledger::State& state = attempt_.state();
+  const ledger::Figures& figures = state.latest()->figures;
+  const Time now = attempt_.env().now();
+  return surveys_.take_start(
+      {now, figures.nonzeros, attempt_.workers->size(), now > last_round_at_ + kIdle,
+       hash(figures.window_start.value_or(Key()), state.known_good_changes)});
+}
+
 bool Conductor::is_idle() const {
   return attempt_.workers->size() <= kMostIdleSavers && attempt_.state().pending_entries == 0 &&
          attempt_.env().now() > last_round_at_ + kIdle;
@@ -110,6 +122,8 @@ bool Conductor::is_idle() const {
 
 void Conductor::note(const Step& step, std::vector<Tally> tallies) {
   for (size_t seat = 0; seat < tallies.size(); ++seat) {
+    if (tallies[seat].arrived > 0)
+      surveys_.note_round(tallies[seat].arrived, tallies[seat].newest_time);
     window_.note_time(tallies[seat].newest_time);
     if (tallies_.empty() || tallies[seat].digest != tallies_[seat].digest)
       rebalances_.note_change();

@@ -19,6 +19,7 @@ struct Situation {
   std::optional<cp::Reading> reading;  // It comes only once.
   bool rebalance_done = false;
   bool checkpointing = false;
+  bool surveying = false;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
 };
 
@@ -37,6 +38,7 @@ class Conductor {
   void note_rebalance(bool changed, Duration took) { rebalances_.note_finish(changed, took); }
   void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_failed_checkpoint();
+  void note_failed_survey() { surveys_.note_failure(); }
 
   // The workers that should own tiles.
   std::vector<NodeId> hosts() const { return rebalances_.hosts(); }
@@ -51,11 +53,13 @@ class Conductor {
   void ask_for_more(ledger::StripeNumber after) const;
   bool wants_checkpoint() const;
   bool is_idle() const;
+  std::optional<SurveyKind> take_survey();
 
   const Attempt& attempt_;
   RefreshSchedule refreshes_{attempt_};
   WindowSchedule window_{attempt_};
   RebalanceSchedule rebalances_{attempt_};
+  SurveySchedule surveys_;
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
   Time next_checkpoint_;

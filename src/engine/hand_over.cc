@@ -20,7 +20,7 @@ void HandOver::finish(Team& team, Share planned, Share& live) const {
   live.store.graft(planned.store, ranges);
   partition::Edits edits = before_->edits_to(*planned.placement);
   std::erase_if(edits, [&](const auto& edit) { return !ledger::contains(ranges, edit.first); });
-  live.placement = ledger::Shared(live.placement->edited(edits));
+  live.placement = Shared(live.placement->edited(edits));
   live.model.rows = factors::redeal(team, live.model.rows, *live.placement);
 }
 

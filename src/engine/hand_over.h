@@ -26,7 +26,7 @@ class HandOver {
   std::vector<Range> changed_ranges(const partition::Placement& planned) const;
   void catch_up(Team& team, std::span<const Range> ranges, Share& planned) const;
 
-  ledger::Shared<partition::Placement> before_;
+  Shared<partition::Placement> before_;
   std::vector<std::vector<tensor::Entries>> missed_;  // By round.
   std::set<Position> spread_at_;
 };

@@ -18,7 +18,7 @@ constexpr size_t kWorkers = 4;
 class Member {
  public:
   Member(Team& team, uint64_t seed) : team_(team), random_(seed) {
-    share.placement = ledger::Shared(Placement::even({{0, 1, 2}}, 2));
+    share.placement = Shared(Placement::even({{0, 1, 2}}, 2));
     share.store.recut(ranges_of(*share.placement, self()));
   }
 

@@ -107,7 +107,7 @@ uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
     }
   }
   share.store.recut(pieces);
-  share.placement = ledger::Shared(target);
+  share.placement = Shared(target);
   return move_tiles(team, self, target, share.store);
 }
 
@@ -128,7 +128,7 @@ Rebalanced rebalance(Team& team, const Options& options, const partition::Limits
   const partition::Edits reshapes =
       team.agree(team.is_root() ? reshape(*share.placement, loads, limits) : partition::Edits());
   if (!reshapes.empty()) {
-    share.placement = ledger::Shared(share.placement->edited(reshapes));
+    share.placement = Shared(share.placement->edited(reshapes));
     share.store.recut(ranges_of(*share.placement, self));
     loads = survey(tile_loads(share.store));
   }
@@ -138,7 +138,7 @@ Rebalanced rebalance(Team& team, const Options& options, const partition::Limits
                                                        options.strategy, budget)
                                 : partition::Edits());
   if (moves.empty()) return {std::move(share), !reshapes.empty()};
-  share.placement = ledger::Shared(share.placement->edited(moves));
+  share.placement = Shared(share.placement->edited(moves));
   const uint64_t sent_bytes = move_tiles(team, self, *share.placement, share.store);
   team.gather(true);  // So that the root is the last to be done.
   return {std::move(share), true, sent_bytes};

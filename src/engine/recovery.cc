@@ -198,7 +198,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   if (!latest) {
     Share share(attempt.settings);
     share.placement =
-        ledger::Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
+        Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
     share.store.recut(ranges_of(*share.placement, attempt.self()));
     return share;
   }
@@ -206,7 +206,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const Plan plan = plan_recovery(attempt, team, *latest->placement, kept);
   const bool survived = kept.has_value();
   Share share = survived ? *std::move(kept) : Share(attempt.settings);
-  share.placement = ledger::Shared(latest->placement->edited(plan.edits));
+  share.placement = Shared(latest->placement->edited(plan.edits));
   share.through = latest->through;
   share.window_start = latest->figures.window_start;
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());

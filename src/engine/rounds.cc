@@ -55,7 +55,8 @@ void Rounds::run() {
       return team_.waited();
     });
 
-    bool changed = first || step.reading || step.finish_refresh || step.through > share_.through;
+    bool changed = first || step.show_findings || step.reading || step.finish_refresh ||
+                   step.through > share_.through;
     Tally tally;
     if (step.reading) cp::correct(share_.model.summary, *step.reading);
     if (step.replay_refresh) replay_refresh();
@@ -103,6 +104,7 @@ Step Rounds::await_step() {
         .reading = std::exchange(*reading_, {}),
         .rebalance_done = rebalance_ && rebalance_->done(),
         .checkpointing = checkpoint_.has_value(),
+        .surveying = surveys_.is_running(),
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
     team_.note_idle();
@@ -116,6 +118,7 @@ void Rounds::collect_jobs() {
     const bool recorded = std::exchange(checkpoint_, {})->take(attempt_);
     recorded ? void(++progress_.checkpoints) : conductor_.note_failed_checkpoint();
   }
+  if (surveys_.collect_failure(attempt_)) conductor_.note_failed_survey();
   if (verify_ && verify_->done()) {
     const cp::Verification result = std::exchange(verify_, {})->take(attempt_);
     if (team_.is_root() && progress_.verifying) progress_.verifying->result = result;
@@ -134,6 +137,7 @@ void Rounds::start_jobs(const Step& step) {
                           return write_checkpoints(attempt, team, std::move(share));
                         });
   }
+  if (step.start_survey) surveys_.start(attempt_, ++jobs_started_, *step.start_survey, share_);
   if (step.start_verify) {
     if (team_.is_root() && progress_.verifying) {
       progress_.verifying->version = step.version - 1;
@@ -179,6 +183,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   share_.through = step.through;
 
   const size_t pieces = changes.pieces();
+  if (attempt_.settings.schema.is_flows()) surveys_.note_changes(changes);
   if (refresh_) missed_.push(changes);
   share_.recent.push(std::move(changes));
   // Only a probe reads them, and the next refresh will be a full one.

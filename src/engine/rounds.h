@@ -54,6 +54,7 @@ class Rounds {
   std::optional<Job<Rebalanced>> rebalance_;
   std::optional<HandOver> hand_over_;  // Of that job.
   std::optional<Job<bool>> checkpoint_;
+  Surveys surveys_;
   std::optional<Job<cp::Verification>> verify_;
 };
 

@@ -24,7 +24,7 @@ class ChangeList {
 struct Share {
   explicit Share(const ledger::Settings& settings);
 
-  ledger::Shared<partition::Placement> placement;
+  Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.
   cp::Model model;
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,

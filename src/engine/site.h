@@ -27,7 +27,7 @@ struct Attempt {
   const Site& site;
   ledger::AttemptNumber number;
   ledger::Settings settings;
-  ledger::Shared<std::vector<NodeId>> workers;
+  Shared<std::vector<NodeId>> workers;
 
   Env& env() const { return site.rpc.env(); }
   NodeId self() const { return site.rpc.self(); }

@@ -3,6 +3,7 @@
 #include "cp/gate.h"
 #include "engine/share.h"
 #include "engine/site.h"
+#include "engine/surveys.h"
 
 namespace tidecp::engine {
 
@@ -18,8 +19,10 @@ struct Step {
   Version version = 0;  // The one being computed.
   bool start_checkpoint = false;
   std::optional<uint64_t> start_verify;  // With this seed.
-  std::optional<cp::Reading> reading;    // Correct the fit by what the refresh has measured.
-  bool replay_refresh = false;           // Bring its model up to date, still in the background.
+  std::optional<SurveyKind> start_survey;
+  bool show_findings = false;          // Publish a version, even if only the findings are new.
+  std::optional<cp::Reading> reading;  // Correct the fit by what the refresh has measured.
+  bool replay_refresh = false;         // Bring its model up to date, still in the background.
   bool finish_refresh = false;
   std::optional<WindowCheck> window_check;
   std::optional<uint64_t> start_refresh;  // With this seed.

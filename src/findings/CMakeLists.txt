@@ -1,1 +1,1 @@
-tidecp_folder(findings USES flows)
+tidecp_folder(findings USES flows TEST_USES study)

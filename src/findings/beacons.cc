@@ -1,138 +1,131 @@
+#include "findings/beacons.h"
+
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <cmath>
 #include <set>
 
-#include "findings/column.h"
-#include "findings/rules.h"
+#include "findings/policy.h"
+#include "findings/scans.h"
 
 namespace tidecp::findings {
 namespace {
 
-constexpr double kLeastTargetStrength = 0.3;  // A destination's loading times a port's.
-constexpr size_t kMostFindingsPerTarget = 8;
-
-constexpr size_t kLeastBins = 4;
-constexpr double kLeastLevel = 0.5;  // One flow in a bin is 0.69.
-constexpr double kLeastDuty = 0.75;
-constexpr double kMostWobble = 0.2;
-
-// A source's series in the model is shared with the other sources of its components, so each
-// client of a busy service looks steadier than it is. A crowd must be alike, and keep far better
-// time.
-constexpr ptrdiff_t kCrowd = 10;  // Callers at least half as strong as the one examined.
-constexpr double kLeastCrowdLikeness = 0.85;  // Of its median caller to its strongest.
-constexpr size_t kLeastCrowdBins = 6;
-constexpr double kMostCrowdWobble = 0.015;
-
-struct Rhythm {
-  std::vector<Key> hours;  // The active ones.
-  double level = 0;        // Their median.
-  double wobble = 0;       // Three quarters of them are within this share of the level.
-  double duty = 0;         // Their share of the bins from the first of them to the last.
-};
-
-double quantile(std::vector<double> values, double share) {
-  const auto at = values.begin() + static_cast<ptrdiff_t>(share * (values.size() - 1));
-  std::ranges::nth_element(values, at);
-  return *at;
+bool lasts_longer(const Caller& a, const Caller& b) {
+  return std::tuple(b.bins, a.wobble, a.source) < std::tuple(a.bins, b.wobble, b.source);
 }
 
-std::optional<Rhythm> rhythm_of(const Model& model, const std::vector<double>& levels) {
-  if (levels.size() < kLeastBins) return std::nullopt;
-  // Not the peak, so that a burst does not make the ordinary bins look idle.
-  std::vector<double> sorted = levels;
-  std::ranges::sort(sorted, std::greater());
-  const double high = sorted[kLeastBins - 1];
-  if (high < kLeastLevel) return std::nullopt;
-
-  Rhythm rhythm;
-  std::vector<double> active;
-  size_t first = 0;
-  for (size_t hour = 0; hour < levels.size(); ++hour) {
-    if (levels[hour] < high / 2) continue;
-    if (active.empty()) first = hour;
-    active.push_back(levels[hour]);
-    rhythm.hours.push_back(model.hours[hour]);
-    rhythm.duty = static_cast<double>(active.size()) / static_cast<double>(hour - first + 1);
-  }
-  rhythm.level = quantile(active, 0.5);
-  for (double& level : active) level = std::abs(level / rhythm.level - 1);
-  rhythm.wobble = quantile(active, 0.75);
-  return rhythm;
-}
-
-std::string describe(const Model& model, const Rhythm& rhythm) {
-  const std::string span = span_of(rhythm.hours.size(), model.bin_seconds);
-  if (model.values == tensor::Values::kBinary) return fmt::format("Called steadily for {}.", span);
-  return fmt::format("Called steadily for {}, with {} in each.", span,
-                     about(std::expm1(rhythm.level), "flow"));
-}
-
-bool is_steady(const Rhythm& rhythm, bool crowd) {
-  if (rhythm.level < kLeastLevel || rhythm.duty < kLeastDuty) return false;
-  if (!crowd) return rhythm.wobble <= kMostWobble;
-  return rhythm.wobble <= kMostCrowdWobble && rhythm.hours.size() >= kLeastCrowdBins;
-}
-
-double score_of(const Rhythm& rhythm, bool crowd) {
-  const auto bins = static_cast<double>(rhythm.hours.size());
-  const double steadiness = rhythm.duty * (1 - 2 * rhythm.wobble);
-  const double evidence = bins / (bins + 2) * rhythm.level / (rhythm.level + 0.25);
-  return steadiness * evidence * (crowd ? 0.8 : 1);
-}
-
-// Sources that keep the same hours at a like level are one finding.
-std::vector<Finding> examine(const Model& model, const Traffic& traffic, Key dst, Key port) {
-  const std::vector<Traffic::Caller> callers = traffic.callers(dst, port, kTopLabels);
-  std::vector<Finding> findings;
-  std::vector<double> levels;
-  for (const Traffic::Caller& caller : callers) {
-    const auto is_peer = [&](const Traffic::Caller& it) { return it.norm >= caller.norm / 2; };
-    const ptrdiff_t peers = std::ranges::count_if(callers, is_peer);
-    const bool crowd = peers >= kCrowd;
-    if (crowd && callers[peers / 2].norm < kLeastCrowdLikeness * callers.front().norm) break;
-    const std::optional<Rhythm> rhythm = rhythm_of(model, caller.levels);
-    if (!rhythm || !is_steady(*rhythm, crowd)) continue;
-    if (!findings.empty() && findings.back().hours == rhythm->hours &&
-        rhythm->level >= kAlike * levels.back()) {
-      findings.back().src.push_back(caller.source);
-      continue;
+Finding beacon(Key destination, Key port, const Flock& flock, bool rare, uint64_t bin_seconds) {
+  const Caller& best = flock.callers.front();
+  // Half of the score is for the rarity of the destination, and half for how long and how exactly
+  // the best caller has kept its pace.
+  const double lasting = 1 - 2.0 / (best.bins + 1);
+  const double exact = 1 - std::min<double>(best.wobble / kPolicy.steady_tolerance, 1) / 2;
+  Finding finding{.kind = Kind::kBeacon,
+                  .score = static_cast<float>((rare ? 0.5 : 0) + 0.5 * lasting * exact),
+                  .dst = {destination},
+                  .port = {port},
+                  .sources = flock.size,
+                  .destinations = 1,
+                  .ports = 1};
+  std::set<Key> bins;
+  for (const Caller& caller : flock.callers) {
+    finding.src.push_back(caller.source);
+    finding.flows += caller.flows;
+    bins.insert({0, caller.first_bin});
+    const uint64_t span = (caller.last_bin - caller.first_bin) / bin_seconds;
+    for (uint64_t age = 0; age < std::min(span, kPolicy.listed_hours); ++age) {
+      bins.insert({0, caller.last_bin - age * bin_seconds});
     }
-    if (findings.size() == kMostFindingsPerTarget) break;
-    const uint64_t component = model.components[caller.column].id;
-    levels.push_back(rhythm->level);
-    findings.push_back({.kind = Kind::kBeacon,
-                        .component = component,
-                        .components = {component},
-                        .score = score_of(*rhythm, crowd),
-                        .reason = describe(model, *rhythm),
-                        .src = {caller.source},
-                        .dst = {dst},
-                        .port = {port},
-                        .hours = rhythm->hours});
   }
-  return findings;
+  set_hours(finding, {bins.begin(), bins.end()});
+  finding.reason = fmt::format(
+      "{} about {} flows a bin, give or take {:.0f}%, for {} bins. {}",
+      flock.size == 1 ? "Sent" : grouped(flock.size) + " steady callers. The steadiest sent",
+      grouped(best.level), 100 * best.wobble, best.bins,
+      rare ? "Hardly anyone else calls this destination."
+           : "The destination has other callers too.");
+  return finding;
 }
 
 }  // namespace
 
-std::vector<Finding> find_beacons(const Model& model, const Traffic& traffic) {
-  std::set<std::pair<Key, Key>> targets;
-  for (const Component& component : traffic.net_components()) {
-    for (const Loading& dst : component.top[flows::kDst]) {
-      for (const Loading& port : component.top[flows::kPort]) {
-        if (std::abs(dst.value * port.value) < kLeastTargetStrength) break;
-        targets.emplace(dst.key, port.key);
-      }
+std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins,
+                                 uint64_t bin_seconds) {
+  if (fibre.cells.size() < kPolicy.steady_bins) return std::nullopt;
+  Caller caller;
+  absl::InlinedVector<double, 32> counts;
+  uint64_t first = ~uint64_t{0};
+  uint64_t last = 0;
+  for (const Fibre::Cell& cell : fibre.cells) {
+    caller.flows += cell.flows;
+    counts.push_back(cell.flows);
+    first = std::min(first, bins[cell.bin].low);
+    last = std::max(last, bins[cell.bin].low);
+  }
+  if (caller.flows < kPolicy.steady_flows) return std::nullopt;
+
+  std::ranges::nth_element(counts, counts.begin() + counts.size() / 2);
+  const double level = counts[counts.size() / 2];
+  const double tolerance = kPolicy.steady_tolerance * level + (level >= 4 ? 1 : 0);
+  // It may have started in its first bin, and its last may still be filling.
+  uint64_t span = (last - first) / bin_seconds + 1;
+  double distance = 0;
+  for (const Fibre::Cell& cell : fibre.cells) {
+    if (std::abs(cell.flows - level) <= tolerance) {
+      ++caller.bins;
+      distance += std::abs(cell.flows - level);
+    } else if (cell.flows < level && (bins[cell.bin].low == first || bins[cell.bin].low == last)) {
+      --span;
     }
   }
-  std::vector<Finding> findings;
-  for (const auto& [dst, port] : targets) {
-    std::ranges::move(examine(model, traffic, dst, port), std::back_inserter(findings));
+  if (caller.bins + 1 < kPolicy.steady_bins || caller.bins < kPolicy.steady_share * span) {
+    return std::nullopt;
   }
-  return findings;
+  caller.first_bin = first;
+  caller.last_bin = last;
+  caller.level = static_cast<float>(level);
+  caller.wobble = static_cast<float>(distance / caller.bins / level);
+  return caller;
+}
+
+void Flock::add(const Flock& other) {
+  size += other.size;
+  callers.insert(callers.end(), other.callers.begin(), other.callers.end());
+  if (callers.size() < 2 * kPolicy.listed_sources) return;
+  std::ranges::sort(callers, lasts_longer);
+  callers.resize(kPolicy.listed_sources);
+}
+
+void TargetCounts::add(const TargetCounts& other) {
+  strangers += other.strangers;
+  for (const auto& [port, flock] : other.by_port) by_port[port].add(flock);
+}
+
+bool is_rare(uint64_t strangers, uint64_t steady_callers) {
+  return strangers <= kPolicy.most_strangers &&
+         strangers <= kPolicy.strangers + kPolicy.strangers_per_caller * steady_callers;
+}
+
+std::vector<Finding> find_beacons(Key destination, const TargetCounts& counts,
+                                  uint64_t bin_seconds) {
+  uint64_t steady = 0;
+  for (const auto& [port, flock] : counts.by_port) steady += flock.size;
+  const bool rare = is_rare(counts.strangers, steady);
+  std::vector<Finding> found;
+  for (auto [port, flock] : counts.by_port) {
+    if (!rare) {
+      std::erase_if(flock.callers,
+                    [](const Caller& it) { return it.bins < kPolicy.popular_target_bins; });
+      flock.size = flock.callers.size();
+    }
+    if (flock.callers.empty()) continue;
+    std::ranges::sort(flock.callers, lasts_longer);
+    flock.callers.resize(std::min(flock.callers.size(), kPolicy.listed_sources));
+    found.push_back(beacon(destination, port, flock, rare, bin_seconds));
+  }
+  return found;
 }
 
 }  // namespace tidecp::findings

@@ -37,21 +37,26 @@ Networks::Networks(std::span<const std::string> texts) {
   }
 }
 
-bool Networks::contains(Key host) const {
+bool Networks::meets(Key address, uint64_t low_mask) const {
   return std::ranges::any_of(networks_, [&](const Network& network) {
-    return ((host.high ^ network.address.high) & network.mask.high) == 0 &&
-           ((host.low ^ network.address.low) & network.mask.low) == 0;
+    return ((address.high ^ network.address.high) & network.mask.high) == 0 &&
+           ((address.low ^ network.address.low) & network.mask.low & low_mask) == 0;
   });
 }
 
-std::vector<Finding> hide(std::vector<Finding> findings, const Networks& known_good) {
+bool Networks::is_named_by(const Finding& finding) const {
+  const auto has = [&](Key host) { return contains(host); };
+  const auto was_swept = [&](Key network) { return meets(network, network_of({0, ~0ULL}).low); };
+  return std::ranges::any_of(finding.src, has) || std::ranges::any_of(finding.dst, has) ||
+         (finding.destinations > finding.dst.size() &&
+          std::ranges::any_of(finding.networks, was_swept));
+}
+
+bool hide(Finding& finding, const Networks& known_good) {
   const auto is_good = [&](Key host) { return known_good.contains(host); };
-  for (Finding& finding : findings) {
-    std::erase_if(finding.src, is_good);
-    if (finding.kind == Kind::kBeacon) std::erase_if(finding.dst, is_good);
-  }
-  std::erase_if(findings, [](const Finding& it) { return it.src.empty() || it.dst.empty(); });
-  return findings;
+  finding.sources -= std::erase_if(finding.src, is_good);
+  if (finding.kind == Kind::kBeacon) std::erase_if(finding.dst, is_good);
+  return !finding.src.empty() && !finding.dst.empty();
 }
 
 }  // namespace tidecp::findings

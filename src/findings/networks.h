@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/key.h"
-#include "findings/findings.h"
+#include "findings/finding.h"
 
 namespace tidecp::findings {
 
@@ -15,7 +15,11 @@ class Networks {
   // Each is an address or a CIDR network, of IPv4 or IPv6. Throws kInvalid.
   explicit Networks(std::span<const std::string> texts);
 
-  bool contains(Key host) const;
+  bool empty() const { return networks_.empty(); }
+  bool contains(Key host) const { return meets(host, ~uint64_t{0}); }
+
+  // Whether a finding names any of these hosts, or swept a network that has one.
+  bool is_named_by(const Finding& finding) const;
 
  private:
   struct Network {
@@ -23,11 +27,14 @@ class Networks {
     Key mask;
   };
 
+  // Whether it has an address that agrees with `address` in the upper half, and under `low_mask`.
+  bool meets(Key address, uint64_t low_mask) const;
+
   std::vector<Network> networks_;
 };
 
-// Takes these hosts out of each finding, and drops those left with no source or no destination.
+// Takes these hosts out of a finding, and returns whether it still has a source and a destination.
 // The targets of a scan stay: a good host that is scanned is still news.
-std::vector<Finding> hide(std::vector<Finding> findings, const Networks& known_good);
+bool hide(Finding& finding, const Networks& known_good);
 
 }  // namespace tidecp::findings

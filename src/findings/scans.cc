@@ -1,144 +1,125 @@
+#include "findings/scans.h"
+
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <cmath>
-#include <map>
-#include <set>
+#include <ranges>
 
-#include "findings/column.h"
-#include "findings/rules.h"
+#include "findings/policy.h"
 
 namespace tidecp::findings {
 namespace {
 
-using flows::kDst;
-using flows::kPort;
-
-constexpr double kLeastFanOut = 20;
-constexpr double kLeastFanOutPerSource = 4;
-constexpr double kLeastValue = 0.1;  // Of a cell. Below it, other components cancel this one.
-constexpr double kActiveShare = 0.25;
-
-// Replies in one-way flows go to these, and a scanner has no reason to try only them.
-bool is_ephemeral(Key port) { return port.low >= 32768; }
-
-// Ordinary clients reach many hosts on these.
-bool is_everyday(Key port) { return std::set<uint64_t>{53, 80, 123, 443}.contains(port.low); }
-
-bool sweeps_ports(const Component& component, Spread ports) {
-  const std::vector<Key> tried = standing_out(component.top[kPort]);
-  return ports.width >= kLeastFanOut &&
-         std::ranges::count_if(tried, is_ephemeral) < 0.95 * static_cast<double>(tried.size());
+uint64_t most_of(const std::map<Key, uint64_t>& counts) {
+  return counts.empty() ? 0 : std::ranges::max(std::views::values(counts));
 }
 
-// A client has favourites, and a scanner treats its targets alike.
-bool sweeps_hosts(const Component& component, Spread hosts) {
-  if (hosts.width < kLeastFanOut) return false;
-  if (!is_everyday(component.top[kPort].front().key)) return hosts.evenness >= 0.3;
-  return hosts.width >= 5 * kLeastFanOut && hosts.evenness >= 0.6;
+bool is_port_scan(const Fan& fan, uint64_t fibres_of_source) {
+  if (fan.reply_ports >= kPolicy.most_reply_share * fan.width) return false;
+  return fan.width >= kPolicy.ports_in_window || most_of(fan.by_bin) >= kPolicy.ports_in_bin ||
+         (fan.width >= kPolicy.ports_of_quiet_source &&
+          fan.width >= kPolicy.quiet_source_share * fibres_of_source);
 }
 
-// What one component shows of one scanner.
-struct Sighting {
-  const Component* component;
-  std::vector<Key> sources;
-  Spread fan_out;
-  double strength;
+// A monitor also calls a whole network, but calls each host again and again.
+bool is_host_scan(Key port, const Fan& fan, uint64_t fibres_of_source) {
+  if (fan.flows > kPolicy.most_flows_per_cell * fan.cells) return false;
+  if (most_of(fan.by_network) >= kPolicy.hosts_in_network) return true;
+  return fan.width >= kPolicy.scattered_hosts && !kPolicy.is_everyday(port) &&
+         fan.width >= kPolicy.scattered_source_share * fibres_of_source &&
+         fan.seen_once >= kPolicy.scattered_fresh_share * fan.width;
+}
+
+// The fans of one scan, taken together.
+struct Scan {
+  std::vector<Key> pivots;  // What each fan has fixed, the widest first.
+  Fan widest;
+  Fan all;
 };
 
-void add_new(std::vector<Key>& keys, const std::vector<Key>& more) {
-  const std::set<Key> known(keys.begin(), keys.end());
-  std::ranges::copy_if(more, std::back_inserter(keys),
-                       [&](Key key) { return !known.contains(key); });
+template <class IsScan>
+Scan gather(const std::map<Key, Fan>& fans, IsScan is_scan) {
+  Scan scan;
+  for (const auto& [pivot, fan] : fans) {
+    if (fan.labels.empty() || fan.by_bin.empty() || !is_scan(pivot, fan)) continue;
+    scan.pivots.push_back(pivot);
+    scan.all.add(fan);
+  }
+  std::ranges::stable_sort(scan.pivots, std::greater(), [&](Key it) { return fans.at(it).width; });
+  if (!scan.pivots.empty()) scan.widest = fans.at(scan.pivots.front());
+  return scan;
 }
 
-// Both signs count, because other components of the same scanner make up for negative values.
-std::vector<Key> active_hours(const Model& model, std::span<const Sighting> sightings) {
-  std::vector<double> energy(model.hours.size());
-  for (const Sighting& sighting : sightings) {
-    for (size_t hour = 0; hour < energy.size(); ++hour) {
-      const double value = sighting.strength * sighting.component->hours[hour];
-      energy[hour] += value * value;
-    }
-  }
-  const double least = kActiveShare * kActiveShare * std::ranges::max(energy);
-  std::vector<Key> hours;
-  for (size_t hour = 0; hour < energy.size(); ++hour) {
-    if (energy[hour] >= least) hours.push_back(model.hours[hour]);
-  }
-  return hours;
-}
-
-Finding describe(const Model& model, Kind kind, std::vector<Sighting> sightings) {
-  std::ranges::sort(sightings, std::greater(),
-                    [](const Sighting& it) { return std::pair(it.strength, it.component->id); });
-  Finding finding{.kind = kind, .component = sightings.front().component->id};
-  double hosts = 0;
-  double ports = 0;
-  for (const Sighting& sighting : sightings) {
-    const Component& component = *sighting.component;
-    finding.components.push_back(component.id);
-    add_new(finding.src, sighting.sources);
-    add_new(finding.dst, standing_out(component.top[kDst]));
-    add_new(finding.port, standing_out(component.top[kPort]));
-    hosts = std::max(hosts, spread_of(component.top[kDst]).width);
-    ports = std::max(ports, spread_of(component.top[kPort]).width);
-  }
-  hosts = std::max<double>(hosts, finding.dst.size());
-  ports = std::max<double>(ports, finding.port.size());
-  finding.hours = active_hours(model, sightings);
-
-  const bool of_ports = kind == Kind::kPortScan;
-  const double breadth = 1 - std::sqrt(kLeastFanOut / 2 / (of_ports ? ports : hosts));
-  finding.score = breadth * (0.7 + 0.3 * sightings.front().fan_out.evenness);
-  const std::string span = span_of(finding.hours.size(), model.bin_seconds);
-  finding.reason = of_ports ? fmt::format("Tried {} on {}, over {}.", about(ports, "port"),
-                                          about(hosts, "host"), span)
-                            : fmt::format("Swept {} evenly on {}, over {}.", about(hosts, "host"),
-                                          about(ports, "port"), span);
+Finding describe(Kind kind, Key source, const Scan& scan) {
+  // 20 targets score 0.39, a thousand 0.8, and 65,535 score 0.88.
+  const double decades = std::log10(std::max<double>(scan.all.width, 10) / 10);
+  Finding finding{.kind = kind,
+                  .score = static_cast<float>(decades / (decades + 0.5)),
+                  .src = {source},
+                  .sources = 1,
+                  .flows = scan.all.flows};
+  const auto bins = std::views::keys(scan.all.by_bin);
+  set_hours(finding, {bins.begin(), bins.end()});
   return finding;
 }
 
-// A component's sources, if they are few beside what they reach.
-std::vector<Group> scanners_of(const Component& component, Spread fan_out) {
-  const std::vector<Loading>& sources = component.top[flows::kSrc];
-  const size_t many = standing_out(sources).size();
-  if (many == kTopLabels || fan_out.width < kLeastFanOutPerSource * many) return {};
-  const auto magnitude = [](float value) { return std::abs(value); };
-  const double peak = component.weight * component.top[kDst].front().value *
-                      component.top[kPort].front().value *
-                      std::ranges::max(component.hours, {}, magnitude);
-  std::vector<Group> groups = groups_of(sources);
-  std::erase_if(groups,
-                [&](const Group& it) { return std::abs(it.strength * peak) < kLeastValue; });
-  return groups;
+std::vector<Key> first_of(std::vector<Key> keys, size_t most) {
+  keys.resize(std::min(keys.size(), most));
+  return keys;
+}
+
+Finding port_scan(Key source, const Scan& scan, bool has_more) {
+  Finding finding = describe(Kind::kPortScan, source, scan);
+  finding.dst = first_of(scan.pivots, kPolicy.listed_hosts);
+  finding.port = first_of(scan.all.labels, kPolicy.listed_ports);
+  finding.destinations = scan.pivots.size();
+  finding.ports = scan.widest.width;
+  const std::string others = fmt::format(
+      " It scanned {}{} hosts in all.", has_more ? "at least " : "", grouped(finding.destinations));
+  finding.reason =
+      fmt::format("Tried {} ports of one host, up to {} in a bin.{}", grouped(finding.ports),
+                  grouped(most_of(scan.widest.by_bin)), finding.destinations > 1 ? others : "");
+  return finding;
+}
+
+Finding host_scan(Key source, const Scan& scan) {
+  Finding finding = describe(Kind::kHostScan, source, scan);
+  finding.dst = scan.all.labels;
+  finding.port = first_of(scan.pivots, kPolicy.listed_ports);
+  finding.destinations = scan.widest.width;
+  finding.ports = scan.pivots.size();
+  for (const auto& [network, hosts] : scan.all.by_network) finding.networks.push_back(network);
+  const std::string others = fmt::format(" It swept {} ports in all.", grouped(finding.ports));
+  finding.reason = fmt::format(
+      "Tried one port of {} hosts, up to {} in a bin and {} in a block of 256 addresses.{}",
+      grouped(finding.destinations), grouped(most_of(scan.widest.by_bin)),
+      std::max<uint64_t>(most_of(scan.widest.by_network), 1), finding.ports > 1 ? others : "");
+  return finding;
 }
 
 }  // namespace
 
-// A scanner that varies its targets from hour to hour takes many components, so sightings are
-// gathered by source.
-std::vector<Finding> find_scans(const Model& model, const Traffic& traffic) {
-  std::map<std::pair<Kind, Key>, std::vector<Sighting>> scanners;
-  for (const Component& component : traffic.net_components()) {
-    const Spread hosts = spread_of(component.top[kDst]);
-    const Spread ports = spread_of(component.top[kPort]);
-    if (hosts.width == 0 || ports.width == 0) continue;
-    const auto sight = [&](Kind kind, Spread fan_out) {
-      for (const Group& group : scanners_of(component, fan_out)) {
-        scanners[{kind, std::ranges::min(group.keys)}].push_back(
-            {&component, group.keys, fan_out, group.strength * component.weight});
-      }
-    };
-    if (sweeps_ports(component, ports)) sight(Kind::kPortScan, ports);
-    if (sweeps_hosts(component, hosts)) sight(Kind::kHostScan, hosts);
+std::string grouped(double number) { return fmt::to_string(fmt::group_digits(uint64_t(number))); }
+
+void set_hours(Finding& finding, std::vector<Key> bins) {
+  finding.first_seen = bins.at(0);
+  bins.erase(bins.begin(), bins.end() - std::min(bins.size(), kPolicy.listed_hours));
+  finding.hours = std::move(bins);
+}
+
+std::vector<Finding> find_scans(Key source, const SourceCounts& counts) {
+  std::vector<Finding> found;
+  if (counts.by_destination.empty() && counts.by_port.empty()) return found;
+  const Scan of_ports = gather(
+      counts.by_destination, [&](Key, const Fan& fan) { return is_port_scan(fan, counts.fibres); });
+  if (!of_ports.pivots.empty()) {
+    found.push_back(port_scan(source, of_ports, counts.has_more_destinations));
   }
-  std::vector<Finding> findings;
-  findings.reserve(scanners.size());
-  for (auto& [scanner, sightings] : scanners) {
-    findings.push_back(describe(model, scanner.first, std::move(sightings)));
-  }
-  return findings;
+  const Scan of_hosts = gather(counts.by_port, [&](Key port, const Fan& fan) {
+    return is_host_scan(port, fan, counts.fibres);
+  });
+  if (!of_hosts.pivots.empty()) found.push_back(host_scan(source, of_hosts));
+  return found;
 }
 
 }  // namespace tidecp::findings

@@ -149,6 +149,14 @@ void Node::unpin(const std::string& name) {
   });
 }
 
+std::set<std::string> Node::known_good(const ledger::Trust& change) {
+  return locked(env_, [&] {
+    await_arrival();
+    change.add.empty() && change.remove.empty() ? ledger_.confirm() : void(ledger_.propose(change));
+    return ledger_.state().known_good;
+  });
+}
+
 serve::ClusterStatus Node::cluster() {
   return locked(env_, [this] {
     await_arrival();

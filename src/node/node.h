@@ -23,6 +23,7 @@ class Node final : public serve::Service {
   std::shared_ptr<const serve::View> view(const serve::Query& query) override;
   std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name) override;
   void unpin(const std::string& name) override;
+  std::set<std::string> known_good(const ledger::Trust& change) override;
   serve::ClusterStatus cluster() override;
   serve::NodeMetrics metrics() override;
   bool is_ready() override;

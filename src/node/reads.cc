@@ -22,12 +22,15 @@ struct AskCells {
   using Reply = std::vector<tensor::CellStore::Found>;
   std::vector<std::vector<Key>> among;
   size_t limit = 0;
+  std::optional<std::vector<Key>> after;
+  std::vector<Range> ranges;  // Those that the asker counts on this node for.
 };
 
 serve::VersionInfo info_of(const ledger::Published& published) {
   const ledger::Figures& figures = published.figures;
   serve::VersionInfo info{.version = published.version,
                           .retired = *published.retired,
+                          .batches = published.batches,
                           .nonzeros = figures.nonzeros,
                           .cell_digest = figures.cell_digest,
                           .fit = figures.fit,
@@ -49,7 +52,14 @@ Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intak
   site.rpc.serve<AskCells>([this](NodeId, const AskCells& ask) {
     const auto share = worker_.published_share();
     if (!share) throw Error(Code::kUnavailable, "node {} has no cells now", site_.rpc.self());
-    return unlocked(site_.rpc.env(), [&] { return share->store.find(ask.among, ask.limit); });
+    for (const Range range : ask.ranges) {
+      for (auto [tile, end] = share->placement->tiles_in(range); tile < end; ++tile) {
+        if (share->placement->owner(tile) == site_.rpc.self()) continue;
+        throw Error(Code::kUnavailable, "these cells have just moved to another node");
+      }
+    }
+    return unlocked(site_.rpc.env(),
+                    [&] { return share->store.find(ask.among, ask.limit, ask.after); });
   });
 }
 
@@ -104,7 +114,7 @@ ledger::Coverage Reads::coverage(Version version, Version known) const {
 }
 
 std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
-  const ledger::Shared<ledger::Published> published = retained(version).published;
+  const Shared<ledger::Published> published = retained(version).published;
   if (!last_info_ || last_info_->version != version) {
     last_info_ = std::make_shared<const serve::VersionInfo>(info_of(*published));
   }
@@ -144,18 +154,18 @@ serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_
           .refusing = intake_.refusing()};
 }
 
-std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among,
-                                      size_t limit) const {
+std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among, size_t limit,
+                                      const std::optional<std::vector<Key>>& after) const {
   const partition::Placement& placement = *site_.ledger.state().latest()->placement;
-  std::set<NodeId> owners;
+  std::map<NodeId, std::vector<Range>> owners;
   for (const Key key : among.at(0)) {
     const Position first = row_position(0, key);
     for (auto [tile, end] = placement.tiles_in({first, first | ~kSliceMask}); tile < end; ++tile) {
-      owners.insert(placement.owner(tile));
+      owners[placement.owner(tile)].push_back(overlap(placement.range(tile), slice_of(key)));
     }
   }
   net::Calls<AskCells> calls(site_.rpc);
-  for (const NodeId owner : owners) calls.add(owner, {among, limit});
+  for (const auto& [owner, ranges] : owners) calls.add(owner, {among, limit, after, ranges});
 
   std::map<std::vector<Key>, double> counts;  // A tile that is moving may answer twice.
   for (const Time deadline = site_.rpc.env().now() + 10s; calls.outstanding() > 0;) {
@@ -167,7 +177,7 @@ std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among
   std::vector<serve::Cell> cells;
   cells.reserve(counts.size());
   for (const auto& [keys, count] : counts) cells.push_back({keys, count});
-  std::ranges::stable_sort(cells, std::greater(), &serve::Cell::count);
+  if (!after) std::ranges::stable_sort(cells, std::greater(), &serve::Cell::count);
   if (cells.size() > limit) cells.resize(limit);
   return cells;
 }

@@ -19,7 +19,8 @@ class Reads {
   serve::Staleness staleness(const ledger::Published& version, Time learnt_at,
                              bool confirmed) const;
   ledger::Coverage coverage(Version version, Version known) const;
-  std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit) const;
+  std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit,
+                                 const std::optional<std::vector<Key>>& after) const;
 
  private:
   std::shared_ptr<const serve::View> open(Version version, bool confirmed);

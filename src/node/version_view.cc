@@ -15,7 +15,7 @@ serve::Profile scaled(const versions::Top& top, const ledger::Column& column) {
 
 }  // namespace
 
-VersionView::VersionView(const Reads& reads, ledger::Shared<ledger::Published> published,
+VersionView::VersionView(const Reads& reads, Shared<ledger::Published> published,
                          std::shared_ptr<const serve::VersionInfo> info, Time learnt_at,
                          bool confirmed)
     : reads_(reads),
@@ -23,6 +23,7 @@ VersionView::VersionView(const Reads& reads, ledger::Shared<ledger::Published> p
       reader_(reads.site().reader),
       published_(std::move(published)),
       info_(std::move(info)),
+      findings_(reads.site().ledger.state().findings),
       learnt_at_(learnt_at),
       confirmed_(confirmed),
       location_(published_->location()) {
@@ -104,8 +105,9 @@ std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
 }
 
 std::vector<serve::Cell> VersionView::cells(const std::vector<std::vector<Key>>& among,
-                                            size_t limit) const {
-  return locked(env_, [&] { return reads_.cells(among, limit); });
+                                            size_t limit,
+                                            const std::optional<std::vector<Key>>& after) const {
+  return locked(env_, [&] { return reads_.cells(among, limit, after); });
 }
 
 }  // namespace tidecp::node

@@ -9,7 +9,7 @@ namespace tidecp::node {
 // use it, without the node's lock.
 class VersionView final : public serve::View {
  public:
-  VersionView(const Reads& reads, ledger::Shared<ledger::Published> published,
+  VersionView(const Reads& reads, Shared<ledger::Published> published,
               std::shared_ptr<const serve::VersionInfo> info, Time learnt_at, bool confirmed);
 
   const serve::VersionInfo& info() const override { return *info_; }
@@ -19,8 +19,9 @@ class VersionView final : public serve::View {
   std::unique_ptr<serve::FactorPages> open_factor(int mode) const override;
   serve::Profile top(size_t column, size_t k) const override;
   std::vector<serve::Profile> top_of_all(size_t k) const override;
-  std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among,
-                                 size_t limit) const override;
+  std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit,
+                                 const std::optional<std::vector<Key>>& after) const override;
+  const findings::Book& findings() const override { return *findings_; }
 
  private:
   class Pages;
@@ -30,8 +31,9 @@ class VersionView final : public serve::View {
   const Reads& reads_;
   Env& env_;
   versions::Reader& reader_;
-  const ledger::Shared<ledger::Published> published_;
+  const Shared<ledger::Published> published_;
   const std::shared_ptr<const serve::VersionInfo> info_;
+  const Shared<findings::Book> findings_;
   const Time learnt_at_;
   const bool confirmed_;
   versions::Location location_;

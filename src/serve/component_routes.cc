@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/error.h"
 #include "serve/documents.h"
@@ -75,7 +76,7 @@ std::vector<ModelledCell> strongest_cells(const View& view, size_t column, tenso
     if (among[mode].empty()) return {};
   }
   std::vector<ModelledCell> cells;
-  for (Cell& cell : view.cells(among, kMaxTop)) {
+  for (Cell& cell : view.cells(among, kMaxTop, std::nullopt)) {
     double modelled = view.info().components[column].weight;
     for (size_t mode = 0; mode < among.size(); ++mode) modelled *= loadings[mode][cell.keys[mode]];
     const double value = tensor::value_of(values, cell.count);
@@ -97,24 +98,61 @@ json::object cell_json(const Settings& settings, const Cell& cell) {
   return item;
 }
 
-void get_cells_at_labels(Service& service, Call& call) {
-  const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
-  const Settings settings = service.settings();
-  const flows::Schema& schema = settings.schema;
+std::vector<std::vector<Key>> labels_asked_for(const Call& call, const flows::Schema& schema) {
   std::vector<std::vector<Key>> among(schema.modes());
   for (int mode = 0; mode < schema.modes(); ++mode) {
     for (const std::string& label : call.list(std::string(schema.mode_name(mode)))) {
       among[mode].push_back(schema.parse_label(mode, label));
     }
   }
+  return among;
+}
+
+void get_cells_at_labels(Service& service, Call& call) {
+  const size_t top = call.integer("top", 1, kMaxTop).value_or(20);
+  const Settings settings = service.settings();
+  const flows::Schema& schema = settings.schema;
+  const std::vector<std::vector<Key>> among = labels_asked_for(call, schema);
   if (among[0].empty() || among[0].size() > kDrilledSources) {
     throw Error(Code::kInvalid, "{} must list 1 to {} labels", schema.mode_name(0),
                 kDrilledSources);
   }
   const auto view = service.view(call.query());
   json::array list;
-  for (const Cell& cell : view->cells(among, top)) list.push_back(cell_json(settings, cell));
+  for (const Cell& cell : view->cells(among, top, std::nullopt))
+    list.push_back(cell_json(settings, cell));
   call.reply(*view, json::object{{"version", view->info().version}, {"cells", std::move(list)}});
+}
+
+// A page ends at a cell and not at a number, so cells that come meanwhile shift nothing.
+void get_cells_of_host(Service& service, Call& call) {
+  const size_t limit = call.integer("limit", 1, kMaxCells).value_or(100);
+  const Settings settings = service.settings();
+  const flows::Schema& schema = settings.schema;
+  if (!schema.is_flows()) throw Error(Code::kNotFound, "this tensor is not of flows");
+  std::vector<std::vector<Key>> among = labels_asked_for(call, schema);
+  among[flows::kSrc] = {schema.parse_label(flows::kSrc, *call.text("address"))};
+  std::vector<Key> after;
+  if (const std::vector<std::string> last = call.list("after"); !last.empty()) {
+    if (last.size() != flows::kHour) throw Error(Code::kInvalid, "after must be a page's next");
+    after = among[flows::kSrc];
+    for (int mode = 1; mode < schema.modes(); ++mode)
+      after.push_back(schema.parse_label(mode, last[mode - 1]));
+  }
+  const auto view = service.view(call.query());
+  const std::vector<Cell> cells = view->cells(among, limit + 1, after);
+  json::array list;
+  for (const Cell& cell : cells | std::views::take(limit))
+    list.push_back(cell_json(settings, cell));
+  json::value next;
+  if (cells.size() > limit) {
+    const std::vector<Key>& last = cells[limit - 1].keys;
+    next = fmt::format("{},{},{}", schema.format_label(flows::kDst, last[flows::kDst]),
+                       last[flows::kPort].low, last[flows::kHour].low);
+  }
+  call.reply(*view, json::object{{"version", view->info().version},
+                                 {"next", std::move(next)},
+                                 {"cells", std::move(list)}});
 }
 
 void get_cells(Service& service, Call& call) {
@@ -193,6 +231,8 @@ Routes component_routes(Service& service) {
        std::bind_front(get_cells, std::ref(service)), Work::kDrillDown},
       {"GET", "/v1/versions/{version}/cells", Audience::kReader,
        std::bind_front(get_cells_at_labels, std::ref(service)), Work::kDrillDown},
+      {"GET", "/v1/hosts/{address}/cells", Audience::kReader,
+       std::bind_front(get_cells_of_host, std::ref(service)), Work::kDrillDown},
       {"GET", "/v1/versions/{version}/lookup/{label}", Audience::kReader,
        std::bind_front(look_up, std::ref(service))},
   };

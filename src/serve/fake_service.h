@@ -36,6 +36,9 @@ class FakeView final : public View {
   static constexpr uint64_t kFirstHour = 1'700'002'800;
 
   FakeView() {
+    list(findings::Kind::kBeacon, flows::ipv4(0x0a000001), flows::ipv4(0xc0000201), 1);
+    list(findings::Kind::kPortScan, *flows::parse_address("2001:db8::1"), flows::ipv4(0xc0000202),
+         40);
     factors_[flows::kSrc] = {{flows::ipv4(0x0a000001), {1, 0}},
                              {*flows::parse_address("2001:db8::1"), {0, 1}}};
     factors_[flows::kDst] = {{flows::ipv4(0xc0000201), {1, 0}}, {flows::ipv4(0xc0000202), {0, 1}}};
@@ -74,7 +77,8 @@ class FakeView final : public View {
   std::vector<Profile> top_of_all(size_t k) const override { return {top(0, k), top(1, k)}; }
 
   // One cell at the first of the labels, and a larger one at the last.
-  std::vector<Cell> cells(const std::vector<std::vector<Key>>& among, size_t) const override {
+  std::vector<Cell> cells(const std::vector<std::vector<Key>>& among, size_t,
+                          const std::optional<std::vector<Key>>&) const override {
     std::vector<Cell> cells = {{.count = 1}, {.count = 12}};
     for (const std::vector<Key>& keys : among) {
       cells[0].keys.push_back(keys.front());
@@ -83,7 +87,21 @@ class FakeView final : public View {
     return cells;
   }
 
+  const findings::Book& findings() const override { return book_; }
+
  private:
+  void list(findings::Kind kind, Key src, Key dst, Version born) {
+    const Key hour{0, kFirstHour};
+    book_.apply({.put = {{.kind = kind,
+                          .src = {src},
+                          .dst = {dst},
+                          .port = {{0, 80}},
+                          .hours = {hour},
+                          .sources = 1}}},
+                born, {});
+  }
+
+  findings::Book book_;
   VersionInfo info_{.version = 42,
                     .components = {{7, 12.5, 1}, {9, 7, 40}},
                     .retired = {{3, 1, 40}, {8, 35, 38}},
@@ -127,6 +145,10 @@ class FakeService final : public Service {
 
   std::shared_ptr<const View> pin(Duration, const std::string&) override { return view_; }
   void unpin(const std::string&) override {}
+
+  std::set<std::string> known_good(const ledger::Trust& change) override {
+    return {change.add.begin(), change.add.end()};
+  }
 
   ClusterStatus cluster() override {
     return {settings(), 0, 42, "", {{0, "http://a:1", "a:2", true, "up", metrics()}}};

@@ -60,6 +60,26 @@ void add(Families& families, std::string_view name, MetricType type, std::string
                       {metric}});
 }
 
+void add_findings(Families& families, const View& view) {
+  const findings::Book& book = view.findings();
+  std::array<uint64_t, findings::kKindNames.size()> current{};
+  for (const findings::Book::Revision& it : book.revisions) {
+    current.at(static_cast<size_t>(it.finding->kind)) += it.is_in(view.info().version);
+  }
+  const auto add_by_kind = [&](std::string_view name, MetricType type, std::string_view help,
+                               const auto& values) {
+    add(families, name, type, help, 0);
+    std::vector<prometheus::ClientMetric>& metrics = families.back().metric;
+    metrics.resize(values.size());
+    for (size_t kind = 0; kind < values.size(); ++kind) {
+      metrics[kind].label = {{"kind", std::string(findings::kKindNames[kind])}};
+      metrics[kind].counter.value = metrics[kind].gauge.value = values[kind];
+    }
+  };
+  add_by_kind("findings", kGauge, "Findings that the version lists", current);
+  add_by_kind("new_findings", kCounter, "Findings that the cluster has ever listed", book.listed);
+}
+
 void add_version(Families& families, const View& view) {
   const VersionInfo& info = view.info();
   const Staleness staleness = view.staleness();
@@ -70,6 +90,7 @@ void add_version(Families& families, const View& view) {
       staleness.seconds);
   add(families, "batches_behind", kGauge, "Acknowledged batches that it lacks",
       staleness.batches_behind);
+  add_findings(families, view);
   add(families, "gate_closed", kGauge, "1 while publishing awaits a refresh", staleness.refreshing);
   add(families, "recovering", kGauge, "1 while lost tiles are rebuilt", staleness.recovering);
   add(families, "refusing", kGauge, "1 while ingest is refused", !staleness.refusing.empty());

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "base/key.h"
 #include "base/types.h"
 #include "cluster/ledger/batch_book.h"
+#include "cluster/ledger/records.h"
 #include "cluster/ledger/version.h"
 #include "consensus/quorum.h"
 #include "tensor/entries.h"
@@ -42,6 +44,7 @@ struct VersionInfo {
   Version version = 0;
   std::vector<Component> components;
   std::vector<Retired> retired;  // The most recent few hundred, oldest first.
+  uint64_t batches = 0;          // How many it covers.
   uint64_t nonzeros = 0;
   uint64_t cell_digest = 0;  // Of the stored cells, as tensor::Entries::digest() defines it.
   double fit = 0;
@@ -118,8 +121,12 @@ class View {
 
   // The largest stored cells whose label in each mode is in among[mode]. An empty list allows any
   // label, except in mode 0. Cells are read as they are now, which may be after this version.
-  virtual std::vector<Cell> cells(const std::vector<std::vector<Key>>& among,
-                                  size_t limit) const = 0;
+  // Given `after`, they are instead the first whose keys come after those, in that order.
+  virtual std::vector<Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit,
+                                  const std::optional<std::vector<Key>>& after) const = 0;
+
+  // The findings of this version among others.
+  virtual const findings::Book& findings() const = 0;
 };
 
 struct Query {
@@ -205,6 +212,9 @@ class Service {
   // The latest version. It replaces any pin of that name. Throws kBusy if there are too many.
   virtual std::shared_ptr<const View> pin(Duration duration, const std::string& name) = 0;
   virtual void unpin(const std::string& name) = 0;
+
+  // Makes the change, if there is any and the list has room, and returns the list.
+  virtual std::set<std::string> known_good(const ledger::Trust& change) = 0;
 
   virtual ClusterStatus cluster() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;    // This node's.

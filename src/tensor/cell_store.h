@@ -82,7 +82,14 @@ class CellStore {
   // The `limit` cells with the largest counts, largest first, among those whose key in every mode
   // is one of wanted[mode]. A list that is empty or missing allows any key; for mode 0 that means
   // reading every cell.
-  std::vector<Found> find(std::span<const std::vector<Key>> wanted, size_t limit) const;
+  //
+  // Given `after`, it is instead the first such cells whose keys come after those, in that order.
+  std::vector<Found> find(std::span<const std::vector<Key>> wanted, size_t limit,
+                          const std::optional<std::vector<Key>>& after = {}) const;
+
+  // The keys of each mode by index, and the indexes of some keys, or Dictionary::kAbsent.
+  std::vector<Labels> labels() const;
+  std::vector<Index> indexes_of(int mode, std::span<const Key> keys) const;
 
   int64_t nonzeros() const;
   double energy() const { return cells().energy(); }
@@ -98,7 +105,6 @@ class CellStore {
   struct Located;
 
   Located locate(std::span<const Entries> batches);
-  std::vector<Labels> labels() const;
   void shed_dead_labels(size_t pieces_before);
 
   Values values_;

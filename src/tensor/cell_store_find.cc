@@ -20,10 +20,14 @@ bool allows(const Allowed& allowed, const Tuple& cell) {
 // Keeps the best of what it is offered. Ties go by key, so that every node agrees on them.
 class Strongest {
  public:
-  Strongest(size_t limit, std::span<const Labels> labels) : limit_(limit), labels_(labels) {}
+  // With `after`, only keys decide, and it takes only the cells that follow those.
+  Strongest(size_t limit, std::span<const Labels> labels,
+            const std::optional<std::vector<Key>>& after)
+      : limit_(limit), labels_(labels), after_(after) {}
 
   void offer(const Piece& piece) {
     if (floor_ && !is_stronger(piece, *floor_)) return;
+    if (after_ && !follows(piece, *after_)) return;
     pieces_.push_back(piece);
     if (pieces_.size() / 2 > limit_) floor_ = best().back();
   }
@@ -36,8 +40,16 @@ class Strongest {
   }
 
  private:
+  bool follows(const Piece& piece, std::span<const Key> keys) const {
+    for (size_t mode = 0; mode < std::min(keys.size(), labels_.size()); ++mode) {
+      const Key key = labels_[mode][piece.cell[mode]];
+      if (key != keys[mode]) return key > keys[mode];
+    }
+    return keys.empty();
+  }
+
   bool is_stronger(const Piece& a, const Piece& b) const {
-    if (a.after != b.after) return a.after > b.after;
+    if (!after_ && a.after != b.after) return a.after > b.after;
     for (size_t mode = 0; mode < labels_.size(); ++mode) {
       const Labels& keys = labels_[mode];
       if (a.cell[mode] != b.cell[mode]) return keys[a.cell[mode]] < keys[b.cell[mode]];
@@ -47,6 +59,7 @@ class Strongest {
 
   size_t limit_;
   std::span<const Labels> labels_;
+  std::optional<std::vector<Key>> after_;
   std::vector<Piece> pieces_;
   std::optional<Piece> floor_;
 };
@@ -67,25 +80,31 @@ void search(const Tile& tile, const Allowed& allowed, const Labels& sources, Str
 
 }  // namespace
 
+std::vector<Index> CellStore::indexes_of(int mode, std::span<const Key> keys) const {
+  std::vector<Index> indexes(keys.size());
+  dictionaries_[mode]->find(keys, indexes);
+  return indexes;
+}
+
 std::vector<CellStore::Found> CellStore::find(std::span<const std::vector<Key>> wanted,
-                                              size_t limit) const {
+                                              size_t limit,
+                                              const std::optional<std::vector<Key>>& after) const {
   if (limit == 0) return {};
   Allowed allowed;
   for (size_t mode = 0; mode < std::min<size_t>(wanted.size(), modes()); ++mode) {
     if (wanted[mode].empty()) continue;
-    std::vector<Index>& indexes = allowed[mode].emplace(wanted[mode].size());
-    dictionaries_[mode]->find(wanted[mode], indexes);
+    std::vector<Index>& indexes = allowed[mode].emplace(indexes_of(mode, wanted[mode]));
     std::erase(indexes, Dictionary::kAbsent);
     std::ranges::sort(indexes);
     indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
   }
 
   const std::vector<Labels> labels = this->labels();
-  std::vector<Strongest> by_slot(thread_count(), Strongest(limit, labels));
+  std::vector<Strongest> by_slot(thread_count(), Strongest(limit, labels, after));
   parallel_for(tiles_.size(), [&](size_t tile, int slot) {
     search(tiles_[tile], allowed, labels[0], by_slot[slot]);
   });
-  Strongest overall(limit, labels);
+  Strongest overall(limit, labels, after);
   for (Strongest& strongest : by_slot) {
     for (const Piece& piece : strongest.best()) overall.offer(piece);
   }

@@ -1,1 +1,1 @@
-tidecp_folder(ledger USES consensus fragments partition versions flows)
+tidecp_folder(ledger USES consensus fragments partition versions findings)

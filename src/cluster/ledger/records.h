@@ -7,6 +7,7 @@
 #include "base/key.h"
 #include "cluster/ledger/coverage.h"
 #include "cluster/ledger/settings.h"
+#include "findings/book.h"
 #include "fragments/receipt.h"
 #include "partition/placement.h"
 
@@ -159,7 +160,19 @@ struct Skip {
   Version least = 0;
 };
 
+// Changes the findings, from the next version on.
+struct Survey {
+  AttemptNumber attempt = 0;
+  findings::Update update;
+};
+
+// Changes the list of known-good hosts and networks, unless it would grow too long.
+struct Trust {
+  std::vector<std::string> add;
+  std::vector<std::string> remove;
+};
+
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
-                            Leave, Prepare, Retain, Unpin, Skip>;
+                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust>;
 
 }  // namespace tidecp::ledger

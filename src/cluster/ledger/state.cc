@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "findings/policy.h"
+
 namespace tidecp::ledger {
 namespace {
 
@@ -182,6 +184,24 @@ void State::on(uint64_t index, const Skip& skip) {
   least_version = std::max(next_version() + skip.gap, skip.least);
   // The workers may have staged rows under the number that is now skipped.
   if (attempt != 0) on(index, Attempt{*workers});
+}
+
+void State::on(uint64_t /*index*/, const Survey& survey) {
+  if (survey.attempt != attempt) return;
+  std::vector<Version> readable;
+  for (const auto& [version, retained] : versions) readable.push_back(version);
+  findings::Book next = *findings;
+  next.apply(survey.update, next_version(), readable);
+  findings = Shared(std::move(next));
+}
+
+void State::on(uint64_t /*index*/, const Trust& trust) {
+  std::set<std::string> next = known_good;
+  for (const std::string& host : trust.remove) next.erase(host);
+  next.insert(trust.add.begin(), trust.add.end());
+  if (next.size() > findings::kPolicy.most_known_good) return;
+  known_good = std::move(next);
+  ++known_good_changes;
 }
 
 void State::publish(uint64_t index, const Publication& publication) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/catalog.h"
 #include "cluster/ledger/roster.h"
@@ -35,6 +37,10 @@ struct State {
   std::string refusing;
   uint64_t retained_bins = 0;
   Version least_version = 0;  // Of those to come.
+
+  Shared<findings::Book> findings;
+  std::set<std::string> known_good;
+  uint64_t known_good_changes = 0;
 
   // Null before the first version.
   const Published* latest() const;
@@ -73,6 +79,8 @@ struct State {
   void on(uint64_t index, const Discard& discard);
   void on(uint64_t index, const Pin& pin);
   void on(uint64_t index, const Unpin& unpin);
+  void on(uint64_t index, const Survey& survey);
+  void on(uint64_t index, const Trust& trust);
   void on(uint64_t index, const Refuse& refuse);
   void on(uint64_t index, const Leave& leave);
   void on(uint64_t index, const Prepare& prepare);

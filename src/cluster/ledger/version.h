@@ -2,28 +2,11 @@
 
 #include <memory>
 
+#include "base/shared.h"
 #include "cluster/ledger/records.h"
 #include "versions/location.h"
 
 namespace tidecp::ledger {
-
-// An immutable value that many versions may share. It is encoded as the value itself.
-template <class T>
-class Shared {
- public:
-  Shared() : Shared(T()) {}
-  explicit Shared(T value) : value_(std::make_shared<const T>(std::move(value))) {}
-
-  const T& operator*() const { return *value_; }
-  const T* operator->() const { return value_.get(); }
-  const std::shared_ptr<const T>& pointer() const { return value_; }
-
-  void write(wire::Writer& writer) const { writer.put(*value_); }
-  static Shared read(wire::Reader& reader) { return Shared(reader.get<T>()); }
-
- private:
-  std::shared_ptr<const T> value_;
-};
 
 struct Retired {
   uint64_t id = 0;

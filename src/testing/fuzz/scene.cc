@@ -11,7 +11,7 @@ void read_everything(node::Node& node) {
   for (const Key source : sources) view->row(flows::kSrc, source);
   view->factor(flows::kSrc, [](size_t) {}, [](Key, std::span<const float>) {});
   view->top_of_all(2);
-  view->cells({sources}, 4);
+  view->cells({sources}, 4, std::nullopt);
   node.cluster();
   node.verify(1);
 }

@@ -30,7 +30,8 @@ std::string compare_cells(Cluster& cluster, const History& history) {
   const auto error = cluster.ask(cluster.any_of(cluster.members()), [&](serve::Service& service) {
     const auto view = service.view({});
     CellCounts stored;
-    for (const auto& cell : view->cells({{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20)) {
+    for (const auto& cell :
+         view->cells({{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt)) {
       stored[cell.keys] = cell.count;
     }
     const CellCounts expected = expected_cells(history, {view->info(), view->coverage(0)});

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
 #include "flows/timestamp.h"
@@ -20,9 +21,11 @@ struct FindingsOptions {
   std::string version = "latest";
   std::string kind;
   std::optional<Version> since;
+  std::vector<std::string> hosts;
   std::vector<std::string> hide;
   std::string hide_file;
   size_t limit = 20;
+  size_t offset = 0;
   bool json = false;
 };
 
@@ -46,6 +49,8 @@ std::string target_of(const FindingsOptions& options) {
   std::string target = fmt::format("/v1/versions/{}/findings?hide={}",
                                    client::percent_encode(options.version), fmt::join(hide, ","));
   if (!options.kind.empty()) target += "&kind=" + client::percent_encode(options.kind);
+  for (const std::string& host : options.hosts) target += "&host=" + client::percent_encode(host);
+  if (options.offset > 0) target += fmt::format("&offset={}", options.offset);
   if (options.since) target += fmt::format("&since={}", *options.since);
   return target;
 }
@@ -63,8 +68,8 @@ void print_finding(size_t place, const json::value& finding) {
   const auto time = [&](std::string_view name) {
     return flows::format_timestamp(finding.at(name).to_number<uint64_t>());
   };
-  fmt::print("\n{}. {}, score {:.2f}, component {}\n   {}\n", place, plain(finding.at("kind")),
-             finding.at("score").to_number<double>(), plain(finding.at("component")),
+  fmt::print("\n{}. {}, score {:.2f}, id {}\n   {}\n", place, plain(finding.at("kind")),
+             finding.at("score").to_number<double>(), plain(finding.at("id")),
              plain(finding.at("reason")));
   print_table({{"   from", first_few(finding.at("src"))},
                {"   to", first_few(finding.at("dst"))},
@@ -73,22 +78,42 @@ void print_finding(size_t place, const json::value& finding) {
               2);
 }
 
+// A survey follows the version that it counts, so the latest one may not account for every batch.
+json::value await_survey(client::Cluster& cluster, const std::string& target) {
+  constexpr Duration kPatience = 10s;
+  const Time end = std::chrono::steady_clock::now() + kPatience;
+  json::value document = cluster.get_json(target);
+  const auto batches = document.at("batches").to_number<uint64_t>();
+  while (document.at("surveyed_batches").to_number<uint64_t>() < batches) {
+    if (std::chrono::steady_clock::now() > end) {
+      fmt::print(stderr, "The newest batches have not been surveyed yet.\n");
+      break;
+    }
+    std::this_thread::sleep_for(100ms);
+    document = cluster.get_json(target);
+  }
+  return document;
+}
+
 void run(const FindingsOptions& options) {
   const std::string target = target_of(options);
   client::Cluster cluster = options.client.cluster();
-  if (options.version == "latest") await_acknowledged(cluster);
-  const json::value document = cluster.get_json(target);
+  const bool latest = options.version == "latest";
+  if (latest) await_acknowledged(cluster);
+  const json::value document = latest ? await_survey(cluster, target) : cluster.get_json(target);
   if (options.json) {
     fmt::print("{}", serve::to_text(document));
     return;
   }
   const json::array& findings = document.at("findings").as_array();
-  fmt::print("Version {} has {} finding{}.\n", plain(document.at("version")), findings.size(),
-             findings.size() == 1 ? "" : "s");
-  for (size_t i = 0; i < std::min(findings.size(), options.limit); ++i) {
-    print_finding(i + 1, findings[i]);
+  const auto total = document.at("total").to_number<size_t>();
+  fmt::print("Version {} has {} finding{}.\n", plain(document.at("version")), total,
+             total == 1 ? "" : "s");
+  const size_t shown = std::min(findings.size(), options.limit);
+  for (size_t i = 0; i < shown; ++i) print_finding(options.offset + i + 1, findings[i]);
+  if (const size_t end = options.offset + shown; end < total) {
+    fmt::print("\nGive --offset {} to see the next.\n", end);
   }
-  if (findings.size() > options.limit) fmt::print("\nRaise --limit to see the rest.\n");
 }
 
 }  // namespace
@@ -99,10 +124,13 @@ void add_findings_command(CLI::App& app) {
   options->client.add_to(*command)->required();
   command->add_option("--version", options->version, "The version to read")->capture_default_str();
   command->add_option("--kind", options->kind, "Only port_scan, host_scan or beacon");
-  command->add_option("--since", options->since, "Only components born after this version");
+  command->add_option("--since", options->since, "Only those first listed after this version");
+  command->add_option("--host", options->hosts, "Only those that name these hosts or networks")
+      ->delimiter(',');
   command->add_option("--hide", options->hide, "Known-good hosts or CIDR networks")->delimiter(',');
   command->add_option("--hide-file", options->hide_file, "A file of them; # starts a comment");
   command->add_option("--limit", options->limit, "How many to print")->capture_default_str();
+  command->add_option("--offset", options->offset, "How many to pass over first");
   command->add_flag("--json", options->json, "Print the whole findings document");
   command->callback([options] { run(*options); });
 }

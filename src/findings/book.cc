@@ -1,0 +1,134 @@
+#include "findings/book.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "findings/policy.h"
+
+namespace tidecp::findings {
+namespace {
+
+bool has_grown(const Finding& before, const Finding& now) {
+  return now.destinations * now.ports >=
+             kPolicy.least_growth * before.destinations * before.ports ||
+         now.hours.back() != before.hours.back();
+}
+
+bool is_whole(const Finding& finding) {
+  return static_cast<size_t>(finding.kind) < kKindNames.size() && finding.score >= 0 &&
+         !finding.src.empty() && !finding.dst.empty() && !finding.port.empty() &&
+         !finding.hours.empty();
+}
+
+bool any_within(std::span<const Version> versions, Version from, Version until) {
+  const auto first = std::ranges::lower_bound(versions, from);
+  return first != versions.end() && *first < until;
+}
+
+// Drops what no readable version lists, apart from the newest findings that have ended.
+void forget(Book& book, std::span<const Version> readable) {
+  std::vector<std::pair<Version, uint64_t>> ends;
+  for (const Book::Revision& it : book.revisions) {
+    if (it.is_last && it.until != Book::kStill) ends.emplace_back(it.until, it.finding->id);
+  }
+  std::ranges::sort(ends, std::greater());
+  std::erase_if(book.revisions, [&](const Book::Revision& it) {
+    if (it.until == Book::kStill || any_within(readable, it.from, it.until)) return false;
+    return !it.is_last || (ends.size() > kPolicy.most_ended &&
+                           std::pair(it.until, it.finding->id) <= ends[kPolicy.most_ended]);
+  });
+  for (auto mark = book.surveyed.begin(); std::next(mark) != book.surveyed.end();) {
+    const bool needed = any_within(readable, mark->first, std::next(mark)->first);
+    mark = needed ? std::next(mark) : book.surveyed.erase(mark);
+  }
+}
+
+}  // namespace
+
+uint64_t Book::surveyed_batches(Version version) const {
+  const auto later = surveyed.upper_bound(version);
+  return later == surveyed.begin() ? 0 : std::prev(later)->second;
+}
+
+std::vector<const Book::Revision*> Book::history() const {
+  std::vector<const Revision*> last;
+  for (const Revision& revision : revisions) {
+    if (revision.is_last) last.push_back(&revision);
+  }
+  std::ranges::sort(last, {}, [](const Revision* it) { return it->finding->id; });
+  return last;
+}
+
+Update Book::compare(std::vector<Finding> found,
+                     const std::optional<std::vector<Key>>& sources) const {
+  std::map<Finding::Subject, const Revision*> known;
+  std::set<uint64_t> unseen;
+  size_t room = kPolicy.most_current;
+  for (const Revision* revision : history()) {
+    const Finding& finding = *revision->finding;
+    known[finding.subject()] = revision;
+    if (revision->until != kStill) continue;
+    if (!sources || (finding.kind != Kind::kBeacon &&
+                     std::ranges::binary_search(*sources, finding.src.front()))) {
+      unseen.insert(finding.id);
+    } else {
+      room -= room > 0;
+    }
+  }
+  std::ranges::sort(found, [](const Finding& a, const Finding& b) {
+    return a.score != b.score ? a.score > b.score : a.subject() < b.subject();
+  });
+  found.resize(std::min(found.size(), room));
+
+  Update update;
+  for (Finding& finding : found) {
+    const auto match = known.find(finding.subject());
+    // One that has ended goes on only if this is more of the same activity.
+    if (match != known.end() && (match->second->until == kStill ||
+                                 finding.first_seen <= match->second->finding->hours.back())) {
+      const Finding& before = *match->second->finding;
+      finding.id = before.id;
+      finding.born = before.born;
+      finding.first_seen = std::min(finding.first_seen, before.first_seen);
+      if (sources) finding.components = before.components;
+      const bool is_listed = unseen.erase(before.id) > 0;
+      if (is_listed && (sources ? !has_grown(before, finding) : before == finding)) continue;
+    }
+    update.put.push_back(std::move(finding));
+  }
+  update.ended.assign(unseen.begin(), unseen.end());
+  return update;
+}
+
+void Book::apply(const Update& update, Version from, std::span<const Version> readable) {
+  std::map<uint64_t, size_t> last;
+  for (size_t i = 0; i < revisions.size(); ++i) {
+    if (revisions[i].is_last) last[revisions[i].finding->id] = i;
+  }
+  const auto end = [&](uint64_t id, bool for_good) {
+    const auto place = last.find(id);
+    if (place == last.end()) return false;
+    Revision& revision = revisions[place->second];
+    revision.until = std::min(revision.until, from);
+    revision.is_last = for_good;
+    last.erase(place);
+    return true;
+  };
+  for (Finding finding : update.put | std::views::filter(is_whole)) {
+    if (!end(finding.id, false)) {
+      finding.id = next_id++;
+      finding.born = from;
+      ++listed[static_cast<size_t>(finding.kind)];
+    }
+    revisions.push_back({.from = from, .finding = Shared(std::move(finding))});
+  }
+  for (const uint64_t id : update.ended) end(id, true);
+  surveyed[from] = update.batches;
+  forget(*this, readable);
+  std::ranges::stable_sort(revisions, {}, [](const Revision& it) {
+    return std::pair(-it.finding->score, it.finding->id);
+  });
+}
+
+}  // namespace tidecp::findings

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/shared.h"
+#include "findings/finding.h"
+
+namespace tidecp::findings {
+
+// How one survey changes the book.
+struct Update {
+  uint64_t batches = 0;      // Those that the surveyed version covers.
+  std::vector<Finding> put;  // With an id it revises that finding, and without it is a new one.
+  std::vector<uint64_t> ended;
+};
+
+// The findings of every readable version, and a bounded history of those that have ended. It is
+// part of the ledger, so it is durable and the same on every node. Control records store it.
+struct Book {
+  static constexpr Version kStill = ~Version{0};
+
+  // A finding as the versions from `from` to before `until` list it.
+  struct Revision {
+    Version from = 0;
+    Version until = kStill;
+    bool is_last = true;
+    Shared<Finding> finding;
+
+    bool is_in(Version version) const { return from <= version && version < until; }
+  };
+
+  std::vector<Revision> revisions;       // The best score first.
+  std::map<Version, uint64_t> surveyed;  // From each version on: the batches that were surveyed.
+  uint64_t next_id = 1;
+  std::array<uint64_t, kKindNames.size()> listed{};  // How many of each kind there have ever been.
+
+  // The batches that the findings of a version account for.
+  uint64_t surveyed_batches(Version version) const;
+
+  // Whether an update still waits for a version after `latest` to show it.
+  bool awaits_version(Version latest) const {
+    return !surveyed.empty() && surveyed.rbegin()->first > latest;
+  }
+
+  // The last revision of each finding that is remembered, by id.
+  std::vector<const Revision*> history() const;
+
+  // What to change so that the book lists what a survey found. With `sources`, which ascend, it
+  // counted only the scans of those, and small changes are left for later.
+  Update compare(std::vector<Finding> found, const std::optional<std::vector<Key>>& sources) const;
+
+  // Makes the changes for the versions from `from` on. `readable` are the older versions that must
+  // keep their findings, ascending.
+  void apply(const Update& update, Version from, std::span<const Version> readable);
+};
+
+}  // namespace tidecp::findings

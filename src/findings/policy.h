@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/key.h"
+#include "base/types.h"
+
+namespace tidecp::findings {
+
+// Every threshold and limit of the findings. docs/findings.md gives them as rules.
+struct Policy {
+  // A port scan. A busy host, such as a proxy, reaches a few dozen usual ports of one server, so
+  // the lowest bar is only for a source that does little else.
+  uint64_t ports_in_window = 64;
+  uint64_t ports_in_bin = 32;
+  uint64_t ports_of_quiet_source = 20;
+  double quiet_source_share = 0.1;  // Of the source's fibres, that go to the victim.
+  uint64_t first_reply_port = 32768;
+  double most_reply_share = 0.95;
+
+  // A host scan is dense in one network, or else is most of what its source does.
+  uint64_t hosts_in_network = 64;
+  uint64_t scattered_hosts = 64;
+  double scattered_source_share = 0.75;
+  double scattered_fresh_share = 0.8;  // Of its hosts, that are called in one bin only.
+  double most_flows_per_cell = 5;
+  std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
+
+  // A steady caller.
+  size_t steady_bins = 3;
+  double steady_flows = 24;
+  double steady_tolerance = 0.25;  // Of the median count, plus one flow.
+  double steady_share = 0.75;      // Of the bins from its first to its last.
+
+  // A beacon's destination has next to no other callers, or is called steadily for very long.
+  uint64_t strangers = 2;
+  double strangers_per_caller = 0.25;
+  uint64_t most_strangers = 50;
+  size_t popular_target_bins = 48;
+
+  // What a finding lists, and how many findings are kept.
+  size_t listed_sources = 1024;
+  size_t listed_hosts = 256;
+  size_t listed_ports = 64;
+  size_t listed_hours = 168;
+  size_t most_current = 4096;
+  size_t most_ended = 8192;
+  size_t most_known_good = 4096;
+  double least_growth = 1.25;  // Between full surveys, a finding is revised only by this much.
+
+  // The victims or ports of one source that a tile reports. The tiles of a split source all report
+  // to the root, whatever they found.
+  size_t widest_fans = 256;
+  size_t widest_fans_if_split = 32;
+
+  // Quick surveys recount the sources that set off the tripwire, unless they are very large.
+  uint8_t trip_count = 16;
+  size_t most_tripped = 4096;
+  uint64_t most_quickly_counted_cells = 1'000'000;
+  Duration quick_interval = 2s;
+
+  // A full survey costs a worker about 20 ns for each of its cells, so this keeps it to 3% of a
+  // core.
+  Duration full_rest_per_cell = 600ns;
+  Duration least_full_rest = 2s;
+  int idle_haste = 10;                // It rests this many times less once no entries come.
+  double full_survey_growth = 0.125;  // So many entries for each cell pay for one at a new bin.
+
+  bool is_everyday(Key port) const { return std::ranges::count(everyday_ports, port.low) > 0; }
+};
+
+inline constexpr Policy kPolicy;
+static_assert(kPolicy.trip_count <= kPolicy.ports_of_quiet_source);
+static_assert(kPolicy.most_strangers < 255, "strangers are counted in a byte");
+
+}  // namespace tidecp::findings

@@ -1,0 +1,198 @@
+#include "findings/survey.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "findings/tripwire.h"
+#include "flows/address.h"
+#include "flows/schema.h"
+#include "tools/study/thread_team.h"
+
+namespace tidecp::findings {
+namespace {
+
+using flows::ipv4;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Key kAttacker = ipv4(0xc6336401);
+constexpr Key kVictim = ipv4(0x0a000001);
+
+struct Traffic {
+  tensor::Entries entries{flows::kFlowModes};
+
+  void add(Key src, Key dst, uint64_t port, uint64_t hour, double flows = 1) {
+    entries.append({src, dst, Key{0, port}, Key{0, 3600 * hour}}, flows);
+  }
+
+  // Scattered hosts that call scattered servers on a few ports.
+  void add_noise(uint64_t seed, size_t count, uint64_t hours) {
+    std::mt19937_64 random(seed);
+    for (size_t i = 0; i < count; ++i) {
+      add(ipv4(mix(random() % 200)), ipv4(mix(1000 + random() % 2000)), 440 + random() % 6,
+          random() % hours, 1 + random() % 3);
+    }
+  }
+
+  void add_port_scan(Key victim, uint64_t first, uint64_t ports, uint64_t hour) {
+    for (uint64_t port = first; port < first + ports; ++port) add(kAttacker, victim, port, hour);
+  }
+
+  void add_calls(Key src, Key dst, std::initializer_list<double> by_hour) {
+    for (uint64_t hour = 0; const double flows : by_hour) add(src, dst, 8443, hour++, flows);
+  }
+
+  tensor::CellStore store() const {
+    tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
+    store.apply(entries);
+    return store;
+  }
+
+  std::vector<Finding> survey() const {
+    SoloTeam team;
+    return full_survey(team, store(), 3600).findings;
+  }
+};
+
+TEST(Survey, CountsASlowScanExactlyAmongNoise) {
+  Traffic traffic;
+  traffic.add_noise(1, 50'000, 8);
+  EXPECT_THAT(traffic.survey(), IsEmpty());
+  for (uint64_t hour = 2; hour < 7; ++hour) traffic.add_port_scan(kVictim, 35 * hour, 40, hour);
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0].reason, "Tried 180 ports of one host, up to 40 in a bin.");
+  EXPECT_EQ(found[0].subject(), Finding::Subject(Kind::kPortScan, kAttacker, Key()));
+  EXPECT_THAT(found[0].dst, ElementsAre(kVictim));
+  EXPECT_EQ(found[0].flows, 200);
+  EXPECT_EQ(found[0].hours.size(), 5);
+}
+
+TEST(Survey, TakesNeitherRepliesNorAMonitorForAScan) {
+  Traffic traffic;
+  traffic.add_port_scan(kVictim, 40'000, 500, 0);
+  for (uint32_t host = 0; host < 254; ++host)
+    traffic.add(kVictim, ipv4(0x0a010100 + host), 161, 0, 12);
+  EXPECT_THAT(traffic.survey(), IsEmpty());
+}
+
+TEST(Survey, FindsASweepInsideABusySource) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 20'000; ++i) traffic.add(kAttacker, ipv4(mix(i)), 443, 0);
+  EXPECT_THAT(traffic.survey(), IsEmpty());
+  for (uint32_t host = 1; host < 255; ++host)
+    traffic.add(kAttacker, ipv4(0x0a010100 + host), 22, 0);
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0].kind, Kind::kHostScan);
+  EXPECT_EQ(found[0].dst.size(), 254);
+  EXPECT_THAT(found[0].port, ElementsAre(Key{0, 22}));
+}
+
+TEST(Survey, FindsAScanOfScatteredHosts) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 1000; ++i) traffic.add(kAttacker, ipv4(mix(i)), 23, i % 2);
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0].destinations, 1000);
+}
+
+TEST(Survey, FindsABeaconAsItsFourthBinBegins) {
+  Traffic traffic;
+  traffic.add_calls(kVictim, kAttacker, {4, 13, 11});
+  traffic.add_calls(ipv4(2), ipv4(3), {4, 30, 11, 60, 2});
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0].subject(), Finding::Subject(Kind::kBeacon, kAttacker, Key{0, 8443}));
+}
+
+TEST(Survey, ListsAPollerOfAPopularServerOnlyAfterTwoDays) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 100; ++i) traffic.add(ipv4(mix(i)), kAttacker, 443, i % 8);
+  for (uint64_t hour = 0; hour < 47; ++hour) traffic.add(kVictim, kAttacker, 8443, hour, 12);
+  EXPECT_THAT(traffic.survey(), IsEmpty());
+  traffic.add(kVictim, kAttacker, 8443, 47, 12);
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_LT(found[0].score, 0.5);
+}
+
+// Tiles are cut at random places, some inside the attacker's slice, and dealt to three members.
+TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
+  Traffic traffic;
+  traffic.add_noise(2, 20'000, 8);
+  traffic.add_port_scan(kVictim, 1, 300, 3);
+  traffic.add_port_scan(ipv4(7), 1, 70, 4);
+  for (uint32_t host = 0; host < 1024; ++host)
+    traffic.add(kAttacker, ipv4(0x0a040000 + host), 445, 5);
+  for (uint32_t bot = 0; bot < 50; ++bot)
+    traffic.add_calls(ipv4(100 + bot), ipv4(9), {12, 12, 12, 5});
+  const auto sorted = [](std::vector<Finding> found) {
+    std::ranges::sort(found, {}, &Finding::subject);
+    return found;
+  };
+  const std::vector<Finding> whole = sorted(traffic.survey());
+  ASSERT_EQ(whole.size(), 3);
+  EXPECT_EQ(whole[2].src.size(), 50);
+
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    std::mt19937_64 random(seed);
+    std::set<Position> cuts{0};
+    while (cuts.size() < 12) {
+      cuts.insert(random() % 2 == 0 ? random() : slice_of(kAttacker).first + uint32_t(random()));
+    }
+    std::array<std::vector<Range>, 3> ranges;
+    for (auto cut = cuts.begin(); cut != cuts.end(); ++cut) {
+      const Position end = std::next(cut) == cuts.end() ? 0 : *std::next(cut);
+      ranges[random() % 3].push_back({*cut, end - 1});
+    }
+    study::run_team(3, [&](Team& team) {
+      tensor::CellStore store = traffic.store();
+      store.recut(ranges[team.seat()]);
+      const Surveyed full = full_survey(team, store, 3600);
+      const Surveyed quick =
+          quick_survey(team, store, std::vector<Key>(team.seat() / 2, kAttacker));
+      if (!team.is_root()) return;
+      EXPECT_EQ(sorted(full.findings), whole) << seed;
+      EXPECT_THAT(sorted(quick.findings), ElementsAre(whole[0], whole[1])) << seed;
+    });
+  }
+}
+
+TEST(Survey, CountsLateRowsAndForgetsExpiredOnes) {
+  Traffic traffic;
+  traffic.add_port_scan(kVictim, 1, 100, 5);
+  tensor::CellStore store = traffic.store();
+  Traffic late;
+  late.add_port_scan(kVictim, 51, 100, 1);
+  store.apply(late.entries);
+  SoloTeam team;
+  EXPECT_EQ(full_survey(team, store, 3600).findings.at(0).ports, 150);
+  store.drop_before({0, 2 * 3600});
+  EXPECT_EQ(full_survey(team, store, 3600).findings.at(0).ports, 100);
+}
+
+TEST(Tripwire, IsSetOffByEachKindOfScanThoughItComesACellAtATime) {
+  const std::array<std::function<void(Traffic&, uint32_t)>, 3> scans{
+      [](Traffic& it, uint32_t i) { it.add(kAttacker, kVictim, i % 20, 0); },
+      [](Traffic& it, uint32_t i) { it.add(kAttacker, ipv4(0x0a010100 + i % 64), 443, 0); },
+      [](Traffic& it, uint32_t i) { it.add(kAttacker, ipv4(mix(i)), 23, 0); }};
+  for (const auto& scan : scans) {
+    tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
+    Tripwire tripwire;
+    std::set<Key> tripped;
+    for (uint32_t i = 0; i < 500; ++i) {
+      Traffic round;
+      round.add_noise(i, 20, 1);
+      scan(round, i);
+      for (const Key source : tripwire.watch(store.apply(round.entries), 0)) tripped.insert(source);
+    }
+    EXPECT_TRUE(tripped.contains(kAttacker));
+    EXPECT_LT(tripped.size(), 10);
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::findings

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "tensor/cells.h"
+#include "tensor/piece.h"
+
+namespace tidecp::findings {
+
+// Watches new cells for sources that may have begun to scan. A new cell of a source and destination
+// is one more port in its bin, and a new cell of a source and port is one more host. So it counts
+// new cells under hashes of those. It only says whom to count exactly, so collisions do no harm,
+// and nothing is lost with it but time.
+class Tripwire {
+ public:
+  // The sources that these changes make suspect. The worker stores `stored_cells`.
+  std::vector<Key> watch(const tensor::Cells& changes, size_t stored_cells);
+
+  // These sources are left to full surveys from now on.
+  void ignore(std::span<const Key> sources) { ignored_.insert(sources.begin(), sources.end()); }
+
+ private:
+  uint8_t& counter(uint64_t spot) { return counters_[spot & (counters_.size() - 1)]; }
+  uint8_t bump(uint64_t spot);
+  void watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels,
+             absl::flat_hash_set<Key>& tripped);
+
+  std::vector<uint8_t> counters_;
+  size_t bumps_ = 0;  // Since the counters were last halved.
+  absl::flat_hash_set<Key> ignored_;
+};
+
+}  // namespace tidecp::findings
