@@ -67,9 +67,32 @@ they come later. Receipts are checked across headers, since 0.3.0 sent a joined 
 - **A cut first line keeps its wrong value.** `...,44` with no ending is also how editors save a finished file, and an
   entry cannot be taken back. It is sent under a name apart, so that `...,443` finds it later, but never mistakes
   another log's whole `...,44` for its own beginning. A later join with no header does not find such a log.
+- **One equal first row is chance.** The first build took it for a shared start, and every test passed. Then 40,000
+  generated rows, split into 2,000 files, arrived 114 short, because busy flows begin many files. Such a log now
+  takes the next rival name and is sent whole. The lone entries made that run 3.5 times as slow as in 0.3.0.
 - **Files that begin alike go shortest first.** The older copy then ends at a receipt, and passes at every later run.
 - **A quiet file kept no descriptor**, so a rename took its last rows out of reach. Now it keeps one, and only the
   parser's buffers are freed. After a truncation the reader moves to the copy that holds its last 256 bytes.
+
+## One pipe for the whole feed
+
+Parsing looked like the limit, at 0.6 million rows of Zeek JSON a second, but it was the second one. The cluster admits
+batches once a version, so 131,072 rows in flight cap a log at that many a version: 4 million rows spent 15 of 16 s
+waiting for 31 acknowledgements. Parsing in parallel by itself left 10.5 of 10.6 s in that wait.
+
+Several batches in flight were rejected on paper. Two runs may cut a growing log at different rows, and if one wins
+seq 4 and the other seq 5, rows are lost or doubled. Fixed stripes with a chain each would be safe, but every rule above
+would have to hold across stripes. Instead the next batch grows while one is in flight, which puts as many rows into a
+version and keeps the chain. Its ceiling is a million rows for each acknowledgement.
+
+| Zeek JSON from a pipe, rows/s | 0.3.0 | Now |
+|---|---|---|
+| A stand-in that answers after 0.25 s (`bench/ingest_pipe.py`), two runs | 475,000 and 481,000 | 1,600,000 and 2,030,000 |
+| One node with 6 threads at rank 32, 4 million rows | 233,000 | 713,000 |
+| Peak memory there | 73 MB | 316 MB |
+
+The machine had 32 cores and a load average of 48 to 61. No real cluster that takes 1.5 million rows a second was tried.
+Clones of the format parse blocks of 512 KiB ahead, and a header discards what they did past it.
 
 ## Reading
 

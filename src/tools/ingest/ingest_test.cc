@@ -110,7 +110,7 @@ TEST_F(OnceTest, AnEditAtAnyRowButTheFirstAddsNoOtherRow) {
   }
   for (int at = 1; at < 24; ++at) {
     for (const std::string& edit : {""s, rows(99, 100), rows(99, 100) + rows(at, at + 1)}) {
-      write("a.csv", kHeader + rows(0, at) + edit + rows(at + 1, 25));
+      write("a.csv", fmt::format("{}{}{}{}", kHeader, rows(0, at), edit, rows(at + 1, 25)));
       EXPECT_EQ(run(cluster_).failed_files, 1) << at << edit;
     }
   }
@@ -136,6 +136,16 @@ TEST_F(OnceTest, AFlowThatEqualsTheFirstOfAnotherLogStillCounts) {
   EXPECT_EQ(run(cluster_).summary(), "38 rows in 2 files: 0 sent, 38 sent before");
 }
 
+TEST_F(OnceTest, LogsWhoseFirstFlowsAreEqualByChanceAreEachSentWhole) {
+  for (const int first : {10, 20, 30}) {
+    write(fmt::format("{}.csv", first), kHeader + rows(0, 1) + rows(first, first + 10));
+  }
+  EXPECT_EQ(run(cluster_).sent, 33);
+  write("joined.csv", kHeader + rows(40, 45) + rows(0, 1) + rows(30, 40));
+  EXPECT_EQ(run(cluster_).summary(), "49 rows in 4 files: 5 sent, 44 sent before");
+  EXPECT_EQ(held(), ports({{0, 1}, {0, 1}, {0, 1}, {10, 45}}));
+}
+
 TEST_F(OnceTest, AnIdTooOldToCompareIsSettledByTheReceipts) {
   write("a.csv", kHeader + rows(0, 25));
   run(cluster_);
@@ -149,9 +159,9 @@ TEST_F(OnceTest, AnIdTooOldToCompareIsSettledByTheReceipts) {
 TEST_F(OnceTest, APipeIsCheckedLikeAFile) {
   EXPECT_EQ(run_piped(kHeader + rows(0, 15)).sent, 15);
   EXPECT_EQ(run_piped(kHeader + rows(0, 18)).sent, 3);
-  EXPECT_EQ(run_piped(kHeader + rows(0, 1) + rows(50, 80)).sent, 30);
+  EXPECT_EQ(run_piped(kHeader + rows(0, 1) + rows(50, 80)).sent, 31);
   EXPECT_EQ(run_piped(kHeader + rows(80, 90) + rows(0, 18)).sent, 10);
-  EXPECT_EQ(held(), ports({{0, 18}, {50, 90}}));
+  EXPECT_EQ(held(), ports({{0, 18}, {0, 1}, {50, 90}}));
 }
 
 // A folder of logs that grow by any number of bytes, rotate, and are copied and joined.

@@ -66,7 +66,7 @@ bool Matcher::read(bool complete) {
 }
 
 Matcher::Chain Matcher::fetch(uint64_t name, size_t rival) {
-  Chain chain{name, fmt::format("{}-{:0{}x}", sensor_, name, kNameDigits)};
+  Chain chain{name, rival, fmt::format("{}-{:0{}x}", sensor_, name, kNameDigits)};
   if (rival > 0) chain.producer += fmt::format("-{}", rival);
   for (const Receipt& receipt : look_up_(chain.producer)) {
     if (receipt.first != chain.next_seq) break;
@@ -102,6 +102,7 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
 
 void Matcher::enter(Chain chain) {
   chain_ = std::move(chain);
+  chain_start_ = held_.front();
   ++chains_;
   cursor_ = 0;
   checked_ = {};
@@ -167,6 +168,7 @@ bool Matcher::check() {
 
 void Matcher::accept_trial() {
   chain_ = *std::exchange(trial_, std::nullopt);
+  chain_start_ = held_.front();
   ++chains_;
   matched_ += chain_.matched;
 }
@@ -177,6 +179,14 @@ void Matcher::accept_trial() {
 bool Matcher::trial_was_chance() {
   const uint64_t name = trial_->name;
   const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
+  if (lone_entry_differs && cursor_ > 1 && !repeated_.contains(name)) {
+    if (Chain rival = fetch(name, trial_->rival + 1); !rival.unchecked.empty()) {
+      trial_ = std::move(rival);
+      cursor_ = 0;
+      checked_ = {};
+      return true;
+    }
+  }
   if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) ||
       std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
     repeated_.try_emplace(name, std::move(fetched_));
@@ -192,9 +202,21 @@ bool Matcher::trial_was_chance() {
   return false;
 }
 
+// If only the first entry is alike, this is a log apart, and that entry counts in it too.
+bool Matcher::start_was_chance(bool complete) {
+  if (rival_ > 0 || chain_.matched != 1 || chain_.unchecked.front().entries != 1) return false;
+  if (!held_.front().is_whole || held_.front().follows_header) return false;
+  if (resumes_later(complete)) return false;
+  held_.push_front(chain_start_);
+  --matched_;
+  enter(fetch(chain_.name, chain_.rival + 1));
+  return true;
+}
+
 // The next receipt does not match, or the log has ended inside it.
 Matcher::Step Matcher::mismatch(bool complete) {
   if (trial_ && (trial_was_chance() || checked_.entries == 0)) return Step::kProgress;
+  if (start_was_chance(complete)) return Step::kProgress;
   if (chains_ == 1 && !fetch(chain_.name, rival_ + 1).unchecked.empty()) return Step::kRestart;
 
   const uint64_t size = chain_.unchecked.front().entries;
@@ -233,6 +255,8 @@ bool Matcher::resumes_later(bool complete) {
   const size_t receipts = std::min(chain_.unchecked.size(), kLoneEntries + 1);
   for (size_t i = 0; i < receipts; ++i) {
     const Receipt& receipt = chain_.unchecked[i];
+    // One equal entry may be chance, so it counts only if there is nothing larger to look for.
+    if (receipt.entries == 1 && chain_.unchecked[receipts - 1].entries > 1) continue;
     const size_t wanted = std::min(receipt.entries, kMaxHeldEntries) + kMaxInsertedEntries;
     while (held_.size() < wanted && read(complete)) {
     }

@@ -46,8 +46,9 @@ class Matcher {
     kRestart,   // Rewind the log, and match it against the next rival.
   };
 
-  // Release 0.3.0 sent a log that began like an earlier one under the same name with "-1", "-2" and
-  // so on. `rival` is the number to match against, or 0.
+  // A log whose first entry equals another's by chance is its rival, and has the same name with
+  // "-1", "-2" and so on. Release 0.3.0 also made rivals of logs that differed much later, which
+  // are found only by reading the log again. `rival` is the number to begin with then, or 0.
   Matcher(Log& log, const Starts& starts, std::string sensor, size_t rival, LookUp look_up,
           Note note);
 
@@ -66,6 +67,7 @@ class Matcher {
  private:
   struct Chain {
     uint64_t name = 0;
+    size_t rival = 0;
     std::string producer;
     std::deque<Receipt> unchecked;
     uint64_t next_seq = 0;
@@ -79,6 +81,7 @@ class Matcher {
   Step place();
   bool check();
   Step mismatch(bool complete);
+  bool start_was_chance(bool complete);
   bool trial_was_chance();
   void accept_trial();
   bool resumes_later(bool complete);
@@ -92,6 +95,7 @@ class Matcher {
   const Note note_;
 
   Chain chain_;
+  Entry chain_start_;
   size_t chains_ = 0;
   std::optional<Chain> trial_;  // A known log that may begin at the first held entry.
   Chain fetched_;               // The same, as it was before any of it was compared.
