@@ -69,7 +69,7 @@ they come later. Receipts are checked across headers, since 0.3.0 sent a joined 
   another log's whole `...,44` for its own beginning. A later join with no header does not find such a log.
 - **One equal first row is chance.** The first build took it for a shared start, and every test passed. Then 40,000
   generated rows, split into 2,000 files, arrived 114 short, because busy flows begin many files. Such a log now
-  takes the next rival name and is sent whole. The lone entries made that run 3.5 times as slow as in 0.3.0.
+  takes the next rival name and is sent whole. The lone entries made that run 3.5 times as slow as in 0.3.0, which took 11 s.
 - **Files that begin alike go shortest first.** The older copy then ends at a receipt, and passes at every later run.
 - **A quiet file kept no descriptor**, so a rename took its last rows out of reach. Now it keeps one, and only the
   parser's buffers are freed. After a truncation the reader moves to the copy that holds its last 256 bytes.

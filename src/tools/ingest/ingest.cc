@@ -24,10 +24,14 @@ class Ingest {
     const std::vector<Source*> due = find_due();
     if (std::ranges::any_of(due, &Source::starts_anew) && !learn_starts()) return;
     for (const std::vector<Source*>& wave : into_waves(due)) visit(wave);
-    starts_.pending.clear();
+    starts_.unfinished = std::exchange(starts_.pending, {});
+    for (const auto& [source, name] : std::exchange(names_, {})) {
+      if (!source->is_blocked()) starts_.unfinished.erase(name);
+    }
     std::vector<Source*> blocked;
     std::ranges::copy_if(due, std::back_inserter(blocked), &Source::is_blocked);
     visit(blocked);
+    starts_.unfinished.clear();
   }
 
  private:
@@ -88,7 +92,9 @@ class Ingest {
     }
     std::map<uint64_t, std::multimap<uint64_t, size_t>> alike;
     for (size_t i = 0; i < due.size(); ++i) {
-      if (glances[i]) alike[glances[i]->name].emplace(glances[i]->bytes, i);
+      if (!glances[i]) continue;
+      alike[glances[i]->name].emplace(glances[i]->bytes, i);
+      names_.emplace_back(due[i], glances[i]->name);
     }
     std::vector<size_t> wave_of(due.size());
     for (const auto& [name, files] : alike) {
@@ -136,6 +142,7 @@ class Ingest {
   const std::atomic<bool>& stop_;
   std::atomic<bool> cluster_failed_ = false;
   Starts starts_;
+  std::vector<std::pair<const Source*, uint64_t>> names_;  // Of the logs that this pass began.
   std::map<FileId, Source> sources_;
   std::set<std::string> unreadable_;
 };

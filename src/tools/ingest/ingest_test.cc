@@ -146,6 +146,13 @@ TEST_F(OnceTest, LogsWhoseFirstFlowsAreEqualByChanceAreEachSentWhole) {
   EXPECT_EQ(held(), ports({{0, 1}, {0, 1}, {0, 1}, {10, 45}}));
 }
 
+TEST_F(OnceTest, ALogThatWaitsAfterItsFirstFlowIsNotTakenForOneOfThatFlowAlone) {
+  plan_.jobs = 1;
+  write("a.csv", kHeader + rows(0, 5) + rows(10, 11));
+  write("b.csv", kHeader + rows(10, 11) + rows(0, 1) + rows(20, 25));
+  EXPECT_EQ(run(cluster_).sent, 13);
+}
+
 TEST_F(OnceTest, AnIdTooOldToCompareIsSettledByTheReceipts) {
   write("a.csv", kHeader + rows(0, 25));
   run(cluster_);

@@ -123,6 +123,8 @@ Matcher::Step Matcher::place() {
     const auto seen = repeated_.find(name);
     fetched_ = seen == repeated_.end() ? fetch(name) : seen->second;
     if (fetched_.unchecked.empty()) continue;
+    // One equal entry stands for a whole log only if that log has no more.
+    if (starts_.unfinished.contains(name) && fetched_.next_seq == 1) continue;
     trial_ = fetched_;
     return Step::kProgress;
   }
@@ -180,7 +182,8 @@ bool Matcher::trial_was_chance() {
   const uint64_t name = trial_->name;
   const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
   if (lone_entry_differs && cursor_ > 1 && !repeated_.contains(name)) {
-    if (Chain rival = fetch(name, trial_->rival + 1); !rival.unchecked.empty()) {
+    // A rival that shows only its first entry so far tells nothing.
+    if (Chain rival = fetch(name, trial_->rival + 1); rival.next_seq > 1) {
       trial_ = std::move(rival);
       cursor_ = 0;
       checked_ = {};

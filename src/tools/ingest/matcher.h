@@ -13,7 +13,8 @@ namespace tidecp::ingest {
 // The names of the logs that are known, any of which may turn up inside another.
 struct Starts {
   absl::flat_hash_set<uint64_t> known;
-  absl::flat_hash_set<uint64_t> pending;  // Those of them that this ingest has yet to send.
+  absl::flat_hash_set<uint64_t> pending;     // Those of them that this ingest has yet to send.
+  absl::flat_hash_set<uint64_t> unfinished;  // Those that it has sent only the start of.
 
   // Adds the logs that `destination` has from `sensor`.
   void learn(Destination& destination, const std::string& sensor);
