@@ -25,8 +25,8 @@ struct Policy {
   // A model is tangled if its components have this many times its own energy, so that they cancel.
   // ALS then creeps upward for hundreds of sweeps, and random starts may win.
   double tangled = 1.1;
-  double tangled_bonus = 10;
-  double most_bonus = 50;  // Of the two together.
+  double tangled_sweeps = 200;  // For each time that the tensor is all new.
+  double most_tangled_bonus = 50;
 
   double settled = 1e-5;  // ALS stops once a sweep moves the fit by under this share of itself.
 
@@ -40,7 +40,7 @@ struct Policy {
   int most_contests = 60;
   double most_idle_contests = 4;
   double growth_for_a_contest = 0.1;  // Each such share of new energy allows another idle one.
-  int most_sweeps_on_counts = 8;
+  int most_paid_sweeps = 8;
 
   // About what a move of each kind takes, in sweeps.
   double contest_sweeps = 6;
@@ -64,12 +64,9 @@ class Improver {
   void run() {
     hold_contests();
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * effort_.growth;
-    settle(sweeps_ / 3);
-    if (agree(tangled())) {
-      sweeps_ = std::max(
-          sweeps_, std::min(sweeps_ * kPolicy.tangled_bonus, effort_.sweeps * kPolicy.most_bonus));
-      settle(sweeps_ / 2);
-    }
+    const bool creeps = agree(tangled());
+    if (creeps) sweeps_ = std::max(sweeps_, tangled_sweeps());
+    settle(sweeps_ / (creeps ? 2 : 3), creeps);
     if (affords(kPolicy.fresh_sweeps) && effort_.small()) search_.fresh_contest();
     try_random_starts();
   }
@@ -90,6 +87,11 @@ class Improver {
   bool tangled() const {
     const Small overlap = hadamard(search_.incumbent().grams);
     return overlap.trace() > kPolicy.tangled * overlap.sum();
+  }
+
+  double tangled_sweeps() const {
+    return std::min(kPolicy.tangled_sweeps * effort_.growth,
+                    kPolicy.most_tangled_bonus * effort_.sweeps);
   }
 
   // One contest can miss a pattern, and the next tries other hosts. Earlier refreshes have searched
@@ -114,13 +116,13 @@ class Improver {
     }
   }
 
-  void settle(double sweeps) {
+  void settle(double sweeps, bool creeps) {
     if (sweeps >= 2)
       return als_.accelerate(search_.incumbent(), std::min(sweeps, kPolicy.long_run),
                              kPolicy.settled);
-    // On raw counts ALS converges slowly, and one sweep leaves most of 2% for a refit to gain.
-    if (als_.layout().cells().values() != tensor::Values::kCount) return;
-    for (int done = 0; done < kPolicy.most_sweeps_on_counts; ++done) {
+    // On raw counts too ALS converges slowly, and one sweep leaves most of 2% for a refit to gain.
+    if (!creeps && als_.layout().cells().values() != tensor::Values::kCount) return;
+    for (int done = 0; done < kPolicy.most_paid_sweeps; ++done) {
       if (!exceeds(als_.sweep(search_.incumbent()), kPolicy.unsettled)) return;
     }
   }
