@@ -3,9 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 
 #include "base/parallel.h"
-#include "tools/study/trial.h"
+#include "tools/study/pinned.h"
 
 namespace tidecp::study {
 namespace {
@@ -37,6 +38,22 @@ void print_costs(const Costs& costs) {
              100 * refreshes / (refreshes + costs.store.cpu_seconds + costs.rounds.cpu_seconds));
 }
 
+// Prints a line of JSON for each version.
+void study_cluster(const std::string& url, const Input& input, const Load& load,
+                   cp::VerifyEffort effort, size_t random_every) {
+  client::Cluster cluster({url}, {});
+  const tensor::Values values = cluster.discover().values;
+  const auto print = [](const Pinned& version, const cp::Verification& found) {
+    fmt::print(R"({{"version": {}, "cells": {}, "reported": {}, "exact": {}, "continued": {}, )"
+               R"("random": {}, "seeded": {}, "ratio": {}}})"
+               "\n",
+               version.document.version, found.nonzeros, version.document.fit, found.fit,
+               found.continued, found.random, found.seeded, found.ratio());
+    std::cout.flush();
+  };
+  refit_pinned(input, values, pin_under_load(cluster, input, load), effort, random_every, print);
+}
+
 int run(int argc, char** argv) {
   generator::Spec spec{.entries = 2'000'000};
   Setup setup;
@@ -44,6 +61,9 @@ int run(int argc, char** argv) {
   std::string scenario = "standard";
   std::string values = "log1p";
   std::string csv;
+  std::string url;
+  Load load;
+  size_t random_every = 1;
   size_t checks = 8;
   int threads = 1;
   bool verbose = false;
@@ -70,6 +90,11 @@ int run(int argc, char** argv) {
   app.add_option("--random-starts", effort.random_starts);
   app.add_option("--most-sweeps", effort.most_sweeps);
   app.add_option("--contests", effort.contests, "Of the seeded refit");
+  app.add_option("--url", url, "An empty cluster, to be studied in place of the replay");
+  app.add_option("--rate", load.entries_a_second, "To the cluster")->check(CLI::PositiveNumber);
+  app.add_option("--least-cells", load.least_cells, "Of the cluster's versions that are checked");
+  app.add_option("--random-every", random_every, "Of those, one in this many gets random starts")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", verbose, "Print each check");
   CLI11_PARSE(app, argc, argv);
 
@@ -80,6 +105,11 @@ int run(int argc, char** argv) {
   setup.seed = spec.seed;
   const Input input =
       csv.empty() ? Input::generated(spec) : Input::from_csv(csv, setup.values, spec.batch_entries);
+  if (!url.empty()) {
+    load.versions = checks;
+    study_cluster(url, input, load, effort, random_every);
+    return 0;
+  }
   const Outcome outcome = run_trial(input, setup, checks, effort);
   print_quality(outcome);
   print_costs(outcome.costs);
