@@ -34,6 +34,33 @@ Cells CellStore::cells() const {
   return {values_, labels(), std::move(runs)};
 }
 
+Cells CellStore::cells(Times times) const {
+  const Cells all = cells();
+  return all.filter([&](const Block& block, size_t i) {
+    return times.contains(all.labels().back()[block.index[modes() - 1][i]]);
+  });
+}
+
+std::vector<CellStore::SlabInfo> CellStore::slabs(size_t tile) const {
+  const Labels times = labels().back();
+  std::map<Key, int64_t> sums;
+  for (const RunPointer& run : tiles_.at(tile).runs) {
+    for (const auto& [time, nonzeros] : run->nonzeros_by_time()) sums[times[time]] += nonzeros;
+  }
+  std::vector<SlabInfo> found;
+  for (const auto& [time, sum] : sums)
+    found.push_back({{time, time}, sum, tiles_[tile].stamps.at(time)});
+  return found;
+}
+
+size_t CellStore::changed(size_t tile, Times times, Stamp since) const {
+  size_t sum = 0;
+  for (const SlabInfo& slab : slabs(tile)) {
+    if (times.meets(slab.times) && slab.stamp > since) sum += std::max<int64_t>(slab.nonzeros, 1);
+  }
+  return sum;
+}
+
 int64_t CellStore::nonzeros() const {
   int64_t sum = 0;
   for (const Tile& tile : tiles_) sum += tile.nonzeros();

@@ -23,6 +23,14 @@ class CellStore {
   struct Part {
     Range keep;
     BytesView encoded;
+    Times times{};
+  };
+
+  // One large time bin of a tile, or some adjacent small ones.
+  struct SlabInfo {
+    Times times;
+    int64_t nonzeros;
+    Stamp stamp;  // Of its newest change.
   };
 
   struct Found {
@@ -40,8 +48,8 @@ class CellStore {
 
   // Adds the entries, and returns what changed, each cell once. Throws kInvalid, with no effect on
   // the cells, if an entry lies in no tile or has the wrong number of modes.
-  Cells apply(std::span<const Entries> batches);
-  Cells apply(const Entries& batch) { return apply({&batch, 1}); }
+  Cells apply(std::span<const Entries> batches, Stamp stamp = 0);
+  Cells apply(const Entries& batch, Stamp stamp = 0) { return apply({&batch, 1}, stamp); }
 
   // Merges the runs that most need it, and stops once it has rewritten about `budget_cells`: a
   // large merge goes on in later calls. Returns how many it rewrote. Call it after each apply(),
@@ -59,10 +67,19 @@ class CellStore {
   // Returns the runs that it rewrote. Given those of a snapshot, it does not rewrite them again.
   Trimmings drop_before(Key first_kept, const Trimmings& known = {});
 
-  // A tile's cells with their keys, which any node can adopt.
-  Bytes encode(size_t tile) const;
+  // Ascending. The times of a whole slab are the cheapest to encode.
+  std::vector<SlabInfo> slabs(size_t tile) const;
 
-  // Adds the cells of encoded tiles, and their arriving load. Throws, with no effect on the cells,
+  // About how many cells encode() would write. Zero only if none changed after `since`.
+  size_t changed(size_t tile, Times times, Stamp since) const;
+
+  // A tile's cells with their keys, which any node can adopt. Given `since`, it is an *overlay*:
+  // the present counts of at least those cells that changed under a later stamp. Only the whole of
+  // a tile carries its arriving load.
+  Bytes encode(size_t tile, Times times = {}, std::optional<Stamp> since = {}) const;
+
+  // Sets the counts of the cells of encoded tiles, one part after another, and adds their arriving
+  // load. Throws, with no effect on the cells,
   // kCorrupt for bad bytes, and kInvalid if a kept cell lies in no tile.
   void adopt(std::span<const Part> parts);
 
@@ -78,6 +95,7 @@ class CellStore {
   std::vector<Position> cuts(size_t tile, size_t pieces, Load load) const;
 
   Cells cells() const;
+  Cells cells(Times times) const;
 
   // The `limit` cells with the largest counts, largest first, among those whose key in every mode
   // is one of wanted[mode]. A list that is empty or missing allows any key; for mode 0 that means

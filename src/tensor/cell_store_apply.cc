@@ -89,7 +89,7 @@ CellStore::Located CellStore::locate(std::span<const Entries> batches) {
   return located;
 }
 
-Cells CellStore::apply(std::span<const Entries> batches) {
+Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
   Located located = locate(batches);
   std::vector<Labels> labels = this->labels();
   Runs changes(tiles_.size());
@@ -101,6 +101,9 @@ Cells CellStore::apply(std::span<const Entries> batches) {
       return position_of(pieces[random % pieces.size()].cell, labels);
     });
     changes[i] = tile.add({modes(), values_, true}, pieces, labels);
+    if (!changes[i]) return;
+    for (const auto& [time, nonzeros] : changes[i]->nonzeros_by_time())
+      tile.stamps[labels.back()[time]] = stamp;
   });
   return {values_, std::move(labels), std::move(changes)};
 }

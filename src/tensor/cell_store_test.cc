@@ -388,7 +388,7 @@ TEST(CellStore, ASnapshotCanAdoptTilesWhileTheStoreGrows) {
     add_counts(counts, batches.emplace_back(draw(0)));
     CellStore sender(4, Values::kLog1p);
     const Entries sent = draw(1);
-    add_counts(counts, sent);
+    for (const auto& [cell, count] : counts_of(sent)) counts[cell] = count;
     sender.apply(sent);
     tiles.push_back(sender.encode(0));
   }

@@ -12,23 +12,26 @@ namespace {
 // Decoded parts take more memory than stored ones, so each thread has only a few at a time.
 constexpr size_t kPartsPerThread = 2;
 
-constexpr uint8_t kFormat = 1;
+constexpr uint8_t kFormat = 2;
 
 struct Encoded {
   double arriving = 0;
   std::vector<Position> recent;
   Cells cells;  // One run, with every old count zero.
+  Stamp stamp = 0;
 
   void write(wire::Writer& writer) const {
     writer.put(kFormat);
     writer.put(arriving);
     writer.put(recent);
     writer.put(cells);
+    writer.put(stamp);
   }
 
   static Encoded read(wire::Reader& reader) {
-    reader.format("a tile", 1, kFormat);
+    const auto format = reader.format("a tile", 1, kFormat);
     Encoded tile{reader.get<double>(), reader.get<std::vector<Position>>(), reader.get<Cells>()};
+    if (format > 1) tile.stamp = reader.get<Stamp>();
     if (!(0 <= tile.arriving && tile.arriving < 0x1p64) || tile.cells.runs().size() > 1) {
       throw Error(Code::kCorrupt, "a tile is malformed");
     }
@@ -41,6 +44,7 @@ struct Share {
   size_t tile;
   Cells cells;  // Narrowed, so that only the keys that are kept enter the dictionaries.
   std::vector<std::vector<Index>> indexes;
+  Stamp stamp;
 };
 
 std::vector<Share> divide(const Cells& cells, Range keep, std::span<const Tile> tiles) {
@@ -70,10 +74,20 @@ std::vector<Share> divide(const Cells& cells, Range keep, std::span<const Tile> 
 
 }  // namespace
 
-Bytes CellStore::encode(size_t tile) const {
+Bytes CellStore::encode(size_t tile, Times times, std::optional<Stamp> since) const {
   const Tile& from = tiles_.at(tile);
-  return wire::encode(
-      Encoded{from.arriving, from.recent, Cells(values_, labels(), from.runs).merged()});
+  const Cells all(values_, labels(), from.runs);
+  Encoded encoded{.cells =
+                      all.filter([&](const Block& block, size_t i) {
+                           return times.contains(all.labels().back()[block.index[modes() - 1][i]]);
+                         })
+                          .merged()};
+  for (const auto& [time, stamp] : from.stamps) {
+    if (times.contains(time)) encoded.stamp = std::max(encoded.stamp, stamp);
+  }
+  if (times == Times{} && !since)
+    std::tie(encoded.arriving, encoded.recent) = std::tie(from.arriving, from.recent);
+  return wire::encode(encoded);
 }
 
 void CellStore::adopt(std::span<const Part> parts) {
@@ -89,7 +103,11 @@ void CellStore::adopt(std::span<const Part> parts) {
       if (cells.modes() != modes() || cells.values() != values_) {
         throw Error(Code::kCorrupt, "an encoded tile is of another kind of tensor");
       }
-      divided[i] = divide(cells, group[i].keep, tiles);
+      const auto is_wanted = [&](const Block& block, size_t k) {
+        return group[i].times.contains(cells.labels().back()[block.index[modes() - 1][k]]);
+      };
+      divided[i] = divide(cells.filter(is_wanted), group[i].keep, tiles);
+      for (Share& share : divided[i]) share.stamp = decoded[i].stamp;
     });
 
     std::vector<Share*> shares;
@@ -110,7 +128,9 @@ void CellStore::adopt(std::span<const Part> parts) {
       for (const Share* share : shares) {
         if (share->tile != tile) continue;
         std::vector<Piece> pieces = translate(*share->cells.runs().front(), share->indexes);
-        tiles[tile].add({modes(), values_, true}, pieces, labels);
+        tiles[tile].add({modes(), values_, true}, pieces, labels, true);
+        for (const Key time : share->cells.labels().back().to_vector())
+          tiles[tile].stamps[time] = std::max(tiles[tile].stamps[time], share->stamp);
       }
     });
   }

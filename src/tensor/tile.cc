@@ -101,7 +101,8 @@ size_t Tile::bytes() const {
   return sum;
 }
 
-RunPointer Tile::add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels) {
+RunPointer Tile::add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels,
+                     bool sets) {
   if (pieces.empty()) return nullptr;
   pieces = sort_and_join(pieces);
   std::vector<uint64_t> hashes(pieces.size());
@@ -109,7 +110,7 @@ RunPointer Tile::add(Run::Kind kind, std::span<Piece> pieces, std::span<const La
   std::vector<uint32_t> pending(pieces.size());
   std::iota(pending.begin(), pending.end(), 0);
   for (size_t i = runs.size(); i-- > 0;) runs[i]->look_up(pieces, hashes, pending);
-  for (Piece& piece : pieces) piece.after = Piece::sum(piece.before, piece.after);
+  for (Piece& piece : pieces) piece.after = Piece::sum(sets ? 0 : piece.before, piece.after);
   digest += digest_of(pieces, labels);
   RunPointer run = build_run(kind, pieces);
   if (run) runs.push_back(run);
@@ -148,6 +149,7 @@ void Tile::join(const Tile& part) {
   if (runs.empty()) merges = part.merges;
   runs.insert(runs.end(), part.runs.begin(), part.runs.end());
   digest += part.digest;
+  for (const auto& [time, stamp] : part.stamps) stamps[time] = std::max(stamps[time], stamp);
 }
 
 std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Labels> labels) const {
@@ -155,6 +157,7 @@ std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Lab
   std::vector<Tile> parts(ranges.size());
   for (size_t i = 0; i < parts.size(); ++i) {
     parts[i].range = overlap(ranges[i], range);
+    parts[i].stamps = stamps;
     parts[i].inherit_arrivals(arriving, recent, range);
   }
   for (const RunPointer& run : runs) {

@@ -6,6 +6,7 @@
 #include "base/key.h"
 #include "tensor/cells.h"
 #include "tensor/run.h"
+#include "tensor/times.h"
 
 namespace tidecp::tensor {
 
@@ -31,13 +32,15 @@ struct Tile {
   std::vector<Position> recent;  // A sample of their positions, drawn by that weight.
   uint64_t digest = 0;           // The sum of cell_digest() over the cells.
   std::vector<Merge> merges;     // In the order of their runs. Whoever rewrites runs must clear it.
+  std::map<Key, Stamp> stamps;   // Of the newest change to each time.
 
   int64_t nonzeros() const;
   size_t bytes() const;
 
   // Adds pieces that each go from zero to an amount, in any order, and uses them as scratch space.
   // Returns the new run, or null if nothing changed.
-  RunPointer add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels);
+  RunPointer add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels,
+                 bool sets = false);
 
   // Adds to `arriving`. draw(n) gives the position of one of the entries, for a random number n.
   void note_arrivals(double entries, absl::FunctionRef<Position(uint64_t)> draw);
