@@ -3,17 +3,17 @@
 import dataclasses
 import functools
 import itertools
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
+from promises.cap import MIB, Cap
 from promises.nemesis import Cluster, Node, eventually, kill
 from promises.workload import ENTRIES_PER_HOUR, FIRST_HOUR, HEADER, Workload
-from trial import LIGHT_LOAD, StartCluster, StartTrial, Trial, deliver, generated_batches
-
-MIB = 1 << 20
+from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, deliver, generated_batches
 
 
 @contextmanager
@@ -130,6 +130,31 @@ def test_near_its_memory_limit_it_refuses_and_says_so(start_cluster: StartCluste
     raise_limit(cluster, "--memory-limit-mb")
     trial.await_progress("with more memory")
     trial.finish(refits=0, versions_may_be_lost=True)
+
+
+def holds_every_cell(cluster: Cluster) -> bool:
+    latest = cluster.transport.get(f"{cluster.running()[0].url}/v1/versions/latest")
+    held = sum(node.get("nonzeros", 0) for node in cluster.describe()["nodes"])
+    return latest.status == 200 and held == latest.json()["nonzeros"]
+
+
+def test_a_spoofed_flood_is_refused_before_a_node_is_killed(start_cluster: StartCluster) -> None:
+    """The feed goes on while a peer fails and while all restart, and the nodes must publish after each."""
+    cluster = start_cluster(3, "--memory-limit-mb", 500, rank=32)
+    command = [TIDECP, "generate", "--url", ",".join(cluster.urls), "--scenario", "spoofed-flood", "--entries", "200M"]
+
+    with Cap(cluster, 500 * MIB) as cap, subprocess.Popen(command) as feed:
+        try:
+            eventually("a refusal", lambda: "memory" in (cluster.describe().get("refusal") or "") or cap.kills)
+            kill(cluster.nodes[-1:])
+            eventually("two nodes to hold every cell", lambda: holds_every_cell(cluster))
+            kill(cluster.running())
+            for node in cluster.nodes:
+                node.start()
+            cluster.await_repair()
+        finally:
+            feed.kill()
+    assert cap.kills == 0, f"a node reached {cap.highest // MIB} MB"
 
 
 def test_retention_follows_the_stream_and_not_a_stray_row(start_cluster: StartCluster, start_trial: StartTrial) -> None:

@@ -1,6 +1,7 @@
 #include "intake/intake.h"
 
 #include "base/bytes.h"
+#include "intake/policy.h"
 #include "net/topology.h"
 
 namespace tidecp::intake {
@@ -21,6 +22,8 @@ constexpr size_t kLeastWriters = 16;
 constexpr size_t kMostDeposits = 256;      // At a writer, each waiting for its admission.
 constexpr uint64_t kFewWritersQueues = 4;  // Or they could not fill a round between them.
 constexpr size_t kLargeFragmentBytes = 1024;
+
+size_t few_writers(size_t workers) { return std::max(kLeastWriters, net::Grid(workers).columns()); }
 
 struct Deposit {
   static constexpr net::MessageKind kKind = 66;
@@ -70,6 +73,19 @@ bool Intake::has_room_in_queue(uint64_t entries) const {
   return writer_.waiting_batches() == 0 || !full;
 }
 
+// Every writer's queue is spread over all workers, so each may hold a writer's part of all the
+// room.
+bool Intake::fits_in_memory(uint64_t entries) {
+  if (!room_) return true;
+  const ledger::State& state = ledger_.state();
+  const size_t workers = std::max<size_t>(state.workers->size(), 1);
+  const size_t writers = workers > net::kMostFullyConnected ? few_writers(workers) : workers;
+  const uint64_t on_their_way = state.pending_entries + writers * writer_.waiting_entries();
+  if (on_their_way + entries <= *room_ * workers) return true;
+  if (on_their_way == 0) lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
+  return false;
+}
+
 std::string Intake::refusing() const {
   const std::string& cause = ledger_.state().refusing;
   return cause.empty() && !has_room_in_queue(1) ? kQueueIsFull : cause;
@@ -81,9 +97,11 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
     return Error(Code::kInvalid, "{}", cause);
   }
   const bool has_room = has_room_in_queue(batch.stub.entries);
+  const bool fits = fits_in_memory(batch.stub.entries);
   if (state.refusing.empty()) {
     reserve_.release_all();
     if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
+    if (!fits) return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
   } else if (!has_room || !reserve_.take(state, batch)) {
     return Error(Code::kBusy, "{}", state.refusing);
   }
@@ -92,7 +110,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
 
 NodeId Intake::choose_writer(const Batch& batch) const {
   const std::vector<NodeId>& workers = *ledger_.state().workers;
-  const size_t writers = std::max(kLeastWriters, net::Grid(workers.size()).columns());
+  const size_t writers = few_writers(workers.size());
   const bool large = batch.entries.size() >= workers.size() * kLargeFragmentBytes;
   if (workers.size() <= writers || (large && workers.size() <= net::kMostFullyConnected)) {
     return rpc_.self();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <cstdint>
+#include "base/types.h"
 
 namespace tidecp::intake {
 
@@ -10,6 +10,38 @@ struct Policy {
 
   // By how much of its cells a full cluster may grow in order to move its window.
   double reserve_share = 0.05;
+
+  // This share of a node's memory limit is never planned with. It takes the reserve above, the page
+  // cache, the kernel's buffers, and the error of the estimate.
+  double spare_memory = 0.05;
+
+  // Shares of the rest. The first two start and end a refusal. The third is all that a node accepts
+  // between its start and its first version, while it cannot know what it will hold.
+  double full_below_room = 0.01;
+  double free_above_room = 0.03;
+  double blind_room = 0.03;
+
+  // Old versions keep their rows for 10 s, so a node is at rest no sooner after a refresh.
+  Duration rest_window = 12s;
+
+  // A refresh's rise is remembered until this share of the cells has arrived, twice over. A rise of
+  // more than `most_rise` times the node's share had some other cause, which may never return.
+  double epoch_share = 0.25;
+  double most_rise = 16;
+
+  // Much of a small share's rise is fixed, so it is not scaled further as the node is filled.
+  double most_scaling = 2;
+
+  // An entry on its way takes this much, and a new label a row on its owner and on the backup.
+  double least_entry_bytes = 128;
+  double row_copies = 2;
+
+  // What a node holds is divided among at least this many cells, since most of it is fixed at
+  // first.
+  double least_cells = 250'000;
+
+  // A batch that does not fit by itself makes the cluster count as full for this long.
+  Duration full_after_large_batch = 3s;
 };
 
 inline constexpr Policy kPolicy;

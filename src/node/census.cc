@@ -23,8 +23,8 @@ struct Census::AskAll {
 };
 
 Census::Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
-               const Options& options, BootId boot)
-    : site_(site), worker_(worker), intake_(intake), options_(options) {
+               const MemoryWatch& memory, const Options& options, BootId boot)
+    : site_(site), worker_(worker), intake_(intake), memory_(memory), options_(options) {
   site.rpc.serve<Ask>([this, boot](NodeId, const Ask& ask) {
     site_.ledger.wait_until(site_.rpc.env().now() + 200ms,
                             [&] { return site_.ledger.state().latest_version() >= ask.version; });
@@ -51,6 +51,7 @@ serve::NodeMetrics Census::metrics() const {
                              .moved_bytes = progress.moved_bytes,
                              .memory_bytes = env.memory_bytes(),
                              .peak_memory_bytes = usage.peak_memory_bytes,
+                             .needed_memory_bytes = memory_.needed_bytes(),
                              .disk_bytes = site_.log.used_bytes(),
                              .control_bytes_sent = env.network().sent_bytes(Lane::kControl),
                              .round_bytes_sent = env.network().sent_bytes(Lane::kRound),

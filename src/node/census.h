@@ -2,7 +2,7 @@
 
 #include "engine/worker.h"
 #include "intake/intake.h"
-#include "node/options.h"
+#include "node/memory_watch.h"
 #include "serve/service.h"
 
 namespace tidecp::node {
@@ -12,7 +12,7 @@ namespace tidecp::node {
 class Census {
  public:
   Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
-         const Options& options, BootId boot);
+         const MemoryWatch& memory, const Options& options, BootId boot);
 
   serve::NodeMetrics metrics() const;
   serve::ClusterStatus cluster();
@@ -32,6 +32,7 @@ class Census {
   const engine::Site& site_;
   const engine::Worker& worker_;
   const intake::Intake& intake_;
+  const MemoryWatch& memory_;
   const Options& options_;
   std::map<NodeId, Answer> answers_;
   Time answers_expire_at_;

@@ -34,8 +34,9 @@ Node::Node(Env& env, Options options)
       supervisor_(rpc_, ledger_),
       admitter_(rpc_, ledger_, supervisor_.reports(), options_.engine.round_entries),
       membership_(rpc_, ledger_, supervisor_.reports()),
-      presence_(site_, worker_, options_, boot_),
-      census_(site_, worker_, intake_, options_, boot_),
+      memory_(site_, worker_, intake_, options_),
+      presence_(site_, worker_, memory_, options_, boot_),
+      census_(site_, worker_, intake_, memory_, options_, boot_),
       reads_(site_, worker_, intake_) {
   rpc_.serve<AskVerify>([this](NodeId, const AskVerify& ask) {
     const engine::Verifying done = worker_.verify(ask.seed);
@@ -89,14 +90,15 @@ serve::Settings Node::settings() {
   });
 }
 
-serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq,
-                                 tensor::Entries entries) {
+serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tensor::Entries entries,
+                                 Packed packed) {
   const auto horizon = locked(env_, [&]() -> std::optional<uint64_t> {
     // This node's own flag counts for the moments before a new cluster has agreed on retention.
     if (ledger_.state().retained_bins == 0 && options_.retain_seconds == 0) return std::nullopt;
     return intake::horizon(ledger_.state(), env_.wall_seconds());
   });
   auto made = intake::make_batch({producer, seq}, std::move(entries), horizon);
+  packed(made.first.entries.size());
   return locked(env_, [&] {
     await_quorum();
     if (presence_.is_sidelined()) {

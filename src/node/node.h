@@ -16,8 +16,8 @@ class Node final : public serve::Service {
   Node(Env& env, Options options);
 
   serve::Settings settings() override;
-  serve::Acknowledgement put(const std::string& producer, uint64_t seq,
-                             tensor::Entries entries) override;
+  serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
+                             Packed packed) override;
   std::vector<ledger::Account> receipts(const std::string& producer) override;
   std::vector<std::string> producers(const std::string& prefix) override;
   std::shared_ptr<const serve::View> view(const serve::Query& query) override;
@@ -32,6 +32,11 @@ class Node final : public serve::Service {
   std::optional<consensus::Shortfall> resume(bool only_copies) override;
   NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
   void remove_node(NodeId id) override;
+
+  // For callers that keep no account of memory.
+  serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries) {
+    return put(producer, seq, std::move(entries), [](size_t) {});
+  }
 
   // For tests. They need the lock.
   ledger::Ledger& ledger() { return ledger_; }
@@ -62,6 +67,7 @@ class Node final : public serve::Service {
   leader::Admitter admitter_;
   leader::Membership membership_;
 
+  MemoryWatch memory_;
   Presence presence_;
   Census census_;
   Reads reads_;

@@ -5,21 +5,18 @@
 namespace tidecp::node {
 namespace {
 
-// The rest of the memory is for a refresh, and for the tiles of a node that fails.
-constexpr double kMemoryFullShare = 0.85;
-constexpr double kMemoryFreeShare = 0.80;
-
 // The end of a long refresh holds up the rounds, and a new attempt should not come on top of that.
 constexpr Duration kLongRefresh = 1s;
 constexpr Duration kAfterRefresh = 600ms;
 
 }  // namespace
 
-Presence::Presence(const engine::Site& site, const engine::Worker& worker, const Options& options,
-                   BootId boot)
+Presence::Presence(const engine::Site& site, const engine::Worker& worker, MemoryWatch& memory,
+                   const Options& options, BootId boot)
     : site_(site),
       env_(site.rpc.env()),
       worker_(worker),
+      memory_(memory),
       options_(options),
       boot_(boot),
       prober_(site.rpc, site.ledger) {
@@ -117,9 +114,6 @@ void Presence::look_into_failure() {
 
 leader::Report Presence::compose_report() {
   const bool disk_full = !site_.log.has_room();
-  const double mark = memory_full_ ? kMemoryFreeShare : kMemoryFullShare;
-  memory_full_ =
-      options_.memory_limit_bytes > 0 && env_.memory_bytes() > mark * options_.memory_limit_bytes;
   const engine::Progress& progress = worker_.progress();
   if (progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh) {
     refreshing_until_ = env_.now() + kAfterRefresh;
@@ -140,7 +134,7 @@ leader::Report Presence::compose_report() {
           .recovering = progress.recovering,
           .refreshing = progress.gate_closed || env_.now() < refreshing_until_,
           .disk_full = disk_full,
-          .memory_full = memory_full_,
+          .memory = memory_.look(),
           .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,
           .rounds = progress.rounds,
           .entries_applied = progress.entries_applied,

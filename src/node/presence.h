@@ -3,7 +3,7 @@
 #include "cluster/leader/prober.h"
 #include "cluster/leader/report.h"
 #include "engine/worker.h"
-#include "node/options.h"
+#include "node/memory_watch.h"
 
 namespace tidecp::node {
 
@@ -11,8 +11,8 @@ namespace tidecp::node {
 // under the node's lock. It lives as long as the node, and borrows all that it is given.
 class Presence {
  public:
-  Presence(const engine::Site& site, const engine::Worker& worker, const Options& options,
-           BootId boot);
+  Presence(const engine::Site& site, const engine::Worker& worker, MemoryWatch& memory,
+           const Options& options, BootId boot);
   void start();
 
   // Whether this boot is caught up, and known to the cluster.
@@ -34,12 +34,12 @@ class Presence {
   const engine::Site& site_;
   Env& env_;
   const engine::Worker& worker_;
+  MemoryWatch& memory_;
   const Options& options_;
   const BootId boot_;
   leader::Prober prober_;
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
-  bool memory_full_ = false;
   Time refreshing_until_;
 };
 

@@ -25,13 +25,15 @@ void refuse_other_formats(const Exchange& exchange) {
 
 tensor::Entries read_entries(Exchange& exchange, const Settings& settings,
                              Budget::Lease& entry_memory) {
-  const Bytes body = exchange.take_body();
+  Bytes body = exchange.take_body();
   // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
   const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
   entry_memory.grow_to(std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes);
   tensor::Entries entries =
       flows::decode_batch(settings.schema, settings.values, exchange.header("Content-Type"), body);
   entry_memory.settle(entries.size() * entry_bytes);
+  Bytes().swap(body);
+  exchange.note_body_freed();
   return entries;
 }
 
@@ -41,7 +43,8 @@ void put_batch(Service& service, Budget& memory, Call& call) {
   refuse_other_formats(call.exchange());
   Budget::Lease entry_memory(memory);
   const Acknowledgement ack =
-      service.put(producer, seq, read_entries(call.exchange(), service.settings(), entry_memory));
+      service.put(producer, seq, read_entries(call.exchange(), service.settings(), entry_memory),
+                  [&](size_t bytes) { entry_memory.settle(bytes); });
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},
                           {"entries", ack.entries},
@@ -77,8 +80,8 @@ void list_producers(Service& service, Call& call) {
 
 }  // namespace
 
-Routes batch_routes(Service& service) {
-  auto memory = std::make_shared<Budget>("batches", kEntryBudgetBytes, kPatience);
+Routes batch_routes(Service& service, size_t entry_bytes) {
+  auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}", Audience::kCollector,
        [&service, memory](Call& call) { put_batch(service, *memory, call); }, Work::kBatch},

@@ -6,13 +6,12 @@ namespace tidecp::serve {
 
 void Budget::Lease::grow_to(size_t amount) {
   if (amount <= amount_) return;
-  const size_t more = amount - amount_;
   std::unique_lock lock(budget_.mutex_);
-  const auto fits = [&] { return budget_.used_ + more <= budget_.capacity_; };
+  const auto fits = [&] { return budget_.used_ < budget_.capacity_; };
   if (!budget_.freed_.wait_for(lock, budget_.patience_, fits)) {
     throw Error(Code::kUnavailable, "this node is busy with too many {}", budget_.holders_);
   }
-  budget_.used_ += more;
+  budget_.used_ += amount - amount_;
   amount_ = amount;
 }
 

@@ -19,8 +19,8 @@ class Budget {
     Lease& operator=(const Lease&) = delete;
     ~Lease() { settle(0); }
 
-    // Waits for room. Throws kUnavailable if none comes: never kBusy, because a request that has
-    // not been read may be the resend of an admitted batch.
+    // Waits for some room, and may overdraw the budget. Throws kUnavailable if none comes: never
+    // kBusy, because a request that has not been read may be the resend of an admitted batch.
     void grow_to(size_t amount);
 
     // Sets the share to what is really in use, even if that overdraws the budget.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/string.hpp>
 
 #include "serve/errors.h"
@@ -70,7 +71,13 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
                                                                SIZE_MAX) < policy_.small_body_bytes;
   memory.emplace(is_small_batch ? workers_.small_body_memory() : workers_.memory(plan.work),
                  socket_);
-  if (plan.work == Work::kBatch) co_await read_body(message, *memory);
+  if (plan.work == Work::kBatch) {
+    co_await read_body(message, *memory);
+    // The handler's end is posted after this, so the lease is still there.
+    message.on_body_freed([&memory, loop = co_await boost::asio::this_coro::executor] {
+      boost::asio::post(loop, [&memory] { memory->settle(0); });
+    });
+  }
   if (plan.work == Work::kInstant) {
     plan.answer();
   } else {

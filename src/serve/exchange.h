@@ -37,6 +37,9 @@ class Exchange {
   // Only Work::kBatch has a body. Call it at most once.
   virtual Bytes take_body() = 0;
 
+  // Lets other uploads have the body's memory, while this request still waits for its answer.
+  virtual void note_body_freed() = 0;
+
   virtual void set_header(std::string_view name, std::string_view value) = 0;
   virtual void reply(int status, std::string_view content_type, BytesView body) = 0;
 

@@ -115,7 +115,8 @@ class FakeService final : public Service {
   Settings settings() override { return {.rank = 2}; }
 
   // The producers "busy" and "unsure" are always refused.
-  Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries) override {
+  Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
+                      Packed /*packed*/) override {
     if (producer == "busy") throw Error(Code::kBusy, "the backlog is full");
     if (producer == "unsure") throw Error(Code::kUnavailable, "there is no leader");
     const std::lock_guard lock(mutex_);

@@ -28,6 +28,11 @@ struct ConnectionPolicy {
     size_t mebibytes;  // Bodies on their way in, and replies on their way out.
   };
 
+  // The part of a node's memory limit that its clients get, and the policy that keeps them to it.
+  static uint64_t share_of(uint64_t memory_limit);
+  static ConnectionPolicy within(uint64_t memory_limit);
+  uint64_t bytes() const;
+
   // In the order of Work. A batch's handler sleeps until its round, so there must be many.
   std::array<Allowance, 7> work = {{{"requests", 1, 32},
                                     {"new connections", 8, 0},
@@ -37,6 +42,7 @@ struct ConnectionPolicy {
                                     {"drill-downs", 2, 16},
                                     {"batches", 4096, 192}}};
   size_t header_mebibytes = 32;  // Of all the headers that are half read.
+  size_t entry_mebibytes = 512;  // Of all batches, from their decoding to their admission.
 
   // Taking memory back from a slow client takes a second. Ordinary batches have memory of their
   // own, so that they do not wait for that when large ones stall.
@@ -67,8 +73,7 @@ struct ConnectionPolicy {
 inline constexpr size_t kMaxHeaderBytes = size_t{32} << 10;
 inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
 
-// The decoded entries of all batches until they are admitted, and how long one waits for room.
-inline constexpr size_t kEntryBudgetBytes = size_t{512} << 20;
+// How long a batch waits for room to be decoded.
 inline constexpr Duration kPatience = 20s;
 
 inline constexpr size_t kMaxProducerBytes = 128;

@@ -23,6 +23,8 @@ class Message final : public Exchange {
   Bytes& body() { return parser_.get().body(); }
   std::optional<size_t> declared_length() const;
 
+  void on_body_freed(std::function<void()> tell) { on_body_freed_ = std::move(tell); }
+
   // The reply's bytes that are ready, and whether make_more() would give others.
   Bytes take_output() { return std::exchange(output_, {}); }
   size_t output_bytes() const { return output_.size(); }
@@ -36,6 +38,7 @@ class Message final : public Exchange {
   std::string_view target() const override { return parser_.get().target(); }
   std::string_view header(std::string_view name) const override { return parser_.get()[name]; }
   Bytes take_body() override { return std::exchange(body(), {}); }
+  void note_body_freed() override { on_body_freed_(); }
   void set_header(std::string_view name, std::string_view value) override;
   void reply(int status, std::string_view content_type, BytesView body) override;
   void stream(std::string_view content_type, BytesView first, Source rest) override;
@@ -66,6 +69,7 @@ class Message final : public Exchange {
 
   boost::beast::http::request_parser<Body> parser_;
   std::map<std::string, std::string> headers_;
+  std::function<void()> on_body_freed_ = [] {};
   Bytes output_;
   Source source_;
   int status_ = 0;

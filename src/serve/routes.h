@@ -24,7 +24,7 @@ struct Route {
 
 using Routes = std::vector<Route>;
 
-Routes batch_routes(Service& service);
+Routes batch_routes(Service& service, size_t entry_bytes);
 Routes version_routes(Service& service);
 Routes factor_routes(Service& service);
 Routes component_routes(Service& service);

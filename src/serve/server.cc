@@ -22,8 +22,9 @@ class Server::Impl {
         options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
         loopback ? std::optional(options.host) : std::nullopt);
     routes_ = console_routes();
-    for (const auto routes_of :
-         {batch_routes, version_routes, factor_routes, component_routes, finding_routes}) {
+    std::ranges::move(batch_routes(service, options.policy.entry_mebibytes << 20),
+                      std::back_inserter(routes_));
+    for (const auto routes_of : {version_routes, factor_routes, component_routes, finding_routes}) {
       std::ranges::move(routes_of(service), std::back_inserter(routes_));
     }
     std::optional<int64_t> expiry;

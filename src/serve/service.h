@@ -149,6 +149,7 @@ struct NodeMetrics {
   uint64_t row_bytes = 0;
   uint64_t memory_bytes = 0;
   uint64_t peak_memory_bytes = 0;
+  uint64_t needed_memory_bytes = 0;  // For a refresh, once it has taken over from a failed peer.
   uint64_t disk_bytes = 0;
   uint64_t control_bytes_sent = 0;  // These three add up to peer_bytes_sent.
   uint64_t round_bytes_sent = 0;
@@ -191,14 +192,17 @@ struct Verification {
 
 class Service {
  public:
+  // Is told how many bytes a batch still takes, once its entries are encoded and freed.
+  using Packed = absl::FunctionRef<void(size_t bytes)>;
+
   virtual ~Service() = default;
 
   // Throws kUnavailable until the node knows them.
   virtual Settings settings() = 0;
 
   // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
-  virtual Acknowledgement put(const std::string& producer, uint64_t seq,
-                              tensor::Entries entries) = 0;
+  virtual Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
+                              Packed packed) = 0;
 
   // What a producer's admitted batches held, ascending, including those that no version covers yet.
   virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;

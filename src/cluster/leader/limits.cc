@@ -6,6 +6,7 @@ namespace tidecp::leader {
 namespace {
 
 constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
+constexpr std::string_view kLacksMemory = "is near its memory limit";
 
 }  // namespace
 
@@ -13,7 +14,10 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   std::vector<NodeId> full_disks;
   for (const NodeId worker : *state.workers) {
     const Report& report = reports.at(worker);
-    if (report.memory_full) return fmt::format("node {} is near its memory limit", worker);
+    if (report.memory == Memory::kFull) return fmt::format("node {} {}", worker, kLacksMemory);
+    if (report.memory == Memory::kUnknown && state.refusing.ends_with(kLacksMemory)) {
+      return state.refusing;
+    }
     if (report.disk_full) full_disks.push_back(worker);
   }
   // Writing around many full disks would only fill the others faster.

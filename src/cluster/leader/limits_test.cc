@@ -52,6 +52,17 @@ TEST_F(LimitsTest, IngestIsRefusedOnceTooMuchWasWrittenWhileDegraded) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(LimitsTest, ARestartDoesNotEndARefusalForMemory) {
+  reports_[2].memory = Memory::kUnknown;
+  EXPECT_EQ(refusal(), "");
+  reports_[2].memory = Memory::kFull;
+  apply(ledger::Refuse{refusal()});
+  reports_[2].memory = Memory::kUnknown;
+  EXPECT_EQ(refusal(), "node 2 is near its memory limit");
+  reports_[2].memory = Memory::kFree;
+  EXPECT_EQ(refusal(), "");
+}
+
 TEST_F(LimitsTest, WhatWasWrittenInHealthDoesNotCount) {
   write(3 * kGiB);
   apply(ledger::Attempt{{0, 1, 2, 3}});

@@ -13,6 +13,9 @@ inline constexpr size_t kProbeWindow = 16;
 inline constexpr int kSomeLoss = 2;
 inline constexpr int kHeavyLoss = 5;
 
+// A node that has started does not know what it will hold until it has its share again.
+enum class Memory : uint8_t { kFree, kFull, kUnknown };
+
 // What each node tells the leader about itself, at a steady pace and when something goes wrong.
 struct Report {
   static constexpr net::MessageKind kKind = 67;
@@ -31,7 +34,7 @@ struct Report {
   bool recovering = false;
   bool refreshing = false;  // For a while already, or behind a closed gate.
   bool disk_full = false;
-  bool memory_full = false;
+  Memory memory = Memory::kFree;
   uint64_t retain_bins = 0;  // What its operator asked for.
 
   // These count from its boot.

@@ -17,7 +17,7 @@ constexpr const char* kSeal = "seal";
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kCachedTailBytes = uint64_t{1} << 20;
+constexpr uint64_t kCachedTailBytes = uint64_t{256} << 10;
 
 }  // namespace
 
@@ -29,7 +29,9 @@ class Folder::PosixFile final : public File {
         name_(name),
         fd_(openat(folder.descriptor_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
             name),
-        charge_(folder.charges_.try_emplace(name, std::make_shared<Charge>()).first->second) {}
+        charge_(folder.charges_.try_emplace(name, std::make_shared<Charge>()).first->second) {
+    posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM);  // What it read ahead would be dropped.
+  }
 
   uint64_t size() override {
     struct stat status{};
@@ -46,6 +48,8 @@ class Folder::PosixFile final : public File {
         if (got == 0) bytes.resize(done);
         done += checked(got, "read", name_);
       }
+      // The caller keeps what it needs, and a memory limit counts the page cache too.
+      drop_cache(end);
       return bytes;
     });
   }
@@ -80,12 +84,16 @@ class Folder::PosixFile final : public File {
   void sync() override {
     env_.unlocked([&] {
       folder_.die_unless_synced(fdatasync(fd_.get()), name_);
-      const uint64_t head = size() / kCachedTailBytes * kCachedTailBytes;
-      if (head > 0) posix_fadvise(fd_.get(), 0, head, POSIX_FADV_DONTNEED);
+      drop_cache(size());
     });
   }
 
  private:
+  void drop_cache(uint64_t size) const {
+    const uint64_t head = size / kCachedTailBytes * kCachedTailBytes;
+    if (head > 0) posix_fadvise(fd_.get(), 0, head, POSIX_FADV_DONTNEED);
+  }
+
   Folder& folder_;
   Env& env_;
   const std::string name_;

@@ -338,11 +338,11 @@ TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
 
 TEST_F(Traps, ANodeThatLagsDoesNotRefuseAnAdmittedBatch) {
   Plan plan = calm_plan(3);
-  plan.options.memory_limit_bytes = 1000;
+  plan.options.memory_limit_bytes = 1 << 30;
   found(plan);
   const NodeId leader = cluster().leader().value();
   const NodeId lagging = (leader + 1) % 3;
-  cluster().machine(leader).conditions().memory_bytes = 1000;
+  cluster().machine(leader).conditions().memory_bytes = 1 << 30;
   demand_refusal(cluster(), clients());
   world().run_for(1s);
 

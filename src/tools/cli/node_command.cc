@@ -138,6 +138,7 @@ void forgo_allocator_cache() {
   const std::string address = endpoint(name, peer_port);
 
   node::Options options = flags.node.options();
+  options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
   options.control.founders = founders(flags, address);
   options.self = identify(flags, address, credentials);
   options.url = (credentials ? "https://" : "http://") + endpoint(name, flags.port);
@@ -159,7 +160,8 @@ void forgo_allocator_cache() {
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
-    serve::Server server(*node, {flags.host, flags.port, credentials, forgo_allocator_cache});
+    serve::Server server(*node, {flags.host, flags.port, credentials, forgo_allocator_cache,
+                                 serve::ConnectionPolicy::within(options.memory_limit_bytes)});
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);

@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint64_t kRoundEntriesPerThread = 250'000;
 
+// A recovery reads several rounds at once, and they must fit beside the share that it builds.
+constexpr uint64_t kLimitBytesPerRoundEntry = 2048;
+
 const std::map<std::string, partition::Strategy>& strategy_names() {
   using enum partition::Strategy;
   static const std::map<std::string, partition::Strategy> names{
@@ -60,7 +63,7 @@ void NodeFlags::add_to(CLI::App& command) {
   tuning_->add_option("--threads", threads_, "Threads that compute [the node's share of the cores]")
       ->check(CLI::Range(1, 1024));
   tuning_->add_option("--memory-limit-mb", memory_limit_mb_,
-                      "Refuse batches near this [its share of the memory]");
+                      "Refuse batches that would take it past this [its share of the memory]");
   tuning_->add_option(
       "--disk-limit-mb", disk_limit_mb_,
       "Bound the node's folder; a quarter to half stays free for checkpoints [the whole disk]");
@@ -108,12 +111,14 @@ node::Options NodeFlags::options() const {
   if (retain_hours_ > 0 && modes_ > 0) {
     throw Error(Code::kInvalid, "--retain-hours needs flows: a generic tensor has no hours");
   }
-  const uint64_t round_entries = kRoundEntriesPerThread * threads();
+  const uint64_t memory_limit = (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb())
+                                << 20;
+  const uint64_t round_entries =
+      std::min(kRoundEntriesPerThread * threads(), memory_limit / kLimitBytesPerRoundEntry);
   return {.settings = {schema, tensor::values_named(values_), rank_},
           .insist_on_settings = settings_->count_all() > 0,
           .retain_seconds = static_cast<uint64_t>(std::ceil(retain_hours_ * 3600)),
-          .memory_limit_bytes = (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb())
-                                << 20,
+          .memory_limit_bytes = memory_limit,
           .queue_entries = std::max<uint64_t>(1'000'000, 2 * round_entries),
           .control = {.trusts_rebooted_disks = trust_rebooted_disks_},
           .engine = {.strategy = strategy_names().at(partitioning_),

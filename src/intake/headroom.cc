@@ -1,0 +1,83 @@
+#include "intake/headroom.h"
+
+#include <algorithm>
+
+#include "intake/policy.h"
+
+namespace tidecp::intake {
+
+using Phase = MemorySample::Phase;
+
+double Headroom::Rise::scaled_to(double other_share_bytes) const {
+  return bytes * std::min(other_share_bytes / share_bytes, kPolicy.most_scaling);
+}
+
+void Headroom::note(const MemorySample& sample) {
+  const double resident = sample.resident_bytes;
+  if (!last_) fixed_ = resident;
+  fixed_ = std::min(fixed_, resident);
+
+  // A new record was set between two samples, and may be over already.
+  const bool has_record = last_ && sample.peak_bytes > last_->peak_bytes;
+  const double peak = has_record ? std::max<double>(resident, sample.peak_bytes) : resident;
+  const auto after_failure = [&](double bytes) {
+    return fixed_ + (bytes - fixed_) * sample.failover;
+  };
+  if (sample.phase == Phase::kRecovering) {
+    overhead_.clear();
+    needed_ = std::max(needed_, peak);
+    recovery_peak_ = std::max(recovery_peak_, peak);
+    recovered_at_ = sample.at;
+  } else {
+    const double at_rest = sample.share_bytes + resting_overhead(sample);
+    const bool refreshed =
+        sample.phase == Phase::kRefreshing || (last_ && last_->phase == Phase::kRefreshing);
+    if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
+    learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
+    const double rise =
+        std::max(rises_[0].scaled_to(sample.share_bytes), rises_[1].scaled_to(sample.share_bytes));
+    needed_ = after_failure(std::max(peak, at_rest + rise));
+    known_ |= sample.share_bytes > 0;
+  }
+  full_ = needed_ > usable_ * (1 - (full_ ? kPolicy.free_above_room : kPolicy.full_below_room));
+  last_ = sample;
+}
+
+// The least in the last seconds, or in those before the refresh that is running.
+double Headroom::resting_overhead(const MemorySample& sample) {
+  const double overhead = static_cast<double>(sample.resident_bytes) - sample.share_bytes;
+  while (!overhead_.empty() && overhead_.back().second >= overhead) overhead_.pop_back();
+  overhead_.emplace_back(sample.at, overhead);
+  while (sample.phase != Phase::kRefreshing &&
+         overhead_.front().first + kPolicy.rest_window < sample.at) {
+    overhead_.pop_front();
+  }
+  return overhead_.front().second;
+}
+
+// Time forgets nothing, because the next full refresh is as large however long it is in coming.
+// Only new entries do, once so many have come that they must have caused one.
+void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
+  if (sample.share_bytes == 0) return;
+  if (sample.entries_applied - epoch_began_ > kPolicy.epoch_share * sample.cells) {
+    rises_ = {Rise(), rises_[0]};
+    epoch_began_ = sample.entries_applied;
+  }
+  const double share = sample.share_bytes;
+  const double bytes = std::min(rise_bytes, kPolicy.most_rise * share);
+  if (bytes > rises_[0].scaled_to(share)) rises_[0] = {bytes, share};
+}
+
+uint64_t Headroom::entries(uint32_t rank) const {
+  double room = std::max(usable_ - needed_, 0.0);
+  const bool blind = !known_ && last_ && last_->phase == Phase::kRecovering;
+  if (blind) room = std::min(room, kPolicy.blind_room * usable_);
+
+  // Nobody knows what the next entries are, so each counts at least as a cell with a new label.
+  const double with_new_label =
+      kPolicy.least_entry_bytes + kPolicy.row_copies * rank * sizeof(float);
+  const double measured = (needed_ - fixed_) / ((last_ ? last_->cells : 0) + kPolicy.least_cells);
+  return static_cast<uint64_t>(room / std::max(with_new_label, measured));
+}
+
+}  // namespace tidecp::intake

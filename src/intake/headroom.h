@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "base/types.h"
+
+namespace tidecp::intake {
+
+// What a node can see of its own memory at one moment.
+struct MemorySample {
+  enum class Phase : uint8_t {
+    kRounds,
+    kRefreshing,
+    kRecovering,  // It is taking on tiles, so its share says nothing about what it will hold.
+  };
+
+  Time at;
+  Phase phase = Phase::kRounds;
+  uint64_t resident_bytes = 0;
+  uint64_t peak_bytes = 0;   // The most that was ever resident.
+  uint64_t share_bytes = 0;  // Its cells, labels and rows in the latest version.
+  uint64_t cells = 0;
+  uint64_t entries_applied = 0;  // Since it started.
+  double failover = 1;           // By what factor its share grows if a peer fails.
+};
+
+// How much more a node can accept, and still run a refresh after it has taken over its part of a
+// failed peer's tiles. It learns from samples, since the cost of a cell varies a hundredfold with
+// the traffic (journal/memory-limit.md).
+class Headroom {
+ public:
+  // `usable_bytes` is the part of the node's limit that this may plan with.
+  explicit Headroom(uint64_t usable_bytes) : usable_(usable_bytes) {}
+
+  void note(const MemorySample& sample);
+
+  // The most that the node would hold, if nothing more were admitted.
+  uint64_t needed_bytes() const { return static_cast<uint64_t>(needed_); }
+
+  // Whether that is known. It is not until a node that has started has its share.
+  bool is_known() const { return known_; }
+
+  // Whether the cluster should refuse batches. Once it does, it waits for some more room.
+  bool is_full() const { return full_; }
+
+  // How many entries may be on their way to its tiles, from the queues to the next version.
+  uint64_t entries(uint32_t rank) const;
+
+ private:
+  // By how much a refresh raised the resident memory, and the share that it worked on.
+  struct Rise {
+    double bytes = 0;
+    double share_bytes = 1;
+
+    double scaled_to(double other_share_bytes) const;
+  };
+
+  double resting_overhead(const MemorySample& sample);
+  void learn_rise(const MemorySample& sample, double rise_bytes);
+
+  const double usable_;
+  std::optional<MemorySample> last_;
+  double fixed_ = 0;                              // What it held when it had no share.
+  std::deque<std::pair<Time, double>> overhead_;  // Beyond its share. The least is at the front.
+
+  std::array<Rise, 2> rises_;  // The greatest in this epoch, and in the one before.
+  uint64_t epoch_began_ = 0;   // In entries applied.
+
+  // A recovery may include a refresh. Its rise shows only once the node has come to rest.
+  double recovery_peak_ = 0;
+  Time recovered_at_;
+
+  double needed_ = 0;
+  bool known_ = false;
+  bool full_ = false;
+};
+
+}  // namespace tidecp::intake

@@ -1,0 +1,117 @@
+#include "intake/headroom.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace tidecp::intake {
+namespace {
+
+using Phase = MemorySample::Phase;
+constexpr uint64_t kMb = 1'000'000;
+
+// The node started with 50 MB, and may use 1,000. A cell takes 10 bytes of its share.
+class HeadroomTest : public testing::Test {
+ protected:
+  HeadroomTest() { see(Phase::kRecovering, 50, 0); }
+
+  // Returns the megabytes that are then needed.
+  double see(Phase phase, uint64_t resident_mb, uint64_t share_mb, Duration later = 1s) {
+    sample_.at += later;
+    sample_.phase = phase;
+    sample_.resident_bytes = resident_mb * kMb;
+    sample_.peak_bytes = std::max(sample_.peak_bytes, sample_.resident_bytes);
+    sample_.share_bytes = share_mb * kMb;
+    sample_.cells = sample_.share_bytes / 10;
+    headroom_.note(sample_);
+    return std::round(static_cast<double>(headroom_.needed_bytes()) / kMb);
+  }
+
+  MemorySample sample_;
+  Headroom headroom_{1000 * kMb};
+};
+
+TEST_F(HeadroomTest, ARefreshIsReservedForInProportionToTheShare) {
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
+  EXPECT_EQ(see(Phase::kRefreshing, 400, 200, 60s), 400);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 400);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200, 24h), 400);
+  EXPECT_EQ(see(Phase::kRounds, 400, 300), 550);
+  EXPECT_EQ(see(Phase::kRounds, 900, 800), 1100);
+  EXPECT_TRUE(headroom_.is_full());
+  EXPECT_EQ(headroom_.entries(32), 0);
+}
+
+TEST_F(HeadroomTest, TheRiseOfANodeThatIsBeingFilledIsNotScaledWithoutBound) {
+  see(Phase::kRounds, 100, 2);
+  see(Phase::kRefreshing, 120, 2);
+  EXPECT_EQ(see(Phase::kRounds, 698, 600), 738);
+}
+
+TEST_F(HeadroomTest, WhatARecoveryTookIsReservedAfterwards) {
+  see(Phase::kRecovering, 900, 0);
+  EXPECT_EQ(see(Phase::kRounds, 600, 200), 900);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 900);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200, 1h), 900);
+}
+
+TEST_F(HeadroomTest, APeakBetweenTwoSamplesCounts) {
+  see(Phase::kRefreshing, 300, 200);
+  sample_.peak_bytes = 500 * kMb;
+  see(Phase::kRounds, 300, 200);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 500);
+}
+
+TEST_F(HeadroomTest, OnlyNewEntriesMakeItForgetARefresh) {
+  see(Phase::kRounds, 300, 200);
+  see(Phase::kRefreshing, 400, 200);
+  see(Phase::kRounds, 300, 200);
+  sample_.entries_applied += sample_.cells;
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 400);
+  sample_.entries_applied += sample_.cells;
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
+}
+
+TEST_F(HeadroomTest, ABurstOnASmallTensorDoesNotRefuseForEver) {
+  see(Phase::kRounds, 100, 1);
+  see(Phase::kRefreshing, 999, 1);
+  EXPECT_TRUE(headroom_.is_full());
+  see(Phase::kRounds, 100, 1);
+  EXPECT_FALSE(headroom_.is_full());
+}
+
+TEST_F(HeadroomTest, AFailedPeersShareIsReservedUntilItIsTakenOver) {
+  sample_.failover = 1.5;
+  EXPECT_EQ(see(Phase::kRounds, 650, 600), 950);
+  sample_.failover = 1;
+  EXPECT_EQ(see(Phase::kRecovering, 650, 600), 950);
+  EXPECT_EQ(see(Phase::kRounds, 950, 900), 950);
+}
+
+TEST_F(HeadroomTest, ANodeThatHasJustStartedAcceptsLittle) {
+  const uint64_t blind = headroom_.entries(32);
+  EXPECT_FALSE(headroom_.is_known());
+  EXPECT_GT(blind, 0);
+  see(Phase::kRounds, 300, 200);
+  EXPECT_TRUE(headroom_.is_known());
+  EXPECT_GT(headroom_.entries(32), 10 * blind);
+}
+
+TEST_F(HeadroomTest, EntriesCostMoreAtAHighRankAndWhereCellsHaveCostMore) {
+  see(Phase::kRounds, 300, 200);
+  const uint64_t usual = headroom_.entries(32);
+  EXPECT_LT(2 * headroom_.entries(128), usual);
+  see(Phase::kRounds, 300, 1);
+  EXPECT_LT(headroom_.entries(32), 0.6 * usual);
+}
+
+TEST_F(HeadroomTest, ItDoesNotFlutterAtTheLimit) {
+  for (const auto& [resident_mb, full] :
+       {std::pair(975, false), {995, true}, {975, true}, {950, false}}) {
+    see(Phase::kRounds, resident_mb, 200);
+    EXPECT_EQ(headroom_.is_full(), full) << resident_mb;
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::intake

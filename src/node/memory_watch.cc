@@ -1,0 +1,67 @@
+#include "node/memory_watch.h"
+
+#include "intake/policy.h"
+
+namespace tidecp::node {
+namespace {
+
+using Phase = intake::MemorySample::Phase;
+
+uint64_t usable_bytes(const Options& options) {
+  return static_cast<uint64_t>(options.memory_limit_bytes * (1 - intake::kPolicy.spare_memory)) -
+         options.client_memory_bytes;
+}
+
+// Room is kept for an even part of the tensor among all nodes but one. A node that has that much
+// already, because a peer is away or has only just come back, keeps no more.
+double failover(const ledger::State& state, uint64_t cells) {
+  const size_t nodes = state.roster.voters().size();
+  if (largest_minority(nodes) == 0 || cells == 0) return 1;
+  const double even_part = state.latest()->figures.nonzeros / (nodes - 1.0);
+  return std::clamp(even_part / cells, 1.0, nodes / (nodes - 1.0));
+}
+
+}  // namespace
+
+MemoryWatch::MemoryWatch(const engine::Site& site, const engine::Worker& worker,
+                         intake::Intake& intake, const Options& options)
+    : site_(site),
+      worker_(worker),
+      intake_(intake),
+      options_(options),
+      headroom_(usable_bytes(options)) {}
+
+leader::Memory MemoryWatch::look() {
+  if (options_.memory_limit_bytes == 0) return leader::Memory::kFree;
+  const intake::MemorySample now = sample();
+  headroom_.note(now);
+  const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
+  intake_.set_room(headroom_.entries(rank));
+  if (headroom_.is_full() || intake_.lacks_room_for_a_batch()) return leader::Memory::kFull;
+  const bool blind = now.phase == Phase::kRecovering && !headroom_.is_known();
+  return blind ? leader::Memory::kUnknown : leader::Memory::kFree;
+}
+
+intake::MemorySample MemoryWatch::sample() const {
+  const ledger::State& state = site_.ledger.state();
+  const engine::Progress& progress = worker_.progress();
+  intake::MemorySample sample{
+      .at = site_.rpc.env().now(),
+      .phase = progress.refreshing_since ? Phase::kRefreshing : Phase::kRounds,
+      .resident_bytes = site_.rpc.env().memory_bytes(),
+      .peak_bytes = options_.usage().peak_memory_bytes,
+      .entries_applied = progress.entries_applied};
+  const auto share = worker_.published_share();
+  if (share) {
+    sample.share_bytes = share->store.bytes() + share->model.rows.bytes();
+    sample.cells = share->store.nonzeros();
+    sample.failover = failover(state, sample.cells);
+  }
+  if (state.latest() != nullptr && state.is_worker(options_.self) &&
+      (!share || state.latest()->attempt != state.attempt)) {
+    sample.phase = Phase::kRecovering;
+  }
+  return sample;
+}
+
+}  // namespace tidecp::node

@@ -1,0 +1,39 @@
+#include "serve/limits.h"
+
+#include <algorithm>
+
+namespace tidecp::serve {
+namespace {
+
+constexpr uint64_t kOneIn = 20;  // Of a node's memory.
+constexpr size_t kLeastThreads = 256;
+
+}  // namespace
+
+uint64_t ConnectionPolicy::bytes() const {
+  uint64_t mebibytes = header_mebibytes + small_body_mebibytes + entry_mebibytes;
+  for (const Allowance& allowance : work) mebibytes += allowance.mebibytes;
+  return mebibytes << 20;
+}
+
+uint64_t ConnectionPolicy::share_of(uint64_t memory_limit) {
+  return std::min(memory_limit / kOneIn, ConnectionPolicy().bytes());
+}
+
+ConnectionPolicy ConnectionPolicy::within(uint64_t memory_limit) {
+  ConnectionPolicy policy;
+  const double scale = static_cast<double>(share_of(memory_limit)) / policy.bytes();
+  const auto shrink = [scale](size_t& amount, size_t least) {
+    amount = std::max(static_cast<size_t>(amount * scale), std::min(amount, least));
+  };
+  for (Allowance& allowance : policy.work) {
+    shrink(allowance.threads, kLeastThreads);
+    shrink(allowance.mebibytes, 1);
+  }
+  shrink(policy.header_mebibytes, 1);
+  shrink(policy.small_body_mebibytes, 1);
+  shrink(policy.entry_mebibytes, 1);
+  return policy;
+}
+
+}  // namespace tidecp::serve
