@@ -125,7 +125,8 @@ serve::ClusterStatus Census::cluster() {
   serve::ClusterStatus status{.settings = state.settings.value_or(options_.settings),
                               .leader = site_.ledger.consensus().leader(),
                               .version = state.latest_version(),
-                              .refusing = intake_.refusing()};
+                              .refusing = intake_.refusing(),
+                              .protocol = state.roster.protocol()};
   for (const auto& [id, member] : state.roster.members) {
     serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);
     node.state = state_of(id, member);

@@ -12,6 +12,7 @@ void get_cluster(Service& service, std::optional<int64_t> certificate_expiry, Ca
   const Settings& settings = status.settings;
   json::object document{{"leader", nullptr},
                         {"version", status.version},
+                        {"protocol", status.protocol},
                         {"rank", settings.rank},
                         {"values", tensor::name_of(settings.values)},
                         {"modes", json::value_from(settings.schema.mode_names())},

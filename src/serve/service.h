@@ -179,6 +179,7 @@ struct ClusterStatus {
   Version version = 0;
   std::string refusing;  // Why ingest is being refused, or empty.
   std::vector<NodeStatus> nodes;
+  uint32_t protocol = 0;  // The newest that every member speaks.
 };
 
 struct Verification {

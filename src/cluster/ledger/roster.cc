@@ -21,6 +21,12 @@ fragments::NodeSet Roster::voters_after(NodeId changed) const {
   return next;
 }
 
+uint32_t Roster::protocol() const {
+  uint32_t least = members.empty() ? 0 : UINT32_MAX;
+  for (const auto& [id, member] : members) least = std::min(least, member.protocol);
+  return least;
+}
+
 std::vector<fragments::NodeSet> Roster::configurations() const {
   if (!changing) return {voters()};
   return {voters(), voters_after(*changing)};

@@ -16,6 +16,7 @@ struct Member {
   bool audited = false;
   bool repairing = false;  // It lost fragments, and no checkpoint has replaced them yet.
   bool leaving = false;
+  uint32_t protocol = 0;  // The newest that its latest boot speaks, or 0 if that is not known.
 };
 
 // Who belongs to the cluster.
@@ -26,6 +27,9 @@ struct Roster {
   const Member* find(NodeId node) const;
   fragments::NodeSet voters() const;
   fragments::NodeSet voters_after(NodeId changed) const;  // Once it has gained or lost its vote.
+
+  // The newest protocol that every member speaks, or 0 while that of any is not known.
+  uint32_t protocol() const;
 
   // The voters, then the voters after the change if one is being prepared.
   std::vector<fragments::NodeSet> configurations() const;

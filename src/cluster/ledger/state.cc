@@ -94,6 +94,7 @@ void State::on(uint64_t index, const Boot& boot) {
   if (found == roster.members.end() || found->second.boot == boot.boot) return;
   Member& member = found->second;
   member.url = boot.url;
+  member.protocol = boot.protocol;
   member.boot = boot.boot;
   member.booted_at = index;
   member.audited = false;

@@ -237,5 +237,28 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
   EXPECT_EQ(restored.book.coverage(2), (Coverage{{"p", {{0, 1}}}}));
 }
 
+TEST(Roster, TheProtocolIsThatOfTheOldestMember) {
+  State state;
+  state.set_members({{0, "a:1"}, {1, "b:1"}});
+  state.apply(1, Boot{0, 1, "", 5});
+  EXPECT_EQ(state.roster.protocol(), 0);
+  state.apply(2, Boot{1, 1, "", 4});
+  EXPECT_EQ(state.roster.protocol(), 4);
+  state.apply(3, Boot{1, 2, "", 5});
+  EXPECT_EQ(state.roster.protocol(), 5);
+}
+
+TEST(Skip, VoidsTheAttemptAndTheNextVersionNumbers) {
+  State state;
+  state.apply(1, Attempt{{0}});
+  ASSERT_TRUE(state.accepts(Publication{1, 1}));
+  state.apply(2, Skip{100, 50});
+  EXPECT_FALSE(state.accepts(Publication{1, 101}));
+  EXPECT_FALSE(state.accepts(Publication{2, 1}));
+  EXPECT_TRUE(state.accepts(Publication{2, 101}));
+  state.apply(3, Skip{100, 5000});
+  EXPECT_EQ(state.next_version(), 5000);
+}
+
 }  // namespace
 }  // namespace tidecp::ledger

@@ -19,6 +19,23 @@ struct WholeCheckpoint {
   std::vector<fragments::Receipt> receipts;
 };
 
+struct Boot {
+  NodeId node = 0;
+  BootId boot = 0;
+  std::string url;
+};
+
+struct Member {
+  std::string address;
+  bool voter = false;
+  std::string url;
+  BootId boot = 0;
+  uint64_t booted_at = 0;
+  bool audited = false;
+  bool repairing = false;
+  bool leaving = false;
+};
+
 struct BatchStub {
   BatchId id;
   uint64_t digest = 0;
@@ -109,6 +126,8 @@ Checkpoint upgrade(const old::WholeCheckpoint& whole) {
   return checkpoint;
 }
 
+Boot upgrade(const old::Boot& boot) { return {boot.node, boot.boot, boot.url, /*protocol=*/0}; }
+
 Figures upgrade(const old::Figures& figures) {
   return {figures.columns, figures.next_component_id, figures.nonzeros,    figures.cell_digest,
           figures.fit,     figures.fit_is_exact,      figures.window_start};
@@ -188,7 +207,11 @@ State upgrade_snapshot(uint32_t format, BytesView bytes) {
   const auto take = [&]<class Field>(Field& field) { field = reader.get<Field>(); };
   State state;
   take(state.settings);
-  take(state.roster);
+  for (const auto& [id, it] : reader.get<std::map<NodeId, old::Member>>()) {
+    state.roster.members[id] = {it.address,   it.voter,   it.url,       it.boot,
+                                it.booted_at, it.audited, it.repairing, it.leaving};
+  }
+  take(state.roster.changing);
   take(state.attempt);
   take(state.workers);
   const auto book = reader.get<old::BatchBook>();

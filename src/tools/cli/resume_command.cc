@@ -24,6 +24,8 @@ void run(const ClientOptions& options) {
   fmt::print(
       "At risk is any acknowledged batch that only the absent nodes hold, or that a restore "
       "undid.\n"
+      "If more than a minority of the folders are absent, empty or old, too few fragments of the\n"
+      "tensor may be left, and then no new version can be published.\n"
       "Compare `covers` with what the senders sent. Version numbers have jumped, so none is "
       "reused.\n");
 }
