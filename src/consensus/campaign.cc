@@ -29,7 +29,7 @@ Campaign::Campaign(Replica& replica)
 }
 
 void Campaign::receive(NodeId from, const Opinion& opinion) {
-  if (voting_ || opinion.campaign != id_ || !is_voter(replica_.log.members(), from)) return;
+  if (voting_ || opinion.campaign != id_ || !is_voter(replica_.electorate().widest(), from)) return;
   if (replica_.mandate && replica_.mandate->is_outlived_by(from, opinion.voice.boot)) return;
   highest_term_ = std::max(highest_term_, opinion.term);
   opinions_[from] = {opinion.willing, opinion.voice};
@@ -38,11 +38,11 @@ void Campaign::receive(NodeId from, const Opinion& opinion) {
 // The votes that are not sound must come from boots that were all alive when the vote began.
 // Otherwise nodes that are rolled back and repaired one at a time could add up to every voter.
 void Campaign::receive(NodeId from, const Vote& vote) {
-  const Member* member = find_member(replica_.log.members(), from);
-  if (!voting_ || vote.term != replica_.term || member == nullptr || !member->voter) return;
+  const Electorate electorate = replica_.electorate();
+  if (!voting_ || vote.term != replica_.term || !is_voter(electorate.widest(), from)) return;
   const auto opinion = opinions_.find(from);
   const bool steady = opinion != opinions_.end() && opinion->second.voice.boot == vote.voice.boot;
-  if (steady || vote.voice.as(*member) == Soundness::kSound) {
+  if (steady || vote.voice.as(*electorate.find(from)) == Soundness::kSound) {
     votes_.try_emplace(from, Answer{vote.granted, vote.voice});
   }
 }
@@ -65,11 +65,11 @@ bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {
 }
 
 std::optional<Shortfall> Campaign::shortfall() const {
-  Shortfall sorted = sort_voters(replica_.log.members(), [this](NodeId id) {
+  Shortfall sorted = sort_voters(replica_.electorate(), [this](NodeId id) {
     const auto opinion = opinions_.find(id);
     return opinion == opinions_.end() ? nullptr : &opinion->second.voice;
   });
-  if (is_quorum(replica_.log.members(), sorted)) return std::nullopt;
+  if (is_quorum(replica_.electorate(), sorted)) return std::nullopt;
   return sorted;
 }
 
@@ -80,10 +80,8 @@ bool Campaign::has_quorum() const {
     if (answer == answers().end()) return Say();
     return Say{answer->second.agrees, answer->second.voice.as(member)};
   };
-  const Agreed agreed = count(replica_.log.members(), replica_.mandate, say_of);
-  const bool founds = replica_.mandate && !replica_.mandate->record;
-  return founds || replica_.now >= replica_.listen_until ? agreed.any()
-                                                         : agreed.by_sound_majority > 0;
+  const uint64_t floor = replica_.now < replica_.listen_until ? kOnlySound : 0;
+  return agreed(replica_.electorate(), replica_.mandate, floor, say_of) > 0;
 }
 
 bool Campaign::unopposed() const {
@@ -103,7 +101,7 @@ void Campaign::ask() {
   const EntryId last = replica_.log.last();
   // Those who have voted are asked again, which keeps them from standing too.
   const bool asks_all = voting_ && unopposed();
-  for (const Member& member : replica_.log.members()) {
+  for (const Member& member : replica_.electorate().widest()) {
     if (!member.voter || (answers().contains(member.id) && !asks_all)) continue;
     if (voting_) {
       replica_.send(member.id, VoteRequest{replica_.term, last});

@@ -63,7 +63,7 @@ std::optional<Shortfall> Consensus::resume(BytesView record, bool only_copies) {
 std::string Consensus::obstacle() const {
   const Raft& raft = driver_->raft();
   if (raft.leader() || !driver_->started()) return {};
-  if (raft.shortfall()) return explain(raft.log().members(), *raft.shortfall());
+  if (raft.shortfall()) return explain(raft.electorate().widest(), *raft.shortfall());
   if (raft.log().last().index > 0) return {};
   return "this node is empty, and waits to hear from its cluster: if that is a new one, found it "
          "with `tidecp init`";

@@ -94,6 +94,12 @@ void Driver::update_addresses() {
   const Log& log = raft_->log();
   const EntryId source = log.id_at(log.members_index());
   if (std::exchange(addresses_from_, source) == source) return;
+  // A voter that is being removed is still asked, also after a restart.
+  for (const Member& member : raft_->electorate().widest()) {
+    if (find_member(log.members(), member.id) == nullptr && member.id != raft_->leader()) {
+      env_.network().set_address(member.id, member.address);
+    }
+  }
   for (const Member& member : log.members()) {
     // The leader has told its own address, which an old configuration must not replace.
     if (member.id == raft_->leader()) continue;
@@ -117,7 +123,7 @@ void Driver::update_badges() {
   const Members& committed = log.members_at(raft_->commit());
   for (const Member& member : log.members()) {
     const Member* before = find_member(committed, member.id);
-    env_.network().expect(member.id, before != nullptr ? before->incarnation : 0,
+    env_.network().expect(member.id, member.address, before != nullptr ? before->incarnation : 0,
                           member.incarnation);
   }
 }

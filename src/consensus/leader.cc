@@ -156,14 +156,9 @@ Duration Leader::silence(NodeId node) const {
 
 bool Leader::is_caught_up(NodeId node) const {
   const auto found = peers_.find(node);
-  return found != peers_.end() && found->second.caught_up &&
-         soundness_of(node, found->second) == Soundness::kSound;
-}
-
-Soundness Leader::soundness_of(NodeId id, const Peer& peer) const {
-  const Member* member = find_member(replica_.log.members(), id);
-  if (!peer.voice) return Soundness::kUnproven;
-  return member == nullptr ? peer.voice->soundness : peer.voice->as(*member);
+  const Member* member = find_member(replica_.log.members(), node);
+  return found != peers_.end() && member != nullptr && found->second.caught_up &&
+         found->second.voice->as(*member) == Soundness::kSound;
 }
 
 bool Leader::needs_seat(NodeId id, const Peer& peer) const {
@@ -197,25 +192,12 @@ void Leader::grant_seats(const std::vector<NodeId>& retired) {
   append(std::move(members));
 }
 
-Agreed Leader::count_in(const Members& members, Measure value) const {
-  return count(members, mandate_, [&](const Member& member) {
+uint64_t Leader::agreed(Measure value, uint64_t floor) const {
+  return consensus::agreed(replica_.electorate(), mandate_, floor, [&](const Member& member) {
     const auto found = peers_.find(member.id);
     if (found == peers_.end()) return Say();
-    return Say{value(found->second), soundness_of(member.id, found->second)};
+    return Say{value(found->second), found->second.voice.value_or(Voice()).as(member)};
   });
-}
-
-// A majority of the voters after a removal holds more than a minority of those before it. That is
-// not so for an addition, which therefore needs a quorum of both until it is committed.
-uint64_t Leader::agreed(Measure value, uint64_t floor) const {
-  const auto agreed_in = [&](const Members& members) {
-    const Agreed agreed = count_in(members, value);
-    return std::max(agreed.by_sound_majority, agreed.by_everyone >= floor ? agreed.by_everyone : 0);
-  };
-  const Log& log = replica_.log;
-  const uint64_t in_newest = agreed_in(log.members());
-  const Members* before = log.members_before_new_voter(replica_.commit);
-  return before != nullptr ? std::min(in_newest, agreed_in(*before)) : in_newest;
 }
 
 bool Leader::is_responsive(const Peer& peer) const {
@@ -237,9 +219,11 @@ Index Leader::append(Entry::Payload payload) {
 }
 
 void Leader::add_peers() {
-  const Members& members = replica_.log.members();
-  for (const Member& member : members) {
-    peers_.try_emplace(member.id, Peer{Feed(replica_.log.last().index), replica_.now});
+  const Electorate electorate = replica_.electorate();
+  for (const Members* members : {&electorate.members, &electorate.widest()}) {
+    for (const Member& member : *members) {
+      peers_.try_emplace(member.id, Peer{Feed(replica_.log.last().index), replica_.now});
+    }
   }
   timing_ = replica_.timing();
 }
@@ -253,14 +237,12 @@ void Leader::advance() {
   }
   // Copies of an older term's entry prove nothing: a later leader may still replace it.
   const auto durable = [](const Peer& peer) { return peer.durable; };
-  const Index stored = agreed(durable, seats_due_ ? UINT64_MAX : newest_seats_);
+  const Index stored = agreed(durable, seats_due_ ? kOnlySound : newest_seats_);
   if (stored >= first_index_) replica_.commit = std::max(replica_.commit, stored);
   if (own != peers_.end()) {
     if (const auto welcome = welcome_for(replica_.self, own->second)) replica_.heed(*welcome);
   }
-  if (mandate_ && count_in(replica_.log.members(), durable).by_sound_majority >= first_index_) {
-    mandate_.reset();
-  }
+  if (mandate_ && agreed(durable, kOnlySound) >= first_index_) mandate_.reset();
 
   confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; }, fresh_beat_);
   for (; !reads_.empty() && reads_.front().beat <= confirmed_beat_; reads_.pop_front()) {

@@ -50,11 +50,8 @@ class Leader {
     uint64_t beat;  // The first heartbeat after the request.
   };
 
-  // The greatest value that a quorum has reached. That of every voter counts only from `floor` on.
   using Measure = absl::FunctionRef<uint64_t(const Peer&)>;
   uint64_t agreed(Measure value, uint64_t floor) const;
-  Agreed count_in(const Members& members, Measure value) const;
-  Soundness soundness_of(NodeId id, const Peer& peer) const;
   bool needs_seat(NodeId id, const Peer& peer) const;
   std::optional<Welcome> welcome_for(NodeId id, const Peer& peer) const;
   bool is_responsive(const Peer& peer) const;

@@ -46,6 +46,15 @@ size_t count_voters(const Members& members) {
   return std::ranges::count(members, true, &Member::voter);
 }
 
+const Members& Electorate::widest() const {
+  return before != nullptr && count_voters(*before) > count_voters(members) ? *before : members;
+}
+
+const Member* Electorate::find(NodeId id) const {
+  const Member* member = find_member(members, id);
+  return member == nullptr && before != nullptr ? find_member(*before, id) : member;
+}
+
 bool Snapshot::contradicts(EntryId id) const {
   const auto later = std::ranges::upper_bound(terms, id.index, {}, &EntryId::index);
   return id.index <= last.index && later != terms.begin() && std::prev(later)->term != id.term;
@@ -104,14 +113,15 @@ Index Log::members_index() const {
   return configurations_.empty() ? snapshot_->last.index : configurations_.back();
 }
 
-const Members* Log::members_before_new_voter(Index commit) const {
-  const size_t voters = commit < members_index() ? count_voters(members()) : 0;
+Electorate Log::electorate(Index commit) const {
   for (size_t i = configurations_.size(); i-- > 0 && configurations_[i] > commit;) {
-    if (i == 0 && snapshot_->last.index == 0) break;  // The founders follow nobody.
     const Members& before = members_at(configurations_[i] - 1);
-    if (count_voters(before) != voters) return count_voters(before) < voters ? &before : nullptr;
+    // A disk has no incarnations before its cluster's first commit by this rule. What it did before
+    // that was under the rule of an earlier release, which did not store its commit index.
+    if (std::ranges::all_of(before, [](const Member& one) { return one.incarnation == 0; })) break;
+    if (count_voters(before) != count_voters(members())) return {members(), &before};
   }
-  return nullptr;
+  return {members()};
 }
 
 ClusterId Log::cluster_at(Index index) const {

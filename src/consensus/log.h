@@ -20,6 +20,19 @@ const Member* find_member(const Members& members, NodeId id);
 bool is_voter(const Members& members, NodeId id);
 size_t count_voters(const Members& members);
 
+// Those who decide. Until the latest change of voters is known to be committed, that takes a quorum
+// of the voters before it too. It borrows from a Log, and lasts until that changes.
+struct Electorate {
+  const Members& members;
+  const Members* before = nullptr;
+
+  // One voter comes or goes at a time, so one of the two has the voters of both.
+  const Members& widest() const;
+
+  // The newest word on a member of either.
+  const Member* find(NodeId id) const;
+};
+
 // Of two logs, the one whose last entry has the greater id is the better.
 struct EntryId {
   Term term = 0;
@@ -113,8 +126,7 @@ class Log {
   const Members& members_at(Index index) const;
   Index members_index() const;
 
-  // Null unless the latest change of voters added one, and lies after `commit`.
-  const Members* members_before_new_voter(Index commit) const;
+  Electorate electorate(Index commit) const;
 
   ClusterId cluster() const { return cluster_at(last().index); }  // 0 if it has none yet.
 

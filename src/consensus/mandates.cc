@@ -45,7 +45,7 @@ Mandates::Account Mandates::own_account() const {
 // Time limits only who is found present. What is then safe is the operator's word.
 Mandates::Accounts Mandates::survey() {
   Env& env = rpc_.env();
-  const Members members = driver_.raft().log().members();
+  const Members members = driver_.raft().electorate().widest();
   const Timing timing(members.size());
   const size_t voters = count_voters(members);
   Accounts accounts;
@@ -71,7 +71,8 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
   }
   const Accounts accounts = survey();
   const Log& log = driver_.raft().log();
-  const Members members = log.members();
+  const Electorate electorate = driver_.raft().electorate();
+  const Members& members = log.members();
   if (accounts.empty()) {
     throw Error(Code::kUnavailable, "this node reaches no voter that it knows of: ask another");
   }
@@ -82,17 +83,19 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     return rpc_.call(best->first, order, 4 * timing.longest_election_timeout() + timing.patience);
   }
 
-  const Shortfall sorted = sort_voters(members, [&](NodeId id) {
+  const Shortfall sorted = sort_voters(electorate, [&](NodeId id) {
     const auto account = accounts.find(id);
     return account == accounts.end() ? nullptr : &account->second.voice;
   });
+  const size_t absent =
+      std::ranges::count_if(sorted.absent, [&](NodeId id) { return is_voter(members, id); });
   if (!order.record) {
     check_founders(accounts, sorted);
-  } else if (is_quorum(members, sorted)) {
+  } else if (is_quorum(electorate, sorted)) {
     return std::nullopt;
   } else if (order.only_copies && sorted.damaged.size() < count_voters(members)) {
-    throw Error(Code::kUnavailable, "{}", explain(members, sorted));
-  } else if (sorted.absent.size() > largest_minority(count_voters(members))) {
+    throw Error(Code::kUnavailable, "{}", explain(electorate.widest(), sorted));
+  } else if (absent > largest_minority(count_voters(members))) {
     throw Error(Code::kUnavailable, "too few nodes are present to resume: the cluster awaits {}",
                 name_nodes(members, sorted.absent));
   } else if (log.last().index == 0) {

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 namespace tidecp::consensus {
+namespace {
 
-Agreed count(const Members& members, const std::optional<Mandate>& mandate,
-             absl::FunctionRef<Say(const Member&)> say_of) {
+uint64_t agreed_in(const Members& members, const std::optional<Mandate>& mandate, uint64_t floor,
+                   absl::FunctionRef<Say(const Member&)> say_of) {
   std::vector<uint64_t> sound;  // One for each voter, and zero for those that are not sound.
   sound.reserve(members.size());
   uint64_t least = UINT64_MAX;
@@ -18,16 +19,29 @@ Agreed count(const Members& members, const std::optional<Mandate>& mandate,
     least = std::min(least, say.value);
     damaged += say.soundness == Soundness::kDamaged;
   }
-  if (sound.empty()) return {};
+  if (sound.empty()) return 0;
   const size_t minority = largest_minority(sound.size());
   std::nth_element(sound.begin(), sound.begin() + minority, sound.end());
-  return {sound[minority], mandate || damaged <= minority ? least : 0};
+  const bool everyone_counts = least >= floor && (mandate || damaged <= minority);
+  return std::max(sound[minority], everyone_counts ? least : 0);
 }
 
-Shortfall sort_voters(const Members& members, absl::FunctionRef<const Voice*(NodeId)> voice_of) {
+}  // namespace
+
+uint64_t agreed(const Electorate& electorate, const std::optional<Mandate>& mandate, uint64_t floor,
+                absl::FunctionRef<Say(const Member&)> say_of) {
+  const uint64_t after = agreed_in(electorate.members, mandate, floor, say_of);
+  if (electorate.before == nullptr || mandate) return after;
+  const auto say_as_newest = [&](const Member& old) { return say_of(*electorate.find(old.id)); };
+  return std::min(after, agreed_in(*electorate.before, mandate, floor, say_as_newest));
+}
+
+Shortfall sort_voters(const Electorate& electorate,
+                      absl::FunctionRef<const Voice*(NodeId)> voice_of) {
   Shortfall sorted;
-  for (const Member& member : members) {
-    if (!member.voter) continue;
+  for (const Member& listed : electorate.widest()) {
+    if (!listed.voter) continue;
+    const Member& member = *electorate.find(listed.id);
     const Voice* voice = voice_of(member.id);
     if (voice == nullptr) {
       sorted.absent.push_back(member.id);
@@ -40,14 +54,14 @@ Shortfall sort_voters(const Members& members, absl::FunctionRef<const Voice*(Nod
   return sorted;
 }
 
-bool is_quorum(const Members& members, const Shortfall& answered) {
+bool is_quorum(const Electorate& electorate, const Shortfall& answered) {
   const auto say_of = [&](const Member& member) -> Say {
     if (std::ranges::binary_search(answered.absent, member.id)) return {};
     if (std::ranges::binary_search(answered.damaged, member.id)) return {1, Soundness::kDamaged};
     const bool unproven = std::ranges::binary_search(answered.unproven, member.id);
     return {1, unproven ? Soundness::kUnproven : Soundness::kSound};
   };
-  return count(members, std::nullopt, say_of).any();
+  return agreed(electorate, std::nullopt, 0, say_of) > 0;
 }
 
 std::string name_nodes(const Members& members, const std::vector<NodeId>& nodes) {

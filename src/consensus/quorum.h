@@ -2,6 +2,7 @@
 
 // The one rule behind elections, commits and barriers. It takes more than half of all voters, each
 // of them sound, or else every voter, of which at most a minority is damaged. No timer enters it.
+// During a change of voters it must hold both before and after.
 
 #include <absl/functional/function_ref.h>
 
@@ -47,16 +48,12 @@ struct Say {
   Soundness soundness = Soundness::kUnproven;
 };
 
-// The greatest value that each kind of quorum has reached.
-struct Agreed {
-  uint64_t by_sound_majority = 0;
-  uint64_t by_everyone = 0;
+// The greatest value that a quorum has reached. That of every voter counts only from `floor` on.
+uint64_t agreed(const Electorate& electorate, const std::optional<Mandate>& mandate, uint64_t floor,
+                absl::FunctionRef<Say(const Member&)> say_of);
 
-  bool any() const { return by_sound_majority > 0 || by_everyone > 0; }
-};
-
-Agreed count(const Members& members, const std::optional<Mandate>& mandate,
-             absl::FunctionRef<Say(const Member&)> say_of);
+// As a floor, this leaves only a sound majority.
+inline constexpr uint64_t kOnlySound = UINT64_MAX;
 
 // Why the voters that answered are no quorum.
 struct Shortfall {
@@ -66,8 +63,9 @@ struct Shortfall {
 };
 
 // Sorts the voters by what `voice_of` gives for each, which is null for one that did not answer.
-Shortfall sort_voters(const Members& members, absl::FunctionRef<const Voice*(NodeId)> voice_of);
-bool is_quorum(const Members& members, const Shortfall& answered);
+Shortfall sort_voters(const Electorate& electorate,
+                      absl::FunctionRef<const Voice*(NodeId)> voice_of);
+bool is_quorum(const Electorate& electorate, const Shortfall& answered);
 
 // Such as "nodes 1 (b:7001) and 2 (c:7001)". A long list is cut short.
 std::string name_nodes(const Members& members, const std::vector<NodeId>& nodes);

@@ -49,6 +49,9 @@ Time Raft::wake_at() const {
 }
 
 bool Raft::has_write() const {
+  // A restart that forgot the commit of a change of voters would await one that has been removed.
+  const Index members_index = replica_.log.members_index();
+  if (written_commit_ < members_index && members_index <= replica_.commit) return true;
   return replica_.term != written_term_ || replica_.badge != written_badge_ ||
          soundness_to_write() != written_soundness_ || replica_.log.has_unwritten();
 }
@@ -62,9 +65,8 @@ Write Raft::take_write() {
   move_all(replica_.held, after_write_);
   written_term_ = replica_.term;
   Write write = replica_.log.take_write(replica_.term);
-  // The commit index causes no write of its own. It is stored so that a restart cannot make this
-  // node give up a committed entry to another history.
-  write.update.commit = replica_.commit;
+  // With the commit index stored, no restart makes this node give up an entry to another history.
+  write.update.commit = written_commit_ = replica_.commit;
   write.update.badge = written_badge_ = replica_.badge;
   write.update.soundness = written_soundness_ = soundness_to_write();
   return write;

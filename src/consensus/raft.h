@@ -39,6 +39,7 @@ class Raft {
   Term term() const { return replica_.term; }
   Index commit() const { return replica_.commit; }
   bool caught_up() const { return replica_.caught_up(); }
+  Electorate electorate() const { return replica_.electorate(); }
   Badge badge() const { return replica_.badge; }
   Voice voice() const { return replica_.voice(); }
   const std::optional<Shortfall>& shortfall() const { return replica_.shortfall; }
@@ -94,6 +95,7 @@ class Raft {
   bool reluctant_ = false;
 
   Term written_term_;
+  Index written_commit_ = 0;
   Badge written_badge_;
   Soundness written_soundness_;
   bool writing_ = false;

@@ -45,12 +45,27 @@ class Scenario {
     }
     const bool converged = heal();
     if (!cluster_.violation().empty()) return cluster_.violation();
-    return converged ? "" : "a healed cluster converges";
+    return converged ? "" : "a healed cluster converges, unlike" + describe_nodes();
   }
 
   const FakeCluster::Counts& counts() const { return cluster_.counts; }
 
  private:
+  std::string describe_nodes() {
+    std::string text;
+    for (NodeId id = 0; id < cluster_.size(); ++id) {
+      const Raft& raft = cluster_.raft(id);
+      text +=
+          fmt::format("\n{}: soundness {}, incarnation {}, commit {}, last {} of term {}, voters",
+                      id, static_cast<int>(raft.voice().soundness), raft.voice().incarnation,
+                      raft.commit(), raft.log().last().index, raft.log().last().term);
+      for (const Member& member : raft.electorate().widest()) {
+        if (member.voter) text += fmt::format(" {}@{}", member.id, member.incarnation);
+      }
+    }
+    return text;
+  }
+
   NodeId any_node() { return cluster_.draw(cluster_.size()); }
   NodeId victim() { return cluster_.chance(0.4) ? cluster_.leader().value_or(0) : any_node(); }
 
@@ -178,6 +193,12 @@ class Scenario {
   void damage(NodeId id) {
     size_t voters = count_voters(cluster_.committed_members());
     if (removing_) --voters;
+    // Those who do not know yet that a voter was added still need a quorum of the others.
+    for (NodeId node = 0; node < cluster_.size(); ++node) {
+      const Members* before =
+          cluster_.is_up(node) ? cluster_.raft(node).electorate().before : nullptr;
+      if (before != nullptr) voters = std::min(voters, count_voters(*before));
+    }
     if (cluster_.damaged() >= largest_minority(voters)) return;
     cluster_.replace_disk(id, cluster_.chance(0.5) ? backups_[id] : Write{});
     if (cluster_.chance(0.8)) cluster_.start(id);

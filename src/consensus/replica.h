@@ -20,6 +20,7 @@ struct Replica {
     if (held.size() < 4 * kMaxNodes) held.push_back({to, std::move(message)});
   }
 
+  Electorate electorate() const { return log.electorate(commit); }
   Voice voice() const { return {boot, badge.incarnation, soundness}; }
   bool caught_up() const { return welcomed && soundness == Soundness::kSound; }
 

@@ -123,6 +123,32 @@ TEST_F(RaftTest, AnAddedVoterNeedsAMajorityOfTheOldOnesToo) {
   EXPECT_TRUE(commit("after"));
 }
 
+// Node 0 begins to remove node 2, which meanwhile commits a record with node 1. Node 1 forgets it.
+TEST_F(RaftTest, ARemovalThatMayNotBeCommittedNeedsAQuorumOfTheOldVotersToo) {
+  found(3);
+  const Write old = cluster_->disk(1);
+  side_ = {0};
+  ASSERT_TRUE(cluster_->change_members(0, {{0}, {1}}));
+  cluster_->run(5s);
+  ASSERT_TRUE(commit("acknowledged"));
+  cluster_->replace_disk(1, old);
+  cluster_->start(1);
+  side_ = {2};
+  cluster_->run(1min);
+  EXPECT_EQ(cluster_->leader(), std::nullopt);
+  heal();
+  EXPECT_TRUE(holds(0, "acknowledged"));
+}
+
+TEST_F(RaftTest, ACommittedRemovalIsRememberedThroughAPowerLoss) {
+  found(3);
+  change(2, std::nullopt);
+  cluster_->run(10ms);
+  cluster_->crash(2);
+  reboot({0, 1});
+  EXPECT_TRUE(commit("without node 2"));
+}
+
 // Node 2 answers the canvass, and another boot of it votes.
 TEST_F(RaftTest, EveryVoterMeansBootsThatWereAliveTogether) {
   found(3);

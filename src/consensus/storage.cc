@@ -120,6 +120,7 @@ Write Storage::load() {
   } else if (!trusts_reboots_) {
     soundness = std::min(soundness, Soundness::kUnproven);
   }
+  generation_ = std::max(generation_, rotten_generation);  // The next file supersedes the rot.
   testify(soundness);
   return stored;
 }

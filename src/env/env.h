@@ -86,9 +86,10 @@ class Network {
   virtual void set_badge(Badge /*own*/) {}
 
   // A caller with an incarnation below `newest` cannot change the address that was set for it.
-  // Below `committed` it is turned away, unless it has that address, as the member with a new disk
+  // Below `committed` it is turned away, unless it has `address`, as the member with a new disk
   // would.
-  virtual void expect(NodeId /*peer*/, Incarnation /*committed*/, Incarnation /*newest*/) {}
+  virtual void expect(NodeId /*peer*/, const std::string& /*address*/, Incarnation /*committed*/,
+                      Incarnation /*newest*/) {}
 
   // Never waits. A message to this node itself is delivered later, like any other.
   virtual void send(NodeId to, Lane lane, Bytes message) = 0;

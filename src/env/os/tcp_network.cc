@@ -46,7 +46,7 @@ void TcpNetwork::set_receiver(Receiver receiver) {
                            const std::lock_guard lock(mutex_);
                            Peer& peer = peers_[hello.from];
                            if (hello.badge.incarnation >= peer.newest ||
-                               hello.address == peer.configured) {
+                               hello.address == peer.listed) {
                              redirect(peer, address);
                            }
                          },
@@ -58,7 +58,7 @@ void TcpNetwork::fix_address(NodeId peer, const std::string& address) {
   HostPort::parse(address);
   const std::lock_guard lock(mutex_);
   peers_[peer].fixed = true;
-  peers_[peer].configured = address;
+  peers_[peer].listed = address;
   redirect(peers_[peer], address);
 }
 
@@ -78,10 +78,13 @@ void TcpNetwork::set_badge(Badge own) {
   badge_ = own;
 }
 
-void TcpNetwork::expect(NodeId peer, Incarnation committed, Incarnation newest) {
+void TcpNetwork::expect(NodeId peer, const std::string& address, Incarnation committed,
+                        Incarnation newest) {
   const std::lock_guard lock(mutex_);
-  peers_[peer].committed = committed;
-  peers_[peer].newest = newest;
+  Peer& known = peers_[peer];
+  if (!known.fixed) known.listed = address;
+  known.committed = committed;
+  known.newest = newest;
 }
 
 std::string TcpNetwork::objection(const Hello& hello) {
@@ -90,8 +93,8 @@ std::string TcpNetwork::objection(const Hello& hello) {
   const auto found = peers_.find(hello.from);
   if (found == peers_.end()) return "";
   const Peer& peer = found->second;
-  if (hello.badge.incarnation >= peer.committed || hello.address == peer.configured) return "";
-  return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.configured);
+  if (hello.badge.incarnation >= peer.committed || hello.address == peer.listed) return "";
+  return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.listed);
 }
 
 void TcpNetwork::redirect(Peer& peer, const std::string& address) {

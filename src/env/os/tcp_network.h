@@ -25,7 +25,8 @@ class TcpNetwork final : public Network {
   void set_receiver(Receiver receiver) override;
   void set_address(NodeId peer, const std::string& address) override;
   void set_badge(Badge own) override;
-  void expect(NodeId peer, Incarnation committed, Incarnation newest) override;
+  void expect(NodeId peer, const std::string& address, Incarnation committed,
+              Incarnation newest) override;
   void send(NodeId to, Lane lane, Bytes message) override;
   void dial(NodeId to, Lane lane) override;
   void vouch_for(const std::vector<NodeId>& ascending) override;
@@ -38,6 +39,7 @@ class TcpNetwork final : public Network {
   struct Peer {
     std::string configured;  // From set_address().
     std::string address;     // That, or what the peer has told since.
+    std::string listed;      // From expect(), as are the next two.
     Incarnation committed = 0;
     Incarnation newest = 0;
     bool fixed = false;

@@ -139,7 +139,7 @@ TEST_F(TcpNetworkTest, AnotherClusterAndAReplacedMachineAreTurnedAway) {
   ASSERT_EQ(receiver.await(1), std::vector<Bytes>{"member"});
 
   receiver.env.network().set_address(0, successor.env.address());
-  receiver.env.network().expect(0, 2, 2);
+  receiver.env.network().expect(0, successor.env.address(), 2, 2);
   for (int i = 0; i < 3; ++i) old.flush(1, "replaced");
   successor.flush(1, "empty");
   EXPECT_EQ(receiver.await(2), (std::vector<Bytes>{"member", "empty"}));
