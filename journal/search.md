@@ -1,0 +1,108 @@
+# The search, where there is no gap in rank
+
+[The first search](refresh.md) was tuned on streams of a few dozen campaigns that share no cell. This entry is about what broke
+it, and what replaced it. Figures are from a 32-core AMD EPYC virtual machine that was two times oversubscribed, so costs are rough.
+
+## The problem
+
+On 400 overlapping communities beside three scanners that move to new ports each hour, 11 versions in a row slid to 0.970 of
+continued ALS. The seeded refit was not part of the promise, and versions had been seen at 0.963 to 0.976 of it. Above 250,000 cells there were no random starts.
+
+Small batches hid most of this, because the search then accumulates over hundreds of refreshes. The same slow scan in four batches of a
+million gave 0.865 of the seeded refit. So the tests below use large batches, and are harsher than calm running.
+
+Refits are too slow to tune by. Instead each variant replayed the same streams, and each version was compared with the best fit that
+*any* run or refit had reached on those cells. That costs nothing, and covers every version. Each figure is one seed, and
+differences under about 0.003 are noise.
+
+A trace of the scouts' finds beside the weakest components showed three separate faults.
+
+## 1. Every seed fell on the scan
+
+Half of the seeds went by the worst fiber through a cell. Each hour of a slow scan is a long fiber worth about as much as the
+weakest component, and there are a hundred of them. The scouts found a dozen each time, and none of the communities that were worth two to four times as much.
+A seed drawn by its own residual hits such a community about once in seventy draws.
+
+In a block of rank 1, the product of what is missed at a cell's source and at its destination grows with the block's energy. A scan has almost nothing at one end,
+if the sums are taken for each port. So most seeds now go by that product, with one seed for each host.
+
+| Step, each on top of the last | Mean over eight streams of the worst version | us an entry |
+|---|---|---|
+| The old seeds, with the new rule for stopping | 0.974 | 2.6 |
+| Half of the seeds by host | 0.981 | 2.4 |
+| The product squared | 0.986 | 2.7 |
+| 32 scouts for 16, and the two changes below | 0.990 | 3.0 |
+| A sample of 150,000 cells for 50,000 | 0.993 | 3.6 |
+| For scale: 48 scouts and six idle contests, with the seeds of the second row | 0.996 | 11.1 |
+
+The sample mattered more than was expected. In 50,000 cells a community near the margin has about one cell for each client, so the product was mostly noise.
+It is now 200,000. Twice the scouts cost only a quarter more, since a pass is mostly decoding.
+
+Two ideas gained less than was hoped. Keeping away from the hosts that earlier contests of the same refresh had tried left the mean at 0.990: it
+took two streams up by 0.003 and 0.004, and one down by 0.002. A draw among the newest hours took the drifting stream from 0.981 to 0.988, and the mean from 0.991 to 0.990.
+Both stay, since they cost almost nothing, but neither is proven.
+
+Remembering the best losers' seeds for the next refresh was not built. A miniature leaves out seven light labels in eight, so in a large tensor most such seeds would be dead.
+
+## 2. One idle contest ended the search
+
+With hundreds of near ties, a contest that gains nothing says little. Earlier refreshes have searched the old cells, though. So the number of idle contests that
+end a search is one, and another for each tenth of the energy that is new, up to four. In calm running that is one, as before. After the first, a contest sweeps only if its scouts promise a gain.
+
+## 3. A pattern split in two
+
+At rank 8 a version stayed at 0.968 of the seeded refit for the whole stream. One service had two components, of 10.0% and 7.6% of the energy, where the refit's one had 15.7%.
+They had the same port and the same hours, so together they were a matrix of rank 2, and ALS may split such a matrix in any way. Neither could stand in for the other by a change in
+one mode, so giving one up seemed to lose 4.3% where it lost about 2%. Pruning now also tries to merge two components that are alike in all modes but two, by rank-1 ALS on their 2 x 2 Gram matrices.
+
+## What failed: searching in the wide model
+
+The incumbent and all its scouts' finds form a wide model, and ALS against that needs only Gram matrices. So long runs and random starts there would cost the same at any size.
+It was built, and not committed. Random starts ended 3 to 26 allowances behind plain pruning in the traces, even on the logs where they win by 8% on the real cells.
+The long runs promised gains that the sweep did not deliver: 0.72 of an allowance against 0.12. An incumbent at an optimum has no gradient against the whole residual, but it has
+one against the part that the scouts found, and follows it. That is why only finds that rival the weakest component may join.
+
+## Why random starts win on real logs
+
+On 16 hours of one honeypot, a random start reached 0.354 and every seeded search 0.328. In the winner, 31 components had the same strongest source, with up to 31 times the tensor's energy each.
+When more components share a port than there are hours, their port-by-hour terms are dependent. ALS then cancels them in one source's row, and what is left over fits that source's whole slice for free.
+No scout leads there, and ALS takes hundreds of sweeps to. To see whether it survives in a large tensor, `wide-logs` repeats the logs at many sites, like a network telescope. It does.
+
+There were two searches, one for small tensors and one for large. Now there is one, with a budget: a fixed amount of work, times a bonus for a new tensor that fits poorly.
+Each move is made if the budget pays for it. A model whose components cancel is *tangled*, and gets 200 sweeps for each time that its tensor is all new, up to 50 times the fixed work.
+
+| Worst version, at 50,000 to 760,000 cells in batches of 100,000 or 150,000 | Two searches | One, with ten times the work if tangled | **One, by growth** |
+|---|---|---|---|
+| One host at many sites, rank 32 | 0.937 | 0.983 | 0.974 |
+| The same, binary | 0.960 | 0.986 | 0.987 |
+| The same, rank 16 | 0.955 | 0.993 | 0.985 |
+| Three hosts at many sites | 0.966 | 0.980 | 0.980 |
+| Three hosts over many days | 0.952 | 0.990 | 0.991 |
+| us an entry, for the first row | 8 | 52 | 17 |
+
+The flat bonus (494b8af) was the first choice, and fits best. But on a cluster it made every refresh of real logs take up to 6 s on the busy machine, however little was new.
+
+## The references
+
+An independent ALS had beaten the random starts of `verify` by 18%, by solving the modes in another order. Neither order is the better. The best of eight starts:
+
+| Real logs | Time first | By number |
+|---|---|---|
+| One host, rank 16 | 0.1624 | 0.1613 |
+| One host, rank 32 | 0.2049 | 0.2113 |
+| Three hosts, rank 16 | 0.1830 | 0.1795 |
+| Three hosts, rank 32 | 0.2183 | 0.2281 |
+
+So each of the five starts runs in both orders, and the product's own take turns. A second fault turned up in a test: with far more components than the data need, ALS in floats
+diverged, and the random starts reported 0. It now takes a real ridge once a sweep loses fit.
+
+## Scale
+
+A scout started as a cell of value 1, and energies below 1e-30 counted as zero. So counts near 1e-18 got no component, and `verify` passed, because a refit that also found nothing was "matched".
+Scouts and random starts now begin at the tensor's scale, spread evenly over the modes, and `verify` fails if no refit explains anything. An MTTKRP in floats is then about
+the 7/4 power of a value, which ends the range near 1e-20. Going further would take a scale in the kernels.
+
+## What it costs
+
+On the standard stream up to 28 million cells (`--entries 40000000 --hours 8 --batch-entries 200000 --checks 0 --seed 7`, both builds side by side), full refreshes took 3.37 us an entry
+before and 3.27 after, and probes 0.25 and 0.29. The extra work follows growth, so it falls on young tensors and bulk loads. There, below 2.5 million cells, refreshes cost two to three times what they did, and up to six times on real logs.
