@@ -48,7 +48,7 @@ def run(options: argparse.Namespace, seed: int, size: str, stream: str) -> None:
     least_cells, entries = SIZES[size]
     with tempfile.TemporaryDirectory() as scratch:
         flags = stream_flags(options, stream, entries, seed, Path(scratch))
-        flags += ["--batch-entries", 10_000, "--rate", options.rate, "--least-cells", least_cells]
+        flags += ["--batch-entries", 4000, "--rate", options.rate, "--least-cells", least_cells]
         flags += ["--checks", options.versions, "--random-every", options.random_every, "--values", options.values]
         partial = result.with_suffix(".partial")
         settings = ("--rank", options.rank, "--values", options.values, "--threads", 1)

@@ -1,7 +1,7 @@
 # Refreshes
 
 Figures come from `fit_study`, as worst / median ratios of fit, on a busy 32-core AMD EPYC virtual
-machine. Today's results are in [the model](../docs/model.md).
+machine. Today's results are in [the model](../docs/model.md), and later changes in [the search](search.md).
 
 ## The problem
 
@@ -147,7 +147,7 @@ it trims itself, while versions go on with the old window. The live share then t
 
 ## The newest hour
 
-The newest hour's own fit should be within 0.05 of a refit's, and is up to 0.23 below. Through the last hour of
+The newest hour's own fit was meant to be within 0.05 of a refit's, and was up to 0.23 below. That aim has been dropped, for the reasons here. Through the last hour of
 a standard stream (`--entries 1000000 --batch-entries 4000 --seed 431`), against ALS continued from each version:
 
 | Batches of the hour | 1 | 3 | 5 | 7 | 9 | All 11 |

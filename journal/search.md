@@ -15,7 +15,7 @@ Refits are too slow to tune by. Instead each variant replayed the same streams, 
 *any* run or refit had reached on those cells. That costs nothing, and covers every version. Each figure is one seed, and
 differences under about 0.003 are noise.
 
-A trace of the scouts' finds beside the weakest components showed three separate faults.
+A trace of the scouts' finds beside the weakest components showed three separate faults, and a study on a cluster a fourth.
 
 ## 1. Every seed fell on the scan
 
@@ -54,6 +54,21 @@ end a search is one, and another for each tenth of the energy that is new, up to
 At rank 8 a version stayed at 0.968 of the seeded refit for the whole stream. One service had two components, of 10.0% and 7.6% of the energy, where the refit's one had 15.7%.
 They had the same port and the same hours, so together they were a matrix of rank 2, and ALS may split such a matrix in any way. Neither could stand in for the other by a change in
 one mode, so giving one up seemed to lose 4.3% where it lost about 2%. Pruning now also tries to merge two components that are alike in all modes but two, by rank-1 ALS on their 2 x 2 Gram matrices.
+
+## 4. The miniature was too coarse
+
+With those three mended, versions pinned on a cluster held 0.992 or more on generated streams below a million cells, but slid to 0.983 above two million, where scouts read a miniature.
+A community there has some twenty servers, and one light label in eight leaves too few of them. The incumbent's own components were judged by the same sample, though their norms are known exactly.
+
+| Worst version, up to 3.7 million cells | Drift | Slow scan |
+|---|---|---|
+| One light label in eight, which keeps 20% of the cells | 0.984 | 0.988 |
+| With the incumbent's exact norms | 0.987 | 0.990 |
+| And four times the heavy labels: 45% | 0.989 | 0.992 |
+| **Exact norms, and one in three: 36%** | 0.992 | 0.995 |
+| No miniature | 0.998 | 0.989 |
+
+All cost the same at that size, within noise. The share now falls from a third to an eighth between 6 and 26 million cells. That rule is reasoned from how communities grow, and was measured only at its low end.
 
 ## What failed: searching in the wide model
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "base/parallel.h"
 #include "cp/row_ops.h"
@@ -16,8 +17,9 @@ namespace {
 using tensor::Index;
 using tensor::Matrix;
 
-// One light label in this many is kept.
-constexpr int kOneIn = 8;
+// One light label in this many is kept. A community's hosts grow with the square root of the cells,
+// and too few of them in the miniature would misjudge its energy.
+int one_light_label_in(double pieces) { return std::clamp(std::sqrt(pieces / 400'000), 3.0, 8.0); }
 
 // A label is heavy if its slice has one part in this many of the energy, which is a fortieth of
 // the gate's allowance. A pattern that matters is then in heavy labels, or in many light ones.
@@ -98,14 +100,15 @@ std::vector<std::vector<Key>> heavy_labels(const Layout& layout, const Glimpse& 
 // Which labels are kept. It is the same on every member.
 class Miniature::Choice {
  public:
-  Choice(const std::vector<std::vector<Key>>& heavy, uint64_t seed) : seed_(mix(seed)) {
+  Choice(const std::vector<std::vector<Key>>& heavy, int one_in, uint64_t seed)
+      : one_in_(one_in), seed_(mix(seed)) {
     for (const auto& keys : heavy) heavy_.emplace_back(keys.begin(), keys.end());
   }
 
   // Zero for a label that is left out. Every time bin is kept.
   int weight(size_t mode, Key key) const {
     if (mode == heavy_.size() || heavy_[mode].contains(key)) return 1;
-    return hash(key, seed_ + mode) % kOneIn == 0 ? kOneIn : 0;
+    return hash(key, seed_ + mode) % one_in_ == 0 ? one_in_ : 0;
   }
 
   bool keeps(const tensor::Cells& cells, const tensor::Piece& piece) const {
@@ -132,6 +135,7 @@ class Miniature::Choice {
   }
 
  private:
+  int one_in_;
   uint64_t seed_;
   std::vector<absl::flat_hash_set<Key>> heavy_;
 };
@@ -145,7 +149,7 @@ std::optional<Miniature> Miniature::of(Context context, const Layout& whole, uin
   if (pieces < kLeastPieces || cells.values() == tensor::Values::kCount) return std::nullopt;
 
   const Glimpse glimpse(whole);
-  const Choice choice(heavy_labels(whole, glimpse, energy), seed);
+  const Choice choice(heavy_labels(whole, glimpse, energy), one_light_label_in(pieces), seed);
   double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
                   return choice.keeps(cells, piece);
                 });

@@ -37,7 +37,7 @@ TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
   const std::optional<Miniature> miniature = Miniature::of(context, als.layout(), 5);
   ASSERT_TRUE(miniature);
   const Layout& layout = miniature->layout();
-  EXPECT_LT(layout.cells().pieces(), als.nonzeros() / 12);
+  EXPECT_LT(layout.cells().pieces(), als.nonzeros() / 5);
 
   const Spread nothing = layout.read(empty_model(context.settings));
   const Key target = *std::ranges::find_if(layout.keys(1), [](Key k) { return k.low < kClients; });

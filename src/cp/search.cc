@@ -160,7 +160,16 @@ Scouts Search::scout_miniature(PerMode& grams) {
   }
   scouted().share(explained);
   sum_over(scouted().team(), sums);
-  return scout(explained, quick_passes(grams.size()));
+  Scouts scouts = scout(explained, quick_passes(grams.size()));
+  // The incumbent's norms are known exactly. The sample's would misjudge which is its weakest.
+  for (size_t mode = 0; mode < scouts.shared.size(); ++mode) {
+    const Eigen::VectorXd scale =
+        incumbent_.grams[mode].diagonal().cwiseSqrt().cwiseProduct(inverse_norms(grams[mode]));
+    grams[mode] = scale.asDiagonal() * grams[mode] * scale.asDiagonal();
+    grams[mode].diagonal() = incumbent_.grams[mode].diagonal();
+    scouts.shared[mode] = scale.asDiagonal() * scouts.shared[mode];
+  }
+  return scouts;
 }
 
 Scouts Search::scout(const Spread& explained, int passes) {
