@@ -139,15 +139,14 @@ inline require_quorum_of(who, seats) {
   fi
 }
 
-/* Sets `quorate`. A voter that is being added is committed by both memberships. */
+/* Sets `quorate`. Until a change of voters is committed, the rule holds in both memberships. */
 inline count_backers(who) {
   quorate = true;
   require_quorum_of(who, LOG(who).voters);
 #ifndef NO_OVERLAP
   find_base(who);
   if
-  :: machine[who].role == LEADER && SIZE(entry[base].voters) < SIZE(LOG(who).voters) ->
-    require_quorum_of(who, entry[base].voters)
+  :: !machine[who].resuming -> require_quorum_of(who, entry[base].voters)
   :: else
   fi
 #endif
@@ -474,7 +473,7 @@ init {
         :: machine[m].role == LEADER && appended < ENTRIES ->
           if
           :: d_step { append(m, LOG(m).voters, NOBODY) }
-          :: IS_COMMITTED(machine[m].last) && changes < CHANGES ->
+          :: IS_COMMITTED(machine[m].last) && !machine[m].resuming && changes < CHANGES ->
             pick(other, 0, SEATS - 1);
             d_step { change_voters() }
 #if SPARE && !defined(NO_INCARNATIONS)
