@@ -39,6 +39,7 @@ void Cluster::start(NodeId id) {
 
 void Cluster::stop(NodeId id, bool power_lost) {
   highest_version();
+  next_version();
   absentees();
   if (power_lost) arrived_.erase(id);
   power_lost ? machine(id).lose_power() : machine(id).crash();
@@ -97,6 +98,10 @@ std::optional<NodeId> Cluster::leader() {
 
 Version Cluster::highest_version() {
   return highest_version_ = std::max(highest_version_, newest_state().latest_version());
+}
+
+Version Cluster::next_version() {
+  return next_version_ = std::max(next_version_, newest_state().next_version());
 }
 
 std::set<NodeId> Cluster::absentees() {

@@ -53,6 +53,7 @@ class Cluster {
   const ledger::State& newest_state();
   std::optional<NodeId> leader();
   Version highest_version();  // That any node has ever applied.
+  Version next_version();     // The one after that, which a resume may have put far ahead.
 
   // The nodes that have not been seen caught up since their machines booted. No majority counts
   // them.
@@ -66,6 +67,7 @@ class Cluster {
   std::map<NodeId, node::Node*> nodes_;
   std::set<NodeId> arrived_;
   Version highest_version_ = 0;
+  Version next_version_ = 1;
   sim::World world_;
 };
 

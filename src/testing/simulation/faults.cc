@@ -87,21 +87,20 @@ void Nemesis::fill_memory(NodeId victim) {
 }
 
 void Nemesis::damage_disk(NodeId victim) {
-  sim::Drive& drive = cluster_.machine(victim).drive();
-  cluster_.stop(victim, true);
-  damaged_.insert(victim);
-  std::string name = "empty disk";
-  if (const uint64_t way = random_.below(5); way < 2 && backups_.contains(victim)) {
-    name = "old disk";
-    drive.restore(backups_[victim]);
-  } else if (way == 2) {
-    name = "corrupt disk";
-    for (uint64_t left = 1 + random_.below(4); left > 0; --left) drive.flip_byte();
+  const bool rots = random_.chance(0.2);
+  if (rots) {
+    cluster_.stop(victim, random_.chance(0.5));
+    for (uint64_t left = 1 + random_.below(4); left > 0; --left) {
+      cluster_.machine(victim).drive().flip_byte();
+    }
+    damaged_.insert(victim);
     rotten_.insert(victim);
   } else {
-    drive.wipe();
+    lose(victim, backups_.contains(victim) ? any_loss() : Loss::kEmptied, backups_[victim]);
   }
-  begin({name, {victim}, [this, victim] { cluster_.start(victim); }});
+  begin({rots ? "corrupt disk" : "old or empty disk", {victim}, [this, victim] {
+           cluster_.start(victim);
+         }});
   if (random_.chance(0.5)) end(std::prev(faults_.end()));
 }
 
@@ -137,9 +136,10 @@ void Nemesis::drop_connections() {
 void Nemesis::black_out() {
   if (admin_.replacing()) return;
   end_all();
-  for (const NodeId node : cluster_.members()) cluster_.stop(node, true);
+  const bool reboots = random_.chance(0.5);
+  for (const NodeId node : cluster_.members()) cluster_.stop(node, reboots);
   for (const NodeId node : cluster_.members()) {
-    begin({"blackout", {node}, [this, node] { cluster_.start(node); }});
+    begin({reboots ? "blackout" : "crash of all", {node}, [this, node] { cluster_.start(node); }});
   }
   // Some nodes may stay away.
   for (auto next = faults_.begin(); next != faults_.end();) {
@@ -148,83 +148,13 @@ void Nemesis::black_out() {
 }
 
 bool Nemesis::is_calm() {
-  return cluster_.members().size() >= 3 && faults_.empty() && damaged_.empty() &&
-         admin_.is_idle() && nodes_up(cluster_) == cluster_.members();
-}
-
-void Nemesis::roll_back(NodeId victim, const sim::Drive::Image& old) {
-  cluster_.stop(victim, true);
-  damaged_.insert(victim);
-  cluster_.machine(victim).drive().restore(old);
-  cluster_.start(victim);
-}
-
-// A bare majority takes a batch, and then one of them forgets it.
-Nemesis::Forgotten Nemesis::forget_a_batch() {
-  std::vector<NodeId> nodes(cluster_.members().begin(), cluster_.members().end());
-  random_.shuffle(nodes);
-  const auto middle = nodes.begin() + largest_minority(nodes.size());
-  const sim::Drive::Image old = cluster_.machine(*middle).drive().save();
-  cluster_.world().fabric().partition({nodes.begin(), middle});
-  demand_progress(cluster_, clients_, {middle, nodes.end()});
-  cluster_.world().fabric().heal();
-  roll_back(*middle, old);
-  return {*middle, {middle + 1, nodes.end()}};
-}
-
-void Nemesis::restart_all() {
-  for (const NodeId node : cluster_.members()) cluster_.stop(node, true);
-  for (const NodeId node : cluster_.members()) cluster_.start(node);
-}
-
-void Nemesis::await_repair() {
-  cluster_.world().run_until([this] { return nodes_up(cluster_) == cluster_.members(); }, 20s,
-                             250ms);
-}
-
-// It meets the nodes that never knew, while those that do are away for less than a poll waits.
-void Nemesis::forget() {
-  if (!is_calm()) return;
-  cluster_.world().fabric().partition(forget_a_batch().holders);
-  cluster_.world().run_for(random_.between(1s, 4s));
-  cluster_.world().fabric().heal();
-  cluster_.mark("an old disk met the nodes that lagged");
-  await_repair();
-}
-
-// All restart, and for longer than a poll waits it reaches only the nodes that never knew.
-void Nemesis::forget_behind_cuts() {
-  if (!is_calm()) return;
-  const auto [victim, holders] = forget_a_batch();
-  restart_all();
-  Fault fault{"cut links to all that remember", {victim}};
-  const uint64_t way = random_.below(3);
-  for (const NodeId holder : holders) {
-    if (way != 2) fault.cuts.emplace_back(victim, holder);
-    if (way != 1) fault.cuts.emplace_back(holder, victim);
-  }
-  begin(std::move(fault));
-  cluster_.world().run_for(12s);
-  cluster_.mark("an old disk could not reach those that remember");
-}
-
-void Nemesis::outgrow() {
-  const std::set<NodeId> first = cluster_.members();
-  if (!is_calm() || first.size() != 3 || std::exchange(outgrown_, true)) return;
-  std::map<NodeId, sim::Drive::Image> old;
-  for (const NodeId node : first) old[node] = cluster_.machine(node).drive().save();
-  for (size_t added = 0; added <= first.size(); ++added) admin_.add();
-  if (!cluster_.world().run_until([this] { return is_calm(); }, 60s, 250ms)) return;
-  spdlog::info("nodes {} get back their disks from before the others came", first);
-  for (const NodeId node : first) roll_back(node, old[node]);
-  restart_all();
-  cluster_.mark("a whole earlier cluster came back");
-  await_repair();
+  return faults_.empty() && damaged_.empty() && admin_.is_idle() &&
+         nodes_up(cluster_) == cluster_.members();
 }
 
 // One failure leaves the latest version readable.
 void Nemesis::fail_alone() {
-  if (!is_calm()) return;
+  if (cluster_.members().size() < 3 || !is_calm()) return;
   const std::set<NodeId> nodes = cluster_.members();
   // A node that has left and was stopped may have held one of the copies.
   const ledger::Published* latest = cluster_.newest_state().latest();

@@ -13,8 +13,8 @@ struct Put {
   Time began;
   Time ended = Time::max();
   std::optional<Code> error = Code::kUnavailable;
-  Version version = 0;            // As acknowledged,
-  Version published_by_then = 0;  // and the highest that any node had applied at that moment.
+  Version version = 0;       // As acknowledged,
+  Version next_by_then = 0;  // and the one after all that any node had applied at that moment.
 };
 
 struct Batch {

@@ -1,4 +1,4 @@
-// Which fault comes when. The faults themselves are in faults.cc.
+// Which fault comes when. The faults themselves are in faults.cc and returns.cc.
 
 #include "testing/simulation/nemesis.h"
 
@@ -76,7 +76,7 @@ bool Nemesis::is_minority(const std::set<NodeId>& nodes) const {
 void Nemesis::review_damage() {
   const NodeId node = cluster_.any_of(cluster_.members());
   if (!damaged_.contains(node) && (!backups_.contains(node) || random_.chance(0.3))) {
-    backups_[node] = cluster_.machine(node).drive().save();
+    backups_[node] = remember(node);
   }
   if (damaged_ == rotten_) return;
   for (const NodeId up : nodes_up(cluster_)) {
@@ -90,7 +90,7 @@ void Nemesis::inject() {
       &Nemesis::pause,       &Nemesis::slow_down,   &Nemesis::isolate,     &Nemesis::isolate,
       &Nemesis::cut_links,   &Nemesis::fill_disk,   &Nemesis::fill_memory, &Nemesis::damage_disk,
       &Nemesis::damage_disk, &Nemesis::damage_disk, &Nemesis::lose_packets};
-  switch (random_.below(27)) {
+  switch (random_.below(29)) {
     case 0:
       return split();
     case 1:
@@ -108,6 +108,10 @@ void Nemesis::inject() {
       return forget_behind_cuts();
     case 8:
       return outgrow();
+    case 9:
+      return bring_back_a_machine();
+    case 10:
+      return resume_without_some();
     default:
       break;
   }

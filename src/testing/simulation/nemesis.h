@@ -9,7 +9,8 @@ namespace tidecp::simulation {
 
 // Injects faults, within the assumption that docs/guarantees.md states: while any node's disk is
 // damaged and not yet repaired, the damaged and the unreachable nodes together are a minority.
-// With all disks intact, anything goes.
+// With all disks intact, anything goes. The histories in returns.cc go further for a while, and
+// expect only that nothing is lost.
 class Nemesis {
  public:
   Nemesis(Cluster& cluster, Clients& clients, Operator& admin);
@@ -23,9 +24,12 @@ class Nemesis {
   // Empties the disks of a largest minority, and cuts the power of all nodes.
   void strike_all();
 
-  // A calm cluster of three more than doubles. Then all restart, its first nodes with their disks
-  // from before.
+  // These are in returns.cc, and do nothing unless the cluster is calm.
+  void forget();
+  void forget_behind_cuts();
+  void bring_back_a_machine();
   void outgrow();
+  void resume_without_some();
 
   bool is_rotten(NodeId node) const { return rotten_.contains(node); }
 
@@ -39,9 +43,26 @@ class Nemesis {
     bool may_refuse = false;  // Batches may be held up or refused while it lasts.
   };
 
-  struct Forgotten {
+  // A machine at some moment.
+  struct Past {
+    sim::Drive::Image disk;
+    std::optional<Bytes> witness;
+  };
+
+  // How a node comes to start from its past.
+  enum class Loss : uint8_t {
+    kEmptied,
+    kCopied,       // A backup is copied back, which breaks the seal.
+    kOverwritten,  // The files are overwritten in place, which only the witness shows.
+    kReverted,     // The machine reboots from a snapshot of its disk, which nothing shows.
+    kReturned,     // An earlier machine of this node's comes back, and its witness is good.
+  };
+
+  // Of a calm cluster: a largest minority, one more node, and the rest.
+  struct Sides {
+    std::vector<NodeId> unaware;
     NodeId victim;
-    std::vector<NodeId> holders;  // Those that still have the batch.
+    std::vector<NodeId> holders;
   };
 
   using Injection = void (Nemesis::*)(NodeId victim);
@@ -74,13 +95,17 @@ class Nemesis {
   void drop_connections();
   void black_out();
   bool is_calm();
-  void roll_back(NodeId victim, const sim::Drive::Image& old);
-  Forgotten forget_a_batch();
+  void fail_alone();
+
+  // In returns.cc.
+  Past remember(NodeId node);
+  Loss any_loss(Loss worst = Loss::kReverted);
+  void lose(NodeId victim, Loss loss, const Past& past);
+  Sides choose_sides();
+  void forget_a_batch(const Sides& sides, Loss loss, const Past& past);
+  void isolate_for_a_while(const std::vector<NodeId>& nodes);
   void restart_all();
   void await_repair();
-  void forget();
-  void forget_behind_cuts();
-  void fail_alone();
 
   Cluster& cluster_;
   Clients& clients_;
@@ -89,7 +114,7 @@ class Nemesis {
   std::list<Fault> faults_;
   std::set<NodeId> damaged_;  // Until the cluster says that they are up.
   std::set<NodeId> rotten_;   // A flipped bit goes unseen until it is read, so these stay damaged.
-  std::map<NodeId, sim::Drive::Image> backups_;
+  std::map<NodeId, Past> backups_;
   bool outgrown_ = false;
 };
 

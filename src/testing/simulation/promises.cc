@@ -105,9 +105,9 @@ void check_acknowledged_means_included(const History& history) {
   for (const auto& [id, batch] : history.batches) {
     const Put* put = batch.acknowledged();
     if (put == nullptr) continue;
-    require(put->version <= put->published_by_then + 1,
-            "{} was acknowledged after version {}, but only for version {}", name(id),
-            put->published_by_then, put->version);
+    require(put->version <= put->next_by_then,
+            "{} was acknowledged before version {}, but only for version {}", name(id),
+            put->next_by_then, put->version);
     for (const Read& read : history.reads) {
       require(covers(read.info.covers, id) == (read.info.version >= put->version),
               "{} was acknowledged for version {}, but version {} disagrees", name(id),

@@ -48,6 +48,8 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a disk was repaired",
            "an old disk met the nodes that lagged",
            "an old disk could not reach those that remember",
+           "a machine that was replaced came back",
+           "the operator resumed without some nodes",
            "a node was added",
            "a node was removed",
            "a node was replaced",
@@ -65,10 +67,10 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
 
 // The nemesis draws this fault too seldom for 200 seeds to be sure of it.
 TEST(Random, KeepsEveryPromiseWhenAWholeEarlierClusterComesBack) {
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
+  for (uint64_t seed = 1; seed <= 15; ++seed) {
     SCOPED_TRACE(seed);
     Plan plan(seed);
-    plan.nodes = 3;
+    plan.nodes = 1 + seed % 3;
     Trial trial{plan};
     demand_convergence(trial.cluster, trial.clients);
     trial.clients.start();
@@ -117,6 +119,21 @@ TEST(Planted, ASkippedSyncIsCaught) {
     }
   };
   EXPECT_NE(first_violation(careless), "");
+}
+
+TEST(Planted, TrustInARevertedDiskIsCaught) {
+  const auto forget_until_caught = [] {
+    for (uint64_t seed = 1; seed <= 40; ++seed) {
+      Plan plan(seed);
+      plan.nodes = 3;
+      plan.options.control.trusts_rebooted_disks = true;
+      Trial trial{plan};
+      demand_convergence(trial.cluster, trial.clients);
+      trial.nemesis.forget();
+      trial.conclude();
+    }
+  };
+  EXPECT_THROW(forget_until_caught(), Violation);
 }
 
 TEST(Planted, ABatchStoredWithOtherCountsIsCaught) {
