@@ -3,16 +3,18 @@
 import promises  # noqa: F401  # isort: skip  # First, because it limits NumPy's threads.
 
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("trial")
+pytest.register_assert_rewrite("story", "trial")
 
+from promises.hosts import HostCluster, private_network, why_no_hosts  # noqa: E402
 from promises.nemesis import Cluster  # noqa: E402
 from promises.recorder import Load  # noqa: E402
 from promises.transport import Transport  # noqa: E402
+from story import Begin, Story  # noqa: E402
 from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, print_logs  # noqa: E402
 
 
@@ -21,6 +23,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--soak-seed", type=int, default=1, help="the seed of its faults and its stream")
     parser.addoption("--soak-episodes", help="only these, with commas")
     parser.addoption("--soak-hold", type=float, default=0, help="seconds that a fault stays after publishing resumes")
+    parser.addoption("--tempt-seconds", type=float, default=3, help="how long test_histories.py tempts a wrong side")
     parser.addoption("--spec-large", action="store_true", help="also check the large sizes in test_spec.py")
     parser.addoption("--pressure-seconds", type=float, default=0, help="the length of each phase in test_pressure.py")
     parser.addoption("--soak-heavy", action="store_true", help="rank 32, and enough cells that refreshes only scout")
@@ -74,3 +77,22 @@ def start_trial(start_cluster: StartCluster) -> Iterator[StartTrial]:
             return trial
 
         yield start
+
+
+@pytest.fixture
+def begin(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Begin]:
+    """`begin(3)` founds a cluster of three on test hosts, which has published some batches."""
+    if reason := why_no_hosts():
+        pytest.skip(reason)
+    with ExitStack() as stack:
+        stack.enter_context(private_network())
+        stack.callback(print_logs, tmp_path)
+
+        def found(size: int) -> Story:
+            cluster = HostCluster(TIDECP, tmp_path, size, ("--rank", 4, "--threads", 1), with_disks=False)
+            stack.enter_context(closing(cluster)).up()
+            story = Story(cluster, pytestconfig.getoption("tempt_seconds"))
+            story.publish()
+            return story
+
+        yield found

@@ -193,10 +193,13 @@ class Storm:
         time.sleep(8)
 
     def blackout(self) -> None:
-        """Only a bare majority comes back at first."""
+        """Only a bare majority comes back at first. It must wait for the operator's word, and then lose nothing."""
         _, rest = self.sides()
         cut_power(self.cluster.hosts)
         start(rest)
+        latest = f"{rest[0].url}/v1/versions/latest"
+        eventually("it to await the others", lambda: "tidecp resume" in self.cluster.transport.get(latest).text)
+        eventually("a resume", lambda: self.cluster.command("resume", rest[0]).returncode == 0)
         self.expect_progress(f"only {rest} back")
 
     def blackout_while_degraded(self) -> None:
@@ -223,10 +226,11 @@ class Storm:
         self.expect_progress(f"{unaware} cut off")
         forgetful.back_up()
         self.expect_progress(f"a copy of {forgetful}")
-        cut_power(self.cluster.hosts)
+        kill(self.cluster.hosts)
         self.cluster.heal()
         cut([forgetful], keepers)
         forgetful.roll_back()
+        forgetful.reboot()
         start([forgetful, *unaware])
         time.sleep(1 + 3 * self.rng.random())
         start(keepers)

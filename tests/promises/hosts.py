@@ -134,7 +134,9 @@ def why_no_disks(scratch: Path) -> str | None:
 class Host(Node):
     def __init__(self, address: str, namespace: Path, root: Path, disk: Disk | None, flags: Iterable[object]) -> None:
         self._enter = ["nsenter", f"--net={namespace}"]
-        argv = (*flags, "--dir", root / "data", "--host", address, "--port", PORT, "--peer-port", PEER_PORT)
+        self._memory = root.with_suffix(".run")  # What a reboot empties.
+        argv = (*flags, "--dir", root / "data", "--witness-dir", self._memory)
+        argv += ("--host", address, "--port", PORT, "--peer-port", PEER_PORT)
         super().__init__(f"https://{address}:{PORT}", root / "data", [*self._enter, *map(str, argv)])
         self.address = address
         self.disk = disk
@@ -142,6 +144,20 @@ class Host(Node):
 
     def __repr__(self) -> str:
         return self.log.stem
+
+    def reboot(self) -> None:
+        """For a host whose node is stopped."""
+        shutil.rmtree(self._memory, ignore_errors=True)
+
+    @contextmanager
+    def set_aside(self) -> Iterator[None]:
+        """Another machine, with an empty disk, has this one's address for a while. Both must be stopped to swap."""
+        for path in (self.folder, self._memory):
+            path.rename(f"{path}-aside")
+        yield
+        for path in (self.folder, self._memory):
+            shutil.rmtree(path)
+            Path(f"{path}-aside").rename(path)
 
     def snapshot(self, name: str) -> None:
         """Pauses the node, and copies its disk from beneath the file system."""
@@ -153,6 +169,7 @@ class Host(Node):
     def revert(self, name: str) -> None:
         assert self.disk
         self.disk.revert(name)
+        self.reboot()
 
     def nft(self, commands: str) -> None:
         _run(*self._enter, "nft", "-f", "-", text=commands)
@@ -213,6 +230,12 @@ class HostCluster(Cluster):
 
     def join(self, replaces: int | None = None) -> Host:
         return self._start("--join", self.running()[0].url, *(() if replaces is None else ("--replace", replaces)))
+
+    def command(self, verb: str, host: Host) -> subprocess.CompletedProcess[str]:
+        """Runs `tidecp init` or `tidecp resume` as an operator."""
+        access = ("--token-file", self.keys / "admin.token", "--ca-file", self.keys / "ca.pem")
+        argv = (self._command[0], verb, "--url", host.url, *access)
+        return subprocess.run([*map(str, argv)], capture_output=True, text=True, check=False)
 
     def heal(self) -> None:
         for host in self._made:

@@ -122,7 +122,7 @@ class Node:
         self.folder.with_suffix(".old").rename(self.folder)
 
     def roll_back(self) -> None:
-        """As `restore`, but the seal stays, so the node cannot tell. A snapshot below the file system does that."""
+        """As `restore`, but the seal stays, as with rsync or a snapshot. Only the witness can tell."""
         for path in set(self.folder.iterdir()) - set(self.folder.glob("seal*")):
             path.unlink()
         shutil.copytree(

@@ -15,6 +15,7 @@ from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read
 
 Verdicts = Iterator[str | None]
 
+VERSION_JUMP = 10**9  # The least that a resume adds.
 UNPINNED_SECONDS = 10
 FAILOVER_SECONDS = 5  # A version that was complete when its holders failed may be published this much later.
 CLOCK_RATE_ERROR = 1e-3  # Between the monotonic clocks of two machines.
@@ -176,6 +177,7 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
             pinned_until.setdefault(pin.version, []).append((pin.end, pin.start + pin.pin_seconds))
     current = [(read.version, read) for read in history.answers if read.wants_current and read.version is not None]
     last_older = RunningMax((version, read.start) for version, read in current)
+    seen = RunningMax((version, version) for version, _ in current)
     newest = RunningMax((read.end, version) for version, read in current)
     for read in history.record.reads:
         if read.status not in (200, 410) or read.min_version is not None:
@@ -189,6 +191,8 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
         if read.asked is None:
             yield unless(read.status == 200, "the latest version is gone:", read)
             continue
+        if read.asked - max(0, seen.below(read.asked + 1)) > VERSION_JUMP // 2:
+            continue  # A resume skipped this number.
         pinned = any(since < read.start and read.end < until for since, until in pinned_until.get(read.asked, ()))
         if pinned or read.end < last_older.below(read.asked + 1) + UNPINNED_SECONDS:
             yield unless(read.status == 200, "a pinned" if pinned else "a young", "version is gone:", read)

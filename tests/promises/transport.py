@@ -43,6 +43,11 @@ class Transport:
         other._headers = self._headers | headers
         return other
 
+    def with_timeout(self, seconds: float) -> "Transport":
+        other = copy.copy(self)
+        other._timeout = seconds
+        return other
+
     def request(self, method: str, url: str, body: str | bytes | None = None, content_type: str = "text/csv") -> Reply:
         parts = urlsplit(url)
         connection = (
