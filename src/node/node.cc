@@ -12,6 +12,11 @@ struct AskVerify {
   uint64_t seed = 0;
 };
 
+versions::Archive::Policy archiving(const Options& options) {
+  if (options.memory_limit_bytes == 0) return {};
+  return {.memory_bytes = options.memory_limit_bytes / 20};
+}
+
 }  // namespace
 
 Node::Node(Env& env, Options options)
@@ -27,7 +32,7 @@ Node::Node(Env& env, Options options)
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
       intake_(rpc_, ledger_, writer_, options_.queue_entries),
-      holder_(rpc_),
+      holder_(rpc_, archiving(options_)),
       reader_(rpc_, holder_),
       site_{rpc_, teams_, ledger_, log_, writer_, holder_, reader_, options_.engine},
       worker_(site_, boot_),
@@ -56,6 +61,7 @@ void Node::start() {
   admitter_.start();
   membership_.start();
   presence_.start();
+  reads_.start();
 }
 
 // The leader gives up on a silent node first, so that its loss blames nobody else. A team's pings

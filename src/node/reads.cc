@@ -1,5 +1,7 @@
 #include "node/reads.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "node/version_view.h"
@@ -61,6 +63,21 @@ Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intak
     return unlocked(site_.rpc.env(),
                     [&] { return share->store.find(ask.among, ask.limit, ask.after); });
   });
+}
+
+void Reads::start() {
+  site_.rpc.env().spawn([this] { archive_forever(); });
+}
+
+void Reads::archive_forever() {
+  for (;; site_.rpc.env().sleep(1s)) {
+    try {
+      site_.holder.archive([&](Version version) { return site_.ledger.is_only_pinned(version); },
+                           [&] { return site_.log.has_room(); });
+    } catch (const Error& error) {
+      spdlog::warn("could not tidy the files of pinned versions: {}", error.what());
+    }
+  }
 }
 
 std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {

@@ -11,6 +11,7 @@ namespace tidecp::node {
 class Reads {
  public:
   Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake);
+  void start();
 
   std::shared_ptr<const serve::View> view(const serve::Query& query);
   std::shared_ptr<const serve::View> pin(Duration duration, const std::string& name);
@@ -25,6 +26,7 @@ class Reads {
  private:
   std::shared_ptr<const serve::View> open(Version version, bool confirmed);
   const ledger::Retained& retained(Version version) const;
+  void archive_forever();
   void borrow_staleness(ledger::StripeNumber through);
 
   const engine::Site& site_;

@@ -58,8 +58,13 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
                                                 Patience patience) {
   // A message to this node would wait for four more threads to be scheduled.
   if constexpr (!requires { &Request::workers; }) {
-    if (requests.size() == 1 && holder_.holds(requests[0].share))
-      return {holder_.read(requests[0])};
+    if (requests.size() == 1 && holder_.holds(requests[0].share)) {
+      try {
+        return {holder_.read(requests[0])};
+      } catch (const Error& error) {
+        if (error.code() != Code::kGone) throw;  // The other holder's archive may have the rows.
+      }
+    }
   }
   std::vector<typename Request::Reply> replies(requests.size());
   std::map<size_t, Holders> open;

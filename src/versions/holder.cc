@@ -14,7 +14,8 @@ constexpr Duration kSilence = 5s;
 }  // namespace
 
 // Serials start at random, so that a copy from an earlier boot is never taken for a base.
-Holder::Holder(net::Rpc& rpc) : rpc_(rpc), env_(rpc.env()), next_serial_(env_.random() >> 8) {
+Holder::Holder(net::Rpc& rpc, Archive::Policy archiving)
+    : rpc_(rpc), env_(rpc.env()), next_serial_(env_.random() >> 8), archive_(env_, archiving) {
   rpc.serve<StagePiece>([this](NodeId, const StagePiece& piece) {
     receive(piece);
     return true;
@@ -46,9 +47,27 @@ void Holder::keep_only(absl::FunctionRef<bool(Version, uint64_t)> wanted) {
   });
 }
 
+void Holder::archive(absl::FunctionRef<bool(Version)> is_only_pinned,
+                     absl::FunctionRef<bool()> disk_has_room) {
+  archive_.tidy(disk_has_room());
+  std::vector<Stage> due;
+  for (const auto& [share, held] : held_) {
+    if (!held.archived && is_only_pinned(share.version)) due.push_back({share, held.serial});
+  }
+  for (const Stage& stage : due) {
+    if (held(stage) == nullptr) continue;
+    const factors::Rows rows = held(stage)->rows;
+    auto entry = archive_.add(stage.share.owner, rows, disk_has_room());
+    if (Held* still = held(stage)) {
+      *still = {.exported_until = still->exported_until, .archived = std::move(entry)};
+    }
+  }
+}
+
 std::optional<factors::Rows> Holder::find(Version version, uint64_t attempt, NodeId owner) const {
   const auto found = held_.find({version, attempt, owner});
-  return found == held_.end() ? std::nullopt : std::optional(found->second.rows);
+  return found == held_.end() || found->second.archived ? std::nullopt
+                                                        : std::optional(found->second.rows);
 }
 
 std::optional<Stage> Holder::last_copied_to(NodeId backup) const {
@@ -120,7 +139,9 @@ void Holder::apply(const StagePiece& piece, Bytes patch) {
 
 Holder::Held* Holder::held(const Stage& stage) {
   const auto found = held_.find(stage.share);
-  return found != held_.end() && found->second.serial == stage.serial ? &found->second : nullptr;
+  return found != held_.end() && !found->second.archived && found->second.serial == stage.serial
+             ? &found->second
+             : nullptr;
 }
 
 }  // namespace tidecp::versions

@@ -6,6 +6,7 @@
 
 #include "factors/rows.h"
 #include "net/rpc.h"
+#include "versions/archive.h"
 #include "versions/messages.h"
 
 namespace tidecp::versions {
@@ -14,7 +15,7 @@ namespace tidecp::versions {
 // serves both to Readers. One per node, for the node's life. Use it under the node's lock.
 class Holder {
  public:
-  explicit Holder(net::Rpc& rpc);
+  explicit Holder(net::Rpc& rpc, Archive::Policy archiving = {});
   Holder(const Holder&) = delete;
 
   // Keeps `rows`, and returns once `backup` has them too. Only what changed since an earlier stage
@@ -28,7 +29,12 @@ class Holder {
   // Never waits.
   void keep_only(absl::FunctionRef<bool(Version version, uint64_t attempt)> wanted);
 
-  // The rows of `owner` that this node holds, if it does.
+  // Moves the rows of the versions that only pins keep from memory to the archive. Only one task
+  // may call it.
+  void archive(absl::FunctionRef<bool(Version)> is_only_pinned,
+               absl::FunctionRef<bool()> disk_has_room);
+
+  // The rows of `owner` that this node has in memory, if it does.
   std::optional<factors::Rows> find(Version version, uint64_t attempt, NodeId owner) const;
 
   // What a Reader gets for a ReadRows, ReadPage, ReadRange or ReadTop. Releases the lock meanwhile.
@@ -47,6 +53,7 @@ class Holder {
     uint64_t serial = 0;
     std::optional<NodeId> backup;  // Of own rows, once that node has confirmed its copy.
     Time exported_until = Time::min();
+    std::shared_ptr<Archive::Entry> archived;  // If set, it stands for `rows`.
   };
 
   struct Arriving {
@@ -69,6 +76,7 @@ class Holder {
   net::Rpc& rpc_;
   Env& env_;
   uint64_t next_serial_;
+  Archive archive_;
   std::map<Share, Held> held_;
   std::map<NodeId, Arriving> arriving_;  // By owner.
 };

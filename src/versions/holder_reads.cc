@@ -58,7 +58,9 @@ template <class Request>
 typename Request::Reply Holder::read(const Request& request) {
   Held& found = held(request.share);
   if (std::is_same_v<Request, ReadPage>) found.exported_until = env_.now() + kExportLease;
-  return unlocked(env_, [&request, rows = found.rows] { return answer(rows, request); });
+  const std::shared_ptr<Archive::Entry> archived = found.archived;
+  const factors::Rows rows = archived ? archive_.load(archived) : found.rows;
+  return unlocked(env_, [&] { return answer(rows, request); });
 }
 
 template ReadRows::Reply Holder::read(const ReadRows&);

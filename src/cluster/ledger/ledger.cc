@@ -81,6 +81,12 @@ std::vector<uint64_t> Ledger::expired_pins() const {
   return expired;
 }
 
+bool Ledger::is_only_pinned(Version version) const {
+  const auto found = state_.versions.find(version);
+  return found != state_.versions.end() && found->second.pins > 0 &&
+         version != state_.latest_version() && times_.at(version).keep_until < env_.now();
+}
+
 Time Ledger::learnt_at(Version version) const { return times_.at(version).learnt_at; }
 
 std::optional<Duration> Ledger::staleness(StripeNumber through) const {

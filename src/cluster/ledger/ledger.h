@@ -50,6 +50,7 @@ class Ledger : private consensus::StateMachine {
   // By this node's clock, which never runs ahead of the promise made to readers.
   std::vector<Version> expired_versions() const;
   std::vector<uint64_t> expired_pins() const;  // As Advance::run_out lists them.
+  bool is_only_pinned(Version version) const;
   Time learnt_at(Version version) const;
 
   // An upper bound on how long ago any batch in a stripe after `through` was acknowledged. It is

@@ -1,0 +1,41 @@
+// Times the batch book at its full size: an admission, a snapshot, and a version's coverage.
+
+#include <fmt/format.h>
+
+#include "cluster/ledger/batch_book.h"
+
+namespace tidecp::ledger {
+namespace {
+
+double milliseconds(auto work) {
+  const Time start = std::chrono::steady_clock::now();
+  work();
+  return 1000 * to_seconds(std::chrono::steady_clock::now() - start);
+}
+
+void measure(uint64_t producers) {
+  constexpr uint64_t kBatches = 3'249'000;  // Just before the book forgets some.
+  constexpr uint64_t kBatchesInVersion = 50;
+  BatchBook book;
+  double slowest = 0;
+  for (uint64_t i = 0; i < kBatches; ++i) {
+    const BatchStub batch{{fmt::format("sensor-{}", i % producers), i / producers}, mix(i), 10'000};
+    const Version version = 1 + i / kBatchesInVersion;
+    slowest = std::max(slowest, milliseconds([&] { book.admit(batch, version, version - 1); }));
+  }
+  Bytes snapshot;
+  const double encoding = milliseconds([&] { snapshot = wire::encode(book); });
+  constexpr Version kLatest = kBatches / kBatchesInVersion;
+  fmt::print("{} producers: slowest admission {:.1f} ms, snapshot {:.1f} MB in {:.1f} ms, ",
+             producers, slowest, snapshot.size() / 1e6, encoding);
+  fmt::print("coverage {:.3f} ms whole and {:.3f} ms from the version before\n",
+             milliseconds([&] { book.coverage(kLatest); }),
+             milliseconds([&] { book.coverage(kLatest, kLatest - 1); }));
+}
+
+}  // namespace
+}  // namespace tidecp::ledger
+
+int main() {
+  for (const uint64_t producers : {10, 20'000}) tidecp::ledger::measure(producers);
+}

@@ -1,0 +1,154 @@
+"""What an acknowledgement says, what the ledger lets grow, and pins."""
+
+import math
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.record import Json
+from promises.transport import Reply
+from promises.workload import FIRST_HOUR, HEADER
+from trial import StartCluster
+
+YEAR_2100 = 4_102_444_800
+
+
+def rows(count: int, seconds: int, seed: int = 0) -> str:
+    """Distinct cells among a few thousand labels."""
+    cells = random.Random(seed).sample(range(1 << 32), count)
+    return "".join(
+        f"10.0.{c >> 28}.{c >> 20 & 255},10.1.{c >> 16 & 15}.{c >> 8 & 255},{c & 255},{seconds},1\n" for c in cells
+    )
+
+
+def ask(cluster: Cluster, method: str, path: str, body: str | None = None) -> Reply:
+    """Through any node, until the outcome is known."""
+
+    def attempt() -> Reply | None:
+        reply = cluster.transport.request(method, random.choice(cluster.running()).url + path, body)
+        return reply if 200 <= reply.status < 500 else None
+
+    return eventually(f"an answer to {path}", attempt)
+
+
+def put(cluster: Cluster, batch: str, lines: str) -> Reply:
+    return ask(cluster, "PUT", f"/v1/batches/{batch}", f"{HEADER}\n{lines}")
+
+
+def latest(cluster: Cluster, least: int = 1, query: str = "") -> Json:
+    def attempt() -> Json | None:
+        document = ask(cluster, "GET", f"/v1/versions/latest{query}").json()
+        return document if document.get("version", 0) >= least else None
+
+    return eventually(f"version {least}", attempt)
+
+
+def test_an_acknowledgement_counts_the_rows_outside_the_window(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, "--retain-hours", 2, rank=2)
+    now = FIRST_HOUR + 100 * 3600
+    first = put(cluster, "p/0", rows(50, now) + rows(70, YEAR_2100)).json()
+    assert (first["entries"], first["outside_window"], first["ahead_of_clock"]) == (120, 70, 70)
+    eventually("a window", lambda: latest(cluster)["window_start"] == now - 3600)
+
+    mixed = rows(3, now - 2 * 3600) + rows(5, now - 3600) + rows(7, YEAR_2100) + rows(2, int(time.time()) + 14 * 3600)
+    ack = put(cluster, "p/1", mixed).json()
+    assert (ack["entries"], ack["outside_window"], ack["ahead_of_clock"]) == (17, 10, 7)
+    assert put(cluster, "p/1", mixed).json() == ack
+    assert put(cluster, "p/1", mixed + rows(1, YEAR_2100, seed=1)).status == 409
+    last = put(cluster, "p/2", rows(5000, YEAR_2100)).json()
+    assert last["outside_window"] == 5000
+
+    for _ in ("before", "after a replay of the log"):
+        document = latest(cluster, last["version"])
+        assert (document["nonzeros"], document["window_start"]) == (50 + 5 + 2, now - 3600)
+        kill(cluster.nodes)
+        start(cluster.nodes)
+        last = put(cluster, f"p/{last['seq'] + 1}", "").json()
+
+
+def fill(cluster: Cluster, seconds: int) -> None:
+    """Until a refusal has lasted for two seconds, since a shorter one may be due to a refresh."""
+    seq, accepted_at = 0, time.monotonic()
+    while time.monotonic() < accepted_at + 2:
+        if put(cluster, f"surge/{seq}", rows(20_000, seconds, seq)).status == 200:
+            seq, accepted_at = seq + 1, time.monotonic()
+
+
+def test_later_hours_get_into_a_cluster_that_a_surge_has_filled(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--retain-hours", 3, "--memory-limit-mb", 80, rank=2)
+    fill(cluster, FIRST_HOUR)
+    for hour in (1, 2, 3):
+        lines = rows(2000, FIRST_HOUR + hour * 3600)
+        eventually(f"hour {hour}", lambda: put(cluster, f"later/{hour}", lines).status == 200)  # noqa: B023
+    eventually("the surge to expire", lambda: latest(cluster)["nonzeros"] == 6000)
+    eventually("the refusal to end", lambda: not latest(cluster)["staleness"]["refusing"])
+
+
+def test_a_surge_expires_in_time_though_no_later_row_comes(start_cluster: StartCluster) -> None:
+    """A collector that sends in order never gets past the batch that was refused."""
+    cluster = start_cluster(1, "--retain-hours", 1 / 3600, "--bin-seconds", 2, "--memory-limit-mb", 80, rank=2)
+    seq = 0
+
+    def finds_the_window_moved() -> bool:
+        nonlocal seq
+        reply = put(cluster, f"surge/{seq}", rows(50_000, FIRST_HOUR, seq))
+        seq += reply.status == 200
+        return reply.json().get("outside_window") == 50_000
+
+    eventually("the surge to expire", finds_the_window_moved)
+    assert latest(cluster)["nonzeros"] == 0
+
+
+def test_covers_can_be_narrowed_and_timestamps_as_seq_reach_a_limit(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    seqs = [FIRST_HOUR + 10 * i for i in range(10_000)]
+    with ThreadPoolExecutor(64) as pool:
+        assert {reply.status for reply in pool.map(lambda seq: put(cluster, f"clock/{seq}", ""), seqs)} == {200}
+    refusal = put(cluster, f"clock/{seqs[-1] + 10}", "")
+    assert refusal.status == 400
+    assert f"consecutively, going on from {seqs[-1] + 1}" in refusal.text
+    assert [put(cluster, f"clock/{seq}", "").status for seq in (seqs[0], seqs[-1] + 1)] == [200, 200]
+
+    version = put(cluster, "other/0", rows(1, FIRST_HOUR)).json()["version"]
+    assert len(latest(cluster, version)["covers"]["clock"]) == 10_000
+    assert latest(cluster, query="?producer=other")["covers"] == {"other": [[0, 0]]}
+    assert "covers" not in latest(cluster, query="?covers=false")
+
+
+def test_staleness_after_a_restart_of_all_is_a_bound_or_unknown(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=32)
+    latest(cluster, put(cluster, "p/0", rows(1000, FIRST_HOUR)).json()["version"])
+    ack = put(cluster, "p/1", rows(300_000, FIRST_HOUR, seed=1))
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    reply = ask(cluster, "GET", "/v1/versions/latest")
+    staleness, header = reply.json()["staleness"], float(reply.headers["tidecp-staleness-seconds"])
+    if staleness["batches_behind"]:
+        assert (staleness["seconds"], header) == (None, math.inf)
+    assert latest(cluster, ack.json()["version"])["staleness"]["seconds"] < time.monotonic() - ack.start
+
+
+def test_400_analysts_pin_a_version_each_and_release_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(2, rank=2)
+    pins: dict[str, tuple[int, str, str]] = {}
+    for seq in range(400):
+        version = put(cluster, f"p/{seq}", rows(3, FIRST_HOUR, seq)).json()["version"]
+        while ask(cluster, "GET", f"/v1/versions/{version}").status != 200:
+            pass
+        reply = ask(cluster, "POST", "/v1/versions/latest/pin?seconds=3600")
+        assert reply.json()["version"] >= version
+        path = f"/v1/versions/{reply.json()['version']}/factors/src"
+        pins[reply.headers["tidecp-pin"]] = seq, path, ask(cluster, "GET", path).text
+    assert len({path for _, path, _ in pins.values()}) == 400
+    put(cluster, "last/0", rows(3, FIRST_HOUR))
+
+    def files() -> int:
+        return sum(len(list(node.folder.glob("pinned-*"))) for node in cluster.nodes)
+
+    eventually("both nodes to move both halves of each version to disk", lambda: files() >= 4 * 400)
+    for name, (seq, path, text) in pins.items():
+        assert ask(cluster, "GET", path).text == text
+        assert ask(cluster, "GET", path.removesuffix("/factors/src")).json()["covers"] == {"p": [[0, seq]]}
+        assert ask(cluster, "DELETE", f"/v1/pins/{name}").status == 200
+    eventually("the last version to expire", lambda: ask(cluster, "GET", path).status == 410)
