@@ -34,10 +34,11 @@ read barrier that starts at local time t, and then shows no stripe after s, prov
 stripe was acknowledged after t. Each node confirms five times a second (every 2 s at 1,000 nodes)
 and on every read, and keeps the latest t for each s. That overstates staleness by at most one
 period, and never understates it. A node that booted after a version was overtaken asks its peers.
-If none has a clock that spans the gap, it reports the age of Unix time, the only bound it has.
+If none has a clock that spans the gap, it reports that the staleness is unknown. Until 0.4.0 it gave the age of Unix time,
+which was a true bound that people took for a fault.
 
 ## Remembering batches
 
 A resend with other content must get 409, which needs a digest for each batch: 13 million a day at
 150 batches a second, on every node. The ledger keeps digests for the newest million batches, and
-ids for ever as ranges. An older resend gets 200 and has no effect.
+ids for ever as ranges. An older resend got 200 and had no effect, which [lost rows](ledger.md#reused-ids).

@@ -1,9 +1,13 @@
 """What an acknowledgement says, what the ledger lets grow, and pins."""
 
+import itertools
 import math
 import random
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
@@ -49,7 +53,7 @@ def test_an_acknowledgement_counts_the_rows_outside_the_window(start_cluster: St
     now = FIRST_HOUR + 100 * 3600
     first = put(cluster, "p/0", rows(50, now) + rows(70, YEAR_2100)).json()
     assert (first["entries"], first["outside_window"], first["ahead_of_clock"]) == (120, 70, 70)
-    eventually("a window", lambda: latest(cluster)["window_start"] == now - 3600)
+    eventually("a window", lambda: bool(latest(cluster)["window_start"] == now - 3600))
 
     mixed = rows(3, now - 2 * 3600) + rows(5, now - 3600) + rows(7, YEAR_2100) + rows(2, int(time.time()) + 14 * 3600)
     ack = put(cluster, "p/1", mixed).json()
@@ -67,36 +71,35 @@ def test_an_acknowledgement_counts_the_rows_outside_the_window(start_cluster: St
         last = put(cluster, f"p/{last['seq'] + 1}", "").json()
 
 
-def fill(cluster: Cluster, seconds: int) -> None:
-    """Until a refusal has lasted for two seconds, since a shorter one may be due to a refresh."""
-    seq, accepted_at = 0, time.monotonic()
-    while time.monotonic() < accepted_at + 2:
-        if put(cluster, f"surge/{seq}", rows(20_000, seconds, seq)).status == 200:
-            seq, accepted_at = seq + 1, time.monotonic()
+def surge(cluster: Cluster) -> Iterator[Reply]:
+    """Spoofed sources in the first hour, from a collector that sends each batch until it is taken."""
+    for seq in itertools.count():
+        lines = "".join(f"2001:db8:{seq:x}::{host:x},10.0.0.1,80,{FIRST_HOUR},1\n" for host in range(20_000))
+        while (reply := put(cluster, f"surge/{seq}", lines)).status != 200:
+            yield reply
+        yield reply
 
 
 def test_later_hours_get_into_a_cluster_that_a_surge_has_filled(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, "--retain-hours", 3, "--memory-limit-mb", 80, rank=2)
-    fill(cluster, FIRST_HOUR)
+    cluster = start_cluster(1, "--retain-hours", 3, "--memory-limit-mb", 200, rank=2)
+    replies = surge(cluster)
+
+    def fill() -> None:
+        next(reply for reply in replies if "memory" in reply.text)
+
     for hour in (1, 2, 3):
-        lines = rows(2000, FIRST_HOUR + hour * 3600)
-        eventually(f"hour {hour}", lambda: put(cluster, f"later/{hour}", lines).status == 200)  # noqa: B023
-    eventually("the surge to expire", lambda: latest(cluster)["nonzeros"] == 6000)
-    eventually("the refusal to end", lambda: not latest(cluster)["staleness"]["refusing"])
+        fill()
+        assert put(cluster, f"later/{hour}", rows(500, FIRST_HOUR + hour * 3600)).status == 200
+    eventually("the surge to expire", lambda: next(replies).json().get("outside_window") == 20_000)
+    assert latest(cluster)["nonzeros"] == 1500
 
 
 def test_a_surge_expires_in_time_though_no_later_row_comes(start_cluster: StartCluster) -> None:
     """A collector that sends in order never gets past the batch that was refused."""
-    cluster = start_cluster(1, "--retain-hours", 1 / 3600, "--bin-seconds", 2, "--memory-limit-mb", 80, rank=2)
-    seq = 0
-
-    def finds_the_window_moved() -> bool:
-        nonlocal seq
-        reply = put(cluster, f"surge/{seq}", rows(50_000, FIRST_HOUR, seq))
-        seq += reply.status == 200
-        return reply.json().get("outside_window") == 50_000
-
-    eventually("the surge to expire", finds_the_window_moved)
+    cluster = start_cluster(1, "--retain-hours", 1 / 3600, "--bin-seconds", 2, "--memory-limit-mb", 200, rank=2)
+    replies = surge(cluster)
+    next(reply for reply in replies if "memory" in reply.text)
+    eventually("the surge to expire", lambda: next(replies).json().get("outside_window") == 20_000)
     assert latest(cluster)["nonzeros"] == 0
 
 
@@ -152,3 +155,18 @@ def test_400_analysts_pin_a_version_each_and_release_it(start_cluster: StartClus
         assert ask(cluster, "GET", path.removesuffix("/factors/src")).json()["covers"] == {"p": [[0, seq]]}
         assert ask(cluster, "DELETE", f"/v1/pins/{name}").status == 200
     eventually("the last version to expire", lambda: ask(cluster, "GET", path).status == 410)
+
+
+@pytest.mark.parametrize(("values", "counts"), [("log1p", (0.1, 0.7, 1e-3)), ("count", (0.1, 0.2, -0.3, 1e9, -1e9))])
+def test_fractions_pass_the_check_of_a_recovery(start_cluster: StartCluster, values: str, counts: tuple[float]) -> None:
+    """A replay adds them in other groups than the rounds did, so its sums are rounded otherwise."""
+    cluster = start_cluster(3, "--modes", 3, "--values", values, rank=2)
+    rng = random.Random(1)
+    for seq in range(45):
+        cells = [f"{rng.randrange(20)},{rng.randrange(9)},{rng.randrange(9)},{rng.choice(counts)}" for _ in range(500)]
+        ack = ask(cluster, "PUT", f"/v1/batches/p/{seq}", "\n".join(["mode1,mode2,mode3,value", *cells])).json()
+        latest(cluster, ack["version"])
+        if seq % 20 == 19:
+            kill(cluster.nodes)
+            start(cluster.nodes)
+    assert not any("differ" in node.log.read_text() for node in cluster.nodes)

@@ -79,6 +79,7 @@ class Writer {
     }
   }
 
+  void reserve(size_t bytes) { out_.reserve(bytes); }
   size_t size() const { return out_.size(); }
   Bytes take() { return std::move(out_); }
 

@@ -11,8 +11,12 @@ namespace {
 constexpr Duration kExpirySlack = 2s;
 
 template <class T>
-Bytes encode(const T& value) {
-  return wire::encode(kFormat) + wire::encode(value);
+Bytes encode(const T& value, size_t expected_bytes = 0) {
+  wire::Writer writer;
+  writer.reserve(expected_bytes);
+  writer.put(kFormat);
+  writer.put(value);
+  return writer.take();
 }
 
 }  // namespace
@@ -144,10 +148,16 @@ void Ledger::set_members(uint64_t /*index*/, const std::vector<consensus::Member
   state_.set_members(members);
 }
 
-Bytes Ledger::snapshot() { return encode(state_); }
+// The node's lock is held meanwhile, and growing the buffer would take most of the time.
+Bytes Ledger::snapshot() {
+  Bytes bytes = encode(state_, 2 * snapshot_bytes_);
+  snapshot_bytes_ = bytes.size();
+  return bytes;
+}
 
 void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {
   state_ = decode<State>(snapshot, upgrade_snapshot);
+  snapshot_bytes_ = snapshot.size();
   times_.clear();
   for (const Version version : std::views::keys(state_.versions)) {
     times_[version] = {env_.now(), promised_until(kUnpinnedLife)};

@@ -77,6 +77,7 @@ class Ledger : private consensus::StateMachine {
   net::Rpc& rpc_;
   Env& env_;
   State state_;
+  size_t snapshot_bytes_ = 0;  // Of the last one.
   std::map<Version, Times> times_;
   std::map<std::string, Time> pinned_until_;
   std::map<StripeNumber, Time> complete_at_;  // No later stripe had been admitted at that time.

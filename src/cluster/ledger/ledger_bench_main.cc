@@ -23,11 +23,15 @@ void measure(uint64_t producers) {
     const Version version = 1 + i / kBatchesInVersion;
     slowest = std::max(slowest, milliseconds([&] { book.admit(batch, version, version - 1); }));
   }
-  Bytes snapshot;
-  const double encoding = milliseconds([&] { snapshot = wire::encode(book); });
+  const double growing = milliseconds([&] { wire::encode(book); });
+  wire::Writer snapshot;
+  snapshot.reserve(size_t{64} << 20);
+  const double encoding = milliseconds([&] { snapshot.put(book); });
   constexpr Version kLatest = kBatches / kBatchesInVersion;
-  fmt::print("{} producers: slowest admission {:.1f} ms, snapshot {:.1f} MB in {:.1f} ms, ",
-             producers, slowest, snapshot.size() / 1e6, encoding);
+  fmt::print(
+      "{} producers: slowest admission {:.1f} ms, snapshot {:.1f} MB in {:.1f} ms ({:.1f} if its "
+      "buffer grows), ",
+      producers, slowest, snapshot.size() / 1e6, encoding, growing);
   fmt::print("coverage {:.3f} ms whole and {:.3f} ms from the version before\n",
              milliseconds([&] { book.coverage(kLatest); }),
              milliseconds([&] { book.coverage(kLatest, kLatest - 1); }));
