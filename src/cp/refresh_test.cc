@@ -86,6 +86,30 @@ TEST(Verify, FailsIfNoRefitExplainsAnything) {
   EXPECT_EQ((Verification{.fit = 0.2, .continued = 0.2, .seeded = 0.4}.ratio()), 0.5);
 }
 
+// Each hour of the scan has longer fibers than any community, and the scan has 93% of the energy.
+TEST_P(RefreshTest, ASlowScanDoesNotHideStrongerCommunities) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Replay replay({.settings = {.rank = 6, .effort = 0}, .members = GetParam(), .seed = seed});
+    tensor::Entries flows(4);
+    for (uint64_t hour = 0; hour < 20; ++hour) {
+      for (uint64_t i = 0; i < 2000; ++i) {
+        flows.append(
+            {key(1), key(10'000 + i + 2000 * hour), key(1000 + 10 * hour + i % 10), key(hour)}, 1);
+      }
+      for (uint64_t community = 1; community <= 6; ++community) {
+        for (uint64_t i = 0; i < 24; ++i) {
+          flows.append(
+              {key(100 * community + i / 4), key(100 * community + i % 4), key(443), key(hour)}, 1);
+        }
+      }
+    }
+    replay.ingest(flows);
+    for (uint64_t first = 100; first <= 600; first += 100) {
+      EXPECT_NEAR(predicted(replay, {key(first), key(first), key(443), key(7)}), std::log(2), 0.01);
+    }
+  }
+}
+
 TEST_P(RefreshTest, AHugeCountAmongOrdinaryOnesIsFitted) {
   Replay replay(setup(4, GetParam()));
   for (int hour = 0; hour < 6; ++hour) {
