@@ -114,8 +114,9 @@ Index Log::members_index() const {
 }
 
 Electorate Log::electorate(Index commit) const {
-  for (size_t i = configurations_.size(); i-- > 0 && configurations_[i] > commit;) {
-    const Members& before = members_at(configurations_[i] - 1);
+  for (auto index = configurations_.rbegin(); index != configurations_.rend() && *index > commit;
+       ++index) {
+    const Members& before = members_at(*index - 1);
     // A disk has no incarnations before its cluster's first commit by this rule. What it did before
     // that was under the rule of an earlier release, which did not store its commit index.
     if (std::ranges::all_of(before, [](const Member& one) { return one.incarnation == 0; })) break;

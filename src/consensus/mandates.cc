@@ -83,7 +83,7 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     return rpc_.call(best->first, order, 4 * timing.longest_election_timeout() + timing.patience);
   }
 
-  const Shortfall sorted = sort_voters(electorate, [&](NodeId id) {
+  Shortfall sorted = sort_voters(electorate, [&](NodeId id) {
     const auto account = accounts.find(id);
     return account == accounts.end() ? nullptr : &account->second.voice;
   });
