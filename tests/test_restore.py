@@ -134,12 +134,12 @@ def test_a_backup_is_restored(begin: Begin, size: int, copies_lost: int) -> None
     later = [put for put in story.client.record.puts[len(record_then.puts) :] if put.status == 200]
     numbers = {read.version for read in story.client.record.reads}
 
-    for _ in range(2):
-        kill(hosts)
+    for stop in (kill, reboot):
+        stop(hosts)
         for host in hosts:
-            host.wipe()
+            subprocess.run(["find", host.folder, "-mindepth", "1", "-delete"], check=True)
         for host in hosts[copies_lost:]:
-            subprocess.run(["cp", "-a", host.folder.with_suffix(".backup"), host.folder], check=True)
+            subprocess.run(["cp", "-a", f"{host.folder}.backup/.", host.folder], check=True)
         start(hosts)
         await_complaint(story, hosts[-1], "tidecp resume")
         resume(story, hosts[-1])

@@ -118,7 +118,11 @@ void Nemesis::bring_back_a_machine() {
     lose(sides.victim, random_.chance(0.5) ? Loss::kEmptied : any_loss(), first);
     cluster_.start(sides.victim);
   }
-  demand_convergence(cluster_, clients_);
+  const auto taken_over = [this] {
+    return admin_.is_idle() && nodes_up(cluster_) == cluster_.members();
+  };
+  require(cluster_.world().run_until(taken_over, 600s, 250ms), "node {}'s new machine is not up",
+          sides.victim);
   forget_a_batch(sides, Loss::kReturned, first);
   isolate_for_a_while(sides.holders);
   cluster_.mark("a machine that was replaced came back");
