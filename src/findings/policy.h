@@ -60,9 +60,9 @@ struct Policy {
   uint64_t most_quickly_counted_cells = 1'000'000;
   Duration quick_interval = 2s;
 
-  // A full survey costs a worker about 20 ns for each of its cells, so this keeps it to 3% of a
+  // A full survey costs a worker about 20 ns for each of its cells, so this keeps it to 1% of a
   // core.
-  Duration full_rest_per_cell = 600ns;
+  Duration full_rest_per_cell = 2us;
   Duration least_full_rest = 2s;
   int idle_haste = 10;                // It rests this many times less once no entries come.
   double full_survey_growth = 0.125;  // So many entries for each cell pay for one at a new bin.

@@ -18,9 +18,25 @@ bool is_split(const tensor::Tile& tile, Key source) {
   return !tile.range.contains(slice.first) || !tile.range.contains(slice.last);
 }
 
+tensor::LabelSet crowded(const tensor::Labels& destinations) {
+  std::vector<uint8_t> hosts(std::bit_ceil(destinations.size() / 8 + 64));
+  const auto hosts_beside = [&](size_t index) -> uint8_t& {
+    return hosts[hash(network_of(destinations[index])) & (hosts.size() - 1)];
+  };
+  for (size_t index = 0; index < destinations.size(); ++index) {
+    uint8_t& count = hosts_beside(index);
+    count += count < kPolicy.hosts_in_network;
+  }
+  tensor::LabelSet set(destinations.size());
+  for (size_t index = 0; index < destinations.size(); ++index) {
+    if (hosts_beside(index) == kPolicy.hosts_in_network) set.insert(index);
+  }
+  return set;
+}
+
 SourceCounter::SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
-                             size_t fibres)
-    : tile_(tile), labels_(labels), density_(std::bit_ceil(fibres / 8 + 64)) {}
+                             size_t fibres, const tensor::LabelSet* crowded)
+    : tile_(tile), labels_(labels), crowded_(crowded), density_(std::bit_ceil(fibres / 8 + 64)) {}
 
 void SourceCounter::begin(Index source) {
   source_ = source;
@@ -78,6 +94,7 @@ void SourceCounter::screen_port(const Fibre& fibre) {
   }
   if (lead_ == 0) leading_port_ = fibre.port;
   lead_ += fibre.port == leading_port_ ? 1 : -1;
+  if (crowded_ != nullptr && !crowded_->contains(fibre.dst)) return;
 
   const uint64_t spot =
       hash(network_of(labels_[kDst][fibre.dst]), uint64_t{source_} << 32 | fibre.port);

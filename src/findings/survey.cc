@@ -81,9 +81,10 @@ Surveyed full_survey(Team& team, const tensor::CellStore& store, uint64_t bin_se
   const std::vector<tensor::Labels> labels = store.labels();
   const std::vector<tensor::Tile>& tiles = store.tiles();
   CallerCounter callers(labels, bin_seconds, tiles.size());
+  const tensor::LabelSet swept = crowded(labels[flows::kDst]);
   std::vector<Report> reports(tiles.size() + 1);
   parallel_for(tiles.size(), [&](size_t i, int /*slot*/) {
-    SourceCounter counter(tiles[i], labels, tiles[i].nonzeros());
+    SourceCounter counter(tiles[i], labels, tiles[i].nonzeros(), &swept);
     std::optional<Index> source;
     const auto finish = [&] {
       if (source) reports[i].add_source(tiles[i], labels[flows::kSrc][*source], counter.finish());
@@ -124,7 +125,7 @@ Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Ke
           slice.first > tile.range.last) {
         continue;
       }
-      if (!counter) counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells);
+      if (!counter) counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, nullptr);
       reports[i].add_source(tile, sources[s], count_quickly(tile, indexes[s], *counter));
     }
   });
