@@ -31,8 +31,9 @@ class Signal {
   // Returns true when notified, which may be spurious, and false at the deadline.
   virtual bool wait(Time deadline) = 0;
 
-  // Waits until `ready()` or the deadline, and returns `ready()`.
-  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
+  // Waits until `ready()` or the deadline, and returns `ready()`. Whichever task holds the lock may
+  // call `ready`, so it must neither wait nor change anything.
+  virtual bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
     while (!ready()) {
       if (!wait(deadline)) return ready();
     }

@@ -33,29 +33,52 @@ struct NodeLock::Sleeper {
 
   sem_t semaphore{};
   bool notified = false;
+  const absl::FunctionRef<bool()>* ready = nullptr;  // If set, it is woken only once this holds.
+  std::weak_ptr<Sleepers> home;                      // The waiters of its signal.
+
+  bool is_ready() const {
+    try {
+      return ready == nullptr || (*ready)();
+    } catch (...) {
+      return true;  // It will meet the exception itself.
+    }
+  }
 };
 
 // A std::condition_variable would wake its waiter only for it to block on the notifier's lock. Here
-// the wake-up comes when that lock is released.
+// the wake-up comes when that lock is released, and only to those whose conditions then hold. Every
+// batch under way waits on the ledger's signal, and most records concern none of them.
 class NodeLock::Condition final : public Signal {
  public:
   explicit Condition(NodeLock& lock) : lock_(lock) {}
 
   void notify() override {
     check(lock_.held(), "a signal is notified under the lock");
-    for (auto& waiter : waiters_) {
+    for (auto& waiter : *waiters_) {
       waiter->notified = true;
       lock_.to_wake_.push_back(std::move(waiter));
     }
-    waiters_.clear();
+    waiters_->clear();
   }
 
-  bool wait(Time deadline) override {
+  bool wait(Time deadline) override { return wait(deadline, nullptr); }
+
+  bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) override {
+    while (!ready()) {
+      if (!wait(deadline, &ready)) return ready();
+    }
+    return true;
+  }
+
+ private:
+  bool wait(Time deadline, const absl::FunctionRef<bool()>* ready) {
     thread_local const auto self = std::make_shared<Sleeper>();
     NodeLock& lock = lock_;  // The signal may be destroyed once it has notified.
     check(lock.held(), "a task waits under the lock");
     self->notified = false;
-    waiters_.push_back(self);
+    self->ready = ready;
+    self->home = waiters_;
+    waiters_->push_back(self);
     lock.asleep_.insert(self.get());
     while (!self->notified && !lock.stopped_) {
       const Time now = boot_time();
@@ -63,14 +86,13 @@ class NodeLock::Condition final : public Signal {
       lock.unlocked([&] { self->sleep(std::min<Duration>(deadline - now, 1min)); });
     }
     lock.asleep_.erase(self.get());
-    if (!self->notified) std::erase(waiters_, self);
+    if (!self->notified) std::erase(*waiters_, self);
     if (lock.stopped_) throw Stopped();
     return self->notified;
   }
 
- private:
   NodeLock& lock_;
-  std::vector<std::shared_ptr<Sleeper>> waiters_;
+  const std::shared_ptr<Sleepers> waiters_ = std::make_shared<Sleepers>();
 };
 
 std::unique_ptr<Signal> NodeLock::make_signal() { return std::make_unique<Condition>(*this); }
@@ -102,7 +124,14 @@ void NodeLock::lock() {
 }
 
 void NodeLock::unlock() {
-  const auto sleepers = std::exchange(to_wake_, {});
+  Sleepers sleepers = std::exchange(to_wake_, {});
+  std::erase_if(sleepers, [](const std::shared_ptr<Sleeper>& sleeper) {
+    const auto home = sleeper->home.lock();
+    if (!home || sleeper->is_ready()) return false;
+    sleeper->notified = false;
+    home->push_back(sleeper);
+    return true;
+  });
   owner_.store({}, std::memory_order_relaxed);
   mutex_.unlock();
   for (const auto& sleeper : sleepers) sem_post(&sleeper->semaphore);

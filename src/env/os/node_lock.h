@@ -27,6 +27,7 @@ class NodeLock {
  private:
   class Condition;
   struct Sleeper;
+  using Sleepers = std::vector<std::shared_ptr<Sleeper>>;
 
   bool held() const { return owner_.load(std::memory_order_relaxed) == std::this_thread::get_id(); }
   void lock();
@@ -35,7 +36,7 @@ class NodeLock {
   std::mutex mutex_;
   std::atomic<std::thread::id> owner_;
   absl::flat_hash_set<Sleeper*> asleep_;
-  std::vector<std::shared_ptr<Sleeper>> to_wake_;
+  Sleepers to_wake_;
   bool stopped_ = false;
 };
 
