@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxUncommittedBytes = 16 << 20;
 constexpr size_t kMaxReads = 8 * kMaxNodes;
+constexpr Duration kSharedReadGap = 15ms;
 constexpr size_t kMaxSnapshotsInFlight = 4;
 constexpr double kSlowestSnapshotBytesPerSecond = 1e6;
 
@@ -66,6 +67,7 @@ void Leader::hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up) {
 
 void Leader::receive(NodeId from, const ReadRequest& request) {
   if (reads_.size() >= kMaxReads) return;
+  if (std::exchange(last_reader_, from) != from) readers_alternated_at_ = replica_.now;
   reads_.push_back({from, {request, std::max(replica_.commit, first_index_)}, beat_ + 1});
 }
 
@@ -101,7 +103,11 @@ bool Leader::step() {
 }
 
 Time Leader::wake_at() const {
-  return beat_at_ + (read_needs_beat() ? timing_.read_gap : timing_.heartbeat);
+  if (!read_needs_beat()) return beat_at_ + timing_.heartbeat;
+  // A beat is a message to and from every node. So while several nodes have readers, they share
+  // beats.
+  const bool shared = readers_alternated_at_ + kSharedReadGap >= beat_at_;
+  return beat_at_ + std::max(timing_.read_gap, shared ? kSharedReadGap : 0s);
 }
 
 bool Leader::read_needs_beat() const {

@@ -84,6 +84,8 @@ class Leader {
   uint64_t confirmed_beat_ = 0;
   Time beat_at_;
   std::deque<Read> reads_;
+  NodeId last_reader_ = replica_.self;
+  Time readers_alternated_at_ = Time::min();
 };
 
 }  // namespace tidecp::consensus
