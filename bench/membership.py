@@ -1,6 +1,6 @@
 """Measures the disk's peak in a load, and then freshness in three stretches: normal, a join, and that node's removal.
 
-    python3 bench/membership.py build/tidecp [--nodes 9] [--preload 140000000] [--control] [--bulk-load]
+    python3 bench/membership.py build/tidecp [--nodes 9] [--preload 140000000] [--control]
 
 With --control no node joins, which shows what the same stretches of the stream cost by themselves. Flags that it does
 not know go to every node.

@@ -1,4 +1,4 @@
-"""Nodes with `--bulk-load` fail while rounds run ahead of the published version.
+"""Nodes fail while rounds run ahead of the published version.
 
 They run only with `--backlog-entries`, since a backlog takes millions of entries.
 """
@@ -44,7 +44,7 @@ def test_a_bulk_load_survives(
 ) -> None:
     entries = pytestconfig.getoption("backlog_entries") or pytest.skip("give --backlog-entries")
     bodies = generated_batches(entries, BATCH_ENTRIES, "--seed", pytestconfig.getoption("soak_seed"))
-    cluster = start_cluster(3, "--bulk-load", transport=Transport(timeout=30))
+    cluster = start_cluster(3, transport=Transport(timeout=30))
     trial = Trial(cluster, READERS)
     try:
         with ThreadPoolExecutor(CONNECTIONS) as pool:

@@ -127,10 +127,11 @@ def test_an_export_covers_what_was_just_acknowledged(start_cluster: StartCluster
         assert json.loads((tmp_path / "out" / "version.json").read_text())["covers"] == {"p": [[0, seq]]}
 
 
-def test_bulk_load_reaches_every_node_and_still_publishes_a_trickle(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(3, "--bulk-load", "--log-level", "debug")
+def test_a_long_freshness_reaches_every_node_and_still_publishes_a_trickle(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, "--freshness-seconds", 10, "--trust-rebooted-disks", "--log-level", "debug")
     for node in cluster.nodes:
-        assert node.argv[node.argv.index("--bulk-load") + 1].startswith("--")
+        assert node.argv[node.argv.index("--freshness-seconds") + 1] == "10"
+        assert node.argv[node.argv.index("--trust-rebooted-disks") + 1].startswith("--")
     client = Client(cluster.urls, cluster.transport)
     publish(client, "p", map(WORKLOAD.batch, range(6)))
     judge(cluster, client.record)

@@ -62,9 +62,9 @@ std::optional<Step> Conductor::decide(const Situation& now) {
     step.start_refresh = refreshes_.take_start(summary);
   }
   const bool between = !now.refreshing && !step.start_refresh && !step.window_check;
-  const bool loading = refreshes_.is_bulk_loading();
-  const bool held = now.checkpointing && !closed && !loading &&
-                    log_outruns_checkpoints(state, attempt_.version_entries());
+  const bool loading = refreshes_.is_loading();
+  const bool held =
+      now.checkpointing && !closed && log_outruns_checkpoints(state, attempt_.version_entries());
   if (!held && (!closed || step.finish_refresh || between)) {
     step.through = take_round(now.share.through);
   }

@@ -12,8 +12,7 @@ struct Options {
   uint64_t least_log_bytes = 32ULL << 20;  // A shorter log is never worth a checkpoint.
   uint64_t least_checkpoint_bytes = 2ULL << 20;  // From each worker, unless it has less in all.
   double refresh_effort = 1;
-  int refresh_rest = 2;    // Under a backlog, rounds get this many times as long as refreshes.
-  bool bulk_load = false;  // Under a lasting one, versions wait until the tensor has tripled.
+  int refresh_rest = 8;  // Under a backlog, rounds get up to this many times as long as refreshes.
 };
 
 }  // namespace tidecp::engine

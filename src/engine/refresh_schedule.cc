@@ -7,23 +7,11 @@
 namespace tidecp::engine {
 namespace {
 
-// A quick refresh is not worth putting off.
-constexpr Duration kLeastRest = 2s;
+// A backlog that is younger than this is only the tail of a stall.
+constexpr Duration kLeastBacklog = 1s;
 
-// What counts as a backlog, and how far rounds may then run ahead.
-struct Lead {
-  double admission;   // The least share of a full one.
-  Duration patience;  // It has ended if no admission follows a step for this long.
-  double growth;      // The most entries between refreshes, for each stored nonzero.
-};
-constexpr Lead kUsualLead{0.5, 1s, 0.25};
-constexpr Lead kBulkLead{ledger::PleaseAdmitMore::kLeastShare, 10s, 3};
-
-// However slowly a load grows the tensor, a version is due after this many refreshes' time.
-constexpr int kBulkRest = 20;
-
-// A stall leaves a large admission or two. This many in a row are a load.
-constexpr int kBulkAdmissions = 3;
+// The most entries between refreshes, for each stored nonzero. The disks hold them as log.
+constexpr double kMostGrowth = 0.5;
 
 }  // namespace
 
@@ -41,38 +29,37 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
 // Each must be followed by a version, or none might ever be published.
 bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
-  const Lead lead = is_bulk_loading() ? kBulkLead : kUsualLead;
-  return large_admissions_ > 0 && now < finished_at_ + rest() &&
-         now < last_step_at_ + lead.patience && entries_ < lead.growth * summary.nonzeros &&
+  const Duration age = backlog_.age(now).value_or(0s);
+  // It goes on without a refresh for no longer than it had lasted before the last one.
+  const Duration rest = std::min(age / 2, attempt_.site.options.refresh_rest * took_);
+  return age >= kLeastBacklog && now < finished_at_ + rest &&
+         entries_ < kMostGrowth * summary.nonzeros &&
          attempt_.state().latest_version() > finished_in_ &&
-         (is_bulk_loading() ||
-          !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries()));
+         !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries());
 }
 
-// For how long after a refresh the next may be put off.
-Duration RefreshSchedule::rest() const {
-  if (is_bulk_loading()) return std::max(kBulkRest * took_, kBulkLead.patience);
-  const Duration usual = attempt_.site.options.refresh_rest * took_;
-  return usual < kLeastRest ? Duration::zero() : usual;
-}
-
-bool RefreshSchedule::is_bulk_loading() const {
-  return attempt_.site.options.bulk_load && large_admissions_ >= kBulkAdmissions;
+// Skipping the model costs one full refresh. That is surely worth it only once the backlog has
+// lasted longer than refreshes take, so a short one never stops the versions of a large tensor.
+bool RefreshSchedule::is_loading() const {
+  return backlog_.age(attempt_.env().now()).value_or(0s) >
+         std::max(2 * longest_, 3 * kLeastBacklog);
 }
 
 void RefreshSchedule::note_admissions() {
-  const ledger::Catalog& catalog = attempt_.state().catalog;
+  const ledger::State& state = attempt_.state();
+  const ledger::Catalog& catalog = state.catalog;
+  if (state.published_through() == catalog.last()) backlog_.note_caught_up();
   if (admitted_ == catalog.last()) return;
-  const uint64_t entries =
-      catalog.entries(std::exchange(admitted_, catalog.last()), catalog.last());
-  const Lead lead = attempt_.site.options.bulk_load ? kBulkLead : kUsualLead;
-  const double large = lead.admission * attempt_.version_entries();
-  large_admissions_ = entries >= large ? std::min(large_admissions_ + 1, kBulkAdmissions) : 0;
+  const double entries =
+      catalog.entries(std::max(admitted_, catalog.oldest().through), catalog.last());
+  admitted_ = catalog.last();
+  backlog_.note_admission(attempt_.env().now(), entries / attempt_.version_entries());
 }
 
 void RefreshSchedule::note_finish() {
   finished_at_ = attempt_.env().now();
   took_ = finished_at_ - started_at_;
+  longest_ = std::max(longest_, took_);
   finished_in_ = attempt_.state().latest_version();
 }
 

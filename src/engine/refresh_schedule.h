@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cp/model.h"
+#include "engine/backlog.h"
 #include "engine/site.h"
 
 namespace tidecp::engine {
@@ -16,7 +17,9 @@ class RefreshSchedule {
 
   // Whether refreshes are put off for now, even behind a closed gate.
   bool yields_to_backlog(const cp::Summary& summary) const;
-  bool is_bulk_loading() const;
+
+  // Whether a backlog has lasted so long that rounds may leave the model to the next refresh.
+  bool is_loading() const;
 
   // Whether a refresh's new model should replay what it missed in the background.
   bool take_replay();
@@ -27,13 +30,11 @@ class RefreshSchedule {
   }
 
   void note_admissions();
-  void note_step() { last_step_at_ = attempt_.env().now(); }
+  void note_step() { backlog_.note_step(attempt_.env().now()); }
   void note_finish();
   void note_none_running();  // Though this step may start one.
 
  private:
-  Duration rest() const;
-
   const Attempt& attempt_;
   uint64_t entries_ = 0;      // Since the last refresh was started.
   uint64_t missed_ = 0;       // By the refresh in the background,
@@ -44,8 +45,8 @@ class RefreshSchedule {
   Duration took_{};                 // with its length
   Version finished_in_ = 0;         // and the latest version then.
   ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
-  int large_admissions_ = 0;  // The last ones, in a row.
-  Time last_step_at_;
+  Duration longest_{};  // Of all refreshes.
+  Backlog backlog_;
 };
 
 }  // namespace tidecp::engine

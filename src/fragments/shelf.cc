@@ -118,8 +118,7 @@ std::shared_ptr<Shelf::Volume> Shelf::create_volume(Era era) {
 bool Shelf::has_room(uint64_t bytes, Patience patience) {
   const uint64_t free = env_.disk().free_bytes();
   const uint64_t for_checkpoints =
-      options_.long_log ? used_bytes_
-                        : std::min(used_bytes_, used_bytes_ / 3 + options_.least_headroom_bytes);
+      std::min(used_bytes_, used_bytes_ / 3 + options_.least_headroom_bytes);
   const uint64_t headroom =
       patience == Patience::kQuick ? for_checkpoints + bytes + options_.reserve_bytes : 0;
   return free >= bytes + headroom + options_.reserve_bytes;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kCodedStripeBytes = size_t{12} << 20;
 constexpr int kConcurrentWrites = 3;
+constexpr Duration kLingerPerNode = 20ms;
+constexpr Duration kMostLinger = 160ms;
 constexpr Duration kMostCached = 60s;  // After that, a round reads a stripe from the log.
 constexpr double kMostUsualExpansion = 9;
 constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
@@ -60,13 +62,26 @@ void StripeWriter::pack_forever() {
     ++writes_under_way_;
     env_.spawn([this, tickets = std::move(tickets)] { carry(tickets); });
 
-    // A stripe costs a message to every node and a sync on each, so let the next one fill.
-    if (unpacked_.empty()) {
-      const Duration linger = 2ms + 400us * ledger_.state().roster.members.size();
-      wake_->wait_until(env_.now() + 25ms, [this] { return waiting_.empty(); });
-      if (!waiting_.empty()) env_.sleep(linger);
-    }
+    if (unpacked_.empty()) linger(expansion);
   }
+}
+
+// A stripe costs a message to every node and a sync on each, so the next one fills for as long as
+// this one waits to be admitted. Writers draw their limits at random, or the leader would take
+// their common silence for the end of the stream.
+void StripeWriter::linger(double expansion) {
+  const size_t nodes = ledger_.state().roster.members.size();
+  const Duration usual = std::min(kLingerPerNode * static_cast<int64_t>(nodes), kMostLinger);
+  const auto unpacked_bytes = [&] {
+    size_t bytes = 0;
+    for (const auto& ticket : unpacked_) bytes += ticket->batch.entries.size();
+    return bytes;
+  };
+  wake_->wait_until(env_.now() + usual / 2 + Duration(env_.random() % usual.count()), [&] {
+    return waiting_.size() == unpacked_.size() ||
+           unpacked_bytes() * expansion > kCodedStripeBytes / 4;
+  });
+  if (!waiting_.empty()) env_.sleep(2ms + 400us * nodes);
 }
 
 // What queued up while nodes were failing could now take minutes to write.

@@ -41,6 +41,7 @@ class StripeWriter {
   using Tickets = std::vector<std::shared_ptr<Ticket>>;
 
   void pack_forever();
+  void linger(double expansion);
   void shed(double expansion);
   void carry(const Tickets& tickets);
   fragments::Receipt write(const Bytes& bytes);

@@ -24,8 +24,9 @@ struct Options {
   bool insist_on_settings = false;  // Stop if the cluster has others.
   uint64_t retain_seconds = 0;      // Takes effect once every node asks for the same.
 
-  uint64_t memory_limit_bytes = 0;   // 0 means none.
-  uint64_t client_memory_bytes = 0;  // The part of that which HTTP may fill at any moment.
+  std::optional<Duration> freshness;  // What it paces versions by while it leads.
+  uint64_t memory_limit_bytes = 0;    // 0 means none.
+  uint64_t client_memory_bytes = 0;   // The part of that which HTTP may fill at any moment.
   uint64_t queue_entries = 1'000'000;
   consensus::Options control;
   engine::Options engine;

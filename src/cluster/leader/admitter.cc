@@ -11,11 +11,6 @@ constexpr size_t kMostBatchesInRecord = 8192;
 // While lost tiles are rebuilt, batches are still acknowledged, up to this many versions' worth.
 constexpr uint64_t kBacklogVersions = 4;
 
-// Rounds that follow each other at once would leave refreshes no processor under any load. So a
-// version starts only after the last has rested for half of its own time, within these bounds.
-constexpr Duration kLeastInterval = 10ms;
-constexpr Duration kMostInterval = 250ms;
-
 uint64_t entries_of(const ledger::Offer& offer) {
   uint64_t entries = 0;
   for (const ledger::BatchStub& batch : offer.batches) entries += batch.entries;
@@ -25,17 +20,20 @@ uint64_t entries_of(const ledger::Offer& offer) {
 }  // namespace
 
 Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports,
-                   uint64_t round_entries)
+                   uint64_t round_entries, std::optional<Duration> freshness)
     : env_(rpc.env()),
       ledger_(ledger),
       reports_(reports),
       round_entries_(round_entries),
+      freshness_(freshness),
       wake_(env_.make_signal()) {
   rpc.on<ledger::PleaseAdmit>([this](NodeId, ledger::PleaseAdmit request) {
     if (offers_.size() >= kMostOffers || !offered_.insert(request.offer.receipt.id).second) return;
     offered_entries_ += entries_of(request.offer);
     offers_.push_back(std::move(request.offer));
-    wake_->notify();
+    pace_.note_offer(env_.now());
+    // While it rests, one more offer can only make it rest longer.
+    if (!resting_ || offered_entries_ >= version_entries()) wake_->notify();
   });
   rpc.on<ledger::PleasePublish>([this](NodeId, ledger::PleasePublish request) {
     if (!ledger_.state().accepts(request.publication)) return;
@@ -61,8 +59,9 @@ void Admitter::advance_forever() {
     const ledger::Advance advance = compose();
     if (!advance.publish && advance.admit.empty() && advance.expire.empty() &&
         advance.run_out.empty()) {
-      const bool resting = !offers_.empty() && env_.now() < next_admission_;
-      wake_->wait(resting ? next_admission_ : env_.now() + 100ms);
+      const Time due = pace_.next_admission(freshness());
+      resting_ = !offers_.empty() && env_.now() < due;
+      wake_->wait(resting_ ? due : env_.now() + 100ms);
       continue;
     }
     try {
@@ -78,10 +77,7 @@ ledger::Advance Admitter::compose() {
   const Time now = env_.now();
   ledger::Advance advance{.publish = std::exchange(publication_, {})};
   if (advance.publish && !ledger_.state().accepts(*advance.publish)) advance.publish.reset();
-  if (advance.publish) {
-    const Duration took = now - std::max(admitted_at_, now - kMostInterval);
-    next_admission_ = admitted_at_ + std::clamp(took + took / 2, kLeastInterval, kMostInterval);
-  }
+  if (advance.publish) pace_.note_publication(now, freshness());
 
   uint64_t entries = 0;
   size_t batches = 0;
@@ -91,8 +87,7 @@ ledger::Advance Admitter::compose() {
     entries += entries_of(offers_.front());
     batches += offers_.front().batches.size();
     advance.admit.push_back(std::move(offers_.front()));
-    admitted_at_ = now;
-    next_admission_ = now + kLeastInterval;
+    pace_.note_admission(now);
   }
   offered_entries_ -= entries;
 
@@ -108,11 +103,14 @@ ledger::Advance Admitter::compose() {
 bool Admitter::may_admit(bool publishing) const {
   const ledger::State& state = ledger_.state();
   if (state.attempt == 0) return false;
-  if (env_.now() < next_admission_ && offered_entries_ < version_entries() / 4) return false;
-  if (publishing || state.catalog.last() == state.published_through()) return true;
-  if (more_.attempt == state.attempt && more_.after == state.catalog.last()) {
+  if (!publishing && more_.attempt == state.attempt && more_.after == state.catalog.last() &&
+      more_.after > state.published_through()) {
     return offered_entries_ >= ledger::PleaseAdmitMore::kLeastShare * version_entries();
   }
+  if (env_.now() < pace_.next_admission(freshness()) && offered_entries_ < version_entries()) {
+    return false;
+  }
+  if (publishing || state.catalog.last() == state.published_through()) return true;
   const auto root = reports_.find(state.workers->front());
   const bool published = state.latest() != nullptr && state.latest()->attempt == state.attempt;
   return !published && root != reports_.end() && root->second.recovering &&

@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "cluster/leader/pace.h"
 #include "cluster/leader/report.h"
 #include "cluster/ledger/ledger.h"
 #include "cluster/ledger/messages.h"
@@ -14,7 +15,8 @@ namespace tidecp::leader {
 class Admitter {
  public:
   // A version should bring each worker at most `round_entries`. Borrows the rest.
-  Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports, uint64_t round_entries);
+  Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports, uint64_t round_entries,
+           std::optional<Duration> freshness);
   void start();
 
  private:
@@ -22,11 +24,15 @@ class Admitter {
   ledger::Advance compose();
   bool may_admit(bool publishing) const;
   uint64_t version_entries() const { return round_entries_ * ledger_.state().workers->size(); }
+  Duration freshness() const {
+    return freshness_.value_or(Pace::usual_freshness(ledger_.state().workers->size()));
+  }
 
   Env& env_;
   ledger::Ledger& ledger_;
   const Reports& reports_;
   const uint64_t round_entries_;
+  const std::optional<Duration> freshness_;
   std::unique_ptr<Signal> wake_;
 
   std::optional<ledger::Publication> publication_;
@@ -34,8 +40,8 @@ class Admitter {
   std::deque<ledger::Offer> offers_;
   std::set<fragments::ObjectId> offered_;
   uint64_t offered_entries_ = 0;
-  Time admitted_at_;
-  Time next_admission_;
+  Pace pace_;
+  bool resting_ = false;  // Offers wait only for the pace.
   Time next_expiry_;
 };
 

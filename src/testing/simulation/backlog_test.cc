@@ -5,7 +5,7 @@
 namespace tidecp::simulation {
 namespace {
 
-class Backlog : public Scenario, public testing::WithParamInterface<bool> {
+class Backlog : public Scenario {
  protected:
   // Keeps batches coming until `done`.
   bool press_until(const std::function<bool()>& done) {
@@ -20,8 +20,7 @@ class Backlog : public Scenario, public testing::WithParamInterface<bool> {
   void run_ahead() {
     Plan plan = calm_plan(3);
     plan.options.engine.round_entries = 10;
-    plan.options.engine.bulk_load = GetParam();
-    if (!GetParam()) plan.options.engine.refresh_rest = 10'000;
+    plan.options.engine.refresh_rest = 10'000;
     plan.options.queue_entries = 40;
     plan.compute = 2ms;
     found(plan);
@@ -36,19 +35,19 @@ class Backlog : public Scenario, public testing::WithParamInterface<bool> {
   }
 };
 
-TEST_P(Backlog, VersionsStillComeWhileItLasts) {
+TEST_F(Backlog, VersionsStillComeWhileItLasts) {
   ASSERT_NO_FATAL_FAILURE(run_ahead());
   const Version ahead = state().latest_version();
   EXPECT_TRUE(press_until([&] { return state().latest_version() > ahead + 1; }));
 }
 
-TEST_P(Backlog, ItsEndIsPublishedWithNoFurtherBatch) {
+TEST_F(Backlog, ItsEndIsPublishedWithNoFurtherBatch) {
   ASSERT_NO_FATAL_FAILURE(run_ahead());
   ASSERT_TRUE(clients().finish(120s));
   EXPECT_TRUE(world().run_until([&] { return state().pending_entries == 0; }, 30s));
 }
 
-TEST_P(Backlog, LosingTheRootMeanwhileLosesNothing) {
+TEST_F(Backlog, LosingTheRootMeanwhileLosesNothing) {
   ASSERT_NO_FATAL_FAILURE(run_ahead());
   const NodeId root = state().workers->front();
   const ledger::StripeNumber admitted = state().catalog.last();
@@ -57,8 +56,6 @@ TEST_P(Backlog, LosingTheRootMeanwhileLosesNothing) {
   EXPECT_TRUE(world().run_until([&] { return state().published_through() >= admitted; }, 120s));
   cluster().start(root);
 }
-
-INSTANTIATE_TEST_SUITE_P(BulkLoad, Backlog, testing::Bool());
 
 }  // namespace
 }  // namespace tidecp::simulation

@@ -40,7 +40,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   fault_steps = one_of(random, {4, 8, 16});
   options.engine.least_checkpoint_bytes = one_of<uint64_t>(random, {100, 1000, 1 << 20});
   options.engine.refresh_rest = one_of(random, {2, 10'000});
-  options.engine.bulk_load = random.chance(0.2);
+  if (random.chance(0.2)) options.freshness = 100ms;
 }
 
 }  // namespace tidecp::simulation

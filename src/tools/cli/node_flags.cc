@@ -70,8 +70,11 @@ void NodeFlags::add_to(CLI::App& command) {
   tuning_->add_option("--partitioning", partitioning_, "How tiles are assigned to nodes")
       ->check(CLI::IsMember(strategy_names()))
       ->capture_default_str();
-  tuning_->add_flag("--bulk-load", bulk_load_,
-                    "Under a lasting backlog, load faster and publish seldom");
+  tuning_
+      ->add_option("--freshness-seconds", freshness_seconds_,
+                   "How soon a batch should be readable; longer costs less [0.8 to 2.4, by the "
+                   "cluster's size]")
+      ->check(CLI::Range(0.01, 10.0));
   tuning_
       ->add_option(
           "--witness-dir", witness_dir_,
@@ -118,14 +121,14 @@ node::Options NodeFlags::options() const {
   return {.settings = {schema, tensor::values_named(values_), rank_},
           .insist_on_settings = settings_->count_all() > 0,
           .retain_seconds = static_cast<uint64_t>(std::ceil(retain_hours_ * 3600)),
+          .freshness =
+              freshness_seconds_ ? std::optional(from_seconds(*freshness_seconds_)) : std::nullopt,
           .memory_limit_bytes = memory_limit,
           .queue_entries = std::max<uint64_t>(1'000'000, 2 * round_entries),
           .control = {.trusts_rebooted_disks = trust_rebooted_disks_},
           .engine = {.strategy = strategy_names().at(partitioning_),
                      .round_entries = round_entries,
-                     .rebalance_cells = 2 * round_entries,
-                     .bulk_load = bulk_load_},
-          .log = {.long_log = bulk_load_},
+                     .rebalance_cells = 2 * round_entries},
           .usage = process_usage};
 }
 

@@ -35,7 +35,7 @@ class NodeFlags {
 
   std::string partitioning_ = "max-min-fit";
   double retain_hours_ = 0;
-  bool bulk_load_ = false;
+  std::optional<double> freshness_seconds_;
   int threads_ = 0;
   uint64_t memory_limit_mb_ = 0;
   uint64_t disk_limit_mb_ = 0;

@@ -1,0 +1,43 @@
+#include "cluster/leader/pace.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tidecp::leader {
+namespace {
+
+constexpr Duration kLeastInterval = 10ms;
+
+// A version that takes this small a share of the interval is not worth making rarer.
+constexpr int kMostIntervalsPerVersion = 8;
+
+// The part of the target that is kept for the version itself and for storing the batch.
+constexpr int kVersionsInReserve = 2;
+
+// Senders that each wait for their acknowledgement offer their next batches together, and then no
+// more. A silence of this share of a version's time shows that.
+constexpr int kSilencesPerVersion = 2;
+
+}  // namespace
+
+Duration Pace::usual_freshness(size_t workers) {
+  const double seconds = 0.8 + 0.25 * std::log2(std::max<size_t>(workers, 1));
+  return from_seconds(std::min(seconds, 2.4));
+}
+
+// A wait for the gate or for a recovery says nothing about the next version.
+void Pace::note_publication(Time now, Duration freshness) {
+  if (!admitted_at_ || std::exchange(measured_, *admitted_at_) == *admitted_at_) return;
+  took_ += (std::min(now - *admitted_at_, freshness / 2) - took_) / 4;
+}
+
+Time Pace::next_admission(Duration freshness) const {
+  if (!admitted_at_) return Time::min();
+  const Duration interval =
+      std::min(kMostIntervalsPerVersion * took_, freshness - kVersionsInReserve * took_);
+  return std::max(*admitted_at_ + kLeastInterval,
+                  std::min(*admitted_at_ + interval, offered_at_ + took_ / kSilencesPerVersion));
+}
+
+}  // namespace tidecp::leader

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+
+namespace tidecp::leader {
+
+// When the next version takes its batches. A version has fixed costs, and solves each row that it
+// touches however few entries name it. So versions come as seldom as the target for freshness
+// allows, unless they are cheap or waiting would gather nothing more. It reads no clock.
+class Pace {
+ public:
+  // How long after it is sent a batch should be readable, if the operator has not said.
+  static Duration usual_freshness(size_t workers);
+
+  void note_offer(Time now) { offered_at_ = now; }
+  void note_admission(Time now) { admitted_at_ = now; }
+  void note_publication(Time now, Duration freshness);
+
+  // The time for an admission that is not full.
+  Time next_admission(Duration freshness) const;
+
+ private:
+  Time offered_at_;
+  std::optional<Time> admitted_at_;  // The last time.
+  Time measured_;                    // The admission that `took_` last learnt from.
+  Duration took_{};                  // From an admission to its version, smoothed.
+};
+
+}  // namespace tidecp::leader

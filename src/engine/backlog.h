@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+
+namespace tidecp::engine {
+
+// Tells whether batches come faster than versions take them, and since when. It reads no clock.
+class Backlog {
+ public:
+  // `share` is that of a full admission.
+  void note_admission(Time now, double share);
+
+  // Every admitted batch is published, and the leader saw no need to admit more with it.
+  void note_caught_up() { began_at_.reset(); }
+
+  void note_step(Time now) { last_step_at_ = now; }
+
+  // How long it has lasted, or nothing if there is none.
+  std::optional<Duration> age(Time now) const;
+
+ private:
+  std::optional<Time> began_at_;
+  Time last_step_at_;
+};
+
+}  // namespace tidecp::engine
