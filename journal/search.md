@@ -84,7 +84,7 @@ When more components share a port than there are hours, their port-by-hour terms
 No scout leads there, and ALS takes hundreds of sweeps to. To see whether it survives in a large tensor, `wide-logs` repeats the logs at many sites, like a network telescope. It does.
 
 There were two searches, one for small tensors and one for large. Now there is one, with a budget: a fixed amount of work, times a bonus for a new tensor that fits poorly.
-Each move is made if the budget pays for it. A model whose components cancel is *tangled*, and gets 200 sweeps for each time that its tensor is all new, up to 50 times the fixed work.
+Each move is made if the budget pays for it. A model whose components cancel is *tangled*, and got 200 sweeps for each time that its tensor is all new, up to 50 times the fixed work.
 
 | Worst version, at 50,000 to 760,000 cells in batches of 100,000 or 150,000 | Two searches | One, with ten times the work if tangled | **One, by growth** |
 |---|---|---|---|
@@ -96,6 +96,12 @@ Each move is made if the budget pays for it. A model whose components cancel is 
 | us an entry, for the first row | 8 | 52 | 17 |
 
 The flat bonus (494b8af) was the first choice, and fits best. But on a cluster it made every refresh of real logs take up to 6 s on the busy machine, however little was new.
+
+That left a hole, which a last check found. The same logs in *one* batch, of 512,000 cells, had 0.903 of a random start, and 0.68 on binary values. The contests had used up the budget, and a model is not
+tangled until a random start has won. The sign that comes first is that most components share a host: the mean squared cosine of one host mode's columns was 0.1 to 0.9 on the logs, and under 0.01 on the standard stream.
+Such a *crowded* model gets a random start for each fifth of its energy that is new, up to 500 times the fixed work, or about 15 million cells. Those two loads now have 1.009 and 1.000, for some 20 s of one core.
+
+Tangled models now get 500 sweeps, not 200. On the first row's last version, over four seeds, that took the ratio to the best refit from 0.971-0.995 to 0.979-1.006, for a third more time. So that case is still marginal.
 
 ## The references
 

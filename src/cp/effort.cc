@@ -25,8 +25,15 @@ struct Policy {
   // A model is tangled if its components have this many times its own energy, so that they cancel.
   // ALS then creeps upward for hundreds of sweeps, and random starts may win.
   double tangled = 1.1;
-  double tangled_sweeps = 200;  // For each time that the tensor is all new.
+  double tangled_sweeps = 500;  // For each time that the tensor is all new.
   double most_tangled_bonus = 50;
+
+  // A model is crowded if its components' columns in one mode of hosts have this mean squared
+  // cosine, as in the logs of one site. Only such models have been seen to lose to a random start,
+  // and they are not tangled until one has won.
+  double crowded = 0.1;
+  double crowded_starts = 5;  // For each time that the tensor is all new.
+  double most_crowded_bonus = 500;
 
   double settled = 1e-5;  // ALS stops once a sweep moves the fit by under this share of itself.
 
@@ -89,6 +96,21 @@ class Improver {
     return overlap.trace() > kPolicy.tangled * overlap.sum();
   }
 
+  bool crowded() const {
+    const auto shared = [](const Small& gram) {
+      const Eigen::VectorXd scale = inverse_norms(gram);
+      const Small cosines = scale.asDiagonal() * gram * scale.asDiagonal();
+      return cosines.squaredNorm() - cosines.trace() > kPolicy.crowded * cosines.size();
+    };
+    const PerMode& grams = search_.incumbent().grams;
+    return shared(grams[0]) || shared(grams[1]);
+  }
+
+  double crowded_sweeps() const {
+    return std::min(std::floor(kPolicy.crowded_starts * effort_.growth) * kPolicy.long_run,
+                    kPolicy.most_crowded_bonus * effort_.sweeps);
+  }
+
   double tangled_sweeps() const {
     return std::min(kPolicy.tangled_sweeps * effort_.growth,
                     kPolicy.most_tangled_bonus * effort_.sweeps);
@@ -133,6 +155,9 @@ class Improver {
     if (saves && effort_.luck * kPolicy.long_run < sweeps_ / 2) {
       sweeps_ = std::max(sweeps_, search_.work() + kPolicy.long_run);
     }
+    if (agree(rugged() && crowded()))
+      sweeps_ = std::max(sweeps_, search_.work() + crowded_sweeps());
+    bool won = false;
     for (int starts = 0, hopeless = 0;
          starts < kPolicy.most_random_starts && hopeless < 2 && affords(kPolicy.random_sweeps);
          ++starts) {
@@ -140,8 +165,13 @@ class Improver {
       const double reached =
           search_.random_contest(std::min(sweeps_ - search_.work(), kPolicy.long_run));
       hopeless += agree(reached < kPolicy.hopeless * before);
-      if (agree(reached > before)) search_.hopeful_contest(0);
+      if (!agree(reached > before)) continue;
+      search_.hopeful_contest(0);
+      won = true;
     }
+    if (!won) return;
+    hold_contests();
+    settle(sweeps_ / 3, true);
   }
 
   Als& als_;

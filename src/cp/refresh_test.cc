@@ -110,6 +110,24 @@ TEST_P(RefreshTest, ASlowScanDoesNotHideStrongerCommunities) {
   }
 }
 
+// One server has new clients each hour, and a scanner tries new ports on it. Components that cancel
+// can fit all of the scan for the price of one, but only a random start finds them.
+TEST_P(RefreshTest, ALargeTensorOfOneSiteIsNotBeatenByARandomStart) {
+  tensor::Entries flows = noise(3000, 0, 100'000, 1);
+  for (uint64_t hour = 0; hour < 6; ++hour) {
+    for (uint64_t i = 0; i < 100; ++i) {
+      flows.append({key(1000 + 100 * hour + i), key(1), key(80), key(hour)}, 1);
+      if (i < 80) flows.append({key(2), key(1), key(1000 + 100 * hour + i), key(hour)}, 1);
+    }
+  }
+  // This leaves it one sweep of free work, as if it had two million cells.
+  Replay replay({.settings = {.rank = 8, .effort = 0.0015}, .members = GetParam()});
+  replay.ingest(flows);
+  const Verification found = replay.verify({.contests = 0});
+  EXPECT_GT(found.ratio(), kPromisedRatio);
+  EXPECT_GT(found.fit, 0.1);  // The eight best fibers give 0.098.
+}
+
 TEST_P(RefreshTest, AHugeCountAmongOrdinaryOnesIsFitted) {
   Replay replay(setup(4, GetParam()));
   for (int hour = 0; hour < 6; ++hour) {
