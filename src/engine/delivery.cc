@@ -45,20 +45,6 @@ std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
   return own;
 }
 
-Entries without_expired(Entries entries, std::optional<Key> window_start) {
-  const auto expired = [&](Key time) { return time < *window_start; };
-  if (!window_start || entries.empty() || std::ranges::none_of(entries.keys.back(), expired)) {
-    return entries;
-  }
-  Entries kept(entries.modes());
-  std::vector<Key> cell(entries.modes());
-  for (size_t i = 0; i < entries.size(); ++i) {
-    for (int mode = 0; mode < entries.modes(); ++mode) cell[mode] = entries.keys[mode][i];
-    if (!expired(cell.back())) kept.append(cell, entries.counts[i]);
-  }
-  return kept;
-}
-
 // Small batches go together, so that each seat's part of them is worth encoding.
 std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batches, size_t seats) {
   const size_t enough_bytes = std::max<size_t>(128 << 10, seats * (8 << 10));
@@ -96,7 +82,7 @@ StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber 
 }
 
 Delivery deliver(const Attempt& attempt, Team& team, StripeNumber after, StripeNumber through,
-                 std::optional<Key> window_start, SeatAt seat_at) {
+                 std::optional<Key> window_start, std::optional<SeatAt> seat_at) {
   const std::vector<Fetched> own =
       locked(attempt.env(), [&] { return fetch_own_stripes(attempt, team, after, through); });
   std::vector<BytesView> batches;
@@ -114,7 +100,12 @@ Delivery deliver(const Attempt& attempt, Team& team, StripeNumber after, StripeN
     auto entries = wire::decode<Entries>(bundles[i].front());
     for (const BytesView batch : bundles[i].subspan(1))
       entries.append(wire::decode<Entries>(batch));
-    auto parts = without_expired(std::move(entries), window_start).scatter(team.size(), seat_at);
+    if (window_start) entries.keep_times(*window_start);
+    if (!seat_at) {
+      mine[i] = std::move(entries);
+      return;
+    }
+    auto parts = entries.scatter(team.size(), *seat_at);
     mine[i] = std::move(parts[team.seat()]);
     for (size_t seat = 0; seat < team.size(); ++seat) {
       if (seat == team.seat() || parts[seat].empty()) continue;

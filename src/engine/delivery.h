@@ -27,8 +27,10 @@ struct Delivery {
 };
 
 // Collective. Reads the admitted stripes after `after` up to `through`, each on one member, and
-// returns the entries that `seat_at` sends here, less those before `window_start`.
+// returns the entries that `seat_at` sends here, less those before `window_start`. A team of one
+// that wants them all needs no `seat_at`.
 Delivery deliver(const Attempt& attempt, Team& team, ledger::StripeNumber after,
-                 ledger::StripeNumber through, std::optional<Key> window_start, SeatAt seat_at);
+                 ledger::StripeNumber through, std::optional<Key> window_start,
+                 std::optional<SeatAt> seat_at);
 
 }  // namespace tidecp::engine

@@ -166,9 +166,9 @@ void Rounds::spread_heavy_sources(const partition::Edits& edits) {
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(const Step& step, Tally& tally) {
   const partition::Placement& placement = *share_.placement;
-  Delivery delivery =
-      deliver(attempt_, team_, share_.through, step.through, share_.window_start,
-              [&](Position position) { return team_.seat_of(placement.owner_at(position)); });
+  const auto owner = [&](Position position) { return team_.seat_of(placement.owner_at(position)); };
+  Delivery delivery = deliver(attempt_, team_, share_.through, step.through, share_.window_start,
+                              team_.size() == 1 ? std::nullopt : std::optional<SeatAt>(owner));
 
   for (const tensor::Entries& part : delivery.entries) {
     tally.arrived += part.size();

@@ -27,16 +27,6 @@ TimeCounts count_times(const tensor::Entries& entries) {
   return times;
 }
 
-tensor::Entries up_to(const tensor::Entries& entries, uint64_t last_time) {
-  tensor::Entries kept(entries.modes());
-  std::vector<Key> cell(entries.modes());
-  for (size_t i = 0; i < entries.size(); ++i) {
-    for (int mode = 0; mode < entries.modes(); ++mode) cell[mode] = entries.keys[mode][i];
-    if (cell.back().low <= last_time) kept.append(cell, entries.counts[i]);
-  }
-  return kept;
-}
-
 uint64_t median(const TimeCounts& times, uint64_t entries) {
   uint64_t seen = 0;
   for (const auto& [time, count] : times) {
@@ -61,7 +51,7 @@ std::pair<Batch, TimeCounts> make_batch(ledger::BatchId id, tensor::Entries entr
     times = count_times(entries);
     if (const auto ahead = times.upper_bound(*horizon); ahead != times.end()) {
       times.erase(ahead, times.end());
-      entries = up_to(entries, *horizon);
+      entries.keep_times({}, {0, *horizon});
       batch.stub.ahead_of_clock = batch.stub.entries - entries.size();
     }
     batch.time = median(times, entries.size());

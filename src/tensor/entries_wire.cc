@@ -6,7 +6,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "tensor/buffer.h"
 #include "tensor/entries.h"
+#include "tensor/loops.h"
 #include "tensor/packing.h"
 
 namespace tidecp::tensor {
@@ -19,20 +21,41 @@ constexpr size_t kMostWholeKeys = 64;
 // it allocates by what it was sent.
 constexpr size_t kMostEntriesPerByte = 2;
 
+// The place of a key whose prefix most of the first few keys have, if any prefix is so common.
+size_t usual_place(std::span<const Key> keys, int low_bits) {
+  size_t place = 0;
+  for (size_t i = 0, lead = 0; i < std::min<size_t>(keys.size(), 16); ++i) {
+    if (lead == 0) place = i;
+    lead += keys[i].high == keys[place].high && (keys[i].low ^ keys[place].low) >> low_bits == 0
+                ? 1
+                : -1;
+  }
+  return place;
+}
+
 // Numbers the keys less their lowest `low_bits`. Gives up if there are more than `limit`.
 bool tabulate(std::span<const Key> keys, int low_bits, size_t limit, std::vector<Key>& table,
               std::span<uint32_t> numbers) {
   table.clear();
-  absl::flat_hash_map<Key, uint32_t> known;
-  uint32_t number = 0;
+  if (keys.empty()) return true;
+  const auto prefix_of = [&](Key key) { return Key{key.high, key.low >> low_bits}; };
+  // Most keys share one prefix, but which do not is unpredictable. So those are only listed at
+  // first.
+  const Key usual = prefix_of(keys[usual_place(keys, low_bits)]);
+  Buffer<uint32_t> others(keys.size());
+  size_t count = 0;
   for (size_t i = 0; i < keys.size(); ++i) {
-    const Key prefix{keys[i].high, keys[i].low >> low_bits};
-    if (table.empty() || table[number] != prefix) {
-      number = known.try_emplace(prefix, table.size()).first->second;
-      if (number == limit) return false;
-      if (number == table.size()) table.push_back(prefix);
-    }
-    numbers[i] = number;
+    const Key prefix = prefix_of(keys[i]);
+    others[count] = i;
+    count += ((prefix.high ^ usual.high) | (prefix.low ^ usual.low)) != 0;
+  }
+  std::ranges::fill(numbers, 0);
+  table.push_back(usual);
+  absl::flat_hash_map<Key, uint32_t> known(std::min(count, limit));
+  for (const uint32_t i : std::span(others).first(count)) {
+    numbers[i] = known.try_emplace(prefix_of(keys[i]), table.size()).first->second;
+    if (numbers[i] == limit) return false;
+    if (numbers[i] == table.size()) table.push_back(prefix_of(keys[i]));
   }
   return true;
 }
@@ -40,7 +63,10 @@ bool tabulate(std::span<const Key> keys, int low_bits, size_t limit, std::vector
 void write_keys(wire::Writer& writer, std::span<const Key> keys, std::span<uint32_t> numbers) {
   std::vector<Key> table;
   const size_t limit = std::min(kMostWholeKeys, keys.size() / 4 + 1);
-  const bool whole = tabulate(keys, 0, limit, table, numbers);
+  // A short start of most columns already has too many keys.
+  const auto start = slice(keys, 0, 4 * kMostWholeKeys);
+  const bool whole = tabulate(start, 0, limit, table, numbers.first(start.size())) &&
+                     tabulate(keys, 0, limit, table, numbers);
   if (!whole) tabulate(keys, 32, keys.size(), table, numbers);
   writer.put(whole);
   writer.put(table);
