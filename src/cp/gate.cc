@@ -46,6 +46,12 @@ bool sweep_due(const Summary& summary) {
          uncertainty(summary) > kUncertain;
 }
 
+void call_for_sweep(Summary& summary) {
+  Accounts& accounts = summary.accounts;
+  accounts.swept.changed =
+      std::min(accounts.swept.changed, accounts.now.changed - 1.01 * accounts.sweep_after);
+}
+
 Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double room = std::max(allowance(summary) - accounts.owed, 0.0);

@@ -40,5 +40,6 @@ void correct(Summary& summary, Reading reading);
 
 // Whether so much has changed since all cells were last read that the next refresh reads them.
 bool sweep_due(const Summary& summary);
+void call_for_sweep(Summary& summary);  // Makes it so, and leaves the gate open.
 
 }  // namespace tidecp::cp

@@ -26,17 +26,21 @@ Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
       slab_bytes_(std::max(slab_bytes, cells_.pieces())) {
   if (cells_.empty()) cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
-  named_ = cells_.named();
+  const std::vector<Indexes> named = cells_.named();
   std::vector<Junction::Wanted> wanted;
   wanted.reserve(modes());
-  for (int mode = 0; mode < modes(); ++mode) wanted.push_back({cells_.labels(mode), named_[mode]});
+  for (int mode = 0; mode < modes(); ++mode) {
+    wanted.push_back({cells_.labels(mode), named[mode]});
+    named_.push_back(LabelSet::of(cells_.labels(mode).size(), named[mode]));
+  }
   for (const Hop& hop : alone() ? std::vector<Hop>() : team_.hops()) {
     junctions_.emplace_back(team_, hop, context.placement, wanted);
     for (int mode = 0; mode < modes(); ++mode) wanted[mode] = {junctions_.back().keys(mode)};
   }
   for (const Junction::Wanted& own : wanted) keys_.push_back(own.keys.to_vector());
-  if (!alone()) named_.clear();
 }
+
+Settled::Pointer Layout::settled() const { return Settled::after_sweep(cells_, named_); }
 
 tensor::Factors Layout::for_cells(const Spread& rows, const tensor::Cells& some) const {
   if (rows.copies.packed() == nullptr) return for_cells(rows);
@@ -67,7 +71,7 @@ factors::Rows Layout::written(const factors::Rows& stored, int mode, const Matri
   if (!alone() || named_[mode].size() == own.rows()) return stored.with(mode, keys(mode), own);
 
   // A store's labels include some that no cell names. They get no row.
-  const Indexes& named = named_[mode];
+  const Indexes named = named_[mode].indexes();
   const std::span<const Key> labels = keys(mode);
   std::vector<Key> kept(named.size());
   Matrix rows(named.size(), own.cols());

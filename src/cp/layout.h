@@ -6,6 +6,7 @@
 
 #include "cp/junction.h"
 #include "cp/model.h"
+#include "cp/settled.h"
 #include "tensor/kernels.h"
 
 namespace tidecp::cp {
@@ -30,6 +31,7 @@ class Layout {
   int modes() const { return cells_.modes(); }
   const tensor::Cells& cells() const { return cells_; }
   std::span<const Key> keys(int mode) const { return keys_[mode]; }
+  Settled::Pointer settled() const;  // Once all rows were solved from cells().
 
   // Local: the rows for kernels on cells(), or on only `some` of them, which may take less memory.
   tensor::Factors for_cells(const Spread& rows) const {
@@ -68,7 +70,7 @@ class Layout {
   tensor::Cells cells_;
   size_t slab_bytes_;
   std::vector<std::vector<Key>> keys_;
-  std::vector<Indexes> named_;       // Kept only by a team of one.
+  std::vector<tensor::LabelSet> named_;
   std::vector<Junction> junctions_;  // One for each hop, from the cells to the owners.
 };
 

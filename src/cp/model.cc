@@ -34,6 +34,8 @@ Model distrust(Model model, ComponentId least_new_id) {
   model.summary.next_id = std::max(model.summary.next_id, least_new_id);
   model.summary.exact = false;
   model.watch.reset();
+  model.waiting.reset();
+  model.settled.reset();
   return model;
 }
 

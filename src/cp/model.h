@@ -68,6 +68,8 @@ struct Summary {
   Accounts accounts;
 };
 
+class Settled;
+struct Waiting;
 struct Watch;
 
 // An immutable value: a copy is a cheap snapshot, which any thread may read.
@@ -76,6 +78,10 @@ struct Model {
   factors::Rows rows;  // Those that this member owns, `rank` wide.
   // What the last refresh left for the next. It is only a shortcut, and need not be stored.
   std::shared_ptr<const Watch> watch;
+  // The changes that the summary counts and the rows do not yet, and the labels whose changes may
+  // wait so. Both may be null. See waiting.h.
+  std::shared_ptr<const Waiting> waiting;
+  std::shared_ptr<const Settled> settled;
 };
 
 Model empty_model(Settings settings);

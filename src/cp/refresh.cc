@@ -8,8 +8,8 @@
 #include "cp/gather.h"
 #include "cp/probe.h"
 #include "cp/prune.h"
-#include "cp/round.h"
 #include "cp/succession.h"
+#include "cp/waiting.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
@@ -157,7 +157,7 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
   if (refreshed.model) {
     model = *refreshed.model;
     model.rows = factors::redeal(context.team, model.rows, context.placement);
-    model = round(context, model, changes_since_frozen);
+    model = absorb(context, model, changes_since_frozen);
     model.summary.accounts.now.doubts = now.doubts;
     model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);
   } else {

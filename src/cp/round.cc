@@ -113,20 +113,8 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, tensor::V
   // Behind a closed gate the estimate is a poor one, and would only pile up.
   if (uncertainty(summary) <= kTooUncertain) summary.inner -= optimism;
   summary.exact = false;
-
-  // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
-  // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
-  const double unexplained = std::max(residual - residual_before, 0.0);
-  double unusual = unexplained;
-  if (!summary.usual_bin.empty() && summary.energy > 0) {
-    unusual = batch.energy * (1 - kUsualNoise * residual_before / summary.energy) - usual;
-  }
-  Accounts::Totals& totals = summary.accounts.now;
-  totals.unexplained += unexplained;
-  totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
-  totals.compounded += std::max(unexplained - batch.squares, 0.0);
-  totals.changed += std::abs(batch.energy);
-  totals.drift += optimism * (values == tensor::Values::kCount ? kCountsDoubt : 1);
+  book(summary, {batch.energy, batch.squares, usual}, residual_before, residual);
+  summary.accounts.now.drift += optimism * (values == tensor::Values::kCount ? kCountsDoubt : 1);
 }
 
 // A_n = P_n + (the cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
@@ -145,6 +133,21 @@ Matrix solve(const Summary& summary, const Cache& cache, int mode, const Matrix&
 }
 
 }  // namespace
+
+void book(Summary& summary, News news, double residual_before, double residual_now) {
+  // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
+  // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
+  const double unexplained = std::max(residual_now - residual_before, 0.0);
+  double unusual = unexplained;
+  if (!summary.usual_bin.empty() && summary.energy > 0) {
+    unusual = news.energy * (1 - kUsualNoise * residual_before / summary.energy) - news.usual;
+  }
+  Accounts::Totals& totals = summary.accounts.now;
+  totals.unexplained += unexplained;
+  totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
+  totals.compounded += std::max(unexplained - news.squares, 0.0);
+  totals.changed += std::abs(news.energy);
+}
 
 Model round(Context context, const Model& model, const tensor::Cells& changes) {
   const Summary& summary = model.summary;

@@ -10,4 +10,14 @@ namespace tidecp::cp {
 // The model's rows lie as the context's placement says.
 Model round(Context context, const Model& model, const tensor::Cells& changes);
 
+// Totals over the team's changes, as the gate sees them.
+struct News {
+  double energy = 0;   // What they add to |X|^2.
+  double squares = 0;  // Their own squared norm.
+  double usual = 0;    // Their inner product with a usual time bin.
+};
+
+// Local. Adds to the gate's totals, for changes that the rest of the summary already counts.
+void book(Summary& summary, News news, double residual_before, double residual_now);
+
 }  // namespace tidecp::cp

@@ -135,7 +135,10 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
            .exact = true,
            .usual_bin = std::move(usual_bin),
            .accounts = previous.summary.accounts},
-          std::move(rows)};
+          std::move(rows),
+          nullptr,
+          nullptr,
+          layout.settled()};
 }
 
 }  // namespace tidecp::cp

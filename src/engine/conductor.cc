@@ -2,6 +2,7 @@
 
 #include "cluster/ledger/messages.h"
 #include "cp/gate.h"
+#include "cp/waiting.h"
 #include "engine/checkpoint_plan.h"
 #include "engine/delivery.h"
 
@@ -9,6 +10,10 @@ namespace tidecp::engine {
 namespace {
 
 constexpr Duration kIdle = 1s;
+
+// Before they are many, waiting changes are flushed after this many times as long as that takes.
+constexpr int kFlushRest = 100;
+constexpr Duration kLongestWait = 60s;
 
 // A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
 constexpr size_t kMostIdleSavers = 32;
@@ -50,6 +55,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  step.flush = !closed && !now.refresh_has_model && take_flush(now.share.model);
   if (step.finish_refresh) refreshes_.note_finish();
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
@@ -77,7 +83,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.start_rebalance = rebalances_.take_start(tallies_);
 
   const bool busy = step.start_checkpoint || step.start_verify || step.start_survey ||
-                    step.show_findings || step.reading || step.replay_refresh ||
+                    step.show_findings || step.flush || step.reading || step.replay_refresh ||
                     step.finish_refresh || step.window_check || step.start_refresh ||
                     step.through > now.share.through || step.finish_rebalance ||
                     step.start_rebalance || (now.unpublished && !closed && !held);
@@ -99,6 +105,17 @@ void Conductor::ask_for_more(ledger::StripeNumber after) const {
   if (const auto leader = attempt_.site.ledger.consensus().leader()) {
     attempt_.site.rpc.send(*leader, ledger::PleaseAdmitMore{attempt_.number, after});
   }
+}
+
+// Changes wait for as long as that saves much, and no longer than the stream goes on.
+bool Conductor::take_flush(const cp::Model& model) {
+  const Time now = attempt_.env().now();
+  const bool late =
+      now > last_round_at_ + kIdle ||
+      now > waiting_since_ + std::clamp(kFlushRest * flush_took_, kIdle, kLongestWait);
+  const bool due = cp::flush_due(model) || (cp::is_waiting(model) && late);
+  if (due || !cp::is_waiting(model)) waiting_since_ = now;
+  return due;
 }
 
 bool Conductor::wants_checkpoint() const {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/ranges.h"
+#include "cp/waiting.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 #include "engine/rebalance.h"
@@ -142,11 +143,15 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
                   [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
   double missing_tiles = 0;
   if (!summary.empty()) {
-    share.model = {wire::decode<cp::Summary>(summary), share.model.rows};
+    share.model.summary = wire::decode<cp::Summary>(summary);
+    share.model.watch.reset();
     missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
   }
   team.sum({&missing_tiles, 1});
-  if (!summary.empty() && missing_tiles == 0) return;
+  if (!summary.empty() && missing_tiles == 0) {
+    share.model = cp::regroup(team, share.model);
+    return;
+  }
 
   // With most rows gone, the checkpoint's older but whole model is the better start.
   if (summary.empty() || 2 * missing_tiles > share.placement->size()) {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cp/gate.h"
-#include "cp/round.h"
+#include "cp/waiting.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 
@@ -55,9 +55,10 @@ void Rounds::run() {
       return team_.waited();
     });
 
-    bool changed = first || step.show_findings || step.reading || step.finish_refresh ||
-                   step.through > share_.through;
+    bool changed = first || step.show_findings || step.flush || step.reading ||
+                   step.finish_refresh || step.through > share_.through;
     Tally tally;
+    if (step.flush) flush();
     if (step.reading) cp::correct(share_.model.summary, *step.reading);
     if (step.replay_refresh) replay_refresh();
     if (step.finish_refresh) finish_refresh();
@@ -179,7 +180,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   delivery.entries = {};
   share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
                      ? cp::distrust(share_.model)
-                     : cp::round(attempt_.context(team_, placement), share_.model, changes);
+                     : cp::absorb(attempt_.context(team_, placement), share_.model, changes);
   share_.through = step.through;
 
   const size_t pieces = changes.pieces();
@@ -195,6 +196,12 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     progress_.entries_routed += delivery.routed;
   });
   return pieces;
+}
+
+void Rounds::flush() {
+  const Time started_at = env_.now();
+  share_.model = cp::flush(attempt_.context(team_, *share_.placement), share_.model);
+  env_.locked([&] { conductor_.note_flush(env_.now() - started_at); });
 }
 
 void Rounds::start_rebalance(const partition::Limits& limits) {

@@ -23,6 +23,7 @@ class Rounds {
   void start_jobs(const Step& step);
   void spread_heavy_sources(const partition::Edits& edits);
   size_t absorb(const Step& step, Tally& tally);
+  void flush();
   void start_rebalance(const partition::Limits& limits);
   bool finish_rebalance();
   void stage(Version version);

@@ -133,6 +133,7 @@ uint64_t Cells::digest() const {
 }
 
 Cells Cells::narrowed() const {
+  if (narrow_) return *this;
   const std::vector<Renumbering> renumberings = Renumbering::of(runs_, labels_);
   std::vector<Labels> kept(modes());
   parallel_if_large(pieces(), modes(), [&](size_t mode, int /*slot*/) {

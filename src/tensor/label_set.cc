@@ -47,6 +47,22 @@ LabelSet LabelSet::reached(const Cells& cells, const LabelSet& sources) {
   return set;
 }
 
+LabelSet LabelSet::of(size_t labels, std::span<const Index> indexes) {
+  LabelSet set(labels);
+  for (const Index index : indexes) set.insert(index);
+  return set;
+}
+
+std::vector<Index> LabelSet::indexes() const {
+  std::vector<Index> all;
+  for (size_t word = 0; word < words.size(); ++word) {
+    for (uint32_t bits = words[word]; bits != 0; bits &= bits - 1) {
+      all.push_back(32 * word + std::countr_zero(bits));
+    }
+  }
+  return all;
+}
+
 size_t LabelSet::size() const {
   size_t sum = 0;
   for (const uint32_t word : words) sum += std::popcount(word);

@@ -16,6 +16,8 @@ struct LabelSet {
   LabelSet() = default;
   explicit LabelSet(size_t labels) : words((labels + 31) / 32) {}
 
+  static LabelSet of(size_t labels, std::span<const Index> indexes);
+
   // The rows that are not all zeros.
   static LabelSet nonzero(const float* rows, size_t stride, size_t count);
   static LabelSet nonzero(const Matrix& matrix) {
@@ -26,12 +28,14 @@ struct LabelSet {
   static LabelSet reached(const Cells& cells, const LabelSet& sources);
 
   size_t size() const;
+  std::vector<Index> indexes() const;  // Ascending.
 
   // The fewest sets of about equal size, and about `most` at most, that follow each other in order.
   // There is at least one.
   std::vector<LabelSet> split(size_t most) const;
 
   void insert(Index index) { words[index / 32] |= 1U << index % 32; }
+  void erase(Index index) { words[index / 32] &= ~(1U << index % 32); }
   bool contains(Index index) const { return (words[index / 32] >> index % 32 & 1) != 0; }
 
   // For a set in mode 0, by which runs are sorted: the first block from `block` to before `end`

@@ -20,6 +20,9 @@ void print_quality(const Outcome& o) {
   fmt::print("campaigns {} of {} after {} / {} batches | waits {} of {}\n", o.delays.size(),
              o.late_campaigns, quantile(o.delays, 1), quantile(o.delays, 0.5), o.costs.waits,
              o.costs.rounds.calls);
+  if (o.right_rows.empty()) return;
+  fmt::print("  hosts whose rows are within 10%: {:.3f} / {:.3f}\n", quantile(o.right_rows, 0),
+             quantile(o.right_rows, 0.5));
 }
 
 void print_costs(const Costs& costs) {
@@ -28,6 +31,7 @@ void print_costs(const Costs& costs) {
       costs.probes.cpu_seconds + costs.sweeps.cpu_seconds + costs.catch_ups.cpu_seconds;
   fmt::print("  an entry: store {:.2f} us", 1e6 * costs.store.cpu_seconds / entries);
   for (const auto& [name, cost] : {std::pair("rounds", costs.rounds),
+                                   {"flushes", costs.flushes},
                                    {"probes", costs.probes},
                                    {"full refreshes", costs.sweeps},
                                    {"catch-ups", costs.catch_ups}}) {
@@ -35,7 +39,9 @@ void print_costs(const Costs& costs) {
                cost.traffic.bytes / entries);
   }
   fmt::print(" | refresh share {:.0f}%\n",
-             100 * refreshes / (refreshes + costs.store.cpu_seconds + costs.rounds.cpu_seconds));
+             100 * refreshes /
+                 (refreshes + costs.store.cpu_seconds + costs.rounds.cpu_seconds +
+                  costs.flushes.cpu_seconds));
 }
 
 // Prints a line of JSON for each version.
@@ -87,6 +93,7 @@ int run(int argc, char** argv) {
                  "Entries that arrive in each second of a refresh's CPU time");
   app.add_option("--checks", checks, "Versions to compare with refits");
   app.add_flag("--measure-all", setup.measure_all, "Check the reported fit of every version");
+  app.add_flag("--measure-rows", setup.measure_rows, "Compare hosts' rows with least squares");
   app.add_option("--random-starts", effort.random_starts);
   app.add_option("--most-sweeps", effort.most_sweeps);
   app.add_option("--contests", effort.contests, "Of the seeded refit");

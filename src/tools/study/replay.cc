@@ -3,7 +3,7 @@
 #include <ctime>
 
 #include "cp/gate.h"
-#include "cp/round.h"
+#include "cp/waiting.h"
 #include "factors/redeal.h"
 
 namespace tidecp::study {
@@ -27,6 +27,7 @@ Replay::Replay(const Setup& setup) : setup_(setup) {
 }
 
 void Replay::ingest(const tensor::Entries& batch) {
+  if (cp::flush_due(members_[0].model)) flush();
   round(batch);
   if (refreshing_ && costs_.rounds.calls >= due_round_ && costs_.entries >= due_entries_) {
     finish_refresh();
@@ -47,8 +48,13 @@ void Replay::round(const tensor::Entries& batch) {
     member.store.compact(10 * member.recent.back().pieces());
   });
   costs_.rounds += run([](cp::Context context, Member& member) {
-    member.model = cp::round(context, member.model, member.recent.back());
+    member.model = cp::absorb(context, member.model, member.recent.back());
   });
+}
+
+void Replay::flush() {
+  costs_.flushes += run(
+      [](cp::Context context, Member& member) { member.model = cp::flush(context, member.model); });
 }
 
 void Replay::start_refresh() {
@@ -100,6 +106,15 @@ double Replay::exact_fit() {
   double result = 0;
   run([&](cp::Context context, Member& member) {
     const double mine = cp::exact_fit(context, member.model, member.store.cells());
+    if (context.team.is_root()) result = mine;
+  });
+  return result;
+}
+
+RowAccuracy Replay::row_accuracy(int mode) {
+  RowAccuracy result;
+  run([&](cp::Context context, Member& member) {
+    const RowAccuracy mine = measure_rows(context, member.model, member.store.cells(), mode);
     if (context.team.is_root()) result = mine;
   });
   return result;

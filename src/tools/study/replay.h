@@ -5,6 +5,7 @@
 #include "cp/refresh.h"
 #include "cp/verify.h"
 #include "tensor/cell_store.h"
+#include "tools/study/row_accuracy.h"
 #include "tools/study/thread_team.h"
 
 namespace tidecp::study {
@@ -18,7 +19,8 @@ struct Setup {
   int lag_rounds = 2;
   double entries_per_refresh_second = 0;
   uint64_t seed = 1;
-  bool measure_all = false;  // Compare every version's reported fit with the exact one.
+  bool measure_all = false;   // Compare every version's reported fit with the exact one.
+  bool measure_rows = false;  // At each check, compare the rows with least-squares ones.
 };
 
 struct Cost {
@@ -28,7 +30,7 @@ struct Cost {
 };
 
 struct Costs {
-  Cost store, rounds, probes, sweeps, catch_ups;
+  Cost store, rounds, flushes, probes, sweeps, catch_ups;
   uint64_t entries = 0;
   uint64_t waits = 0;  // Batches whose version had to wait for the gate.
 };
@@ -51,6 +53,7 @@ class Replay {
 
   // The steps of ingest(), whatever the gate says.
   void round(const tensor::Entries& batch);
+  void flush();
   void start_refresh();
   void finish_refresh();
 
@@ -59,6 +62,7 @@ class Replay {
 
   cp::Verification verify(cp::VerifyEffort effort);
   double exact_fit();
+  RowAccuracy row_accuracy(int mode);
 
   const cp::Summary& summary() const { return members_[0].model.summary; }
   factors::Rows rows() const;  // Of all members.

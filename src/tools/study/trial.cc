@@ -40,6 +40,15 @@ void note_detections(const Replay& replay, uint64_t batch, std::vector<Input::Pl
   });
 }
 
+void check_rows(Replay& replay, uint64_t batch, Outcome& outcome) {
+  const RowAccuracy sources = replay.row_accuracy(flows::kSrc);
+  const RowAccuracy destinations = replay.row_accuracy(flows::kDst);
+  outcome.right_rows.push_back((sources.right + destinations.right) /
+                               std::max(sources.strong + destinations.strong, 1.0));
+  spdlog::debug("batch {}: rows of {} of {} sources and {} of {} destinations are right", batch,
+                sources.right, sources.strong, destinations.right, destinations.strong);
+}
+
 void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   const cp::Verification found = replay.verify(effort);
   outcome.fits.push_back(found.fit);
@@ -104,6 +113,7 @@ Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::Ver
     if (checked.contains(batch) || (setup.measure_all && !replay.summary().exact)) {
       outcome.fit_errors.push_back(std::abs(cp::fit(replay.summary()) - replay.exact_fit()));
     }
+    if (checked.contains(batch) && setup.measure_rows) check_rows(replay, batch, outcome);
     if (checked.contains(batch)) check_version(replay, effort, outcome);
   }
   outcome.costs = replay.costs();

@@ -37,6 +37,7 @@ struct Outcome {
   std::vector<double> inflations;
   std::vector<double> delays;  // For each late campaign that got a component, in batches.
   size_t late_campaigns = 0;
+  std::vector<double> right_rows;  // The share of strong hosts whose rows are within 10%.
   Costs costs;
 };
 

@@ -1,0 +1,177 @@
+#include "cp/waiting.h"
+
+#include "cp/fixtures_test.h"
+#include "cp/layout.h"
+
+namespace tidecp::cp {
+namespace {
+
+using study::Replay;
+
+constexpr uint64_t kClients = 400;
+constexpr uint64_t kServers = 20;
+constexpr uint64_t kHours = 8;
+constexpr uint64_t kParts = 250;  // Of an hour.
+
+// One part of an hour in which every client calls every server.
+tensor::Entries service(uint64_t hour, uint64_t part, uint64_t parts = kParts) {
+  tensor::Entries entries(4);
+  for (uint64_t cell = 0; cell < kClients * kServers; ++cell) {
+    if (mix(cell) % parts != part) continue;
+    entries.append({key(cell / kServers), key(cell % kServers), key(0), key(hour)}, 3);
+  }
+  return entries;
+}
+
+// The last hour is half full, and the model is exact. A team would gather fewer cells on its root,
+// and so would not learn its own labels.
+Replay grown(size_t members) {
+  Replay replay({.settings = {.rank = 2, .effort = 0.002},
+                 .values = tensor::Values::kCount,
+                 .members = members});
+  tensor::Entries all = service(kHours, 0, 2);
+  for (uint64_t hour = 0; hour < kHours; ++hour) {
+    all.append(service(hour, 0, 1));
+    all.append(noise(65'000, hour, 3000, hour));
+  }
+  replay.ingest(all);
+  return replay;
+}
+
+// Odd parts are in the half that is still to come.
+void send_parts(Replay& replay, uint64_t count) {
+  for (uint64_t i = 0; i < count; ++i) replay.round(service(kHours, 2 * i + 1));
+}
+
+const Model& root_model(Replay& replay) { return replay.members()[0].model; }
+
+class WaitingTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Members, WaitingTest, testing::Values(1, 3));
+
+TEST_P(WaitingTest, SettledRowsWaitWhileTheSummaryCountsTheirChanges) {
+  Replay replay = grown(GetParam());
+  const Bytes rows = wire::encode(replay.rows());
+  const Summary before = replay.summary();
+  const double error = fit(before) - replay.exact_fit();
+  send_parts(replay, 20);
+
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  EXPECT_EQ(wire::encode(replay.rows()), rows);
+  EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+  EXPECT_GT(std::abs(fit(replay.summary()) - fit(before)), 1e-4);
+  EXPECT_NEAR(fit(replay.summary()) - replay.exact_fit(), error, 5e-5);
+  EXPECT_NEAR(replay.summary().accounts.now.changed - before.accounts.now.changed,
+              replay.summary().energy - before.energy, 1e-6);
+  for (const Replay::Member& member : replay.members()) {
+    EXPECT_EQ(wire::encode(member.model.summary), wire::encode(replay.summary()));
+  }
+}
+
+TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
+  Replay replay = grown(GetParam());
+  Replay at_once = replay;
+  send_parts(replay, 20);
+  replay.flush();
+
+  tensor::Entries all(4);
+  for (uint64_t i = 0; i < 20; ++i) all.append(service(kHours, 2 * i + 1));
+  for (Replay::Member& member : at_once.members()) {
+    member.model.settled.reset();
+    member.model.summary.exact = false;  // A first step is corrected by less.
+  }
+  at_once.round(all);
+
+  EXPECT_FALSE(is_waiting(root_model(replay)));
+  EXPECT_EQ(replay.summary().nonzeros, at_once.summary().nonzeros);
+  EXPECT_NEAR(replay.summary().energy, at_once.summary().energy, 1e-6);
+  EXPECT_NEAR(fit(replay.summary()), fit(at_once.summary()), 1e-6);
+  EXPECT_NEAR(replay.summary().accounts.now.changed, at_once.summary().accounts.now.changed, 1e-6);
+  const std::vector cell{key(7), key(3), key(0), key(kHours)};
+  EXPECT_NEAR(predicted(replay, cell), predicted(at_once, cell), 1e-4);
+}
+
+TEST_P(WaitingTest, ANewHostGetsItsRowWhileOthersWait) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 5);
+  tensor::Entries batch = service(kHours, 11);
+  for (uint64_t dst = 0; dst < kServers; ++dst) {
+    batch.append({key(99'999), key(dst), key(0), key(3)}, 3);
+  }
+  replay.round(batch);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  // It was there for one hour, and the hours' squares add up to 8.25.
+  EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(3)}), 3 / 8.25, 0.02);
+}
+
+TEST_P(WaitingTest, AFlushIsDueBeforeMuchEnergyWaits) {
+  Replay replay = grown(GetParam());
+  const double before = replay.summary().energy;
+  uint64_t parts = 0;
+  for (; !flush_due(root_model(replay)); ++parts) {
+    ASSERT_LT(parts, kParts / 2);
+    replay.round(service(kHours, 2 * parts + 1));
+  }
+  EXPECT_GT(parts, 10);
+  EXPECT_LT(replay.summary().energy - before, 0.012 * before);
+}
+
+TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
+  Replay replay = grown(1);
+  std::vector cell{key(0), key(99'999), key(0), key(0)};
+  tensor::Entries batch = service(kHours, 1);
+  batch.append(cell, 1);
+  replay.round(batch);
+  replay.flush();
+  Replay::Member& member = replay.members()[0];
+  member.store.drop_before(key(1));
+  member.model = distrust(member.model);
+  refresh_now(replay);
+  ASSERT_FALSE(replay.rows().find(1, cell[1]));
+
+  batch = service(kHours, 3);
+  cell.back() = key(kHours);
+  batch.append(cell, 1);
+  replay.round(batch);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  EXPECT_TRUE(replay.rows().find(1, cell[1]));
+}
+
+TEST(Waiting, WhatALostMemberHeldCallsForASweepAndTheRestStillWaits) {
+  Replay replay = grown(3);
+  send_parts(replay, 5);
+  for (const bool lost : {false, true}) {
+    std::vector<Model> models;
+    for (const Replay::Member& member : replay.members()) models.push_back(member.model);
+    if (lost) models[0].waiting.reset();
+    study::run_team(3,
+                    [&](Team& team) { models[team.seat()] = regroup(team, models[team.seat()]); });
+    for (const Model& model : models) {
+      EXPECT_TRUE(is_waiting(model));
+      EXPECT_EQ(sweep_due(model.summary), lost);
+      EXPECT_NE(need(model.summary), Need::kRefreshNow);
+    }
+  }
+}
+
+TEST(Settled, FollowsLabelsThatAreNumberedAnew) {
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  tensor::Entries entries(3);
+  for (uint64_t i = 0; i < 100; ++i) entries.append({key(5), key(i), key(0)}, 1);
+  entries.append({key(6), key(0), key(0)}, 1);
+  const auto cells = tensor::Cells::of(entries, tensor::Values::kCount);
+  const auto before = Layout({team, placement, {.modes = 3}}, cells).settled();
+
+  const std::vector after{tensor::Labels(std::vector{key(7), key(6), key(5)}),
+                          tensor::Labels(std::vector{key(100), key(99)}), cells.labels(2)};
+  const auto settled = Settled::fitted(before, after);
+  EXPECT_FALSE(settled->contains(0, 0));
+  EXPECT_FALSE(settled->contains(0, 1));  // It has too few cells.
+  EXPECT_TRUE(settled->contains(0, 2));
+  EXPECT_FALSE(settled->contains(1, 0));
+  EXPECT_TRUE(settled->contains(1, 1));
+  EXPECT_EQ(Settled::fitted(settled, after), settled);
+}
+
+}  // namespace
+}  // namespace tidecp::cp
