@@ -88,7 +88,7 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyKind kind
     findings::Surveyed surveyed =
         kind == SurveyKind::kFull
             ? findings::full_survey(team, store, attempt.settings.schema.bin_seconds())
-            : findings::quick_survey(team, store, tripped);
+            : findings::quick_survey(team, store, tripped, tripwire->crowds());
     tripwire->ignore(surveyed.too_large);
     team.gather(true);  // The next survey must not start while any worker still uses its tripwire.
     try {

@@ -55,7 +55,7 @@ struct Policy {
   size_t widest_fans_if_split = 32;
 
   // Quick surveys recount the sources that set off the tripwire, unless they are very large.
-  uint8_t trip_count = 16;
+  uint8_t trip_count = 20;
   size_t most_tripped = 4096;
   uint64_t most_quickly_counted_cells = 1'000'000;
   Duration quick_interval = 2s;

@@ -18,25 +18,9 @@ bool is_split(const tensor::Tile& tile, Key source) {
   return !tile.range.contains(slice.first) || !tile.range.contains(slice.last);
 }
 
-tensor::LabelSet crowded(const tensor::Labels& destinations) {
-  std::vector<uint8_t> hosts(std::bit_ceil(destinations.size() / 8 + 64));
-  const auto hosts_beside = [&](size_t index) -> uint8_t& {
-    return hosts[hash(network_of(destinations[index])) & (hosts.size() - 1)];
-  };
-  for (size_t index = 0; index < destinations.size(); ++index) {
-    uint8_t& count = hosts_beside(index);
-    count += count < kPolicy.hosts_in_network;
-  }
-  tensor::LabelSet set(destinations.size());
-  for (size_t index = 0; index < destinations.size(); ++index) {
-    if (hosts_beside(index) == kPolicy.hosts_in_network) set.insert(index);
-  }
-  return set;
-}
-
 SourceCounter::SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
-                             size_t fibres, const tensor::LabelSet* crowded)
-    : tile_(tile), labels_(labels), crowded_(crowded), density_(std::bit_ceil(fibres / 8 + 64)) {}
+                             size_t fibres, const Crowds& crowds)
+    : tile_(tile), labels_(labels), crowds_(crowds), density_(std::bit_ceil(fibres / 8 + 64)) {}
 
 void SourceCounter::begin(Index source) {
   source_ = source;
@@ -94,13 +78,13 @@ void SourceCounter::screen_port(const Fibre& fibre) {
   }
   if (lead_ == 0) leading_port_ = fibre.port;
   lead_ += fibre.port == leading_port_ ? 1 : -1;
-  if (crowded_ != nullptr && !crowded_->contains(fibre.dst)) return;
+  if (!crowds_.contains(fibre.dst)) return;
 
   const uint64_t spot =
       hash(network_of(labels_[kDst][fibre.dst]), uint64_t{source_} << 32 | fibre.port);
   uint8_t& density = density_[spot & (density_.size() - 1)];
-  if (density < kPolicy.hosts_in_network) ++density;
-  if (density == kPolicy.hosts_in_network) suspect_ports_.insert(fibre.port);
+  if (density < kPolicy.hosts_in_network - Crowds::kUnmarked) ++density;
+  if (density == kPolicy.hosts_in_network - Crowds::kUnmarked) suspect_ports_.insert(fibre.port);
 }
 
 // Reads the source again, for the few ports that the first reading made suspect.

@@ -5,24 +5,21 @@
 #include <set>
 
 #include "findings/counts.h"
+#include "findings/crowds.h"
 #include "findings/fibres.h"
-#include "tensor/label_set.h"
 
 namespace tidecp::findings {
 
 // Whether the tile has only some of a source's fibres, and other tiles the rest.
 bool is_split(const tensor::Tile& tile, Key source);
 
-// The destinations whose networks have enough known hosts for a dense scan, and a few more.
-tensor::LabelSet crowded(const tensor::Labels& destinations);
-
 // Counts the sources of one tile, one after another. An ordinary fibre costs a few nanoseconds: a
 // fan is made only for a destination or a port that might be scanned. It borrows its arguments.
 class SourceCounter {
  public:
-  // It will be given about `fibres` in all. `crowded` only saves time, and may be null.
+  // It will be given about `fibres` in all.
   SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels, size_t fibres,
-                const tensor::LabelSet* crowded);
+                const Crowds& crowds);
 
   // Takes the next fibre of one source, in their order.
   void add(const Fibre& fibre);
@@ -42,7 +39,7 @@ class SourceCounter {
 
   const tensor::Tile& tile_;
   std::span<const tensor::Labels> labels_;
-  const tensor::LabelSet* crowded_;
+  const Crowds& crowds_;
   // Counts fibres by a hash of their source, port and network. Collisions only cost time.
   std::vector<uint8_t> density_;
 

@@ -81,10 +81,11 @@ Surveyed full_survey(Team& team, const tensor::CellStore& store, uint64_t bin_se
   const std::vector<tensor::Labels> labels = store.labels();
   const std::vector<tensor::Tile>& tiles = store.tiles();
   CallerCounter callers(labels, bin_seconds, tiles.size());
-  const tensor::LabelSet swept = crowded(labels[flows::kDst]);
+  Crowds crowds;
+  crowds.update(labels[flows::kDst]);
   std::vector<Report> reports(tiles.size() + 1);
   parallel_for(tiles.size(), [&](size_t i, int /*slot*/) {
-    SourceCounter counter(tiles[i], labels, tiles[i].nonzeros(), &swept);
+    SourceCounter counter(tiles[i], labels, tiles[i].nonzeros(), crowds);
     std::optional<Index> source;
     const auto finish = [&] {
       if (source) reports[i].add_source(tiles[i], labels[flows::kSrc][*source], counter.finish());
@@ -108,13 +109,15 @@ Surveyed full_survey(Team& team, const tensor::CellStore& store, uint64_t bin_se
   return {std::move(found)};
 }
 
-Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Key> suspects) {
+Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Key> suspects,
+                      Crowds& crowds) {
   // All members count each suspect, since any may hold a part of it.
   std::vector<Key> sources = pooled(team, std::move(suspects), kPolicy.most_tripped);
   if (sources.empty()) return {{}, sources};
 
   const std::vector<Index> indexes = store.indexes_of(flows::kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();
+  crowds.update(labels[flows::kDst]);
   std::vector<Report> reports(store.tiles().size());
   parallel_for(reports.size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
@@ -125,7 +128,7 @@ Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Ke
           slice.first > tile.range.last) {
         continue;
       }
-      if (!counter) counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, nullptr);
+      if (!counter) counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, crowds);
       reports[i].add_source(tile, sources[s], count_quickly(tile, indexes[s], *counter));
     }
   });

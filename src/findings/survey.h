@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/team.h"
+#include "findings/crowds.h"
 #include "findings/finding.h"
 #include "tensor/cell_store.h"
 
@@ -22,7 +23,8 @@ struct Surveyed {
 // Collective. Reads every cell once.
 Surveyed full_survey(Team& team, const tensor::CellStore& store, uint64_t bin_seconds);
 
-// Collective. Counts the scans of the sources that any member suspects.
-Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Key> suspects);
+// Collective. Counts the scans of the sources that any member suspects. It updates `crowds`.
+Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Key> suspects,
+                      Crowds& crowds);
 
 }  // namespace tidecp::findings

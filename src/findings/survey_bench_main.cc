@@ -26,7 +26,8 @@ double processor_seconds(Work work) {
 int main(int argc, char** argv) {
   using namespace tidecp;
   constexpr uint64_t kBatchesInRound = 100;
-  const generator::Stream stream({.entries = argc > 1 ? std::stoull(argv[1]) : 70'000'000, .hours = 8});
+  const generator::Stream stream(
+      {.entries = argc > 1 ? std::stoull(argv[1]) : 70'000'000, .hours = 8});
   SoloTeam team;
   tensor::CellStore store(4, tensor::Values::kLog1p);
   const auto placement = partition::Placement::even(team.members(), 32);
@@ -46,11 +47,16 @@ int main(int argc, char** argv) {
     store.compact(10 * changes.pieces());
     std::vector<Key> tripped;
     watching += processor_seconds([&] { tripped = tripwire.watch(changes, store.nonzeros()); });
-    counting += processor_seconds([&] { tripwire.ignore(findings::quick_survey(team, store, tripped).too_large); });
+    counting += processor_seconds([&] {
+      tripwire.ignore(findings::quick_survey(team, store, tripped, tripwire.crowds()).too_large);
+    });
   }
   size_t found = 0;
-  const double full = processor_seconds([&] { found = findings::full_survey(team, store, 3600).findings.size(); });
+  const double full =
+      processor_seconds([&] { found = findings::full_survey(team, store, 3600).findings.size(); });
   const double entries = stream.spec().entries;
-  fmt::print("ns an entry: tripwire {:.1f}, quick surveys {:.1f}. A full survey: {:.1f} ns a cell, {} findings\n",
-             1e9 * watching / entries, 1e9 * counting / entries, 1e9 * full / store.nonzeros(), found);
+  fmt::print(
+      "ns an entry: tripwire {:.1f}, quick surveys {:.1f}. A full survey: {:.1f} ns a cell, {} "
+      "findings\n",
+      1e9 * watching / entries, 1e9 * counting / entries, 1e9 * full / store.nonzeros(), found);
 }

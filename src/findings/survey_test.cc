@@ -152,8 +152,9 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
       tensor::CellStore store = traffic.store();
       store.recut(ranges[team.seat()]);
       const Surveyed full = full_survey(team, store, 3600);
+      Crowds crowds;
       const Surveyed quick =
-          quick_survey(team, store, std::vector<Key>(team.seat() / 2, kAttacker));
+          quick_survey(team, store, std::vector<Key>(team.seat() / 2, kAttacker), crowds);
       if (!team.is_root()) return;
       EXPECT_EQ(sorted(full.findings), whole) << seed;
       EXPECT_THAT(sorted(quick.findings), ElementsAre(whole[0], whole[1])) << seed;

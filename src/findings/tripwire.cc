@@ -15,15 +15,13 @@ constexpr size_t kCellsPerCounter = 16;
 constexpr size_t kLeastCounters = size_t{1} << 16;
 
 // A scattered scan is wide, so a sample of its cells shows it.
-constexpr uint64_t kSampleOneIn = kPolicy.scattered_hosts / kPolicy.trip_count;
+constexpr uint64_t kSampleOneIn = 8;
+constexpr uint8_t kSampledTrip = 10;
 
-// Where one new cell is counted.
-struct Spots {
-  Key source;
-  uint64_t destination;  // With the source, and in the bin.
-  uint64_t network;      // With the source and the port.
-  uint64_t port;         // With the source. Zero unless the cell is in the sample.
-};
+// Only its upper half is well mixed.
+constexpr uint64_t spot_of(uint64_t seed, uint64_t index) {
+  return (seed ^ index) * 0x9e3779b97f4a7c15;
+}
 
 }  // namespace
 
@@ -33,35 +31,49 @@ uint8_t Tripwire::bump(uint64_t spot) {
   return count += count < 255;
 }
 
+// Returns whether the spot has had many cells. It has to fill two counters in turn, since other
+// spots also meet a real scan's full counter, and a large source would then be counted for nothing.
+bool Tripwire::counts_up(uint64_t spot) {
+  return bump(spot) >= kPolicy.trip_count / 2 && bump(mix(spot)) >= kPolicy.trip_count / 2;
+}
+
+// Counts a sampled cell. A source that has filled its counter, even before that was halved, cannot
+// be compared with its port.
+bool Tripwire::is_scattering(uint64_t source, uint64_t port) {
+  const uint8_t of_source = bump(source);
+  if (kPolicy.is_everyday({0, port})) return false;
+  const uint8_t of_port = bump(mix(source + port + 1));
+  return of_port >= kSampledTrip && of_source < 127 &&
+         of_port >= kPolicy.scattered_source_share * of_source;
+}
+
+// Each step is a loop of its own, so that its cache misses overlap.
 void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels,
                      absl::flat_hash_set<Key>& tripped) {
-  std::array<Spots, tensor::kBlockCells> all;
+  using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
+  std::array<const tensor::Piece*, tensor::kBlockCells> fresh;
   size_t size = 0;
-  for (const tensor::Piece& piece : pieces) labels[flows::kDst].prefetch(piece.cell[flows::kDst]);
   for (const tensor::Piece& piece : pieces) {
-    const auto key = [&](int mode) { return labels[mode][piece.cell[mode]]; };
-    if (piece.before != 0 || ignored_.contains(key(flows::kSrc))) continue;
-    const uint64_t source = hash(key(flows::kSrc));
-    const uint64_t port = source + key(flows::kPort).low + 1;
-    Spots& spots = all[size++];
-    spots = {key(flows::kSrc), hash(key(flows::kDst), source - key(flows::kHour).low),
-             hash(network_of(key(flows::kDst)), port)};
-    if ((spots.destination >> 48) % kSampleOneIn == 0) {
-      spots.port = kPolicy.is_everyday(key(flows::kPort)) ? source : mix(port);
-    }
-    __builtin_prefetch(&counter(spots.destination));
-    __builtin_prefetch(&counter(spots.network));
+    fresh[size] = &piece;
+    size += piece.before == 0;
   }
-  for (const Spots& spots : std::span(all).first(size)) {
-    bool trips = std::max(bump(spots.destination), bump(spots.network)) >= kPolicy.trip_count;
-    if (spots.port != 0) {
-      const uint64_t source = hash(spots.source);
-      const uint8_t of_source = bump(source);
-      const uint8_t of_port = spots.port == source ? 0 : bump(spots.port);
-      trips |= of_port >= kPolicy.trip_count && of_source < 255 &&
-               of_port >= kPolicy.scattered_source_share * of_source;
+  std::array<uint64_t, tensor::kBlockCells> spots;
+  for (size_t i = 0; i < size; ++i) {
+    const tensor::Tuple& cell = fresh[i]->cell;
+    spots[i] = spot_of(mix(uint64_t{cell[kHour]} << 32 | cell[kSrc]), cell[kDst]);
+    __builtin_prefetch(&counter(spots[i]));
+  }
+  for (size_t i = 0; i < size; ++i) {
+    const tensor::Tuple& cell = fresh[i]->cell;
+    bool trips = counts_up(spots[i]);
+    if (crowds_.contains(cell[kDst])) {
+      const uint64_t seed = uint64_t{cell[kPort]} << 32 | cell[kSrc];
+      trips |= counts_up(hash(network_of(labels[kDst][cell[kDst]]), seed));
     }
-    if (trips) tripped.insert(spots.source);
+    if ((spots[i] >> 24) % kSampleOneIn == 0) {
+      trips |= is_scattering(mix(~uint64_t{cell[kSrc]}), labels[kPort][cell[kPort]].low);
+    }
+    if (trips) tripped.insert(labels[kSrc][cell[kSrc]]);
   }
 }
 
@@ -74,6 +86,8 @@ std::vector<Key> Tripwire::watch(const tensor::Cells& changes, size_t stored_cel
     std::copy_n(counters_.data(), half, counters_.data() + half);
     bumps_ *= 2;
   }
+  if (changes.empty()) return {};
+  crowds_.update(changes.labels(flows::kDst));
   absl::flat_hash_set<Key> tripped;
   tensor::Run::Pieces buffer;
   for (const tensor::RunPointer& run : changes.runs()) {
@@ -85,6 +99,7 @@ std::vector<Key> Tripwire::watch(const tensor::Cells& changes, size_t stored_cel
     }
   }
   std::vector<Key> sources(tripped.begin(), tripped.end());
+  std::erase_if(sources, [&](Key source) { return ignored_.contains(source); });
   std::ranges::sort(sources);
   return sources;
 }
