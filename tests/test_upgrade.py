@@ -2,12 +2,13 @@
 
 import json
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
 
 from promises.client import Client
-from promises.nemesis import kill
+from promises.nemesis import PATIENCE, Cluster, kill
 from promises.workload import Workload
 from trial import StartCluster, deliver, judge, publish
 
@@ -15,12 +16,28 @@ ARCHIVES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
 assert ARCHIVES
 
 
+def crash_while_saving(cluster: Cluster, old_files: set[str]) -> None:
+    """The first save replaces the release's checkpoints. This kills every node once it has begun to write."""
+    deadline = time.monotonic() + PATIENCE
+    while {path.name for path in cluster.folder.glob("node-*/log-*")} <= old_files:
+        assert time.monotonic() < deadline, "the release's checkpoints are never saved again"
+    kill(cluster.nodes)
+    cluster.down()
+    cluster.up()
+
+
+@pytest.mark.parametrize("crash", [False, True], ids=["calm", "crash"])
 @pytest.mark.parametrize("archive", ARCHIVES, ids=[path.name for path in ARCHIVES])
-def test_the_folders_of_a_release_open_whole(archive: Path, start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_the_folders_of_a_release_open_whole(
+    archive: Path, crash: bool, start_cluster: StartCluster, tmp_path: Path
+) -> None:
     with tarfile.open(archive) as packed:
         packed.extractall(tmp_path / "cluster-0")
     held = json.loads((tmp_path / "cluster-0" / "held.json").read_text())
+    old_files = {path.name for path in tmp_path.glob("cluster-0/node-*/log-*")}
     cluster = start_cluster(3)
+    if crash:
+        crash_while_saving(cluster, old_files)
 
     # A later version is published only from cells that were read back from the disks.
     latest = cluster.transport.get(f"{cluster.urls[0]}/v1/versions/latest").json()

@@ -1,51 +1,68 @@
 #include "engine/checkpoint_plan.h"
 
+#include <algorithm>
+
 namespace tidecp::engine {
 namespace {
 
-// The log may grow to this share of the checkpoints. Recovering one node reads all of it, so each
-// worker's part is bounded too, though not below what that node's own cells take to read.
-constexpr double kLogShare = 0.25;
-constexpr double kMostLogBytesPerWorker = 192 << 20;
+using ledger::Checkpoint;
+using ledger::Saved;
+using partition::Placement;
 
-// A paced checkpoint sends this much for each entry admitted, from all workers together. It then
-// ends when the log is about 1.6 times as long as it may grow, and hurries past the second number.
-constexpr double kWaveBytesPerEntry = 200;
-constexpr double kLogOverrun = 1.8;
-constexpr double kLeastWaveBytes = 128 << 10;
-constexpr Duration kLongestWaveGap = 3s;
-
-// The disks must stay under 30 bytes a nonzero, with the checkpoint that is being written. Fewer
-// nodes code less efficiently, and a tensor of a few full admissions is mostly log anyway.
-constexpr double kMostBytesPerNonzero = 26;
-constexpr size_t kLeastBoundedWorkers = 9;
-constexpr uint64_t kLeastBoundedAdmissions = 5;
-
-// Under a backlog, this many more full admissions reach the disks whatever the rounds do.
-constexpr double kAdmissionsToCome = 3;
-
-constexpr uint64_t kMostParts = 16;
-constexpr uint64_t kStripeOverheadBytes = 8 << 10;
-constexpr uint64_t kMostDegradedBytesPerNode = 1ULL << 30;
-
-uint64_t log_bytes(const ledger::State& state) {
-  return state.catalog.stripe_bytes +
-         state.catalog.stripes.size() * (kStripeOverheadBytes + 64 * state.workers->size());
+// An overlay holds the counts of the cells that exist, so it cannot say that one has vanished.
+bool cells_may_vanish(const ledger::State& state) {
+  return state.counts.negative_squares > 0 ||
+         (state.counts.unknown && !state.settings->schema.is_flows());
 }
 
-double most_log_bytes(const Attempt& attempt, bool idle) {
-  // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
-  // more.
-  const size_t nodes = attempt.workers->size();
-  const double least =
-      idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
-  const double saved = attempt.state().catalog.checkpoint_bytes();
-  const double quick_to_read = std::max(kMostLogBytesPerWorker * nodes, saved / nodes);
-  return std::max(least, std::min(kLogShare * saved, quick_to_read));
+uint64_t nonzeros_in(const Inventory& inventory, tensor::Times times) {
+  uint64_t sum = 0;
+  const auto end = inventory.nonzeros.upper_bound(times.last);
+  for (auto bin = inventory.nonzeros.lower_bound(times.first); bin != end; ++bin) {
+    sum += bin->second;
+  }
+  return sum;
 }
 
-bool is_wasteful(const ledger::Catalog& catalog) {
-  return catalog.has_degraded_checkpoint() || catalog.degraded_bytes_per_node > 0;
+// Each overlay repeats the one before. A period is saved whole once its overlays have cost about as
+// much as that would, or if some of its cells have expired. Small neighbours become one.
+std::vector<std::pair<Period, uint64_t>> review(const SaveRequest& request, uint64_t least_cells) {
+  std::vector<std::pair<Period, uint64_t>> reviewed;
+  uint64_t nonzeros_before = 0;
+  for (size_t i = 0; i < request.periods.size(); ++i) {
+    Period period = request.periods[i];
+    const uint64_t changed = request.inventory.changed.at(i);
+    const uint64_t nonzeros = nonzeros_in(request.inventory, period.times);
+    period.rewrite |= changed * (period.overlays + 2) > nonzeros || nonzeros < period.cells;
+    if (i > 0 && nonzeros_before + nonzeros < least_cells) {
+      Period& joined = reviewed.back().first;
+      joined.times.last = period.times.last;
+      joined.bytes += period.bytes;
+      joined.rewrite = true;
+      nonzeros_before += nonzeros;
+    } else {
+      reviewed.emplace_back(period, changed);
+      nonzeros_before = nonzeros;
+    }
+  }
+  return reviewed;
+}
+
+// A new period starts at the first bin after enough cells. So an open bin parts from a sealed one.
+std::vector<tensor::Times> cut(const Inventory& inventory, tensor::Times times,
+                               uint64_t least_cells) {
+  std::vector<tensor::Times> pieces{times};
+  uint64_t cells = 0;
+  const auto end = inventory.nonzeros.upper_bound(times.last);
+  for (auto bin = inventory.nonzeros.lower_bound(times.first); bin != end; ++bin) {
+    if (cells >= least_cells) {
+      pieces.back().last = ledger::key_before(bin->first);
+      pieces.push_back({bin->first, times.last});
+      cells = 0;
+    }
+    cells += bin->second;
+  }
+  return pieces;
 }
 
 struct Turn {
@@ -56,13 +73,18 @@ struct Turn {
   auto operator<=>(const Turn&) const = default;
 };
 
-std::vector<Turn> order_tiles(const ledger::Catalog& catalog,
-                              const partition::Placement& placement) {
+std::vector<Turn> order_tiles(const ledger::Catalog& catalog, const Placement& placement,
+                              tensor::Times times) {
   std::vector<Turn> turns(placement.size());
+  for (size_t tile = 0; tile < turns.size(); ++tile) turns[tile].tile = tile;
   for (size_t place = catalog.checkpoints.size(); place-- > 0;) {
-    for (const Range range : catalog.checkpoints[place].current) {
-      for (auto [tile, end] = placement.tiles_in(range); tile < end; ++tile) {
-        turns[tile] = {place, 0, tile};
+    if (catalog.checkpoints[place].checkpoint.overlay) continue;
+    for (const ledger::Region& region : catalog.checkpoints[place].current) {
+      if (!region.times.meets(times)) continue;
+      for (const Range range : region.ranges) {
+        for (auto [tile, end] = placement.tiles_in(range); tile < end; ++tile) {
+          turns[tile].place = place;
+        }
       }
     }
   }
@@ -72,87 +94,111 @@ std::vector<Turn> order_tiles(const ledger::Catalog& catalog,
   return turns;
 }
 
+std::vector<Checkpoint::Tile> all_tiles(const Placement& placement, bool has_cells) {
+  std::vector<Checkpoint::Tile> tiles(placement.size());
+  for (size_t tile = 0; tile < tiles.size(); ++tile) {
+    tiles[tile] = {placement.range(tile), placement.owner(tile), has_cells};
+  }
+  return tiles;
+}
+
+// A period that is much of the tensor goes in parts, by tile, each of which frees an older one.
+void plan_whole(const SaveRequest& request, const Period& period, uint64_t least_cells,
+                std::vector<Checkpoint>& plan) {
+  const std::vector<tensor::Times> pieces = cut(request.inventory, period.times, least_cells);
+  const std::vector<Turn> turns = order_tiles(request.catalog, request.placement, period.times);
+  const uint64_t part_bytes =
+      std::max(request.least_bytes * pieces.size(),
+               request.catalog.checkpoint_bytes() / kCheckpointPolicy.most_parts);
+  const size_t parts = std::clamp<uint64_t>(period.bytes / part_bytes, 1, turns.size());
+  const std::vector<Checkpoint::Tile> all = all_tiles(request.placement, true);
+  std::vector<std::vector<Checkpoint::Tile>> by_part(parts);
+  for (size_t i = 0; i < turns.size(); ++i) {
+    by_part[i * parts / turns.size()].push_back(all[turns[i].tile]);
+  }
+  for (std::vector<Checkpoint::Tile>& tiles : by_part) {
+    std::ranges::sort(tiles, {}, &Checkpoint::Tile::range);
+    for (const tensor::Times times : pieces) {
+      plan.push_back({.tiles = tiles,
+                      .has_model = false,
+                      .times = times,
+                      .cells = nonzeros_in(request.inventory, times)});
+    }
+  }
+}
+
 }  // namespace
 
-bool checkpoint_is_due(const Attempt& attempt, bool idle) {
-  const ledger::State& state = attempt.state();
-  const ledger::Catalog& catalog = state.catalog;
-  if (state.needs_repair) return true;
-  if (state.is_degraded()) {
-    // Near a bare majority each node would store a whole copy of the tensor.
-    const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
-    const uint64_t bytes = catalog.checkpoint_bytes() + catalog.stripe_bytes;
-    if (bytes / std::max<size_t>(k, 1) > kMostDegradedBytesPerNode) return false;
-  } else if (is_wasteful(catalog)) {
-    return true;
-  }
-  const ledger::Checkpoint& oldest = catalog.oldest();
-  if (state.latest()->figures.window_start != oldest.window_start) return true;
-  if (state.published_through() == oldest.through) return false;
-  // Cells take less room than the log that made them, so a checkpoint may end a refusal.
-  return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, idle);
-}
-
-double await_checkpoint_wave(const Attempt& attempt) {
-  const ledger::State& state = attempt.state();
-  const auto can_wait = [&] {
-    const bool streaming =
-        state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
-    return streaming && !attempt.abandoned() && !state.needs_repair && state.refusing.empty() &&
-           log_bytes(state) < kLogOverrun * most_log_bytes(attempt, false);
+bool is_weak(const ledger::State& state, const Saved& saved) {
+  const std::vector<fragments::NodeSet> configurations = state.roster.configurations();
+  const auto is_safe = [&](const fragments::Receipt& receipt) {
+    return ledger::is_safe(receipt, configurations);
   };
-  const ledger::StripeNumber last = state.catalog.last();
-  attempt.site.ledger.wait_until(attempt.env().now() + kLongestWaveGap,
-                                 [&] { return !can_wait() || state.catalog.last() > last; });
-  if (!can_wait()) return std::numeric_limits<double>::infinity();
-  return std::max(kLeastWaveBytes,
-                  kWaveBytesPerEntry * state.pending_entries / attempt.workers->size());
+  return saved.damaged || (saved.degraded && !state.is_degraded()) ||
+         !std::ranges::all_of(saved.checkpoint.receipts, is_safe);
 }
 
-bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {
-  if (state.latest() == nullptr || state.workers->size() < kLeastBoundedWorkers ||
-      state.latest()->figures.nonzeros < kLeastBoundedAdmissions * version_entries ||
-      2 * state.pending_entries < version_entries) {
-    return false;
+std::vector<Period> periods_of(const ledger::State& state) {
+  std::vector<Period> parts;
+  for (const Saved& saved : state.catalog.checkpoints) {
+    const Checkpoint& checkpoint = saved.checkpoint;
+    if (checkpoint.overlay || saved.current.empty()) continue;
+    parts.push_back({checkpoint.times, checkpoint.through, checkpoint.cells.value_or(0),
+                     checkpoint.bytes(), saved.overlays,
+                     !checkpoint.cells || is_weak(state, saved) || cells_may_vanish(state)});
   }
-  const ledger::Catalog& catalog = state.catalog;
-  // After a failure versions come first.
-  if (state.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
-  double saved = 0;
-  for (const ledger::Saved& one : catalog.checkpoints) {
-    for (const fragments::Receipt& receipt : one.checkpoint.receipts)
-      saved += receipt.coded_bytes();
+  std::ranges::stable_sort(parts, {}, [](const Period& part) { return part.times.first; });
+
+  std::vector<Period> periods;
+  for (const Period& part : parts) {
+    if (periods.empty() || periods.back().times.last < part.times.first) {
+      periods.push_back(part);
+      continue;
+    }
+    // Parts differ only after a save that was cut short.
+    Period& period = periods.back();
+    period.rewrite |= part.rewrite || part.times != period.times || part.through != period.through;
+    period.times.last = std::max(period.times.last, part.times.last);
+    period.through = std::min(period.through, part.through);
+    period.bytes += part.bytes;
   }
-  double logged = 0;
-  for (const ledger::Stripe& stripe : catalog.stripes) logged += stripe.receipt.coded_bytes();
-  const double to_come = kAdmissionsToCome * version_entries * logged /
-                         catalog.entries(catalog.oldest().through, catalog.last());
-  return logged > kLogShare * saved &&
-         saved + logged + to_come > kMostBytesPerNonzero * state.latest()->figures.nonzeros;
+  periods.front().times.first = {};  // All before it has expired.
+  return periods;
 }
 
-std::vector<ledger::Checkpoint> plan_checkpoints(const ledger::Catalog& catalog,
-                                                 const partition::Placement& placement,
-                                                 uint64_t least_bytes) {
-  const std::vector<Turn> turns = order_tiles(catalog, placement);
-  const size_t parts = std::clamp<uint64_t>(catalog.checkpoint_bytes() / least_bytes, 1,
-                                            std::min<uint64_t>(kMostParts, turns.size()));
-  std::vector<size_t> part_of(turns.size());
-  for (size_t i = 0; i < turns.size(); ++i) part_of[turns[i].tile] = i * parts / turns.size();
-  // The model must be of one version, so one part has all of it: the first that could free the
-  // last.
-  const auto due = std::ranges::lower_bound(turns, catalog.model_place(), {}, &Turn::place);
-  const size_t model_part = due == turns.end() ? parts - 1 : part_of[due->tile];
-
-  std::vector<ledger::Checkpoint> checkpoints(parts, {.tiles = {}, .has_model = false});
-  checkpoints[model_part].has_model = true;
-  for (size_t tile = 0; tile < placement.size(); ++tile) {
-    const Range range = placement.range(tile);
-    const NodeId owner = placement.owner(tile);
-    checkpoints[part_of[tile]].tiles.push_back({range, owner, true});
-    if (part_of[tile] != model_part) checkpoints[model_part].tiles.push_back({range, owner, false});
+Inventory Inventory::of(const tensor::CellStore& store, std::span<const Period> periods) {
+  Inventory inventory{store.nonzeros_by_time(), std::vector<uint64_t>(periods.size())};
+  for (size_t i = 0; i < periods.size(); ++i) {
+    for (size_t tile = 0; tile < store.tiles().size(); ++tile) {
+      inventory.changed[i] += store.changed(tile, periods[i].times, periods[i].through);
+    }
   }
-  return checkpoints;
+  return inventory;
+}
+
+void Inventory::add(const Inventory& other) {
+  for (const auto& [time, count] : other.nonzeros) nonzeros[time] += count;
+  changed.resize(std::max(changed.size(), other.changed.size()));
+  for (size_t i = 0; i < other.changed.size(); ++i) changed[i] += other.changed[i];
+}
+
+std::vector<Checkpoint> plan_save(const SaveRequest& request) {
+  const uint64_t least_cells =
+      std::max({uint64_t{1}, request.least_bytes / kCheckpointPolicy.bytes_per_cell,
+                nonzeros_in(request.inventory, {}) / kCheckpointPolicy.most_periods});
+  std::vector<Checkpoint> plan;
+  if (request.with_model) plan.push_back({.tiles = all_tiles(request.placement, false)});
+  std::vector<Checkpoint::Changes> overlay;
+  for (const auto& [period, changed] : review(request, least_cells)) {
+    if (period.rewrite) {
+      plan_whole(request, period, least_cells, plan);
+    } else if (changed > 0) {
+      overlay.push_back({period.times, period.through});
+    }
+  }
+  plan.push_back({.tiles = {}, .has_model = false, .overlay = overlay});
+  if (!overlay.empty()) plan.back().tiles = all_tiles(request.placement, true);
+  return plan;
 }
 
 }  // namespace tidecp::engine

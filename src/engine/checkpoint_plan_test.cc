@@ -2,84 +2,314 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "engine/checkpoint_format.h"
+#include "engine/stretch.h"
+
 namespace tidecp::engine {
 namespace {
 
+using ledger::Checkpoint;
 using partition::Placement;
 
 constexpr std::array<NodeId, 3> kNodes{0, 1, 2};
+constexpr size_t kWhole = 1'000'000;  // More checkpoints than any save has.
 
-// Records the checkpoints as if each tile took a byte. Returns the most bytes held at once.
-uint64_t record(std::vector<ledger::Checkpoint> parts, ledger::Catalog& catalog) {
-  uint64_t most = 0;
-  for (ledger::Checkpoint& part : parts) {
-    const uint64_t bytes =
-        std::ranges::count(part.tiles, true, &ledger::Checkpoint::Tile::has_cells);
-    part.receipts = {{.bytes = bytes}};
-    most = std::max(most, catalog.checkpoint_bytes() + bytes);
-    catalog.add(part, false);
+// A cluster's cells in one store, with its catalog, and a map in place of the coded store.
+class Disks {
+ public:
+  explicit Disks(uint64_t least_bytes) : least_bytes_(least_bytes) {
+    state.settings = settings_;
+    for (const NodeId node : kNodes) state.roster.members[node].voter = true;
+    state.workers = Shared(std::vector(kNodes.begin(), kNodes.end()));
+    retile(2);
   }
-  return most;
-}
 
-TEST(CheckpointPlan, OwnersWriteAlikeAndOnePartHasTheModel) {
-  const Placement placement = Placement::even(kNodes, 8);
-  ledger::Catalog catalog;
-  record(plan_checkpoints(catalog, placement, 6), catalog);
-  EXPECT_EQ(catalog.checkpoints.size(), 1) << "nothing is known of the size at first";
-
-  const auto parts = plan_checkpoints(catalog, placement, 6);
-  ASSERT_EQ(parts.size(), 4);
-  EXPECT_EQ(std::ranges::count(parts, true, &ledger::Checkpoint::has_model), 1);
-  for (const ledger::Checkpoint& part : parts) {
-    std::array<int, 3> written{};
-    for (const auto& tile : part.tiles) written[tile.writer] += tile.has_cells ? 1 : 0;
-    EXPECT_EQ(written, (std::array{2, 2, 2}));
-    EXPECT_EQ(part.tiles.size(), part.has_model ? 24 : 6);
+  void add(uint64_t time, size_t count, double amount = 1, uint64_t hosts = 300) {
+    tensor::Entries entries;
+    while (count-- > 0 && Key{0, time} >= share.window_start) {
+      entries.append({{0, random() % hosts}, {0, random() % hosts}, {0, random() % 4}, {0, time}},
+                     amount);
+    }
+    if (entries.empty()) return;
+    if (amount < 0) state.counts.negative_squares += 1;
+    state.catalog.append({.receipt = {.holders = {0, 1, 2}}});
+    share.store.compact(10 * share.store.apply(entries, ++share.through).pieces());
+    log_.push_back(std::move(entries));
   }
-}
 
-TEST(CheckpointPlan, TheDisksHoldLittleMoreThanOneCopyThoughTheTilesChange) {
-  ledger::Catalog catalog;
-  for (size_t each = 100; each < 200; each += 5) {
-    const Placement placement = Placement::even(kNodes, each);
-    const uint64_t most = record(plan_checkpoints(catalog, placement, 1), catalog);
-    EXPECT_EQ(catalog.checkpoint_bytes(), placement.size());
-    if (each > 105) EXPECT_LE(most, 1.25 * placement.size());
+  void expire(uint64_t first_kept) {
+    share.window_start = std::max(share.window_start, std::optional(Key{0, first_kept}));
+    share.store.drop_before(*share.window_start);
   }
-}
 
-// 1,000 nonzeros in checkpoints of 12 coded bytes each, and stripes of 10 entries at 36 each. The
-// last is not published yet.
-ledger::State loaded(NodeId nodes, int stripes) {
+  void retile(size_t tiles_per_node) {
+    share.placement = Shared(Placement::even(kNodes, tiles_per_node));
+    share.store.recut(ranges());
+  }
+
+  // As when a tile goes to another node.
+  void move(size_t tile) {
+    const Bytes cells = share.store.encode(tile);
+    std::vector<Range> others = ranges();
+    others.erase(others.begin() + static_cast<ptrdiff_t>(tile));
+    share.store.recut(others);
+    share.store.recut(ranges());
+    share.store.adopt(std::array{tensor::CellStore::Part{share.placement->range(tile), cells}});
+  }
+
+  std::vector<Checkpoint> plan() const {
+    const std::vector<Period> periods = periods_of(state);
+    return plan_save({state.catalog, periods, Inventory::of(share.store, periods), *share.placement,
+                      least_bytes_, true});
+  }
+
+  // Stops after `most` checkpoints.
+  void save(size_t most = kWhole) {
+    std::vector<Checkpoint> checkpoints = plan();
+    checkpoints.resize(std::min(most, checkpoints.size()));
+    write(std::move(checkpoints));
+  }
+
+  void write(std::vector<Checkpoint> checkpoints) {
+    for (Checkpoint& checkpoint : checkpoints) {
+      checkpoint.through = share.through;
+      checkpoint.window_start = share.window_start;
+      if (!checkpoint.tiles.empty()) checkpoint.writers = {kNodes.begin(), kNodes.end()};
+      for (const std::vector<Segment>& segments : lay_out(checkpoint)) {
+        fragments::Receipt receipt{.id = {objects_.size()}, .holders = {0, 1, 2}};
+        objects_.emplace_back();
+        for (const Segment segment : segments) {
+          objects_.back().push_back(encode_segment(checkpoint, share, false, segment));
+          receipt.bytes += objects_.back().back().size();
+        }
+        checkpoint.receipts.push_back(receipt);
+      }
+      written_bytes += checkpoint.bytes();
+      peak_bytes = std::max(peak_bytes, state.catalog.checkpoint_bytes() + checkpoint.bytes());
+      state.catalog.add(checkpoint, false);
+    }
+  }
+
+  // The cells as a recovery would find them.
+  tensor::CellStore restored() const {
+    tensor::CellStore store = Share(settings_).store;
+    store.recut(ranges());
+    const std::vector<Extract> extracts = locate_cells(state.catalog.checkpoints, ranges());
+    std::vector<Bytes> segments;
+    segments.reserve(extracts.size());
+    for (const Extract& extract : extracts) {
+      segments.push_back(objects_[extract.segment.receipt->id.value].at(extract.segment.segment));
+    }
+    adopt_cells(extracts, segments, store);
+    for (const Stretch& stretch : stretches_to_replay(state.catalog, share.through)) {
+      for (ledger::StripeNumber stripe = stretch.after; stripe < stretch.through; ++stripe) {
+        tensor::Entries entries = log_[stripe];
+        stretch.drop_saved(entries);
+        store.apply(entries, share.through);
+      }
+    }
+    if (share.window_start) store.drop_before(*share.window_start);
+    return store;
+  }
+
+  bool is_restorable() const {
+    const tensor::CellStore store = restored();
+    return store.digest() == share.store.digest() &&
+           store.nonzeros_by_time() == share.store.nonzeros_by_time();
+  }
+
+  std::vector<Range> ranges() const {
+    std::vector<Range> all(share.placement->size());
+    for (size_t tile = 0; tile < all.size(); ++tile) all[tile] = share.placement->range(tile);
+    return all;
+  }
+
+ private:
+  const ledger::Settings settings_{flows::Schema::tensor(4), tensor::Values::kCount, 2};
+  uint64_t least_bytes_;
+  std::vector<tensor::Entries> log_;
+  std::vector<std::vector<Bytes>> objects_;
+
+ public:
   ledger::State state;
-  std::vector<NodeId> workers;
-  for (NodeId node = 0; node < nodes; ++node) {
-    workers.push_back(node);
-    state.roster.members[node].voter = true;
+  Share share{settings_};
+  std::mt19937_64 random;
+  uint64_t written_bytes = 0;
+  uint64_t peak_bytes = 0;
+};
+
+void take_random_step(Disks& disks, uint64_t& now, bool cancels) {
+  const auto below = [&](uint64_t limit) { return disks.random() % limit; };
+  std::vector<ledger::Saved>& checkpoints = disks.state.catalog.checkpoints;
+  switch (below(16)) {
+    case 0:
+      now += 1 + below(2);
+      break;
+    case 1:
+      disks.add(now - below(6), 1 + below(20));
+      break;
+    case 2:
+      disks.add(now - below(6), below(3000));
+      break;
+    case 3:
+      disks.add(now - below(6), 30, cancels && below(2) == 0 ? -1 : 1, 2);
+      break;
+    case 4:
+      disks.retile(1 + below(4));
+      break;
+    case 5:
+      disks.move(below(disks.share.placement->size()));
+      break;
+    case 6:
+      disks.expire(now - 3 - below(5));
+      break;
+    case 7:
+      checkpoints[below(checkpoints.size())].damaged = below(3) == 0;
+      break;
+    case 8:
+      disks.share.store = disks.restored();
+      break;
+    case 9:
+      disks.save(below(6));
+      break;
+    case 10:
+    case 11:
+      disks.save();
+      break;
+    default:
+      disks.add(now, below(2000));
   }
-  state.workers = Shared(workers);
-  const auto coded = [&](uint64_t bytes) {
-    return fragments::Receipt{.k = nodes, .bytes = bytes, .holders = fragments::NodeSet(workers)};
-  };
-  state.catalog.add({.receipts = {coded(12'000)}}, false);
-  while (stripes-- > 0) state.catalog.append({.receipt = coded(360), .entries = 10});
-  state.versions[1].published = Shared(ledger::Published{.figures = {.nonzeros = 1000}});
-  state.pending_entries = 10;
-  return state;
 }
 
-TEST(CheckpointPlan, ABacklogYieldsBeforeTheDisksHoldThirtyBytesANonzero) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 30), 10));
-  EXPECT_TRUE(log_outruns_checkpoints(loaded(9, 40), 10));
+// Repeat it for more seeds with --gtest_shuffle --gtest_repeat=N.
+TEST(CheckpointPlan, WhateverHappensBetweenSavesTheCellsComeBack) {
+  const uint64_t first =
+      GTEST_FLAG_GET(shuffle) ? 20 * testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = first; seed < first + 20; ++seed) {
+    Disks disks(seed % 2 == 0 ? 2'000 : 40'000);
+    disks.random.seed(seed);
+    uint64_t now = 10;
+    for (int step = 0; step < 150; ++step) {
+      take_random_step(disks, now, seed % 5 == 0);
+      if (step % 3 == 0) ASSERT_TRUE(disks.is_restorable()) << "seed " << seed << ", step " << step;
+    }
+    disks.save();
+    EXPECT_TRUE(disks.state.catalog.stripes.empty());
+    EXPECT_FALSE(disks.state.catalog.is_damaged());
+    ASSERT_TRUE(disks.is_restorable()) << "seed " << seed;
+  }
 }
 
-TEST(CheckpointPlan, AStreamASmallClusterAndARepairNeverYield) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 100), 50));
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(3, 100), 10));
-  ledger::State damaged = loaded(9, 100);
-  damaged.needs_repair = true;
-  EXPECT_FALSE(log_outruns_checkpoints(damaged, 10));
+std::vector<fragments::ObjectId> objects_at(const Disks& disks, uint64_t time) {
+  std::vector<fragments::ObjectId> ids;
+  for (const ledger::Saved& saved : disks.state.catalog.checkpoints) {
+    const Checkpoint& checkpoint = saved.checkpoint;
+    if (checkpoint.overlay || checkpoint.has_model || !checkpoint.times.contains(Key{0, time})) {
+      continue;
+    }
+    ids.push_back(checkpoint.receipts.at(0).id);
+  }
+  return ids;
+}
+
+TEST(CheckpointPlan, ASealedBinIsWrittenOnceAndExpiresWithNoWrite) {
+  Disks disks(10'000);
+  for (uint64_t time = 1; time <= 3; ++time) disks.add(time, 60'000);
+  disks.save();
+  const auto sealed = objects_at(disks, 2);
+  ASSERT_FALSE(sealed.empty());
+  for (uint64_t time = 4; time <= 6; ++time) {
+    disks.add(time, 60'000);
+    disks.save();
+  }
+  EXPECT_EQ(objects_at(disks, 2), sealed);
+
+  const uint64_t written = disks.written_bytes;
+  const uint64_t held = disks.state.catalog.checkpoint_bytes();
+  disks.expire(2);
+  disks.save();
+  EXPECT_TRUE(objects_at(disks, 1).empty());
+  EXPECT_EQ(objects_at(disks, 2), sealed);
+  EXPECT_LT(disks.written_bytes - written, held / 100);
+  EXPECT_LT(disks.state.catalog.checkpoint_bytes(), 0.85 * held);
+  EXPECT_TRUE(disks.is_restorable());
+}
+
+TEST(CheckpointPlan, ARepairRewritesOnlyWhatWasWeakened) {
+  Disks disks(10'000);
+  for (uint64_t time = 1; time <= 3; ++time) disks.add(time, 60'000);
+  disks.save();
+  const auto sound = objects_at(disks, 1);
+  const auto weakened = objects_at(disks, 2);
+  ASSERT_TRUE(disks.state.catalog.mark_lost(1, weakened));
+  disks.save();
+  EXPECT_FALSE(disks.state.catalog.is_damaged());
+  EXPECT_EQ(objects_at(disks, 1), sound);
+  EXPECT_NE(objects_at(disks, 2), weakened);
+}
+
+TEST(CheckpointPlan, OneGrowingBinGoesInPartsWhichTheOwnersWriteAlike) {
+  Disks disks(1'000);
+  disks.retile(32);
+  disks.add(1, 100'000);
+  disks.save();
+  for (const size_t tiles : {32, 32, 40}) {
+    disks.retile(tiles);
+    disks.peak_bytes = 0;
+    for (ledger::Saved& saved : disks.state.catalog.checkpoints) saved.damaged = true;
+    disks.save();
+  }
+  EXPECT_LT(disks.peak_bytes, 1.4 * disks.state.catalog.checkpoint_bytes());
+  for (const ledger::Saved& saved : disks.state.catalog.checkpoints) {
+    std::array<int, 3> written{};
+    for (const auto& tile : saved.checkpoint.tiles) ++written[tile.writer];
+    EXPECT_LE(std::ranges::max(written) - std::ranges::min(written), 3);
+  }
+}
+
+// Eight rolling checkpoints of all times, each of a later version, and the first with the model.
+void save_as_an_earlier_release(Disks& disks) {
+  disks.retile(8);
+  for (uint64_t time = 1; time <= 4; ++time) disks.add(time, 10'000);
+  for (size_t part = 0; part < 8; ++part) {
+    Checkpoint checkpoint{.tiles = {}, .has_model = part == 0, .cells = std::nullopt};
+    for (size_t tile = 0; tile < disks.share.placement->size(); ++tile) {
+      if (tile / 3 != part && part != 0) continue;
+      checkpoint.tiles.push_back({disks.share.placement->range(tile),
+                                  disks.share.placement->owner(tile), tile / 3 == part});
+    }
+    disks.write({checkpoint});
+    disks.add(1 + (part % 4), 100);
+  }
+}
+
+TEST(CheckpointPlan, TheFirstSaveOfAnEarlierReleaseMayStopAnywhereAndNeedsNoSecondCopy) {
+  for (size_t stop = 0; stop < 30; stop += 1 + (stop / 8)) {
+    SCOPED_TRACE(stop);
+    Disks disks(2'000);
+    save_as_an_earlier_release(disks);
+    const uint64_t before = disks.state.catalog.checkpoint_bytes();
+    disks.share.store = disks.restored();
+    disks.save(stop);
+    disks.add(2, 100);
+    ASSERT_TRUE(disks.is_restorable());
+    disks.save();
+    ASSERT_TRUE(disks.is_restorable());
+    EXPECT_EQ(periods_of(disks.state).size(), 4);
+    EXPECT_LT(disks.peak_bytes, 1.35 * std::max(before, disks.state.catalog.checkpoint_bytes()));
+  }
+}
+
+TEST(CheckpointPlan, ThousandsOfSmallBinsShareAFewCheckpoints) {
+  Disks disks(100);
+  for (uint64_t time = 1; time <= 2000; ++time) {
+    disks.add(time, 20);
+    if (time % 40 == 0) disks.save();
+  }
+  EXPECT_LE(disks.state.catalog.checkpoints.size(), 2 * kCheckpointPolicy.most_periods + 2);
+  EXPECT_TRUE(disks.is_restorable());
 }
 
 }  // namespace

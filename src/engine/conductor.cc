@@ -3,7 +3,7 @@
 #include "cluster/ledger/messages.h"
 #include "cp/gate.h"
 #include "cp/waiting.h"
-#include "engine/checkpoint_plan.h"
+#include "engine/checkpoint_schedule.h"
 #include "engine/delivery.h"
 
 namespace tidecp::engine {
@@ -49,6 +49,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   refreshes_.note_admissions();
   if (!now.unpublished) {
     step.start_checkpoint = !now.checkpointing && wants_checkpoint();
+    step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
     step.start_verify = now.verify_seed;
     if (!now.surveying) step.start_survey = take_survey();
     step.show_findings = state.findings->awaits_version(state.latest_version());

@@ -16,6 +16,7 @@ void HandOver::note_spread(const partition::Edits& edits) {
 void HandOver::finish(Team& team, Share planned, Share& live) const {
   if (planned.window_start != live.window_start) return;  // It may hold cells that have expired.
   const std::vector<Range> ranges = changed_ranges(*planned.placement);
+  planned.through = live.through;
   catch_up(team, ranges, planned);
   live.store.graft(planned.store, ranges);
   partition::Edits edits = before_->edits_to(*planned.placement);
@@ -61,7 +62,7 @@ void HandOver::catch_up(Team& team, std::span<const Range> ranges, Share& planne
       round.push_back(reader.get<Entries>());
     }
   }
-  for (const std::vector<Entries>& round : arrived) planned.store.apply(round);
+  for (const std::vector<Entries>& round : arrived) planned.store.apply(round, planned.through);
 }
 
 }  // namespace tidecp::engine

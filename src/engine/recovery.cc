@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
 #include "cp/waiting.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 #include "engine/rebalance.h"
+#include "engine/stretch.h"
 
 namespace tidecp::engine {
 namespace {
@@ -54,47 +56,38 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
   return team.agree(plan);
 }
 
-// Applies what the stripes after `after`, up to `last`, have in `ranges`. Every member decodes a
-// part of them, whether it needs any.
-void replay(const Attempt& attempt, Team& team, ledger::StripeNumber after,
-            ledger::StripeNumber last, std::span<const Range> ranges, size_t rounds_at_once,
-            Share& share) {
+// Applies what the stripes of `stretch` have in `ranges`. Every member decodes a part of them,
+// whether it needs any.
+void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
+            std::span<const Range> ranges, size_t rounds_at_once, Share& share) {
   const auto seat_at = owners_within(ranges, *share.placement, team);
-  while (after < last) {
+  for (ledger::StripeNumber after = stretch.after; after < stretch.through;) {
     const auto through = team.agree(locked(attempt.env(), [&] {
       attempt.insist_on_current();
       ledger::StripeNumber end = after;
-      for (size_t i = 0; i < rounds_at_once; ++i) end = round_end(attempt, end, last);
+      for (size_t i = 0; i < rounds_at_once; ++i) end = round_end(attempt, end, stretch.through);
       return end;
     }));
-    const auto entries =
-        deliver(attempt, team, after, through, share.window_start, seat_at).entries;
-    share.store.compact(10 * share.store.apply(entries).pieces());
+    auto entries = deliver(attempt, team, after, through, share.window_start, seat_at).entries;
+    parallel_for(entries.size(), [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i]); });
+    // Some of the restored cells have that stamp already, and stamps must not fall.
+    share.store.compact(10 * share.store.apply(entries, share.through).pieces());
     after = through;
   }
 }
 
-// Each range comes from the checkpoint in which it is current, and needs the log from there on.
-void rebuild_cells(const Attempt& attempt, Team& team, std::span<const ledger::Saved> checkpoints,
+void rebuild_cells(const Attempt& attempt, Team& team, const ledger::Catalog& catalog,
                    std::span<const Range> lost, std::span<const Range> adopted, Share& share) {
   const Time started_at = attempt.env().now();
-  restore_cells(attempt, checkpoints, adopted, share.store);
-  if (share.window_start != checkpoints.front().checkpoint.window_start) {
+  restore_cells(attempt, catalog.checkpoints, adopted, share.store);
+  if (share.window_start != catalog.saved_window_start)
     share.store.drop_before(*share.window_start);
-  }
 
   const Time restored_at = attempt.env().now();
   const size_t rounds_at_once =
       std::clamp<size_t>(share.placement->size() / lost.size(), 1, kMostRoundsAtOnce);
-  std::vector<Range> behind;
-  for (size_t i = 0; i < checkpoints.size(); ++i) {
-    std::ranges::copy(ledger::intersection(lost, checkpoints[i].current),
-                      std::back_inserter(behind));
-    std::ranges::sort(behind);
-    if (behind.empty()) continue;
-    replay(attempt, team, checkpoints[i].checkpoint.through,
-           i + 1 < checkpoints.size() ? checkpoints[i + 1].checkpoint.through : share.through,
-           behind, rounds_at_once, share);
+  for (const Stretch& stretch : stretches_to_replay(catalog, share.through)) {
+    replay(attempt, team, stretch, lost, rounds_at_once, share);
   }
   if (!team.is_root()) return;
   spdlog::info("rebuilt them: {:.1f} s for the checkpoints, and {:.1f} s for the log",
@@ -223,20 +216,18 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   }
   const std::vector<Range> adopted = ledger::intersection(owned, lost);
 
-  size_t model_place = 0;
-  const auto checkpoints = locked(attempt.env(), [&] {
+  const auto saved = locked(attempt.env(), [&] {
     attempt.insist_on_current();
     const ledger::Catalog& catalog = attempt.state().catalog;
     if (team.is_root() && !lost.empty()) {
       spdlog::info("rebuilding {} lost tiles, with {} MB of log", lost.size(),
                    catalog.stripe_bytes >> 20);
     }
-    model_place = catalog.model_place();
-    return catalog.checkpoints;
+    return ledger::Catalog{catalog.checkpoints, catalog.saved_through, catalog.saved_window_start};
   });
-  if (!lost.empty()) rebuild_cells(attempt, team, checkpoints, lost, adopted, share);
-  recover_model(attempt, team, *latest, checkpoints[model_place].checkpoint, adopted, survived,
-                share);
+  if (!lost.empty()) rebuild_cells(attempt, team, saved, lost, adopted, share);
+  recover_model(attempt, team, *latest, saved.checkpoints[saved.model_place()].checkpoint, adopted,
+                survived, share);
   check_cells(attempt, team, latest->figures, share.store);
   return share;
 }

@@ -2,7 +2,7 @@
 
 #include "cluster/ledger/messages.h"
 #include "cp/gate.h"
-#include "engine/checkpoint_plan.h"
+#include "engine/checkpoint_schedule.h"
 
 namespace tidecp::engine {
 namespace {
@@ -51,7 +51,7 @@ void RefreshSchedule::note_admissions() {
   if (state.published_through() == catalog.last()) backlog_.note_caught_up();
   if (admitted_ == catalog.last()) return;
   const double entries =
-      catalog.entries(std::max(admitted_, catalog.oldest().through), catalog.last());
+      catalog.entries(std::max(admitted_, catalog.saved_through), catalog.last());
   admitted_ = catalog.last();
   backlog_.note_admission(attempt_.env().now(), entries / attempt_.version_entries());
 }

@@ -133,10 +133,11 @@ void Rounds::start_jobs(const Step& step) {
   std::erase_if(progress_.staged,
                 [&](const auto& staged) { return staged.first.first + 1 < step.version; });
   if (step.start_checkpoint) {
-    checkpoint_.emplace(attempt_, ++jobs_started_,
-                        [share = share_](const Attempt& attempt, Team& team) mutable {
-                          return write_checkpoints(attempt, team, std::move(share));
-                        });
+    checkpoint_.emplace(
+        attempt_, ++jobs_started_,
+        [share = share_, model = step.save_model](const Attempt& attempt, Team& team) mutable {
+          return write_checkpoints(attempt, team, std::move(share), model);
+        });
   }
   if (step.start_survey) surveys_.start(attempt_, ++jobs_started_, *step.start_survey, share_);
   if (step.start_verify) {
@@ -175,7 +176,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
-  tensor::Cells changes = share_.store.apply(delivery.entries);
+  tensor::Cells changes = share_.store.apply(delivery.entries, step.through);
   if (hand_over_) hand_over_->note_round(std::move(delivery.entries));
   delivery.entries = {};
   share_.model = step.cells_only || !share_.model.summary.accounts.trusted()

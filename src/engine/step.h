@@ -18,6 +18,7 @@ struct WindowCheck {
 struct Step {
   Version version = 0;  // The one being computed.
   bool start_checkpoint = false;
+  bool save_model = false;               // With that checkpoint.
   std::optional<uint64_t> start_verify;  // With this seed.
   std::optional<SurveyKind> start_survey;
   bool show_findings = false;          // Publish a version, even if only the findings are new.

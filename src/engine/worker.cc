@@ -93,7 +93,9 @@ void Worker::collect_garbage_forever() {
   const ledger::State& state = site_.ledger.state();
   const auto stage = [&] {
     const std::vector<fragments::Receipt>& newest = state.catalog.newest().receipts;
-    return std::pair(state.oldest_era, newest.empty() ? fragments::ObjectId() : newest[0].id);
+    return std::tuple(state.oldest_era, state.catalog.checkpoints.size(),
+                      state.catalog.saved_through,
+                      newest.empty() ? fragments::ObjectId() : newest[0].id);
   };
   for (;;) {
     site_.ledger.wait_until(kNever, [&] { return site_.ledger.consensus().caught_up(); });

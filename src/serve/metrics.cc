@@ -29,7 +29,7 @@ constexpr Figure kFigures[] = {
     {"entries_applied", &M::entries_applied, kCounter, "Entries that arrived at its tiles"},
     {"rounds", &M::rounds, kCounter, "Rounds that it took part in"},
     {"refreshes", &M::refreshes, kCounter, "Refreshes that it took part in"},
-    {"checkpoints", &M::checkpoints, kCounter, "Times that it saved all its tiles"},
+    {"checkpoints", &M::checkpoints, kCounter, "Times that it saved its tiles"},
     {"batches_refused", &M::batches_refused, kCounter, "Batches that it answered with 429"},
     {"moved_bytes", &M::moved_bytes, kCounter, "Tiles sent away by rebalancing"},
     {"cell_bytes", &M::cell_bytes, kGauge, "Memory that holds cells"},

@@ -3,9 +3,31 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/ledger/ranges.h"
-
 namespace tidecp::ledger {
+namespace {
+
+// Takes what `newer` replaces out of the older checkpoints, and returns where it is current.
+std::vector<Region> supersede(std::span<Saved> older, const Checkpoint& newer) {
+  if (newer.overlay) {
+    for (Saved& saved : older) {
+      ++saved.overlays;
+      if (saved.checkpoint.overlay) saved.current.clear();
+      if (newer.window_start > Key()) {
+        saved.current = without(saved.current, {{.last = key_before(*newer.window_start)}});
+      }
+    }
+    return {Region()};
+  }
+  Region replaced{newer.times, {}};
+  for (const Checkpoint::Tile& tile : newer.tiles) {
+    if (tile.has_cells) replaced.ranges.push_back(tile.range);
+  }
+  if (replaced.ranges.empty()) return {};
+  for (Saved& saved : older) saved.current = without(saved.current, replaced);
+  return {replaced};
+}
+
+}  // namespace
 
 bool is_safe(const fragments::Receipt& receipt,
              std::span<const fragments::NodeSet> configurations) {
@@ -28,9 +50,7 @@ uint64_t Catalog::entries(StripeNumber after, StripeNumber through) const {
 
 uint64_t Catalog::checkpoint_bytes() const {
   uint64_t bytes = 0;
-  for (const Saved& saved : checkpoints) {
-    for (const fragments::Receipt& receipt : saved.checkpoint.receipts) bytes += receipt.bytes;
-  }
+  for (const Saved& saved : checkpoints) bytes += saved.checkpoint.bytes();
   return bytes;
 }
 
@@ -69,25 +89,30 @@ void Catalog::append(Stripe stripe) {
   stripes.push_back(std::move(stripe));
 }
 
-void Catalog::add(Checkpoint newer, bool degraded) {
-  const StripeNumber dropped_through = oldest().through;
-  std::vector<Range> replaced;
-  for (const Checkpoint::Tile& tile : newer.tiles) {
-    if (tile.has_cells) replaced.push_back(tile.range);
-  }
-  for (Saved& saved : checkpoints) saved.current = difference(saved.current, replaced);
-  checkpoints.push_back({std::move(newer), std::move(replaced), false, degraded});
+fragments::Era Catalog::add(Checkpoint newer, bool degraded) {
+  fragments::Era later = 0;
+  const auto drop = [&](const fragments::Receipt& receipt) {
+    later = std::max(later, receipt.era + 1);
+  };
+  std::vector<Region> current = supersede(checkpoints, newer);
+  checkpoints.push_back({std::move(newer), std::move(current), false, degraded});
   for (size_t place = checkpoints.size(), model = model_place(); place-- > 0;) {
-    if (place != model && checkpoints[place].current.empty()) {
-      checkpoints.erase(checkpoints.begin() + static_cast<ptrdiff_t>(place));
-    }
+    if (place == model || !checkpoints[place].current.empty()) continue;
+    std::ranges::for_each(checkpoints[place].checkpoint.receipts, drop);
+    checkpoints.erase(checkpoints.begin() + static_cast<ptrdiff_t>(place));
   }
 
+  const Checkpoint& complete = newest().overlay ? newest() : checkpoints.front().checkpoint;
+  if (complete.through < saved_through) return later;
+  saved_window_start = std::max(saved_window_start, complete.window_start);
   std::deque<Stripe> rest = std::exchange(stripes, {});
-  rest.erase(rest.begin(),
-             rest.begin() + static_cast<ptrdiff_t>(oldest().through - dropped_through));
+  for (; saved_through < complete.through; ++saved_through) {
+    drop(rest.front().receipt);
+    rest.pop_front();
+  }
   stripe_bytes = degraded_bytes_per_node = 0;
   for (Stripe& stripe : rest) append(std::move(stripe));
+  return later;
 }
 
 bool Catalog::mark_lost(NodeId node, std::span<const fragments::ObjectId> objects) {

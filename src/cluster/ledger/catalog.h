@@ -4,6 +4,7 @@
 #include <span>
 
 #include "cluster/ledger/records.h"
+#include "cluster/ledger/regions.h"
 
 namespace tidecp::ledger {
 
@@ -18,28 +19,30 @@ struct Stripe {
 
 struct Saved {
   Checkpoint checkpoint;
-  std::vector<Range> current = {Range()};  // Where no newer checkpoint has replaced its cells.
+  std::vector<Region> current = {Region()};  // Where its cells are neither replaced nor expired.
   bool damaged = false;
   bool degraded = false;
+  uint32_t overlays = 0;  // Recorded after it.
 };
 
-// Where everything irreplaceable is: the checkpoints, and the stripes after the oldest of them.
-// Together they hold every admitted batch.
+// Where everything irreplaceable is: the checkpoints, and the stripes after them. Together they
+// hold every admitted batch.
 struct Catalog {
-  // Oldest first. Each position is current in just one. At first that is one with no writers.
+  // Oldest first. Each cell that has not expired is current in just one of them, and perhaps in the
+  // overlay too. At first that is one with no writers.
   std::vector<Saved> checkpoints = {Saved()};
+  // Every cell is saved as of this version. Those of a save that is not complete are further on.
+  StripeNumber saved_through = 0;
+  std::optional<Key> saved_window_start;
   std::deque<Stripe> stripes;
   uint64_t stripe_bytes = 0;
   uint64_t degraded_bytes_per_node = 0;
 
-  const Checkpoint& oldest() const { return checkpoints.front().checkpoint; }
   const Checkpoint& newest() const { return checkpoints.back().checkpoint; }
   size_t model_place() const;  // Of the newest checkpoint that has the model.
 
-  StripeNumber last() const { return oldest().through + stripes.size(); }
-  const Stripe& stripe(StripeNumber number) const {
-    return stripes.at(number - oldest().through - 1);
-  }
+  StripeNumber last() const { return saved_through + stripes.size(); }
+  const Stripe& stripe(StripeNumber number) const { return stripes.at(number - saved_through - 1); }
   uint64_t entries(StripeNumber after, StripeNumber through) const;
   uint64_t checkpoint_bytes() const;
   std::vector<fragments::Receipt> receipts() const;
@@ -49,8 +52,9 @@ struct Catalog {
   bool is_safe(std::span<const fragments::NodeSet> configurations) const;
 
   void append(Stripe stripe);
-  // Drops the checkpoints and stripes that `newer` leaves without a use.
-  void add(Checkpoint newer, bool degraded);
+  // Drops the checkpoints and stripes that `newer` leaves without a use. Returns an era that is
+  // later than all of theirs.
+  fragments::Era add(Checkpoint newer, bool degraded);
 
   // Returns whether `node` was a holder of any of them.
   bool mark_lost(NodeId node, std::span<const fragments::ObjectId> objects);

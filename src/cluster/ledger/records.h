@@ -10,6 +10,7 @@
 #include "findings/book.h"
 #include "fragments/receipt.h"
 #include "partition/placement.h"
+#include "tensor/times.h"
 
 namespace tidecp::ledger {
 
@@ -108,13 +109,22 @@ struct Advance {
   std::vector<uint64_t> run_out;  // Pins, by the indexes of their records, ascending.
 };
 
-// The cells of some tiles as of one version, and perhaps its model. For those cells it replaces the
-// older checkpoints, and the stripes up to `through`.
+// A part of one version. It is one of these:
+// - All the cells of some times in some tiles. For those it replaces all older checkpoints, and the
+//   stripes up to `through`.
+// - An overlay: every cell that has changed since it was saved in that way. It replaces the overlay
+//   before it, and the stripes up to `through`. If no cell has changed it has no writers.
+// - The model. Releases up to 0.3.0 saved it together with cells.
 struct Checkpoint {
   struct Tile {
     Range range;
     NodeId writer = 0;
     bool has_cells = true;
+  };
+
+  struct Changes {
+    tensor::Times times;
+    StripeNumber since = 0;
   };
 
   AttemptNumber attempt = 0;
@@ -124,6 +134,16 @@ struct Checkpoint {
   bool has_model = true;
   std::vector<NodeId> writers;
   std::vector<fragments::Receipt> receipts;  // One for each writer.
+  tensor::Times times;
+  // The nonzeros of those times in all tiles. Unset if a release up to 0.3.0 wrote the checkpoint.
+  std::optional<uint64_t> cells = 0;
+  std::optional<std::vector<Changes>> overlay;  // What an overlay holds.
+
+  uint64_t bytes() const {
+    uint64_t sum = 0;
+    for (const fragments::Receipt& receipt : receipts) sum += receipt.bytes;
+    return sum;
+  }
 };
 
 // Frees the fragments of a checkpoint that failed, by voiding every receipt not yet admitted.

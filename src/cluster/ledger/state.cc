@@ -134,18 +134,22 @@ void State::on(uint64_t index, const Advance& advance) {
 void State::on(uint64_t /*index*/, const Checkpoint& checkpoint) {
   const auto accepted = [this](const fragments::Receipt& receipt) { return accepts(receipt); };
   if (checkpoint.attempt != attempt || checkpoint.through < catalog.newest().through ||
-      checkpoint.through > published_through() || checkpoint.receipts.empty() ||
+      checkpoint.through > published_through() ||
+      (checkpoint.receipts.empty() && !(checkpoint.overlay && checkpoint.overlay->empty())) ||
       checkpoint.receipts.size() != checkpoint.writers.size() ||
       !std::ranges::all_of(checkpoint.receipts, accepted)) {
     return;
   }
   Checkpoint vetted = checkpoint;
   for (fragments::Receipt& receipt : vetted.receipts) receipt = roster.vetted(receipt);
-  catalog.add(std::move(vetted), is_degraded());
-  // Just far enough to free what was dropped. Stripes that wait to be admitted are newer.
-  if (const std::vector<fragments::Receipt>& oldest = catalog.oldest().receipts; !oldest.empty()) {
-    oldest_era = std::max(oldest_era, std::ranges::min(oldest, {}, &fragments::Receipt::era).era);
+  // Just far enough to free what was dropped. Stripes that wait to be admitted are mostly newer.
+  fragments::Era era = catalog.add(std::move(vetted), is_degraded() && !checkpoint.writers.empty());
+  if (!checkpoint.cells) {
+    // The record of an earlier release must void the very receipts that it voided then.
+    const auto& oldest = catalog.checkpoints.front().checkpoint.receipts;
+    era = oldest.empty() ? 0 : std::ranges::min(oldest, {}, &fragments::Receipt::era).era;
   }
+  oldest_era = std::max(oldest_era, era);
   review_catalog();
 }
 

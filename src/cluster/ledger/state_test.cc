@@ -131,19 +131,47 @@ TEST_F(StateTest, TheLogIsKeptUntilEveryTileAndTheModelAreSavedAgain) {
   };
   const Catalog& catalog = state_.catalog;
   save(0, {}, true);
-  const fragments::Receipt waiting = receipt();
+  const fragments::Receipt abandoned = receipt();
   save(1, {.last = 99}, false);
   save(2, {.first = 50}, false);
   ASSERT_EQ(catalog.checkpoints.size(), 3) << "the first still has the model";
-  EXPECT_EQ(catalog.checkpoints[1].current, (std::vector<Range>{{0, 49}}));
+  EXPECT_EQ(catalog.checkpoints[1].current, (std::vector<Region>{{.ranges = {{0, 49}}}}));
   EXPECT_EQ(catalog.stripes.size(), 2);
 
   save(3, {.first = 70}, true);
-  EXPECT_EQ(catalog.oldest().through, 2);
+  EXPECT_EQ(catalog.saved_through, 2);
   EXPECT_EQ(catalog.model_place(), 2);
   EXPECT_EQ(catalog.receipts().size(), 3 + 2);
   EXPECT_EQ(catalog.stripe_bytes, 20);
-  EXPECT_FALSE(state_.accepts(waiting));
+  EXPECT_FALSE(state_.accepts(abandoned));
+}
+
+TEST_F(StateTest, AnOverlayFreesTheLogAndWhatHasExpiredButNoStripeThatWaits) {
+  const auto save = [&](tensor::Times times) {
+    Checkpoint part = checkpoint();
+    part.times = times;
+    part.has_model = false;
+    apply(part);
+  };
+  admit(offer({0}));
+  publish();
+  const fragments::Receipt waiting = receipt();
+  save({.last = {0, 9}});
+  save({.first = {0, 10}});
+  const Catalog& catalog = state_.catalog;
+  const fragments::Receipt expiring = catalog.checkpoints[1].checkpoint.receipts[0];
+  EXPECT_EQ(catalog.stripes.size(), 1);
+
+  Checkpoint overlay{state_.attempt, 1, std::nullopt, {}, false};
+  overlay.overlay.emplace();
+  apply(overlay);
+  EXPECT_TRUE(catalog.stripes.empty());
+  EXPECT_TRUE(state_.accepts(waiting));
+
+  overlay.window_start = Key{0, 10};
+  apply(overlay);
+  EXPECT_EQ(catalog.receipts().size(), 1);
+  EXPECT_LT(expiring.era, state_.oldest_era);
 }
 
 TEST_F(StateTest, AnEmptiedNodeLosesOnlyWhatItHeldBeforeItsBoot) {

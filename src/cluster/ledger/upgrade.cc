@@ -36,6 +36,24 @@ struct Member {
   bool leaving = false;
 };
 
+// In format 3, a checkpoint had all times.
+struct Checkpoint {
+  AttemptNumber attempt = 0;
+  StripeNumber through = 0;
+  std::optional<Key> window_start;
+  std::vector<ledger::Checkpoint::Tile> tiles;
+  bool has_model = true;
+  std::vector<NodeId> writers;
+  std::vector<fragments::Receipt> receipts;
+};
+
+struct Saved {
+  Checkpoint checkpoint;
+  std::vector<Range> current;
+  bool damaged = false;
+  bool degraded = false;
+};
+
 struct BatchStub {
   BatchId id;
   uint64_t digest = 0;
@@ -117,13 +135,18 @@ T upgrade(const T& unchanged) {
   return unchanged;
 }
 
+Checkpoint upgrade(const old::Checkpoint& it) {
+  return {it.attempt,  it.through, it.window_start, it.tiles, it.has_model, it.writers,
+          it.receipts, {},         std::nullopt};
+}
+
 Checkpoint upgrade(const old::WholeCheckpoint& whole) {
-  Checkpoint checkpoint{whole.attempt, whole.through, whole.window_start, {},
-                        true,          whole.writers, whole.receipts};
+  old::Checkpoint checkpoint{whole.attempt, whole.through, whole.window_start, {},
+                             true,          whole.writers, whole.receipts};
   for (size_t tile = 0; tile < whole.placement.size(); ++tile) {
     checkpoint.tiles.push_back({whole.placement.range(tile), whole.placement.owner(tile), true});
   }
-  return checkpoint;
+  return upgrade(checkpoint);
 }
 
 Boot upgrade(const old::Boot& boot) { return {boot.node, boot.boot, boot.url, /*protocol=*/0}; }
@@ -172,14 +195,28 @@ BatchBook upgrade(const old::BatchBook& before) {
 }
 
 Catalog read_catalog(uint32_t format, wire::Reader& reader) {
-  if (format > 2) return reader.get<Catalog>();
-  return {{{upgrade(reader.get<old::WholeCheckpoint>()),
-            {Range()},
-            reader.get<bool>(),
-            reader.get<bool>()}},
-          reader.get<std::deque<Stripe>>(),
-          reader.get<uint64_t>(),
-          reader.get<uint64_t>()};
+  Catalog catalog{.checkpoints = {}};
+  if (format == 2) {
+    catalog.checkpoints.push_back({upgrade(reader.get<old::WholeCheckpoint>()),
+                                   {Region()},
+                                   reader.get<bool>(),
+                                   reader.get<bool>()});
+  } else {
+    for (const old::Saved& it : reader.get<std::vector<old::Saved>>()) {
+      catalog.checkpoints.push_back({upgrade(it.checkpoint), {}, it.damaged, it.degraded});
+      if (!it.current.empty()) catalog.checkpoints.back().current = {{.ranges = it.current}};
+    }
+  }
+  if (catalog.checkpoints.empty()) throw Error(Code::kCorrupt, "a catalog has no checkpoint");
+  // The one with no writers is as a new ledger has it, which other nodes may have started from.
+  Checkpoint& oldest = catalog.checkpoints.front().checkpoint;
+  if (oldest.writers.empty()) oldest = {};
+  catalog.saved_through = oldest.through;
+  catalog.saved_window_start = oldest.window_start;
+  catalog.stripes = reader.get<std::deque<Stripe>>();
+  catalog.stripe_bytes = reader.get<uint64_t>();
+  catalog.degraded_bytes_per_node = reader.get<uint64_t>();
+  return catalog;
 }
 
 // The coverage of a version from before `forgotten_through` could no longer be worked out.
@@ -199,7 +236,7 @@ Versions read_versions(wire::Reader& reader, Version forgotten_through) {
 Record upgrade_record(uint32_t format, BytesView bytes) {
   const auto current = [](const auto& record) { return Record(upgrade(record)); };
   return format == 2 ? std::visit(current, wire::decode<old::Record<old::WholeCheckpoint>>(bytes))
-                     : std::visit(current, wire::decode<old::Record<Checkpoint>>(bytes));
+                     : std::visit(current, wire::decode<old::Record<old::Checkpoint>>(bytes));
 }
 
 State upgrade_snapshot(uint32_t format, BytesView bytes) {

@@ -29,8 +29,8 @@ TEST(Upgrade, ASnapshotKeepsWhatIsAroundItsCheckpoint) {
   EXPECT_EQ(state.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
   EXPECT_EQ(state.book.find({"p", 1})->version, 2);
   ASSERT_EQ(state.catalog.checkpoints.size(), 1);
-  expect_whole(state.catalog.oldest());
-  EXPECT_EQ(state.catalog.checkpoints[0].current, std::vector{Range()});
+  expect_whole(state.catalog.newest());
+  EXPECT_EQ(state.catalog.checkpoints[0].current, std::vector{Region()});
   EXPECT_TRUE(state.catalog.is_damaged());
   EXPECT_EQ(state.catalog.stripe(2).receipt.id.value, 2);
   EXPECT_EQ(state.retained_bins, 7);

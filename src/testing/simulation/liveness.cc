@@ -60,14 +60,17 @@ std::string find_untidy_log(const ledger::State& state, const engine::Options& o
   return {};
 }
 
-// A log file is named after the newest era of its fragments.
+// A log file is named after the newest era of its fragments, and has their objects' ids.
 std::string find_garbage(sim::Drive& drive, const ledger::State& state, size_t most_control_bytes) {
-  fragments::Era oldest = state.oldest_era;
-  for (const fragments::Receipt& receipt : state.catalog.receipts()) {
-    oldest = std::min(oldest, receipt.era);
-  }
+  const std::vector<fragments::Receipt> live = state.catalog.receipts();
   for (const auto& [name, bytes] : drive.save()) {
-    if (name.starts_with("log-") && std::stoull(name.substr(4)) < oldest) return name;
+    const auto is_here = [&](const fragments::Receipt& receipt) {
+      return bytes.find(wire::encode(receipt.id)) != Bytes::npos;
+    };
+    if (name.starts_with("log-") && std::stoull(name.substr(4)) < state.oldest_era &&
+        std::ranges::none_of(live, is_here)) {
+      return name;
+    }
     if (name.starts_with("control") && bytes.size() > most_control_bytes) return name;
   }
   return {};

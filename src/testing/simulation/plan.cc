@@ -38,7 +38,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   pause = one_of<Duration>(random, {300ms, 600ms, 1200ms}) * producers;
   scan_chance = random.chance(0.2) ? 0.08 : 0;
   fault_steps = one_of(random, {4, 8, 16});
-  options.engine.least_checkpoint_bytes = one_of<uint64_t>(random, {100, 1000, 1 << 20});
+  options.engine.least_checkpoint_bytes = one_of<uint64_t>(random, {20, 100, 1 << 20});
   options.engine.refresh_rest = one_of(random, {2, 10'000});
   if (random.chance(0.2)) options.freshness = 100ms;
 }

@@ -47,8 +47,18 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
     if (happened) cluster.marks()[name] = 1;
   };
   const ledger::Catalog& catalog = state.catalog;
-  mark_if(!catalog.newest().writers.empty(), "a checkpoint was recorded");
-  mark_if(catalog.checkpoints.size() > 2, "checkpoints rolled");
+  mark_if(catalog.saved_through > 0, "a checkpoint was recorded");
+  for (const ledger::Saved& saved : catalog.checkpoints) {
+    const ledger::Checkpoint& checkpoint = saved.checkpoint;
+    if (checkpoint.writers.empty() || checkpoint.has_model) continue;
+    mark_if(checkpoint.overlay.has_value(), "an overlay held late rows");
+    mark_if(saved.overlays > 3, "a sealed bin outlived several saves");
+    mark_if(checkpoint.through > catalog.saved_through && checkpoint.attempt != state.attempt,
+            "a save was cut short");
+    mark_if(state.latest() != nullptr && checkpoint.attempt == state.attempt &&
+                2 * checkpoint.tiles.size() <= state.latest()->placement->size(),
+            "checkpoints rolled");
+  }
   mark_if(catalog.has_degraded_checkpoint(), "a checkpoint was written while degraded");
   mark_if(catalog.is_damaged(), "the log was damaged");
   mark_if(state.needs_repair && state.roster.changing, "a new membership waited for a checkpoint");

@@ -1,0 +1,104 @@
+#include "engine/checkpoint_schedule.h"
+
+#include "engine/checkpoint_plan.h"
+
+namespace tidecp::engine {
+namespace {
+
+constexpr const CheckpointPolicy& kPolicy = kCheckpointPolicy;
+
+uint64_t log_bytes(const ledger::State& state) {
+  return state.catalog.stripe_bytes +
+         state.catalog.stripes.size() *
+             (kPolicy.stripe_overhead_bytes + 64 * state.workers->size());
+}
+
+double most_log_bytes(const Attempt& attempt, bool idle) {
+  // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
+  // more.
+  const size_t nodes = attempt.workers->size();
+  const double least =
+      idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
+  const double saved = attempt.state().catalog.checkpoint_bytes();
+  const double quick_to_read = std::max(kPolicy.most_log_bytes_per_worker * nodes, saved / nodes);
+  return std::max(least, std::min(kPolicy.log_share * saved, quick_to_read));
+}
+
+bool is_wasteful(const ledger::Catalog& catalog) {
+  return catalog.has_degraded_checkpoint() || catalog.degraded_bytes_per_node > 0;
+}
+
+const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
+  return catalog.checkpoints[catalog.model_place()];
+}
+
+}  // namespace
+
+bool checkpoint_is_due(const Attempt& attempt, bool idle) {
+  const ledger::State& state = attempt.state();
+  const ledger::Catalog& catalog = state.catalog;
+  if (state.needs_repair) return true;
+  if (state.is_degraded()) {
+    // Near a bare majority each node would store a whole copy of the tensor.
+    const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
+    const uint64_t bytes = catalog.checkpoint_bytes() + catalog.stripe_bytes;
+    if (bytes / std::max<size_t>(k, 1) > kPolicy.most_degraded_bytes_per_node) return false;
+  } else if (is_wasteful(catalog)) {
+    return true;
+  }
+  if (state.latest()->figures.window_start != catalog.saved_window_start) return true;
+  if (idle && saved_model(catalog).checkpoint.through < state.published_through()) return true;
+  if (state.published_through() == catalog.saved_through) return false;
+  // Cells take less room than the log that made them, so a checkpoint may end a refusal.
+  return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, idle);
+}
+
+bool model_is_due(const Attempt& attempt, bool idle) {
+  const ledger::Catalog& catalog = attempt.state().catalog;
+  const ledger::Saved& model = saved_model(catalog);
+  // Saves come at about equal lengths of log.
+  const double log_since = static_cast<double>(model.overlays) * catalog.stripe_bytes;
+  return idle || !model.checkpoint.cells || is_weak(attempt.state(), model) ||
+         log_since >= kPolicy.log_bytes_per_model_byte * model.checkpoint.bytes();
+}
+
+double await_checkpoint_wave(const Attempt& attempt) {
+  const ledger::State& state = attempt.state();
+  const auto can_wait = [&] {
+    const bool streaming =
+        state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
+    return streaming && !attempt.abandoned() && !state.needs_repair && state.refusing.empty() &&
+           log_bytes(state) < kPolicy.log_overrun * most_log_bytes(attempt, false);
+  };
+  const ledger::StripeNumber last = state.catalog.last();
+  attempt.site.ledger.wait_until(attempt.env().now() + kPolicy.longest_wave_gap,
+                                 [&] { return !can_wait() || state.catalog.last() > last; });
+  if (!can_wait()) return std::numeric_limits<double>::infinity();
+  return std::max(kPolicy.least_wave_bytes,
+                  kPolicy.wave_bytes_per_entry * state.pending_entries / attempt.workers->size());
+}
+
+bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {
+  if (state.latest() == nullptr || state.workers->size() < kPolicy.least_bounded_workers ||
+      state.latest()->figures.nonzeros < kPolicy.least_bounded_admissions * version_entries ||
+      2 * state.pending_entries < version_entries) {
+    return false;
+  }
+  const ledger::Catalog& catalog = state.catalog;
+  // After a failure versions come first.
+  if (state.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
+  double saved = 0;
+  for (const ledger::Saved& one : catalog.checkpoints) {
+    for (const fragments::Receipt& receipt : one.checkpoint.receipts)
+      saved += receipt.coded_bytes();
+  }
+  double logged = 0;
+  for (const ledger::Stripe& stripe : catalog.stripes) logged += stripe.receipt.coded_bytes();
+  const double to_come = kPolicy.admissions_to_come * version_entries * logged /
+                         catalog.entries(catalog.saved_through, catalog.last());
+  return logged > kPolicy.log_share * saved &&
+         saved + logged + to_come >
+             kPolicy.most_bytes_per_nonzero * state.latest()->figures.nonzeros;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,56 @@
+// Checkpoints of many time bins, with faults between and during the saves.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Saving : public Scenario, public testing::WithParamInterface<int> {
+ protected:
+  // Each bin is a period of its own, and a save follows every few batches.
+  void stream() {
+    Plan plan = calm_plan(GetParam() % 2 == 0 ? 3 : 5);
+    plan.seed = GetParam();
+    plan.pause = 300ms;
+    plan.scan_chance = 0.05;
+    plan.options.retain_seconds = GetParam() % 3 == 0 ? 0 : 5 * 3600;
+    plan.options.engine.least_log_bytes = 30'000;
+    plan.options.engine.least_checkpoint_bytes = 20;
+    plan.options.engine.rebalance_cells = 100;
+    found(plan);
+    clients().start();
+    world().run_for(25s);
+  }
+
+  // Whether some checkpoints are ahead of the others.
+  bool is_saving() { return state().catalog.newest().through > state().catalog.saved_through; }
+};
+
+TEST_P(Saving, EveryNodeCrashesInTheMiddleOfASave) {
+  stream();
+  for (int crash = 0; crash < 4; ++crash) {
+    const auto has_cells = [&] { return is_saving() && !state().catalog.newest().has_model; };
+    ASSERT_TRUE(world().run_until(has_cells, 120s, 200us));
+    for (const NodeId node : cluster().members()) cluster().stop(node);
+    for (const NodeId node : cluster().members()) cluster().start(node);
+    demand_convergence(cluster(), clients());
+  }
+}
+
+TEST_P(Saving, OneDiskAfterAnotherIsLostAndRepaired) {
+  stream();
+  ASSERT_GT(state().catalog.checkpoints.size(), 3);
+  for (const NodeId node : cluster().members()) {
+    cluster().stop(node);
+    drive(node).wipe();
+    demand_progress(cluster(), clients(), all_but({node}));
+    cluster().start(node);
+    ASSERT_TRUE(world().run_until([&] { return state().needs_repair; }, 120s, 200us));
+    demand_convergence(cluster(), clients());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Saving, testing::Range(1, 7));
+
+}  // namespace
+}  // namespace tidecp::simulation
