@@ -82,7 +82,10 @@ bool Intake::fits_in_memory(uint64_t entries) {
   const size_t writers = workers > net::kMostFullyConnected ? few_writers(workers) : workers;
   const uint64_t on_their_way = state.pending_entries + writers * writer_.waiting_entries();
   if (on_their_way + entries <= *room_ * workers) return true;
-  if (on_their_way == 0) lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
+  // A refusal that has another cause must end with that cause.
+  if (on_their_way == 0 && (state.refusing.empty() || lacks_room_for_a_batch())) {
+    lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
+  }
   return false;
 }
 
