@@ -102,6 +102,8 @@ tangled until a random start has won. The sign that comes first is that most com
 Such a *crowded* model gets a random start for each fifth of its energy that is new, up to 500 times the fixed work, or about 15 million cells. Those two loads now have 1.009 and 1.000, for some 20 s of one core.
 
 Tangled models now get 500 sweeps, not 200. On the first row's last version, over four seeds, that took the ratio to the best refit from 0.971-0.995 to 0.979-1.006, for a third more time. So that case is still marginal.
+On a cluster, one run of `wide-logs` had three versions at 0.975 to 0.979 of the seeded refit before these two changes, and none below 0.995 after. Another seed then had one at 0.9798.
+There the seeded refit itself varies by several percent from one version to the next. More work on tangled models is the known remedy, and freshness is its price.
 
 ## The references
 
