@@ -23,6 +23,7 @@ class Copies {
  public:
   // A matrix for each mode. Where mode 1 is packed, it has the rows that were last unpacked.
   std::vector<tensor::Matrix>& dense() { return dense_; }
+  const std::vector<tensor::Matrix>& dense() const { return dense_; }
   void clear() { *this = {}; }
 
   // Makes mode 1 these rows, and zeros for the rest of its labels.

@@ -52,6 +52,11 @@ tensor::Factors Layout::for_cells(const Spread& rows, const tensor::Cells& some)
 Matrix Layout::read(const factors::Rows& stored, int mode) const {
   Matrix own;
   stored.gather(mode, keys(mode), own);
+  if (!alone() || named_[mode].size() == own.rows()) return own;
+  // A label that no cell names has no part in the work, as it has none on a larger team.
+  for_each_row(own.rows(), [&](size_t i) {
+    if (!named_[mode].contains(i)) std::ranges::fill(own.row(i), 0.0F);
+  });
   return own;
 }
 

@@ -38,6 +38,12 @@ class Layout {
     return alone() ? rows.own : rows.copies.factors();
   }
   tensor::Factors for_cells(const Spread& rows, const tensor::Cells& some) const;
+  const tensor::Matrix& for_cells(const Spread& rows, int mode) const {  // Any mode but 1.
+    return alone() ? rows.own[mode] : rows.copies.dense()[mode];
+  }
+
+  // Local. The new cells have the same labels, and name none that the first ones did not.
+  void replace_cells(tensor::Cells cells) { cells_ = std::move(cells); }
 
   // Local: this member's own rows of a mode, from and to their stored form.
   tensor::Matrix read(const factors::Rows& stored, int mode) const;

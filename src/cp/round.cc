@@ -37,18 +37,25 @@ constexpr double kMostCorrelation = 0.25;
 // again: their heavy tails make a round err either way.
 constexpr double kCountsDoubt = 1.5;
 
+// With this many pieces for each label, leaving out the labels that they do not name costs more
+// than it saves.
+constexpr size_t kPiecesPerLabel = 4;
+
 // Totals over the whole team's changes.
 struct Batch {
   double pieces = 0;
   double nonzeros = 0;
-  double energy = 0;   // What they add to |X|^2.
-  double squares = 0;  // Their own squared norm.
-  double opening = 0;  // The same, with each cell's over the model's energy in its time bin.
+  double energy = 0;        // What they add to |X|^2.
+  double squares = 0;       // Their own squared norm.
+  double opening = 0;       // The same, with each cell's over the model's energy in its time bin.
+  double undone_inner = 0;  // <the undone changes, the model>
+  double raw = 0;           // How many members hold changes that are raw counts.
 };
 
-Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams) {
+Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams,
+            const tensor::Cells& undone) {
   const int time = layout.modes() - 1;
-  const Matrix& bins = layout.for_cells(rows)[time];
+  const Matrix& bins = layout.for_cells(rows, time);
   Matrix weighted;
   tensor::multiply(bins, hadamard(grams, time), weighted);
   std::vector<double> energies;
@@ -69,8 +76,12 @@ Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams) {
     }
     slots[slot] = sum;
   });
-  std::array<double, 5> sums{double(changes.pieces()), double(changes.nonzeros()),
-                             changes.energy()};
+  std::array<double, 7> sums{double(changes.pieces()),
+                             double(changes.nonzeros() + undone.nonzeros()),
+                             changes.energy() + undone.energy()};
+  sums[6] = !changes.empty() && changes.values() == tensor::Values::kCount;
+  if (!undone.empty())
+    sums[5] = tensor::inner_products(undone, layout.for_cells(rows, undone)).sum();
   for (const Batch& slot : slots) {
     sums[3] += slot.squares;
     sums[4] += slot.opening;
@@ -97,8 +108,7 @@ double drift(bool exact, double step_energy, double residual_before, double resi
 }
 
 // `inner` is <changes, the new model>, and `usual` is <changes, a usual time bin>.
-void account(Summary& summary, const Cache& cache, const Batch& batch, tensor::Values values,
-             double inner, double usual) {
+void account(Summary& summary, const Cache& cache, const Batch& batch, double inner, double usual) {
   const double residual_before = residual_energy(summary);
   const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
   summary.grams = flattened(cache.grams());
@@ -114,7 +124,7 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, tensor::V
   if (uncertainty(summary) <= kTooUncertain) summary.inner -= optimism;
   summary.exact = false;
   book(summary, {batch.energy, batch.squares, usual}, residual_before, residual);
-  summary.accounts.now.drift += optimism * (values == tensor::Values::kCount ? kCountsDoubt : 1);
+  summary.accounts.now.drift += optimism * (batch.raw > 0 ? kCountsDoubt : 1);
 }
 
 // A_n = P_n + (the cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
@@ -131,6 +141,76 @@ Matrix solve(const Summary& summary, const Cache& cache, int mode, const Matrix&
   sparsify(now, normal.diagonal(), unit_energy(summary.energy, summary.nonzeros));
   return now;
 }
+
+// A round under way.
+class Round {
+ public:
+  Round(Context context, const Model& model, tensor::Cells changes)
+      : layout_(context, std::move(changes)),
+        before_(model.summary),
+        next_(model),
+        rows_(layout_.read(model)),
+        cache_(unflattened(before_.grams, before_.ids.size())) {
+    layout_.share(rows_);
+  }
+
+  Model run(const tensor::Cells& undone, bool sources_only) && {
+    const Batch batch = weigh(layout_, rows_, cache_.grams(), undone);
+    if (batch.pieces == 0) return std::move(next_);
+    const tensor::Cells changes = layout_.cells();
+    tensor::Cells for_sources = changes;
+    if (!undone.empty()) for_sources.append(undone);
+    const std::vector<int> order =
+        sources_only ? std::vector{0} : order_for(batch, layout_.modes());
+    for (const int mode : order) {
+      layout_.replace_cells(mode == 0 ? for_sources : changes);
+      solve_mode(mode, mode == order.back());
+    }
+    account(next_.summary, cache_, batch, inner_ + batch.undone_inner, usual_);
+    return std::move(next_);
+  }
+
+ private:
+  void solve_mode(int mode, bool last) {
+    Matrix mttkrp;
+    layout_.mttkrp(rows_, mode, mttkrp);
+    Small inners = Small::Zero(2, 1);
+    if (mode == layout_.modes() - 1 && !before_.usual_bin.empty()) {
+      inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
+    }
+    const Matrix previous = std::move(rows_.own[mode]);
+    Matrix& now = rows_.own[mode];
+    const Matrix of_changes = last ? mttkrp : Matrix();
+    now = solve(before_, cache_, mode, previous, mttkrp);
+    if (last) {
+      inners(1) = dot(of_changes, now);
+    } else {
+      layout_.share(rows_, mode);
+    }
+
+    Matrix& step = mttkrp;
+    subtract(now, previous, step);
+    Cache::Move move{tensor::gram(previous), tensor::cross(previous, step), tensor::gram(step)};
+    sum_over(layout_.team(),
+             {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
+    usual_ += inners(0);
+    inner_ += inners(1);
+    auto scales = as_vector(next_.summary.scales[mode]);
+    scales.array() *= cache_.advance(mode, move).array();
+
+    Matrix& stored = step;
+    scale_columns(now, scales.cwiseInverse(), stored);
+    next_.rows = layout_.written(next_.rows, mode, stored);
+  }
+
+  Layout layout_;
+  const Summary& before_;
+  Model next_;
+  Spread rows_;
+  Cache cache_;
+  double inner_ = 0;  // <changes, the new model>
+  double usual_ = 0;  // <changes, a usual time bin>
+};
 
 }  // namespace
 
@@ -150,52 +230,21 @@ void book(Summary& summary, News news, double residual_before, double residual_n
 }
 
 Model round(Context context, const Model& model, const tensor::Cells& changes) {
-  const Summary& summary = model.summary;
-  const Layout layout(context, changes.narrowed());
-  Spread rows = layout.read(model);
-  layout.share(rows);
-  Cache cache(unflattened(summary.grams, summary.ids.size()));
-  const Batch batch = weigh(layout, rows, cache.grams());
-  if (batch.pieces == 0) return model;
+  return round(context, model, changes, {changes.modes(), changes.values()});
+}
 
-  Model next = model;
-  double inner = 0;
-  double usual = 0;
-  const std::vector<int> order = order_for(batch, layout.modes());
-  for (const int mode : order) {
-    const bool last = mode == order.back();
-    Matrix mttkrp;
-    layout.mttkrp(rows, mode, mttkrp);
-    Small inners = Small::Zero(2, 1);
-    if (mode == layout.modes() - 1 && !summary.usual_bin.empty()) {
-      inners(0) = totals(mttkrp).dot(as_vector(summary.usual_bin));
-    }
-    const Matrix previous = std::move(rows.own[mode]);
-    Matrix& now = rows.own[mode];
-    const Matrix of_changes = last ? mttkrp : Matrix();
-    now = solve(summary, cache, mode, previous, mttkrp);
-    if (last) {
-      inners(1) = dot(of_changes, now);
-    } else {
-      layout.share(rows, mode);
-    }
+Model round_of_sources(Context context, const Model& model, const tensor::Cells& changes) {
+  return Round(context, model, changes.narrowed()).run({}, /*sources_only=*/true);
+}
 
-    Matrix& step = mttkrp;
-    subtract(now, previous, step);
-    Cache::Move move{tensor::gram(previous), tensor::cross(previous, step), tensor::gram(step)};
-    sum_over(context.team,
-             {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
-    usual += inners(0);
-    inner += inners(1);
-    auto scales = as_vector(next.summary.scales[mode]);
-    scales.array() *= cache.advance(mode, move).array();
-
-    Matrix& stored = step;
-    tensor::multiply(now, scales.cwiseInverse().asDiagonal(), stored);
-    next.rows = layout.written(next.rows, mode, stored);
+Model round(Context context, const Model& model, const tensor::Cells& changes,
+            const tensor::Cells& undone) {
+  if (changes.pieces() > kPiecesPerLabel * changes.label_count()) {
+    return Round(context, model, changes).run(undone, /*sources_only=*/false);
   }
-  account(next.summary, cache, batch, changes.values(), inner, usual);
-  return next;
+  auto [narrow, narrow_undone] =
+      tensor::Cells::concat(std::array{changes, undone}).narrowed().split_at(changes.runs().size());
+  return Round(context, model, std::move(narrow)).run(narrow_undone, /*sources_only=*/false);
 }
 
 }  // namespace tidecp::cp

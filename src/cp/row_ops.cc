@@ -63,7 +63,13 @@ Eigen::VectorXd totals(const Matrix& a) {
 }
 
 void scale_columns(Matrix& a, const Eigen::VectorXd& factors) {
-  if (!factors.isOnes(0)) tensor::multiply(a, factors.asDiagonal(), a);
+  if (!factors.isOnes(0)) scale_columns(a, factors, a);
+}
+
+// Adding zero turns -0 into 0, which a packed row need not hold.
+void scale_columns(const Matrix& a, const Eigen::VectorXd& factors, Matrix& out) {
+  const Eigen::ArrayXf narrow = factors.cast<float>();
+  in_chunks(a.rows(), [&](size_t i, size_t) { row_of(out, i) = row_of(a, i) * narrow + 0.0F; });
 }
 
 Eigen::MatrixXd weigh(Matrix& a, std::span<const float> weights) {

@@ -24,6 +24,8 @@ Eigen::VectorXd totals(const tensor::Matrix& a);
 
 // Multiplies each column by its factor.
 void scale_columns(tensor::Matrix& a, const Eigen::VectorXd& factors);
+void scale_columns(const tensor::Matrix& a, const Eigen::VectorXd& factors,
+                   tensor::Matrix& out);  // `out` has the same shape.
 
 // Multiplies each row by its weight. Returns A'WA, for A as it was.
 Eigen::MatrixXd weigh(tensor::Matrix& a, std::span<const float> weights);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+#include <ranges>
 
 #include "cp/algebra.h"
 #include "cp/gate.h"
@@ -10,6 +10,7 @@
 #include "cp/round.h"
 #include "cp/row_ops.h"
 #include "cp/settled.h"
+#include "cp/sift.h"
 #include "tensor/loops.h"
 #include "tensor/run_builder.h"
 
@@ -40,27 +41,40 @@ struct Policy {
 };
 constexpr Policy kPolicy;
 
-// Totals over some changes.
+// Totals over some batches' changes that wait.
 struct Books {
-  double pieces = 0;
+  double pieces = 0;  // With those that wait only for the modes after the first, unlike the rest.
   double nonzeros = 0;
   double energy = 0;   // What they add to |X|^2.
   double squares = 0;  // Their own squared norm.
   double inner = 0;    // Their inner product with the model as it was when they came, estimated.
-  double urgent = 0;   // The energy of the urgent changes that came with them,
-  double opening = 0;  // and about how much of that is in new time bins.
-  std::vector<double> pull;  // Their MTTKRP for time, summed over the bins, estimated.
+
+  double urgent = 0;         // The energy of the urgent changes that came with them,
+  double opening = 0;        // and about how much of that is in new time bins.
+  double urgent_pieces = 0;  // Those that are urgent in all modes,
+  double source_pieces = 0;  // and in mode 0 only.
+
+  std::vector<double> pull;  // The waiting ones' MTTKRP for time, summed over the bins, estimated.
+
+  static constexpr std::array kScalars{
+      &Books::pieces, &Books::nonzeros, &Books::energy,        &Books::squares,      &Books::inner,
+      &Books::urgent, &Books::opening,  &Books::urgent_pieces, &Books::source_pieces};
 
   std::vector<double> flat(size_t rank) const {
-    std::vector<double> all{pieces, nonzeros, energy, squares, inner, urgent, opening};
-    all.insert(all.end(), pull.begin(), pull.end());
-    all.resize(kScalars + rank);
+    std::vector<double> all = pull;
+    all.resize(rank);
+    for (const auto scalar : kScalars) all.push_back(this->*scalar);
     return all;
   }
 
-  static Books of(std::span<const double> all) {
-    return {all[0], all[1], all[2], all[3],
-            all[4], all[5], all[6], {all.begin() + kScalars, all.end()}};
+  static Books of(std::vector<double> all) {
+    Books books;
+    for (const auto scalar : kScalars | std::views::reverse) {
+      books.*scalar = all.back();
+      all.pop_back();
+    }
+    books.pull = std::move(all);
+    return books;
   }
 
   Books plus(const Books& other, size_t rank) const {
@@ -74,14 +88,14 @@ struct Books {
     team.sum(all);
     return of(all);
   }
-
-  static constexpr size_t kScalars = 7;
 };
 
-// One batch's changes. Those whose labels are all in `settled` wait.
+// One batch's changes. Taking out those that have had a round would rewrite all the others, so
+// they are listed again with their signs reversed.
 struct Held {
   Cells changes;
-  Settled::Pointer settled;
+  Cells undone;              // Those that were solved for in all modes,
+  Cells undone_for_sources;  // and those that were in mode 0 only.
 };
 
 }  // namespace
@@ -100,77 +114,48 @@ double most_waiting(const Summary& summary) { return kPolicy.most_allowances * a
 // A member decides this by itself. If the changes are a large share of what may wait, they fill a
 // round as they are.
 bool may_wait(Context context, const Model& model, const Cells& changes) {
-  size_t labels = 0;
-  for (const tensor::Labels& mode : changes.labels()) labels += mode.size();
   // Changes that are numbered apart from the store have too few labels to carry the settled ones.
   return changes.pieces() >= kPolicy.least_pieces * context.settings.effort &&
          2 * context.team.size() * std::abs(changes.energy()) < most_waiting(model.summary) &&
-         (!model.settled || 2 * labels >= model.settled->labels());
+         (!model.settled || 2 * changes.label_count() >= model.settled->labels());
 }
 
 struct Sorted {
   Cells urgent;
-  Cells sample;  // Of the rest, with weights that make it stand for them.
+  Cells urgent_for_sources;  // Only their source is not settled.
+  Cells sample;              // Of the rest, with weights that make it stand for them.
   Books books;
 };
 
-// Cells are drawn at even steps along the sum of their sizes. A size is the change's square and the
-// mean energy, so a heavy change is never missed, and neither are the many repeats of heavy cells.
-Sorted sort_out(const Cells& changes, const Settled& settled, double step, uint64_t seed) {
-  const double mean = std::abs(changes.energy()) / changes.pieces();
-  const tensor::Runs& runs = changes.runs();
-  tensor::Runs urgent(runs.size());
-  std::vector<std::vector<tensor::Piece>> drawn(runs.size());
-  std::vector<double> squares(runs.size());
-  std::vector<double> opening(runs.size());
-  tensor::parallel_if_large(changes.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
-    tensor::RunBuilder builder({changes.modes(), changes.values()}, 0);
-    tensor::Block block{};
-    tensor::Run::Pieces pieces;
-    double left = step * (mix(seed + r) >> 11) * 0x1p-53;
-    double sum = 0;
-    for (size_t b = 0; b < runs[r]->blocks(); ++b) {
-      runs[r]->decode(b, block);
-      const auto cell_at = [&](size_t i) {
-        tensor::Tuple cell{};
-        for (int mode = 0; mode < changes.modes(); ++mode) cell[mode] = block.index[mode][i];
-        return cell;
-      };
-      tensor::Marks waiting = settled.cells_in(block, changes.modes() - 1);
-      opening[r] += block.size - waiting.count();
-      for (int mode = 0; mode + 1 < changes.modes(); ++mode)
-        waiting &= settled.cells_in(block, mode);
-      waiting.for_each([&](size_t i) {
-        const double square = double{block.value[i]} * block.value[i];
-        sum += square;
-        if ((left -= square + mean) >= 0) return;
-        left = step + std::fmod(left, step);
-        drawn[r].push_back({cell_at(i), 0, block.value[i] * std::max(step / (square + mean), 1.0)});
-      });
-      tensor::Marks others = tensor::Marks::first(block.size);
-      others &= {{~waiting.words[0], ~waiting.words[1]}};
-      runs[r]->decode_counts(b, others, pieces);
-      others.for_each(
-          [&](size_t i) { builder.add({cell_at(i), pieces[i].before, pieces[i].after}); });
-    }
-    urgent[r] = builder.finish();
-    squares[r] = sum;
-  });
-
-  std::vector<tensor::Piece> sample;
-  for (const auto& part : drawn) sample.insert(sample.end(), part.begin(), part.end());
-  constexpr tensor::Values kAsGiven = tensor::Values::kCount;
-  Sorted sorted{{changes.values(), changes.labels(), std::move(urgent)},
-                {kAsGiven,
-                 changes.labels(),
-                 {tensor::build_run({changes.modes(), kAsGiven}, tensor::sort_and_join(sample))}}};
+Sorted sort_out(Context context, const Cells& changes, const Settled& settled,
+                const Summary& summary) {
+  const Sifted sifted = sift(changes, settled, 2 * most_waiting(summary) / kPolicy.samples,
+                             mix(summary.nonzeros) + (context.team.seat() << 32));
+  Sorted sorted{sifted.others, sifted.new_sources, sifted.sample};
+  const Cells both = Cells::concat(std::array{sifted.others, sifted.new_sources});
+  if (sifted.new_sources.pieces() < kPolicy.least_pieces * context.settings.effort) {
+    sorted = {both, {changes.modes(), changes.values()}, sifted.sample};
+  }
   sorted.books = {.pieces = static_cast<double>(changes.pieces() - sorted.urgent.pieces()),
-                  .nonzeros = static_cast<double>(changes.nonzeros() - sorted.urgent.nonzeros()),
-                  .energy = changes.energy() - sorted.urgent.energy(),
-                  .squares = std::reduce(squares.begin(), squares.end()),
-                  .urgent = std::abs(sorted.urgent.energy()),
-                  .opening = mean * std::reduce(opening.begin(), opening.end())};
+                  .nonzeros = static_cast<double>(changes.nonzeros() - both.nonzeros()),
+                  .energy = changes.energy() - both.energy(),
+                  .squares = sifted.squares,
+                  .urgent = std::abs(both.energy()),
+                  .opening = std::abs(changes.energy()) * sifted.opening / changes.pieces(),
+                  .source_pieces = static_cast<double>(sorted.urgent_for_sources.pieces())};
   return sorted;
+}
+
+Cells reversed(const Cells& changes) {
+  tensor::Runs runs(changes.runs().size());
+  tensor::parallel_if_large(changes.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
+    runs[r] = tensor::rewrite(*changes.runs()[r], {changes.modes(), changes.values()},
+                              [](tensor::Piece& piece) {
+                                std::swap(piece.before, piece.after);
+                                return true;
+                              });
+  });
+  return {changes.values(), changes.labels(), std::move(runs)};
 }
 
 // Sets the books' `inner` and `pull` from this member's sample.
@@ -198,29 +183,27 @@ void for_each_total(Accounts::Totals& a, const Accounts::Totals& b, Change chang
   }
 }
 
-// The changes that wait on this member, and the labels that are settled once they have had a round.
-std::pair<Cells, Settled::Pointer> release(Context context, const Model& model) {
-  std::vector<Cells> parts{{context.settings.modes, tensor::Values::kCount}};
-  Settled::Pointer settled = model.settled;
-  const auto& held = model.waiting->held;
-  for (size_t first = 0, end = 0; first < held.size(); first = end) {
-    // Within one numbering of the labels, the same ones stay settled from flush to flush.
+// The changes that wait on this member, and those undone for sources, with the same labels. Settles
+// the labels that they name.
+std::pair<Cells, Cells> release(std::span<const std::shared_ptr<const Held>> held,
+                                Settled::Pointer& settled) {
+  std::vector<Cells> parts;
+  for (size_t first = 0; first < held.size(); first = parts.size()) {
+    // The store may have numbered its labels anew meanwhile.
     const auto& labels = held[first]->changes.labels();
-    std::vector<Cells> batches;
-    while (end < held.size() &&
-           std::ranges::equal(labels, held[end]->changes.labels(), &tensor::Labels::agrees_with)) {
-      batches.push_back(held[end++]->changes);
+    while (parts.size() < held.size() &&
+           std::ranges::equal(labels, held[parts.size()]->changes.labels(),
+                              &tensor::Labels::agrees_with)) {
+      parts.push_back(held[parts.size()]->changes);
     }
-    const Cells all = Cells::concat(batches);
-    const Settled::Pointer before = Settled::fitted(held[first]->settled, all.labels());
-    std::vector<Indexes> named = all.named();
-    settled = Settled::after_flush(settled, all, named);
-    for (int mode = 0; mode < all.modes(); ++mode) {
-      std::erase_if(named[mode], [&](tensor::Index i) { return !before->contains(mode, i); });
-    }
-    parts.push_back(all.among(named));
+    const Cells alike = Cells::concat(std::span(parts).subspan(first));
+    settled = Settled::after_flush(settled, alike, alike.named());
   }
-  return {Cells::concat(parts), settled};
+  for (const auto& batch : held) parts.push_back(batch->undone);
+  size_t runs = 0;
+  for (const Cells& part : parts) runs += part.runs().size();
+  for (const auto& batch : held) parts.push_back(batch->undone_for_sources);
+  return parts.empty() ? std::pair<Cells, Cells>() : Cells::concat(parts).split_at(runs);
 }
 
 }  // namespace
@@ -234,13 +217,15 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
 
   Model next = model;
   Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  Sorted sorted{changes, {context.settings.modes, changes.values()}};
+  const Cells none(context.settings.modes, changes.values());
+  Sorted sorted{changes, none, none};
   if (!changes.empty() && may_wait(context, model, changes)) {
     next.settled = Settled::fitted(model.settled, changes.labels());
-    sorted = sort_out(changes, *next.settled, 2 * most_waiting(summary) / kPolicy.samples,
-                      mix(summary.nonzeros) + (context.team.seat() << 32));
-    waiting.held.push_back(std::make_shared<const Held>(changes, next.settled));
+    sorted = sort_out(context, changes, *next.settled, summary);
+    waiting.held.push_back(std::make_shared<const Held>(changes, reversed(sorted.urgent),
+                                                        reversed(sorted.urgent_for_sources)));
   }
+  sorted.books.urgent_pieces = sorted.urgent.pieces();
   estimate(context, model, sorted.sample, sorted.books);
   const Books batch = sorted.books.summed(context.team, rank);
   waiting.mine = waiting.mine.plus(sorted.books, rank);
@@ -259,15 +244,16 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
     for_each_total(waiting.booked, summary.accounts.now, [](double& a, double b) { a -= b; });
   }
   next.waiting = std::make_shared<const Waiting>(std::move(waiting));
-  return round(context, next, sorted.urgent);
+  if (batch.urgent_pieces > 0) next = round(context, next, sorted.urgent);
+  if (batch.source_pieces > 0) next = round_of_sources(context, next, sorted.urgent_for_sources);
+  return next;
 }
 
 Model flush(Context context, const Model& model) {
   Model next = model;
-  if (!next.waiting) next.waiting = std::make_shared<const Waiting>();
-  const auto [changes, settled] = release(context, next);
-  const std::shared_ptr<const Waiting> waiting = std::exchange(next.waiting, {});
-  next.settled = settled;
+  const auto waiting = next.waiting ? std::exchange(next.waiting, {}) : std::make_shared<Waiting>();
+  const auto [changes, undone] = release(waiting->held, next.settled);
+  if (waiting->all.pieces == 0) return next;
 
   // The round counts these changes again, and exactly.
   Summary& summary = next.summary;
@@ -275,7 +261,7 @@ Model flush(Context context, const Model& model) {
   summary.nonzeros -= static_cast<int64_t>(waiting->all.nonzeros);
   summary.inner -= waiting->all.inner;
   for_each_total(summary.accounts.now, waiting->booked, [](double& a, double b) { a -= b; });
-  next = round(context, next, changes);
+  next = round(context, next, changes, undone);
   for_each_total(next.summary.accounts.now, model.summary.accounts.now,
                  [](double& a, double b) { a = std::max(a, b); });
   return next;

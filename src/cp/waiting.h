@@ -2,7 +2,8 @@
 
 // A round's cost follows the rows that it solves, and one batch hardly moves an established row.
 // So the changes whose labels are all settled wait, and a *flush* gives many batches of them one
-// round. The others are urgent, and get a round at once: so does every cell of a new host.
+// round. The others are urgent, and get a round at once: so does every cell of a new host. If only
+// its source is not settled, a change is urgent for that row, and waits for the other modes.
 //
 // The summary counts waiting changes from the start, and so do the gate and the reported fit.
 

@@ -103,6 +103,44 @@ TEST_P(WaitingTest, ANewHostGetsItsRowWhileOthersWait) {
   EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(3)}), 3 / 8.25, 0.02);
 }
 
+TEST_P(WaitingTest, ANewHostsCellsReachTheOtherModesOnceAtTheFlush) {
+  Replay replay = grown(GetParam());
+  Replay at_once = replay;
+  for (Replay::Member& member : at_once.members()) member.model.settled.reset();
+  const auto server_row = [](const Replay& of) { return of.rows().find(1, key(2)); };
+  const auto before = server_row(replay);
+  tensor::Entries batch(4);
+  for (uint64_t cell = 0; cell < 15 * kServers; ++cell) {
+    batch.append({key(90'000 + cell / kServers), key(cell % kServers), key(0), key(3)}, 3);
+  }
+  replay.round(batch);
+  EXPECT_EQ(server_row(replay), before);
+  replay.flush();
+  at_once.round(batch);
+
+  EXPECT_NE(server_row(replay), before);
+  EXPECT_EQ(replay.summary().nonzeros, at_once.summary().nonzeros);
+  EXPECT_NEAR(replay.summary().energy, at_once.summary().energy, 1e-6);
+  EXPECT_NEAR(replay.exact_fit(), at_once.exact_fit(), 1e-5);
+  EXPECT_NEAR(fit(replay.summary()), fit(at_once.summary()), 5e-5);
+  for (const uint64_t source : {7, 90'001}) {
+    const std::vector cell{key(source), key(2), key(0), key(3)};
+    EXPECT_NEAR(predicted(replay, cell), predicted(at_once, cell), 5e-3);
+  }
+}
+
+TEST(Waiting, AMemberWithNoChangesKeepsTheSameSummary) {
+  Replay replay = grown(3);
+  tensor::Entries batch(4);
+  for (uint64_t dst = 0; dst < kServers; ++dst) batch.append({key(1), key(dst), key(0), key(3)}, 1);
+  replay.round(batch);
+  ASSERT_TRUE(is_waiting(root_model(replay)));
+  replay.flush();
+  for (const Replay::Member& member : replay.members()) {
+    EXPECT_EQ(wire::encode(member.model.summary), wire::encode(replay.summary()));
+  }
+}
+
 TEST_P(WaitingTest, AFlushIsDueBeforeMuchEnergyWaits) {
   Replay replay = grown(GetParam());
   const double before = replay.summary().energy;

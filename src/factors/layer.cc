@@ -76,12 +76,33 @@ Layer::Layer(int mode, size_t width, std::vector<Block> blocks, Origin origin)
     words_ += block.words.size();
   }
   check(blocks_.size() <= size_t{1} << kBlockBits, "a slot can name every block");
-  slots_.resize(2 * size_ + 1);
-  std::ranges::fill(slots_, 0);
-  parallel_for(blocks_.size(), [this](size_t block, int) { index(block); });
 }
 
-void Layer::index(size_t block) {
+size_t Layer::bytes() const {
+  return words_ * sizeof(Word) + (indexed_ ? slots_.size() * sizeof(Slot) : 0);
+}
+
+void Layer::make_index() const {
+  std::call_once(indexing_, [this] {
+    slots_.assign(2 * size_ + 1, 0);
+    parallel_for(blocks_.size(), [this](size_t block, int) { index(block); });
+    indexed_ = true;
+  });
+}
+
+Record Layer::search(const Place& place) const {
+  auto block = std::ranges::lower_bound(blocks_, place.hash, {}, &Block::first_hash);
+  if (block != blocks_.begin()) --block;
+  Record found;
+  for (; block != blocks_.end() && block->first_hash <= place.hash; ++block) {
+    for_each(*block, [&](Record record) {
+      if (record.key() == place.key) found = record;
+    });
+  }
+  return found;
+}
+
+void Layer::index(size_t block) const {
   std::array<std::pair<size_t, Slot>, Block::kMaxRows> entries;
   size_t count = 0;
   for_each(blocks_[block], [&](Record record) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -59,10 +60,14 @@ class Layer {
   int mode() const { return mode_; }
   size_t width() const { return width_; }
   size_t size() const { return size_; }
-  size_t bytes() const { return words_ * sizeof(Word) + slots_.size() * sizeof(Slot); }
+  size_t bytes() const;
   const std::vector<Block>& blocks() const { return blocks_; }
 
   const Origin& origin() const { return origin_; }
+
+  // Most layers are merged away or only backed up, so the index is made when a gather needs it.
+  // Until then find() walks a block, and prefetch() and guess() must not be called.
+  void make_index() const;
 
   // A lookup touches the index and then one record. The steps are apart so that a caller with many
   // keys can overlap those fetches. A guess is rarely another key's record, and never a false miss.
@@ -71,6 +76,7 @@ class Layer {
     return probe(hash, [](Record) { return true; });
   }
   Record find(const Place& place) const {
+    if (!indexed_) return search(place);
     return probe(place.hash, [&](Record record) { return record.key() == place.key; });
   }
 
@@ -119,7 +125,8 @@ class Layer {
     return {};
   }
 
-  void index(size_t block);
+  Record search(const Place& place) const;
+  void index(size_t block) const;
 
   const int mode_;
   const size_t width_;
@@ -127,8 +134,10 @@ class Layer {
   size_t size_ = 0;
   size_t words_ = 0;
   std::vector<Block> blocks_;
-  tensor::Buffer<Slot> slots_;
 
+  mutable std::once_flag indexing_;
+  mutable std::atomic<bool> indexed_ = false;
+  mutable tensor::Buffer<Slot> slots_;
   mutable std::mutex leaders_mutex_;
   mutable std::vector<std::shared_ptr<const Leaders>> leaders_;
   mutable std::once_flag sorted_;

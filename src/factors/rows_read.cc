@@ -77,6 +77,8 @@ size_t Rows::bytes() const {
 void Rows::gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const {
   const Stack& stack = stacks_.at(mode);
   out.reset(keys.size(), width_);
+  if (keys.empty()) return;
+  for (const auto& layer : stack) layer->make_index();
   parallel_for((keys.size() + kKeysPerItem - 1) / kKeysPerItem, [&](size_t item, int) {
     const size_t end = std::min(keys.size(), (item + 1) * kKeysPerItem);
     for (size_t first = item * kKeysPerItem; first < end; first += kGroup) {

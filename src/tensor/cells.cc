@@ -111,6 +111,12 @@ std::vector<std::vector<Index>> Cells::named() const {
   return all;
 }
 
+size_t Cells::label_count() const {
+  size_t count = 0;
+  for (const Labels& labels : labels_) count += labels.size();
+  return count;
+}
+
 size_t Cells::pieces() const { return count_pieces(runs_); }
 
 int64_t Cells::nonzeros() const {
@@ -144,6 +150,13 @@ Cells Cells::narrowed() const {
                }));
   narrow.narrow_ = true;
   return narrow;
+}
+
+std::pair<Cells, Cells> Cells::split_at(size_t runs) const {
+  std::pair<Cells, Cells> parts{*this, {values_, labels_, {runs_.begin() + runs, runs_.end()}}};
+  parts.first.runs_.resize(runs);
+  parts.first.narrow_ &= parts.second.empty();
+  return parts;
 }
 
 Cells Cells::among(std::span<const std::vector<Index>> kept) const {

@@ -49,6 +49,8 @@ class Cells {
   const Labels& labels(int mode) const { return labels_[mode]; }
   const std::vector<Labels>& labels() const { return labels_; }
 
+  size_t label_count() const;  // In all modes.
+
   // The indexes that some cell names, ascending.
   std::vector<Index> named(int mode) const;
   std::vector<std::vector<Index>> named() const;  // For each mode, in one pass.
@@ -61,6 +63,9 @@ class Cells {
   // A copy with only the labels that it names: index i of a mode was named(mode)[i]. The cost
   // follows pieces(), however many labels there were.
   Cells narrowed() const;
+
+  // The first `runs` runs, and the others, with the same labels.
+  std::pair<Cells, Cells> split_at(size_t runs) const;
 
   // The cells whose labels are all listed, with only those: index i of a mode was kept[mode][i],
   // which ascends.
