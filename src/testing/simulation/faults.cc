@@ -148,7 +148,7 @@ void Nemesis::black_out() {
 }
 
 bool Nemesis::is_calm() {
-  return faults_.empty() && damaged_.empty() && admin_.is_idle() &&
+  return faults_.empty() && impaired().empty() && admin_.is_idle() &&
          nodes_up(cluster_) == cluster_.members();
 }
 

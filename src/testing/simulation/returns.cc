@@ -118,6 +118,7 @@ void Nemesis::bring_back_a_machine() {
     lose(sides.victim, random_.chance(0.5) ? Loss::kEmptied : any_loss(), first);
     cluster_.start(sides.victim);
   }
+  cluster_.world().run_for(1s);  // A large cluster reuses its last census for a moment.
   const auto taken_over = [this] {
     return admin_.is_idle() && nodes_up(cluster_) == cluster_.members();
   };
