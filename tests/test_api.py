@@ -64,7 +64,7 @@ def api(cluster: Cluster) -> Api:
 @pytest.fixture(scope="module")
 def document(api: Api) -> Json:
     api.publish("base/0", Workload(batch_entries=5000).batch(1))
-    eventually("a survey", lambda: api.get("/v1/versions/latest/findings").json()["surveyed_batches"] > 0)
+    eventually("a survey", lambda: bool(api.get("/v1/versions/latest/findings").json()["surveyed_batches"]))
     return api.request("POST", "/v1/versions/latest/pin?seconds=600").json()
 
 

@@ -9,6 +9,7 @@ import pytest
 from local_cluster import local_cluster, tidecp
 from promises.nemesis import eventually, kill, start
 from promises.record import Json
+from trial import StartCluster
 
 DATA = Path(os.environ.get("TIDECP_DATA", Path(__file__).resolve().parents[2] / "shared" / "data"))
 needs_captures = pytest.mark.skipif(not DATA.is_dir(), reason=f"the captures are not in {DATA}")
@@ -32,12 +33,15 @@ def send(url: str, path: Path, rows: list[str]) -> None:
     tidecp("ingest", "--url", url, path)
 
 
-def test_findings_keep_their_ids_through_a_lost_disk_and_outlast_their_cells(start_cluster, tmp_path: Path) -> None:
+def test_findings_keep_their_ids_through_a_lost_disk_and_outlast_their_cells(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
     cluster = start_cluster(3, "--retain-hours", 8)
     url = cluster.urls[0]
 
     def get(path: str, node: str = url) -> Json:
-        return eventually(path, lambda: (reply := cluster.transport.get(node + path)).status == 200 and reply.json())
+        reply = eventually(path, lambda: it if (it := cluster.transport.get(node + path)).status == 200 else None)
+        return reply.json()
 
     def counts() -> dict[int, Json]:
         return {it["id"]: it["counts"] for it in findings_at(url)}
@@ -74,11 +78,11 @@ def test_findings_keep_their_ids_through_a_lost_disk_and_outlast_their_cells(sta
     assert 'tidecp_new_findings_total{kind="beacon"} 1\n' in cluster.transport.get(f"{url}/metrics").text
 
 
-def test_pages_filters_and_known_good_hosts(start_cluster, tmp_path: Path) -> None:
+def test_pages_filters_and_known_good_hosts(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(3)
     url = cluster.urls[1]
     send(url, tmp_path / "flows.csv", attacks(range(4)))
-    everything = eventually("all three", lambda: len(found := findings_at(url)) == 3 and found)
+    everything = eventually("all three", lambda: found if len(found := findings_at(url)) == 3 else None)
     pages = [cluster.transport.get(f"{url}/v1/versions/latest/findings?limit=2&offset={i}").json() for i in (0, 2)]
     assert [it["id"] for page in pages for it in page["findings"]] == [it["id"] for it in everything]
     assert [page["next"] for page in pages] == [2, None]
@@ -114,7 +118,8 @@ def test_finds_the_known_answers_of_both_captures_in_one_cluster() -> None:
         tidecp("ingest", "--url", url, DATA / "one-host-72h", DATA / "three-hosts-labelled")
         eventually("them", lambda: known <= {(it["kind"], src) for it in findings_at(url) for src in it["src"]})
         (beacon,) = findings_at(url, "--kind", "beacon", "--host", "73.54.23.243")
-        assert (beacon["dst"], beacon["port"]) == (["64.225.56.201"], [80])
+        assert (beacon["src"][0], beacon["dst"], beacon["port"]) == ("73.54.23.243", ["64.225.56.201"], [80])
+        assert beacon["id"] in [it["id"] for it in findings_at(url)[:10]]
 
 
 @needs_captures

@@ -141,7 +141,16 @@ def holds_every_cell(cluster: Cluster) -> bool:
 def test_a_spoofed_flood_is_refused_before_a_node_is_killed(start_cluster: StartCluster) -> None:
     """The feed goes on while a peer fails and while all restart, and the nodes must publish after each."""
     cluster = start_cluster(3, "--memory-limit-mb", 500, rank=32)
-    command = [TIDECP, "generate", "--url", ",".join(cluster.urls), "--scenario", "spoofed-flood", "--entries", "200M"]
+    command = [
+        str(TIDECP),
+        "generate",
+        "--url",
+        ",".join(cluster.urls),
+        "--scenario",
+        "spoofed-flood",
+        "--entries",
+        "200M",
+    ]
 
     with Cap(cluster, 500 * MIB) as cap, subprocess.Popen(command) as feed:
         try:

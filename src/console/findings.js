@@ -61,7 +61,7 @@ export function findingsPage(refresh) {
     { class: "toolbar" },
     tabs,
     field("since", "New since version"),
-    field("host", "Only this host or network"),
+    field("host", "Only host or network"),
     field("hide", "Hide hosts or networks, as 10.0.0.0/8"),
   );
 

@@ -12,18 +12,23 @@
 namespace tidecp::findings {
 namespace {
 
-bool lasts_longer(const Caller& a, const Caller& b) {
-  return std::tuple(b.bins, a.wobble, a.source) < std::tuple(a.bins, b.wobble, b.source);
+// The evidence that a caller runs on a timer. A high count that stays level says more than a low
+// one.
+double strength(const Caller& caller) {
+  const double exactness = 1 - std::min(caller.wobble / kPolicy.steady_tolerance, 1.0) / 2;
+  return caller.bins * std::log1p(caller.level) * exactness;
+}
+
+bool is_stronger(const Caller& a, const Caller& b) {
+  return std::pair(strength(b), a.source) < std::pair(strength(a), b.source);
 }
 
 Finding beacon(Key destination, Key port, const Flock& flock, bool rare, uint64_t bin_seconds) {
   const Caller& best = flock.callers.front();
-  // Half of the score is for the rarity of the destination, and half for how long and how exactly
-  // the best caller has kept its pace.
-  const double lasting = 1 - 2.0 / (best.bins + 1);
-  const double exact = 1 - std::min<double>(best.wobble / kPolicy.steady_tolerance, 1) / 2;
+  // Twelve flows a bin score 0.49 after 3 bins, and 0.88 after 24.
+  const double score = (rare ? 1 : 0.9) * strength(best) / (strength(best) + 8);
   Finding finding{.kind = Kind::kBeacon,
-                  .score = static_cast<float>((rare ? 0.5 : 0) + 0.5 * lasting * exact),
+                  .score = static_cast<float>(score),
                   .dst = {destination},
                   .port = {port},
                   .sources = flock.size,
@@ -41,9 +46,9 @@ Finding beacon(Key destination, Key port, const Flock& flock, bool rare, uint64_
   }
   set_hours(finding, {bins.begin(), bins.end()});
   finding.reason = fmt::format(
-      "{} about {} flows a bin, give or take {:.0f}%, for {} bins. {}",
+      "{} about {} flow{} a bin, give or take {:.0f}%, for {} bins. {}",
       flock.size == 1 ? "Sent" : grouped(flock.size) + " steady callers. The steadiest sent",
-      grouped(best.level), 100 * best.wobble, best.bins,
+      grouped(best.level), best.level < 2 ? "" : "s", 100 * best.wobble, best.bins,
       rare ? "Hardly anyone else calls this destination."
            : "The destination has other callers too.");
   return finding;
@@ -94,7 +99,7 @@ void Flock::add(const Flock& other) {
   size += other.size;
   callers.insert(callers.end(), other.callers.begin(), other.callers.end());
   if (callers.size() < 2 * kPolicy.listed_sources) return;
-  std::ranges::sort(callers, lasts_longer);
+  std::ranges::sort(callers, is_stronger);
   callers.resize(kPolicy.listed_sources);
 }
 
@@ -121,7 +126,7 @@ std::vector<Finding> find_beacons(Key destination, const TargetCounts& counts,
       flock.size = flock.callers.size();
     }
     if (flock.callers.empty()) continue;
-    std::ranges::sort(flock.callers, lasts_longer);
+    std::ranges::sort(flock.callers, is_stronger);
     flock.callers.resize(std::min(flock.callers.size(), kPolicy.listed_sources));
     found.push_back(beacon(destination, port, flock, rare, bin_seconds));
   }

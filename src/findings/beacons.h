@@ -29,7 +29,7 @@ std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins,
 // The steady callers of one destination and port.
 struct Flock {
   uint64_t size = 0;
-  std::vector<Caller> callers;  // Those that have lasted longest.
+  std::vector<Caller> callers;  // The strongest.
 
   void add(const Flock& other);
 };

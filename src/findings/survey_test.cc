@@ -116,7 +116,7 @@ TEST(Survey, ListsAPollerOfAPopularServerOnlyAfterTwoDays) {
   traffic.add(kVictim, kAttacker, 8443, 47, 12);
   const std::vector<Finding> found = traffic.survey();
   ASSERT_EQ(found.size(), 1);
-  EXPECT_LT(found[0].score, 0.5);
+  EXPECT_THAT(found[0].reason, testing::HasSubstr("has other callers"));
 }
 
 // Tiles are cut at random places, some inside the attacker's slice, and dealt to three members.
