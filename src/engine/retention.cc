@@ -55,7 +55,7 @@ std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& t
 
 void Expiry::apply(Share& share) {
   share.window_start = start_;
-  trimmings_ = share.store.drop_before(start_, trimmings_);
+  share.store.drop_before(start_);
   share.model.rows = share.model.rows.without_before(share.store.modes() - 1, start_);
   share.model = cp::distrust(share.model);
   share.settling = {};

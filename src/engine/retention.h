@@ -31,7 +31,6 @@ class Expiry {
 
  private:
   Key start_;
-  tensor::Trimmings trimmings_;
 };
 
 // When the root has the workers see whether the window should move. Use it under the node's lock.

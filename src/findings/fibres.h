@@ -26,7 +26,8 @@ struct Fibre {
 // for as long as it returns true.
 template <class Visit>
 void for_each_fibre(const tensor::Tile& tile, tensor::Index first, Visit visit) {
-  tensor::Merger merger(tile.runs, {first});
+  const tensor::Runs runs = tile.runs();
+  tensor::Merger merger(runs, {first});
   std::vector<Fibre::Cell> cells;
   tensor::Piece piece;
   for (bool more = merger.next(piece); more;) {

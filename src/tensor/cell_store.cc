@@ -1,10 +1,9 @@
 #include "tensor/cell_store.h"
 
-#include "tensor/digest.h"
+#include "tensor/compaction.h"
 #include "tensor/loops.h"
-#include "tensor/merge.h"
 #include "tensor/renumbering.h"
-#include "tensor/run_builder.h"
+#include "tensor/store_policy.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -13,6 +12,13 @@ namespace {
 std::span<const Range> overlapping(std::span<const Range> ranges, Range range) {
   return {std::ranges::lower_bound(ranges, range.first, {}, &Range::last),
           std::ranges::upper_bound(ranges, range.last, {}, &Range::first)};
+}
+
+SlabPointer renumbered(const Slab& slab, std::span<const Renumbering> modes) {
+  auto copy = std::make_shared<Slab>(slab);
+  copy->truncate(0);
+  for (const RunPointer& run : slab.runs()) copy->add(renumber(*run, run->kind(), modes));
+  return copy;
 }
 
 }  // namespace
@@ -28,56 +34,45 @@ std::vector<Labels> CellStore::labels() const {
   return all;
 }
 
-Cells CellStore::cells() const {
-  Runs runs;
-  for (const Tile& tile : tiles_) runs.insert(runs.end(), tile.runs.begin(), tile.runs.end());
-  return {values_, labels(), std::move(runs)};
-}
-
 Cells CellStore::cells(Times times) const {
-  const Cells all = cells();
-  return all.filter([&](const Block& block, size_t i) {
-    return times.contains(all.labels().back()[block.index[modes() - 1][i]]);
-  });
-}
-
-std::vector<CellStore::SlabInfo> CellStore::slabs(size_t tile) const {
-  const Labels times = labels().back();
-  std::map<Key, int64_t> sums;
-  for (const RunPointer& run : tiles_.at(tile).runs) {
-    for (const auto& [time, nonzeros] : run->nonzeros_by_time()) sums[times[time]] += nonzeros;
+  std::vector<Labels> labels = this->labels();
+  Runs runs;
+  std::vector<std::pair<size_t, const Slab*>> partial;
+  for (const Tile& tile : tiles_) {
+    for (const SlabPointer& slab : tile.slabs_meeting(times)) {
+      if (times.contains(slab->times)) {
+        runs.insert(runs.end(), slab->runs().begin(), slab->runs().end());
+      } else {
+        partial.emplace_back(runs.size(), slab.get());
+        runs.emplace_back();
+      }
+    }
   }
-  std::vector<SlabInfo> found;
-  for (const auto& [time, sum] : sums)
-    found.push_back({{time, time}, sum, tiles_[tile].stamps.at(time)});
-  return found;
+  parallel_if_large(
+      partial.size() * kStorePolicy.least_run_pieces, partial.size(), [&](size_t i, int /*slot*/) {
+        const auto [place, slab] = partial[i];
+        runs[place] =
+            counts_by_time(slab->runs(), {&times, 1}, labels.back(), {modes(), values_})[0];
+      });
+  return {values_, std::move(labels), std::move(runs)};
 }
 
-size_t CellStore::changed(size_t tile, Times times, Stamp since) const {
-  size_t sum = 0;
-  for (const SlabInfo& slab : slabs(tile)) {
-    if (times.meets(slab.times) && slab.stamp > since) sum += std::max<int64_t>(slab.nonzeros, 1);
-  }
-  return sum;
-}
+int64_t CellStore::nonzeros() const { return sum(&Slab::nonzeros); }
 
-int64_t CellStore::nonzeros() const {
-  int64_t sum = 0;
-  for (const Tile& tile : tiles_) sum += tile.nonzeros();
-  return sum;
-}
+double CellStore::energy() const { return sum(&Slab::energy); }
 
-uint64_t CellStore::digest() const {
-  uint64_t sum = 0;
-  for (const Tile& tile : tiles_) sum += tile.digest;
-  return sum;
-}
+uint64_t CellStore::digest() const { return sum(&Slab::digest); }
 
 size_t CellStore::bytes() const {
-  size_t sum = 0;
-  for (const Tile& tile : tiles_) sum += tile.bytes();
-  for (const auto& dictionary : dictionaries_) sum += dictionary->bytes();
-  return sum;
+  size_t bytes = sum(&Slab::bytes);
+  for (const auto& dictionary : dictionaries_) bytes += dictionary->bytes();
+  return bytes;
+}
+
+size_t CellStore::compact(size_t budget_cells) {
+  std::vector<Tile*> all(tiles_.size());
+  for (size_t i = 0; i < all.size(); ++i) all[i] = &tiles_[i];
+  return tensor::compact(all, labels(), budget_cells);
 }
 
 std::vector<Position> CellStore::cuts(size_t tile, size_t pieces, Load load) const {
@@ -90,7 +85,7 @@ void CellStore::recut(std::span<const Range> ranges) {
     check(ranges[i].first <= ranges[i].last && (i == 0 || ranges[i - 1].last < ranges[i].first),
           "tiles ascend and do not overlap");
   }
-  const size_t pieces = cells().pieces();
+  const size_t pieces = sum(&Slab::pieces);
   const std::vector<Labels> labels = this->labels();
   std::vector<std::vector<Tile>> parts(tiles_.size());
   parallel_if_large(pieces, parts.size(), [&](size_t i, int /*slot*/) {
@@ -108,7 +103,7 @@ void CellStore::recut(std::span<const Range> ranges) {
 
 void CellStore::graft(const CellStore& other, std::span<const Range> ranges) {
   const auto is_within = [&](const Tile& tile) { return !overlapping(ranges, tile.range).empty(); };
-  const size_t pieces = cells().pieces();
+  const size_t pieces = sum(&Slab::pieces);
   std::erase_if(tiles_, is_within);
   for (size_t i = 0; i < other.tiles_.size(); ++i) {
     const Tile& tile = other.tiles_[i];
@@ -121,78 +116,55 @@ void CellStore::graft(const CellStore& other, std::span<const Range> ranges) {
       adopt(std::array{Part{tile.range, other.encode(i)}});
     }
   }
-  shed_dead_labels(std::max(pieces, cells().pieces()));
+  shed_dead_labels(std::max(pieces, sum(&Slab::pieces)));
 }
 
-Trimmings CellStore::drop_before(Key first_kept, const Trimmings& known) {
-  const size_t pieces = cells().pieces();
-  const int time = modes() - 1;
+void CellStore::drop_before(Key first_kept) {
+  const size_t pieces = sum(&Slab::pieces);
   const std::vector<Labels> labels = this->labels();
-  const auto is_kept = [&](Index index) { return labels[time][index] >= first_kept; };
-  const auto trim = [&](const RunPointer& run) {
-    if (const auto found = known.find(run); found != known.end()) return found->second;
-    uint64_t lost = 0;
-    RunPointer left = rewrite(*run, run->kind(), [&](const Piece& piece) {
-      if (is_kept(piece.cell[time])) return true;
-      lost += digest_of({&piece, 1}, labels);
-      return false;
-    });
-    return std::pair(std::move(left), lost);
-  };
-  std::vector<Trimmings> trimmed(tiles_.size() + 1);
-  parallel_if_large(pieces, tiles_.size(), [&](size_t i, int /*slot*/) {
-    for (RunPointer& run : tiles_[i].runs) {
-      if (std::ranges::all_of(run->nonzeros_by_time(), [&](auto at) { return is_kept(at.first); }))
-        continue;
-      tiles_[i].merges.clear();
-      const auto& [left, lost] = trimmed[i][run] = trim(run);
-      tiles_[i].digest -= lost;
-      run = left;
-    }
-    std::erase(tiles_[i].runs, nullptr);
-  });
+  parallel_if_large(pieces, tiles_.size(),
+                    [&](size_t i, int /*slot*/) { tiles_[i].drop_before(first_kept, labels); });
   shed_dead_labels(pieces);
-  for (size_t i = 0; i < tiles_.size(); ++i) trimmed.back().merge(trimmed[i]);
-  return std::move(trimmed.back());
 }
 
 // Finding dead labels reads every cell, and shedding them rewrites every cell. So it looks only
-// once a good share of the cells has gone, and sheds only if most labels are dead.
+// once the labels have doubled or the cells have halved, and sheds only if a third are dead.
 void CellStore::shed_dead_labels(size_t pieces_before) {
-  std::vector<Renumbering> renumberings;
+  const size_t pieces = sum(&Slab::pieces);
+  if (pieces == pieces_before) return;
   const std::vector<Labels> old = labels();
-  {
-    const Cells all = cells();
-    forgotten_ += pieces_before - all.pieces();
-    if (forgotten_ <= all.pieces() / 4) return;
-    forgotten_ = 0;
-    renumberings = Renumbering::of(all.runs(), old);
-    size_t known = 0;
-    size_t live = 0;
-    for (int mode = 0; mode < modes(); ++mode) {
-      known += old[mode].size();
-      live += renumberings[mode].named().size();
-    }
-    if (2 * live > known) return;
-  }
+  size_t known = 0;
+  for (const Labels& mode : old) known += mode.size();
+  if (!last_live_) last_live_ = {known, pieces_before};
+  auto& [live, most_pieces] = *last_live_;
+  most_pieces = std::max(most_pieces, pieces_before);
+  if (known < 2 * live && 2 * pieces > most_pieces) return;
+
+  const std::vector<Renumbering> renumberings = Renumbering::of(cells().runs(), old);
+  live = 0;
+  most_pieces = pieces;
+  for (const Renumbering& mode : renumberings) live += mode.named().size();
+  if (3 * live > 2 * known) return;
   parallel_for(modes(), [&](size_t mode, int /*slot*/) {
     dictionaries_[mode] = std::make_shared<Dictionary>();
     dictionaries_[mode]->add(renumberings[mode].keys(old[mode]));
   });
   parallel_for(tiles_.size(), [&](size_t i, int /*slot*/) {
-    tiles_[i].merges.clear();
-    for (RunPointer& run : tiles_[i].runs) run = renumber(*run, run->kind(), renumberings);
+    for (SlabPointer& slab : tiles_[i].slabs) slab = renumbered(*slab, renumberings);
   });
 }
 
 std::map<Key, int64_t> CellStore::nonzeros_by_time() const {
-  const Cells all = cells();
-  parallel_if_large(all.pieces(), all.runs().size(),
-                    [&](size_t i, int /*slot*/) { all.runs()[i]->nonzeros_by_time(); });
+  const Labels times = labels().back();
+  std::vector<std::map<Key, int64_t>> by_slot(thread_count());
+  parallel_if_large(sum(&Slab::pieces), tiles_.size(), [&](size_t i, int slot) {
+    for (const SlabPointer& slab : tiles_[i].slabs) {
+      for (const auto& [time, count] : slab->nonzeros_by_time(times)) by_slot[slot][time] += count;
+    }
+  });
   std::map<Key, int64_t> sums;
-  for (const RunPointer& run : all.runs()) {
-    for (const auto& [index, nonzeros] : run->nonzeros_by_time())
-      sums[all.labels(modes() - 1)[index]] += nonzeros;
+  for (const auto& part : by_slot) {
+    for (const auto& [time, count] : part) sums[time] += count;
   }
   std::erase_if(sums, [](const auto& sum) { return sum.second == 0; });
   return sums;

@@ -11,9 +11,6 @@
 
 namespace tidecp::tensor {
 
-// For each run that lost cells: what is left of it, and the digest of those lost.
-using Trimmings = std::map<RunPointer, std::pair<RunPointer, uint64_t>>;
-
 // The cells of one node's tiles. It is a value: a copy is a cheap snapshot, which another thread
 // may read while the original changes, and which may itself be changed, as after a rollback.
 // Methods that take long run on all threads.
@@ -24,13 +21,6 @@ class CellStore {
     Range keep;
     BytesView encoded;
     Times times{};
-  };
-
-  // One large time bin of a tile, or some adjacent small ones.
-  struct SlabInfo {
-    Times times;
-    int64_t nonzeros;
-    Stamp stamp;  // Of its newest change.
   };
 
   struct Found {
@@ -51,9 +41,8 @@ class CellStore {
   Cells apply(std::span<const Entries> batches, Stamp stamp = 0);
   Cells apply(const Entries& batch, Stamp stamp = 0) { return apply({&batch, 1}, stamp); }
 
-  // Merges the runs that most need it, and stops once it has rewritten about `budget_cells`: a
-  // large merge goes on in later calls. Returns how many it rewrote. Call it after each apply(),
-  // with some ten times the entries.
+  // Merges the runs that most need it, and starts no merge once it has rewritten `budget_cells`.
+  // Returns how many it rewrote. Call it after each apply(), with some ten times the entries.
   size_t compact(size_t budget_cells);
 
   // Holds exactly these tiles from now on, and forgets the cells outside them. The ranges are
@@ -64,11 +53,8 @@ class CellStore {
   void forget(size_t tile) { tiles_.at(tile) = {.range = tiles_.at(tile).range}; }
 
   // Forgets the cells whose key in the last mode is below `first_kept`, and frees their memory.
-  // Returns the runs that it rewrote. Given those of a snapshot, it does not rewrite them again.
-  Trimmings drop_before(Key first_kept, const Trimmings& known = {});
-
-  // Ascending. The times of a whole slab are the cheapest to encode.
-  std::vector<SlabInfo> slabs(size_t tile) const;
+  // Large bins cost nothing to drop.
+  void drop_before(Key first_kept);
 
   // About how many cells encode() would write. Zero only if none changed after `since`.
   size_t changed(size_t tile, Times times, Stamp since) const;
@@ -94,8 +80,8 @@ class CellStore {
   // about equal load. They fall between slices unless a slice is heavy. There may be fewer.
   std::vector<Position> cuts(size_t tile, size_t pieces, Load load) const;
 
-  Cells cells() const;
-  Cells cells(Times times) const;
+  // It shares the runs, except those of small bins that lie beside others outside `times`.
+  Cells cells(Times times = {}) const;
 
   // The `limit` cells with the largest counts, largest first, among those whose key in every mode
   // is one of wanted[mode]. A list that is empty or missing allows any key; for mode 0 that means
@@ -110,7 +96,7 @@ class CellStore {
   std::vector<Index> indexes_of(int mode, std::span<const Key> keys) const;
 
   int64_t nonzeros() const;
-  double energy() const { return cells().energy(); }
+  double energy() const;
   size_t bytes() const;  // Of memory, with the dictionaries.
 
   // While counts are whole, the sum of the digests of all that was applied.
@@ -120,15 +106,22 @@ class CellStore {
   std::map<Key, int64_t> nonzeros_by_time() const;
 
  private:
-  struct Located;
+  template <class Figure>
+  auto sum(Figure figure) const {
+    decltype(tiles_[0].sum(figure)) total = 0;
+    for (const Tile& tile : tiles_) total += tile.sum(figure);
+    return total;
+  }
 
-  Located locate(std::span<const Entries> batches);
+  void adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts);
   void shed_dead_labels(size_t pieces_before);
 
   Values values_;
   std::vector<std::shared_ptr<Dictionary>> dictionaries_;
   std::vector<Tile> tiles_;
-  size_t forgotten_ = 0;  // Pieces dropped since the last search for dead labels.
+
+  // When every label was last known to be live: how many there were, and how many pieces.
+  std::optional<std::pair<size_t, size_t>> last_live_;
 };
 
 }  // namespace tidecp::tensor

@@ -1,8 +1,8 @@
 // The hot path of a store: entries become changes.
 
 #include "tensor/cell_store.h"
+#include "tensor/hashing.h"
 #include "tensor/loops.h"
-#include "tensor/run_builder.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -14,13 +14,62 @@ struct Chunk {
   const Entries* batch;
   size_t first;
   size_t size;
-  std::vector<uint32_t> columns;  // The indexes in each mode, and then the tiles.
-  std::vector<size_t> next;       // By tile: how many go there, and later where the next one goes.
+
+  // The entries by tile. The columns below are in this order.
+  std::optional<Groups> order;
+  std::array<Buffer<Index>, kMaxModes> indexes;
+  Buffer<uint64_t> names;
+  Buffer<double> counts;
 
   std::span<const Key> keys(int mode) const { return slice(batch->keys[mode], first, size); }
-  std::span<uint32_t> indexes(int mode) { return slice(columns, mode * size, size); }
-  std::span<uint32_t> tiles() { return indexes(batch->modes()); }
+
+  // The hashes are those of the keys in the first mode.
+  void group(std::span<const uint64_t> hashes, std::span<const Tile> tiles,
+             std::span<const Range> ranges);
+
+  // Leaves Dictionary::kAbsent for the keys that are new.
+  void locate(std::span<const Tile> tiles, std::span<const Range> ranges,
+              std::span<const std::shared_ptr<Dictionary>> dictionaries);
+
+  void add_absent(int mode, Dictionary& dictionary);
 };
+
+// The source alone decides, unless a tile ends inside its slice.
+void Chunk::group(std::span<const uint64_t> hashes, std::span<const Tile> tiles,
+                  std::span<const Range> ranges) {
+  Buffer<uint32_t> numbers(size);
+  for (size_t i = 0; i < size; ++i) {
+    const Position start = hashes[i] & kSliceMask;
+    const size_t tile =
+        first_failing(0, ranges.size() - 1, [&](size_t k) { return ranges[k].last < start; });
+    const bool is_whole = ranges[tile].first <= start && (start | ~kSliceMask) <= ranges[tile].last;
+    numbers[i] = is_whole ? tile : tile_at(tiles, batch->position(first + i));
+  }
+  order.emplace(numbers, tiles.size());
+}
+
+void Chunk::locate(std::span<const Tile> tiles, std::span<const Range> ranges,
+                   std::span<const std::shared_ptr<Dictionary>> dictionaries) {
+  const auto in_order = [&]<class T>(const T* column, Buffer<T>& out) {
+    out.resize(size);
+    gather(column, order->all(), out.data());
+  };
+  Buffer<uint64_t> hashes(size);
+  hash_keys(keys(0), 0, hashes.data());
+  group(hashes, tiles, ranges);
+  Buffer<Index> found(size);
+  for (int mode = 0; mode < batch->modes(); ++mode) {
+    if (mode > 0) add_hashes(keys(mode), mode, hashes.data());
+    dictionaries[mode]->find(keys(mode), found);
+    in_order(found.data(), indexes[mode]);
+  }
+  in_order(hashes.data(), names);
+  in_order(&batch->counts[first], counts);
+}
+
+void Chunk::add_absent(int mode, Dictionary& dictionary) {
+  dictionary.add_absent([&](size_t i) { return keys(mode)[order->all()[i]]; }, indexes[mode]);
+}
 
 std::vector<Chunk> chunks_of(std::span<const Entries> batches, int modes) {
   std::vector<Chunk> chunks;
@@ -35,77 +84,61 @@ std::vector<Chunk> chunks_of(std::span<const Entries> batches, int modes) {
   return chunks;
 }
 
+// Fills the table with a tile's entries in the order given, and returns their names.
+Buffer<uint64_t> collect(std::span<const Chunk> chunks, size_t tile, Table& table) {
+  size_t rows = 0;
+  for (const Chunk& chunk : chunks) rows += (*chunk.order)[tile].size();
+  table.resize(rows);
+  std::ranges::fill(table.before, 0);
+  Buffer<uint64_t> names(rows);
+  size_t row = 0;
+  for (const Chunk& chunk : chunks) {
+    const size_t size = (*chunk.order)[tile].size();
+    const auto copy = [&](const auto& from, auto& to) {
+      std::copy_n(from.begin() + chunk.order->start(tile), size, to.begin() + row);
+    };
+    for (int mode = 0; mode < table.modes; ++mode) copy(chunk.indexes[mode], table.index[mode]);
+    copy(chunk.counts, table.after);
+    copy(chunk.names, names);
+    row += size;
+  }
+  return names;
+}
+
 }  // namespace
 
-// Entries as pieces, grouped by tile, and within a tile in the order given.
-struct CellStore::Located {
-  Buffer<Piece> pieces;
-  std::vector<size_t> starts;
-
-  std::span<Piece> in(size_t tile) {
-    return slice(pieces, starts[tile], starts[tile + 1] - starts[tile]);
-  }
-};
-
-CellStore::Located CellStore::locate(std::span<const Entries> batches) {
+Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
   std::vector<Chunk> chunks = chunks_of(batches, modes());
   size_t entries = 0;
   for (const Chunk& chunk : chunks) entries += chunk.size;
+  if (entries > 0 && tiles_.empty()) throw Error(Code::kInvalid, "there is no tile here");
 
-  parallel_if_large(entries, chunks.size(), [&](size_t item, int /*slot*/) {
-    Chunk& chunk = chunks[item];
-    chunk.columns.resize((modes() + 1) * chunk.size);
-    chunk.next.resize(tiles_.size());
-    const auto tiles = chunk.tiles();
-    for (size_t i = 0; i < chunk.size; ++i)
-      tiles[i] = tile_at(tiles_, chunk.batch->position(chunk.first + i));
-    for (const uint32_t tile : tiles) ++chunk.next[tile];
-    for (int mode = 0; mode < modes(); ++mode)
-      dictionaries_[mode]->find(chunk.keys(mode), chunk.indexes(mode));
+  std::vector<Range> ranges(tiles_.size());
+  std::ranges::transform(tiles_, ranges.begin(), &Tile::range);
+  parallel_if_large(entries, chunks.size(), [&](size_t i, int /*slot*/) {
+    chunks[i].locate(tiles_, ranges, dictionaries_);
   });
-  // New keys are numbered in the order of the entries, whatever the threads do.
-  parallel_if_large(entries / 8, modes(), [&](size_t item, int /*slot*/) {
-    const int mode = static_cast<int>(item);
-    for (Chunk& chunk : chunks)
-      dictionaries_[mode]->add_absent(chunk.keys(mode), chunk.indexes(mode));
+  // New keys get the same indexes, whatever the threads do.
+  parallel_if_large(entries / 64, modes(), [&](size_t mode, int /*slot*/) {
+    for (Chunk& chunk : chunks) chunk.add_absent(static_cast<int>(mode), *dictionaries_[mode]);
   });
 
-  Located located{Buffer<Piece>(entries), {0}};
-  for (size_t tile = 0, end = 0; tile < tiles_.size(); ++tile) {
-    for (Chunk& chunk : chunks) end += std::exchange(chunk.next[tile], end);
-    located.starts.push_back(end);
-  }
-  parallel_if_large(entries, chunks.size(), [&](size_t item, int /*slot*/) {
-    Chunk& chunk = chunks[item];
-    const auto tiles = chunk.tiles();
-    const int modes = this->modes();
-    for (size_t i = 0; i < chunk.size; ++i) {
-      Piece& piece = located.pieces[chunk.next[tiles[i]]++];
-      piece = {{}, 0, chunk.batch->counts[chunk.first + i]};
-      for (int mode = 0; mode < modes; ++mode)
-        piece.cell[mode] = chunk.columns[mode * chunk.size + i];
-    }
-  });
-  return located;
-}
-
-Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
-  Located located = locate(batches);
   std::vector<Labels> labels = this->labels();
-  Runs changes(tiles_.size());
-  parallel_if_large(located.pieces.size(), tiles_.size(), [&](size_t i, int /*slot*/) {
+  std::vector<Runs> changes(tiles_.size());
+  parallel_if_large(entries, tiles_.size(), [&](size_t i, int /*slot*/) {
     Tile& tile = tiles_[i];
-    const std::span<Piece> pieces = located.in(i);
-    tile.arriving *= arrival_decay(!pieces.empty());
-    tile.note_arrivals(pieces.size(), [&](uint64_t random) {
-      return position_of(pieces[random % pieces.size()].cell, labels);
+    Table table(modes());
+    const Buffer<uint64_t> names = collect(chunks, i, table);
+    tile.arriving *= arrival_decay(table.size() > 0);
+    tile.note_arrivals(table.size(), [&](uint64_t random) {
+      return position_of(table.cell(random % table.size()), labels);
     });
-    changes[i] = tile.add({modes(), values_, true}, pieces, labels);
-    if (!changes[i]) return;
-    for (const auto& [time, nonzeros] : changes[i]->nonzeros_by_time())
-      tile.stamps[labels.back()[time]] = stamp;
+    const Run::Kind kind{modes(), values_, Run::Role::kYoung, stamp};
+    changes[i] = tile.change(Tile::Change::kAdd, table, names, kind, labels.back());
   });
-  return {values_, std::move(labels), std::move(changes)};
+  Runs all;
+  for (Runs& runs : changes) std::ranges::move(runs, std::back_inserter(all));
+  return {values_, std::move(labels), std::move(all)};
 }
 
 }  // namespace tidecp::tensor

@@ -65,16 +65,19 @@ class Strongest {
 };
 
 void search(const Tile& tile, const Allowed& allowed, const Labels& sources, Strongest& strongest) {
-  const auto scan = [&](Index first, Index last) {
-    Merger merger(tile.runs, {first});
-    for (Piece piece; merger.next(piece) && piece.cell[0] <= last;) {
-      if (piece.after != 0 && allows(allowed, piece.cell)) strongest.offer(piece);
+  const auto scan = [&](Index first, Index end) {
+    for (const SlabPointer& slab : tile.slabs) {
+      Merger merger(slab->runs(), {first}, {end});
+      for (Piece piece; merger.next(piece);) {
+        if (piece.after != 0 && allows(allowed, piece.cell)) strongest.offer(piece);
+      }
     }
   };
   if (!allowed[0]) return scan(0, ~Index{0});
   for (const Index source : *allowed[0]) {
     const Position slice = row_position(0, sources[source]);
-    if (slice <= tile.range.last && tile.range.first <= (slice | ~kSliceMask)) scan(source, source);
+    if (slice <= tile.range.last && tile.range.first <= (slice | ~kSliceMask))
+      scan(source, source + 1);
   }
 }
 

@@ -1,63 +1,98 @@
 // The wire form of cells, and so of a tile in a checkpoint: a version, the scaling, the keys of
-// each mode, and each run block by block, in columns.
+// each mode, and each run block by block, in columns. In format 1 those had no patches or steps.
 
 #include "tensor/cells.h"
+#include "tensor/loops.h"
+#include "tensor/renumbering.h"
 #include "tensor/run_builder.h"
 
 namespace tidecp::tensor {
 namespace {
 
-constexpr uint8_t kFormat = 1;
+constexpr uint8_t kFormat = 2;
 
-void write_run(wire::Writer& writer, const Run& run) {
+using Room = std::array<uint8_t, kMostColumnBytes>;
+
+void write_run(wire::Writer& writer, const Run& run, std::span<const Renumbering> renumberings) {
   writer.put(run.size());
-  Run::Pieces buffer;
-  std::array<Index, kBlockCells> indexes;
-  std::array<double, kBlockCells> counts;
-  for (size_t block = 0; block < run.blocks(); ++block) {
-    const std::span<const Piece> pieces = run.decode(block, buffer);
-    for (int mode = 0; mode < run.kind().modes; ++mode) {
-      run.decode(block, mode, indexes);
-      write_numbers(writer, {indexes.data(), pieces.size()});
+  Room room;
+  std::array<uint32_t, kBlockCells> whole;
+  run.for_each_table([&](Table& table) {
+    for (int mode = 0; mode < table.modes; ++mode) {
+      for (Index& index : table.index[mode]) index = renumberings[mode](index);
     }
-    for (const auto count : {&Piece::before, &Piece::after}) {
-      std::ranges::transform(pieces, counts.begin(), count);
-      write_counts(writer, {counts.data(), pieces.size()});
+    for (size_t first = 0; first < table.size(); first += kBlockCells) {
+      const size_t size = std::min(kBlockCells, table.size() - first);
+      const auto write = [&](Coding coding) { write_column(writer, {coding, room.data(), size}); };
+      for (int mode = 0; mode < table.modes; ++mode) {
+        write(
+            encode_numbers(slice(table.index[mode], first, size), tight_style(mode), room.data()));
+      }
+      for (const auto counts :
+           {slice(table.before, first, size), slice(table.after, first, size)}) {
+        write(to_whole(counts, whole.data())
+                  ? encode_numbers(slice(whole, 0, size), Style::kPatched, room.data())
+                  : encode_doubles(counts, room.data()));
+      }
     }
-  }
+  });
 }
 
-void read_block(wire::Reader& reader, std::span<const Labels> labels, std::span<Piece> pieces) {
-  std::array<Index, kBlockCells> indexes;
-  for (size_t mode = 0; mode < labels.size(); ++mode) {
-    read_numbers(reader, {indexes.data(), pieces.size()});
-    for (size_t i = 0; i < pieces.size(); ++i) {
-      if (indexes[i] >= labels[mode].size()) throw Error(Code::kCorrupt, "a cell has no key");
-      pieces[i].cell[mode] = indexes[i];
-    }
-  }
-  std::array<double, kBlockCells> counts;
-  for (const auto count : {&Piece::before, &Piece::after}) {
-    read_counts(reader, {counts.data(), pieces.size()});
-    for (size_t i = 0; i < pieces.size(); ++i) pieces[i].*count = counts[i];
-  }
+// Both fill a table with a block of this size.
+void read_old_block(wire::Reader& reader, size_t size, Table& table) {
+  table.resize(size);
+  for (int mode = 0; mode < table.modes; ++mode) read_numbers(reader, table.index[mode]);
+  read_counts(reader, table.before);
+  read_counts(reader, table.after);
 }
 
-RunPointer read_run(wire::Reader& reader, Values values, std::span<const Labels> labels) {
+void read_block(wire::Reader& reader, size_t size, Table& table) {
+  Room room{};
+  table.resize(kBlockCells);
+  for (int mode = 0; mode < table.modes; ++mode) {
+    const Column column = read_column(reader, size, room.data());
+    if (column.coding.style == Style::kDoubles) throw Error(Code::kCorrupt, "a cell has no key");
+    column.numbers(table.index[mode].data());
+  }
+  for (Buffer<double>* counts : {&table.before, &table.after}) {
+    const Column column = read_column(reader, size, room.data());
+    column.counts(counts->data());
+    if (column.coding.style == Style::kDoubles &&
+        !std::ranges::all_of(slice(*counts, 0, size), [](double x) { return std::isfinite(x); })) {
+      throw Error(Code::kCorrupt, "a count is not finite");
+    }
+  }
+  table.resize(size);
+}
+
+void check_block(const Table& table, std::span<const Labels> labels, std::optional<Tuple>& last) {
+  std::array<int32_t, kBlockCells> order{};  // Of each cell and the one before it.
+  for (int mode = table.modes - 1; mode >= 0; --mode) {
+    const Buffer<Index>& indexes = table.index[mode];
+    Index most = indexes[0];
+    for (size_t i = 1; i < indexes.size(); ++i) {
+      most = std::max(most, indexes[i]);
+      order[i] = indexes[i] == indexes[i - 1] ? order[i] : indexes[i] > indexes[i - 1];
+    }
+    if (most >= labels[mode].size()) throw Error(Code::kCorrupt, "a cell has no key");
+  }
+  order[0] = !last || precedes(*last, table.cell(0));
+  if (std::ranges::count(order, 1) != table.size()) {
+    throw Error(Code::kCorrupt, "cells are unsorted");
+  }
+  last = table.cell(table.size() - 1);
+}
+
+RunPointer read_run(wire::Reader& reader, uint32_t format, Values values,
+                    std::span<const Labels> labels) {
   const auto size = reader.get<size_t>();
-  RunBuilder builder({static_cast<int>(labels.size()), values},
-                     std::min(size, reader.rest().size() / 4));
-  Run::Pieces buffer{};
+  Table table(static_cast<int>(labels.size()));
+  RunBuilder builder({table.modes, values}, std::min(size, reader.rest().size() / 3));
   std::optional<Tuple> last;
-  for (size_t left = size; left > 0;) {
-    const std::span pieces(buffer.data(), std::min(left, kBlockCells));
-    read_block(reader, labels, pieces);
-    for (const Piece& piece : pieces) {
-      if (last && !precedes(*last, piece.cell)) throw Error(Code::kCorrupt, "cells are unsorted");
-      last = piece.cell;
-      builder.add(piece);
-    }
-    left -= pieces.size();
+  for (size_t left = size; left > 0; left -= table.size()) {
+    (format == 1 ? read_old_block : read_block)(reader, std::min(left, kBlockCells), table);
+    check_block(table, labels, last);
+    builder.add(table);
   }
   return builder.finish();
 }
@@ -65,17 +100,19 @@ RunPointer read_run(wire::Reader& reader, Values values, std::span<const Labels>
 }  // namespace
 
 void Cells::write(wire::Writer& writer) const {
-  const Cells narrow = narrowed();
+  const std::vector<Renumbering> renumberings = Renumbering::of(runs_, labels_);
   writer.put(kFormat);
   writer.put(values_);
   writer.put(labels_.size());
-  for (const Labels& labels : narrow.labels_) write_keys(writer, labels.to_vector());
-  writer.put(narrow.runs_.size());
-  for (const RunPointer& run : narrow.runs_) write_run(writer, *run);
+  for (int mode = 0; mode < modes(); ++mode) {
+    write_keys(writer, renumberings[mode].keys(labels_[mode]));
+  }
+  writer.put(runs_.size());
+  for (const RunPointer& run : runs_) write_run(writer, *run, renumberings);
 }
 
 Cells Cells::read(wire::Reader& reader) {
-  reader.format("a set of cells", 1, kFormat);
+  const uint32_t format = reader.format("a set of cells", 1, kFormat);
   const auto values = reader.get<Values>();
   if (values > Values::kBinary) throw Error(Code::kCorrupt, "cells have an unknown scaling");
   const auto modes = reader.get<size_t>();
@@ -85,7 +122,7 @@ Cells Cells::read(wire::Reader& reader) {
   for (Labels& mode : labels) mode = Labels(read_keys(reader));
   Runs runs;
   for (size_t left = reader.count(); left > 0; --left)
-    runs.push_back(read_run(reader, values, labels));
+    runs.push_back(read_run(reader, format, values, labels));
   return {values, std::move(labels), std::move(runs)};
 }
 

@@ -1,149 +1,134 @@
-// Merges runs a little at a time. A large merge is cut into *segments* by cell, which threads make
-// side by side, over as many calls as it takes. Each becomes a run of its own.
+// A slab's young runs are merged in tiers, so that a lookup has few to search. Once they are large
+// beside the base, or the slab goes quiet, they are merged into it.
 
-#include "tensor/cell_store.h"
+#include "tensor/compaction.h"
+
 #include "tensor/loops.h"
 #include "tensor/merge.h"
+#include "tensor/store_policy.h"
 
 namespace tidecp::tensor {
 namespace {
 
-constexpr size_t kSegmentPieces = size_t{1} << 19;
-constexpr size_t kSampleStep = kSegmentPieces / 64;
+using Role = Run::Role;
 
-// Segments of one merge count as one run.
-bool continues(const Run& earlier, const Run& later) {
-  return earlier.size() >= kSegmentPieces / 16 && precedes(earlier.last_cell(), later.first_cell());
-}
-
-// A merge that is due and has not begun.
-struct Due {
-  size_t runs = 0;
+// The merge of a slab's runs from `first` on.
+struct Merge {
   Tile* tile;
+  size_t slab;
   size_t first;
+  Role role;
+  double need;  // 1 when it has just become due.
+
+  std::vector<Times> groups;  // If there are several, it divides the slab into these.
+  std::vector<Tuple> bounds;  // Otherwise, where each segment starts, and where the last ends.
+  std::vector<Slab> divided;
+  Runs segments;
+
+  const Slab& from() const { return *tile->slabs[slab]; }
+  std::span<const RunPointer> runs() const { return std::span(from().runs()).subspan(first); }
 };
 
-// A run is merged with all that follow it once they are some three times its size. The first is
-// merged much sooner, because a cell that is also in a later run takes memory and time twice.
-// Tiles fill at the same rate, so each has its own thresholds, or they would all merge at once.
-Due due_in(Tile& tile) {
-  constexpr size_t kLeastSize = 64;  // A run costs about this much, however small.
-  const double stagger = 0.7 + 0.6 * static_cast<double>(mix(tile.range.first + 1) >> 11) * 0x1p-53;
-  const size_t busy = tile.merges.empty() ? 0 : tile.merges.back().end;
-  Due due{.tile = &tile};
-  double later = 0;
-  double size = 0;
-  for (size_t i = tile.runs.size(), runs = 0; i-- > busy;) {
-    size += std::max(tile.runs[i]->size(), kLeastSize);
-    if (i > busy && continues(*tile.runs[i - 1], *tile.runs[i])) continue;
-    ++runs;
-    if (later >= stagger * (i == 0 ? 0.5 : 3) * size) due = {runs, &tile, i};
-    later += std::exchange(size, 0);
+std::optional<Merge> due_in(Tile& tile, size_t number) {
+  const StorePolicy& policy = kStorePolicy;
+  const Slab& slab = *tile.slabs[number];
+  std::optional<Merge> tier;
+  double young = 0;
+  for (size_t i = slab.runs().size(); i-- > slab.base().size();) {
+    const size_t size = std::max(slab.runs()[i]->size(), policy.least_run_pieces);
+    const double need = young / (policy.tier_ratio * size);
+    if (need >= 1) tier = {&tile, number, i, Role::kYoung, need};
+    young += size;
   }
-  return due;
+  const double share = young / (count_pieces(slab.base()) + policy.least_base_pieces);
+  if (tile.rounds - slab.busy_at > policy.quiet_rounds) {
+    const bool is_open = std::ranges::any_of(slab.base(), &Run::Kind::has_filter, &Run::kind);
+    const double need = std::max<double>(is_open, share / policy.quiet_young_share);
+    return need >= 1 ? Merge{&tile, number, 0, Role::kSealed, std::min(need, 1 + share)} : tier;
+  }
+  const double draw = static_cast<double>(mix(tile.range.first + 1) >> 11) * 0x1p-52 - 1;
+  const double need = share / (policy.busy_young_share * (1 + policy.stagger * draw));
+  return need >= 1 ? Merge{&tile, number, 0, Role::kOpen, need} : tier;
 }
 
-void begin(const Due& due) {
-  const auto runs = std::span(due.tile->runs).subspan(due.first);
-  const size_t pieces = count_pieces(runs);
-  const size_t segments = divide_up(pieces, kSegmentPieces);
+std::vector<Tuple> segment_bounds(std::span<const RunPointer> runs) {
+  constexpr size_t kSamplesPerSegment = 64;
+  const size_t segments = divide_up(count_pieces(runs), kStorePolicy.segment_pieces);
   std::vector<Tuple> bounds{Tuple{}};
   if (segments > 1) {
-    std::vector<Piece> sample = sample_evenly(runs, kSampleStep);
+    std::vector<Piece> sample =
+        sample_evenly(runs, kStorePolicy.segment_pieces / kSamplesPerSegment);
     std::ranges::sort(sample, precedes, &Piece::cell);
     for (size_t i = 1; i < segments; ++i)
       bounds.push_back(sample[i * sample.size() / segments].cell);
   }
   bounds.push_back(kAfterAllCells);
-  due.tile->merges.push_back(
-      {due.first, due.tile->runs.size(), pieces / segments, std::move(bounds)});
+  return bounds;
 }
 
-// The segments that one call makes.
-class Schedule {
- public:
-  // Takes on the next segments of a tile's merge while less than `budget` is spent.
-  void take(Tile& tile, size_t merge, size_t budget) {
-    Tile::Merge& from = tile.merges[merge];
-    for (; spent_ < budget && from.segments_left() > 0; spent_ += from.segment_pieces) {
-      segments_.push_back({&tile, merge, from.made.size(), from.segment_pieces});
-      from.made.emplace_back();
-    }
+void plan(Merge& merge, const Labels& times) {
+  const Slab& slab = merge.from();
+  if (merge.role != Role::kYoung && slab.times.first != slab.times.last) {
+    const size_t least = least_divided_cells(merge.tile->sum(&Slab::pieces));
+    if (slab.pieces() >= 2 * least) merge.groups = group_times(slab.nonzeros_by_time(times), least);
   }
+  const bool is_cut = merge.role != Role::kYoung && merge.groups.size() < 2;
+  merge.bounds = is_cut ? segment_bounds(merge.runs()) : std::vector{Tuple{}, kAfterAllCells};
+  merge.segments.resize(merge.bounds.size() - 1);
+}
 
-  size_t spent() const { return spent_; }
-
-  void run(int modes, Values values) {
-    std::ranges::sort(segments_, std::greater(), &Segment::pieces);
-    parallel_if_large(spent_ / 4, segments_.size(), [&](size_t i, int /*slot*/) {
-      const auto [tile, number, segment, pieces] = segments_[i];
-      Tile::Merge& from = tile->merges[number];
-      // Entries seldom name time bins that are older than all in the tile's newest run.
-      const Run::Kind kind{modes, values, true, tile->runs.back()->first_time()};
-      from.made[segment] = merge(slice(tile->runs, from.first, from.end - from.first), kind, pieces,
-                                 from.bounds[segment], from.bounds[segment + 1]);
-    });
+void make_segment(Merge& from, size_t segment, std::span<const Labels> labels) {
+  const auto runs = from.runs();
+  if (from.groups.size() > 1) {
+    from.divided = slabs_by_time(runs, from.groups, labels);
+    return;
   }
+  from.segments[segment] = merge(runs, runs[0]->kind().as(from.role, newest_stamp(runs)),
+                                 count_pieces(runs) / from.segments.size(), from.bounds[segment],
+                                 from.bounds[segment + 1]);
+}
 
- private:
-  struct Segment {
-    Tile* tile;
-    size_t merge;
-    size_t number;
-    size_t pieces;
-  };
-
-  std::vector<Segment> segments_;
-  size_t spent_ = 0;
-};
-
-// Puts the segments of each finished merge in place of its runs.
-void finish_merges(Tile& tile) {
-  for (auto merge = tile.merges.begin(); merge != tile.merges.end();) {
-    if (merge->segments_left() > 0) {
-      ++merge;
-      continue;
-    }
-    std::erase(merge->made, nullptr);
-    const auto place =
-        tile.runs.erase(tile.runs.begin() + merge->first, tile.runs.begin() + merge->end);
-    tile.runs.insert(place, merge->made.begin(), merge->made.end());
-    const size_t fewer = merge->end - merge->first - merge->made.size();
-    merge = tile.merges.erase(merge);
-    for (Tile::Merge& later : std::span(merge, tile.merges.end())) {
-      later.first -= fewer;
-      later.end -= fewer;
-    }
+void finish(Merge& merge) {
+  if (merge.groups.size() < 2) {
+    Slab& slab = merge.divided.emplace_back(merge.from());
+    slab.truncate(merge.first);
+    for (RunPointer& segment : merge.segments) slab.add(std::move(segment));
   }
+  for (Slab& slab : merge.divided) slab.busy_at = merge.from().busy_at;
+  merge.tile->replace(merge.slab, std::move(merge.divided));
 }
 
 }  // namespace
 
-size_t CellStore::compact(size_t budget_cells) {
-  std::vector<std::pair<Tile*, size_t>> begun;
-  std::vector<Due> due;
-  for (Tile& tile : tiles_) {
-    for (size_t i = 0; i < tile.merges.size(); ++i) begun.emplace_back(&tile, i);
-    if (const Due merge = due_in(tile); merge.runs > 0) due.push_back(merge);
+size_t compact(std::span<Tile* const> tiles, std::span<const Labels> labels, size_t budget) {
+  std::vector<Merge> merges;
+  for (Tile* tile : tiles) {
+    for (size_t slab = 0; slab < tile->slabs.size(); ++slab) {
+      if (auto merge = due_in(*tile, slab)) merges.push_back(*std::move(merge));
+    }
   }
-  // Until a merge is finished its cells take memory twice, so those that have made most go first.
-  std::ranges::stable_sort(begun, std::greater(), [](auto merge) {
-    return merge.first->merges[merge.second].made.size();
+  // Those of young runs are small, and a large one would use up the budget.
+  std::ranges::stable_sort(merges, std::greater(), [](const Merge& merge) {
+    return std::pair(merge.role == Role::kYoung, merge.need);
   });
-  // A tile that is passed over gains runs, and so moves up.
-  std::ranges::stable_sort(due, std::greater(), &Due::runs);
+  size_t spent = 0;
+  size_t chosen = 0;
+  while (chosen < merges.size() && spent < budget) spent += count_pieces(merges[chosen++].runs());
+  merges.resize(chosen);
 
-  Schedule schedule;
-  for (const auto& [tile, merge] : begun) schedule.take(*tile, merge, budget_cells / 2);
-  for (const Due& merge : due) {
-    if (schedule.spent() >= budget_cells) break;
-    begin(merge);
-    schedule.take(*merge.tile, merge.tile->merges.size() - 1, budget_cells);
+  parallel_if_large(spent / 64, chosen, [&](size_t i, int) { plan(merges[i], labels.back()); });
+  std::vector<std::tuple<size_t, Merge*, size_t>> segments;
+  for (Merge& merge : merges) {
+    const size_t pieces = count_pieces(merge.runs()) / merge.segments.size();
+    for (size_t i = 0; i < merge.segments.size(); ++i) segments.emplace_back(pieces, &merge, i);
   }
-  for (const auto& [tile, merge] : begun) schedule.take(*tile, merge, budget_cells);
-  schedule.run(modes(), values_);
-  for (Tile& tile : tiles_) finish_merges(tile);
-  return schedule.spent();
+  std::ranges::sort(segments, std::greater());
+  parallel_if_large(spent / 8, segments.size(), [&](size_t i, int /*slot*/) {
+    make_segment(*std::get<1>(segments[i]), std::get<2>(segments[i]), labels);
+  });
+  std::ranges::sort(merges, std::greater(), &Merge::slab);  // Dividing one moves the later ones.
+  for (Merge& merge : merges) finish(merge);
+  return spent;
 }
 
 }  // namespace tidecp::tensor

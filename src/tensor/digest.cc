@@ -1,31 +1,29 @@
 #include "tensor/digest.h"
 
-#include "tensor/entries.h"
+#include "tensor/hashing.h"
+#include "tensor/loops.h"
 
 namespace tidecp::tensor {
 
-uint64_t digest_of(std::span<const Piece> pieces, std::span<const Labels> labels) {
-  constexpr size_t kAhead = 32;
-  uint64_t sum = 0;
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    const Tuple& later = pieces[std::min(i + kAhead, pieces.size() - 1)].cell;
-    const Tuple& sooner = pieces[std::min(i + kAhead / 2, pieces.size() - 1)].cell;
-    uint64_t name = 0;
-    for (size_t mode = 0; mode < labels.size(); ++mode) {
-      labels[mode].prefetch(later[mode]);
-      labels[mode].prefetch_rest(sooner[mode]);
-      name += digest_term(mode, labels[mode][pieces[i].cell[mode]]);
+Buffer<uint64_t> names_of(const Table& table, std::span<const Labels> labels) {
+  Buffer<uint64_t> names(table.size());
+  std::ranges::fill(names, 0);
+  std::array<Key, 256> keys;
+  for (int mode = 0; mode < table.modes; ++mode) {
+    for (size_t first = 0; first < table.size(); first += keys.size()) {
+      const auto indexes = slice(table.index[mode], first, keys.size());
+      labels[mode].gather(indexes, keys.data());
+      add_hashes(slice(keys, 0, indexes.size()), mode, &names[first]);
     }
-    sum += cell_digest(name, pieces[i].after) - cell_digest(name, pieces[i].before);
   }
-  return sum;
+  return names;
 }
 
 uint64_t digest_of(const Run& run, std::span<const Labels> labels) {
   uint64_t sum = 0;
-  Run::Pieces pieces;
-  for (size_t block = 0; block < run.blocks(); ++block)
-    sum += digest_of(run.decode(block, pieces), labels);
+  run.for_each_table([&](const Table& table) {
+    sum += digest_changes(names_of(table, labels), table.before.data(), table.after.data());
+  });
   return sum;
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
-#include "tensor/dictionary.h"
+#include "tensor/labels.h"
 #include "tensor/run.h"
 
 namespace tidecp::tensor {
 
-// What pieces add to the sum of cell_digest() over a tensor's cells. `labels` has each mode's.
-uint64_t digest_of(std::span<const Piece> pieces, std::span<const Labels> labels);
+// The name of each cell, as in cell_digest(). `labels` has each mode's.
+Buffer<uint64_t> names_of(const Table& table, std::span<const Labels> labels);
+
+// What a run adds to the sum of cell_digest() over a tensor's cells.
 uint64_t digest_of(const Run& run, std::span<const Labels> labels);
 
 }  // namespace tidecp::tensor

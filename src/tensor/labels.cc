@@ -31,6 +31,21 @@ void Labels::push_back(Key key) {
   long_keys_.push_back(key);
 }
 
+void Labels::gather(std::span<const uint32_t> indexes, Key* keys) const {
+  uint32_t longs = 0;
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    const auto [low, high] = codes_.data[indexes[i]];
+    keys[i] = {0, uint64_t{high} << 32 | low};
+    longs += high == kLong;
+  }
+  // A branch that is often mispredicted would keep the cache misses from overlapping.
+  for (size_t i = 0; longs > 0 && i < indexes.size(); ++i) {
+    const bool is_long = keys[i].low >> 32 == kLong;
+    const Key* place = &long_keys_.data[is_long * static_cast<uint32_t>(keys[i].low)];
+    keys[i] = *(__builtin_unpredictable(is_long) ? place : &keys[i]);
+  }
+}
+
 std::vector<Key> Labels::to_vector() const {
   std::vector<Key> keys(size());
   for (size_t i = 0; i < keys.size(); ++i) keys[i] = (*this)[i];

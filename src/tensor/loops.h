@@ -17,6 +17,16 @@ inline void parallel_if_large(size_t cells, size_t items,
 
 constexpr size_t divide_up(size_t amount, size_t unit) { return (amount + unit - 1) / unit; }
 
+// The first i from `first` to `last` at which `is_before` fails, without a branch to mispredict.
+template <class IsBefore>
+size_t first_failing(size_t first, size_t last, IsBefore is_before) {
+  if (first == last) return first;
+  for (size_t left = last - first; left > 1; left -= left / 2) {
+    first += __builtin_unpredictable(is_before(first + left / 2)) ? left / 2 : 0;
+  }
+  return first + is_before(first);
+}
+
 // At most `size` items from `first` on.
 template <class Range>
 auto slice(Range&& items, size_t first, size_t size) {

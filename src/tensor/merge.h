@@ -6,59 +6,43 @@ namespace tidecp::tensor {
 
 // Reads several runs as one: each cell once, ascending, from its oldest count to its newest. It
 // borrows the runs, which are given oldest first.
+//
+// It takes some thousands of pieces at a time, and sorts them. With vectors that is quicker than to
+// compare the runs' next pieces, and it costs the same however many runs there are.
 class Merger {
  public:
-  // Starts at the first cell that does not precede `from`.
-  explicit Merger(std::span<const RunPointer> runs, const Tuple& from = {});
+  // Reads the cells from `from` to before `end`.
+  explicit Merger(std::span<const RunPointer> runs, const Tuple& from = {},
+                  const Tuple& end = kAfterAllCells);
 
   // Returns false at the end.
   bool next(Piece& piece) {
-    if (heap_.empty()) return false;
-    piece = *heap_.front()->at;
-    while (advance() && heap_.front()->at->cell == piece.cell) piece.extend(*heap_.front()->at);
+    if (row_ == merged_.size() && next_table() == nullptr) return false;
+    piece = merged_.piece(row_++);
     return true;
   }
+
+  // Instead of that: the next pieces, which the caller may change. Null at the end.
+  Table* next_table();
 
  private:
   struct Cursor {
-    const Piece* at;
-    const Piece* end;
     const Run* run;
-    size_t block;
-    Run::Pieces pieces;
-
-    bool load(size_t next_block);
+    size_t block;  // No earlier one has a cell that is still to be read.
+    Tuple least;   // Nor does any such cell precede this.
+    size_t end_block = 0;
   };
 
-  // Cursors lie in the order of their runs, so the older wins a tie.
-  static bool goes_first(const Cursor* a, const Cursor* b) {
-    const Tuple& cell_a = a->at->cell;
-    const Tuple& cell_b = b->at->cell;
-    if (head(cell_a) != head(cell_b)) return head(cell_a) < head(cell_b);
-    return a < b ? !precedes(cell_b, cell_a) : precedes(cell_a, cell_b);
-  }
+  // Chooses the blocks to read next, and returns the cell before which they hold everything.
+  Tuple choose_blocks();
 
-  // Steps past the least piece, and returns whether any is left.
-  bool advance() {
-    Cursor* moved = heap_.front();
-    if (++moved->at == moved->end && !moved->load(moved->block + 1)) {
-      moved = heap_.back();
-      heap_.pop_back();
-      if (heap_.empty()) return false;
-    }
-    size_t hole = 0;
-    for (size_t child = 1; child < heap_.size(); child = 2 * hole + 1) {
-      child += child + 1 < heap_.size() && goes_first(heap_[child + 1], heap_[child]);
-      if (goes_first(moved, heap_[child])) break;
-      heap_[hole] = heap_[child];
-      hole = child;
-    }
-    heap_[hole] = moved;
-    return true;
-  }
-
-  std::unique_ptr<Cursor[]> cursors_;
-  std::vector<Cursor*> heap_;
+  std::vector<Cursor> cursors_;
+  Tuple from_;
+  Tuple end_;
+  size_t blocks_at_once_ = 1;  // It grows, since some callers read only a few cells.
+  Table gathered_;
+  Table merged_;
+  size_t row_ = 0;
 };
 
 size_t count_pieces(std::span<const RunPointer> runs);
@@ -67,7 +51,8 @@ size_t count_pieces(std::span<const RunPointer> runs);
 std::vector<Piece> sample_evenly(std::span<const RunPointer> runs, size_t step);
 
 // One run in place of these, or of their cells from `from` to before `end`, which have about
-// `pieces` pieces. Null if nothing is left.
+// `pieces` pieces. Null if nothing is left. A stored run keeps the pieces whose changes cancel,
+// since an overlay must undo the first change if only that was saved.
 RunPointer merge(std::span<const RunPointer> runs, Run::Kind kind, size_t pieces,
                  const Tuple& from = {}, const Tuple& end = kAfterAllCells);
 

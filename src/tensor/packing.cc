@@ -65,14 +65,6 @@ HWY_INLINE void unpack(const uint8_t* packed, Frame frame, size_t size, uint32_t
   unpack_any(packed, frame, size, numbers);
 }
 
-void unpack_columns(const uint8_t* packed, const uint32_t* bases, const uint8_t* widths,
-                    size_t size, std::span<std::array<uint32_t, kBlockCells>> columns) {
-  for (size_t k = 0; k < columns.size(); ++k) {
-    HWY_NAMESPACE::unpack(packed, {bases[k], widths[k]}, size, columns[k].data());
-    packed += packed_bytes(size, widths[k]);
-  }
-}
-
 }  // namespace tidecp::tensor::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -84,7 +76,6 @@ static_assert(std::endian::native == std::endian::little);
 HWY_EXPORT(frame_of);
 HWY_EXPORT(to_whole);
 HWY_EXPORT(unpack);
-HWY_EXPORT(unpack_columns);
 
 Frame frame_of(std::span<const uint32_t> numbers) {
   return HWY_DYNAMIC_DISPATCH(frame_of)(numbers);
@@ -96,11 +87,6 @@ bool to_whole(std::span<const double> counts, uint32_t* whole) {
 
 void unpack(const uint8_t* packed, Frame frame, size_t size, uint32_t* numbers) {
   HWY_DYNAMIC_DISPATCH(unpack)(packed, frame, size, numbers);
-}
-
-void unpack_columns(const uint8_t* packed, const uint32_t* bases, const uint8_t* widths,
-                    size_t size, std::span<std::array<uint32_t, kBlockCells>> columns) {
-  HWY_DYNAMIC_DISPATCH(unpack_columns)(packed, bases, widths, size, columns);
 }
 
 namespace {

@@ -29,10 +29,6 @@ void pack(std::span<const uint32_t> numbers, Frame frame, uint8_t* packed);
 // `numbers` has room for kBlockCells, whatever the size.
 void unpack(const uint8_t* packed, Frame frame, size_t size, uint32_t* numbers);
 
-// The same for columns that lie one after another, each with its base and width.
-void unpack_columns(const uint8_t* packed, const uint32_t* bases, const uint8_t* widths,
-                    size_t size, std::span<std::array<uint32_t, kBlockCells>> columns);
-
 inline uint32_t unpack_one(const uint8_t* packed, Frame frame, size_t i) {
   const size_t bit = i * frame.width;
   uint64_t word = 0;

@@ -37,8 +37,9 @@ struct Piece {
   double after;
 
   // Makes this the two changes in turn. Unrelated changes add up.
-  void extend(const Piece& later) {
-    after = later.before == after ? later.after : sum(after, later.after - later.before);
+  void extend(const Piece& later) { after = extended(after, later.before, later.after); }
+  static double extended(double count, double before, double after) {
+    return before == count ? after : sum(count, after - before);
   }
 
   // Never infinite.

@@ -108,11 +108,14 @@ std::vector<Key> Renumbering::keys(const Labels& old_keys) const {
 }
 
 RunPointer renumber(const Run& run, Run::Kind kind, std::span<const Renumbering> modes) {
-  return rewrite(run, kind, [&](Piece& piece) {
-    for (size_t mode = 0; mode < modes.size(); ++mode)
-      piece.cell[mode] = modes[mode](piece.cell[mode]);
-    return true;
+  RunBuilder builder(kind, run.size());
+  run.for_each_table([&](Table& table) {
+    for (size_t mode = 0; mode < modes.size(); ++mode) {
+      for (Index& index : table.index[mode]) index = modes[mode](index);
+    }
+    builder.add(table);
   });
+  return builder.finish();
 }
 
 std::vector<Piece> translate(const Run& run, std::span<const std::vector<Index>> indexes) {

@@ -8,9 +8,9 @@
 #include <optional>
 #include <vector>
 
-#include "tensor/buffer.h"
-#include "tensor/packing.h"
-#include "tensor/piece.h"
+#include "tensor/column.h"
+#include "tensor/table.h"
+#include "tensor/times.h"
 #include "tensor/value_table.h"
 
 namespace tidecp::tensor {
@@ -19,13 +19,24 @@ namespace tidecp::tensor {
 // may read it. A RunBuilder makes it.
 class Run {
  public:
-  // What a run is made for. Only a stored one has the filter that look_up() needs. It leaves out
-  // the cells whose index in the last mode is below `filtered_from`, so those take longer to miss.
+  // What a run is made for. A tight one takes about half of the memory, and longer to make. A
+  // filter lets look_up() skip most of the cells that the run lacks.
+  enum class Role : uint8_t {
+    kPassing,  // Not kept in a store.
+    kYoung,    // Has a filter.
+    kOpen,     // Tight, with a filter.
+    kSealed,   // Tight.
+  };
+
   struct Kind {
     int modes;
     Values values;
-    bool stored = false;
-    Index filtered_from = 0;
+    Role role = Role::kPassing;
+    Stamp stamp = 0;  // Of the newest change that a stored run holds.
+
+    Kind as(Role new_role, Stamp new_stamp) const { return {modes, values, new_role, new_stamp}; }
+    bool is_tight() const { return role >= Role::kOpen; }
+    bool has_filter() const { return role == Role::kYoung || role == Role::kOpen; }
   };
 
   using Pieces = std::array<Piece, kBlockCells>;
@@ -34,27 +45,28 @@ class Run {
 
   Kind kind() const { return kind_; }
   size_t size() const { return size_; }
-  size_t blocks() const { return headers_.size(); }
+  size_t blocks() const { return starts_.size(); }
   size_t block_size(size_t block) const {
     return std::min(kBlockCells, size_ - block * kBlockCells);
   }
   int64_t nonzeros() const { return nonzeros_; }
   double energy() const { return energy_; }
-  size_t bytes() const;
+  size_t bytes() const { return sizeof *this + memory_->size(); }
 
-  Index first_time() const { return first_time_; }
   const Tuple& first_cell() const { return first_cell_; }
   const Tuple& last_cell() const { return last_cell_; }
+  Tuple first_cell(size_t block) const;
 
   // Bounds on a block's indexes in mode 0.
   std::pair<Index, Index> span_of(size_t block) const {
-    return {heads_[block] >> 32, block + 1 < blocks() ? heads_[block + 1] >> 32 : last_cell_[0]};
+    return {starts_[block].head >> 32,
+            block + 1 < blocks() ? starts_[block + 1].head >> 32 : last_cell_[0]};
   }
 
   // Whether a block may have an index in `mode` from `first` to before `end`.
   bool may_name(size_t block, int mode, size_t first, size_t end) const {
-    const Frame frame{headers_[block].base[mode], headers_[block].width[mode]};
-    return frame.base < end && frame.base + frame.mask() >= first;
+    const Coding found = coding(block, mode);
+    return found.base < end && found.most() >= first;
   }
 
   // Whether it may have a cell from `from` to before `end`.
@@ -72,10 +84,15 @@ class Run {
   void decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const;
   std::span<Piece> decode(size_t block, Pieces& out) const;
   void decode_counts(size_t block, const Marks& marks, Pieces& out) const;  // Only those marked.
+
+  // Appends the pieces of the blocks from `first` to before `end`.
+  void append_blocks(size_t first, size_t end, Table& table) const;
+
+  // In a tight run this costs about half of what it does to decode a block.
   Piece at(size_t i) const;
 
-  // Fetching a block's cells reads its header, which is best fetched a while before.
-  void prefetch_header(size_t block) const { __builtin_prefetch(&headers_[block]); }
+  // Fetching a block's cells reads where it starts, which is best fetched a while before.
+  void prefetch_header(size_t block) const { __builtin_prefetch(&starts_[block]); }
   void prefetch(size_t block) const;
 
   // For a scan that has come to `block`: fetches what it will need next.
@@ -89,52 +106,46 @@ class Run {
     }
   }
 
-  // The last block that starts at or before `cell`, or else the first.
-  size_t block_of(const Tuple& cell) const;
+  // Calls the visitor with the pieces of some blocks at a time, which it may change.
+  void for_each_table(absl::FunctionRef<void(Table&)> visitor, size_t blocks_at_once = 32) const;
 
-  // For each i in `pending` whose cell is here, sets pieces[i].before to its count here, and takes
-  // i out of `pending`. hashes[i] is hash_cell() of that cell. The pieces are sorted, and the run
-  // is a stored one.
-  void look_up(std::span<Piece> pieces, std::span<const uint64_t> hashes,
-               std::vector<uint32_t>& pending) const;
+  // The last block that starts at or before `cell`, or else the first.
+  size_t block_of(const Tuple& cell) const { return block_of(cell, 0, blocks()); }
 
  private:
   friend class RunBuilder;
+  friend class Lookup;
 
-  // A block's columns are its modes, and then these. Counts that are not small and whole are
-  // stored as doubles, which their width says.
-  static constexpr int kBefore = kMaxModes;
-  static constexpr int kAfter = kMaxModes + 1;
-  static constexpr int kColumns = kMaxModes + 2;
-  static constexpr uint8_t kDoubleWidth = 64;
-
-  struct alignas(64) Header {
-    uint64_t offset;
-    Tuple first;
-    std::array<uint32_t, kColumns> base;
-    std::array<uint8_t, kColumns> width;
+  // A block is the Coding of each column, and then the columns. They are the modes, the new counts,
+  // and the old counts unless all are zero.
+  struct Start {
+    uint64_t head;  // Of the block's first cell.
+    uint64_t offset : 63;
+    uint64_t has_before : 1;
   };
 
-  struct Column {
-    const uint8_t* packed;
-    Frame frame;
-
-    uint32_t number(size_t i) const { return unpack_one(packed, frame, i); }
-    bool is_tabulated() const {
-      return frame.width < 32 && frame.base + frame.mask() < ValueTable::kSize;
-    }
-    double count(size_t i) const;
-    void counts(size_t size, double* out) const;
+  struct Columns {
+    std::array<Column, kMaxModes> index;
+    Column after;
+    Column before;
   };
 
-  std::array<Column, kColumns> columns(size_t block) const;
-  bool search(size_t block, Piece& piece) const;
+  Coding coding(size_t block, int column) const {
+    Coding found;
+    std::memcpy(&found, &packed_[starts_[block].offset + column * sizeof found], sizeof found);
+    return found;
+  }
+
+  Columns columns(size_t block) const;
+
+  // The same among the blocks from `first` to before `end`.
+  size_t block_of(const Tuple& cell, size_t first, size_t end) const;
 
   // A Bloom filter in which a cell's bits share one word.
   size_t filter_word(uint64_t hash) const { return (hash >> 32) * filter_.size() >> 32; }
   static uint64_t filter_bits(uint64_t hash) {
     uint64_t bits = 0;
-    for (int shift = 0; shift < 24; shift += 6) bits |= uint64_t{1} << (hash >> shift & 63);
+    for (int shift = 0; shift < 30; shift += 6) bits |= uint64_t{1} << (hash >> shift & 63);
     return bits;
   }
 
@@ -144,12 +155,9 @@ class Run {
   double energy_ = 0;
   Tuple first_cell_{};
   Tuple last_cell_{};
-  Index first_time_ = ~Index{0};  // Bounds on the indexes in the last mode.
-  Index last_time_ = 0;
-  std::optional<Pages> memory_;  // Holds these four. Those that lookups read come first.
-  std::span<Header> headers_;
-  std::span<uint64_t> heads_;  // Of each block's first cell: what a search reads first.
+  std::optional<Pages> memory_;  // Holds these three.
   std::span<uint64_t> filter_;
+  std::span<Start> starts_;
   std::span<uint8_t> packed_;
 
   mutable std::once_flag tallied_;
@@ -157,5 +165,6 @@ class Run {
 };
 
 using RunPointer = std::shared_ptr<const Run>;
+using Runs = std::vector<RunPointer>;
 
 }  // namespace tidecp::tensor

@@ -1,98 +1,109 @@
 #include "tensor/run_builder.h"
 
+#include "tensor/hashing.h"
 #include "tensor/loops.h"
 
 namespace tidecp::tensor {
 namespace {
 
-// About 2% of the cells that a run lacks pass its filter.
-constexpr size_t kFilterBitsPerCell = 10;
+// About 1% of the cells that a run lacks pass its filter.
+constexpr size_t kFilterBitsPerCell = 12;
 constexpr size_t kUsualBytesPerCell = 10;
+constexpr size_t kMostBlockBytes = (kMaxModes + 2) * (sizeof(Coding) + kMostColumnBytes);
 
 template <class T>
 std::span<T> take(std::byte*& next, size_t items) {
   return {reinterpret_cast<T*>(std::exchange(next, next + items * sizeof(T))), items};
 }
 
+// The nonzeros among some counts, and the sum of the squares of their values.
+template <class Count>
+std::pair<int64_t, double> weigh(std::span<const Count> counts, Values values) {
+  const ValueTable& value = ValueTable::of(values);
+  std::array<double, 4> sums{};  // One sum would wait for each addition.
+  size_t i = 0;
+  for (; i + sums.size() <= counts.size(); i += sums.size()) {
+    for (size_t k = 0; k < sums.size(); ++k) sums[k] += std::pow(value(counts[i + k]), 2);
+  }
+  for (; i < counts.size(); ++i) sums[0] += std::pow(value(counts[i]), 2);
+  return {std::ssize(counts) - std::ranges::count(counts, 0),
+          sums[0] + sums[1] + sums[2] + sums[3]};
+}
+
 }  // namespace
 
 RunBuilder::RunBuilder(Run::Kind kind, size_t most_pieces) : run_(std::make_shared<Run>(kind)) {
-  headers_.reserve(divide_up(most_pieces, kBlockCells));
-  packed_.reserve(most_pieces * kUsualBytesPerCell + kPackingSlack);
-  if (kind.stored) hashes_.reserve(most_pieces);
+  starts_.reserve(divide_up(most_pieces, kBlockCells));
+  packed_.reserve(most_pieces * kUsualBytesPerCell + kMostBlockBytes);
+  if (kind.has_filter()) filter_.resize(most_pieces * kFilterBitsPerCell / 64 + 1);
+  std::ranges::fill(filter_, 0);
+  run_->filter_ = filter_;
 }
 
-uint8_t* RunBuilder::extend(size_t bytes) {
-  const size_t at = packed_.size();
-  packed_.resize(at + bytes + kPackingSlack);
-  packed_.resize(at + bytes);
-  return packed_.data() + at;
-}
-
-void RunBuilder::append_numbers(const uint32_t* numbers, int column, Run::Header& header) {
-  const Frame frame = frame_of({numbers, size_});
-  header.base[column] = frame.base;
-  header.width[column] = frame.width;
-  pack({numbers, size_}, frame, extend(packed_bytes(size_, frame.width)));
-}
-
-void RunBuilder::append_counts(const double* counts, int column, Run::Header& header) {
-  const Values values = run_->kind_.values;
-  int64_t nonzeros = 0;
-  double energy = 0;
-  std::array<uint32_t, kBlockCells> whole;
-  if (to_whole({counts, size_}, whole.data())) {
-    append_numbers(whole.data(), column, header);
-    if (header.base[column] == 0 && header.width[column] == 0) return;
-    const ValueTable& value = ValueTable::of(values);
-    for (const uint32_t count : slice(whole, 0, size_)) {
-      nonzeros += count != 0;
-      energy += std::pow(value(count), 2);
+void RunBuilder::add(const Table& table, size_t first, size_t end) {
+  while (first < end) {
+    const size_t rows = std::min(end - first, kBlockCells - size_);
+    for (int mode = 0; mode < table.modes; ++mode) {
+      std::copy_n(&table.index[mode][first], rows, &index_[mode][size_]);
     }
-  } else {
-    header.width[column] = Run::kDoubleWidth;
-    std::memcpy(extend(size_ * sizeof(double)), counts, size_ * sizeof(double));
-    for (const double count : std::span(counts, size_)) {
-      nonzeros += count != 0;
-      energy += std::pow(value_of(values, count), 2);
-    }
+    std::copy_n(&table.before[first], rows, &before_[size_]);
+    std::copy_n(&table.after[first], rows, &after_[size_]);
+    first += rows;
+    size_ += rows;
+    if (size_ == kBlockCells) seal_block();
   }
-  const int sign = column == Run::kAfter ? 1 : -1;
+}
+
+Coding RunBuilder::encode_counts(const double* counts, int sign, uint8_t* packed) {
+  const Run::Kind kind = run_->kind_;
+  std::array<uint32_t, kBlockCells> whole;
+  const std::span<const uint32_t> numbers(whole.data(), size_);
+  const bool are_whole = to_whole({counts, size_}, whole.data());
+  const auto [nonzeros, energy] =
+      are_whole ? weigh(numbers, kind.values) : weigh(std::span(counts, size_), kind.values);
   run_->nonzeros_ += sign * nonzeros;
   run_->energy_ += sign * energy;
+  if (are_whole) {
+    return encode_numbers(numbers, kind.is_tight() ? Style::kPatched : Style::kPlain, packed);
+  }
+  return encode_doubles({counts, size_}, packed);
+}
+
+void RunBuilder::add_to_filter() {
+  std::array<const Index*, kMaxModes> columns{};
+  for (int mode = 0; mode < kMaxModes; ++mode) columns[mode] = index_[mode].data();
+  std::array<uint64_t, kBlockCells> room;
+  const std::span hashes = slice(room, 0, size_);
+  hash_cells(slice(columns, 0, run_->kind_.modes), hashes);
+  for (const uint64_t hash : hashes) filter_[run_->filter_word(hash)] |= Run::filter_bits(hash);
 }
 
 void RunBuilder::seal_block() {
   Run& run = *run_;
-  Run::Header header{.offset = packed_.size()};
-  for (int mode = 0; mode < run.kind_.modes; ++mode) {
-    header.first[mode] = index_[mode][0];
-    append_numbers(index_[mode].data(), mode, header);
-  }
-  append_counts(before_.data(), Run::kBefore, header);
-  append_counts(after_.data(), Run::kAfter, header);
-  headers_.push_back(header);
+  const int modes = run.kind_.modes;
+  uint64_t any_before = 0;
+  for (const double count : slice(before_, 0, size_)) any_before |= std::bit_cast<uint64_t>(count);
+  const Run::Start start{head({index_[0][0], index_[1][0]}), packed_.size(), any_before != 0};
+  starts_.push_back(start);
 
-  Index last_time = run.last_time_;
-  for (const Index time : slice(index_[run.kind_.modes - 1], 0, size_)) {
-    last_time = std::max(last_time, time);
+  packed_.resize(start.offset + kMostBlockBytes);
+  uint8_t* codings = &packed_[start.offset];
+  uint8_t* next = codings + (modes + 1 + start.has_before) * sizeof(Coding);
+  const auto note = [&](Coding coding) {
+    std::memcpy(std::exchange(codings, codings + sizeof coding), &coding, sizeof coding);
+    next += coding.bytes(size_);
+  };
+  for (int mode = 0; mode < modes; ++mode) {
+    const Style style = run.kind_.is_tight() ? tight_style(mode) : Style::kPlain;
+    note(encode_numbers(slice(index_[mode], 0, size_), style, next));
+    run.last_cell_[mode] = index_[mode][size_ - 1];
+    if (run.size_ == 0) run.first_cell_[mode] = index_[mode][0];
   }
-  run.last_time_ = last_time;
-  run.first_time_ = std::min(run.first_time_, header.base[run.kind_.modes - 1]);
-  if (run.kind_.stored) {
-    const auto& times = index_[run.kind_.modes - 1];
-    std::array<uint8_t, kBlockCells> filtered;
-    size_t count = 0;
-    for (size_t i = 0; i < size_; ++i) {
-      filtered[count] = i;
-      count += times[i] >= run.kind_.filtered_from;
-    }
-    hashes_.resize(hashes_.size() + count);
-    uint64_t* hash = hashes_.data() + hashes_.size() - count;
-    for (const size_t i : slice(filtered, 0, count)) {
-      *hash++ = hash_cell({index_[0][i], index_[1][i], index_[2][i], index_[3][i], index_[4][i]});
-    }
-  }
+  note(encode_counts(after_.data(), 1, next));
+  if (start.has_before) note(encode_counts(before_.data(), -1, next));
+  packed_.resize(next - packed_.data());
+
+  if (!filter_.empty()) add_to_filter();
   run.size_ += std::exchange(size_, 0);
 }
 
@@ -101,29 +112,28 @@ RunPointer RunBuilder::finish() {
   Run& run = *run_;
   if (run.size_ == 0) return nullptr;
 
-  const size_t filter_words = hashes_.size() * kFilterBitsPerCell / 64 + run.kind_.stored;
   packed_.resize(packed_.size() + kPackingSlack, 0);
-  const size_t bytes = headers_.size() * (sizeof(Run::Header) + sizeof(uint64_t)) +
-                       filter_words * sizeof(uint64_t) + packed_.size();
+  const size_t bytes =
+      filter_.size() * sizeof(uint64_t) + starts_.size() * sizeof(Run::Start) + packed_.size();
   std::byte* next = run.memory_.emplace(bytes).data();
-  run.headers_ = take<Run::Header>(next, headers_.size());
-  run.heads_ = take<uint64_t>(next, headers_.size());
-  run.filter_ = take<uint64_t>(next, filter_words);
+  run.filter_ = take<uint64_t>(next, filter_.size());
+  run.starts_ = take<Run::Start>(next, starts_.size());
   run.packed_ = take<uint8_t>(next, packed_.size());
-
-  std::ranges::copy(headers_, run.headers_.begin());
-  std::ranges::transform(headers_, run.heads_.begin(), head, &Run::Header::first);
+  std::ranges::copy(filter_, run.filter_.begin());
+  std::ranges::copy(starts_, run.starts_.begin());
   std::ranges::copy(packed_, run.packed_.begin());
-  run.first_cell_ = run.headers_.front().first;
-  run.last_cell_ = run.at(run.size_ - 1).cell;
-  std::ranges::fill(run.filter_, 0);
-  for (const uint64_t hash : hashes_) run.filter_[run.filter_word(hash)] |= Run::filter_bits(hash);
   return std::move(run_);
 }
 
 RunPointer build_run(Run::Kind kind, std::span<const Piece> pieces) {
   RunBuilder builder(kind, pieces.size());
   for (const Piece& piece : pieces) builder.add(piece);
+  return builder.finish();
+}
+
+RunPointer build_run(Run::Kind kind, const Table& table) {
+  RunBuilder builder(kind, table.size());
+  builder.add(table);
   return builder.finish();
 }
 

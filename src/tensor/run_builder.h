@@ -8,7 +8,7 @@ namespace tidecp::tensor {
 // Packs pieces into a run. For one thread, and one run.
 class RunBuilder {
  public:
-  // `most_pieces` is only a hint.
+  // `most_pieces` is only a hint, by which it sizes a filter.
   RunBuilder(Run::Kind kind, size_t most_pieces);
 
   // Cells must ascend. A piece that changes nothing is left out.
@@ -20,19 +20,24 @@ class RunBuilder {
     if (size_ == kBlockCells) seal_block();
   }
 
+  // The same for rows of a table, all of which it keeps.
+  void add(const Table& table, size_t first, size_t end);
+  void add(const Table& table) { add(table, 0, table.size()); }
+
   // Null if there are no pieces.
   RunPointer finish();
 
  private:
   void seal_block();
-  void append_numbers(const uint32_t* numbers, int column, Run::Header& header);
-  void append_counts(const double* counts, int column, Run::Header& header);
-  uint8_t* extend(size_t bytes);
+  void add_to_filter();
+
+  // Also adds the counts to the run's totals, or takes them away if `sign` is negative.
+  Coding encode_counts(const double* counts, int sign, uint8_t* packed);
 
   std::shared_ptr<Run> run_;
-  Buffer<Run::Header> headers_;
+  Buffer<Run::Start> starts_;
   Buffer<uint8_t> packed_;
-  Buffer<uint64_t> hashes_;  // The filter can be sized only at the end.
+  Buffer<uint64_t> filter_;
 
   size_t size_ = 0;  // Of the open block.
   std::array<std::array<Index, kBlockCells>, kMaxModes> index_;
@@ -42,6 +47,7 @@ class RunBuilder {
 
 // A run of pieces that are already sorted and distinct.
 RunPointer build_run(Run::Kind kind, std::span<const Piece> pieces);
+RunPointer build_run(Run::Kind kind, const Table& table);
 
 // The pieces for which edit(piece) returns true. It may change them, but not their order.
 template <class Edit>

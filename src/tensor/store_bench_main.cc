@@ -1,6 +1,7 @@
 // Times a store on the standard stream, and reports its size.
 
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "base/malloc_conf.h"
 #include "base/parallel.h"
@@ -11,10 +12,12 @@ namespace tidecp::tensor {
 namespace {
 
 struct Options {
-  generator::Spec stream;
+  generator::Spec stream{.hours = 12};
   uint64_t round_entries = 500'000;
   size_t tiles = 32;
   int threads = 1;
+  uint64_t retained_bins = 8;
+  int reports = 4;
 };
 
 // Adds the time that `work` takes to `seconds`.
@@ -40,39 +43,64 @@ CellStore empty_store(size_t tiles) {
 struct Totals {
   double entries = 0;
   double apply = 0;
-  double narrow = 0;
   double compact = 0;
   double longest_compact = 0;
+  double expire = 0;
   double rewritten = 0;
+  double most_bytes = 0;
 
   void print(const CellStore& store) const {
     const double nonzeros = store.nonzeros();
-    const double ns = 1e9 / entries;
+    const Cells cells = store.cells();
     fmt::print(
-        "{:.0f}M nonzeros, {:.2f} bytes and {:.2f} pieces each, {:.1f} runs a tile; ns an entry: "
-        "apply {:.0f}, narrow {:.0f}, compact {:.0f} ({:.1f} rewrites, longest {:.0f} ms)\n",
-        nonzeros / 1e6, store.bytes() / nonzeros, store.cells().pieces() / nonzeros,
-        1.0 * store.cells().runs().size() / store.tiles().size(), apply * ns, narrow * ns,
-        compact * ns, rewritten / entries, longest_compact * 1e3);
+        "{:.0f}M nonzeros, {:.2f} bytes each ({:.2f} at most), {:.2f} pieces, {:.0f} runs a tile; "
+        "ns an entry: apply {:.1f}, merge {:.1f} ({:.1f} rewrites, longest {:.0f} ms), expire "
+        "{:.1f}\n",
+        nonzeros / 1e6, store.bytes() / nonzeros, most_bytes / nonzeros, cells.pieces() / nonzeros,
+        1.0 * cells.runs().size() / store.tiles().size(), 1e9 * apply / entries,
+        1e9 * compact / entries, rewritten / entries, longest_compact * 1e3,
+        1e9 * expire / entries);
     std::fflush(stdout);
   }
 };
 
-void fill(CellStore& store, const generator::Stream& stream, uint64_t round_entries) {
+// Other threads make the batches, while nothing is timed.
+std::vector<Entries> make_batches(const generator::Stream& stream, uint64_t first, uint64_t end) {
+  constexpr size_t kMakers = 4;
+  std::vector<Entries> batches(end - first);
+  std::vector<std::jthread> makers;
+  for (size_t maker = 0; maker < std::min(kMakers, batches.size()); ++maker) {
+    makers.emplace_back([&, maker] {
+      for (size_t i = maker; i < batches.size(); i += kMakers) batches[i] = stream.batch(first + i);
+    });
+  }
+  makers.clear();
+  return batches;
+}
+
+void fill(CellStore& store, const generator::Stream& stream, const Options& options) {
+  const generator::Spec& spec = stream.spec();
+  const uint64_t at_once = std::max<uint64_t>(options.round_entries / spec.batch_entries, 1);
   Totals totals;
-  for (uint64_t next = 0; next < stream.batches();) {
-    std::vector<Entries> batches;
-    uint64_t entries = 0;
-    while (next < stream.batches() && entries < round_entries) {
-      entries += batches.emplace_back(stream.batch(next++)).size();
-    }
-    const Cells changes = timed(totals.apply, [&] { return store.apply(batches); });
-    timed(totals.narrow, [&] { return changes.narrowed(); });
+  uint64_t dropped = 0;
+  for (uint64_t first = 0; first < stream.batches(); first += at_once) {
+    const uint64_t end = std::min(first + at_once, stream.batches());
+    const std::vector<Entries> batches = make_batches(stream, first, end);
+    const uint64_t entries = stream.entries_before(end) - stream.entries_before(first);
+    timed(totals.apply, [&] { return store.apply(batches); });
+    totals.most_bytes = std::max<double>(totals.most_bytes, store.bytes());
     const double before = totals.compact;
     totals.rewritten += timed(totals.compact, [&] { return store.compact(10 * entries); });
     totals.longest_compact = std::max(totals.longest_compact, totals.compact - before);
+
+    const uint64_t bins = generator::bin_sending(spec, stream.entries_before(end) - 1) + 1;
+    if (bins > options.retained_bins + dropped) {
+      dropped = bins - options.retained_bins;
+      const Key start{0, generator::kStartSeconds + dropped * generator::bin_seconds(spec)};
+      timed(totals.expire, [&] { return store.drop_before(start), 0; });
+    }
     totals.entries += entries;
-    if (totals.entries * 4 >= stream.spec().entries || next == stream.batches()) {
+    if (totals.entries * options.reports >= spec.entries || end == stream.batches()) {
       std::exchange(totals, {}).print(store);
     }
   }
@@ -81,17 +109,13 @@ void fill(CellStore& store, const generator::Stream& stream, uint64_t round_entr
 void run(const Options& options) {
   set_thread_count(options.threads);
   const generator::Stream stream(options.stream);
-  const Entries batch = stream.batch(stream.batches() / 2);
-  double write = 0;
-  double read = 0;
-  const Bytes bytes = timed(write, [&] { return wire::encode(batch); });
-  timed(read, [&] { return wire::decode<Entries>(bytes); });
-  fmt::print("an entry on the wire: {:.2f} bytes, write {:.0f} ns, read {:.0f} ns\n",
-             1.0 * bytes.size() / batch.size(), 1e9 * write / batch.size(),
-             1e9 * read / batch.size());
-
   CellStore store = empty_store(options.tiles);
-  fill(store, stream, options.round_entries);
+  fill(store, stream, options);
+
+  double decode = 0;
+  const Cells all = store.cells();
+  timed(decode, [&] { return all.visit([](const Block& /*block*/, int /*slot*/) {}), 0; });
+  fmt::print("decoding a piece: {:.2f} ns\n", 1e9 * decode / all.pieces());
 
   double encode = 0;
   double adopt = 0;
@@ -109,9 +133,10 @@ void run(const Options& options) {
   double cut = 0;
   std::vector<Range> ranges;
   for (const Tile& held : store.tiles()) ranges.push_back(held.range);
-  ranges[0].last -= 1;
+  ranges.insert(ranges.begin(), {0, ranges[0].last / 2});
+  ranges[1].first = ranges[0].last + 1;
   timed(cut, [&] { return store.recut(ranges), 0; });
-  fmt::print("cutting that tile: {:.0f} ms\n", 1e3 * cut);
+  fmt::print("halving that tile: {:.0f} ns a cell\n", 1e9 * cut / cells);
 }
 
 }  // namespace
@@ -126,6 +151,12 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--tiles", options.tiles)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
+  app.add_option("--hours", options.stream.hours);
+  app.add_option("--retain", options.retained_bins, "Time bins kept");
+  app.add_option("--reports", options.reports, "Lines of figures");
+  std::string scenario = "standard";
+  app.add_option("--scenario", scenario);
   CLI11_PARSE(app, argc, argv);
+  options.stream.scenario = tidecp::generator::scenario_named(scenario);
   tidecp::tensor::run(options);
 }

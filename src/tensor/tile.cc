@@ -1,7 +1,5 @@
 #include "tensor/tile.h"
 
-#include <numeric>
-
 #include "tensor/digest.h"
 #include "tensor/merge.h"
 #include "tensor/run_builder.h"
@@ -38,6 +36,61 @@ Position cut_near(std::span<const Position> sample, size_t wanted, double tolera
   crash("the last mask always gives a cut");
 }
 
+// Calls visit(range, table, first, end) for adjacent rows of the run that lie in one of the ranges.
+// Cells are sorted, and the source alone decides unless a range ends inside its slice.
+template <class Visit>
+void for_each_stretch(const Run& run, std::span<const Range> ranges, std::span<const Labels> labels,
+                      Visit visit) {
+  run.for_each_table([&](const Table& table) {
+    const auto visit_at = [&](Position position, size_t first, size_t end) {
+      const auto range = std::ranges::lower_bound(ranges, position, {}, &Range::last);
+      if (range == ranges.end() || position < range->first) return;
+      visit(range - ranges.begin(), table, first, end);
+    };
+    const Buffer<Index>& sources = table.index[0];
+    for (size_t first = 0, end = 0; first < table.size(); first = end) {
+      while (end < table.size() && sources[end] == sources[first]) ++end;
+      const Range slice = slice_of(labels[0][sources[first]]);
+      const auto next = std::ranges::lower_bound(ranges, slice.first, {}, &Range::last);
+      if (next == ranges.end() || next->first > slice.last || overlap(*next, slice) == slice) {
+        visit_at(slice.first, first, end);
+        continue;
+      }
+      for (size_t row = first; row < end; ++row) {
+        visit_at(position_of(table.cell(row), labels), row, row + 1);
+      }
+    }
+  });
+}
+
+// What a slab has in each range that gets any. Its base and its young runs stay apart.
+std::map<size_t, Slab> split_slab(const Slab& slab, std::span<const Range> ranges,
+                                  std::span<const Labels> labels) {
+  std::map<size_t, Slab> parts;
+  size_t pieces = 0;
+  for (const RunPointer& run : slab.runs()) {
+    for (auto& [i, dealt] : deal(run, ranges, labels)) {
+      pieces += dealt->size();
+      parts.try_emplace(i, slab.times).first->second.add(std::move(dealt));
+    }
+  }
+  // If no cell is lost, the largest part has the digest that the others leave.
+  Slab* largest = nullptr;
+  for (auto& [i, part] : parts) {
+    part.busy_at = slab.busy_at;
+    if (pieces == slab.pieces() && (largest == nullptr || part.pieces() > largest->pieces()))
+      largest = &part;
+  }
+  uint64_t left = slab.digest;
+  for (auto& [i, part] : parts) {
+    if (&part == largest) continue;
+    for (const RunPointer& run : part.runs()) part.digest += digest_of(*run, labels);
+    left -= part.digest;
+  }
+  if (largest != nullptr) largest->digest = left;
+  return parts;
+}
+
 }  // namespace
 
 size_t tile_at(std::span<const Tile> tiles, Position position) {
@@ -56,71 +109,51 @@ Position position_of(const Tuple& cell, std::span<const Labels> labels) {
                        [&](int mode) { return labels[mode][cell[mode]]; });
 }
 
-std::map<size_t, RunPointer> deal(const Run& run, std::span<const Range> ranges,
+std::map<size_t, RunPointer> deal(const RunPointer& run, std::span<const Range> ranges,
                                   std::span<const Labels> labels) {
-  std::map<size_t, RunBuilder> builders;
-  const auto builder_at = [&](Position position) -> RunBuilder* {
-    const size_t i = std::ranges::lower_bound(ranges, position, {}, &Range::last) - ranges.begin();
-    if (i == ranges.size() || position < ranges[i].first) return nullptr;
-    return &builders.try_emplace(i, run.kind(), run.size() / ranges.size()).first->second;
-  };
-  // Cells are sorted, and the source alone decides unless a range ends inside its slice.
-  Index source = Dictionary::kAbsent;
-  bool is_whole = false;
-  RunBuilder* builder = nullptr;
-  run.for_each([&](const Piece& piece) {
-    if (piece.cell[0] != source) {
-      source = piece.cell[0];
-      const Range slice = slice_of(labels[0][source]);
-      const auto next = std::ranges::lower_bound(ranges, slice.first, {}, &Range::last);
-      is_whole = next == ranges.end() || next->first > slice.last || overlap(*next, slice) == slice;
-      if (is_whole) builder = builder_at(slice.first);
-    }
-    if (!is_whole) builder = builder_at(position_of(piece.cell, labels));
-    if (builder != nullptr) builder->add(piece);
+  std::vector<size_t> counts(ranges.size());
+  for_each_stretch(*run, ranges, labels, [&](size_t range, const Table&, size_t first, size_t end) {
+    counts[range] += end - first;
   });
-  std::map<size_t, RunPointer> dealt;
-  for (auto& [i, built] : builders) {
-    if (RunPointer finished = built.finish()) dealt[i] = std::move(finished);
+  std::map<size_t, RunBuilder> builders;
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    if (counts[i] == run->size()) return {{i, run}};
+    if (counts[i] > 0) builders.try_emplace(i, run->kind(), counts[i]);
   }
+  if (builders.empty()) return {};
+  for_each_stretch(*run, ranges, labels,
+                   [&](size_t range, const Table& table, size_t first, size_t end) {
+                     builders.at(range).add(table, first, end);
+                   });
+  std::map<size_t, RunPointer> dealt;
+  for (auto& [i, built] : builders) dealt[i] = built.finish();
   return dealt;
 }
 
-int64_t Tile::nonzeros() const {
-  int64_t sum = 0;
-  for (const RunPointer& run : runs) sum += run->nonzeros();
-  return sum;
+Runs Tile::runs() const {
+  Runs all;
+  for (const SlabPointer& slab : slabs)
+    all.insert(all.end(), slab->runs().begin(), slab->runs().end());
+  return all;
 }
 
-size_t Tile::bytes() const {
-  size_t sum = 0;
-  for (const RunPointer& run : runs) sum += run->bytes();
-  for (const Merge& merge : merges) {
-    for (const RunPointer& run : merge.made) sum += run ? run->bytes() : 0;
-  }
-  return sum;
+std::span<const SlabPointer> Tile::slabs_meeting(Times times) const {
+  const auto is_before = [&](const SlabPointer& slab) { return slab->times.last < times.first; };
+  const auto meets = [&](const SlabPointer& slab) { return slab->times.first <= times.last; };
+  const auto first = std::ranges::partition_point(slabs, is_before);
+  return {first, std::partition_point(first, slabs.end(), meets)};
 }
 
-RunPointer Tile::add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels,
-                     bool sets) {
-  if (pieces.empty()) return nullptr;
-  pieces = sort_and_join(pieces);
-  std::vector<uint64_t> hashes(pieces.size());
-  for (size_t i = 0; i < pieces.size(); ++i) hashes[i] = hash_cell(pieces[i].cell);
-  std::vector<uint32_t> pending(pieces.size());
-  std::iota(pending.begin(), pending.end(), 0);
-  for (size_t i = runs.size(); i-- > 0;) runs[i]->look_up(pieces, hashes, pending);
-  for (Piece& piece : pieces) piece.after = Piece::sum(sets ? 0 : piece.before, piece.after);
-  digest += digest_of(pieces, labels);
-  RunPointer run = build_run(kind, pieces);
-  if (run) runs.push_back(run);
-  return run;
+void Tile::replace(size_t slab, std::vector<Slab> others) {
+  auto place = slabs.erase(slabs.begin() + slab);
+  for (Slab& other : others)
+    place = ++slabs.insert(place, std::make_shared<Slab>(std::move(other)));
 }
 
 void Tile::note_arrivals(double entries, absl::FunctionRef<Position(uint64_t)> draw) {
   if (entries <= 0) return;
   arriving += entries;
-  uint64_t state = digest + std::bit_cast<uint64_t>(arriving);
+  uint64_t state = digest() + std::bit_cast<uint64_t>(arriving);
   const auto random = [&] { return mix(++state); };
   const double rounding = static_cast<double>(random() >> 11) * 0x1p-53;
   const size_t replaced =
@@ -146,10 +179,20 @@ void Tile::inherit_arrivals(double entries, std::span<const Position> sample, Ra
 
 void Tile::join(const Tile& part) {
   inherit_arrivals(part.arriving, part.recent, range);
-  if (runs.empty()) merges = part.merges;
-  runs.insert(runs.end(), part.runs.begin(), part.runs.end());
-  digest += part.digest;
-  for (const auto& [time, stamp] : part.stamps) stamps[time] = std::max(stamps[time], stamp);
+  rounds = std::max(rounds, part.rounds);
+  std::vector<SlabPointer> all;
+  const auto first_time = [](const SlabPointer& slab) { return slab->times.first; };
+  std::ranges::merge(slabs, part.slabs, std::back_inserter(all), {}, first_time, first_time);
+  slabs.clear();
+  for (SlabPointer& slab : all) {
+    if (slabs.empty() || !slabs.back()->times.meets(slab->times)) {
+      slabs.push_back(std::move(slab));
+      continue;
+    }
+    auto joined = std::make_shared<Slab>(*slabs.back());
+    joined->join(*slab);
+    slabs.back() = std::move(joined);
+  }
 }
 
 std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Labels> labels) const {
@@ -157,20 +200,19 @@ std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Lab
   std::vector<Tile> parts(ranges.size());
   for (size_t i = 0; i < parts.size(); ++i) {
     parts[i].range = overlap(ranges[i], range);
-    parts[i].stamps = stamps;
+    parts[i].rounds = rounds;
     parts[i].inherit_arrivals(arriving, recent, range);
   }
-  for (const RunPointer& run : runs) {
-    for (auto& [i, dealt] : deal(*run, ranges, labels)) {
-      parts[i].digest += digest_of(*dealt, labels);
-      parts[i].runs.push_back(std::move(dealt));
+  for (const SlabPointer& slab : slabs) {
+    for (auto& [i, part] : split_slab(*slab, ranges, labels)) {
+      parts[i].slabs.push_back(std::make_shared<Slab>(std::move(part)));
     }
   }
   return parts;
 }
 
 std::vector<Position> Tile::cuts(size_t pieces, Load load, std::span<const Labels> labels) const {
-  std::vector<Position> sample = load == Load::kStored ? sample_stored(runs, labels) : recent;
+  std::vector<Position> sample = load == Load::kStored ? sample_stored(runs(), labels) : recent;
   std::ranges::sort(sample);
   std::vector<Position> found;
   for (size_t k = 1; k < pieces && !sample.empty(); ++k) {

@@ -5,42 +5,50 @@
 
 #include "base/key.h"
 #include "tensor/cells.h"
-#include "tensor/run.h"
-#include "tensor/times.h"
+#include "tensor/slab.h"
 
 namespace tidecp::tensor {
 
 enum class Load : uint8_t { kStored, kArriving };
 
-// The cells of one range of positions. A value, whose copies share their runs. Where a method takes
-// labels, they are those of each mode of the tile's store.
+// The cells of one range of positions. A value, whose copies share their slabs. Where a method
+// takes labels, they are those of each mode of the tile's store.
 struct Tile {
-  // A merge of the runs from `first` to before `end` that is under way. See compaction.cc.
-  struct Merge {
-    size_t first;
-    size_t end;
-    size_t segment_pieces;
-    std::vector<Tuple> bounds;  // Where each segment starts, and where the last ends.
-    Runs made;                  // The segments so far. One that came out empty is null.
-
-    size_t segments_left() const { return bounds.size() - 1 - made.size(); }
-  };
+  enum class Change : uint8_t { kAdd, kSet };
 
   Range range;
-  Runs runs;            // Oldest first.
+  std::vector<SlabPointer> slabs;  // By their times, which do not overlap.
+  uint64_t rounds = 0;             // How often entries were added.
   double arriving = 0;  // Entries applied, each weighing less with every later CellStore::apply.
   std::vector<Position> recent;  // A sample of their positions, drawn by that weight.
-  uint64_t digest = 0;           // The sum of cell_digest() over the cells.
-  std::vector<Merge> merges;     // In the order of their runs. Whoever rewrites runs must clear it.
-  std::map<Key, Stamp> stamps;   // Of the newest change to each time.
 
-  int64_t nonzeros() const;
-  size_t bytes() const;
+  // Where runs share a cell, the older comes first.
+  Runs runs() const;
+  std::span<const SlabPointer> slabs_meeting(Times times) const;
 
-  // Adds pieces that each go from zero to an amount, in any order, and uses them as scratch space.
-  // Returns the new run, or null if nothing changed.
-  RunPointer add(Run::Kind kind, std::span<Piece> pieces, std::span<const Labels> labels,
-                 bool sets = false);
+  // Adds up something that each slab knows, as in sum(&Slab::bytes).
+  template <class Figure>
+  auto sum(Figure figure) const {
+    std::decay_t<std::invoke_result_t<Figure, const Slab&>> total = 0;
+    for (const SlabPointer& slab : slabs) total += std::invoke(figure, *slab);
+    return total;
+  }
+  int64_t nonzeros() const { return sum(&Slab::nonzeros); }
+  uint64_t digest() const { return sum(&Slab::digest); }
+
+  // Adds to or sets the counts of a table's cells, whose old counts are zero and whose order is
+  // any. `names` are theirs, as in cell_digest(). Returns the new runs, of which some may be null.
+  Runs change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
+              const Labels& times);
+
+  // Sets the counts of the cells of a slab that has only a base.
+  void set(Slab slab, std::span<const Labels> labels);
+
+  // Puts these, which lie within its times, in the place of a slab.
+  void replace(size_t slab, std::vector<Slab> others);
+
+  // See CellStore::drop_before.
+  void drop_before(Key first_kept, std::span<const Labels> labels);
 
   // Adds to `arriving`. draw(n) gives the position of one of the entries, for a random number n.
   void note_arrivals(double entries, absl::FunctionRef<Position(uint64_t)> draw);
@@ -65,7 +73,8 @@ size_t tile_at(std::span<const Tile> tiles, Position position);
 Position position_of(const Tuple& cell, std::span<const Labels> labels);
 
 // The run's pieces that lie in each of these ascending ranges, for the ranges that have any.
-std::map<size_t, RunPointer> deal(const Run& run, std::span<const Range> ranges,
+// If one has them all, it gets the run itself.
+std::map<size_t, RunPointer> deal(const RunPointer& run, std::span<const Range> ranges,
                                   std::span<const Labels> labels);
 
 }  // namespace tidecp::tensor

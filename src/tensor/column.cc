@@ -1,0 +1,257 @@
+#include "tensor/column.h"
+
+#include <algorithm>
+#include <bit>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "tensor/column.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace tidecp::tensor::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Tag = hn::CappedTag<uint32_t, 16>;
+using Numbers = std::array<uint32_t, kBlockCells>;
+
+template <class Mask>
+HWY_INLINE void mark(Marks& marks, size_t first, Mask mask) {
+  uint64_t bits = 0;
+  hn::StoreMaskBits(Tag(), mask, reinterpret_cast<uint8_t*>(&bits));
+  marks.words[first / 64] |= bits << first % 64;
+}
+
+HWY_INLINE size_t count_wider(const Numbers& numbers, int width) {
+  const Tag d;
+  const auto most = hn::Set(d, (1U << width) - 1);
+  size_t count = 0;
+  for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
+    count += hn::CountTrue(d, hn::Lt(most, hn::LoadU(d, &numbers[i])));
+  }
+  return count;
+}
+
+// Narrows the low bits for as long as that saves space.
+HWY_INLINE void choose_patches(const Numbers& numbers, size_t size, Coding& coding) {
+  const int widest = coding.low;
+  size_t best = size * widest;
+  size_t last = ~size_t{0};
+  for (int low = widest - 1; low >= 0; --low) {
+    const size_t patches = count_wider(numbers, low);
+    const size_t bits = size * low + 8 * sizeof(Marks) + patches * (widest - low);
+    if (bits >= std::exchange(last, bits)) break;
+    if (bits >= best) continue;
+    best = bits;
+    coding.low = low;
+    coding.high = widest - low;
+    coding.patches = patches;
+  }
+}
+
+HWY_INLINE void pack_with_patches(Numbers& numbers, size_t size, Coding coding, uint8_t* packed) {
+  const Tag d;
+  const auto low = hn::Set(d, (1U << coding.low) - 1);
+  std::array<uint32_t, kBlockCells + 16> patches;
+  size_t count = 0;
+  Marks marks;
+  for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
+    const auto whole = hn::LoadU(d, &numbers[i]);
+    const auto wide = hn::Lt(low, whole);
+    mark(marks, i, wide);
+    hn::StoreU(hn::Compress(hn::ShiftRightSame(whole, coding.low), wide), d, &patches[count]);
+    count += hn::CountTrue(d, wide);
+    hn::StoreU(whole & low, d, &numbers[i]);
+  }
+  tensor::pack({numbers.data(), size}, {0, coding.low}, packed);
+  packed += packed_bytes(size, coding.low);
+  std::memcpy(packed, &marks, sizeof marks);
+  tensor::pack({patches.data(), count}, {0, coding.high}, packed + sizeof marks);
+}
+
+Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* packed) {
+  const Frame frame = tensor::frame_of(numbers);
+  Coding coding{.base = frame.base, .width = frame.width, .low = frame.width};
+  if (style == Style::kPlain || frame.width == 0) {
+    tensor::pack(numbers, frame, packed);
+    return coding;
+  }
+  coding.style = style;
+  const size_t size = numbers.size();
+  alignas(64) Numbers coded{};
+  if (style == Style::kSteps) {
+    const auto mask = static_cast<uint32_t>(frame.mask());
+    uint32_t all = coded[0] = numbers[0] - frame.base;
+    for (size_t i = 1; i < size; ++i) all |= coded[i] = (numbers[i] - numbers[i - 1]) & mask;
+    coding.low = std::bit_width(all);
+  } else {
+    for (size_t i = 0; i < size; ++i) coded[i] = numbers[i] - frame.base;
+  }
+  choose_patches(coded, size, coding);
+  if (coding.patches == 0) {
+    tensor::pack({coded.data(), size}, {0, coding.low}, packed);
+  } else {
+    pack_with_patches(coded, size, coding, packed);
+  }
+  return coding;
+}
+
+HWY_INLINE void add_patches(const Column& column, uint32_t* out) {
+  const Coding coding = column.coding;
+  alignas(64) std::array<uint32_t, kBlockCells + 16> patches;
+  tensor::unpack(column.patches(), {0, coding.high}, coding.patches, patches.data());
+  const Marks marks = column.patched();
+  const uint32_t* next = patches.data();
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  // This release of Highway has no operation that expands a vector.
+  const Tag d;
+  for (size_t i = 0; i < kBlockCells; i += 16) {
+    const auto bits = static_cast<uint16_t>(marks.words[i / 64] >> i % 64);
+    const hn::Vec<Tag> high{_mm512_maskz_expand_epi32(bits, hn::LoadU(d, next).raw)};
+    hn::StoreU(hn::LoadU(d, out + i) + hn::ShiftLeftSame(high, coding.low), d, out + i);
+    next += std::popcount(bits);
+  }
+#else
+  marks.for_each([&](size_t i) { out[i] += *next++ << coding.low; });
+#endif
+}
+
+HWY_INLINE void add_up_steps(Coding coding, size_t size, uint32_t* out) {
+  const auto mask = static_cast<uint32_t>(coding.most() - coding.base);
+#if HWY_MAX_BYTES >= 32 && !HWY_HAVE_SCALABLE
+  const Tag d;
+  constexpr uint32_t kLanes = hn::MaxLanes(Tag());
+  const auto lane = hn::Iota(d, 0);
+  const auto last = hn::Set(d, kLanes - 1);
+  auto earlier = hn::Zero(d);
+  for (size_t i = 0; i < size; i += kLanes) {
+    auto sums = hn::LoadU(d, out + i);
+    for (uint32_t back = 1; back < kLanes; back *= 2) {
+      const auto from = hn::IndicesFromVec(d, (lane - hn::Set(d, back)) & last);
+      sums += hn::IfThenZeroElse(hn::FirstN(d, back), hn::TableLookupLanes(sums, from));
+    }
+    hn::StoreU(((earlier + sums) & hn::Set(d, mask)) + hn::Set(d, coding.base), d, out + i);
+    earlier += hn::TableLookupLanes(sums, hn::IndicesFromVec(d, last));
+  }
+#else
+  uint32_t sum = 0;
+  for (size_t i = 0; i < size; ++i) out[i] = coding.base + ((sum += out[i]) & mask);
+#endif
+}
+
+void decode_numbers(const Column& column, uint32_t* out) {
+  const Coding coding = column.coding;
+  if (coding.width == 0) return void(std::fill_n(out, kBlockCells, coding.base));
+  const bool steps = coding.style == Style::kSteps;
+  tensor::unpack(column.packed, {steps ? 0 : coding.base, coding.low}, column.size, out);
+  if (coding.patches != 0) add_patches(column, out);
+  if (steps) add_up_steps(coding, column.size, out);
+}
+
+void decode_counts(const Column& column, double* out) {
+  if (column.coding.style == Style::kDoubles) {
+    return void(std::memcpy(out, column.packed, column.size * sizeof *out));
+  }
+  alignas(64) Numbers whole;
+  decode_numbers(column, whole.data());
+  for (size_t i = 0; i < column.size; ++i) out[i] = whole[i];
+}
+
+Marks equal_to(const Column& column, uint32_t number) {
+  alignas(64) Numbers numbers;
+  decode_numbers(column, numbers.data());
+  const Tag d;
+  Marks marks;
+  for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
+    mark(marks, i, hn::Eq(hn::LoadU(d, &numbers[i]), hn::Set(d, number)));
+  }
+  marks &= Marks::first(column.size);
+  return marks;
+}
+
+}  // namespace tidecp::tensor::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tidecp::tensor {
+
+HWY_EXPORT(encode_numbers);
+HWY_EXPORT(decode_numbers);
+HWY_EXPORT(decode_counts);
+HWY_EXPORT(equal_to);
+
+Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* packed) {
+  return HWY_DYNAMIC_DISPATCH(encode_numbers)(numbers, style, packed);
+}
+
+Coding encode_doubles(std::span<const double> counts, uint8_t* packed) {
+  std::memcpy(packed, counts.data(), counts.size_bytes());
+  return {.style = Style::kDoubles, .low = 64};
+}
+
+void Column::numbers(uint32_t* out) const { HWY_DYNAMIC_DISPATCH(decode_numbers)(*this, out); }
+
+void Column::counts(double* out) const { HWY_DYNAMIC_DISPATCH(decode_counts)(*this, out); }
+
+Marks Column::equal_to(uint32_t number) const {
+  return HWY_DYNAMIC_DISPATCH(equal_to)(*this, number);
+}
+
+uint32_t Column::number(size_t i) const {
+  if (coding.style == Style::kSteps) {
+    std::array<uint32_t, kBlockCells> all;
+    numbers(all.data());
+    return all[i];
+  }
+  const uint32_t low = unpack_one(packed, {coding.base, coding.low}, i);
+  if (coding.patches == 0) return low;
+  Marks marks = patched();
+  const uint32_t is_patched = marks.words[i / 64] >> i % 64 & 1;
+  marks &= Marks::first(i);
+  return low + (is_patched * unpack_one(patches(), {0, coding.high}, marks.count()) << coding.low);
+}
+
+double Column::count(size_t i) const {
+  if (coding.style != Style::kDoubles) return number(i);
+  double count = 0;
+  std::memcpy(&count, packed + i * sizeof count, sizeof count);
+  return count;
+}
+
+void write_column(wire::Writer& writer, const Column& column) {
+  const Coding coding = column.coding;
+  writer.put(coding.base);
+  writer.put(static_cast<uint8_t>(coding.width << 2 | static_cast<int>(coding.style)));
+  if (coding.style == Style::kPatched || coding.style == Style::kSteps) {
+    writer.put(std::array{coding.low, coding.high});
+  }
+  writer.raw(column.packed, coding.bytes(column.size));
+}
+
+Column read_column(wire::Reader& reader, size_t size, uint8_t* room) {
+  Column column{{.base = reader.get<uint32_t>()}, room, size};
+  Coding& coding = column.coding;
+  const auto form = reader.get<uint8_t>();
+  coding.low = coding.width = form >> 2;
+  coding.style = static_cast<Style>(form & 3);
+  if (coding.style == Style::kPatched || coding.style == Style::kSteps) {
+    coding.low = reader.get<uint8_t>();
+    coding.high = reader.get<uint8_t>();
+  }
+  if (coding.width > 32 || coding.low + coding.high > coding.width) {
+    throw Error(Code::kCorrupt, "a column is too wide");
+  }
+  if (coding.style == Style::kDoubles) coding.low = 64;
+  const auto copy = [&](size_t bytes) {
+    room += reader.raw(bytes).copy(reinterpret_cast<char*>(room), bytes);
+  };
+  copy(packed_bytes(size, coding.low));
+  if (coding.high == 0) return column;
+  copy(sizeof(Marks));
+  coding.patches = column.patched().count();
+  copy(packed_bytes(coding.patches, coding.high));
+  return column;
+}
+
+}  // namespace tidecp::tensor
+#endif

@@ -1,0 +1,115 @@
+// Each step of a lookup would miss the cache, so all cells take a step before any takes the next.
+
+#include "tensor/lookup.h"
+
+#include "tensor/hashing.h"
+#include "tensor/loops.h"
+
+namespace tidecp::tensor {
+
+class Lookup {
+ public:
+  explicit Lookup(Table& table)
+      : table_(table),
+        hashes_(table.size()),
+        bits_(table.size()),
+        found_(table.size()),
+        likely_(table.size()),
+        blocks_(table.size()) {
+    std::array<const Index*, kMaxModes> columns{};
+    for (int mode = 0; mode < table.modes; ++mode) columns[mode] = table.index[mode].data();
+    hash_cells(slice(columns, 0, table.modes), hashes_);
+    std::ranges::transform(hashes_, bits_.begin(), Run::filter_bits);
+    std::ranges::fill(found_, 0);
+  }
+
+  // Runs must come newest first.
+  void search(const Run& run) {
+    constexpr size_t kAhead = 6;
+    const size_t count = sift(run);
+    place(run, count);
+    for (size_t i = 0; i < count + kAhead; ++i) {
+      if (i < count) run.prefetch(blocks_[i]);
+      if (i >= kAhead) search(run, blocks_[i - kAhead], likely_[i - kAhead]);
+    }
+  }
+
+ private:
+  // Lists in `likely_` the rows that the run may have, and returns how many.
+  size_t sift(const Run& run) {
+    constexpr size_t kAhead = 24;
+    size_t first = 0;
+    size_t end = table_.size();
+    if (run.kind().is_tight()) {  // It may be one segment of many.
+      Tuple past = run.last_cell();
+      ++past.back();
+      first = table_.lower_bound(run.first_cell(), first, end);
+      end = table_.lower_bound(past, first, end);
+    }
+    const uint64_t* const hashes = hashes_.data();
+    const uint64_t* const bits = bits_.data();
+    const uint8_t* const found = found_.data();
+    const uint64_t* const filter = run.filter_.data();
+    uint32_t* const likely = likely_.data();
+    size_t count = 0;
+    for (size_t row = first; row < end; ++row) {
+      uint64_t lacking = found[row];
+      if (!run.filter_.empty()) {
+        __builtin_prefetch(filter + run.filter_word(hashes[std::min(row + kAhead, end - 1)]));
+        lacking |= bits[row] & ~filter[run.filter_word(hashes[row])];
+      }
+      likely[count] = row;
+      count += lacking == 0;
+    }
+    return count;
+  }
+
+  // Finds the block of each likely row. They ascend, so each lies about a stride after the last.
+  void place(const Run& run, size_t count) {
+    const size_t stride = 2 * run.blocks() / (count + 1) + 1;
+    size_t first = 0;
+    for (size_t i = 0; i < count; ++i) {
+      const Tuple cell = table_.cell(likely_[i]);
+      const auto start = [&](size_t block) { return run.starts_[block].head; };
+      while (first + stride < run.blocks() && start(first + stride) < head(cell)) first += stride;
+      size_t end = std::min(first + stride, run.blocks());
+      if (end < run.blocks() && start(end) == head(cell)) end = run.blocks();
+      blocks_[i] = run.block_of(cell, first, end);
+    }
+  }
+
+  // The second mode rules out most of a block's cells, and usually all but one.
+  void search(const Run& run, size_t block, size_t row) {
+    const Run::Columns columns = run.columns(block);
+    Marks marks = columns.index[1].equal_to(table_.index[1][row]);
+    for (int mode = 0; mode < table_.modes && !marks.empty(); mode += mode == 0 ? 2 : 1) {
+      const Column& column = columns.index[mode];
+      const Index wanted = table_.index[mode][row];
+      if (column.coding.width == 0) {
+        if (column.coding.base != wanted) return;
+      } else if (marks.is_single()) {
+        if (column.number(marks.lowest()) != wanted) return;
+      } else {
+        marks &= column.equal_to(wanted);
+      }
+    }
+    if (marks.empty()) return;
+    table_.before[row] = columns.after.count(marks.lowest());
+    found_[row] = 1;
+  }
+
+  Table& table_;
+  Buffer<uint64_t> hashes_;  // These three go by row.
+  Buffer<uint64_t> bits_;
+  Buffer<uint8_t> found_;
+  Buffer<uint32_t> likely_;
+  Buffer<uint32_t> blocks_;  // Of each likely row.
+};
+
+void look_up(std::span<const RunPointer> runs, Table& table) {
+  if (runs.empty()) return;
+  Lookup lookup(table);
+  for (size_t i = runs.size(); i-- > 0;) lookup.search(*runs[i]);
+}
+
+}  // namespace tidecp::tensor

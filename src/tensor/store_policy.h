@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+namespace tidecp::tensor {
+
+// See journal/cell-storage.md for what was measured.
+struct StorePolicy {
+  // A time bin with this many cells in a tile gets a slab of its own.
+  size_t least_slab_cells = 8192;
+
+  // A slab of several bins is divided into slabs of at least this share of the tile. So a round
+  // that names thousands of bins makes only some dozens of runs in a tile.
+  double least_divided_share = 1.0 / 32;
+
+  // A slab is busy in a round that gives it this share of what the tile's busiest gets. It is quiet
+  // after so many of the tile's rounds in which it was not.
+  double busy_share = 1.0 / 8;
+  size_t quiet_rounds = 8;
+
+  // Young runs are merged into the base when they have this share of its pieces. Tiles fill at the
+  // same rate, so each scales the first by a factor of its own, or all would merge at once.
+  double busy_young_share = 0.5;
+  double quiet_young_share = 1.0 / 8;
+  double stagger = 0.3;
+
+  // A young run is merged with the later ones when they are this many times its size.
+  double tier_ratio = 5;
+
+  // A run, and a merge into a base, cost about as much as this many pieces, however small they are.
+  size_t least_run_pieces = 64;
+  size_t least_base_pieces = 1024;
+
+  // Threads make the segments of a large base side by side.
+  size_t segment_pieces = size_t{1} << 20;
+};
+
+inline constexpr StorePolicy kStorePolicy;
+
+constexpr size_t least_divided_cells(size_t tile_cells) {
+  return std::max<size_t>(kStorePolicy.least_slab_cells,
+                          kStorePolicy.least_divided_share * tile_cells);
+}
+
+}  // namespace tidecp::tensor

@@ -1,0 +1,122 @@
+// How cells enter a tile, and leave it when they expire.
+
+#include "tensor/digest.h"
+#include "tensor/hashing.h"
+#include "tensor/lookup.h"
+#include "tensor/run_builder.h"
+#include "tensor/store_policy.h"
+#include "tensor/tile.h"
+
+namespace tidecp::tensor {
+namespace {
+
+// The first slab that does not end before this time.
+size_t slab_from(std::span<const SlabPointer> slabs, Key time) {
+  const auto last = [](const SlabPointer& slab) { return slab->times.last; };
+  return std::ranges::lower_bound(slabs, time, {}, last) - slabs.begin();
+}
+
+// Makes sure that each of these times, which bring so many cells, lies in a slab. A small new bin
+// joins the slab before it if that is small too, or the one after if there is none before.
+void open_slabs(std::vector<SlabPointer>& slabs, const std::map<Key, size_t>& cells) {
+  const size_t least = kStorePolicy.least_slab_cells;
+  std::map<Key, size_t> coming;  // By the first time of a slab.
+  for (const auto& [time, count] : cells) {
+    size_t at = slab_from(slabs, time);
+    if (at == slabs.size() || !slabs[at]->times.contains(time)) {
+      const size_t near = at - (at > 0);
+      if (near < slabs.size() && count < least &&
+          slabs[near]->pieces() + coming[slabs[near]->times.first] < least) {
+        Slab wider = *slabs[near];
+        wider.join(Slab({time, time}));
+        slabs[at = near] = std::make_shared<const Slab>(std::move(wider));
+      } else {
+        slabs.insert(slabs.begin() + at, std::make_shared<const Slab>(Times{time, time}));
+      }
+    }
+    coming[slabs[at]->times.first] += count;
+  }
+}
+
+// The slabs that a table's rows lie in, and the rows of each.
+std::pair<std::vector<uint32_t>, Groups> route(std::vector<SlabPointer>& slabs, const Table& table,
+                                               const Labels& labels) {
+  Distinct times(table.index[table.modes - 1]);
+  std::map<Key, size_t> cells;
+  for (size_t i = 0; i < times.values.size(); ++i) {
+    const Key time = labels[times.values[i]];
+    const size_t at = slab_from(slabs, time);
+    if (at == slabs.size() || !slabs[at]->times.contains(time)) cells[time] = times.counts[i];
+  }
+  open_slabs(slabs, cells);
+  for (uint32_t& time : times.values) time = slab_from(slabs, labels[time]);
+  Distinct named(times.values);
+  std::ranges::copy(named.places, times.values.begin());
+  return {named.values, Groups(times.expanded(), named.values.size())};
+}
+
+}  // namespace
+
+Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
+                  const Labels& times) {
+  if (table.size() == 0) return {};
+  const auto [named, rows] = route(slabs, table, times);
+  size_t most = 0;
+  for (size_t i = 0; i < named.size(); ++i) most = std::max(most, rows[i].size());
+  rounds += how == Change::kAdd;
+
+  Runs changes;
+  Table sorted(table.modes);
+  Buffer<uint64_t> sorted_names;
+  for (size_t i = 0; i < named.size(); ++i) {
+    auto slab = std::make_shared<Slab>(*slabs[named[i]]);
+    const Buffer<uint32_t> order = sort_and_join(table, rows[i], sorted);
+    look_up(slab->runs(), sorted);
+    if (how == Change::kAdd) {
+      std::ranges::transform(sorted.before, sorted.after, sorted.after.begin(), Piece::sum);
+      if (rows[i].size() >= kStorePolicy.busy_share * most) slab->busy_at = rounds;
+    }
+    sorted_names.resize(order.size());
+    gather(names.data(), order, sorted_names.data());
+    slab->digest += digest_changes(sorted_names, sorted.before.data(), sorted.after.data());
+    if (how == Change::kAdd) sorted.drop_unchanged();
+    slab->add(changes.emplace_back(build_run(kind, sorted)));
+    slabs[named[i]] = std::move(slab);
+  }
+  return changes;
+}
+
+void Tile::set(Slab slab, std::span<const Labels> labels) {
+  const size_t at = slab_from(slabs, slab.times.first);
+  const bool is_new = at == slabs.size() || !slabs[at]->times.meets(slab.times);
+  if (is_new && slab.pieces() >= kStorePolicy.least_slab_cells) {
+    slab.busy_at = rounds;
+    slabs.insert(slabs.begin() + at, std::make_shared<const Slab>(std::move(slab)));
+    return;
+  }
+  // Each table becomes a run that the next must search, so they are few.
+  constexpr size_t kMostTables = 8;
+  constexpr size_t kLeastBlocks = 512;
+  for (const RunPointer& run : slab.runs()) {
+    const Run::Kind kind = run->kind().as(Run::Role::kYoung, run->kind().stamp);
+    const auto set_table = [&](const Table& table) {
+      change(Change::kSet, table, names_of(table, labels), kind, labels.back());
+    };
+    run->for_each_table(set_table, std::max(kLeastBlocks, run->blocks() / kMostTables));
+  }
+}
+
+void Tile::drop_before(Key first_kept, std::span<const Labels> labels) {
+  slabs.erase(slabs.begin(), slabs.begin() + slab_from(slabs, first_kept));
+  if (slabs.empty() || slabs[0]->times.first >= first_kept) return;
+  const Slab& slab = *slabs[0];
+  const std::map<Key, int64_t> by_time = slab.nonzeros_by_time(labels.back());
+  const auto first = by_time.lower_bound(first_kept);
+  if (first == by_time.end()) return replace(0, {});
+  const Times kept{first->first, by_time.rbegin()->first};
+  std::vector<Slab> left = slabs_by_time(slab.runs(), {&kept, 1}, labels);
+  left.at(0).busy_at = slab.busy_at;
+  replace(0, std::move(left));
+}
+
+}  // namespace tidecp::tensor
