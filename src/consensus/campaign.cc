@@ -106,7 +106,7 @@ void Campaign::ask() {
     if (voting_) {
       replica_.send(member.id, VoteRequest{replica_.term, last});
     } else {
-      replica_.send(member.id, Canvass{id_, last, replica_.shortfall});
+      replica_.send(member.id, Canvass{id_, last, replica_.shortfall, replica_.abdicated});
     }
   }
 }

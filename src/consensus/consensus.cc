@@ -121,6 +121,12 @@ void Consensus::resign() {
   driver_->wake();
 }
 
+void Consensus::abdicate(std::span<const NodeId> heirs) {
+  if (std::ranges::any_of(heirs, [this](NodeId heir) { return driver_->raft().abdicate(heir); })) {
+    driver_->wake();
+  }
+}
+
 void Consensus::set_reluctant(bool reluctant) { driver_->raft().set_reluctant(reluctant); }
 
 Duration Consensus::silence(NodeId node) const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "consensus/options.h"
 #include "consensus/quorum.h"
@@ -69,6 +70,9 @@ class Consensus {
 
   // On the leader: steps down. It may be elected again.
   void resign();
+
+  // On the leader: hands over to the first of `heirs` that has the whole log, if any has.
+  void abdicate(std::span<const NodeId> heirs);
 
   // A reluctant node stands for election only once the others have had time to.
   void set_reluctant(bool reluctant);

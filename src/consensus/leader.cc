@@ -160,6 +160,13 @@ Duration Leader::silence(NodeId node) const {
   return replica_.now - (found == peers_.end() ? elected_at_ : found->second.heard);
 }
 
+bool Leader::could_hand_over_to(NodeId node) const {
+  const Index last = replica_.log.last().index;
+  return established() && replica_.commit == last && node != replica_.self &&
+         is_voter(replica_.log.members(), node) && is_caught_up(node) &&
+         peers_.at(node).durable == last && silence(node) < timing_.resend();
+}
+
 bool Leader::is_caught_up(NodeId node) const {
   const auto found = peers_.find(node);
   const Member* member = find_member(replica_.log.members(), node);

@@ -30,6 +30,9 @@ class Leader {
   Duration silence(NodeId node) const;
   bool is_caught_up(NodeId node) const;
 
+  // Whether it could be elected now, and no proposal would be left in doubt.
+  bool could_hand_over_to(NodeId node) const;
+
  private:
   // What the latest boot of a member has told this leader.
   struct Peer {

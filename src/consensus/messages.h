@@ -15,6 +15,7 @@ struct Canvass {
   uint64_t campaign = 0;
   EntryId last;
   std::optional<Shortfall> shortfall;  // Of the last canvass, so that any node can explain a wait.
+  Term abdicated = 0;                  // The leader of this term is known to have given up.
 };
 
 struct Opinion {
@@ -111,8 +112,16 @@ struct ReadReply {
   Index index = 0;
 };
 
-using Message =
-    std::variant<Canvass, Opinion, VoteRequest, Vote, Append, Install, Ack, ReadRequest, ReadReply>;
+// The leader has stepped down, and the receiver has its whole log. It should stand at once.
+struct Abdication {
+  static constexpr net::MessageKind kKind = 47;
+  static constexpr Lane kLane = Lane::kControl;
+
+  Term term = 0;
+};
+
+using Message = std::variant<Canvass, Opinion, VoteRequest, Vote, Append, Install, Ack, ReadRequest,
+                             ReadReply, Abdication>;
 
 struct Envelope {
   NodeId to = 0;

@@ -91,6 +91,13 @@ void Raft::set_mandate(std::optional<Mandate> mandate) {
   stand_back();
 }
 
+bool Raft::abdicate(NodeId heir) {
+  if (!leading() || !leading()->could_hand_over_to(heir)) return false;
+  replica_.send(heir, Abdication{replica_.term});
+  stand_back();
+  return true;
+}
+
 std::optional<NodeId> Raft::leader() const {
   if (std::holds_alternative<Leader>(role_)) return replica_.self;
   const auto* follower = std::get_if<Follower>(&role_);
@@ -99,6 +106,7 @@ std::optional<NodeId> Raft::leader() const {
 }
 
 void Raft::handle(NodeId from, const Canvass& canvass) {
+  note_abdication(canvass.abdicated);
   const EntryId last = replica_.log.last();
   note_stranger(from, canvass.last);
   const bool willing = !leader() && canvass.last >= std::max(last, strangers_last_);
@@ -158,6 +166,19 @@ void Raft::handle(NodeId from, const ReadRequest& request) {
 
 void Raft::handle(NodeId /*from*/, const ReadReply& reply) { barriers_.receive(reply); }
 
+// The election is an ordinary one. It only need not wait for the old leader to be missed.
+void Raft::handle(NodeId /*from*/, const Abdication& abdication) {
+  if (note_abdication(abdication.term)) role_.emplace<Campaign>(replica_);
+}
+
+// Returns whether that ended this node's following.
+bool Raft::note_abdication(Term term) {
+  if (term != replica_.term || !std::holds_alternative<Follower>(role_)) return false;
+  replica_.abdicated = term;
+  stand_back();
+  return true;
+}
+
 void Raft::observe(Term term) {
   if (term <= replica_.term) return;
   replica_.term = term;
@@ -169,6 +190,7 @@ Follower* Raft::follow(NodeId from, Term term) {
     replica_.send(from, Vote{.term = replica_.term});  // Deposes the sender.
     return nullptr;
   }
+  if (term == replica_.abdicated) return nullptr;  // The message was overtaken.
   observe(term);
   if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
   leader_heard_ = replica_.now;

@@ -50,6 +50,9 @@ class Raft {
     if (leading()) stand_back();
   }
 
+  // If this node leads and `heir` could take over now, steps down in its favour.
+  bool abdicate(NodeId heir);
+
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
 
   // With a mandate this node stands at once, and until it leads or follows.
@@ -70,9 +73,11 @@ class Raft {
   void handle(NodeId from, const Ack& ack);
   void handle(NodeId from, const ReadRequest& request);
   void handle(NodeId from, const ReadReply& reply);
+  void handle(NodeId from, const Abdication& abdication);
 
   Soundness soundness_to_write() const;
   void observe(Term term);
+  bool note_abdication(Term term);
   Follower* follow(NodeId from, Term term);
   void note_stranger(NodeId node, EntryId last);
   void stand_back();

@@ -49,6 +49,7 @@ struct Replica {
   Time listen_until;
 
   std::optional<Mandate> mandate;      // For this node's campaigns.
+  Term abdicated = 0;                  // The newest term whose leader is known to have given up.
   std::optional<Shortfall> shortfall;  // Of the latest canvass that found no quorum to ask.
 
   Time now;

@@ -41,8 +41,8 @@ class Conductor {
   void note_failed_checkpoint();
   void note_failed_survey() { surveys_.note_failure(); }
 
-  // The workers that should own tiles.
-  std::vector<NodeId> hosts() const { return rebalances_.hosts(); }
+  // Of the rebalance that the last step started.
+  const Aim& aim() const { return rebalances_.aim(); }
 
   // Publishes the staged share if the gate is open and it covers the last admission. Returns only
   // once the outcome is known, because rows must never be staged again under a published name.

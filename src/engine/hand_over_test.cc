@@ -55,7 +55,8 @@ class Member {
 
   Rebalanced plan(std::span<const NodeId> hosts) const {
     const partition::Limits limits{static_cast<double>(counts_.size()) / 20, 1e9};
-    return rebalance(team_, {.rebalance_cells = 1000}, limits, hosts, share);
+    return rebalance(team_, {.rebalance_cells = 1000}, limits, {{hosts.begin(), hosts.end()}, 1000},
+                     share);
   }
 
   void expect_its_part() const {

@@ -112,7 +112,7 @@ uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
 }
 
 Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
-                     std::span<const NodeId> hosts, Share share) {
+                     const Aim& aim, Share share) {
   const NodeId self = team.members()[team.seat()];
   const uint64_t budget = options.rebalance_cells;
   const auto survey = [&](const TileLoads& mine) {
@@ -134,8 +134,8 @@ Rebalanced rebalance(Team& team, const Options& options, const partition::Limits
   }
 
   const partition::Edits moves =
-      team.agree(team.is_root() ? partition::rebalance(*share.placement, loads, hosts,
-                                                       options.strategy, budget)
+      team.agree(team.is_root() ? partition::rebalance(*share.placement, loads, aim.hosts,
+                                                       options.strategy, aim.move_cells)
                                 : partition::Edits());
   if (moves.empty()) return {std::move(share), !reshapes.empty()};
   share.placement = Shared(share.placement->edited(moves));

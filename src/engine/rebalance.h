@@ -20,6 +20,12 @@ TileLoads in_tile_order(const partition::Placement& placement,
 // bytes sent.
 uint64_t spread(Team& team, const partition::Edits& edits, Share& share);
 
+// What the root wants of one rebalance.
+struct Aim {
+  std::vector<NodeId> hosts;  // The nodes that should own tiles.
+  uint64_t move_cells = 0;    // The most that one should send or receive, unless that is one tile.
+};
+
 struct Rebalanced {
   Share share;
   bool changed = false;
@@ -27,9 +33,8 @@ struct Rebalanced {
 };
 
 // Collective. One bounded step towards balance: it splits the tiles that are over `limits`, and
-// moves some, but leaves their rows to HandOver. `hosts` are the nodes that should own tiles; only
-// the root's matter.
+// moves some, but leaves their rows to HandOver. Only the root's `aim` matters.
 Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
-                     std::span<const NodeId> hosts, Share share);
+                     const Aim& aim, Share share);
 
 }  // namespace tidecp::engine

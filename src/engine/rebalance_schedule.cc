@@ -12,6 +12,18 @@ constexpr uint64_t kMostRoundsMissed = 4;
 // A host with less than this share of the mean is still being filled.
 constexpr double kFilled = 0.75;
 
+// Emptying or filling a node takes this many steps, however large it is. A slow one is emptied more
+// gently, so that it still has most of its tiles if it soon recovers.
+constexpr double kStepsToEmpty = 8;
+constexpr double kStepsToShed = 16;
+constexpr Duration kShedRest = 2s;
+
+double mean_stored(std::span<const Tally> tallies) {
+  double mean = 0;
+  for (const Tally& tally : tallies) mean += tally.load.stored / tallies.size();
+  return mean;
+}
+
 size_t count_tiles(std::span<const Tally> tallies) {
   size_t tiles = 0;
   for (const Tally& tally : tallies) tiles += tally.tiles;
@@ -24,7 +36,7 @@ std::optional<partition::Limits> RebalanceSchedule::take_start(std::span<const T
   const auto limits = running_ ? std::nullopt : wanted(tallies);
   if (!limits) return std::nullopt;
   running_ = settled_ = true;
-  settled_hosts_ = hosts().size();
+  aim_ = {hosts(), move_cells(tallies)};
   missed_ = 0;
   started_at_ = attempt_.env().now();
   return limits;
@@ -37,7 +49,7 @@ bool RebalanceSchedule::must_finish(bool done) const {
 std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {
   if (tallies.empty() || attempt_.env().now() < next_) return std::nullopt;
   const std::vector<NodeId> staying = hosts();
-  if (settled_ && staying.size() == settled_hosts_) return std::nullopt;
+  if (settled_ && staying == aim_.hosts) return std::nullopt;
 
   partition::Load total;
   partition::Load largest;
@@ -76,8 +88,7 @@ partition::Edits RebalanceSchedule::spread_for(const Share& share, ledger::Strip
 // Beside an empty host all others look overloaded. They would hand it sources that have long been
 // heavy, with all their cells, while the round waits.
 std::vector<NodeId> RebalanceSchedule::filled_hosts(std::span<const Tally> tallies) const {
-  double mean = 0;
-  for (const Tally& tally : tallies) mean += tally.load.stored / tallies.size();
+  const double mean = mean_stored(tallies);
   std::vector<NodeId> filled = hosts();
   for (size_t seat = 0; seat < tallies.size() && filled.size() > 1; ++seat) {
     if (tallies[seat].load.stored < kFilled * mean) std::erase(filled, (*attempt_.workers)[seat]);
@@ -94,6 +105,7 @@ void RebalanceSchedule::note_spread(Duration took) {
 void RebalanceSchedule::note_finish(bool changed, Duration hand_over_took) {
   const Time now = attempt_.env().now();
   next_ = now + (changed ? 2 * hand_over_took : 1s + 2 * (now - started_at_));
+  if (is_only_shedding()) next_ = std::max(next_, now + kShedRest);
   running_ = false;
   continuing_ = changed;
   settled_ &= !changed;
@@ -103,11 +115,28 @@ void RebalanceSchedule::note_tiles(std::span<const Tally> tallies) {
   tiles_ = count_tiles(tallies);
 }
 
+uint64_t RebalanceSchedule::move_cells(std::span<const Tally> tallies) const {
+  const double mean = mean_stored(tallies);
+  if (is_only_shedding()) return mean / kStepsToShed;
+  const bool all_filled = filled_hosts(tallies).size() == tallies.size();
+  return std::max<uint64_t>(attempt_.site.options.rebalance_cells,
+                            all_filled ? 0 : mean / kStepsToEmpty);
+}
+
+bool RebalanceSchedule::is_only_shedding() const {
+  const auto any_is = [this](ledger::Relief relief) {
+    return std::ranges::any_of(
+        *attempt_.workers, [&](NodeId node) { return attempt_.state().relief_of(node) == relief; });
+  };
+  return any_is(ledger::Relief::kSlow) && !any_is(ledger::Relief::kStopping);
+}
+
 std::vector<NodeId> RebalanceSchedule::hosts() const {
   std::vector<NodeId> staying;
   std::ranges::copy_if(*attempt_.workers, std::back_inserter(staying), [&](NodeId node) {
     const ledger::Member* member = attempt_.state().roster.find(node);
-    return member != nullptr && !member->leaving;
+    return member != nullptr && !member->leaving &&
+           attempt_.state().relief_of(node) == ledger::Relief::kNone;
   });
   return staying.empty() ? *attempt_.workers : staying;
 }

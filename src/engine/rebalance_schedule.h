@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/rebalance.h"
 #include "engine/step.h"
 
 namespace tidecp::engine {
@@ -26,10 +27,13 @@ class RebalanceSchedule {
   void note_finish(bool changed, Duration hand_over_took);
   void note_tiles(std::span<const Tally> tallies);  // After that step.
 
-  // The workers that should own tiles.
-  std::vector<NodeId> hosts() const;
+  const Aim& aim() const { return aim_; }  // Of the last that started.
 
  private:
+  // The workers that should own tiles.
+  std::vector<NodeId> hosts() const;
+  bool is_only_shedding() const;
+  uint64_t move_cells(std::span<const Tally> tallies) const;
   std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;
   std::vector<NodeId> filled_hosts(std::span<const Tally> tallies) const;
 
@@ -42,7 +46,7 @@ class RebalanceSchedule {
   size_t tiles_ = 0;         // After the last rebalance.
   bool continuing_ = false;  // The last rebalance ran out of budget, or may have.
   bool settled_ = false;  // The last rebalance found nothing to do, and nothing has changed since.
-  size_t settled_hosts_ = 0;
+  Aim aim_;
 };
 
 }  // namespace tidecp::engine

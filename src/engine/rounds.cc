@@ -208,9 +208,9 @@ void Rounds::flush() {
 void Rounds::start_rebalance(const partition::Limits& limits) {
   hand_over_.emplace(share_);
   env_.locked([&] {
-    auto job = [limits, hosts = conductor_.hosts(), share = share_](const Attempt& attempt,
-                                                                    Team& team) mutable {
-      return rebalance(team, attempt.site.options, limits, hosts, std::move(share));
+    auto job = [limits, aim = conductor_.aim(), share = share_](const Attempt& attempt,
+                                                                Team& team) mutable {
+      return rebalance(team, attempt.site.options, limits, aim, std::move(share));
     };
     rebalance_.emplace(attempt_, ++jobs_started_, std::move(job));
   });

@@ -110,6 +110,7 @@ std::string Census::state_of(NodeId node, const ledger::Member& member) const {
   const auto answer = answers_.find(node);
   if (answer == answers_.end()) return "down";
   if (member.leaving) return "leaving";
+  if (state.is_stopping(node) && answer->second.boot == member.boot) return "stopping";
   if (answer->second.boot != member.boot || !member.audited || !member.voter ||
       member.booted_at > state.attempt) {
     return "joining";

@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include "node/departure.h"
+
 namespace tidecp::node {
 namespace {
 
@@ -63,6 +65,7 @@ void Node::start() {
   membership_.start();
   presence_.start();
   reads_.start();
+  copies_.start();
 }
 
 // The leader gives up on a silent node first, so that its loss blames nobody else. A team's pings
@@ -108,6 +111,8 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
   packed(made.first.entries.size());
   return locked(env_, [&] {
     await_quorum();
+    if (presence_.is_stopping())
+      throw Error(Code::kUnavailable, "this node is stopping: use another");
     if (presence_.is_sidelined()) {
       throw Error(Code::kUnavailable, "this node is losing packets: use another");
     }
@@ -177,9 +182,14 @@ serve::NodeMetrics Node::metrics() {
   return locked(env_, [this] { return census_.metrics(); });
 }
 
+void Node::hand_over() {
+  env_.locked([this] { node::hand_over(site_, presence_, copies_); });
+}
+
 bool Node::is_ready() {
   return locked(env_, [this] {
-    return presence_.has_arrived() && ledger_.consensus().leader() && ledger_.state().attempt != 0;
+    return presence_.has_arrived() && !presence_.is_stopping() && ledger_.consensus().leader() &&
+           ledger_.state().attempt != 0;
   });
 }
 

@@ -4,6 +4,7 @@
 #include "cluster/leader/membership.h"
 #include "cluster/leader/supervisor.h"
 #include "node/census.h"
+#include "node/copies.h"
 #include "node/presence.h"
 #include "node/reads.h"
 
@@ -32,6 +33,9 @@ class Node final : public serve::Service {
   std::optional<consensus::Shortfall> resume(bool only_copies) override;
   NodeId add_node(const std::string& address, std::optional<NodeId> replaces) override;
   void remove_node(NodeId id) override;
+
+  // Returns once the process may end at no cost to the others, or waiting would not help.
+  void hand_over();
 
   // For callers that keep no account of memory.
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries) {
@@ -69,6 +73,7 @@ class Node final : public serve::Service {
 
   MemoryWatch memory_;
   Presence presence_;
+  Copies copies_{site_};
   Census census_;
   Reads reads_;
 };

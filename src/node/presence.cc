@@ -98,7 +98,7 @@ void Presence::report_forever() {
     const auto before = urgent();
     look_into_failure();
     const leader::Report report = compose_report();
-    consensus.set_reluctant(report.loss >= leader::kSomeLoss || report.worse_linked);
+    consensus.set_reluctant(stopping_ || report.loss >= leader::kSomeLoss || report.worse_linked);
     if (const auto leader = consensus.leader()) site_.rpc.send(*leader, report);
     site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
   }

@@ -21,6 +21,10 @@ class Presence {
   // Whether it loses so many packets that it was given no tiles.
   bool is_sidelined() const;
 
+  // From now on it takes no batches, and stands for election only if no other does.
+  void begin_to_stop() { stopping_ = true; }
+  bool is_stopping() const { return stopping_; }
+
   bool has_stalled_link() const { return !prober_.stalled().empty(); }
 
  private:
@@ -40,6 +44,7 @@ class Presence {
   leader::Prober prober_;
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
+  bool stopping_ = false;
   Time refreshing_until_;
 };
 

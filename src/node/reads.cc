@@ -9,6 +9,7 @@
 namespace tidecp::node {
 namespace {
 
+constexpr Duration kStartPatience = 2s;
 constexpr Duration kPeerPatience = 3s;
 
 struct AskStaleness {
@@ -81,8 +82,12 @@ void Reads::archive_forever() {
 }
 
 std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
-  if (!site_.ledger.consensus().caught_up()) {
-    throw site_.ledger.consensus().unavailable("this node has not caught up with the cluster");
+  // A node that has just started catches up in a moment, unless the cluster awaits something.
+  const consensus::Consensus& consensus = site_.ledger.consensus();
+  site_.ledger.wait_until(site_.rpc.env().now() + kStartPatience,
+                          [&] { return consensus.caught_up() || !consensus.obstacle().empty(); });
+  if (!consensus.caught_up()) {
+    throw consensus.unavailable("this node has not caught up with the cluster");
   }
   if (!query.allow_stale) {
     site_.ledger.refuse_if_removed();

@@ -48,7 +48,12 @@ awaitable<bool> Connection::serve_one() {
     if (plan.done && message.status() != 0) plan.done();
   };
   std::optional<Quota::Lease> memory;
+  bool has_begun = false;
+  const absl::Cleanup uncount = [&] { workers_.requests -= has_begun ? 1 : 0; };
   try {
+    co_await read_header(message);
+    has_begun = true;
+    ++workers_.requests;
     co_await answer(message, plan, memory);
   } catch (...) {
     Bytes().swap(message.body());
@@ -65,7 +70,6 @@ awaitable<bool> Connection::serve_one() {
 
 awaitable<void> Connection::answer(Message& message, Plan& plan,
                                    std::optional<Quota::Lease>& memory) {
-  co_await read_header(message);
   router_(message, plan);
   const bool is_small_batch = plan.work == Work::kBatch && message.declared_length().value_or(
                                                                SIZE_MAX) < policy_.small_body_bytes;

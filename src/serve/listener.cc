@@ -51,6 +51,14 @@ void Listener::start(Router router) {
   });
 }
 
+void Listener::finish(Duration patience) {
+  asio::post(io_, [this] { acceptor_.close(); });
+  const Time deadline = std::chrono::steady_clock::now() + patience;
+  do {
+    std::this_thread::sleep_for(5ms);
+  } while (workers_.requests > 0 && std::chrono::steady_clock::now() < deadline);
+}
+
 awaitable<void> Listener::accept_all() {
   boost::system::error_code error;
   auto noting_error = asio::redirect_error(asio::use_awaitable, error);

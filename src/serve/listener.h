@@ -24,6 +24,9 @@ class Listener {
 
   void start(Router router);
 
+  // See Server::finish().
+  void finish(Duration patience);
+
   size_t connections() const { return connections_; }
 
  private:

@@ -45,6 +45,8 @@ class Server::Impl {
 
   void start() { listener_.start(std::bind_front(&Impl::plan, this)); }
 
+  void finish(Duration patience) { listener_.finish(patience); }
+
   uint16_t port() const { return listener_.endpoint().port(); }
 
  private:
@@ -92,6 +94,8 @@ Server::Server(Service& service, const Options& options)
 Server::~Server() = default;
 
 void Server::start() { impl_->start(); }
+
+void Server::finish(Duration patience) { impl_->finish(patience); }
 
 uint16_t Server::port() const { return impl_->port(); }
 

@@ -31,6 +31,9 @@ class Server {
   // Begins to answer, and returns at once.
   void start();
 
+  // Takes no new connections, and waits up to `patience` for the requests that are under way.
+  void finish(Duration patience);
+
   uint16_t port() const;
 
  private:

@@ -169,7 +169,7 @@ struct NodeStatus {
   std::string url;
   std::string address;  // For peers.
   bool up = false;
-  std::string state;  // "up", "down", "joining", "repairing", "slow" or "leaving".
+  std::string state;  // "up", "down", "joining", "repairing", "slow", "stopping" or "leaving".
   NodeMetrics metrics;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 
@@ -26,6 +27,9 @@ class Workers {
   awaitable<void> run(Work work, std::function<void()> job);
 
   void for_each_quota(absl::FunctionRef<void(Quota&)> visit);
+
+  // From their routing to the end of their replies. Any thread may read it.
+  std::atomic<size_t> requests = 0;
 
  private:
   Quota header_memory_;

@@ -28,11 +28,28 @@ void Holder::stage(Version version, uint64_t attempt, factors::Rows rows,
   Stage stage{{version, attempt, rpc_.self()}, next_serial_++};
   if (backup && !copy(stage, rows, last_copied_to(*backup), *backup, abandoned)) {
     stage.serial = next_serial_++;
-    if (!copy(stage, rows, std::nullopt, *backup, abandoned)) {
+    if (!copy(stage, rows, {}, *backup, abandoned)) {
       throw Error(Code::kUnavailable, "node {} refused a copy of version {}", *backup, version);
     }
   }
   held_[stage.share] = {std::move(rows), stage.serial, backup};
+}
+
+void Holder::copy_again(const Share& share, NodeId to, Sent& last) {
+  const Stage stage{share, held(share).serial};
+  const factors::Rows rows = rows_of(share);
+  const auto expired = [&] { return !holds(share); };
+  if (!copy(stage, rows, last, to, expired) && !copy(stage, rows, {}, to, expired)) {
+    throw Error(Code::kUnavailable, "node {} refused a copy of version {}", to, share.version);
+  }
+  last = {stage, rows};
+}
+
+std::vector<Share> Holder::shares() const {
+  std::vector<Share> shares;
+  shares.reserve(held_.size());
+  for (const auto& [share, held] : held_) shares.push_back(share);
+  return shares;
 }
 
 void Holder::keep_only(absl::FunctionRef<bool(Version, uint64_t)> wanted) {
@@ -42,8 +59,7 @@ void Holder::keep_only(absl::FunctionRef<bool(Version, uint64_t)> wanted) {
     return held.exported_until <= now && !wanted(share.version, share.attempt);
   });
   std::erase_if(arriving_, [&](const auto& entry) {
-    const Share& share = entry.second.stage.share;
-    return !wanted(share.version, share.attempt);
+    return !wanted(entry.first.version, entry.first.attempt);
   });
 }
 
@@ -59,7 +75,9 @@ void Holder::archive(absl::FunctionRef<bool(Version)> is_only_pinned,
     const factors::Rows rows = held(stage)->rows;
     auto entry = archive_.add(stage.share.owner, rows, disk_has_room());
     if (Held* still = held(stage)) {
-      *still = {.exported_until = still->exported_until, .archived = std::move(entry)};
+      *still = {.serial = stage.serial,
+                .exported_until = still->exported_until,
+                .archived = std::move(entry)};
     }
   }
 }
@@ -70,22 +88,23 @@ std::optional<factors::Rows> Holder::find(Version version, uint64_t attempt, Nod
                                                         : std::optional(found->second.rows);
 }
 
-std::optional<Stage> Holder::last_copied_to(NodeId backup) const {
-  std::optional<Stage> last;
+Holder::Sent Holder::last_copied_to(NodeId backup) const {
+  Sent last;
   for (const auto& [share, held] : held_) {
-    if (held.backup == backup && (!last || held.serial > last->serial)) last = {share, held.serial};
+    if (held.backup == backup && (!last.stage || held.serial > last.stage->serial)) {
+      last = {Stage{share, held.serial}, held.rows};
+    }
   }
   return last;
 }
 
 // Returns false if the backup lacks `base`.
-bool Holder::copy(const Stage& stage, const factors::Rows& rows, std::optional<Stage> base,
-                  NodeId backup, absl::FunctionRef<bool()> abandoned) {
-  const factors::Rows before = base ? held(*base)->rows : factors::Rows();
-  const Bytes patch = unlocked(env_, [&] { return wire::encode(rows.patch_from(before)); });
+bool Holder::copy(const Stage& stage, const factors::Rows& rows, const Sent& base, NodeId backup,
+                  absl::FunctionRef<bool()> abandoned) {
+  const Bytes patch = unlocked(env_, [&] { return wire::encode(rows.patch_from(base.rows)); });
   for (size_t offset = 0; offset < patch.size(); offset += kPieceBytes) {
     const bool last = offset + kPieceBytes >= patch.size();
-    const StagePiece piece{stage, base, offset, last, patch.substr(offset, kPieceBytes)};
+    const StagePiece piece{stage, base.stage, offset, last, patch.substr(offset, kPieceBytes)};
     if (!deliver(piece, backup, abandoned)) return false;
   }
   return true;
@@ -111,9 +130,9 @@ bool Holder::deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<b
 }
 
 void Holder::receive(const StagePiece& piece) {
-  if (held(piece.stage) != nullptr) return;
+  if (holds(piece.stage.share) && held(piece.stage.share).serial == piece.stage.serial) return;
   if (piece.base && held(*piece.base) == nullptr) throw Error(Code::kGone, "the base is not held");
-  Arriving& arriving = arriving_[piece.stage.share.owner];
+  Arriving& arriving = arriving_[piece.stage.share];
   if (piece.offset == 0 && arriving.stage != piece.stage) arriving = {.stage = piece.stage};
   if (arriving.stage == piece.stage && arriving.applying) {
     if (piece.last) throw Error(Code::kBusy, "the copy is being made");

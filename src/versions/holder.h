@@ -24,6 +24,16 @@ class Holder {
   void stage(Version version, uint64_t attempt, factors::Rows rows, std::optional<NodeId> backup,
              absl::FunctionRef<bool()> abandoned);
 
+  // The last rows of some owner that went to a node, for the next to be a patch on.
+  struct Sent {
+    std::optional<Stage> stage;
+    factors::Rows rows;
+  };
+
+  // Sends a share to its other holder, which has lost it, and updates `last`. Throws kGone if it is
+  // not held here either, and otherwise as stage() does.
+  void copy_again(const Share& share, NodeId to, Sent& last);
+
   // Drops every other version, except that one being exported stays while its pages are read.
   // Keep versions that may yet be published: a neighbour can stage one before this node does.
   // Never waits.
@@ -43,6 +53,7 @@ class Holder {
   typename Request::Reply read(const Request& request);
 
   bool holds(const Share& share) const { return held_.contains(share); }
+  std::vector<Share> shares() const;  // Ascending.
 
   // Versions held, counting own rows and copies apart.
   size_t size() const { return held_.size(); }
@@ -62,8 +73,8 @@ class Holder {
     bool applying = false;
   };
 
-  std::optional<Stage> last_copied_to(NodeId backup) const;
-  bool copy(const Stage& stage, const factors::Rows& rows, std::optional<Stage> base, NodeId backup,
+  Sent last_copied_to(NodeId backup) const;
+  bool copy(const Stage& stage, const factors::Rows& rows, const Sent& base, NodeId backup,
             absl::FunctionRef<bool()> abandoned);
   bool deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<bool()> abandoned);
   void receive(const StagePiece& piece);
@@ -72,13 +83,14 @@ class Holder {
 
   void serve_reads();
   Held& held(const Share& share);
+  factors::Rows rows_of(const Share& share);
 
   net::Rpc& rpc_;
   Env& env_;
   uint64_t next_serial_;
   Archive archive_;
   std::map<Share, Held> held_;
-  std::map<NodeId, Arriving> arriving_;  // By owner.
+  std::map<Share, Arriving> arriving_;
 };
 
 }  // namespace tidecp::versions

@@ -58,8 +58,7 @@ template <class Request>
 typename Request::Reply Holder::read(const Request& request) {
   Held& found = held(request.share);
   if (std::is_same_v<Request, ReadPage>) found.exported_until = env_.now() + kExportLease;
-  const std::shared_ptr<Archive::Entry> archived = found.archived;
-  const factors::Rows rows = archived ? archive_.load(archived) : found.rows;
+  const factors::Rows rows = rows_of(request.share);
   return unlocked(env_, [&] { return answer(rows, request); });
 }
 
@@ -74,6 +73,12 @@ void Holder::serve_reads() {
   rpc_.serve<ReadPage>(handler);
   rpc_.serve<ReadRange>(handler);
   rpc_.serve<ReadTop>(handler);
+}
+
+factors::Rows Holder::rows_of(const Share& share) {
+  const Held& found = held(share);
+  const std::shared_ptr<Archive::Entry> archived = found.archived;
+  return archived ? archive_.load(archived) : found.rows;
 }
 
 Holder::Held& Holder::held(const Share& share) {

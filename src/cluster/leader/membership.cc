@@ -24,15 +24,6 @@ bool is_feasible(const ledger::State& state, NodeId node) {
   return 2 * next.count_in(fragments::NodeSet(*state.workers)) > next.size();
 }
 
-// A node that leaves stays a worker to the end, because the log is written to workers, and must be
-// safe under the membership that still includes it.
-bool is_drained(const ledger::State& state, NodeId node) {
-  if (!state.is_worker(node) || state.latest() == nullptr) return true;
-  const partition::Placement& placement = *state.latest()->placement;
-  return std::ranges::none_of(std::views::iota(size_t{0}, placement.size()),
-                              [&](size_t tile) { return placement.owner(tile) == node; });
-}
-
 }  // namespace
 
 Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports)
@@ -111,7 +102,9 @@ void Membership::step() {
   cancelled_in_.reset();
   unready_at_ = rpc_.env().now();
   for (const auto& [node, member] : state.roster.members) {
-    if (member.leaving ? !is_drained(state, node) : member.voter) continue;
+    // A node that leaves stays a worker to the end, because the log is written to workers, and must
+    // be safe under the membership that still includes it.
+    if (member.leaving ? !state.is_drained(node) : member.voter) continue;
     if (member.leaving && !member.voter) return commit(node, std::nullopt);
     if (!is_feasible(state, node)) continue;
     ledger_.propose_as_leader(ledger_.consensus().term(), ledger::Prepare{node});

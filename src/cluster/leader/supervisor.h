@@ -1,13 +1,14 @@
 #pragma once
 
-#include "cluster/leader/choice.h"
+#include "cluster/leader/occasion.h"
 #include "cluster/leader/suspicion.h"
 #include "cluster/ledger/ledger.h"
 
 namespace tidecp::leader {
 
 // Decides from the nodes' reports who computes, and whether the cluster must refuse batches. It
-// runs on every node, and acts while that node leads.
+// runs on every node, and acts while that node leads. It keeps the clocks and writes the records.
+// The judgements are pure functions, in roll.h, choice.h, occasion.h, own_links.h and limits.h.
 class Supervisor {
  public:
   Supervisor(net::Rpc& rpc, ledger::Ledger& ledger);
@@ -19,31 +20,26 @@ class Supervisor {
   void supervise_forever();
   std::optional<ledger::Record> decide();
 
-  void explain_departures(std::span<const NodeId> staying) const;
-  bool is_heard(NodeId node, Duration within) const;
-  bool is_lost(NodeId worker) const;
-  bool is_available(NodeId node, const ledger::Member& member) const;
+  void watch_workers();
+  void watch_links();
   bool is_barred(NodeId node) const;
-  void bar_starved_workers();
   void choose();
-  bool has_stuck_worker() const;
+
   std::optional<ledger::Attempt> next_attempt();
   void weigh_accusations();
-
-  // In supervisor_links.cc.
-  void survey_if_links_are_cut();
-  bool is_borne_with(NodeId worker) const;
-  bool is_stalled(NodeId node) const;
-  bool is_cornered() const;
-  bool is_held_back_by_own_links() const;
-  void step_down();
   void bar_badly_linked_workers();
+  void explain_departures() const;
+  void step_down();
+
+  std::optional<ledger::Relieve> next_relief() const;
+  std::optional<ledger::Record> next_limit() const;
 
   net::Rpc& rpc_;
   Env& env_;
-  const NodeId self_;
   ledger::Ledger& ledger_;
+  const ledger::State& state_;
   Reports reports_;
+  const Roll roll_;
   Suspicion suspicion_;
   fragments::NodeSet starved_;
   fragments::NodeSet lossy_;

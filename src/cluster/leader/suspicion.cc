@@ -16,6 +16,12 @@ constexpr int kAccuserBlame = 2;
 constexpr double kSlowRatio = 4;
 constexpr Duration kSlowRound = 1s;
 
+// After so many slow windows in a row a node sheds tiles, and then is barred. One that keeps pace
+// only while it has few tiles would shed and be filled by turns, so it is barred as well.
+constexpr int kWindowsToShed = 2;
+constexpr int kWindowsToBar = 5;
+constexpr int kSheddingsToBar = 3;
+
 // In a large cluster a few writers route every entry, which is work and not slowness.
 constexpr uint64_t kRoutedPerApplied = 5;
 constexpr int kStallSilences = 6;
@@ -73,6 +79,11 @@ Time Suspicion::barred_until(NodeId node) const {
   return history == nodes_.end() ? Time() : history->second.barred_until;
 }
 
+bool Suspicion::should_shed(NodeId node) const {
+  const auto history = nodes_.find(node);
+  return history != nodes_.end() && history->second.slow_windows >= kWindowsToShed;
+}
+
 void Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations,
                                   Time now) {
   std::map<NodeId, int> blame;
@@ -123,14 +134,29 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
       const bool lags = reports.at(seen[i]).applied_index < committed_at_window_start_;
       const bool slow = busy[i] > kSlowRatio * usual_busy && busy[i] > rounds[i] * kSlowRound &&
                         entries[i] <= 2 * usual_entries;
-      int& windows = nodes_[seen[i]].slow_windows;
-      // A round longer than a window shows only in the window in which it ends.
-      if (lags || slow || busy[i] > 0s) windows = lags || slow ? windows + 1 : 0;
-      if (windows >= 2) bar(seen[i], "is much slower than the others", now);
+      if (lags || slow) {
+        note_slow_window(seen[i], now);
+      } else if (busy[i] > 0s || should_shed(seen[i])) {
+        // A round longer than a window shows only in the window in which it ends. But a cluster
+        // that has become idle must not go on draining the node.
+        nodes_[seen[i]].slow_windows = 0;
+      }
     }
   }
   window_start_ = now;
   committed_at_window_start_ = committed;
+}
+
+void Suspicion::note_slow_window(NodeId node, Time now) {
+  History& history = nodes_[node];
+  if (++history.slow_windows == kWindowsToShed) {
+    if (now - std::exchange(history.shed_at, now) > 10 * kMemory) history.sheddings = 0;
+    ++history.sheddings;
+  }
+  if (history.slow_windows >= kWindowsToBar ||
+      (should_shed(node) && history.sheddings >= kSheddingsToBar)) {
+    bar(node, "is much slower than the others", now);
+  }
 }
 
 // Recoveries and refreshes are uneven, so only a node that nearly alone has work counts as slow.

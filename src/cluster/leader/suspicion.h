@@ -22,6 +22,9 @@ class Suspicion {
  public:
   Time barred_until(NodeId node) const;
 
+  // A slow node first sheds tiles, which takes no new attempt. It is barred if that does not help.
+  bool should_shed(NodeId node) const;
+
   // An attempt broke with these (accuser, suspect) pairs. Either side of a bad link may be at
   // fault, so the node most often involved is barred, but only if it happens twice.
   void weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations, Time now);
@@ -46,10 +49,14 @@ class Suspicion {
     int blame = 0;
     Time blamed_at;
     int slow_windows = 0;
+    int sheddings = 0;
+    Time shed_at;
     Report at_window_start;
     int bars = 0;
     Time barred_until;
   };
+
+  void note_slow_window(NodeId node, Time now);
 
   std::map<NodeId, History> nodes_;
   std::optional<Stall> stall_;

@@ -66,15 +66,27 @@ TEST_F(SuspicionTest, ARepeatOffenderIsBarredAtOnceAndForLonger) {
 }
 
 TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {
-  pass(18, false, [](NodeId node, Report& report) {
+  pass(28, false, [](NodeId node, Report& report) {
     report.busy_time += node < 2 ? 900ms : 10ms;
     report.entries_applied += node == 0 ? 5000 : 100;
   });
   EXPECT_EQ(barred(), std::vector<NodeId>{1});
 }
 
+TEST_F(SuspicionTest, ANodeThatIsBrieflySlowShedsTilesAndIsBarredOnlyTheThirdTime) {
+  for (int time = 1; time <= 3; ++time) {
+    pass(10, false, [](NodeId, Report& report) { report.busy_time += 10ms; });
+    EXPECT_FALSE(suspicion_.should_shed(1));
+    EXPECT_TRUE(barred().empty());
+    pass(15, false,
+         [](NodeId node, Report& report) { report.busy_time += node == 1 ? 900ms : 10ms; });
+    EXPECT_EQ(suspicion_.should_shed(1), time < 3);
+  }
+  EXPECT_EQ(barred(), std::vector<NodeId>{1});
+}
+
 TEST_F(SuspicionTest, AWriterThatRoutesForManyIsNotSlow) {
-  pass(18, false, [](NodeId node, Report& report) {
+  pass(28, false, [](NodeId node, Report& report) {
     report.busy_time += node < 2 ? 900ms : 10ms;
     report.entries_applied += 100;
     report.entries_routed += node == 0 ? 3000 : node == 1 ? 500 : 0;

@@ -198,7 +198,17 @@ struct Trust {
   std::vector<std::string> remove;
 };
 
+// Why a node's tiles are moved to the others.
+enum class Relief : uint8_t { kNone, kSlow, kStopping };
+
+// Lasts for that boot at most. A node that is stopping stays so.
+struct Relieve {
+  NodeId node = 0;
+  BootId boot = 0;
+  Relief relief = Relief::kNone;
+};
+
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
-                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust>;
+                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve>;
 
 }  // namespace tidecp::ledger

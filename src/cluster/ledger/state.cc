@@ -51,6 +51,25 @@ bool State::has_room_for_pin(const std::string& name) const {
 
 bool State::is_worker(NodeId node) const { return std::ranges::binary_search(*workers, node); }
 
+Relief State::relief_of(NodeId node) const {
+  const auto found = relieved.find(node);
+  return found == relieved.end() ? Relief::kNone : found->second;
+}
+
+bool State::is_staying(NodeId node) const {
+  const Member* member = roster.find(node);
+  return member != nullptr && (is_worker(node) || member->booted_at > attempt) &&
+         !is_stopping(node);
+}
+
+size_t State::tiles_of(NodeId node) const {
+  if (latest() == nullptr) return 0;
+  const partition::Placement& placement = *latest()->placement;
+  size_t tiles = 0;
+  for (size_t tile = 0; tile < placement.size(); ++tile) tiles += placement.owner(tile) == node;
+  return tiles;
+}
+
 std::vector<fragments::ObjectId> State::inherited(NodeId node) const {
   const uint64_t booted_at = roster.members.at(node).booted_at;
   std::vector<fragments::ObjectId> objects;
@@ -98,6 +117,7 @@ void State::on(uint64_t index, const Boot& boot) {
   member.boot = boot.boot;
   member.booted_at = index;
   member.audited = false;
+  relieved.erase(boot.node);
 }
 
 void State::on(uint64_t /*index*/, const Audit& audit) {
@@ -207,6 +227,12 @@ void State::on(uint64_t /*index*/, const Trust& trust) {
   if (next.size() > findings::kPolicy.most_known_good) return;
   known_good = std::move(next);
   ++known_good_changes;
+}
+
+void State::on(uint64_t /*index*/, const Relieve& relieve) {
+  const Member* member = roster.find(relieve.node);
+  if (member == nullptr || member->boot != relieve.boot || is_stopping(relieve.node)) return;
+  relieved[relieve.node] = relieve.relief;
 }
 
 void State::publish(uint64_t index, const Publication& publication) {

@@ -42,6 +42,8 @@ struct State {
   std::set<std::string> known_good;
   uint64_t known_good_changes = 0;
 
+  std::map<NodeId, Relief> relieved;
+
   // Null before the first version.
   const Published* latest() const;
   Version latest_version() const { return versions.empty() ? 0 : versions.rbegin()->first; }
@@ -55,6 +57,16 @@ struct State {
   bool has_room_for_pin(const std::string& name) const;
 
   bool is_worker(NodeId node) const;
+
+  Relief relief_of(NodeId node) const;
+  bool is_stopping(NodeId node) const { return relief_of(node) == Relief::kStopping; }
+
+  // Whether it is a member that works or has just started, and has not been told to stop.
+  bool is_staying(NodeId node) const;
+
+  // In the latest version. A node that is no worker counts as drained, since its tiles are lost.
+  size_t tiles_of(NodeId node) const;
+  bool is_drained(NodeId node) const { return !is_worker(node) || tiles_of(node) == 0; }
 
   // The objects that a member is counted on for from before its latest boot, in catalog order.
   std::vector<fragments::ObjectId> inherited(NodeId node) const;
@@ -86,6 +98,7 @@ struct State {
   void on(uint64_t index, const Prepare& prepare);
   void on(uint64_t index, const Retain& retain);
   void on(uint64_t index, const Skip& skip);
+  void on(uint64_t index, const Relieve& relieve);
 
   void publish(uint64_t index, const Publication& publication);
   void admit(const Offer& offer);

@@ -27,6 +27,7 @@ void Cluster::start(NodeId id) {
         static_cast<int64_t>(random().below(200'000)) - 100'000;
   }
   nodes_[id] = nullptr;
+  ++starts_[id];
   machine(id).start([this, id](Env& env) {
     node::Options options = plan_.options;
     options.self = id;
@@ -43,6 +44,14 @@ void Cluster::stop(NodeId id, bool power_lost) {
   absentees();
   if (power_lost) arrived_.erase(id);
   power_lost ? machine(id).lose_power() : machine(id).crash();
+}
+
+void Cluster::terminate(NodeId id) {
+  world_.spawn([this, id, start = starts_[id]] {
+    const auto is_same_process = [&] { return starts_[id] == start; };
+    if (is_same_process()) ask(id, [](node::Node& node) { node.hand_over(); });
+    if (is_same_process()) stop(id);
+  });
 }
 
 void Cluster::install(NodeId id) {

@@ -33,6 +33,7 @@ class Cluster {
 
   void start(NodeId id);  // Does nothing if it is running.
   void stop(NodeId id, bool power_lost = false);
+  void terminate(NodeId id);  // As SIGTERM does. It stops once it has handed over its work.
 
   // Starts a node on a new machine, where it waits to be contacted.
   void install(NodeId id);
@@ -65,6 +66,7 @@ class Cluster {
   std::set<NodeId> members_;
   std::vector<consensus::Member> founders_;
   std::map<NodeId, node::Node*> nodes_;
+  std::map<NodeId, int> starts_;
   std::set<NodeId> arrived_;
   Version highest_version_ = 0;
   Version next_version_ = 1;

@@ -21,6 +21,14 @@ void Nemesis::crash(NodeId victim) {
   if (random_.chance(0.3)) end(std::prev(faults_.end()));  // Back before anyone has noticed.
 }
 
+void Nemesis::terminate(NodeId victim) {
+  cluster_.terminate(victim);
+  begin({"planned stop", {victim}, [this, victim] {
+           cluster_.stop(victim);
+           cluster_.start(victim);
+         }});
+}
+
 void Nemesis::fail_sync(NodeId victim) {
   sim::Machine& machine = cluster_.machine(victim);
   machine.drive().conditions().fail_sync = true;

@@ -85,11 +85,12 @@ void Nemesis::review_damage() {
 }
 
 void Nemesis::inject() {
-  static constexpr std::array<Injection, 15> kInjections = {
-      &Nemesis::crash,       &Nemesis::crash,       &Nemesis::crash,       &Nemesis::fail_sync,
-      &Nemesis::pause,       &Nemesis::slow_down,   &Nemesis::isolate,     &Nemesis::isolate,
-      &Nemesis::cut_links,   &Nemesis::fill_disk,   &Nemesis::fill_memory, &Nemesis::damage_disk,
-      &Nemesis::damage_disk, &Nemesis::damage_disk, &Nemesis::lose_packets};
+  static constexpr std::array<Injection, 17> kInjections = {
+      &Nemesis::crash,       &Nemesis::crash,       &Nemesis::crash,        &Nemesis::fail_sync,
+      &Nemesis::pause,       &Nemesis::slow_down,   &Nemesis::isolate,      &Nemesis::isolate,
+      &Nemesis::cut_links,   &Nemesis::fill_disk,   &Nemesis::fill_memory,  &Nemesis::damage_disk,
+      &Nemesis::damage_disk, &Nemesis::damage_disk, &Nemesis::lose_packets, &Nemesis::terminate,
+      &Nemesis::terminate};
   switch (random_.below(29)) {
     case 0:
       return split();

@@ -81,6 +81,7 @@ class Nemesis {
 
   // In faults.cc.
   void crash(NodeId victim);
+  void terminate(NodeId victim);
   void fail_sync(NodeId victim);
   void pause(NodeId victim);
   void slow_down(NodeId victim);

@@ -219,12 +219,13 @@ class Benchmark {
     Peaks peaks;
     std::jthread gauges([&](const std::stop_token& stop) { watch_gauges(stop, peaks); });
     Readers readers(cluster_, record_, expected_.producer, read_load(timed.end_batch));
-    const std::jthread fault([this](const std::stop_token& stop) {
+    std::jthread fault([this](const std::stop_token& stop) {
       if (plan_.fault && sleep_until(now() + from_seconds(plan_.fault_seconds), stop))
-        inject_fault();
+        inject_fault(stop);
     });
     const json::object load = send(timed);
     const Reads reads = readers.stop();
+    fault = {};
     const uint64_t versions = record_.newest().version - first.version;
     if (plan_.retain_hours != 0) {
       const double wait = await_expiry();
@@ -238,6 +239,7 @@ class Benchmark {
     report_["load"] = load;
     report_["reads"] = json::object{{"seconds", percentiles(reads.seconds)},
                                     {"failed_attempts", reads.failures},
+                                    {"error_replies", reads.error_replies},
                                     {"exports", reads.exports},
                                     {"exported_bytes", reads.exported_bytes}};
     try {
@@ -248,9 +250,9 @@ class Benchmark {
     }
   }
 
-  void inject_fault() {
+  void inject_fault(const std::stop_token& stop) {
     try {
-      plan_.fault();
+      plan_.fault(stop);
     } catch (const std::exception& error) {
       record_.note_fault(fmt::format("the planned failure was not caused: {}", error.what()));
     }

@@ -121,6 +121,13 @@ std::string fit_text(const Text& at) {
   return fmt::format("{}; {} of the best refit's", text, at("/audit/fit_over_refit", 3));
 }
 
+std::string restart_text(const Text& at) {
+  return fmt::format(
+      "{} nodes in {} s; each ended within {} s and was up {} s later; the pin was {}",
+      at("/restart/nodes"), at("/restart/seconds", 1), at("/restart/stop_seconds/worst", 1),
+      at("/restart/start_seconds/worst", 1), at("/restart/pin"));
+}
+
 // The main figures, one on each line, for scripts.
 std::string headlines(const Text& at) {
   std::string text =
@@ -238,10 +245,13 @@ std::string as_text(const json::object& report) {
        at("/server/cell_bytes_per_nonzero", 1), at("/server/row_bytes_per_nonzero", 1),
        at("/server/memory_bytes_per_nonzero", 1), at("/server/peak_memory_bytes_per_nonzero", 1),
        at("/server/disk_bytes_per_nonzero", 1));
-  line("readers", "p50 {} ms, p99 {} ms, worst {} ms; {} requests, {} failed attempts; {} exports",
+  line("readers",
+       "p50 {} ms, p99 {} ms, worst {} ms; {} requests, {} failed attempts ({} error replies); {} "
+       "exports",
        at("/reads/seconds/p50", 1, 1e3), at("/reads/seconds/p99", 1, 1e3),
        at("/reads/seconds/worst", 1, 1e3), at("/reads/seconds/count"), at("/reads/failed_attempts"),
-       at("/reads/exports"));
+       at("/reads/error_replies"), at("/reads/exports"));
+  if (at.has("/restart")) line("restart", "{}", restart_text(at));
   line("fit", "{}", fit_text(at));
   const json::array& faults = report.at("faults").as_array();
   for (const json::value& fault : faults) line("FAILED", "{}", fault.as_string().c_str());

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/json.hpp>
 #include <fstream>
@@ -84,7 +85,7 @@ pid_t spawn(std::vector<std::string> arguments, const fs::path& log, const cpu_s
   if (child > 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   sched_setaffinity(0, sizeof cpus, &cpus);
-  const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644);
+  const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
   execv(argv[0], argv.data());
@@ -122,6 +123,8 @@ class LocalCluster::SignalWatch {
   }
   ~SignalWatch() { io_.stop(); }
 
+  void post(std::function<void()> job) { asio::post(io_, std::move(job)); }
+
  private:
   asio::io_context io_;
   asio::signal_set signals_{io_, SIGINT, SIGTERM};
@@ -134,7 +137,9 @@ LocalCluster::LocalCluster(const LocalOptions& options)
     fs::remove(dir_ / "cluster.json");
     if (options.port == 0) ports_ = std::make_unique<PortClaim>(2 * options.nodes);
     const int port = ports_ ? ports_->first() : options.port;
-    up_ = spawn(up_arguments(options, dir_, port), dir_ / "up.log", give_away(options.cpus));
+    cpus_ = give_away(options.cpus);
+    fs::remove(dir_ / "up.log");
+    up_ = spawn(up_arguments(options, dir_, port), dir_ / "up.log", cpus_);
     signals_ = std::make_unique<SignalWatch>(*this);
     await_ready();
   } catch (...) {
@@ -153,6 +158,7 @@ void LocalCluster::await_ready() {
       for (const auto& node : document.at("nodes").as_array()) {
         urls_.emplace_back(node.at("url").as_string());
         pids_.push_back(node.at("pid").to_number<pid_t>());
+        commands_.push_back(boost::json::value_to<std::vector<std::string>>(node.at("argv")));
       }
       return;
     }
@@ -165,6 +171,8 @@ void LocalCluster::await_ready() {
 
 void LocalCluster::stop() {
   const std::lock_guard lock(stopping_);
+  for (const pid_t node : restarted_) ::kill(node, SIGKILL);
+  for (const pid_t node : std::exchange(restarted_, {})) waitpid(node, nullptr, 0);
   if (up_ != 0) {
     ::kill(up_, SIGTERM);
     while (waitpid(up_, nullptr, 0) < 0 && errno == EINTR) {
@@ -178,6 +186,19 @@ void LocalCluster::stop() {
 void LocalCluster::kill(const std::string& url) const {
   const auto found = std::ranges::find(urls_, url);
   if (found != urls_.end()) ::kill(pids_[found - urls_.begin()], SIGKILL);
+}
+
+void LocalCluster::terminate(size_t node) const {
+  ::kill(pids_[node], SIGTERM);
+  while (::kill(pids_[node], 0) == 0) std::this_thread::sleep_for(5ms);
+}
+
+// A child is signalled when the thread that started it ends, so one that lasts must do this.
+void LocalCluster::start_again(size_t node) {
+  signals_->post([this, node] {
+    const std::lock_guard lock(stopping_);
+    restarted_.push_back(spawn(commands_[node], dir_ / fmt::format("node-{}.log", node), cpus_));
+  });
 }
 
 std::string LocalCluster::log_tail() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -39,6 +40,10 @@ class LocalCluster {
   // With SIGKILL. Thread-safe.
   void kill(const std::string& url) const;
 
+  // Sends SIGTERM and waits for the node to end, and runs its command again. Once for each node.
+  void terminate(size_t node) const;
+  void start_again(size_t node);
+
   std::string log_tail() const;
 
  private:
@@ -54,6 +59,9 @@ class LocalCluster {
   pid_t up_ = 0;
   std::vector<std::string> urls_;
   std::vector<pid_t> pids_;
+  std::vector<std::vector<std::string>> commands_;
+  std::vector<pid_t> restarted_;
+  cpu_set_t cpus_{};
   std::unique_ptr<SignalWatch> signals_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "tools/generator/spec.h"
@@ -25,7 +26,7 @@ struct Plan {
   double patience_seconds = 120;  // For one batch to be acknowledged, and then to be published.
 
   // Called on a thread of its own, this long into the timed load.
-  std::function<void()> fault;
+  std::function<void(const std::stop_token& load_ended)> fault;
   double fault_seconds = 10;
 };
 

@@ -31,11 +31,14 @@ class Visitor {
     } catch (const Error& error) {
       if (error.code() == Code::kInvalid)
         record_.note_fault(fmt::format("GET {}: {}", target, error.what()));
+      was_answered_ = response.status != 0;
       cluster_.report_failure(connection_->url(), response.status != 0);
       connection_.reset();
       return std::nullopt;
     }
   }
+
+  bool was_answered() const { return was_answered_; }  // The last attempt that failed.
 
   void move_on() { connection_.reset(); }
 
@@ -58,6 +61,7 @@ class Visitor {
   client::Cluster& cluster_;
   Record& record_;
   std::optional<client::Connection> connection_;
+  bool was_answered_ = false;
 };
 
 // One reader's requests, none of which waits for another. Each first attempt has a thread, and the
@@ -104,6 +108,7 @@ class Requests {
       reads_.seconds.push_back(to_seconds(now() - request.due));
     } else {
       ++reads_.failures;
+      reads_.error_replies += idle_.front().was_answered() ? 1 : 0;
       failed_.push_back(request);
     }
     return answered;
@@ -189,6 +194,7 @@ void Readers::read(size_t reader, Time start, const std::stop_token& stop) {
   const std::lock_guard lock(mutex_);
   reads_.seconds.insert(reads_.seconds.end(), mine.seconds.begin(), mine.seconds.end());
   reads_.failures += mine.failures;
+  reads_.error_replies += mine.error_replies;
 }
 
 void Readers::export_factor(const std::stop_token& stop) {

@@ -27,6 +27,7 @@ struct ReadLoad {
 struct Reads {
   std::vector<double> seconds;  // For each request, from when it was due until it was answered.
   uint64_t failures = 0;        // Attempts that had to be made again.
+  uint64_t error_replies = 0;   // Those of the failures that a node answered.
   uint64_t exports = 0;
   uint64_t exported_bytes = 0;
 };

@@ -9,7 +9,7 @@
 #include "serve/json.h"
 #include "tools/bench/benchmark.h"
 #include "tools/bench/figures.h"
-#include "tools/bench/local_cluster.h"
+#include "tools/bench/rolling_restart.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/stream_options.h"
 
@@ -104,10 +104,16 @@ void run(const CLI::App& command, Options options) {
   }
   set_thread_count(std::clamp<int>(std::thread::hardware_concurrency(), 1, 8));
   client::Cluster cluster = options.client.cluster();
-  if (!options.kill.empty())
-    options.plan.fault = [&] { kill_nodes(*local, cluster, options.kill); };
+  boost::json::value restart;
+  if (!options.kill.empty()) {
+    options.plan.fault = [&](const std::stop_token& load_ended) {
+      if (options.kill != "each") return kill_nodes(*local, cluster, options.kill);
+      restart = bench::restart_in_turn(*local, cluster, load_ended);
+    };
+  }
 
-  const boost::json::object report = bench::run_benchmark(cluster, options.plan);
+  boost::json::object report = bench::run_benchmark(cluster, options.plan);
+  if (!restart.is_null()) report["restart"] = restart;
   const bool passed = report.at("faults").as_array().empty();
   if (!passed && local) spdlog::error("the cluster's log ends:\n{}", local->log_tail());
   const std::string json = serve::to_text(report);
@@ -140,8 +146,9 @@ void add_cluster_options(CLI::App& command, Options& options) {
                            "Their folder, which is kept (default: a temporary one)"),
         command
             .add_option("--kill", options.kill,
-                        "Kill a follower, the leader, or a largest minority with the leader")
-            ->check(CLI::IsMember({"one", "leader", "minority"})),
+                        "Kill a follower, the leader, or a largest minority with the leader; or "
+                        "restart each node in turn, with SIGTERM")
+            ->check(CLI::IsMember({"one", "leader", "minority", "each"})),
         command.add_option("--kill-at", options.plan.fault_seconds, "Seconds into the load")
             ->capture_default_str(),
         command.add_option("up-flags", local.up_flags, "After --: more flags for tidecp up")}) {

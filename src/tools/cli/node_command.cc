@@ -1,4 +1,5 @@
 #include <jemalloc/jemalloc.h>
+#include <semaphore.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -16,6 +17,8 @@
 
 namespace tidecp::cli {
 namespace {
+
+constexpr Duration kLastRepliesPatience = 1s;
 
 struct Flags {
   std::filesystem::path dir;
@@ -119,6 +122,23 @@ void forgo_allocator_cache() {
   mallctl("thread.tcache.enabled", nullptr, nullptr, &enabled, sizeof enabled);
 }
 
+// Everything that was acknowledged is already on disk, so a node may end at any moment. Only the
+// first SIGTERM to a node that serves is worth a hand-over.
+std::atomic<bool> may_hand_over = false;
+sem_t terminated;
+
+void on_signal(int signal) {
+  if (signal != SIGTERM || !may_hand_over.exchange(false)) _exit(0);
+  sem_post(&terminated);
+}
+
+void await_sigterm() {
+  sem_init(&terminated, 0, 0);
+  may_hand_over = true;
+  while (sem_wait(&terminated) != 0) {
+  }
+}
+
 [[noreturn]] void run(const Flags& flags) {
   spdlog::set_level(spdlog::level::from_str(flags.node.log_level()));
   set_thread_count(flags.node.threads());
@@ -165,7 +185,11 @@ void forgo_allocator_cache() {
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);
-    for (;;) pause();
+    await_sigterm();
+    spdlog::info("handing over its work; SIGINT or a second SIGTERM ends it at once");
+    node->hand_over();
+    server.finish(kLastRepliesPatience);
+    _exit(0);
   } catch (const Error& error) {
     env.die(error.what());
   }
@@ -200,8 +224,7 @@ void add_node_command(CLI::App& app) {
       ->capture_default_str();
   flags->node.add_to(*command);
   command->callback([flags] {
-    // Everything that was acknowledged is already on disk, so there is nothing to shut down.
-    for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { _exit(0); });
+    for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, on_signal);
     run(*flags);
   });
 }

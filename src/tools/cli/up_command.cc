@@ -47,7 +47,7 @@ class Children {
   ~Children() {
     std::erase_if(all_, [](const Child& child) { return child.pid == 0; });
     for (const Child& child : all_) {
-      kill(child.pid, SIGTERM);
+      kill(child.pid, SIGINT);  // There is nobody to hand over to.
       kill(child.pid, SIGCONT);
     }
     for (const Child& child : all_) waitpid(child.pid, nullptr, 0);
@@ -64,7 +64,7 @@ class Children {
       throw Error(Code::kIo, "cannot start a node in {}: {}", child.dir.string(), strerror(errno));
     }
     if (child.pid == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGTERM);
+      prctl(PR_SET_PDEATHSIG, SIGINT);
       sigprocmask(SIG_UNBLOCK, &signals_, nullptr);
       dup2(log, STDOUT_FILENO);
       dup2(log, STDERR_FILENO);

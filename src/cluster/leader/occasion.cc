@@ -1,0 +1,64 @@
+#include "cluster/leader/occasion.h"
+
+#include "net/topology.h"
+
+namespace tidecp::leader {
+namespace {
+
+constexpr int kMostDoublings = 4;
+constexpr int kFoundingSilences = 3;
+
+}  // namespace
+
+Cause find_cause(const Roll& roll, const Choice& choice) {
+  const ledger::State& state = roll.state;
+  if (choice.workers.empty()) return Cause::kNone;
+  if (state.attempt == 0) return Cause::kFounding;
+  if (std::ranges::any_of(*state.workers, [&](NodeId node) { return roll.is_lost(node); })) {
+    return Cause::kLoss;
+  }
+  if (roll.has_stuck_worker()) return Cause::kStuck;
+
+  Cause cause = Cause::kNone;
+  for (const auto& [node, member] : state.roster.members) {
+    const bool wanted = std::ranges::binary_search(choice.workers, node);
+    if (wanted == state.is_worker(node) || !roll.is_available(node)) continue;
+    // In a very large cluster a link may only be slow to connect, and a change of workers would
+    // have all dial again. So there a bad link counts only once the attempt has failed.
+    if (net::takes_detours(roll.size()) && std::ranges::binary_search(choice.badly_linked, node)) {
+      continue;
+    }
+    cause = std::max(cause, wanted || roll.may_go(node) ? Cause::kPlanned : Cause::kEviction);
+  }
+  return cause;
+}
+
+bool is_due(const Occasion& occasion) {
+  const auto has_waited = [&](Duration time) { return occasion.waited >= time; };
+  const int silences = occasion.cause == Cause::kFounding ? kFoundingSilences : 1;
+  if (occasion.has_unsure_node && !has_waited(silences * silence_limit(occasion.nodes)))
+    return false;
+
+  // Each of a survey's findings would start another attempt.
+  if (occasion.is_surveying) return false;
+
+  switch (occasion.cause) {
+    case Cause::kNone:
+      return false;
+    case Cause::kPlanned:
+      return has_waited(occasion.forbearance) &&
+             (!occasion.is_busy || has_waited(kRefreshPatience));
+    case Cause::kEviction:
+      return has_waited(occasion.forbearance);
+    case Cause::kStuck:
+      // More accusations may be on their way, and an attempt that keeps failing must not spin.
+      return has_waited(report_period(occasion.nodes) *
+                        (1 << std::min(occasion.fruitless_attempts, kMostDoublings)));
+    case Cause::kLoss:
+    case Cause::kFounding:
+      return true;
+  }
+  return false;
+}
+
+}  // namespace tidecp::leader

@@ -1,0 +1,38 @@
+#pragma once
+
+// Whether a new attempt is called for, and whether it is time for it.
+
+#include "cluster/leader/choice.h"
+#include "cluster/leader/roll.h"
+
+namespace tidecp::leader {
+
+// Why a new attempt is called for. If there are several causes, the one listed last counts.
+enum class Cause : uint8_t {
+  kNone,
+  kPlanned,   // Nodes join, or stop having handed over their tiles.
+  kEviction,  // A worker that still answers is no longer wanted.
+  kStuck,     // A worker has given up the attempt.
+  kLoss,      // A worker is silent, or has restarted.
+  kFounding,  // There has been no attempt yet.
+};
+
+// Whether the present attempt cannot go on.
+inline bool is_failure(Cause cause) { return cause >= Cause::kStuck; }
+
+Cause find_cause(const Roll& roll, const Choice& choice);
+
+struct Occasion {
+  Cause cause = Cause::kNone;
+  Duration waited{};  // Since there was a cause.
+  size_t nodes = 0;
+  Duration forbearance{};
+  bool has_unsure_node = false;
+  bool is_surveying = false;  // The findings of a survey of links are still coming in.
+  bool is_busy = false;       // The attempt has not published yet, or is in a long refresh.
+  int fruitless_attempts = 0;
+};
+
+bool is_due(const Occasion& occasion);
+
+}  // namespace tidecp::leader

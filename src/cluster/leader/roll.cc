@@ -1,0 +1,49 @@
+#include "cluster/leader/roll.h"
+
+namespace tidecp::leader {
+namespace {
+
+bool is_heard(const Roll& roll, NodeId node, Duration within) {
+  return node == roll.self || roll.silence(node) < within || roll.is_stalled(node);
+}
+
+}  // namespace
+
+bool Roll::is_stalled(NodeId node) const {
+  const auto own = reports.find(self);
+  return own != reports.end() && std::ranges::binary_search(own->second.stalled, node);
+}
+
+bool Roll::is_lost(NodeId worker) const {
+  const ledger::Member* member = state.roster.find(worker);
+  if (member == nullptr || member->booted_at > state.attempt) return true;
+  const auto report = reports.find(worker);
+  return (report != reports.end() && report->second.boot != member->boot) ||
+         !is_heard(*this, worker, silence_limit(size()) + forbearance(state));
+}
+
+// Nodes that fail together fall silent at slightly different times, hence the shorter limit.
+bool Roll::is_available(NodeId node) const {
+  const ledger::Member* member = state.roster.find(node);
+  const auto report = reports.find(node);
+  return member != nullptr && report != reports.end() && report->second.boot == member->boot &&
+         is_heard(*this, node, silence_limit(size()) * 2 / 3);
+}
+
+bool Roll::is_unsure(NodeId node) const {
+  return is_heard(*this, node, silence_limit(size())) && !is_available(node) && !may_go(node);
+}
+
+bool Roll::may_go(NodeId node) const { return state.is_stopping(node) && state.is_drained(node); }
+
+bool Roll::has_stuck_worker() const {
+  return std::ranges::any_of(
+      reports, [this](const auto& report) { return report.second.stuck_in == state.attempt; });
+}
+
+bool Roll::any_member(absl::FunctionRef<bool(NodeId)> holds) const {
+  return std::ranges::any_of(state.roster.members,
+                             [&](const auto& member) { return holds(member.first); });
+}
+
+}  // namespace tidecp::leader

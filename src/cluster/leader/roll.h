@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/leader/report.h"
+
+namespace tidecp::leader {
+
+// What the leader knows of who is there. It borrows the state and the reports, and changes nothing.
+struct Roll {
+  NodeId self;
+  const ledger::State& state;
+  const Reports& reports;
+  std::function<Duration(NodeId)> silence;  // Since that node last answered the leader.
+
+  size_t size() const { return state.roster.members.size(); }
+
+  // Whether the leader's own connection to it is held up, so that its silence says nothing.
+  bool is_stalled(NodeId node) const;
+
+  // A worker that has restarted or gone silent, so that the attempt cannot go on.
+  bool is_lost(NodeId worker) const;
+
+  // A member whose present boot answers, and has reported.
+  bool is_available(NodeId node) const;
+
+  // A member that answers and has not reported. It is starting, or about to be found silent.
+  bool is_unsure(NodeId node) const;
+
+  // A member that was told to stop, and has no tiles left.
+  bool may_go(NodeId node) const;
+
+  bool has_stuck_worker() const;
+
+  bool any_member(absl::FunctionRef<bool(NodeId)> holds) const;
+};
+
+}  // namespace tidecp::leader

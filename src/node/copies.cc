@@ -1,0 +1,56 @@
+#include "node/copies.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidecp::node {
+namespace {
+
+constexpr Duration kPeriod = 250ms;
+
+}  // namespace
+
+void Copies::start() {
+  site_.rpc.env().spawn([this] {
+    for (;; site_.rpc.env().sleep(kPeriod)) repay();
+  });
+}
+
+std::vector<Copies::Debt> Copies::debts() const {
+  const ledger::State& state = site_.ledger.state();
+  const NodeId self = site_.rpc.self();
+  std::vector<Debt> debts;
+  for (const versions::Share& share : site_.holder.shares()) {
+    const auto version = state.versions.find(share.version);
+    if (version == state.versions.end()) continue;
+    const ledger::Published& published = *version->second.published;
+    const NodeId other =
+        share.owner == self ? published.location().backup_of(self).value_or(self) : share.owner;
+    if (published.attempt != share.attempt || other == self || !state.is_staying(other)) continue;
+    const ledger::Member& member = *state.roster.find(other);
+    const auto repaid = repaid_.find(share);
+    const bool has_it = member.booted_at < share.attempt ||
+                        (repaid != repaid_.end() && repaid->second == member.boot);
+    if (!has_it) debts.push_back({share, other, member.boot});
+  }
+  return debts;
+}
+
+// The oldest go first, so that each of the others is only a patch on the one before.
+void Copies::repay() {
+  std::erase_if(repaid_, [this](const auto& entry) { return !site_.holder.holds(entry.first); });
+  std::map<NodeId, versions::Holder::Sent> last_of_owner;
+  fragments::NodeSet failed;
+  for (const Debt& debt : debts()) {
+    if (failed.contains(debt.to) || !site_.holder.holds(debt.share)) continue;
+    try {
+      site_.holder.copy_again(debt.share, debt.to, last_of_owner[debt.share.owner]);
+      repaid_[debt.share] = debt.boot;
+    } catch (const Error& error) {
+      spdlog::debug("could not copy version {} again: {}", debt.share.version, error.what());
+      // Rows that are lost here too will not come back.
+      error.code() == Code::kGone ? void(repaid_[debt.share] = debt.boot) : failed.insert(debt.to);
+    }
+  }
+}
+
+}  // namespace tidecp::node

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "engine/site.h"
+
+namespace tidecp::node {
+
+// A version's rows are on two nodes, and a node that restarts loses its copies. This sends them
+// back from the other holder, so that readable versions outlast one restart after another. Use it
+// under the node's lock. It lives as long as the node, and borrows the site.
+class Copies {
+ public:
+  explicit Copies(const engine::Site& site) : site_(site) {}
+  void start();
+
+  // How many shares this node alone holds, although their other holder is back.
+  size_t owed() const { return debts().size(); }
+
+ private:
+  struct Debt {
+    versions::Share share;
+    NodeId to;
+    BootId boot;
+  };
+
+  std::vector<Debt> debts() const;
+  void repay();
+
+  const engine::Site& site_;
+  std::map<versions::Share, BootId> repaid_;  // The boot of the other holder that has each.
+};
+
+}  // namespace tidecp::node

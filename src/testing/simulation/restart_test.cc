@@ -1,0 +1,94 @@
+// Planned stops, and other moves of tiles that spare a node.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Restarts : public Scenario {
+ protected:
+  bool await_end(NodeId node, Duration limit) {
+    return world().run_until([&] { return cluster().node(node) == nullptr; }, limit);
+  }
+
+  void bring_back(NodeId node) {
+    cluster().start(node);
+    ASSERT_TRUE(world().run_until([&] { return state().is_worker(node); }, 30s));
+  }
+};
+
+TEST_F(Restarts, EachNodeInTurnCostsNoTileNoPinAndNoWaitForALeader) {
+  found(5);
+  clients().start();
+  const Version pinned = clients().pin(0, 3min).value().version;
+  world().run_for(15s);  // Only the pin keeps it now.
+  for (NodeId node = 0; node < 5; ++node) {
+    Time led_at = cluster().now();
+    cluster().terminate(node);
+    const auto has_ended = [&] {
+      if (cluster().leader()) led_at = cluster().now();
+      EXPECT_LT(cluster().now() - led_at, 300ms);
+      if (!state().is_worker(node)) EXPECT_EQ(state().tiles_of(node), 0);
+      return cluster().node(node) == nullptr || HasFailure();
+    };
+    ASSERT_TRUE(world().run_until(has_ended, 30s));
+    EXPECT_FALSE(state().is_worker(node));
+    EXPECT_NE(cluster().leader().value_or(node), node);
+    EXPECT_TRUE(clients().read_factors((node + 1) % 5, pinned));
+    bring_back(node);
+  }
+  EXPECT_TRUE(clients().read_factors(4, pinned));
+}
+
+TEST_F(Restarts, APinOutlastsOneCrashAfterAnother) {
+  found(3);
+  const Version pinned = clients().pin(0, 3min).value().version;
+  for (const NodeId node : {0, 1, 2, 0}) {
+    cluster().stop(node);
+    cluster().start(node);
+    world().run_for(8s);
+    EXPECT_TRUE(clients().read_factors(node, pinned));
+  }
+}
+
+TEST_F(Restarts, NodesThatAllStopTogetherDoNotWaitForEachOther) {
+  found(5);
+  for (NodeId node = 0; node < 5; ++node) cluster().terminate(node);
+  const Time began = cluster().now();
+  for (NodeId node = 0; node < 5; ++node) EXPECT_TRUE(await_end(node, 10s));
+  EXPECT_LT(cluster().now() - began, 4s);
+  for (NodeId node = 0; node < 5; ++node) cluster().start(node);
+}
+
+TEST_F(Restarts, AHandOverGoesOnWhenAnotherNodeCrashesInIt) {
+  found(5);
+  clients().start();
+  const NodeId leader = cluster().leader().value();
+  const NodeId stopping = (leader + 1) % 5;
+  cluster().terminate(stopping);
+  ASSERT_TRUE(world().run_until([&] { return state().is_stopping(stopping); }, 1s));
+  cluster().stop(leader);
+  ASSERT_TRUE(await_end(stopping, 30s));
+  EXPECT_EQ(state().tiles_of(stopping), 0);
+  for (const NodeId node : {leader, stopping}) cluster().start(node);
+}
+
+TEST_F(Restarts, ANodeThatIsBrieflySlowShedsLoadAndStaysAtWork) {
+  Plan plan = calm_plan(5);
+  plan.options.engine.first_tiles_per_node = 16;
+  found(plan);
+  clients().start();
+  const ledger::AttemptNumber attempt = state().attempt;
+  const NodeId slow = (cluster().leader().value() + 1) % 5;
+  const size_t tiles = state().tiles_of(slow);
+  cluster().machine(slow).set_slowness(300);
+  const auto is_relieved = [&] { return state().relief_of(slow) == ledger::Relief::kSlow; };
+  ASSERT_TRUE(world().run_until(is_relieved, 30s));
+  cluster().machine(slow).set_slowness(1);
+  ASSERT_TRUE(world().run_until([&] { return !is_relieved(); }, 15s));
+  EXPECT_EQ(state().attempt, attempt);
+  EXPECT_GT(state().tiles_of(slow), tiles / 2);
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
