@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What many producers, many pins and old batch ids cost on three local nodes. See docs/performance-one-machine.md."""
+"""What many producers, many pins and old batch ids cost on three local nodes. See docs/performance.md."""
 
 import argparse
 import asyncio

@@ -1,15 +1,15 @@
-# Draws docs/scaling.png from the table "From 16 to 1,000 nodes" in docs/performance.md:
+# Draws journal/scaling.png from the table "From 16 to 1,000 nodes" in journal/figures-of-0.3.0.md:
 #
 #     gnuplot bench/scaling.gnuplot
 
 # The run with 31 billion nonzeros is of another size and age than the rest, so no line joins it.
 rows(test) = "< awk -F'|' '$2 ~ /^ [0-9,]+ $/ && $3 + 0 " . test . \
-    " { gsub(/,/, \"\"); print $2, $5, $6, $7, $8, $9 }' docs/performance.md"
+    " { gsub(/,/, \"\"); print $2, $5, $6, $7, $8, $9 }' journal/figures-of-0.3.0.md"
 small = rows("< 30")
 large = rows(">= 30")
 
 set terminal pngcairo size 1400,340 font "sans,10"
-set output "docs/scaling.png"
+set output "journal/scaling.png"
 set multiplot layout 1,4
 set logscale x 2
 set xtics (16, 64, 200, 1000)

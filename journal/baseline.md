@@ -23,4 +23,4 @@ On five separate machines of one core each, with TLS, the tagged commit ran once
 `tidecp bench --url URL --preload 10M --entries 20M --rate 100k --seconds 20`. It preloaded at 75,000 entries/s, and then
 gave a freshness of 0.27 s (p50) and 0.97 s (p99), at 69,900 entries a second for each busy core. All checks passed.
 
-[Performance on one machine](../docs/performance-one-machine.md) has the ratios to these.
+[The figures of 0.3.0](figures-of-0.3.0.md#against-baseline) have the ratios to these.

@@ -62,7 +62,7 @@ only when the tensor has tripled, and skips the model's rounds at once.
 | With it, between refreshes | 35 to 49 | 50 to 60 |
 | The same, while a checkpoint is written | 23 to 31 | 110 to 140 |
 
-[The manual](../docs/performance.md) has the whole load.
+[The figures of 0.3.0](figures-of-0.3.0.md) have the whole load.
 
 ### One busy node threw away a minute
 

@@ -4,7 +4,7 @@
 
 Refreshes are most of a node's work, and MTTKRP is their largest part. The target was an exact ALS sweep three times as
 fast as ALTO's float build. The first kernel gave 2.0 to 2.5, and the second 2.1 to 2.4 on a quiet machine.
-[The third round](#the-third-round) and [the fourth](#the-fourth-round) made today's code, and [docs/peers.md](../docs/peers.md) has its figures.
+[The third round](#the-third-round) and [the fourth](#the-fourth-round) made today's code, and [the figures of 0.3.0](figures-of-0.3.0.md#beside-other-cp-programs) are of that code.
 
 Every figure here is from an AMD EPYC (Zen 5) virtual machine with 32 cores that was busy with other work. Runs
 alternated, and all are listed.

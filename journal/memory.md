@@ -98,7 +98,7 @@ so scouted all cells.
 
 ## On 16 machines
 
-[The manual](../docs/performance.md#memory) has a run in which real nodes, with TLS and readers, each held that many cells (3cdb840): 9.5 bytes
+[The figures of 0.3.0](figures-of-0.3.0.md#memory) have a run in which real nodes, with TLS and readers, each held that many cells (3cdb840): 9.5 bytes
 a nonzero under load, and 1.38 times that at their peaks. It is the stand-in's complement, and no repeat of the 200.
 
 - Its stream was of 4.8G entries and not 48G. Cells and labels took 6.2 bytes, and a full refresh 23 s at most, against 96 s on the 200. So it says

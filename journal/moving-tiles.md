@@ -59,7 +59,7 @@ and 1.0 times that of the stretch before.
 ### Beside a control
 
 Those controls ran at other times. Next each run had its own, on the other 16 cores of an idle machine, with seeds 91 to 93.
-[The manual](../docs/performance-one-machine.md#nine-nodes) has the runs of ca04d93, and 0.2.0 ran in turn with them:
+[The figures of 0.3.0](figures-of-0.3.0.md#nine-nodes) have the runs of ca04d93, and 0.2.0 ran in turn with them:
 
 | 0.2.0 (34f153f), p99 freshness, s | Normal | Join | Removal |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # What bounds one machine
 
-The current figures and their commands are in [the manual](../docs/performance-one-machine.md). The runs here led up to
+[The figures of 0.3.0](figures-of-0.3.0.md#one-machine) come with their commands. The runs here led up to
 them, and also logged the time of each part of each step.
 
 ## A refresh's replay left the round thread

@@ -117,7 +117,7 @@ on a new leader, which did not seem worth a second way to be trusted.
 
 ## On separate machines
 
-[The manual](../docs/performance.md) has the figures. One machine had hidden four things.
+[The figures of 0.3.0](figures-of-0.3.0.md) have the figures. One machine had hidden four things.
 
 - **A refresh cost by labels, and not by cells.** In a stream sized for 30 billion nonzeros, 20M cells
   already name 5.4M destinations, so every node names most of them. On 16 machines a full refresh took
@@ -194,7 +194,7 @@ The simulation and loopback had not shown it.
 
 ## At full size again
 
-[The manual](../docs/performance.md#from-16-to-1000-nodes) has these runs, on a new seed. They replaced the following, each of one run at 1.5M entries/s.
+[The figures of 0.3.0](figures-of-0.3.0.md#from-16-to-1000-nodes) have these runs, on a new seed. They replaced the following, each of one run at 1.5M entries/s.
 
 | Nodes | Nonzeros | Commit | p99 freshness, s | Busiest node in rounds, MB/s | All traffic, bytes an entry | Stored | Arriving in a round | Readers' p99, s |
 |---|---|---|---|---|---|---|---|---|
