@@ -77,6 +77,10 @@ all 12 fail. We ran it with `init` and the witness's flag left out, and counted 
 | An old disk meets the node that never knew: overwritten, reverted, a flipped bit | 3, 3, 0. The last acknowledged on the wrong side, but lost nothing in that run |
 | Two histories meet | Not counted: the fork's node did not stop |
 
+One more history came from upgrading a cluster of 0.3.0 that had grown, shrunk and replaced a machine, with the replaced machine started too. Nothing was lost, but it had
+called before the nodes had incarnations to refuse it by, so they went on sending to its address, and its successor never came up. Restoring the listed address on each refusal would
+lock out a node that has moved. Instead any message from the listed address takes it back (`TcpNetwork::reclaim`).
+
 The new code has no timer to outwait, so CI offers for 3 s, which is past the listening at a boot and one election.
 
 A test host's power loss now empties its witness. That showed the rule's price under load: nine nodes that all lost power, four of them then losing a quarter of their packets,

@@ -48,6 +48,7 @@ void TcpNetwork::set_receiver(Receiver receiver) {
                            if (hello.badge.incarnation >= peer.newest ||
                                hello.address == peer.listed) {
                              redirect(peer, address);
+                             peer.caller = hello;
                            }
                          },
                      .received = std::bind_front(&TcpNetwork::deliver, this)});
@@ -66,11 +67,7 @@ void TcpNetwork::set_address(NodeId peer, const std::string& address) {
   const std::lock_guard lock(mutex_);
   Peer& known = peers_[peer];
   if (known.fixed) return;
-  if (std::exchange(known.configured, address) == address || known.address == address) return;
-  redirect(known, address);
-  for (const auto& link : known.links) {
-    if (link) link->hang_up();
-  }
+  if (std::exchange(known.configured, address) != address) move(known, address);
 }
 
 void TcpNetwork::set_badge(Badge own) {
@@ -92,7 +89,8 @@ std::string TcpNetwork::objection(const Hello& hello) {
   if (badge_.is_foreign(hello.badge.cluster)) return "the two nodes belong to different clusters";
   const auto found = peers_.find(hello.from);
   if (found == peers_.end()) return "";
-  const Peer& peer = found->second;
+  Peer& peer = found->second;
+  if (hello.address == peer.listed) reclaim(peer, hello.badge.incarnation);
   if (hello.badge.incarnation >= peer.committed || hello.address == peer.listed) return "";
   return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.listed);
 }
@@ -102,6 +100,24 @@ void TcpNetwork::redirect(Peer& peer, const std::string& address) {
   for (const auto& link : peer.links) {
     if (link) link->set_address(address);
   }
+}
+
+void TcpNetwork::move(Peer& peer, const std::string& address) {
+  if (peer.address == address) return;
+  redirect(peer, address);
+  for (const auto& link : peer.links) {
+    if (link) link->hang_up();
+  }
+}
+
+// A replaced machine may have called before it was known to be one. The member at the listed
+// address has no cause to call again, so any message from it takes the address back.
+void TcpNetwork::reclaim(Peer& peer, Incarnation of_listed) {
+  if (!peer.caller || peer.caller->address == peer.listed) return;
+  const Incarnation of_caller = peer.caller->badge.incarnation;
+  if (of_caller > of_listed && of_caller >= peer.committed) return;
+  peer.caller.reset();
+  move(peer, peer.listed);
 }
 
 void TcpNetwork::send(NodeId to, Lane lane, Bytes message) {

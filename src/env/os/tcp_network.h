@@ -37,9 +37,10 @@ class TcpNetwork final : public Network {
 
  private:
   struct Peer {
-    std::string configured;  // From set_address().
-    std::string address;     // That, or what the peer has told since.
-    std::string listed;      // From expect(), as are the next two.
+    std::string configured;       // From set_address().
+    std::string address;          // That, or what the peer has told since.
+    std::optional<Hello> caller;  // The last that told one.
+    std::string listed;           // From expect(), as are the next two.
     Incarnation committed = 0;
     Incarnation newest = 0;
     bool fixed = false;
@@ -50,6 +51,8 @@ class TcpNetwork final : public Network {
   Link* link(NodeId to, Lane lane);
   std::string objection(const Hello& hello);
   void redirect(Peer& peer, const std::string& address);
+  void move(Peer& peer, const std::string& address);  // It also ends the present connections.
+  void reclaim(Peer& peer, Incarnation of_listed);
   void deliver(NodeId from, Lane lane, std::vector<Bytes> messages);
 
   Env& env_;

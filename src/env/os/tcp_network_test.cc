@@ -147,6 +147,30 @@ TEST_F(TcpNetworkTest, AnotherClusterAndAReplacedMachineAreTurnedAway) {
   EXPECT_EQ(successor.await(1), std::vector<Bytes>{"reply"});
 }
 
+// The receiver learns only later which of the two is the member, and neither calls again.
+TEST_F(TcpNetworkTest, AReplacedMachineThatCalledLastDoesNotKeepTheAddress) {
+  Peer receiver(options(1));
+  Peer old(options(0));
+  Peer successor(options(0));
+  old.env.network().set_badge({7, 1});
+  size_t calls = 0;
+  for (Peer* caller : {&successor, &old}) {
+    caller->env.network().set_address(1, receiver.env.address());
+    caller->flush(1, "call");
+    receiver.await(++calls);
+  }
+  receiver.flush(0, "astray");
+  ASSERT_EQ(old.await(1).size(), 1);
+
+  receiver.env.network().expect(0, successor.env.address(), 2, 2);
+  successor.flush(1, "again");
+  receiver.await(++calls);
+  for (const Time end = std::chrono::steady_clock::now() + kPatience;
+       successor.await(1, Lane::kControl, 100ms).empty(); receiver.flush(0, "reply")) {
+    ASSERT_LT(std::chrono::steady_clock::now(), end);
+  }
+}
+
 TEST_F(TcpNetworkTest, ANodeReachesItselfAndAnyoneWhoCalled) {
   Peer first(options(0));
   Peer second(options(1));
