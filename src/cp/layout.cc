@@ -40,6 +40,19 @@ Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes)
   for (const Junction::Wanted& own : wanted) keys_.push_back(own.keys.to_vector());
 }
 
+// A team of one reads every label's row. On a larger one, a label that no cell names costs only a
+// row of zeros, and in mode 1 usually not even that.
+bool Layout::pays_to_narrow(const Team& team, const tensor::Cells& cells) {
+  constexpr size_t kPiecesForRow = 4;
+  constexpr size_t kLabelsForZeros = 8;
+  size_t rows = cells.label_count();
+  if (team.size() == 1) return cells.pieces() <= kPiecesForRow * rows;
+  if (cells.modes() > kMinModes) {
+    rows -= cells.labels(1).size() - cells.labels(1).size() / kLabelsForZeros;
+  }
+  return cells.pieces() <= rows;
+}
+
 Settled::Pointer Layout::settled() const { return Settled::after_sweep(cells_, named_); }
 
 tensor::Factors Layout::for_cells(const Spread& rows, const tensor::Cells& some) const {

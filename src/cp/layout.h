@@ -26,6 +26,9 @@ class Layout {
   // Mode 1 is worked on in *slabs* of labels, whose rows may take `slab_bytes` or one byte a cell.
   Layout(Context context, tensor::Cells cells, size_t slab_bytes = size_t{64} << 20);
 
+  // Local: whether to give it only the labels that the cells name, which takes a copy of them.
+  static bool pays_to_narrow(const Team& team, const tensor::Cells& cells);
+
   // Local.
   Team& team() const { return team_; }
   int modes() const { return cells_.modes(); }

@@ -37,9 +37,10 @@ constexpr double kMostCorrelation = 0.25;
 // again: their heavy tails make a round err either way.
 constexpr double kCountsDoubt = 1.5;
 
-// With this many pieces for each label, leaving out the labels that they do not name costs more
-// than it saves.
-constexpr size_t kPiecesPerLabel = 4;
+// Most destinations' rows hold only noise, and yet nearly half of the cells name them. In a large
+// tensor the other modes do not see a row with less energy than this, in units of a typical cell's.
+const double kFaint = atof(getenv("FAINT") ? getenv("FAINT") : "0.01");
+constexpr double kLeastCellsForFaint = 2e6;
 
 // Totals over the whole team's changes.
 struct Batch {
@@ -130,16 +131,14 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, double in
 // A_n = P_n + (the cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
 // It is written as a step so that the ridge damps the step, and does not shrink rows every round.
 // Uses up `mttkrp`.
-Matrix solve(const Summary& summary, const Cache& cache, int mode, const Matrix& previous,
-             Matrix& mttkrp) {
-  Matrix now = previous;
+void solve(const Summary& summary, const Cache& cache, int mode, const Matrix& previous, Matrix& mttkrp, Matrix& now) {
+  now = previous;
   // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
-  if (!summary.accounts.trusted()) return now;
+  if (!summary.accounts.trusted()) return;
   const Small normal = hadamard(cache.grams(), mode);
   cache.add_shortfall(mode, previous, mttkrp);
   tensor::multiply_add(mttkrp, ridge_inverse(normal, kRidge), now);
   sparsify(now, normal.diagonal(), unit_energy(summary.energy, summary.nonzeros));
-  return now;
 }
 
 // A round under way.
@@ -151,6 +150,10 @@ class Round {
         next_(model),
         rows_(layout_.read(model)),
         cache_(unflattened(before_.grams, before_.ids.size())) {
+    if (hides_faint(1)) {
+      with_faint_ = rows_.own[1];
+      hide_faint(1);
+    }
     layout_.share(rows_);
   }
 
@@ -171,6 +174,15 @@ class Round {
   }
 
  private:
+  bool hides_faint(int mode) const {
+    return mode == 1 && layout_.modes() > kMinModes && before_.nonzeros >= kLeastCellsForFaint;
+  }
+
+  void hide_faint(int mode) {
+    drop_faint(rows_.own[mode], hadamard(cache_.grams(), mode).diagonal(),
+               kFaint * unit_energy(before_.energy, before_.nonzeros));
+  }
+
   void solve_mode(int mode, bool last) {
     Matrix mttkrp;
     layout_.mttkrp(rows_, mode, mttkrp);
@@ -178,15 +190,11 @@ class Round {
     if (mode == layout_.modes() - 1 && !before_.usual_bin.empty()) {
       inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
     }
-    const Matrix previous = std::move(rows_.own[mode]);
+    const Matrix previous = std::move(hides_faint(mode) ? with_faint_ : rows_.own[mode]);
     Matrix& now = rows_.own[mode];
     const Matrix of_changes = last ? mttkrp : Matrix();
-    now = solve(before_, cache_, mode, previous, mttkrp);
-    if (last) {
-      inners(1) = dot(of_changes, now);
-    } else {
-      layout_.share(rows_, mode);
-    }
+    solve(before_, cache_, mode, previous, mttkrp, now);
+    if (last) inners(1) = dot(of_changes, now);
 
     Matrix& step = mttkrp;
     subtract(now, previous, step);
@@ -201,12 +209,16 @@ class Round {
     Matrix& stored = step;
     scale_columns(now, scales.cwiseInverse(), stored);
     next_.rows = layout_.written(next_.rows, mode, stored);
+    if (last) return;
+    if (hides_faint(mode)) hide_faint(mode);
+    layout_.share(rows_, mode);
   }
 
   Layout layout_;
   const Summary& before_;
   Model next_;
   Spread rows_;
+  Matrix with_faint_;  // All rows of the mode that hides some.
   Cache cache_;
   double inner_ = 0;  // <changes, the new model>
   double usual_ = 0;  // <changes, a usual time bin>
@@ -239,7 +251,7 @@ Model round_of_sources(Context context, const Model& model, const tensor::Cells&
 
 Model round(Context context, const Model& model, const tensor::Cells& changes,
             const tensor::Cells& undone) {
-  if (changes.pieces() > kPiecesPerLabel * changes.label_count()) {
+  if (!Layout::pays_to_narrow(context.team, changes)) {
     return Round(context, model, changes).run(undone, /*sources_only=*/false);
   }
   auto [narrow, narrow_undone] =
