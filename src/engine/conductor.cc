@@ -56,7 +56,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  step.flush = !closed && !now.refresh_has_model && take_flush(now.share.model);
+  step.flush = !(closed && now.refreshing) && !now.refresh_has_model && take_flush(now.share.model);
   if (step.finish_refresh) refreshes_.note_finish();
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
