@@ -10,10 +10,6 @@ tensor::Matrix Cache::mttkrp(int mode, const tensor::Matrix& previous) const {
   return out;
 }
 
-void Cache::add_shortfall(int mode, const tensor::Matrix& previous, tensor::Matrix& out) const {
-  tensor::multiply_add(previous, shortfall(mode), out);
-}
-
 Eigen::VectorXd Cache::advance(int mode, const Move& move) {
   // With U the untouched rows, (U'U * N) (d - 1) = diag(U'U shortfall). The ridge follows the whole
   // column, so one that has next to no untouched rows keeps its scale.

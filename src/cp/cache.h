@@ -27,9 +27,9 @@ class Cache {
   // The old cells' MTTKRP for some rows of a mode, given their rows of P.
   tensor::Matrix mttkrp(int mode, const tensor::Matrix& previous) const;
 
-  // Adds to `out` what those rows would lack of it if they stayed: P_n (* P_k'A_k - * A_k'A_k).
-  // Taking the difference first keeps a small batch from drowning in a large model's rounding.
-  void add_shortfall(int mode, const tensor::Matrix& previous, tensor::Matrix& out) const;
+  // Rows that stayed would lack P_n times this of it: * P_k'A_k - * A_k'A_k. Taking the difference
+  // first keeps a small batch from drowning in a large model's rounding.
+  Small shortfall(int mode) const { return hadamard(shared_, mode) - hadamard(grams_, mode); }
 
   // Records the move. The untouched rows have a shortfall too, as when a time bin grows without
   // them, and the best that can be done without touching them is to scale each column. Records
@@ -40,8 +40,6 @@ class Cache {
   double inner_with_previous() const { return hadamard(shared_).sum(); }  // <P, A>
 
  private:
-  Small shortfall(int mode) const { return hadamard(shared_, mode) - hadamard(grams_, mode); }
-
   PerMode grams_;
   PerMode shared_;  // P'A
 };

@@ -11,6 +11,7 @@
 #include "cp/gate.h"
 #include "cp/layout.h"
 #include "cp/row_ops.h"
+#include "cp/step.h"
 #include "cp/sums.h"
 
 namespace tidecp::cp {
@@ -36,11 +37,6 @@ constexpr double kMostCorrelation = 0.25;
 // What is left after that correction is no larger than it, but on raw counts may be half as large
 // again: their heavy tails make a round err either way.
 constexpr double kCountsDoubt = 1.5;
-
-// Most destinations' rows hold only noise, and yet nearly half of the cells name them. In a large
-// tensor the other modes do not see a row with less energy than this, in units of a typical cell's.
-const double kFaint = atof(getenv("FAINT") ? getenv("FAINT") : "0.01");
-constexpr double kLeastCellsForFaint = 2e6;
 
 // Totals over the whole team's changes.
 struct Batch {
@@ -91,15 +87,6 @@ Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams,
   return std::bit_cast<Batch>(sums);
 }
 
-// A batch that opens a time bin solves time first, or the other modes would not see it. Otherwise
-// time comes last: first, it would spread the batch over rows that have sent nothing yet, and the
-// cache would take that for data.
-std::vector<int> order_for(const Batch& batch, int modes) {
-  std::vector<int> order = solving_order(modes);
-  if (batch.opening < 1) std::ranges::sort(order);
-  return order;
-}
-
 // The cache takes the old residual E to be orthogonal to the step A - P. But E is negative where
 // the model awaits cells, and the step is positive where they came. This estimates -<E, A - P>.
 double drift(bool exact, double step_energy, double residual_before, double residual_now) {
@@ -128,77 +115,68 @@ void account(Summary& summary, const Cache& cache, const Batch& batch, double in
   summary.accounts.now.drift += optimism * (batch.raw > 0 ? kCountsDoubt : 1);
 }
 
-// A_n = P_n + (the cached MTTKRP + the changes' MTTKRP - P_n N) N^-1, with N = * A_k'A_k.
-// It is written as a step so that the ridge damps the step, and does not shrink rows every round.
-// Uses up `mttkrp`.
-void solve(const Summary& summary, const Cache& cache, int mode, const Matrix& previous, Matrix& mttkrp, Matrix& now) {
-  now = previous;
-  // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
-  if (!summary.accounts.trusted()) return;
-  const Small normal = hadamard(cache.grams(), mode);
-  cache.add_shortfall(mode, previous, mttkrp);
-  tensor::multiply_add(mttkrp, ridge_inverse(normal, kRidge), now);
-  sparsify(now, normal.diagonal(), unit_energy(summary.energy, summary.nonzeros));
-}
-
 // A round under way.
 class Round {
  public:
+  enum class Kind : uint8_t { kWhole, kSourcesOnly, kLarge };
+
   Round(Context context, const Model& model, tensor::Cells changes)
       : layout_(context, std::move(changes)),
         before_(model.summary),
         next_(model),
         rows_(layout_.read(model)),
         cache_(unflattened(before_.grams, before_.ids.size())) {
-    if (hides_faint(1)) {
-      with_faint_ = rows_.own[1];
-      hide_faint(1);
-    }
     layout_.share(rows_);
   }
 
-  Model run(const tensor::Cells& undone, bool sources_only) && {
+  Model run(Kind kind, const tensor::Cells& undone) && {
     const Batch batch = weigh(layout_, rows_, cache_.grams(), undone);
     if (batch.pieces == 0) return std::move(next_);
     const tensor::Cells changes = layout_.cells();
     tensor::Cells for_sources = changes;
     if (!undone.empty()) for_sources.append(undone);
-    const std::vector<int> order =
-        sources_only ? std::vector{0} : order_for(batch, layout_.modes());
+    const std::vector<int> order = order_for(kind, batch);
     for (const int mode : order) {
       layout_.replace_cells(mode == 0 ? for_sources : changes);
-      solve_mode(mode, mode == order.back());
+      solve_mode(mode, mode == order.back(), kind == Kind::kLarge ? &sweep_ : nullptr);
     }
     account(next_.summary, cache_, batch, inner_ + batch.undone_inner, usual_);
     return std::move(next_);
   }
 
  private:
-  bool hides_faint(int mode) const {
-    return mode == 1 && layout_.modes() > kMinModes && before_.nonzeros >= kLeastCellsForFaint;
+  // A batch that opens a time bin solves time first, or the other modes would not see it. Otherwise
+  // sources come first: time would spread the batch over those that have sent nothing yet, and the
+  // cache would take that for data.
+  std::vector<int> order_for(Kind kind, const Batch& batch) const {
+    if (kind == Kind::kSourcesOnly) return {0};
+    std::vector<int> order(layout_.modes());
+    std::iota(order.begin(), order.end(), 0);
+    const bool opens = batch.opening >= 1;
+    if (kind == Kind::kWhole || order.size() == kMinModes) {
+      return opens ? solving_order(layout_.modes()) : order;
+    }
+    // Time shares a pass with the mode before it. Mode 1 has the most rows to send, and those of
+    // the last mode are not sent back.
+    std::reverse(order.begin() + 1, order.end());
+    if (opens) std::rotate(order.begin(), order.begin() + 1, order.end() - 1);
+    return order;
   }
 
-  void hide_faint(int mode) {
-    drop_faint(rows_.own[mode], hadamard(cache_.grams(), mode).diagonal(),
-               kFaint * unit_energy(before_.energy, before_.nonzeros));
-  }
-
-  void solve_mode(int mode, bool last) {
+  void solve_mode(int mode, bool last, tensor::Sweep* sweep) {
     Matrix mttkrp;
-    layout_.mttkrp(rows_, mode, mttkrp);
+    layout_.mttkrp(rows_, mode, mttkrp, sweep);
     Small inners = Small::Zero(2, 1);
     if (mode == layout_.modes() - 1 && !before_.usual_bin.empty()) {
       inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
     }
-    const Matrix previous = std::move(hides_faint(mode) ? with_faint_ : rows_.own[mode]);
-    Matrix& now = rows_.own[mode];
-    const Matrix of_changes = last ? mttkrp : Matrix();
-    solve(before_, cache_, mode, previous, mttkrp, now);
-    if (last) inners(1) = dot(of_changes, now);
-
-    Matrix& step = mttkrp;
-    subtract(now, previous, step);
-    Cache::Move move{tensor::gram(previous), tensor::cross(previous, step), tensor::gram(step)};
+    Matrix& rows = rows_.own[mode];
+    auto [move, inner] = step_rows(rule_for(mode), mttkrp, rows);
+    if (last) {
+      inners(1) = inner;
+    } else {
+      layout_.share(rows_, mode);
+    }
     sum_over(layout_.team(),
              {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
     usual_ += inners(0);
@@ -206,20 +184,25 @@ class Round {
     auto scales = as_vector(next_.summary.scales[mode]);
     scales.array() *= cache_.advance(mode, move).array();
 
-    Matrix& stored = step;
-    scale_columns(now, scales.cwiseInverse(), stored);
+    Matrix& stored = mttkrp;
+    scale_columns(rows, scales.cwiseInverse(), stored);
     next_.rows = layout_.written(next_.rows, mode, stored);
-    if (last) return;
-    if (hides_faint(mode)) hide_faint(mode);
-    layout_.share(rows_, mode);
+  }
+
+  std::optional<Rule> rule_for(int mode) const {
+    // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
+    if (!before_.accounts.trusted()) return std::nullopt;
+    const Small normal = hadamard(cache_.grams(), mode);
+    return Rule{cache_.shortfall(mode), ridge_inverse(normal, kRidge),
+                negligible(normal.diagonal(), unit_energy(before_.energy, before_.nonzeros))};
   }
 
   Layout layout_;
   const Summary& before_;
   Model next_;
   Spread rows_;
-  Matrix with_faint_;  // All rows of the mode that hides some.
   Cache cache_;
+  tensor::Sweep sweep_;
   double inner_ = 0;  // <changes, the new model>
   double usual_ = 0;  // <changes, a usual time bin>
 };
@@ -242,21 +225,22 @@ void book(Summary& summary, News news, double residual_before, double residual_n
 }
 
 Model round(Context context, const Model& model, const tensor::Cells& changes) {
-  return round(context, model, changes, {changes.modes(), changes.values()});
+  const bool narrow = Layout::pays_to_narrow(context.team, changes);
+  return Round(context, model, narrow ? changes.narrowed() : changes).run(Round::Kind::kWhole, {});
 }
 
 Model round_of_sources(Context context, const Model& model, const tensor::Cells& changes) {
-  return Round(context, model, changes.narrowed()).run({}, /*sources_only=*/true);
+  return Round(context, model, changes.narrowed()).run(Round::Kind::kSourcesOnly, {});
 }
 
-Model round(Context context, const Model& model, const tensor::Cells& changes,
-            const tensor::Cells& undone) {
-  if (!Layout::pays_to_narrow(context.team, changes)) {
-    return Round(context, model, changes).run(undone, /*sources_only=*/false);
+Model large_round(Context context, const Model& model, tensor::Cells changes,
+                  tensor::Cells undone) {
+  if (Layout::pays_to_narrow(context.team, changes)) {
+    std::tie(changes, undone) = tensor::Cells::concat(std::array{changes, undone})
+                                    .narrowed()
+                                    .split_at(changes.runs().size());
   }
-  auto [narrow, narrow_undone] =
-      tensor::Cells::concat(std::array{changes, undone}).narrowed().split_at(changes.runs().size());
-  return Round(context, model, std::move(narrow)).run(narrow_undone, /*sources_only=*/false);
+  return Round(context, model, std::move(changes)).run(Round::Kind::kLarge, undone);
 }
 
 }  // namespace tidecp::cp

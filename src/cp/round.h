@@ -12,10 +12,10 @@ Model round(Context context, const Model& model, const tensor::Cells& changes);
 
 // A round in two halves, between which other rounds may come. The first solves only mode 0, and
 // counts its changes in the summary. The second takes those among its `changes`, and again in
-// `undone` with their signs reversed. The two have the same labels.
+// `undone` with their signs reversed. The two have the same labels. It is made for many batches'
+// changes.
 Model round_of_sources(Context context, const Model& model, const tensor::Cells& changes);
-Model round(Context context, const Model& model, const tensor::Cells& changes,
-            const tensor::Cells& undone);
+Model large_round(Context context, const Model& model, tensor::Cells changes, tensor::Cells undone);
 
 // Totals over the team's changes, as the gate sees them.
 struct News {

@@ -261,7 +261,7 @@ Model flush(Context context, const Model& model) {
   summary.nonzeros -= static_cast<int64_t>(waiting->all.nonzeros);
   summary.inner -= waiting->all.inner;
   for_each_total(summary.accounts.now, waiting->booked, [](double& a, double b) { a -= b; });
-  next = round(context, next, changes, undone);
+  next = large_round(context, next, changes, undone);
   for_each_total(next.summary.accounts.now, model.summary.accounts.now,
                  [](double& a, double b) { a = std::max(a, b); });
   return next;

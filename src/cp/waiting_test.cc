@@ -2,6 +2,7 @@
 
 #include "cp/fixtures_test.h"
 #include "cp/layout.h"
+#include "cp/round.h"
 
 namespace tidecp::cp {
 namespace {
@@ -75,11 +76,14 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
 
   tensor::Entries all(4);
   for (uint64_t i = 0; i < 20; ++i) all.append(service(kHours, 2 * i + 1));
-  for (Replay::Member& member : at_once.members()) {
-    member.model.settled.reset();
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  study::run_team(GetParam(), [&](Team& team) {
+    Replay::Member& member = at_once.members()[team.seat()];
     member.model.summary.exact = false;  // A first step is corrected by less.
-  }
-  at_once.round(all);
+    const auto changes =
+        tensor::Cells::of(team.is_root() ? all : tensor::Entries(4), tensor::Values::kCount);
+    member.model = large_round({team, placement, {.rank = 2}}, member.model, changes, {});
+  });
 
   EXPECT_FALSE(is_waiting(root_model(replay)));
   EXPECT_EQ(replay.summary().nonzeros, at_once.summary().nonzeros);
