@@ -120,11 +120,17 @@ def _repeated(flows_csv: Path, entries: int, seed: int, at_once: bool) -> list[F
     return parts
 
 
-def csv_lines(kind: str, entries: int, seed: int, flows_csv: Path | None) -> list[str]:
-    """About `entries` flows in order of time, without the header."""
+def flows_in_order(kind: str, entries: int, seed: int, flows_csv: Path | None) -> Flows:
+    """About `entries` flows, whose times count from START."""
     parts = _repeated(flows_csv, entries, seed, kind == "wide-logs") if flows_csv else _generated(kind, entries, seed)
     flows = np.concatenate(parts, axis=1)
-    flows = flows[:, np.argsort(flows[0], kind="stable")[:entries]]
+    ordered: Flows = flows[:, np.argsort(flows[0], kind="stable")[:entries]]
+    return ordered
+
+
+def csv_lines(kind: str, entries: int, seed: int, flows_csv: Path | None) -> list[str]:
+    """The flows as lines of text, without the header."""
+    flows = flows_in_order(kind, entries, seed, flows_csv)
     address = {n: f"{n >> 24}.{n >> 16 & 255}.{n >> 8 & 255}.{n & 255}" for n in np.unique(flows[1:3]).tolist()}
     return [f"{address[s]},{address[d]},{port},{START + t},{count}\n" for t, s, d, port, count in flows.T.tolist()]
 
