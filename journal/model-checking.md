@@ -93,3 +93,5 @@ network. Taking turns is enough: the first machine's disk and witness are put as
 
 With incarnations ignored, 11 of 400 seeds fail. With rebooted disks trusted, the planted test fails within 40. Two failures in the long runs were the nemesis's own: it compared cells while
 clients were still sending, and it believed a large cluster's cached census that a machine was up a moment after its start, and so cut off one node too many.
+
+After those two were mended, `build/simulate 400000 --seeds 100000 --jobs 8 --seconds 780` ran 24,813 seeds, or 328 simulated hours, and all passed.
