@@ -96,10 +96,9 @@ Settled::Pointer Settled::after_sweep(const tensor::Cells& all,
   return std::make_shared<const Settled>(std::move(settled));
 }
 
-Settled::Pointer Settled::after_flush(const Pointer& earlier, const tensor::Cells& changes,
-                                      std::span<const Indexes> named) {
+Settled::Pointer Settled::after_flush(const Pointer& earlier, const tensor::Cells& changes) {
   Settled settled(earlier.get(), changes.labels());
-  settled.add(changes, named, /*recent=*/true);
+  settled.add(changes, changes.named(), /*recent=*/true);
   return std::make_shared<const Settled>(std::move(settled));
 }
 

@@ -22,8 +22,7 @@ class Settled {
   static Pointer after_sweep(const tensor::Cells& all, std::span<const tensor::LabelSet> named);
 
   // Once rows were solved for all the changes since the last flush. `earlier` may be null.
-  static Pointer after_flush(const Pointer& earlier, const tensor::Cells& changes,
-                             std::span<const Indexes> named);
+  static Pointer after_flush(const Pointer& earlier, const tensor::Cells& changes);
 
   // The same labels, with a bit for every index in `labels`. That is free while a store only gains
   // labels, and takes a pass over them once it has numbered them anew.

@@ -32,6 +32,10 @@ struct Policy {
   // it settles their bins. So little of a bin is urgent.
   double most_opening = 0.125;
 
+  // A flush reads the urgent changes' rows again. So if more than this share of a batch is urgent,
+  // all of it is.
+  double most_urgent = 0.3;
+
   // How many cells stand for all the energy that may wait.
   double samples = 4096;
 
@@ -94,6 +98,7 @@ struct Books {
 // they are listed again with their signs reversed.
 struct Held {
   Cells changes;
+  bool waits;                // If not, they only count toward settling their labels.
   Cells undone;              // Those that were solved for in all modes,
   Cells undone_for_sources;  // and those that were in mode 0 only.
 };
@@ -131,15 +136,19 @@ Sorted sort_out(Context context, const Cells& changes, const Settled& settled,
                 const Summary& summary) {
   const Sifted sifted = sift(changes, settled, 2 * most_waiting(summary) / kPolicy.samples,
                              mix(summary.nonzeros) + (context.team.seat() << 32));
+  const Cells none(changes.modes(), changes.values());
+  Cells both = Cells::concat(std::array{sifted.others, sifted.new_sources});
   Sorted sorted{sifted.others, sifted.new_sources, sifted.sample};
-  const Cells both = Cells::concat(std::array{sifted.others, sifted.new_sources});
-  if (sifted.new_sources.pieces() < kPolicy.least_pieces * context.settings.effort) {
-    sorted = {both, {changes.modes(), changes.values()}, sifted.sample};
+  if (both.pieces() > kPolicy.most_urgent * changes.pieces()) {
+    both = changes;
+    sorted = {changes, none, none};
+  } else if (sifted.new_sources.pieces() < kPolicy.least_pieces * context.settings.effort) {
+    sorted = {both, none, sifted.sample};
   }
   sorted.books = {.pieces = static_cast<double>(changes.pieces() - sorted.urgent.pieces()),
                   .nonzeros = static_cast<double>(changes.nonzeros() - both.nonzeros()),
                   .energy = changes.energy() - both.energy(),
-                  .squares = sifted.squares,
+                  .squares = both.pieces() < changes.pieces() ? sifted.squares : 0,
                   .urgent = std::abs(both.energy()),
                   .opening = std::abs(changes.energy()) * sifted.opening / changes.pieces(),
                   .source_pieces = static_cast<double>(sorted.urgent_for_sources.pieces())};
@@ -149,11 +158,12 @@ Sorted sort_out(Context context, const Cells& changes, const Settled& settled,
 Cells reversed(const Cells& changes) {
   tensor::Runs runs(changes.runs().size());
   tensor::parallel_if_large(changes.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
-    runs[r] = tensor::rewrite(*changes.runs()[r], {changes.modes(), changes.values()},
-                              [](tensor::Piece& piece) {
-                                std::swap(piece.before, piece.after);
-                                return true;
-                              });
+    tensor::RunBuilder builder({changes.modes(), changes.values()}, changes.runs()[r]->size());
+    changes.runs()[r]->for_each_table([&](tensor::Table& table) {
+      table.before.swap(table.after);
+      builder.add(table);
+    });
+    runs[r] = builder.finish();
   });
   return {changes.values(), changes.labels(), std::move(runs)};
 }
@@ -183,21 +193,30 @@ void for_each_total(Accounts::Totals& a, const Accounts::Totals& b, Change chang
   }
 }
 
-// The changes that wait on this member, and those undone for sources, with the same labels. Settles
-// the labels that they name.
-std::pair<Cells, Cells> release(std::span<const std::shared_ptr<const Held>> held,
-                                Settled::Pointer& settled) {
-  std::vector<Cells> parts;
-  for (size_t first = 0; first < held.size(); first = parts.size()) {
-    // The store may have numbered its labels anew meanwhile.
-    const auto& labels = held[first]->changes.labels();
-    while (parts.size() < held.size() &&
-           std::ranges::equal(labels, held[parts.size()]->changes.labels(),
-                              &tensor::Labels::agrees_with)) {
-      parts.push_back(held[parts.size()]->changes);
+using HeldList = std::span<const std::shared_ptr<const Held>>;
+
+Settled::Pointer settled_after(HeldList held, Settled::Pointer settled) {
+  // The store may have numbered its labels anew meanwhile.
+  std::vector<std::vector<Cells>> by_numbering;
+  for (const auto& batch : held) {
+    if (by_numbering.empty() ||
+        !std::ranges::equal(by_numbering.back().back().labels(), batch->changes.labels(),
+                            &tensor::Labels::agrees_with)) {
+      by_numbering.emplace_back();
     }
-    const Cells alike = Cells::concat(std::span(parts).subspan(first));
-    settled = Settled::after_flush(settled, alike, alike.named());
+    by_numbering.back().push_back(batch->changes);
+  }
+  for (const std::vector<Cells>& alike : by_numbering) {
+    settled = Settled::after_flush(settled, Cells::concat(alike));
+  }
+  return settled;
+}
+
+// The changes that wait, and those undone for sources, with the same labels.
+std::pair<Cells, Cells> released(HeldList held) {
+  std::vector<Cells> parts;
+  for (const auto& batch : held) {
+    if (batch->waits) parts.push_back(batch->changes);
   }
   for (const auto& batch : held) parts.push_back(batch->undone);
   size_t runs = 0;
@@ -222,7 +241,9 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
   if (!changes.empty() && may_wait(context, model, changes)) {
     next.settled = Settled::fitted(model.settled, changes.labels());
     sorted = sort_out(context, changes, *next.settled, summary);
-    waiting.held.push_back(std::make_shared<const Held>(changes, reversed(sorted.urgent),
+    const bool waits = sorted.books.pieces > 0;
+    waiting.held.push_back(std::make_shared<const Held>(changes, waits,
+                                                        waits ? reversed(sorted.urgent) : none,
                                                         reversed(sorted.urgent_for_sources)));
   }
   sorted.books.urgent_pieces = sorted.urgent.pieces();
@@ -252,8 +273,9 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
 Model flush(Context context, const Model& model) {
   Model next = model;
   const auto waiting = next.waiting ? std::exchange(next.waiting, {}) : std::make_shared<Waiting>();
-  const auto [changes, undone] = release(waiting->held, next.settled);
+  next.settled = settled_after(waiting->held, model.settled);
   if (waiting->all.pieces == 0) return next;
+  const auto [changes, undone] = released(waiting->held);
 
   // The round counts these changes again, and exactly.
   Summary& summary = next.summary;

@@ -97,7 +97,7 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
 TEST_P(WaitingTest, ANewHostGetsItsRowWhileOthersWait) {
   Replay replay = grown(GetParam());
   send_parts(replay, 5);
-  tensor::Entries batch = service(kHours, 11);
+  tensor::Entries batch = service(kHours, 11, 20);
   for (uint64_t dst = 0; dst < kServers; ++dst) {
     batch.append({key(99'999), key(dst), key(0), key(3)}, 3);
   }
@@ -113,8 +113,8 @@ TEST_P(WaitingTest, ANewHostsCellsReachTheOtherModesOnceAtTheFlush) {
   for (Replay::Member& member : at_once.members()) member.model.settled.reset();
   const auto server_row = [](const Replay& of) { return of.rows().find(1, key(2)); };
   const auto before = server_row(replay);
-  tensor::Entries batch(4);
-  for (uint64_t cell = 0; cell < 15 * kServers; ++cell) {
+  tensor::Entries batch = service(kHours, 1, 50);
+  for (uint64_t cell = 0; cell < 3 * kServers; ++cell) {
     batch.append({key(90'000 + cell / kServers), key(cell % kServers), key(0), key(3)}, 3);
   }
   replay.round(batch);
@@ -131,6 +131,20 @@ TEST_P(WaitingTest, ANewHostsCellsReachTheOtherModesOnceAtTheFlush) {
     const std::vector cell{key(source), key(2), key(0), key(3)};
     EXPECT_NEAR(predicted(replay, cell), predicted(at_once, cell), 5e-3);
   }
+}
+
+TEST(Waiting, ANewTimeBinIsUrgentUntilTheFlushThatItCallsFor) {
+  Replay replay = grown(1);
+  uint64_t part = 0;
+  for (; !flush_due(root_model(replay)); ++part) {
+    ASSERT_LT(part, 10);
+    replay.round(service(kHours + 1, part));
+    EXPECT_FALSE(is_waiting(root_model(replay)));
+    EXPECT_TRUE(replay.rows().find(kTime, key(kHours + 1)));
+  }
+  replay.flush();
+  replay.round(service(kHours + 1, part));
+  EXPECT_TRUE(is_waiting(root_model(replay)));
 }
 
 TEST(Waiting, AMemberWithNoChangesKeepsTheSameSummary) {
