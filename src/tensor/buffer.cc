@@ -53,8 +53,8 @@ void* allocate_aligned(size_t bytes) {
 
 void free_aligned(void* memory) { std::free(memory); }
 
-Pages::Pages(size_t bytes) : size_(bytes) {
-  if (bytes >= kLeastMappedBytes && mappings < kMostMappings) data_ = map(bytes);
+Pages::Pages(size_t bytes, bool lives_long) : size_(bytes) {
+  if (lives_long && bytes >= kLeastMappedBytes && mappings < kMostMappings) data_ = map(bytes);
   mapped_ = data_ != nullptr;
   if (mapped_) {
     ++mappings;

@@ -33,12 +33,12 @@ struct BufferAllocator {
 template <class T>
 using Buffer = std::vector<T, BufferAllocator<T>>;
 
-// Uninitialised bytes that are to live long, aligned to a cache line. A large block is a mapping of
+// Uninitialised bytes, aligned to a cache line. A large block that is to live long is a mapping of
 // its own. Among the allocator's huge pages it would leave a hole when freed, which counts as free
 // memory until the kernel makes those pages whole again.
 class Pages {
  public:
-  explicit Pages(size_t bytes);
+  explicit Pages(size_t bytes, bool lives_long = true);
   Pages(const Pages&) = delete;
   ~Pages();
 

@@ -8,12 +8,12 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "tensor/packing-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace tidecp::tensor::HWY_NAMESPACE {
-namespace hn = hwy::HWY_NAMESPACE;
 
 using Tag = hn::CappedTag<uint32_t, 16>;
-using Numbers = std::array<uint32_t, kBlockCells>;
 
 template <class Mask>
 HWY_INLINE void mark(Marks& marks, size_t first, Mask mask) {
@@ -52,44 +52,48 @@ HWY_INLINE void choose_patches(const Numbers& numbers, size_t size, Coding& codi
 HWY_INLINE void pack_with_patches(Numbers& numbers, size_t size, Coding coding, uint8_t* packed) {
   const Tag d;
   const auto low = hn::Set(d, (1U << coding.low) - 1);
-  std::array<uint32_t, kBlockCells + 16> patches;
+  alignas(64) Numbers patches{};
   size_t count = 0;
   Marks marks;
   for (size_t i = 0; i < kBlockCells; i += hn::Lanes(d)) {
     const auto whole = hn::LoadU(d, &numbers[i]);
     const auto wide = hn::Lt(low, whole);
     mark(marks, i, wide);
-    hn::StoreU(hn::Compress(hn::ShiftRightSame(whole, coding.low), wide), d, &patches[count]);
+    const auto high = hn::Compress(hn::ShiftRightSame(whole, coding.low), wide);
+    hn::StoreU(high, d, &patches[count]);  // The lanes after those that are wide hold zeros.
     count += hn::CountTrue(d, wide);
     hn::StoreU(whole & low, d, &numbers[i]);
   }
-  tensor::pack({numbers.data(), size}, {0, coding.low}, packed);
+  pack_bits(numbers, size, coding.low, packed);
   packed += packed_bytes(size, coding.low);
   std::memcpy(packed, &marks, sizeof marks);
-  tensor::pack({patches.data(), count}, {0, coding.high}, packed + sizeof marks);
+  pack_bits(patches, count, coding.high, packed + sizeof marks);
+}
+
+HWY_INLINE void take_steps(std::span<const uint32_t> numbers, Frame frame, Numbers& steps) {
+  const auto mask = static_cast<uint32_t>(frame.mask());
+  for (size_t i = 1; i < numbers.size(); ++i) steps[i] = (numbers[i] - numbers[i - 1]) & mask;
 }
 
 Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* packed) {
-  const Frame frame = tensor::frame_of(numbers);
-  Coding coding{.base = frame.base, .width = frame.width, .low = frame.width};
-  if (style == Style::kPlain || frame.width == 0) {
-    tensor::pack(numbers, frame, packed);
-    return coding;
-  }
-  coding.style = style;
   const size_t size = numbers.size();
-  alignas(64) Numbers coded{};
+  const Frame frame = size == kBlockCells ? HWY_NAMESPACE::frame_of(numbers.first(kBlockCells))
+                                          : HWY_NAMESPACE::frame_of(numbers);
+  Coding coding{.base = frame.base, .width = frame.width, .low = frame.width};
+  if (frame.width == 0) return coding;
+  coding.style = style;
+  alignas(64) Numbers coded;
+  subtract(numbers, frame.base, coded);
   if (style == Style::kSteps) {
-    const auto mask = static_cast<uint32_t>(frame.mask());
-    uint32_t all = coded[0] = numbers[0] - frame.base;
-    for (size_t i = 1; i < size; ++i) all |= coded[i] = (numbers[i] - numbers[i - 1]) & mask;
+    size == kBlockCells ? take_steps(numbers.first(kBlockCells), frame, coded)
+                        : take_steps(numbers, frame, coded);
+    uint32_t all = 0;
+    for (const uint32_t step : coded) all |= step;
     coding.low = std::bit_width(all);
-  } else {
-    for (size_t i = 0; i < size; ++i) coded[i] = numbers[i] - frame.base;
   }
-  choose_patches(coded, size, coding);
+  if (style != Style::kPlain) choose_patches(coded, size, coding);
   if (coding.patches == 0) {
-    tensor::pack({coded.data(), size}, {0, coding.low}, packed);
+    pack_bits(coded, size, coding.low, packed);
   } else {
     pack_with_patches(coded, size, coding, packed);
   }
@@ -99,7 +103,7 @@ Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* p
 HWY_INLINE void add_patches(const Column& column, uint32_t* out) {
   const Coding coding = column.coding;
   alignas(64) std::array<uint32_t, kBlockCells + 16> patches;
-  tensor::unpack(column.patches(), {0, coding.high}, coding.patches, patches.data());
+  HWY_NAMESPACE::unpack(column.patches(), {0, coding.high}, coding.patches, patches.data());
   const Marks marks = column.patched();
   const uint32_t* next = patches.data();
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
@@ -143,7 +147,7 @@ void decode_numbers(const Column& column, uint32_t* out) {
   const Coding coding = column.coding;
   if (coding.width == 0) return void(std::fill_n(out, kBlockCells, coding.base));
   const bool steps = coding.style == Style::kSteps;
-  tensor::unpack(column.packed, {steps ? 0 : coding.base, coding.low}, column.size, out);
+  HWY_NAMESPACE::unpack(column.packed, {steps ? 0 : coding.base, coding.low}, column.size, out);
   if (coding.patches != 0) add_patches(column, out);
   if (steps) add_up_steps(coding, column.size, out);
 }

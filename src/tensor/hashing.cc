@@ -7,7 +7,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-// The compiler vectorises these for each target.
+// The compiler vectorises the plain loops for each target.
 HWY_BEFORE_NAMESPACE();
 namespace tidecp::tensor::HWY_NAMESPACE {
 
@@ -19,14 +19,41 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* __restrict h
   for (size_t i = 0; i < keys.size(); ++i) hashes[i] += hash(keys[i], seed);
 }
 
-void hash_cells(std::span<const Index* const> columns, std::span<uint64_t> hashes) {
-  std::ranges::fill(hashes, 0);
-  for (size_t mode = 0; mode < columns.size(); ++mode) {
-    const uint64_t weight = mix(mode + 1) | 1;
-    const Index* const column = columns[mode];
-    for (size_t i = 0; i < hashes.size(); ++i) hashes[i] += weight * column[i];
+void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes,
+                uint64_t* __restrict bits) {
+  std::array<const Index*, kMaxModes> column{};
+  std::array<uint64_t, kMaxModes> weight{};
+  for (size_t mode = 0; mode < kMaxModes; ++mode) {
+    column[mode] = columns[mode < columns.size() ? mode : 0];
+    weight[mode] = mode < columns.size() ? mix(mode + 1) | 1 : 0;
   }
-  for (uint64_t& hash : hashes) hash = mix(hash);
+  uint32_t* __restrict const out = hashes.data();
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    uint64_t hash = 0;
+    for (size_t mode = 0; mode < kMaxModes; ++mode) hash += weight[mode] * column[mode][i];
+    hash = mix(hash);
+    out[i] = hash >> 32;
+    bits[i] = 0;
+    for (int shift = 0; shift < 30; shift += 6) bits[i] |= uint64_t{1} << (hash >> shift & 63);
+  }
+}
+
+size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first, uint32_t* listed) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  const hn::CappedTag<uint64_t, 8> d;
+  size_t count = 0;
+  size_t i = 0;
+  for (; i + hn::Lanes(d) <= words.size(); i += hn::Lanes(d)) {
+    const auto covered = hn::Eq(hn::AndNot(hn::LoadU(d, &words[i]), hn::LoadU(d, bits + i)), hn::Zero(d));
+    const hn::Rebind<uint32_t, decltype(d)> half;
+    hn::StoreU(hn::TruncateTo(half, hn::Compress(hn::Iota(d, first + i), covered)), half, listed + count);
+    count += hn::CountTrue(d, covered);
+  }
+  for (; i < words.size(); ++i) {
+    listed[count] = first + i;
+    count += (bits[i] & ~words[i]) == 0;
+  }
+  return count;
 }
 
 uint64_t digest_changes(std::span<const uint64_t> names, const double* before,
@@ -47,6 +74,7 @@ namespace tidecp::tensor {
 HWY_EXPORT(hash_keys);
 HWY_EXPORT(add_hashes);
 HWY_EXPORT(hash_cells);
+HWY_EXPORT(list_covered);
 HWY_EXPORT(digest_changes);
 
 void hash_keys(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
@@ -57,8 +85,12 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
   HWY_DYNAMIC_DISPATCH(add_hashes)(keys, seed, hashes);
 }
 
-void hash_cells(std::span<const Index* const> columns, std::span<uint64_t> hashes) {
-  HWY_DYNAMIC_DISPATCH(hash_cells)(columns, hashes);
+void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes, uint64_t* bits) {
+  HWY_DYNAMIC_DISPATCH(hash_cells)(columns, hashes, bits);
+}
+
+size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first, uint32_t* listed) {
+  return HWY_DYNAMIC_DISPATCH(list_covered)(words, bits, first, listed);
 }
 
 uint64_t digest_changes(std::span<const uint64_t> names, const double* before,

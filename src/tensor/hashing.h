@@ -13,8 +13,13 @@ namespace tidecp::tensor {
 void hash_keys(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 
-// Sets hashes[i] to a hash of the cell whose index in each mode is columns[mode][i].
-void hash_cells(std::span<const Index* const> columns, std::span<uint64_t> hashes);
+// For the cell whose index in each mode is columns[mode][i], sets what a Bloom filter needs: a
+// hash that chooses a word, and the bits of the cell in that word.
+void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes, uint64_t* bits);
+
+// Lists `first` + i for each word that has all of bits[i], and returns how many it listed. It may
+// overwrite 16 more items.
+size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first, uint32_t* listed);
 
 // What cells add to a digest when their counts change. `names` are as in cell_digest().
 uint64_t digest_changes(std::span<const uint64_t> names, const double* before, const double* after);

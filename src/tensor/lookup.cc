@@ -2,6 +2,8 @@
 
 #include "tensor/lookup.h"
 
+#include <numeric>
+
 #include "tensor/hashing.h"
 #include "tensor/loops.h"
 
@@ -14,12 +16,11 @@ class Lookup {
         hashes_(table.size()),
         bits_(table.size()),
         found_(table.size()),
-        likely_(table.size()),
+        likely_(table.size() + 16),
         blocks_(table.size()) {
     std::array<const Index*, kMaxModes> columns{};
     for (int mode = 0; mode < table.modes; ++mode) columns[mode] = table.index[mode].data();
-    hash_cells(slice(columns, 0, table.modes), hashes_);
-    std::ranges::transform(hashes_, bits_.begin(), Run::filter_bits);
+    hash_cells(slice(columns, 0, table.modes), hashes_, bits_.data());
     std::ranges::fill(found_, 0);
   }
 
@@ -37,7 +38,6 @@ class Lookup {
  private:
   // Lists in `likely_` the rows that the run may have, and returns how many.
   size_t sift(const Run& run) {
-    constexpr size_t kAhead = 24;
     size_t first = 0;
     size_t end = table_.size();
     if (run.kind().is_tight()) {  // It may be one segment of many.
@@ -46,20 +46,30 @@ class Lookup {
       first = table_.lower_bound(run.first_cell(), first, end);
       end = table_.lower_bound(past, first, end);
     }
-    const uint64_t* const hashes = hashes_.data();
-    const uint64_t* const bits = bits_.data();
-    const uint8_t* const found = found_.data();
-    const uint64_t* const filter = run.filter_.data();
     uint32_t* const likely = likely_.data();
+    size_t count = end - first;
+    if (run.filter_.empty()) {
+      std::iota(likely, likely + count, first);
+    } else {
+      count = pass_filter(run.filter_, first, end);
+    }
+    size_t kept = 0;
+    for (const uint32_t row : std::span(likely, count)) {
+      likely[kept] = row;
+      kept += found_[row] == 0;
+    }
+    return kept;
+  }
+
+  // The words are fetched first, in a loop in which nothing waits for them.
+  size_t pass_filter(std::span<const uint64_t> filter, size_t first, size_t end) {
+    std::array<uint64_t, 256> words;
     size_t count = 0;
-    for (size_t row = first; row < end; ++row) {
-      uint64_t lacking = found[row];
-      if (!run.filter_.empty()) {
-        __builtin_prefetch(filter + run.filter_word(hashes[std::min(row + kAhead, end - 1)]));
-        lacking |= bits[row] & ~filter[run.filter_word(hashes[row])];
-      }
-      likely[count] = row;
-      count += lacking == 0;
+    for (; first < end; first += words.size()) {
+      const size_t size = std::min(words.size(), end - first);
+      const uint32_t* const hashes = &hashes_[first];
+      for (size_t i = 0; i < size; ++i) words[i] = filter[Run::filter_word(hashes[i], filter.size())];
+      count += list_covered({words.data(), size}, &bits_[first], first, &likely_[count]);
     }
     return count;
   }
@@ -99,7 +109,7 @@ class Lookup {
   }
 
   Table& table_;
-  Buffer<uint64_t> hashes_;  // These three go by row.
+  Buffer<uint32_t> hashes_;  // These three go by row.
   Buffer<uint64_t> bits_;
   Buffer<uint8_t> found_;
   Buffer<uint32_t> likely_;

@@ -24,6 +24,7 @@ constexpr size_t packed_bytes(size_t numbers, size_t width) { return (numbers * 
 
 Frame frame_of(std::span<const uint32_t> numbers);
 
+// At most kBlockCells of them.
 void pack(std::span<const uint32_t> numbers, Frame frame, uint8_t* packed);
 
 // `numbers` has room for kBlockCells, whatever the size.

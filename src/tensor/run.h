@@ -141,13 +141,8 @@ class Run {
   // The same among the blocks from `first` to before `end`.
   size_t block_of(const Tuple& cell, size_t first, size_t end) const;
 
-  // A Bloom filter in which a cell's bits share one word.
-  size_t filter_word(uint64_t hash) const { return (hash >> 32) * filter_.size() >> 32; }
-  static uint64_t filter_bits(uint64_t hash) {
-    uint64_t bits = 0;
-    for (int shift = 0; shift < 30; shift += 6) bits |= uint64_t{1} << (hash >> shift & 63);
-    return bits;
-  }
+  // A Bloom filter in which a cell's bits share one word. See hash_cells().
+  static size_t filter_word(uint32_t hash, size_t words) { return hash * words >> 32; }
 
   Kind kind_;
   size_t size_ = 0;

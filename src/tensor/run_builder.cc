@@ -16,18 +16,16 @@ std::span<T> take(std::byte*& next, size_t items) {
   return {reinterpret_cast<T*>(std::exchange(next, next + items * sizeof(T))), items};
 }
 
-// The nonzeros among some counts, and the sum of the squares of their values.
-template <class Count>
-std::pair<int64_t, double> weigh(std::span<const Count> counts, Values values) {
-  const ValueTable& value = ValueTable::of(values);
-  std::array<double, 4> sums{};  // One sum would wait for each addition.
+// Adds up square(count) over the counts. One sum would wait for each addition.
+template <class Count, class Square>
+double sum_of(std::span<const Count> counts, Square square) {
+  std::array<double, 4> sums{};
   size_t i = 0;
   for (; i + sums.size() <= counts.size(); i += sums.size()) {
-    for (size_t k = 0; k < sums.size(); ++k) sums[k] += std::pow(value(counts[i + k]), 2);
+    for (size_t k = 0; k < sums.size(); ++k) sums[k] += square(counts[i + k]);
   }
-  for (; i < counts.size(); ++i) sums[0] += std::pow(value(counts[i]), 2);
-  return {std::ssize(counts) - std::ranges::count(counts, 0),
-          sums[0] + sums[1] + sums[2] + sums[3]};
+  for (; i < counts.size(); ++i) sums[0] += square(counts[i]);
+  return sums[0] + sums[1] + sums[2] + sums[3];
 }
 
 }  // namespace
@@ -37,74 +35,88 @@ RunBuilder::RunBuilder(Run::Kind kind, size_t most_pieces) : run_(std::make_shar
   packed_.reserve(most_pieces * kUsualBytesPerCell + kMostBlockBytes);
   if (kind.has_filter()) filter_.resize(most_pieces * kFilterBitsPerCell / 64 + 1);
   std::ranges::fill(filter_, 0);
-  run_->filter_ = filter_;
 }
 
 void RunBuilder::add(const Table& table, size_t first, size_t end) {
   while (first < end) {
     const size_t rows = std::min(end - first, kBlockCells - size_);
-    for (int mode = 0; mode < table.modes; ++mode) {
-      std::copy_n(&table.index[mode][first], rows, &index_[mode][size_]);
+    if (rows == kBlockCells) {
+      Rows whole{.before = &table.before[first], .after = &table.after[first], .size = rows};
+      for (int mode = 0; mode < table.modes; ++mode) whole.index[mode] = &table.index[mode][first];
+      add_block(whole);
+    } else {
+      for (int mode = 0; mode < table.modes; ++mode) {
+        std::copy_n(&table.index[mode][first], rows, &index_[mode][size_]);
+      }
+      std::copy_n(&table.before[first], rows, &before_[size_]);
+      std::copy_n(&table.after[first], rows, &after_[size_]);
+      size_ += rows;
+      if (size_ == kBlockCells) seal_block();
     }
-    std::copy_n(&table.before[first], rows, &before_[size_]);
-    std::copy_n(&table.after[first], rows, &after_[size_]);
     first += rows;
-    size_ += rows;
-    if (size_ == kBlockCells) seal_block();
   }
-}
-
-Coding RunBuilder::encode_counts(const double* counts, int sign, uint8_t* packed) {
-  const Run::Kind kind = run_->kind_;
-  std::array<uint32_t, kBlockCells> whole;
-  const std::span<const uint32_t> numbers(whole.data(), size_);
-  const bool are_whole = to_whole({counts, size_}, whole.data());
-  const auto [nonzeros, energy] =
-      are_whole ? weigh(numbers, kind.values) : weigh(std::span(counts, size_), kind.values);
-  run_->nonzeros_ += sign * nonzeros;
-  run_->energy_ += sign * energy;
-  if (are_whole) {
-    return encode_numbers(numbers, kind.is_tight() ? Style::kPatched : Style::kPlain, packed);
-  }
-  return encode_doubles({counts, size_}, packed);
-}
-
-void RunBuilder::add_to_filter() {
-  std::array<const Index*, kMaxModes> columns{};
-  for (int mode = 0; mode < kMaxModes; ++mode) columns[mode] = index_[mode].data();
-  std::array<uint64_t, kBlockCells> room;
-  const std::span hashes = slice(room, 0, size_);
-  hash_cells(slice(columns, 0, run_->kind_.modes), hashes);
-  for (const uint64_t hash : hashes) filter_[run_->filter_word(hash)] |= Run::filter_bits(hash);
 }
 
 void RunBuilder::seal_block() {
+  Rows rows{.before = before_.data(), .after = after_.data(), .size = std::exchange(size_, 0)};
+  for (int mode = 0; mode < kMaxModes; ++mode) rows.index[mode] = index_[mode].data();
+  add_block(rows);
+}
+
+Coding RunBuilder::encode_counts(std::span<const double> counts, int sign, uint8_t* packed) {
+  const Run::Kind kind = run_->kind_;
+  const ValueTable& value = ValueTable::of(kind.values);
+  std::array<uint32_t, kBlockCells> whole;
+  const std::span<const uint32_t> numbers(whole.data(), counts.size());
+  const Coding coding =
+      to_whole(counts, whole.data())
+          ? encode_numbers(numbers, kind.is_tight() ? Style::kPatched : Style::kPlain, packed)
+          : encode_doubles(counts, packed);
+  const bool is_tabulated = coding.style != Style::kDoubles && coding.most() < ValueTable::kSize;
+  const double* const squares = value.squares();
+  run_->energy_ += sign * (is_tabulated ? sum_of(numbers, [&](uint32_t count) { return squares[count]; })
+                                        : sum_of(counts, [&](double count) { return std::pow(value(count), 2); }));
+  const size_t zeros = coding.base > 0 ? 0 : is_tabulated ? std::ranges::count(numbers, 0U) : std::ranges::count(counts, 0.0);
+  run_->nonzeros_ += sign * static_cast<int64_t>(counts.size() - zeros);
+  return coding;
+}
+
+void RunBuilder::add_block(const Rows& rows) {
   Run& run = *run_;
   const int modes = run.kind_.modes;
-  uint64_t any_before = 0;
-  for (const double count : slice(before_, 0, size_)) any_before |= std::bit_cast<uint64_t>(count);
-  const Run::Start start{head({index_[0][0], index_[1][0]}), packed_.size(), any_before != 0};
-  starts_.push_back(start);
+  const size_t size = rows.size;
 
-  packed_.resize(start.offset + kMostBlockBytes);
-  uint8_t* codings = &packed_[start.offset];
-  uint8_t* next = codings + (modes + 1 + start.has_before) * sizeof(Coding);
+  // The filter's words arrive in the cache while the columns are encoded.
+  std::array<uint32_t, kBlockCells> hashes;
+  std::array<uint64_t, kBlockCells> bits;
+  const std::span words = slice(hashes, 0, filter_.empty() ? 0 : size);
+  if (!words.empty()) hash_cells(slice(rows.index, 0, modes), words, bits.data());
+  for (uint32_t& word : words) __builtin_prefetch(&filter_[word = Run::filter_word(word, filter_.size())]);
+
+  static constexpr std::array<double, kBlockCells> kZeros{};
+  const bool has_before = std::memcmp(rows.before, kZeros.data(), size * sizeof(double)) != 0;
+  const size_t offset = packed_.size();
+  starts_.push_back({head({rows.index[0][0], rows.index[1][0]}), offset, has_before});
+  packed_.resize(offset + kMostBlockBytes);
+  uint8_t* codings = &packed_[offset];
+  uint8_t* next = codings + (modes + (has_before ? 2 : 1)) * sizeof(Coding);
   const auto note = [&](Coding coding) {
     std::memcpy(std::exchange(codings, codings + sizeof coding), &coding, sizeof coding);
-    next += coding.bytes(size_);
+    next += coding.bytes(size);
   };
   for (int mode = 0; mode < modes; ++mode) {
     const Style style = run.kind_.is_tight() ? tight_style(mode) : Style::kPlain;
-    note(encode_numbers(slice(index_[mode], 0, size_), style, next));
-    run.last_cell_[mode] = index_[mode][size_ - 1];
-    if (run.size_ == 0) run.first_cell_[mode] = index_[mode][0];
+    note(encode_numbers({rows.index[mode], size}, style, next));
+    run.last_cell_[mode] = rows.index[mode][size - 1];
+    if (run.size_ == 0) run.first_cell_[mode] = rows.index[mode][0];
   }
-  note(encode_counts(after_.data(), 1, next));
-  if (start.has_before) note(encode_counts(before_.data(), -1, next));
+  note(encode_counts({rows.after, size}, 1, next));
+  if (has_before) note(encode_counts({rows.before, size}, -1, next));
   packed_.resize(next - packed_.data());
 
-  if (!filter_.empty()) add_to_filter();
-  run.size_ += std::exchange(size_, 0);
+  uint64_t* const filter = filter_.data();
+  for (size_t i = 0; i < words.size(); ++i) filter[words[i]] |= bits[i];
+  run.size_ += size;
 }
 
 RunPointer RunBuilder::finish() {
@@ -115,7 +127,7 @@ RunPointer RunBuilder::finish() {
   packed_.resize(packed_.size() + kPackingSlack, 0);
   const size_t bytes =
       filter_.size() * sizeof(uint64_t) + starts_.size() * sizeof(Run::Start) + packed_.size();
-  std::byte* next = run.memory_.emplace(bytes).data();
+  std::byte* next = run.memory_.emplace(bytes, run.kind_.role == Run::Role::kSealed).data();
   run.filter_ = take<uint64_t>(next, filter_.size());
   run.starts_ = take<Run::Start>(next, starts_.size());
   run.packed_ = take<uint8_t>(next, packed_.size());

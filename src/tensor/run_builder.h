@@ -28,11 +28,19 @@ class RunBuilder {
   RunPointer finish();
 
  private:
+  // Those of one block.
+  struct Rows {
+    std::array<const Index*, kMaxModes> index{};
+    const double* before;
+    const double* after;
+    size_t size;
+  };
+
   void seal_block();
-  void add_to_filter();
+  void add_block(const Rows& rows);
 
   // Also adds the counts to the run's totals, or takes them away if `sign` is negative.
-  Coding encode_counts(const double* counts, int sign, uint8_t* packed);
+  Coding encode_counts(std::span<const double> counts, int sign, uint8_t* packed);
 
   std::shared_ptr<Run> run_;
   Buffer<Run::Start> starts_;

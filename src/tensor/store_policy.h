@@ -33,7 +33,7 @@ struct StorePolicy {
   size_t least_base_pieces = 1024;
 
   // Threads make the segments of a large base side by side.
-  size_t segment_pieces = size_t{1} << 20;
+  size_t segment_pieces = size_t{1} << 19;
 };
 
 inline constexpr StorePolicy kStorePolicy;

@@ -26,18 +26,21 @@ class ValueTable {
     return whole == count ? (*this)(whole) : value_of(values_, count);
   }
 
+  const double* squares() const { return squares_.data(); }
   const float* floats() const { return floats_.data(); }
 
  private:
   explicit ValueTable(Values values) : values_(values) {
     for (uint32_t count = 0; count < kSize; ++count) {
       doubles_[count] = value_of(values, count);
+      squares_[count] = doubles_[count] * doubles_[count];
       floats_[count] = static_cast<float>(doubles_[count]);
     }
   }
 
   Values values_;
   std::array<double, kSize> doubles_;
+  std::array<double, kSize> squares_;
   std::array<float, kSize> floats_;
 };
 
