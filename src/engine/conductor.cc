@@ -11,10 +11,6 @@ namespace {
 
 constexpr Duration kIdle = 1s;
 
-// Before they are many, waiting changes are flushed after this many times as long as that takes.
-constexpr int kFlushRest = 100;
-constexpr Duration kLongestWait = 60s;
-
 // A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
 constexpr size_t kMostIdleSavers = 32;
 
@@ -56,7 +52,10 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  step.flush = !(closed && now.refreshing) && !now.refresh_has_model && take_flush(now.share.model);
+  step.flush = !(closed && now.refreshing) && !now.refresh_has_model &&
+               flushes_.take(attempt_.env().now(),
+                             {cp::is_waiting(now.share.model), cp::flush_due(now.share.model),
+                              now.share.through == state.catalog.last()});
   if (step.finish_refresh) refreshes_.note_finish();
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
@@ -97,7 +96,10 @@ ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {
   const uint64_t entries = catalog.entries(after, through);
   refreshes_.note_entries(entries);
   rebalances_.note_entries(entries);
-  if (through > after) last_round_at_ = attempt_.env().now();
+  if (through > after) {
+    last_round_at_ = attempt_.env().now();
+    flushes_.note_round(last_round_at_);
+  }
   return through;
 }
 
@@ -106,17 +108,6 @@ void Conductor::ask_for_more(ledger::StripeNumber after) const {
   if (const auto leader = attempt_.site.ledger.consensus().leader()) {
     attempt_.site.rpc.send(*leader, ledger::PleaseAdmitMore{attempt_.number, after});
   }
-}
-
-// Changes wait for as long as that saves much, and no longer than the stream goes on.
-bool Conductor::take_flush(const cp::Model& model) {
-  const Time now = attempt_.env().now();
-  const bool late =
-      now > last_round_at_ + kIdle ||
-      now > waiting_since_ + std::clamp(kFlushRest * flush_took_, kIdle, kLongestWait);
-  const bool due = cp::flush_due(model) || (cp::is_waiting(model) && late);
-  if (due || !cp::is_waiting(model)) waiting_since_ = now;
-  return due;
 }
 
 bool Conductor::wants_checkpoint() const {

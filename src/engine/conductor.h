@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cp/verify.h"
+#include "engine/flush_schedule.h"
 #include "engine/job.h"
 #include "engine/rebalance_schedule.h"
 #include "engine/refresh_schedule.h"
@@ -37,7 +38,7 @@ class Conductor {
   void note(const Step& step, std::vector<Tally> tallies);
   void note_rebalance(bool changed, Duration took) { rebalances_.note_finish(changed, took); }
   void note_spread(Duration took) { rebalances_.note_spread(took); }
-  void note_flush(Duration took) { flush_took_ = took; }
+  void note_flush(Duration took) { flushes_.note_flush(took); }
   void note_failed_checkpoint();
   void note_failed_survey() { surveys_.note_failure(); }
 
@@ -52,7 +53,6 @@ class Conductor {
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
   void ask_for_more(ledger::StripeNumber after) const;
-  bool take_flush(const cp::Model& model);
   bool wants_checkpoint() const;
   bool is_idle() const;
   std::optional<SurveyKind> take_survey();
@@ -64,8 +64,7 @@ class Conductor {
   SurveySchedule surveys_;
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
-  Time waiting_since_ = last_round_at_;
-  Duration flush_took_{};
+  FlushSchedule flushes_{last_round_at_};
   Time next_checkpoint_;
 };
 
