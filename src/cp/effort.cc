@@ -68,14 +68,16 @@ class Improver {
   Improver(Als& als, Search& search, Effort effort)
       : als_(als), search_(search), effort_(effort), sweeps_(effort.sweeps) {}
 
-  void run() {
-    hold_contests();
+  double run() {
+    const double gain = hold_contests();
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * effort_.growth;
-    const bool creeps = agree(tangled());
+    // Services that share a port and their hours are tangled too, with nothing to gain by it.
+    const bool creeps = agree(tangled() && (!effort_.calm || crowded()));
     if (creeps) sweeps_ = std::max(sweeps_, tangled_sweeps());
     settle(sweeps_ / (creeps ? 2 : 3), creeps);
     if (affords(kPolicy.fresh_sweeps) && effort_.small()) search_.fresh_contest();
     try_random_starts();
+    return gain;
   }
 
  private:
@@ -119,23 +121,25 @@ class Improver {
   // One contest can miss a pattern, and the next tries other hosts. Earlier refreshes have searched
   // the old cells, so the more is new, the more contests must come up idle and the less each must
   // gain.
-  void hold_contests() {
+  double hold_contests() {
     const double spare =
         effort_.growth / kPolicy.growth_for_a_contest + sweeps_ / 3 / kPolicy.contest_sweeps;
     const int most_idle = std::min(1 + spare, kPolicy.most_idle_contests);
     const double enough = std::max(kPolicy.large_gain / (1 + 2 * spare), kPolicy.some_gain);
     double gain = 0;
+    double total = 0;
     for (int contests = 0, idle = 0; contests < kPolicy.most_contests && idle < most_idle;
          ++contests) {
       // The scouts show whether a sweep would pay, unless the model is far from settled.
       const bool ask = contests > 0 && !exceeds(gain, kPolicy.upheaval);
-      gain =
-          ask ? search_.hopeful_contest(std::min(kPolicy.promising, enough) * search_.allowance())
-              : search_.quick_contest();
+      const double least = std::min(kPolicy.promising, enough) * search_.allowance();
+      gain = ask ? search_.hopeful_contest(least) : search_.quick_contest(effort_.calm ? least : 0);
+      total += gain;
       // While there are unused columns, a contest is limited by its scouts and not by what is left.
       const bool unused = hadamard(search_.incumbent().grams).diagonal().minCoeff() == 0;
       idle = exceeds(gain, unused ? kPolicy.some_gain : enough) ? 0 : idle + 1;
     }
+    return total;
   }
 
   void settle(double sweeps, bool creeps) {
@@ -194,8 +198,8 @@ Effort effort_for(Settings settings, const Summary& summary, double pieces, uint
   return {growth, sweeps * settings.effort, (mix(seed) >> 11) * 0x1p-53};
 }
 
-void improve(Als& als, Search& search, Effort effort) {
-  Improver(als, search, als.layout().team().agree(effort)).run();
+double improve(Als& als, Search& search, Effort effort) {
+  return Improver(als, search, als.layout().team().agree(effort)).run();
 }
 
 }  // namespace tidecp::cp

@@ -7,11 +7,12 @@
 namespace tidecp::cp {
 
 struct Effort {
-  double growth = 0;  // The share of the tensor's energy that is new since the last sweep.
+  double growth = 0;  // The share of the tensor's energy that is new since the last search.
   // What may be spent without regard to gain, in sweeps. That is a fixed amount of work, so for a
   // large tensor it is a small fraction of one sweep.
   double sweeps = 0;
-  double luck = 0;  // Uniform in [0, 1).
+  double luck = 0;    // Uniform in [0, 1).
+  bool calm = false;  // Sweeps have gained little of late, so a contest must promise some gain.
 
   // Whether a full refresh costs so little that there is no call for probes or a miniature.
   bool small() const;
@@ -21,7 +22,7 @@ struct Effort {
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed);
 
 // Runs contests until another is not worth its work, spends the free work on slower moves, and
-// leaves the incumbent swept. Collective.
-void improve(Als& als, Search& search, Effort effort);
+// leaves the incumbent swept. Returns what the contests gained. Collective.
+double improve(Als& als, Search& search, Effort effort);
 
 }  // namespace tidecp::cp

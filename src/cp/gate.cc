@@ -11,6 +11,11 @@ constexpr double kMargin = 0.7;
 // A refresh starts once this share of the room is used, so that it ends before the gate closes.
 constexpr double kSoon = 0.35;
 
+// In a large, mature tensor only unfamiliar energy counts toward that. It comes five times more
+// slowly.
+constexpr double kSoonIfUnfamiliar = 0.5;
+constexpr uint64_t kLargeNonzeros = 2'000'000;
+
 // Probes miss thin patterns, so an overdue sweep closes the gate.
 constexpr double kOverdue = 2;
 
@@ -55,11 +60,14 @@ void call_for_sweep(Summary& summary) {
 Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double room = std::max(allowance(summary) - accounts.owed, 0.0);
-  if (!accounts.trusted() || accounts.now.unfamiliar - accounts.checked.unfamiliar > room ||
+  const double unfamiliar = accounts.now.unfamiliar - accounts.checked.unfamiliar;
+  if (!accounts.trusted() || unfamiliar > room ||
       unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }
-  const bool soon = accounts.now.unexplained - accounts.checked.unexplained > kSoon * room;
+  const bool soon = summary.nonzeros >= kLargeNonzeros && !summary.usual_bin.empty()
+                        ? unfamiliar > kSoonIfUnfamiliar * room
+                        : accounts.now.unexplained - accounts.checked.unexplained > kSoon * room;
   return soon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
 }
 

@@ -38,7 +38,8 @@ struct Reading {
 // Leaves only the later rounds' part of the uncertainty.
 void correct(Summary& summary, Reading reading);
 
-// Whether so much has changed since all cells were last read that the next refresh reads them.
+// Whether so much has changed since all cells were last read that the next refresh reads them, for
+// a look or for a sweep.
 bool sweep_due(const Summary& summary);
 void call_for_sweep(Summary& summary);  // Makes it so, and leaves the gate open.
 

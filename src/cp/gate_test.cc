@@ -40,6 +40,17 @@ TEST(Gate, FamiliarEnergyAsksForARefreshButDoesNotCloseIt) {
   EXPECT_EQ(after({.unexplained = 20, .unfamiliar = 4}), Need::kRefreshSoon);
 }
 
+TEST(Gate, InALargeMatureTensorOnlyUnfamiliarEnergyAsksForARefresh) {
+  Summary summary = just_swept();
+  summary.nonzeros = 10'000'000;
+  summary.accounts.now = {.unexplained = 15, .unfamiliar = 3};
+  EXPECT_EQ(need(summary), Need::kRefreshSoon);
+  summary.usual_bin = {1};
+  EXPECT_EQ(need(summary), Need::kNothing);
+  summary.accounts.now.unfamiliar = 4;
+  EXPECT_EQ(need(summary), Need::kRefreshSoon);
+}
+
 TEST(Gate, WhatIsOwedTakesUpRoom) {
   EXPECT_EQ(after({.unexplained = 5, .unfamiliar = 5}, 2.5), Need::kRefreshNow);
   EXPECT_EQ(after({.unexplained = 8, .unfamiliar = 8}, -2.5), Need::kRefreshSoon);

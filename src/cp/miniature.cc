@@ -17,60 +17,66 @@ namespace {
 using tensor::Index;
 using tensor::Matrix;
 
-// One light label in this many is kept. A community's hosts grow with the square root of the cells,
-// and too few of them in the miniature would misjudge its energy.
-int one_light_label_in(double pieces) { return std::clamp(std::sqrt(pieces / 400'000), 3.0, 8.0); }
+struct Grain {
+  // A community's hosts grow with the square root of the cells, and too few of them in the
+  // miniature would misjudge its energy.
+  Grain(double pieces, Miniature::Of what) {
+    const bool recent = what == Miniature::Of::kRecentChanges;
+    const double scale = pieces / (recent ? 25'000 : 400'000);
+    pays = scale >= 5;
+    one_in = std::clamp(std::sqrt(scale), 3.0, 32.0);
+    most_heavy = recent ? 250 * one_in : std::max(5000, 1500 * one_in);
+  }
 
-// A label is heavy if its slice has one part in this many of the energy, which is a fortieth of
-// the gate's allowance. A pattern that matters is then in heavy labels, or in many light ones.
-constexpr size_t kMostHeavy = 5000;
+  bool pays;
+  int one_in;  // One light label in this many is kept.
+  // A label is heavy if its slice has one part in this many of the energy. A pattern that matters
+  // is then in heavy labels, or in so many light ones that several of them are kept.
+  size_t most_heavy;
+};
 
-// The cells from which a team judges that: enough for a dozen in each heavy slice.
-constexpr size_t kGlimpsedCells = 65'536;
+// The cells from which a team judges that: enough for ten in each heavy slice.
+constexpr size_t kGlimpsedForEachHeavy = 10;
 constexpr size_t kLeastGlimpsedCells = 512;  // On each member.
 
-constexpr double kLeastPieces = 2e6;
 constexpr double kMostKeptShare = 0.4;
 
 // For each mode but time, the energies of the heaviest slices.
 using Slices = std::vector<std::vector<std::pair<Key, double>>>;
 
-void keep_heaviest(Slices::value_type& slices) {
+void keep_heaviest(Slices::value_type& slices, size_t most) {
   absl::flat_hash_map<Key, double> sums(slices.size());
   for (const auto& [key, energy] : slices) sums[key] += energy;
   slices.assign(sums.begin(), sums.end());
-  const auto kept = slices.begin() + std::min(slices.size(), kMostHeavy);
+  const auto kept = slices.begin() + std::min(slices.size(), most);
   std::ranges::nth_element(slices, kept, std::greater(),
                            [](const auto& slice) { return std::pair(slice.second, slice.first); });
   slices.erase(kept, slices.end());
+  std::ranges::sort(slices);
 }
 
-Bytes merge_slices(BytesView earlier, BytesView later) {
+Bytes merge_slices(BytesView earlier, BytesView later, size_t most) {
   auto slices = wire::decode<Slices>(earlier);
   const auto others = wire::decode<Slices>(later);
   for (size_t mode = 0; mode < slices.size(); ++mode) {
     slices[mode].insert(slices[mode].end(), others.at(mode).begin(), others.at(mode).end());
-    keep_heaviest(slices[mode]);
-    std::ranges::sort(slices[mode]);
+    keep_heaviest(slices[mode], most);
   }
   return wire::encode(slices);
 }
 
 // Evenly spaced pieces of a member's cells, each of which stands for `step`.
 struct Glimpse {
-  explicit Glimpse(const Layout& layout)
-      : step(layout.cells().pieces() /
-                 std::max(kGlimpsedCells / layout.team().size(), kLeastGlimpsedCells) +
-             1),
-        pieces(sample_evenly(layout.cells().runs(), step)) {}
+  Glimpse(const tensor::Cells& cells, size_t wanted)
+      : step(cells.pieces() / std::max(wanted, kLeastGlimpsedCells) + 1),
+        pieces(sample_evenly(cells.runs(), step)) {}
 
   size_t step;
   std::vector<tensor::Piece> pieces;
 };
 
-std::vector<std::vector<Key>> heavy_labels(const Layout& layout, const Glimpse& glimpse,
-                                           double energy) {
-  const tensor::Cells& cells = layout.cells();
+std::vector<std::vector<Key>> heavy_labels(Team& team, const tensor::Cells& cells,
+                                           const Glimpse& glimpse, double energy, size_t most) {
   const auto& value = tensor::ValueTable::of(cells.values());
   Slices slices(cells.modes() - 1);
   parallel_for(slices.size(), [&](size_t mode, int /*slot*/) {
@@ -78,21 +84,22 @@ std::vector<std::vector<Key>> heavy_labels(const Layout& layout, const Glimpse& 
       const double added = std::pow(value(piece.after), 2) - std::pow(value(piece.before), 2);
       slices[mode].emplace_back(cells.labels(mode)[piece.cell[mode]], added * glimpse.step);
     }
-    keep_heaviest(slices[mode]);
-    std::ranges::sort(slices[mode]);
+    keep_heaviest(slices[mode], most);
   });
 
-  const Bytes merged = layout.team().reduce(wire::encode(slices), merge_slices);
+  const Bytes merged = team.reduce(wire::encode(slices), [&](BytesView earlier, BytesView later) {
+    return merge_slices(earlier, later, most);
+  });
   std::vector<std::vector<Key>> heavy(slices.size());
-  if (layout.team().is_root()) {
+  if (team.is_root()) {
     slices = wire::decode<Slices>(merged);
     for (size_t mode = 0; mode < slices.size(); ++mode) {
       for (const auto& [key, slice] : slices[mode]) {
-        if (slice * kMostHeavy >= energy) heavy[mode].push_back(key);
+        if (slice * most >= energy) heavy[mode].push_back(key);
       }
     }
   }
-  return layout.team().agree(heavy);
+  return team.agree(heavy);
 }
 
 }  // namespace
@@ -140,36 +147,50 @@ class Miniature::Choice {
   std::vector<absl::flat_hash_set<Key>> heavy_;
 };
 
-std::optional<Miniature> Miniature::of(Context context, const Layout& whole, uint64_t seed) {
-  const tensor::Cells& cells = whole.cells();
+std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& given, uint64_t seed,
+                                       Of what) {
+  Team& team = context.team;
+  // A member with no cells may not know how many modes they have.
+  const tensor::Cells cells =
+      given.empty() ? tensor::Cells(context.settings.modes, given.values()) : given;
   std::array<double, 2> totals{static_cast<double>(cells.pieces()), cells.energy()};
-  context.team.sum(totals);
+  team.sum(totals);
   const auto [pieces, energy] = totals;
+  const Grain grain(pieces, what);
   // Much of the energy of raw counts is in a few cells, which a glimpse would miss.
-  if (pieces < kLeastPieces || cells.values() == tensor::Values::kCount) return std::nullopt;
+  if (!grain.pays || cells.values() == tensor::Values::kCount) return std::nullopt;
 
-  const Glimpse glimpse(whole);
-  const Choice choice(heavy_labels(whole, glimpse, energy), one_light_label_in(pieces), seed);
+  const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy / team.size());
+  const Choice choice(heavy_labels(team, cells, glimpse, energy, grain.most_heavy), grain.one_in,
+                      seed);
   double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
                   return choice.keeps(cells, piece);
                 });
-  context.team.sum({&kept, 1});
+  team.sum({&kept, 1});
   if (kept > kMostKeptShare * pieces) return std::nullopt;
-  return Miniature(context, whole, choice);
+  // Recent changes name few of their store's labels.
+  const tensor::Cells small = choice.kept(cells);
+  return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small, choice);
 }
 
-Miniature::Miniature(Context context, const Layout& whole, const Choice& choice)
-    : layout_(context, choice.kept(whole.cells())),
-      weights_(whole.modes()),
-      places_(whole.modes()),
-      whole_rows_(whole.modes()) {
+Miniature::Miniature(Context context, tensor::Cells kept, const Choice& choice)
+    : layout_(context, std::move(kept)), weights_(layout_.modes()) {
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    for (const Key key : layout_.keys(mode)) weights_[mode].push_back(choice.weight(mode, key));
+  }
+}
+
+void Miniature::place_in(const Layout& whole) {
+  places_.resize(whole.modes());
+  whole_rows_.resize(whole.modes());
   parallel_for(whole.modes(), [&](size_t mode, int /*slot*/) {
     const std::span<const Key> keys = whole.keys(mode);
-    absl::flat_hash_map<Key, Index> places(layout_.keys(mode).size());
-    for (const Index i : choice.kept(mode, keys)) places.emplace(keys[i], i);
-    for (const Key key : layout_.keys(mode)) {
-      places_[mode].push_back(places.at(key));
-      weights_[mode].push_back(choice.weight(mode, key));
+    absl::flat_hash_map<Key, Index> own(layout_.keys(mode).size());
+    for (const Key key : layout_.keys(mode)) own.emplace(key, own.size());
+    places_[mode].resize(own.size());
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (const auto found = own.find(keys[i]); found != own.end())
+        places_[mode][found->second] = i;
     }
     whole_rows_[mode] = keys.size();
   });

@@ -14,20 +14,27 @@ using Weights = std::vector<std::vector<float>>;
 // for those left out, patterns also keep their energy. Methods are local.
 class Miniature {
  public:
-  // Nothing if it would not be much smaller than `whole`. Collective.
-  static std::optional<Miniature> of(Context context, const Layout& whole, uint64_t seed);
+  // In recent changes only a pattern with a large share matters, so far fewer cells will show it.
+  enum class Of : uint8_t { kAllCells, kRecentChanges };
+
+  // Nothing if it would not be much smaller than the team's cells. Collective.
+  static std::optional<Miniature> of(Context context, const tensor::Cells& cells, uint64_t seed,
+                                     Of what = Of::kAllCells);
 
   const Layout& layout() const { return layout_; }
   const Weights& weights() const { return weights_; }
 
-  // This member's own rows, from those of the whole tensor and back. Rows left out become zeros.
+  // Finds this member's own rows among those of the whole tensor.
+  void place_in(const Layout& whole);
+
+  // After that: those rows from the whole tensor's, and back. Rows left out become zeros.
   tensor::Matrix shrunk(int mode, const tensor::Matrix& whole) const;
   tensor::Matrix enlarged(int mode, const tensor::Matrix& own) const;
 
  private:
   class Choice;
 
-  Miniature(Context context, const Layout& whole, const Choice& choice);
+  Miniature(Context context, tensor::Cells kept, const Choice& choice);
 
   Layout layout_;
   Weights weights_;

@@ -70,7 +70,10 @@ double owed(const Summary& summary, const Watch& watch) {
 Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed) {
   const Summary& summary = frozen.summary;
   Watch watch = *frozen.watch;
-  const Layout layout(context, recent.narrowed());
+  const auto miniature = Miniature::of(context, recent, seed, Miniature::Of::kRecentChanges);
+  std::optional<Layout> whole;
+  const Layout& layout =
+      miniature ? miniature->layout() : whole.emplace(context, recent.narrowed());
   watch.base.rows = factors::redeal(context.team, watch.base.rows, context.placement);
   const Spread explained = difference(layout, frozen, watch.base);
   const Accounts::Totals& before = frozen.watch->base.summary.accounts.now;
@@ -87,7 +90,8 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
       draw_seeds(layout, seed_sample(layout, kSampleCells, seed), explained,
                  scout_count(context.settings.rank, recent.values()), seed);
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
-                                    summary.energy / std::max<double>(summary.nonzeros, 1));
+                                    summary.energy / std::max<double>(summary.nonzeros, 1),
+                                    miniature ? miniature->weights() : Weights());
   std::vector<double> found;
   found.reserve(scouts.finds.size());
   for (const auto [column, energy] : scouts.finds) {

@@ -3,6 +3,7 @@
 // A probe is the cheap kind of refresh. It sends scouts over the recent changes alone, to tell
 // diffuse noise, which no refit could explain, from what might deserve a component.
 
+#include <optional>
 #include <vector>
 
 #include "cp/model.h"
@@ -19,6 +20,10 @@ struct Watch {
   double rival = 0;
   // The energies of the best patterns of each probe since, summed by their place.
   std::vector<double> suspects;
+
+  double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
+  // What sweeps have lately gained for each unit of that. Unknown after a sweep from a poor start.
+  std::optional<double> pace;
 };
 
 // The most that swapping the watched patterns for the model's weakest components could gain. In a

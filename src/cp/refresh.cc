@@ -1,11 +1,14 @@
 #include "cp/refresh.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "cp/effort.h"
 #include "cp/gate.h"
 #include "cp/gather.h"
+#include "cp/look.h"
 #include "cp/probe.h"
 #include "cp/prune.h"
 #include "cp/succession.h"
@@ -15,75 +18,54 @@
 namespace tidecp::cp {
 namespace {
 
-// The share of the tensor's energy that may change between sweeps of all cells.
-// It rises with the square of the number of time bins, as the open one weighs less.
-constexpr double kLeastGrowth = 0.02;
-constexpr double kGrowthPerBin = 0.0003;
-constexpr double kMostGrowth = 0.06;
+struct Policy {
+  // The share of the tensor's energy that may change before all cells are looked at again. It rises
+  // with the square of the number of time bins, as the open one weighs less.
+  double least_growth = 0.02;
+  double growth_per_bin = 0.0003;
+  double most_growth = 0.06;
 
-// With fewer time bins than this, a refit gains by fitting the open one, and the gate is strict.
-constexpr double kMatureBins = 10;
+  // A look gives way to a sweep once this share has changed since the last,
+  double most_unswept = 0.16;
+  // or once that would gain this share of the gate's allowance, at the pace of earlier sweeps,
+  double worth_sweeping = 0.25;
+  // or once a pattern is this many times as strong as the weakest component.
+  double clear_lead = 1.25;
+  double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
 
-// Once probes find this share of the gate's allowance owed, all cells are read to collect it.
-constexpr double kMostOwed = 0.4;
+  // With few time bins a refit may gain by fitting the open one, and the gate is strict. It does
+  // not where flows come in no order, and then the sweeps are calm.
+  double mature_bins = 10;
+  double mature_calm_bins = 4;
 
-// Below this uncertainty of the fit, a challenger's lead usually exceeds it.
-constexpr double kNearlySure = 0.0005;
+  // Once scouts find this share of the gate's allowance owed, a sweep collects it.
+  double most_owed = 0.4;
+
+  // A measurement is good enough if it leaves the fit no more uncertain than this.
+  double nearly_sure = 0.0007;
+};
+constexpr Policy kPolicy;
 
 // What the members must know of each other to choose the kind of refresh.
 struct Census {
   double pieces;
-  bool can_probe;
+  bool watching;   // Every member has the last refresh's watch,
+  bool can_probe;  // and all changes since.
 };
 
 Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
                    const tensor::Cells& recent) {
   const Watch* watch = frozen.watch.get();
-  const bool watching =
-      watch != nullptr && watch->members == team.members() &&
-      watch->base.summary.accounts.now.changed == frozen.summary.accounts.checked.changed;
+  const Accounts& accounts = frozen.summary.accounts;
+  const bool watching = watch != nullptr && watch->members == team.members() &&
+                        accounts.trusted() &&
+                        watch->base.summary.accounts.now.changed == accounts.checked.changed;
   std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
                              recent.energy()};
   team.sum(sums);
-  if (!watching || sums[1] > 0) return {sums[0], false};
+  if (!watching || sums[1] > 0) return {sums[0], false, false};
   const double missing = frozen.summary.energy - watch->base.summary.energy - sums[2];
-  return {sums[0], std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
-}
-
-struct Swept {
-  Model model;
-  double rival = 0;
-};
-
-// The live model's uncertainty rises while the search runs, so the part that it shares with the
-// frozen one is cleared first. If that is slight, the pass over the cells may not be needed at all.
-void appraise(const Als& als, Search& search, const Summary& frozen, Report report) {
-  if (als.layout().team().agree(uncertainty(frozen) < kNearlySure)) {
-    return search.estimate_incumbent(frozen.inner, drift(frozen.accounts));
-  }
-  Factors& incumbent = search.incumbent();
-  // It lacks the faint rows. Those are least-squares rows, so they explain their own energy.
-  const double faint = hadamard(unflattened(frozen.grams, frozen.ids.size())).sum() -
-                       hadamard(incumbent.grams).sum();
-  const double gain = als.solve_time(incumbent);
-  const double residual = als.residual_energy(incumbent) + gain - faint;
-  report({(residual_energy(frozen) - residual) / 2, frozen.accounts.now.drift});
-  search.estimate_incumbent(incumbent.inner, 0);
-}
-
-Swept sweep_all(Context context, const Model& frozen, const tensor::Cells& all, Effort effort,
-                uint64_t seed, Report report) {
-  Als als(context, all);
-  auto miniature = effort.small() ? std::nullopt : Miniature::of(context, als.layout(), seed);
-  Search search(als, als.warm_start(frozen), seed, std::move(miniature));
-  if (search.has_miniature() &&
-      als.layout().team().agree(need(frozen.summary) != Need::kRefreshNow)) {
-    appraise(als, search, frozen.summary, report);
-  }
-  improve(als, search, effort);
-  // A rival that is stronger than the weakest component has just taken a place, or failed to.
-  const double rival = std::min(search.rival(), losses(search.incumbent().grams).front());
-  return {succeed(frozen, als, std::move(search.incumbent())), rival};
+  return {sums[0], true, std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
 }
 
 // The model's energy over that of a usual time bin.
@@ -94,60 +76,216 @@ double bins_worth(const Summary& summary) {
   return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
 }
 
-// Opens the gate on a model that was just swept.
-void settle(Summary& summary, double rival, bool small) {
-  const double bins = small ? 0 : bins_worth(summary);
-  if (bins < kMatureBins) summary.usual_bin.clear();
-  Accounts& accounts = summary.accounts;
-  accounts.checked = accounts.swept = accounts.now;
-  accounts.owed = std::min(owed(summary, {.rival = rival}), 0.0);
-  // The better the fit, the more a given error in the residual's energy moves it.
-  const double leeway = std::clamp(2 * (1 - fit(summary)), 0.2, 1.0);
-  accounts.sweep_after =
-      leeway * std::min(kLeastGrowth + kGrowthPerBin * bins * bins, kMostGrowth) * summary.energy;
+bool is_calm(const Summary& summary, std::optional<double> pace) {
+  return pace.value_or(0) * summary.accounts.sweep_after <
+         kPolicy.worth_sweeping * allowance(summary);
 }
 
-Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
-                       double pieces, uint64_t seed, Report report) {
-  Team& team = context.team;
-  const Effort effort = effort_for(context.settings, frozen.summary, pieces, seed);
-  Swept swept{empty_model(context.settings)};
-  if (worth_gathering(team, pieces)) {
-    on_root(context, frozen, all, [&](Context solo, const Model& model, const auto& cells) {
-      swept = sweep_all(solo, model, cells, effort, seed, report);
+// What a sweep leaves. All but the rows is the root's.
+struct Swept {
+  Model model;
+  double rival = 0;
+  double gain = 0;
+};
+
+// One refresh, from its cheapest kind to its dearest. Methods are collective.
+class Refresher {
+ public:
+  Refresher(Context context, const Model& frozen, const tensor::Cells& all,
+            const tensor::Cells& recent, uint64_t seed)
+      : context_(context),
+        team_(context.team),
+        frozen_(frozen),
+        summary_(frozen.summary),
+        all_(all),
+        recent_(recent),
+        seed_(seed),
+        census_(take_census(team_, frozen, all, recent)),
+        effort_(effort_for(context.settings, summary_, census_.pieces, seed)) {}
+
+  Refreshed run(Report report) {
+    if (choose([&](const Watch&) { return census_.can_probe && !sweep_due(summary_); })) {
+      Watch watch = probe(context_, frozen_, recent_, seed_);
+      if (auto cleared = clear(summary_.accounts, std::move(watch))) return *cleared;
+    }
+    shrink();
+    if (excess_) report(reading(*excess_));
+    if (excess_ && choose([&](const Watch& watch) { return !sweep_pays(watch); })) {
+      if (auto cleared = look()) return *cleared;
+    }
+    return sweep(report);
+  }
+
+  Refreshed run_after_expiry() {
+    expired_ = true;
+    shrink();
+    return sweep([](Reading) {});
+  }
+
+ private:
+  // A choice that needs the watch. Without one it is false.
+  bool choose(absl::FunctionRef<bool(const Watch&)> choice) const {
+    const bool chosen = team_.agree(census_.watching && choice(*frozen_.watch));
+    if (chosen && !frozen_.watch) throw Error(Code::kCorrupt, "the root relies on a lost watch");
+    return chosen;
+  }
+
+  double changed_since_sweep(const Watch& watch) const {
+    return summary_.accounts.now.changed - watch.swept;
+  }
+
+  bool sweep_pays(const Watch& watch) const {
+    const double changed = changed_since_sweep(watch);
+    if (!watch.pace) return changed > summary_.accounts.sweep_after;
+    return changed > kPolicy.most_unswept * summary_.energy ||
+           *watch.pace * changed > kPolicy.worth_sweeping * allowance(summary_);
+  }
+
+  // Ends the refresh with the model as it is, unless the watch has too much owed.
+  std::optional<Refreshed> clear(Accounts accounts, Watch watch) const {
+    accounts.checked = accounts.now;
+    accounts.owed = team_.agree(owed(summary_, watch));
+    if (team_.agree(accounts.owed >= kPolicy.most_owed * allowance(summary_))) return std::nullopt;
+    return Refreshed{std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
+  }
+
+  // Makes the miniature, and measures the model on it.
+  void shrink() {
+    if (team_.agree(effort_.small())) return;
+    std::optional<Miniature> made = Miniature::of(context_, all_, seed_);
+    if (!made) return;
+    miniature_.emplace(*std::move(made));
+    if (!team_.agree(summary_.accounts.trusted())) return;
+    const Excess excess = estimate_excess(*miniature_, frozen_);
+    const double doubt =
+        fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);
+    if (team_.agree(doubt < kPolicy.nearly_sure)) excess_ = excess;
+  }
+
+  Reading reading(Excess excess) const {
+    const double inner =
+        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() + excess.value;
+    return {inner - summary_.inner, summary_.accounts.now.drift - excess.doubt};
+  }
+
+  std::optional<Refreshed> look() const {
+    Watch watch = *frozen_.watch;
+    watch.base = {summary_, frozen_.rows};
+    watch.rival = 0;
+    watch.suspects = rivals(*miniature_, frozen_, seed_);
+    const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
+    if (team_.agree(!watch.suspects.empty() && watch.suspects[0] > kPolicy.clear_lead * weakest)) {
+      return std::nullopt;
+    }
+    Accounts accounts = summary_.accounts;
+    accounts.swept.changed = accounts.now.changed;
+    return clear(accounts, std::move(watch));
+  }
+
+  Refreshed sweep(Report report);
+  Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, Report report);
+  void settle(Summary& summary, const Watch& watch) const;
+
+  const Context context_;
+  Team& team_;
+  const Model& frozen_;
+  const Summary& summary_;
+  const tensor::Cells& all_;
+  const tensor::Cells& recent_;
+  const uint64_t seed_;
+  const Census census_;
+  Effort effort_;
+  bool expired_ = false;                // The summary counts cells that are gone.
+  std::optional<Miniature> miniature_;  // The search moves it out, and leaves this set.
+  std::optional<Excess> excess_;        // If the miniature gave a good estimate.
+};
+
+Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all,
+                            Report report) {
+  Als als(context, all);
+  const bool measure = miniature_ && !expired_ && context.team.agree(summary_.accounts.trusted());
+  Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
+  Factors& incumbent = search.incumbent();
+  if (excess_) {
+    search.estimate_incumbent(hadamard(incumbent.grams).sum() + excess_->value, excess_->doubt / 2);
+  } else if (measure) {
+    // The live model's uncertainty rises while the search runs, so this one's is cleared first. The
+    // incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
+    // energy.
+    const double faint = hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() -
+                         hadamard(incumbent.grams).sum();
+    const double gain = als.solve_time(incumbent);
+    const double residual = als.residual_energy(incumbent) + gain - faint;
+    report({(residual_energy(summary_) - residual) / 2, summary_.accounts.now.drift});
+    search.estimate_incumbent(incumbent.inner, 0);
+  }
+  const double gain = improve(als, search, effort_);
+  // A rival that is stronger than the weakest component has just taken a place, or failed to.
+  const double rival = std::min(search.rival(), losses(incumbent.grams).front());
+  if (context.team.is_root()) {
+    spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
+                  gain / als.energy());
+  }
+  return {succeed(frozen, als, std::move(incumbent)), rival, gain};
+}
+
+// Opens the gate on a model that was just swept.
+void Refresher::settle(Summary& summary, const Watch& watch) const {
+  const double bins = effort_.small() ? 0 : bins_worth(summary);
+  Accounts& accounts = summary.accounts;
+  // The better the fit, the more a given error in the residual's energy moves it.
+  const double leeway = std::clamp(2 * (1 - fit(summary)), 0.2, 1.0);
+  const double growth = kPolicy.least_growth + kPolicy.growth_per_bin * bins * bins;
+  accounts.sweep_after = leeway * std::min(growth, kPolicy.most_growth) * summary.energy;
+  const bool calm = miniature_ && is_calm(summary, watch.pace);
+  if (bins < (calm ? kPolicy.mature_calm_bins : kPolicy.mature_bins)) summary.usual_bin.clear();
+  accounts.checked = accounts.swept = accounts.now;
+  accounts.owed = std::min(owed(summary, watch), 0.0);
+}
+
+Refreshed Refresher::sweep(Report report) {
+  const Watch* last = census_.watching ? frozen_.watch.get() : nullptr;
+  effort_.calm = excess_ && last != nullptr && last->pace && is_calm(summary_, last->pace);
+  Swept swept{empty_model(context_.settings)};
+  if (worth_gathering(team_, census_.pieces)) {
+    on_root(context_, frozen_, all_, [&](Context solo, const Model& model, const auto& cells) {
+      swept = search_all(solo, model, cells, report);
     });
-    swept.model.rows = factors::redeal(team, swept.model.rows, context.placement);
+    swept.model.rows = factors::redeal(team_, swept.model.rows, context_.placement);
   } else {
-    swept = sweep_all(context, frozen, all, effort, seed, report);
+    swept = search_all(context_, frozen_, all_, report);
   }
 
   Summary& summary = swept.model.summary;
-  if (team.is_root()) settle(summary, swept.rival, effort.small());
-  std::tie(summary, swept.rival) = team.agree(std::pair(summary, swept.rival));
-  expect_shape(summary, context.settings);
-  if (effort.small()) return {swept.model, summary.accounts};
-  return {swept.model, summary.accounts,
-          std::make_shared<Watch>(Watch{team.members(), swept.model, swept.rival})};
+  Watch watch{
+      .members = team_.members(), .rival = swept.rival, .swept = summary_.accounts.now.changed};
+  if (last != nullptr) {
+    // A sweep gains something however little is new, as ALS goes on converging. Expiry is change
+    // too.
+    const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
+                           std::abs(summary_.energy - summary.energy);
+    watch.pace = std::max(swept.gain / changed, kPolicy.pace_kept * last->pace.value_or(0));
+  }
+  if (team_.is_root()) settle(summary, watch);
+  summary = team_.agree(summary);
+  std::tie(watch.rival, watch.pace) = team_.agree(std::pair(watch.rival, watch.pace));
+  expect_shape(summary, context_.settings);
+  if (effort_.small()) return {swept.model, summary.accounts};
+  watch.base = {summary, swept.model.rows};
+  return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
 }
 
 }  // namespace
 
 Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
                   const tensor::Cells& recent, uint64_t seed, Report report) {
-  Team& team = context.team;
-  Accounts accounts = frozen.summary.accounts;
-  const Census census = take_census(team, frozen, all, recent);
-  if (team.agree(census.can_probe && accounts.trusted() && !sweep_due(frozen.summary))) {
-    if (!frozen.watch) throw Error(Code::kCorrupt, "the root chose a probe that has no base");
-    Watch watch = probe(context, frozen, recent, seed);
-    const double room = allowance(frozen.summary);
-    accounts.checked = accounts.now;
-    accounts.owed = team.agree(owed(frozen.summary, watch));
-    if (team.agree(accounts.owed < kMostOwed * room)) {
-      return {std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
-    }
-  }
-  return full_refresh(context, frozen, all, census.pieces, seed, report);
+  return Refresher(context, frozen, all, recent, seed).run(report);
+}
+
+Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
+                               Key first_kept, uint64_t seed) {
+  frozen.rows = frozen.rows.without_before(context.settings.modes - 1, first_kept);
+  return Refresher(context, frozen, kept, {}, seed).run_after_expiry();
 }
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
@@ -163,6 +301,7 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
   } else {
     model.summary.accounts = refreshed.accounts;
     model.summary.accounts.now = now;
+    model.summary.accounts.swept.drift = live.summary.accounts.swept.drift;  // See correct().
   }
   model.watch = refreshed.watch;
   return model;

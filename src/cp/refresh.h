@@ -11,7 +11,7 @@ namespace tidecp::cp {
 
 // One member's share of a refresh's result.
 struct Refreshed {
-  // The model of the frozen cells. Absent, on every member, if only recent cells were read.
+  // The model of the frozen cells. Absent, on every member, after a probe or a look.
   std::optional<Model> model;
   Accounts accounts;  // The frozen model's, as the refresh settled them.
   std::shared_ptr<const Watch> watch;
@@ -26,6 +26,11 @@ using Report = absl::FunctionRef<void(Reading)>;
 Refreshed refresh(
     Context context, const Model& frozen, const tensor::Cells& all, const tensor::Cells& recent,
     uint64_t seed, Report report = [](Reading) {});
+
+// The refresh that takes over once the cells before `first_kept` in the last mode are gone. `kept`
+// are the others. It always makes a model.
+Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
+                               Key first_kept, uint64_t seed);
 
 // Brings a refresh's result up to date, in at most one round. `live` is the frozen model after
 // rounds on `changes_since_frozen`. The members are the refresh's, but the placement may be newer.

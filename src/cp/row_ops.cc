@@ -1,6 +1,7 @@
 #include "cp/row_ops.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -124,9 +125,11 @@ void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least, SetA
     const float energy = (row_of(rows, i) * norms).square().sum();
     if (energy == 0 || energy >= least) return;
     if (aside != nullptr) {
-      for (const float& entry : rows.row(i)) {
-        if (entry != 0) aside->chunks[chunk].emplace_back(&entry - rows.data(), entry);
-      }
+      std::array<factors::Word, factors::kMaxRowWords> packed;
+      const size_t words = factors::pack_row(rows.row(i).data(), rows.cols(), packed.data());
+      Parcel& parcel = aside->chunks[chunk];
+      parcel.labels.push_back(i);
+      parcel.rows.insert(parcel.rows.end(), packed.begin(), packed.begin() + words);
     }
     row_of(rows, i) = 0;
   });
@@ -134,7 +137,10 @@ void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least, SetA
 
 void SetAside::put_back(Matrix& rows) const {
   parallel_for(chunks.size(), [&](size_t chunk, int /*slot*/) {
-    for (const auto [place, entry] : chunks[chunk]) rows.data()[place] = entry;
+    const factors::Word* packed = chunks[chunk].rows.data();
+    for (const tensor::Index i : chunks[chunk].labels) {
+      packed += factors::add_row(packed, rows.cols(), rows.row(i).data());
+    }
   });
 }
 

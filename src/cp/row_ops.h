@@ -6,6 +6,7 @@
 
 #include <Eigen/Core>
 
+#include "cp/copies.h"
 #include "tensor/kernels.h"
 
 namespace tidecp::cp {
@@ -50,7 +51,7 @@ tensor::Negligible negligible(const Eigen::VectorXd& weights, double unit);  // 
 
 // Some rows of a matrix, taken out of it.
 struct SetAside {
-  std::vector<std::vector<std::pair<size_t, float>>> chunks;  // Entries, by their place in data().
+  std::vector<Parcel> chunks;
 
   void put_back(tensor::Matrix& rows) const;
 };

@@ -37,12 +37,22 @@ size_t scout_count(int rank, tensor::Values values) {
   return rank <= 4 ? 8 : rank <= 32 && values != tensor::Values::kCount ? 16 : 32;
 }
 
+size_t search_scouts(int rank, tensor::Values values) {
+  return kMoreScouts * scout_count(rank, values);
+}
+
+tensor::Cells search_sample(const Layout& layout, uint64_t seed) {
+  return seed_sample(layout, kSampleCells, seed);
+}
+
 Search::Search(Als& als, Factors start, uint64_t seed, std::optional<Miniature> miniature)
     : als_(als),
       incumbent_(std::move(start)),
       seed_(mix(seed)),
       miniature_(std::move(miniature)),
-      sample_(seed_sample(scouted(), kSampleCells, seed)) {}
+      sample_(search_sample(scouted(), seed)) {
+  if (miniature_) miniature_->place_in(als.layout());
+}
 
 void Search::estimate_incumbent(double inner, double doubt) {
   incumbent_.inner = inner;
@@ -70,9 +80,9 @@ double Search::contest() {
   return judge(std::move(challenger));
 }
 
-double Search::quick_contest() {
+double Search::quick_contest(double least) {
   const double timely = doubt_ ? 0 : als_.solve_time(incumbent_);
-  const double gain = hopeful_contest(0);
+  const double gain = hopeful_contest(least);
   doubt_ = 0;
   return timely + (gain > 0 ? gain : als_.quick_sweep(incumbent_));
 }
@@ -173,7 +183,7 @@ Scouts Search::scout_miniature(PerMode& grams) {
 }
 
 Scouts Search::scout(const Spread& explained, int passes) {
-  const size_t count = scout_count(incumbent_.width(), sample_.values()) * kMoreScouts;
+  const size_t count = search_scouts(incumbent_.width(), sample_.values());
   const std::vector<Seed> seeds = draw_seeds(scouted(), sample_, explained, count, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(),

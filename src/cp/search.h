@@ -8,6 +8,10 @@ namespace tidecp::cp {
 // How many scouts go out together in a probe.
 size_t scout_count(int rank, tensor::Values values);
 
+// The same for a search of all cells, and the cells among which it draws their seeds. Collective.
+size_t search_scouts(int rank, tensor::Values values);
+tensor::Cells search_sample(const Layout& layout, uint64_t seed);
+
 // The search for a better model of all cells. An incumbent meets challengers, and is replaced only
 // by one whose exact fit is better than its own, or well above an estimate of that. Methods are
 // collective, and return the energy gained.
@@ -26,8 +30,9 @@ class Search {
   double contest();
 
   // The same in one sweep. The incumbent need not be swept, but is afterwards.
-  // Only scouts that rival its weakest component join, so often there is no challenger.
-  double quick_contest();
+  // Only scouts that rival its weakest component join, and only if they promise to gain `least`. So
+  // often there is no challenger.
+  double quick_contest(double least = 0);
 
   // The same after one of those, but with no sweep unless the scouts promise to gain `least`.
   double hopeful_contest(double least);
@@ -44,8 +49,6 @@ class Search {
 
   // The energy of the best that the last scouts found.
   double rival() const { return rival_; }
-
-  bool has_miniature() const { return miniature_.has_value(); }
 
   // The work so far, in sweeps of the incumbent.
   double work() const { return als_.sweeps() + other_work_; }

@@ -56,8 +56,6 @@ std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& t
 void Expiry::apply(Share& share) {
   share.window_start = start_;
   share.store.drop_before(start_);
-  share.model.rows = share.model.rows.without_before(share.store.modes() - 1, start_);
-  share.model = cp::distrust(share.model);
   share.settling = {};
 }
 

@@ -24,7 +24,7 @@ class Expiry {
  public:
   explicit Expiry(Key start) : start_(start) {}
 
-  // Leaves the model distrusted. One call at a time.
+  // It leaves the model as it is, for the refresh to replace.
   void apply(Share& share);
 
   tensor::Cells kept(const tensor::Cells& changes) const;

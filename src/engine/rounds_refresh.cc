@@ -26,14 +26,19 @@ void Rounds::start_refresh(uint64_t seed) {
   share_.settling.append(std::exchange(share_.recent, {}));
   auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, seed](
                      const Attempt& attempt, Team& team) mutable {
-    if (expiry) expiry->apply(frozen);
+    const cp::Context context = attempt.context(team, *frozen.placement);
+    if (expiry) {
+      expiry->apply(frozen);
+      return cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
+                                      *frozen.window_start, seed);
+    }
     const auto report = [&](cp::Reading measured) {
       attempt.env().locked([&] {
         *reading = measured;
         attempt.wake();
       });
     };
-    return cp::refresh(attempt.context(team, *frozen.placement), frozen.model, frozen.store.cells(),
+    return cp::refresh(context, frozen.model, frozen.store.cells(),
                        frozen.settling.sum(attempt.settings), seed, report);
   };
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
@@ -51,8 +56,8 @@ void Rounds::set_refresh_priority(uint64_t round_entries) const {
 }
 
 void Rounds::replay_refresh() {
-  auto replay = [refreshed = take_refresh(), placement = share_.placement,
-                 live = expiry_ ? cp::distrust(share_.model) : share_.model, expiry = expiry_,
+  auto replay = [refreshed = take_refresh(), placement = share_.placement, live = share_.model,
+                 expiry = expiry_,
                  missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) {
     const tensor::Cells changes = missed.sum(attempt.settings);
     cp::Refreshed replayed = refreshed;

@@ -179,9 +179,10 @@ Cells Cells::among(std::span<const std::vector<Index>> kept) const {
     for (size_t b = 0; (b = sets[0].labels().next_block(run, b, run.blocks())) < run.blocks();
          ++b) {
       run.read_ahead(b);
-      run.decode_indexes(b, block);
-      Marks marks = cells_in(block, 0, sets[0].labels().words.data());
-      for (int mode = 1; mode < modes() && !marks.empty(); ++mode) {
+      block.size = run.block_size(b);
+      Marks marks = Marks::first(block.size);
+      for (int mode = 0; mode < modes() && !marks.empty(); ++mode) {
+        run.decode(b, mode, block.index[mode]);
         if (kept[mode].size() == labels(mode).size()) continue;
         marks &= cells_in(block, mode, sets[mode].labels().words.data());
       }
@@ -209,10 +210,12 @@ Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) 
   return {values_, labels_, map_runs(*this, [&](const Run& run) {
             RunBuilder builder(kind_of(*this), 0);
             Block block;
+            Run::Pieces pieces;
             for (size_t b = 0; b < run.blocks(); ++b) {
               run.decode(b, block);
+              run.decode(b, pieces);
               for (size_t i = 0; i < block.size; ++i) {
-                if (keep(block, i)) builder.add(run.at(b * kBlockCells + i));
+                if (keep(block, i)) builder.add(pieces[i]);
               }
             }
             return builder.finish();

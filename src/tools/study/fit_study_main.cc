@@ -27,12 +27,13 @@ void print_quality(const Outcome& o) {
 
 void print_costs(const Costs& costs) {
   const double entries = costs.entries;
-  const double refreshes =
-      costs.probes.cpu_seconds + costs.sweeps.cpu_seconds + costs.catch_ups.cpu_seconds;
+  const double refreshes = costs.probes.cpu_seconds + costs.looks.cpu_seconds +
+                           costs.sweeps.cpu_seconds + costs.catch_ups.cpu_seconds;
   fmt::print("  an entry: store {:.2f} us", 1e6 * costs.store.cpu_seconds / entries);
   for (const auto& [name, cost] : {std::pair("rounds", costs.rounds),
                                    {"flushes", costs.flushes},
                                    {"probes", costs.probes},
+                                   {"looks", costs.looks},
                                    {"full refreshes", costs.sweeps},
                                    {"catch-ups", costs.catch_ups}}) {
     fmt::print(" | {} {} {:.2f} us {:.0f} B", cost.calls, name, 1e6 * cost.cpu_seconds / entries,
@@ -82,6 +83,8 @@ int run(int argc, char** argv) {
   app.add_option("--seed", spec.seed);
   app.add_option("--entries", spec.entries);
   app.add_option("--hours", spec.hours);
+  app.add_option("--retain-bins", setup.retained_bins, "The newest bins are kept, or with 0 all");
+  app.add_option("--preload", setup.preload, "Entries to load at once, before the study starts");
   app.add_option("--batch-entries", spec.batch_entries)->check(CLI::PositiveNumber);
   app.add_option("--rank", setup.settings.rank)->check(CLI::Range(1, kMaxRank));
   app.add_option("--effort", setup.settings.effort, "Scales the free work on a small tensor");

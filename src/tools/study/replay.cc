@@ -37,16 +37,38 @@ void Replay::ingest(const tensor::Entries& batch) {
     if (!refreshing_) start_refresh();
     finish_refresh();
   }
-  if (!refreshing_ && cp::need(summary()) == cp::Need::kRefreshSoon) start_refresh();
+  if (!refreshing_ && (cp::need(summary()) == cp::Need::kRefreshSoon || must_expire())) {
+    start_refresh();
+  }
 }
 
-void Replay::round(const tensor::Entries& batch) {
-  const std::vector<tensor::Entries> parts = deal(batch);
+void Replay::store(const tensor::Entries& batch) {
+  tensor::Entries kept(batch.modes());
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (batch.keys.back()[i] < window_start_) continue;
+    bins_.insert(batch.keys.back()[i]);
+    std::array<Key, kMaxModes> cell;
+    for (int mode = 0; mode < batch.modes(); ++mode) cell[mode] = batch.keys[mode][i];
+    kept.append(std::span(cell).first(batch.modes()), batch.counts[i]);
+  }
+  const std::vector<tensor::Entries> parts = deal(kept);
   costs_.entries += batch.size();
   costs_.store += run([&](cp::Context context, Member& member) {
     member.recent.push_back(member.store.apply(parts[context.team.seat()]));
     member.store.compact(10 * member.recent.back().pieces());
   });
+}
+
+void Replay::load(const tensor::Entries& batch) {
+  store(batch);
+  for (Member& member : members_) {
+    member.model = cp::distrust(member.model);
+    member.recent.clear();
+  }
+}
+
+void Replay::round(const tensor::Entries& batch) {
+  store(batch);
   costs_.rounds += run([](cp::Context context, Member& member) {
     member.model = cp::absorb(context, member.model, member.recent.back());
   });
@@ -58,16 +80,27 @@ void Replay::flush() {
 }
 
 void Replay::start_refresh() {
+  const bool expiring = must_expire();
+  while (must_expire()) window_start_ = *bins_.erase(bins_.begin());
+  bool measured = false;
   const Cost cost = run([&](cp::Context context, Member& member) {
     std::optional<cp::Reading> reading;
-    member.refreshed =
-        cp::refresh(context, member.model, member.store.cells(), recent(member),
-                    mix(setup_.seed) + costs_.rounds.calls, [&](cp::Reading it) { reading = it; });
+    const uint64_t seed = mix(setup_.seed) + costs_.rounds.calls;
+    if (expiring) {
+      tensor::CellStore kept = member.store;
+      kept.drop_before(window_start_);
+      member.refreshed =
+          cp::refresh_after_expiry(context, member.model, kept.cells(), window_start_, seed);
+    } else {
+      member.refreshed = cp::refresh(context, member.model, member.store.cells(), recent(member),
+                                     seed, [&](cp::Reading it) { reading = it; });
+    }
     reading = context.team.agree(reading);
     if (reading) cp::correct(member.model.summary, *reading);
+    if (context.team.is_root()) measured = reading.has_value();
     member.recent.clear();
   });
-  (members_[0].refreshed.model ? costs_.sweeps : costs_.probes) += cost;
+  (members_[0].refreshed.model ? costs_.sweeps : measured ? costs_.looks : costs_.probes) += cost;
   refreshing_ = true;
   due_round_ = costs_.rounds.calls + setup_.lag_rounds;
   due_entries_ = costs_.entries + cost.cpu_seconds * setup_.entries_per_refresh_second;
@@ -75,6 +108,7 @@ void Replay::start_refresh() {
 
 void Replay::finish_refresh() {
   costs_.catch_ups += run([&](cp::Context context, Member& member) {
+    if (setup_.retained_bins > 0) member.store.drop_before(window_start_);
     member.model = cp::catch_up(context, member.refreshed, member.model, recent(member));
     member.refreshed = {};
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cp/refresh.h"
@@ -19,6 +20,8 @@ struct Setup {
   int lag_rounds = 2;
   double entries_per_refresh_second = 0;
   uint64_t seed = 1;
+  size_t retained_bins = 0;   // The newest time bins are kept, or with 0 all of them.
+  uint64_t preload = 0;       // So many entries come first, as a backlog. Their cost is left out.
   bool measure_all = false;   // Compare every version's reported fit with the exact one.
   bool measure_rows = false;  // At each check, compare the rows with least-squares ones.
 };
@@ -30,7 +33,7 @@ struct Cost {
 };
 
 struct Costs {
-  Cost store, rounds, flushes, probes, sweeps, catch_ups;
+  Cost store, rounds, flushes, probes, looks, sweeps, catch_ups;
   uint64_t entries = 0;
   uint64_t waits = 0;  // Batches whose version had to wait for the gate.
 };
@@ -53,6 +56,7 @@ class Replay {
 
   // The steps of ingest(), whatever the gate says.
   void round(const tensor::Entries& batch);
+  void load(const tensor::Entries& batch);  // The same, but it leaves the model to a refresh.
   void flush();
   void start_refresh();
   void finish_refresh();
@@ -68,9 +72,14 @@ class Replay {
   factors::Rows rows() const;  // Of all members.
   std::vector<Member>& members() { return members_; }
   const Costs& costs() const { return costs_; }
+  void forget_costs() { costs_ = {}; }
 
  private:
   Cost run(absl::FunctionRef<void(cp::Context, Member&)> step);
+  void store(const tensor::Entries& batch);
+  bool must_expire() const {
+    return setup_.retained_bins > 0 && bins_.size() > setup_.retained_bins;
+  }
   tensor::Cells recent(const Member& member) const;
   std::vector<tensor::Entries> deal(const tensor::Entries& entries) const;
 
@@ -78,6 +87,8 @@ class Replay {
   partition::Placement placement_;
   std::vector<Member> members_;
   Costs costs_;
+  std::set<Key> bins_;  // From the start of the window on.
+  Key window_start_;
   bool refreshing_ = false;
   uint64_t due_round_ = 0;
   uint64_t due_entries_ = 0;

@@ -62,6 +62,19 @@ void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
       found.seeded);
 }
 
+// Returns the first batch that is left. There is always one.
+uint64_t preload(const Input& input, uint64_t entries, Replay& replay) {
+  uint64_t batch = 0;
+  while (replay.costs().entries < entries && batch + 1 < input.batches) {
+    replay.load(input.batch(batch++));
+  }
+  if (batch == 0) return 0;
+  replay.start_refresh();
+  replay.finish_refresh();
+  replay.forget_costs();
+  return batch;
+}
+
 }  // namespace
 
 Input Input::generated(const generator::Spec& spec) {
@@ -95,14 +108,17 @@ Input Input::from_csv(const std::string& path, tensor::Values values, size_t bat
 }
 
 Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::VerifyEffort effort) {
+  Replay replay(setup);
+  const uint64_t first = preload(input, setup.preload, replay);
+  const uint64_t batches = input.batches - first;
   std::set<uint64_t> checked;
   for (size_t i = 0; i < checks; ++i) {
-    checked.insert((i * input.batches + mix(mix(setup.seed) + i) % input.batches) / checks);
+    checked.insert(first + (i * batches + mix(mix(setup.seed) + i) % batches) / checks);
   }
-  Replay replay(setup);
   std::vector<Input::Planted> waiting = input.planted;
+  std::erase_if(waiting, [&](const auto& campaign) { return campaign.first_batch < first; });
   Outcome outcome{.late_campaigns = waiting.size()};
-  for (uint64_t batch = 0; batch < input.batches; ++batch) {
+  for (uint64_t batch = first; batch < input.batches; ++batch) {
     const cp::ComponentId next_id = replay.summary().next_id;
     replay.ingest(input.batch(batch));
     spdlog::debug("batch {}: {} cells, reported fit {:.5f}", batch, replay.summary().nonzeros,
@@ -111,7 +127,9 @@ Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::Ver
       note_detections(replay, batch, waiting, outcome);
     }
     if (checked.contains(batch) || (setup.measure_all && !replay.summary().exact)) {
-      outcome.fit_errors.push_back(std::abs(cp::fit(replay.summary()) - replay.exact_fit()));
+      const double error = cp::fit(replay.summary()) - replay.exact_fit();
+      spdlog::debug("the reported fit is off by {:.5f}", error);
+      outcome.fit_errors.push_back(std::abs(error));
     }
     if (checked.contains(batch) && setup.measure_rows) check_rows(replay, batch, outcome);
     if (checked.contains(batch)) check_version(replay, effort, outcome);

@@ -1,0 +1,67 @@
+#include "cp/look.h"
+
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "cp/row_ops.h"
+#include "cp/search.h"
+#include "cp/sums.h"
+
+namespace tidecp::cp {
+
+// What floats may lose of <X, M>. It matters only at a fit near 1.
+constexpr double kRounding = 5e-5;
+
+Excess estimate_excess(const Miniature& miniature, const Model& model) {
+  const Layout& layout = miniature.layout();
+  const Spread plain = layout.read(model);
+  Spread weighted = plain;
+  PerMode grams(layout.modes());
+  std::vector<Small*> sums;
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    grams[mode] = weigh(weighted.own[mode], miniature.weights()[mode]);
+    sums.push_back(&grams[mode]);
+  }
+  layout.share(weighted);
+  sum_over(layout.team(), sums);
+
+  // The excess is a sum over the labels of any one mode. Those terms also give the variance that
+  // comes of sampling that mode. No time bin is left out.
+  double value = 0;
+  double variance = 0;
+  for (int mode = 0; mode + 1 < layout.modes(); ++mode) {
+    if (mode > 0) layout.share(weighted, mode - 1);
+    tensor::Matrix gradient;
+    layout.mttkrp(weighted, mode, gradient);
+    tensor::multiply_add(plain.own[mode], -hadamard(grams, mode), gradient);
+    for (size_t i = 0; i < gradient.rows(); ++i) {
+      const std::span<const float> row = weighted.own[mode].row(i);
+      const double term =
+          std::transform_reduce(row.begin(), row.end(), gradient.row(i).begin(), 0.0);
+      if (mode == 0) value += term;
+      variance += (1 - 1 / miniature.weights()[mode][i]) * term * term;
+    }
+  }
+  std::array totals{value, variance};
+  layout.team().sum(totals);
+  return {totals[0], 2 * std::sqrt(totals[1]) + kRounding * hadamard(grams).sum()};
+}
+
+std::vector<double> rivals(const Miniature& miniature, const Model& model, uint64_t seed) {
+  const Layout& layout = miniature.layout();
+  const Summary& summary = model.summary;
+  Spread explained = layout.read(model);
+  layout.share(explained);
+  const std::vector<Seed> seeds =
+      draw_seeds(layout, search_sample(layout, seed), explained,
+                 search_scouts(summary.ids.size(), layout.cells().values()), seed);
+  const Scouts scouts =
+      send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
+                  summary.energy / std::max<double>(summary.nonzeros, 1), miniature.weights());
+  std::vector<double> energies(scouts.finds.size());
+  std::ranges::transform(scouts.finds, energies.begin(), &Scouts::Find::energy);
+  return energies;
+}
+
+}  // namespace tidecp::cp
