@@ -81,14 +81,12 @@ class Figures:
 def run_generated(options: argparse.Namespace, case: str, server: Path) -> Figures:
     flags: list[object] = [*GENERATED[case].split(), "--nodes", options.nodes, "--threads", options.threads]
     flags += ["--seed", options.seed, "--server", server, "--json", "-"]
-    if case == "five-minute-bins":
-        flags += ["--", "--bin-seconds", 300]
     # Releases up to 0.3.0 have a flag for loading a backlog, and get it.
     if case == "backlog" and b"--bulk-load" in subprocess.check_output([server.resolve(), "up", "--help"]):
         flags += ["--", "--bulk-load"]
     done = run("bench", *flags)
     if done.returncode != 0:
-        raise RunError(json.loads(done.stdout)["faults"][0] if done.stdout else done.stderr.splitlines()[-1])
+        raise RunError(json.loads(done.stdout)["faults"][0] if done.stdout else done.stderr[-300:])
     report = json.loads(done.stdout)
     load, nodes, audit = report["load"], report["server"], report["audit"]
     return Figures(
@@ -218,7 +216,7 @@ def compare(options: argparse.Namespace, case: str) -> bool:
             figures = run_sent(options, tensor, server) if tensor else run_generated(options, case, server)
             cells = cells_of(case, figures)
         except RunError as error:
-            cells, passed = f"FAILED: {error}", False
+            cells, passed = f"FAILED: {error!r}", False
         print(f"| {case} | {server} | {cells} |", flush=True)
     return passed
 

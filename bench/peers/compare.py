@@ -40,7 +40,7 @@ def output_of(command: list[str], threads: int) -> str:
     done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     if done.returncode != 0:
         sys.exit(f"{' '.join(command)} failed with status {done.returncode}:\n{done.stderr[-2000:]}")
-    return done.stdout
+    return done.stdout + done.stderr
 
 
 def last_number(pattern: str, text: str) -> float:
@@ -105,7 +105,9 @@ def stream_alto(arguments: argparse.Namespace, rank: int, cpus: list[int]) -> Ti
     text = output_of(["taskset", "-c", listed(cpus), arguments.alto_stream, *flags.split()], len(cpus))
     # What it calls the fit error is the square of the relative error.
     fit = 1 - last_number(rf"final fit error: ({NUMBER})", text) ** 0.5
-    return Timing(last_number(rf"CPSTREAM \(ALTO\): ({NUMBER}) s", text), fit)
+    # Its own total also counts sorting the file into slices and computing that fit, which a stream would not need.
+    slices = re.findall(r"\(#it, pre, iter, post\)\n\d+\t(.*)", text)
+    return Timing(sum(float(seconds) for line in slices for seconds in line.split()), fit)
 
 
 def stream_ours(arguments: argparse.Namespace, rank: int, cpus: list[int]) -> Timing:
