@@ -107,6 +107,17 @@ def test_pages_filters_and_known_good_hosts(start_cluster: StartCluster, tmp_pat
 
 
 @needs_captures
+@pytest.mark.parametrize(
+    ("capture", "kind", "source"),
+    [("one-host-72h", "beacon", "73.54.23.243"), ("three-hosts-labelled", "port_scan", "104.156.155.13")],
+)
+def test_the_known_answer_of_a_capture_is_in_the_top_ten(capture: str, kind: str, source: str) -> None:
+    with local_cluster(3, "--rank", 32, "--threads", 1) as url:
+        tidecp("ingest", "--url", url, DATA / capture)
+        assert any(source in it["src"] for it in findings_at(url, "--kind", kind)[:10])
+
+
+@needs_captures
 def test_finds_the_known_answers_of_both_captures_in_one_cluster() -> None:
     known = {
         ("beacon", "73.54.23.243"),

@@ -157,6 +157,24 @@ def test_400_analysts_pin_a_version_each_and_release_it(start_cluster: StartClus
     eventually("the last version to expire", lambda: ask(cluster, "GET", path).status == 410)
 
 
+def test_a_pin_too_many_gets_429_and_the_others_stay(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    put(cluster, "p/0", rows(3, FIRST_HOUR))
+    version = latest(cluster)["version"]
+
+    def pin(_: int) -> Reply:
+        return cluster.transport.request("POST", f"{cluster.urls[0]}/v1/versions/latest/pin?seconds=3600")
+
+    with ThreadPoolExecutor(32) as analysts:
+        assert {reply.status for reply in analysts.map(pin, range(9_999))} == {200}
+    last, refusal = pin(0), pin(0)
+    assert (last.status, refusal.status) == (200, 429)
+    assert "10000 pins" in refusal.json()["error"]
+    assert ask(cluster, "GET", f"/v1/versions/{version}/factors/src").status == 200
+    assert ask(cluster, "DELETE", f"/v1/pins/{last.headers['tidecp-pin']}").status == 200
+    assert pin(0).status == 200
+
+
 @pytest.mark.parametrize(("values", "counts"), [("log1p", (0.1, 0.7, 1e-3)), ("count", (0.1, 0.2, -0.3, 1e9, -1e9))])
 def test_fractions_pass_the_check_of_a_recovery(start_cluster: StartCluster, values: str, counts: tuple[float]) -> None:
     """A replay adds them in other groups than the rounds did, so its sums are rounded otherwise."""

@@ -60,6 +60,41 @@ TEST(Shelf, KeepOnlySparesLiveObjectsAndYoungEras) {
   EXPECT_EQ(failure_of([&] { cluster.reads_back(0, {dead}); }), Code::kGone);
 }
 
+TEST(Shelf, ALongLogOfSmallStripesTakesFewFiles) {
+  TestCluster cluster(1, 1);
+  std::vector<TestObject> stripes;
+  for (Era era = 1; era <= 3000; ++era) {
+    cluster.targets().era = era;
+    stripes.push_back(cluster.write(0, {100}));
+  }
+  EXPECT_LT(cluster.machine(0).drive().save().size(), 1000);
+  cluster.restart(0);
+  EXPECT_TRUE(cluster.reads_back(0, stripes));
+}
+
+TEST(Shelf, AFullDiskRefusesStripesAndACheckpointFreesIt) {
+  TestCluster cluster(1, 3, {.reserve_bytes = 10'000});
+  for (NodeId id = 0; id < 3; ++id) {
+    cluster.machine(id).drive().conditions().capacity_bytes = 1'000'000;
+  }
+  std::vector<ObjectId> stripes;
+  EXPECT_EQ(failure_of([&] {
+              for (;;) stripes.push_back(cluster.write(0, {10'000}).receipt.id);
+            }),
+            Code::kFull);
+  EXPECT_GT(stripes.size(), 40);
+  EXPECT_EQ(failure_of([&] { cluster.write(0, {2'000'000}, Patience::kThorough); }), Code::kFull);
+
+  const TestObject checkpoint = cluster.write(0, {stripes.size() * 9000}, Patience::kThorough);
+  cluster.world().call(0, [&] { EXPECT_FALSE(cluster.store(0).has_room()); });
+  for (NodeId id = 0; id < 3; ++id) {
+    cluster.world().call(id, [&] { cluster.store(id).drop(stripes); });
+  }
+  cluster.world().run_for(100ms);
+  cluster.world().call(0, [&] { EXPECT_TRUE(cluster.store(0).has_room()); });
+  EXPECT_TRUE(cluster.reads_back(1, {checkpoint, cluster.write(0, {10'000})}));
+}
+
 TEST(Shelf, ATruncatedFileKeepsItsWholeBlocks) {
   TestCluster cluster(1, 1);
   const TestObject first = cluster.write(0, {50});
