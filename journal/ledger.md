@@ -70,6 +70,10 @@ The first test found a second cause. A bin ends the window only with 1% of the m
 It also showed a limit of another kind: with `--memory-limit-mb 80`, a node held 93 MB after its cells had expired to 0.15 MB, 55 MB of it in huge
 pages, and went on refusing. Admission goes by resident memory, so a limit that small is below what the process keeps anyway.
 
+Two more cases kept the window still. Rows from the future counted toward the mean bin, so a flood of them made real hours look stray; they now play no part.
+And a feed that stays below the threshold in every bin never expired anything. Adding up all later bins would let scattered bad dates expire real data,
+so only bins that follow with no gap add up.
+
 Rows dated 2100 are dropped before the log, and counted. An upper end of the window in the engine would move with the clock, so a replay of the log would
 keep rows that the first pass had dropped.
 

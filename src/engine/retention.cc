@@ -26,14 +26,20 @@ std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
                      window_ending_at(wall_seconds, check.bins, width));
   }
 
+  const auto past = std::ranges::subrange(nonzeros_by_time.begin(),
+                                          nonzeros_by_time.upper_bound({0, wall_seconds + width}));
+  if (past.empty()) return least;
   double total = 0;
-  for (const auto& [time, nonzeros] : nonzeros_by_time) total += nonzeros;
+  for (const auto& [time, nonzeros] : past) total += nonzeros;
   const double share = check.full ? kLeastShareWhileFull : kLeastShareOfMeanBin;
-  const double enough = std::max<double>(kLeastCells, share * total / nonzeros_by_time.size());
-  for (const auto& [time, nonzeros] : std::views::reverse(nonzeros_by_time)) {
-    const bool ahead = time.low > wall_seconds + width;
-    if (ahead || nonzeros < enough) continue;
-    return std::max(least, window_ending_at(time.low, check.bins, width));
+  const double enough = std::max<double>(kLeastCells, share * total / std::ranges::distance(past));
+
+  int64_t in_a_row = 0;  // The cells of this bin, and of those that follow it with no gap.
+  uint64_t following = 0;
+  for (const auto& [time, nonzeros] : std::views::reverse(past)) {
+    in_a_row = nonzeros + (time.low + width == following ? in_a_row : 0);
+    following = time.low;
+    if (in_a_row >= enough) return std::max(least, window_ending_at(time.low, check.bins, width));
   }
   return least;
 }

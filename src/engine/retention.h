@@ -7,7 +7,8 @@
 namespace tidecp::engine {
 
 // The first time label of a window that ends at the newest bin with real traffic.
-// A bin that lies ahead of the wall clock, or has only a few stray cells, never ends the window.
+// Bins that lie ahead of the wall clock play no part. A few stray cells never end the window, but a
+// trickle that goes on from bin to bin adds up.
 // An overdue check moves it a bin past `current` in any case, but never past the wall clock's.
 std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
                                  const WindowCheck& check, std::optional<Key> current,

@@ -25,6 +25,15 @@ TEST(Retention, TheFutureExpiresNothing) {
   EXPECT_EQ(window({{99, 500}, {100, 500}, {5000, 100'000}}), 98);
 }
 
+TEST(Retention, AFloodFromTheFutureDoesNotMakeRealTrafficLookStray) {
+  EXPECT_EQ(window({{40, 500}, {50, 500}, {5000, 10'000'000}}), 48);
+}
+
+TEST(Retention, ASteadyTrickleMovesTheWindow) {
+  EXPECT_EQ(window({{50, 3}, {51, 3}, {52, 3}, {53, 3}, {54, 3}, {55, 3}}), 50);
+  EXPECT_EQ(window({{50, 500}, {60, 3}, {70, 3}, {80, 3}, {90, 3}}), 48);
+}
+
 TEST(Retention, StrayCellsExpireNothing) {
   EXPECT_EQ(window({{50, 500}, {90, 3}}), 48);
   EXPECT_EQ(window({{50, 1'000'000}, {90, 50}}), 48);
