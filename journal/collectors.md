@@ -92,7 +92,38 @@ version and keeps the chain. Its ceiling is a million rows for each acknowledgem
 | Peak memory there | 73 MB | 316 MB |
 
 The machine had 32 cores and a load average of 48 to 61. No real cluster that takes 1.5 million rows a second was tried.
-Clones of the format parse blocks of 512 KiB ahead, and a header discards what they did past it.
+Clones of the format parse blocks of 512 KiB ahead.
+
+With a load average of 55 to 62, 6 million rows of 340 bytes went to the stand-in at 1.1 million a second. One real node with 4 threads took
+296,000 a second, against 199,000 from the sender of 0.3.0 (`bench/ingest_logs.py --pipe`). The sender was busy for 10 of its 20 seconds.
+
+## Many small logs
+
+The lone entries tripled the acknowledgements that a log waits for, and a joined file paid them for each of its parts in turn.
+`bench/ingest_logs.py`, to three nodes of one thread, with a load average of 40 to 60. Two figures are two runs.
+
+| Seconds until acknowledged | Sender of 0.3.0 | One chain at a time, 128 files | Now |
+|---|---|---|---|
+| 2,000 files of 20 rows | 13.2, 11.9 | 28.4 | 10.8, 12.9 |
+| 720 Zeek logs in one file, 1.06 million rows | 13.7, 19.4 | Not run: 2,160 acknowledgements in a row | 19.4 |
+
+- **A chain's three batches cannot go at once.** If seq 2 were stored and seq 1 lost, another log with the same first row would take
+  seq 1, and the first log would then be sent again as its rival. Different chains share nothing, so they do go at once.
+- **1,024 files in flight took 1.1 GB**, mostly read buffers that were sized for large files. Sized by the file, and with no second thread for
+  a log that is read to its end, it is 0.6 GB, against 0.12 in 0.3.0. The sender's processor time is still two to four times as much.
+- **Joined logs first had 131,072 entries in flight**, and took 38 s. They now share the million that a growing batch has.
+- **The processor time of joined logs had two causes.** Each `#` line discarded 16 blocks that were parsed ahead; now a row carries a hash of
+  the format's state, and holds if that is the state again. The second was not the headers, as I had assumed: a new log tries each
+  prefix of its first line, and each broken prefix was tried as a header with five separators. A line with an address is no longer tried.
+
+## Where a run ends too early
+
+A reply between like ports that is a log's last row is sent as a request. A rerun used to put the true request at its own place in the order, so
+the receipt never matched again and the log was stuck. Now the pair keeps the place and the name of its first row. The pairs that an earlier run saw only half of are those whose
+requests are on the last lines, so the matcher tries each such suffix against the digest.
+
+A piece from the middle of a sent log cannot be told from receipts, which sum whole batches. Nor can the cells tell: a new flow often has the cell of an old one.
+But if the log is in the same run, it is read anyway to check its receipts, and a hash table of the new files' first entries finds the piece.
 
 ## Reading
 

@@ -105,6 +105,26 @@ def test_the_parts_of_a_joined_log_that_was_sent_first(site: Site) -> None:
     site.await_rows(range(1, 15))
 
 
+def test_a_piece_of_a_sent_log_is_refused_beside_it(site: Site) -> None:
+    site.ingest(site.log("day.csv", range(1, 41)))
+    site.log("tail.csv", range(21, 41))
+    assert "tail.csv: error: from line 2 on it repeats rows" in site.ingest(site.folder, status=1)
+    site.await_rows(range(1, 41))
+
+
+def test_a_run_ends_between_a_reply_and_its_request(site: Site) -> None:
+    def flows(*ports: int) -> str:
+        return "".join(f"1767225600,{site.host},198.51.100.7,40000,{port},udp\n" for port in ports)
+
+    reply = f"1767225600.5,{site.host},198.51.100.7,50001,50000,udp\n"
+    request = f"1767225600.1,198.51.100.7,{site.host},50000,50001,udp\n"
+    log = site.write("a.csv", "ts,sa,da,sp,dp,pr\n" + flows(1, 2, 3) + reply + flows(4))
+    site.ingest(log)
+    site.append(log, request + flows(5))
+    assert "line 7 is not sent, since an earlier run sent its reply" in site.ingest(log)
+    site.await_rows(range(1, 6), [50000])
+
+
 def test_an_older_copy_is_refused(site: Site) -> None:
     site.ingest(site.log("a.csv", range(1, 7)))
     assert "may be an older copy" in site.ingest(site.log("backup.csv", range(1, 5)), status=1)
@@ -233,3 +253,18 @@ def test_rows_that_retention_leaves_out_are_counted(start_cluster: StartCluster,
     site = Site(start_cluster(1, "--retain-hours", 2), tmp_path)
     ahead = site.write("ahead.csv", HEADER + site.rows([2, 3, 4]).replace("1767225600", "4000000000"))
     assert "3 sent, 3 of them outside the window" in tidecp(*site.command, ahead)
+
+
+def test_a_trickle_moves_the_window_and_a_lone_row_does_not(start_cluster: StartCluster, tmp_path: Path) -> None:
+    site = Site(start_cluster(1, "--retain-hours", 2), tmp_path)
+
+    def send(hour: int, ports: range) -> None:
+        site.ingest(site.write("a.csv", HEADER + site.rows(ports).replace("1767225600", str(1767225600 + 3600 * hour))))
+
+    send(0, range(1, 2))
+    send(62, range(2, 3))
+    site.await_rows([1, 2])
+    for hour in range(63, 67):
+        send(hour, range(3 * hour, 3 * hour + 3))
+    kept = Counter([2, *range(3 * 63, 3 * 67)])
+    eventually("the old row's expiry", lambda: site.held() == kept)

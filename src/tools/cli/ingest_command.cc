@@ -63,7 +63,7 @@ void run(Flags& flags) {
     options.schema = flows::Schema::tensor(flags.modes);
     options.values = tensor::Values::kCount;
   }
-  if (flags.dry_run) plan.jobs = 1;
+  if (flags.dry_run) plan.upload.jobs = 1;
   const auto destination = flags.dry_run ? ingest::to_standard_output(options.schema)
                                          : ingest::to_cluster(*cluster, options.schema,
                                                               from_seconds(flags.patience_seconds));
@@ -111,8 +111,8 @@ void add_ingest_command(CLI::App& app) {
       .add_option("--sensor", plan.upload.sensor,
                   "Begins producer names, and tells equal logs apart")
       ->capture_default_str();
-  command.add_option("--jobs", plan.jobs, "Files in flight at once")
-      ->check(CLI::Range(1, 256))
+  command.add_option("--jobs", plan.upload.jobs, "Logs in flight at once")
+      ->check(CLI::Range(1, 4096))
       ->capture_default_str();
   command.add_option("--patience", flags->patience_seconds, "Seconds for which a batch is retried")
       ->check(CLI::Range(1.0, 1e7))

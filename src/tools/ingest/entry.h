@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/key.h"
 #include "base/types.h"
@@ -15,6 +16,11 @@ struct Entry {
   uint64_t digest = 0;  // Its part of a receipt's digest.
   uint64_t name = 0;    // That of a log which begins with it.
   uint64_t line = 0;
+
+  // If it took the place of its reply, which came first: the digest that an earlier run gave that
+  // place, if the log then ended between the two.
+  std::optional<uint64_t> reply_digest;
+
   bool follows_header = false;
   bool is_whole = true;  // Its line has an ending, and so was not cut short.
 };

@@ -67,6 +67,9 @@ class Format {
   // that holds nothing may change how later ones are read, so clones can parse ahead until then.
   virtual std::unique_ptr<Format> clone() const = 0;
 
+  // After a log's first entry, two formats with equal states read any line alike.
+  virtual uint64_t state() const { return 0; }
+
   // Why the lines so far cannot begin a log, or empty.
   virtual std::string doubt() const { return {}; }
 };

@@ -15,6 +15,8 @@ constexpr std::string_view kTwoFlows =
 
 class FormatTest : public IngestTest {
  protected:
+  FormatTest() { plan_.upload.jobs = 1; }  // As in a dry run, which keeps the order of the entries.
+
   // The entries of a log, as CSV with counts.
   std::string read(std::string_view text) {
     write("log", text);

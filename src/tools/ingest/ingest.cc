@@ -1,6 +1,7 @@
 #include "tools/ingest/ingest.h"
 
 #include <algorithm>
+#include <condition_variable>
 #include <map>
 #include <set>
 #include <thread>
@@ -10,9 +11,46 @@
 namespace tidecp::ingest {
 namespace {
 
-// A small file spends its time waiting for one acknowledgement. A large one holds two full batches.
-constexpr uint64_t kLargeBytes = 256 << 10;
+// A small file spends its time waiting for acknowledgements, so many go at once. But each holds its
+// rows in memory, up to two full batches, so a file counts by its size up to that of a large one.
+constexpr uint64_t kLargeBytes = 2 << 20;
 constexpr size_t kLargeJobs = 16;
+
+// Lets files begin in turn, as far as their sizes allow.
+class Room {
+ public:
+  void enter(uint64_t bytes) {
+    const std::lock_guard turn(turn_);
+    std::unique_lock lock(mutex_);
+    freed_.wait(lock, [&] { return taken_ + weight(bytes) <= kLargeJobs * kLargeBytes; });
+    taken_ += weight(bytes);
+  }
+
+  void leave(uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    taken_ -= weight(bytes);
+    freed_.notify_one();
+  }
+
+ private:
+  static uint64_t weight(uint64_t bytes) { return std::min(bytes, kLargeBytes); }
+
+  std::mutex turn_;
+  std::mutex mutex_;
+  std::condition_variable freed_;
+  uint64_t taken_ = 0;
+};
+
+// Calls `work` with each number below `count`, on up to `threads` threads.
+void for_each_index(size_t count, size_t threads, const std::function<void(size_t)>& work) {
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> jobs;
+  while (jobs.size() < std::min(threads, count) && next < count) {
+    jobs.emplace_back([&] {
+      for (size_t i; (i = next++) < count;) work(i);
+    });
+  }
+}
 
 class Ingest {
  public:
@@ -32,6 +70,7 @@ class Ingest {
     std::ranges::copy_if(due, std::back_inserter(blocked), &Source::is_blocked);
     visit(blocked);
     starts_.unfinished.clear();
+    starts_.pieces.stop_looking();
   }
 
  private:
@@ -76,31 +115,32 @@ class Ingest {
   }
 
   // Files that begin alike go one after another, the shortest first. An older copy then ends where
-  // a receipt does, and so can be checked at every later run.
+  // a receipt does, and so can be checked at every later run. New files go after the known ones,
+  // of which they may be pieces.
   std::vector<std::vector<Source*>> into_waves(const std::vector<Source*>& due) {
     std::vector<std::optional<Source::Glance>> glances(due.size());
     if (due.size() > 1) {
-      std::atomic<size_t> next = 0;
-      std::vector<std::jthread> jobs(std::min({plan_.jobs, kLargeJobs, due.size()}));
-      for (std::jthread& job : jobs) {
-        job = std::jthread([&] {
-          for (size_t i; (i = next++) < due.size();) {
-            if (due[i]->starts_anew()) glances[i] = due[i]->glance();
-          }
-        });
-      }
+      for_each_index(due.size(), kLargeJobs, [&](size_t i) {
+        if (due[i]->starts_anew()) glances[i] = due[i]->glance();
+      });
     }
     std::map<uint64_t, std::multimap<uint64_t, size_t>> alike;
     for (size_t i = 0; i < due.size(); ++i) {
       if (!glances[i]) continue;
-      alike[glances[i]->name].emplace(glances[i]->bytes, i);
-      names_.emplace_back(due[i], glances[i]->name);
+      const uint64_t name = glances[i]->opening.front();
+      alike[name].emplace(glances[i]->bytes, i);
+      names_.emplace_back(due[i], name);
+      if (!starts_.known.contains(name)) starts_.pieces.look_for(glances[i]->opening);
     }
     std::vector<size_t> wave_of(due.size());
+    size_t known_waves = 0;
     for (const auto& [name, files] : alike) {
-      starts_.known.insert(name);
+      if (starts_.known.contains(name)) known_waves = std::max(known_waves, files.size());
+    }
+    for (const auto& [name, files] : alike) {
+      size_t wave = starts_.known.insert(name).second ? known_waves : 0;
       starts_.pending.insert(name);
-      for (size_t wave = 0; const auto& [bytes, i] : files) wave_of[i] = wave++;
+      for (const auto& [bytes, i] : files) wave_of[i] = wave++;
     }
     std::vector<std::vector<Source*>> waves;
     for (size_t i = 0; i < due.size(); ++i) {
@@ -111,21 +151,13 @@ class Ingest {
   }
 
   void visit(const std::vector<Source*>& due) {
-    std::array<std::vector<Source*>, 2> queues;
-    for (Source* source : due) {
-      queues[plan_.jobs > kLargeJobs && source->bytes() > kLargeBytes].push_back(source);
-    }
-    std::array<std::atomic<size_t>, 2> next{};
-    const auto work = [&](bool large) {
-      for (size_t i; (i = next[large]++) < queues[large].size() && !stop_ && !cluster_failed_;) {
-        if (queues[large][i]->visit(stop_)) cluster_failed_ = true;
-      }
-    };
-    std::vector<std::jthread> jobs;
-    for (const bool large : {true, false}) {
-      const size_t count = std::min(large ? kLargeJobs : plan_.jobs, queues[large].size());
-      for (size_t i = 0; i < count; ++i) jobs.emplace_back(work, large);
-    }
+    Room room;
+    for_each_index(due.size(), plan_.upload.jobs, [&](size_t i) {
+      const uint64_t bytes = due[i]->bytes();
+      room.enter(bytes);
+      if (!stop_ && !cluster_failed_ && due[i]->visit(stop_)) cluster_failed_ = true;
+      room.leave(bytes);
+    });
   }
 
   // A followed path may be missing for a while, as it is in the middle of a rotation.

@@ -11,7 +11,6 @@ struct Plan {
   std::vector<std::string> paths;
   Options options;
   Upload::Settings upload;
-  size_t jobs = 128;  // Files in flight at once.
 
   // To follow is to look again at each `poll`, for new rows and new files. A followed file is taken
   // for complete once it has been left alone for `settle`, and is opened again if it changes.

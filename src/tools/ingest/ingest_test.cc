@@ -147,10 +147,69 @@ TEST_F(OnceTest, LogsWhoseFirstFlowsAreEqualByChanceAreEachSentWhole) {
 }
 
 TEST_F(OnceTest, ALogThatWaitsAfterItsFirstFlowIsNotTakenForOneOfThatFlowAlone) {
-  plan_.jobs = 1;
+  plan_.upload.jobs = 1;
   write("a.csv", kHeader + rows(0, 5) + rows(10, 11));
   write("b.csv", kHeader + rows(10, 11) + rows(0, 1) + rows(20, 25));
   EXPECT_EQ(run(cluster_).sent, 13);
+}
+
+TEST_F(OnceTest, APieceOfASentLogIsRefusedBesideIt) {
+  write("a.csv", kHeader + rows(0, 40));
+  run(cluster_);
+  write("middle.csv", kHeader + rows(8, 11));
+  write("tail.csv", kHeader + rows(25, 40));
+  write("new.csv", kHeader + rows(20, 22) + rows(50, 60));
+  EXPECT_EQ(run(cluster_).failed_files, 2);
+  EXPECT_THAT(messages_, HasSubstr("tail.csv: error: from line 2 on it repeats rows"));
+  EXPECT_EQ(held(), ports({{0, 40}, {20, 22}, {50, 60}}));
+}
+
+TEST_F(OnceTest, ManyJoinedLogsCountOnceThroughCrashes) {
+  plan_.upload.batch_entries = 100;
+  std::string text;
+  for (int first = 0; first < 400; first += 5) text += kHeader + rows(first, first + 5);
+  write("a.csv", text + kHeader + rows(390, 395));
+  for (int answers = 0; answers < 10; ++answers) {
+    cluster_.answers_left = answers;
+    run(cluster_);
+  }
+  cluster_.answers_left = 1 << 30;
+  EXPECT_EQ(run(cluster_).failed_files, 0) << messages_;
+  EXPECT_EQ(held(), ports({{0, 400}}));
+}
+
+// Each pair of rows is one connection, with ports that are alike.
+std::string reply(int i) { return fmt::format("{}.5,::2,::1,50000,{},udp\n", i, 40'000 + i); }
+std::string request(int i) { return fmt::format("{}.1,::1,::2,{},50000,udp\n", i, 40'000 + i); }
+const std::string kOneWayHeader = "ts,sa,da,sp,dp,pr\n";
+
+TEST_F(OnceTest, ARunMayEndBetweenAReplyAndItsRequest) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    std::multimap<size_t, std::string> lines;
+    for (int i = 0; i < 60; ++i) {
+      lines.emplace(i + random() % 12, reply(i));
+      lines.emplace(i + random() % 12, request(i));
+    }
+    cluster_.clear();
+    write("a.csv", kOneWayHeader);
+    for (const auto& [place, line] : lines) {
+      append("a.csv", line);
+      if (random() % (1 + seed) == 0) ASSERT_EQ(run(cluster_).failed_files, 0) << messages_;
+    }
+    ASSERT_EQ(run(cluster_).failed_files, 0) << messages_;
+    ASSERT_EQ(held().size(), 60) << seed;
+  }
+}
+
+TEST_F(OnceTest, APairThatStraddlesARotationDoesNotHideThePartsOfAJoin) {
+  const std::string first = kOneWayHeader + request(0) + request(1) + request(2);
+  const std::string second = kOneWayHeader + reply(2) + request(3) + request(4);
+  write("a.csv", first);
+  write("b.csv", second);
+  run(cluster_);
+  write("joined.csv", first + second);
+  EXPECT_EQ(run(cluster_).sent, 0);
 }
 
 TEST_F(OnceTest, AnIdTooOldToCompareIsSettledByTheReceipts) {

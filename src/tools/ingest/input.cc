@@ -5,6 +5,7 @@
 #include <unistd.h>
 #include <zlib.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "base/error.h"
@@ -15,6 +16,7 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t kChunkBytes = 128 << 10;
+constexpr size_t kLeastChunkBytes = 4 << 10;
 constexpr size_t kTailBytes = 256;
 constexpr int kPipeBytes = 1 << 20;
 constexpr int kPipeWaitMs = 200;
@@ -72,9 +74,12 @@ bool Input::read(Bytes& out, bool wait) {
 bool Input::fill(Bytes& into, bool wait) {
   if (offset_ >= limit_) return false;
   const size_t old = into.size();
-  into.resize(old + kChunkBytes);
-  size_t size = is_pipe_ ? read_pipe(&into[old], kChunkBytes, wait)
-                         : checked(pread(fd_, &into[old], kChunkBytes, offset_), "read it");
+  // A thousand small files may be open at once, so each gets no more room than it needs.
+  const uint64_t end = is_pipe_ ? UINT64_MAX : status().st_size;
+  size_t size = std::clamp<uint64_t>(end - std::min(end, offset_), kLeastChunkBytes, kChunkBytes);
+  into.resize(old + size);
+  size = is_pipe_ ? read_pipe(&into[old], size, wait)
+                  : checked(pread(fd_, &into[old], size, offset_), "read it");
   // The look comes after the read, so that bytes of the file's next life are never taken.
   if (size > 0 && was_rewritten()) size = 0;
   into.resize(old + size);
@@ -110,7 +115,7 @@ void Input::inflate_into(Bytes& out) {
     inflateReset(gzip_.get());
   }
   const size_t old = out.size();
-  out.resize(old + 8 * kChunkBytes);
+  out.resize(old + 8 * std::clamp(raw_.size(), kLeastChunkBytes, kChunkBytes));
   gzip_->next_in = reinterpret_cast<Bytef*>(raw_.data());
   gzip_->avail_in = raw_.size();
   gzip_->next_out = reinterpret_cast<Bytef*>(&out[old]);

@@ -67,6 +67,7 @@ const Entry* Log::next(bool complete) {
     if (row.kind == Kind::kNothing && is_header(*line)) {
       header_ = *line;
       follows_header_ = true;
+      replies_.start_over();
     }
   }
   return &entry_;
@@ -113,6 +114,7 @@ bool Log::release(bool hurry) {
 
 bool Log::is_header(std::string_view line) const {
   if (!options_.schema.is_flows() || !options_.fields.empty() || starts_json(line)) return false;
+  if (!header_.empty() && line == header_) return true;
   const std::unique_ptr<Format> table = make_table_format(options_);
   table->parse(line);
   return table->doubt().empty();
@@ -122,11 +124,9 @@ bool Log::is_header(std::string_view line) const {
 // line that is a row by itself is never taken for a continuation.
 Row Log::parse(std::string_view line) {
   Row row = lines_->parsed() ? lines_->parsed()->row : format_->parse(line);
-  if (row.kind == Kind::kNothing && !trimmed(line).empty()) lines_->format_changed();
   if (unclosed_lines_ > 0 && row.kind != Kind::kEntry && row.kind != Kind::kPortless &&
       unclosed_.size() < Lines::kMaxBytes / 16) {
     ++unclosed_lines_;
-    lines_->format_changed();
     row = format_->parse(unclosed_.append("\n").append(line));
     if (row.kind == Kind::kBroken) {
       give_up_quote();

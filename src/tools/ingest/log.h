@@ -54,6 +54,9 @@ class Log {
   // or the time of logging. Release 0.3.0 read some formats so, and flags can ask for it.
   std::vector<uint64_t> other_names(const Entry& first) const;
 
+  // Those of the entries that have been read, and wait to see whether they are replies.
+  std::vector<uint64_t> waiting_names() const { return replies_.waiting_names(); }
+
   const Tally& tally() const { return tally_; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 
 namespace tidecp::ingest {
 namespace {
@@ -46,7 +47,8 @@ Matcher::Matcher(Log& log, const Starts& starts, std::string sensor, size_t riva
       sensor_(std::move(sensor)),
       rival_(rival),
       look_up_(std::move(look_up)),
-      note_(std::move(note)) {}
+      note_(std::move(note)),
+      watch_(starts.pieces) {}
 
 Matcher::Step Matcher::next(bool complete) {
   if (cursor_ == held_.size() && !read(complete)) {
@@ -97,6 +99,12 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
       stop(fmt::format("line {} may have been sent before it was whole", first.line));
     }
   }
+  if (starts_.pieces.was_found(first.name)) {
+    stop(
+        fmt::format("from line {} on it repeats rows from the middle of another of these logs, "
+                    "which was sent",
+                    first.line));
+  }
   return first.is_whole ? chain : fetch(unended(first.name));
 }
 
@@ -139,20 +147,20 @@ bool Matcher::check() {
   Chain& chain = trial_ ? *trial_ : chain_;
   const Receipt receipt = chain.unchecked.front();
   const Entry& entry = held_[cursor_++];
-  if (checked_.entries == 0) checked_from_line_ = entry.line;
-  const uint64_t before = std::exchange(checked_.digest, checked_.digest + entry.digest);
+  if (checked_.entries == 0) {
+    checked_from_line_ = entry.line;
+    overturned_.clear();
+  }
+  if (entry.reply_digest) overturned_[entry.line] = *entry.reply_digest - entry.digest;
+  checked_.digest += entry.digest;
   if (++checked_.entries < receipt.entries) {
     if (cursor_ > kMaxHeldEntries) {
       if (trial_ && trial_was_chance()) return true;
-      held_.erase(held_.begin(), held_.begin() + std::exchange(cursor_, 0));
+      drop_compared();
     }
     return true;
   }
-  if (checked_.digest != receipt.digest) {
-    const auto fits = [&](const Entry& cut) { return before + cut.digest == receipt.digest; };
-    if (std::ranges::none_of(log_.cut_forms(entry), fits)) return false;
-    note_(fmt::format("line {} was sent before it was whole, and is not sent again", entry.line));
-  }
+  if (checked_.digest != receipt.digest && !was_cut(entry, receipt)) return false;
   chain.unchecked.pop_front();
   chain.matched += receipt.entries;
   checked_ = {};
@@ -163,9 +171,37 @@ bool Matcher::check() {
   } else {
     return true;
   }
-  held_.erase(held_.begin(), held_.begin() + std::exchange(cursor_, 0));
+  drop_compared();
   is_placed_ = false;
   return true;
+}
+
+// Whether the receipt is that of a run which met the log's end too early: before the requests of
+// some replies, which are then those on the last lines, or inside the line of `last`.
+bool Matcher::was_cut(const Entry& last, const Receipt& receipt) {
+  const std::vector<Entry> forms = log_.cut_forms(last);
+  uint64_t digest = checked_.digest;
+  const auto ends_inside_line = [&] {
+    const auto fits = [&](const Entry& cut) {
+      return digest - last.digest + cut.digest == receipt.digest;
+    };
+    if (std::ranges::none_of(forms, fits)) return false;
+    note_(fmt::format("line {} was sent before it was whole, and is not sent again", last.line));
+    return true;
+  };
+  for (const auto& [line, change] : std::views::reverse(overturned_)) {
+    if (ends_inside_line()) return true;
+    digest += change;
+    if (digest != receipt.digest) continue;
+    note_(
+        fmt::format("line {} is not sent, since an earlier run sent its reply in its place", line));
+    return true;
+  }
+  return ends_inside_line();
+}
+
+void Matcher::drop_compared() {
+  for (; cursor_ > 0; --cursor_, held_.pop_front()) watch_.see(held_.front().name);
 }
 
 void Matcher::accept_trial() {

@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <map>
 
 #include "tools/ingest/destination.h"
 #include "tools/ingest/log.h"
+#include "tools/ingest/pieces.h"
 
 namespace tidecp::ingest {
 
@@ -15,6 +17,7 @@ struct Starts {
   absl::flat_hash_set<uint64_t> known;
   absl::flat_hash_set<uint64_t> pending;     // Those of them that this ingest has yet to send.
   absl::flat_hash_set<uint64_t> unfinished;  // Those that it has sent only the start of.
+  Pieces pieces;
 
   // Adds the logs that `destination` has from `sensor`.
   void learn(Destination& destination, const std::string& sensor);
@@ -81,6 +84,8 @@ class Matcher {
   void enter(Chain chain);
   Step place();
   bool check();
+  bool was_cut(const Entry& last, const Receipt& receipt);
+  void drop_compared();
   Step mismatch(bool complete);
   bool start_was_chance(bool complete);
   bool trial_was_chance();
@@ -94,6 +99,7 @@ class Matcher {
   const size_t rival_;
   const LookUp look_up_;
   const Note note_;
+  Pieces::Watch watch_;
 
   Chain chain_;
   Entry chain_start_;
@@ -107,6 +113,7 @@ class Matcher {
   bool is_placed_ = false;  // The first of them is known to belong to `chain_`.
   Receipt checked_;         // What the log has given so far toward the next receipt.
   uint64_t checked_from_line_ = 0;
+  std::map<uint64_t, uint64_t> overturned_;  // By line, what replies would add to its digest.
   uint64_t matched_ = 0;
   Entry entry_;
 };

@@ -34,7 +34,7 @@ struct ReadAhead::Job {
   void parse(Format& format, int modes) {
     for (size_t start = 0; start < block.text.size() && rows.size() < kMaxRowsAhead;) {
       const std::string_view line = block.take_line(start);
-      Parsed& parsed = rows.emplace_back(Parsed{line, start, format.parse(line)});
+      Parsed& parsed = rows.emplace_back(Parsed{line, start, format.state(), format.parse(line)});
       if (parsed.row.kind == Row::Kind::kEntry) parsed.entry = entry_of(parsed.row, line, modes);
       if (rows.size() == 1)
         rows.reserve(std::min(kMaxRowsAhead, 5 * block.text.size() / start / 4));
@@ -43,7 +43,6 @@ struct ReadAhead::Job {
 
   const Block block;
   bool is_parallel = false;
-  uint64_t changes = 0;  // Of the format, when it was cloned.
   std::vector<Parsed> rows;
   std::future<void> parsing;
 };
@@ -63,7 +62,8 @@ std::optional<std::string_view> ReadAhead::next(bool complete, const Format* for
   }
   const Job& job = *jobs_.front();
   const Parsed* const ahead = index_ < job.rows.size() ? &job.rows[index_] : nullptr;
-  const bool holds = ahead && job.changes == changes_ && ahead->row.kind != Row::Kind::kNothing;
+  const bool holds =
+      ahead && format && ahead->state == format->state() && ahead->row.kind != Row::Kind::kNothing;
   parsed_ = holds ? ahead : nullptr;
   ++index_;
   ++number_;
@@ -83,7 +83,6 @@ void ReadAhead::fill(bool complete, const Format* format) try {
     Job& job = *jobs_.emplace_back(std::make_unique<Job>(std::move(*block)));
     job.is_parallel = format && job.block.text.size() >= kMinParallelBytes && take_turn();
     if (!job.is_parallel) return;
-    job.changes = changes_;
     job.parsing = std::async(std::launch::async, [&job, modes = modes_, clone = format->clone()] {
       job.parse(*clone, modes);
     });

@@ -14,7 +14,8 @@ class ReadAhead {
  public:
   struct Parsed {
     std::string_view line;
-    size_t end = 0;  // Where the next line begins in its block.
+    size_t end = 0;      // Where the next line begins in its block.
+    uint64_t state = 0;  // Of the format that read it.
     Row row;
     Entry entry;  // If the row is one.
   };
@@ -31,9 +32,6 @@ class ReadAhead {
   uint64_t number() const { return number_; }
   bool was_ended() const { return was_ended_; }
 
-  // Discards what was parsed ahead, after a line that may have changed the format.
-  void format_changed() { ++changes_; }
-
  private:
   struct Job;
 
@@ -45,7 +43,6 @@ class ReadAhead {
   std::exception_ptr fault_;  // It is thrown after the lines that came before it.
   size_t start_ = 0;          // Of the next line, in the first job's text.
   size_t index_ = 0;          // The same, in its rows.
-  uint64_t changes_ = 0;
   const Parsed* parsed_ = nullptr;
   uint64_t number_ = 0;
   bool was_ended_ = true;

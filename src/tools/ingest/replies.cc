@@ -24,25 +24,48 @@ uint64_t flow_hash(Key from, uint64_t from_port, Key to, uint64_t to_port, uint8
 Replies::Verdict Replies::judge(const Row& row) {
   ++rows_;
   next_.until = 0;
+  overturned_ = nullptr;
   if (row.direction && is_reply(row)) return Verdict::kReply;
   return next_.until == 0 && queue_.empty() ? Verdict::kRequest : Verdict::kWait;
 }
 
-void Replies::hold(Waiting waiting) { queue_.emplace_back(next_).waiting = std::move(waiting); }
+void Replies::hold(Waiting waiting) {
+  if (overturned_ == nullptr) {
+    queue_.emplace_back(next_).waiting = std::move(waiting);
+    return;
+  }
+  const Entry& reply = overturned_->entry;
+  waiting.entry.name = reply.name;
+  waiting.entry.follows_header = reply.follows_header;
+  waiting.entry.reply_digest = reply.digest;
+  *overturned_ = std::move(waiting);
+}
+
+void Replies::start_over() {
+  requests_.clear();
+  for (Place& place : queue_) place.until = 0;
+}
 
 std::optional<Replies::Waiting> Replies::release(bool hurry) {
-  while (!queue_.empty() && (hurry || queue_.front().until <= rows_)) {
-    Place place = std::move(queue_.front());
-    queue_.pop_front();
-    if (!place.is_reply) return std::move(place.waiting);
-    if (!queue_.empty())
-      queue_.front().waiting.entry.follows_header |= place.waiting.entry.follows_header;
-  }
-  return std::nullopt;
+  if (queue_.empty() || (!hurry && queue_.front().until > rows_)) return std::nullopt;
+  Waiting waiting = std::move(queue_.front().waiting);
+  queue_.pop_front();
+  return waiting;
+}
+
+std::vector<uint64_t> Replies::waiting_names() const {
+  std::vector<uint64_t> names(queue_.size());
+  std::ranges::transform(queue_, names.begin(),
+                         [](const Place& it) { return it.waiting.entry.name; });
+  return names;
+}
+
+bool Replies::was_request(uint64_t flow) const {
+  const auto slot = requests_.find(flow % kSlots);
+  return slot != requests_.end() && slot->second == flow;
 }
 
 bool Replies::is_reply(const Row& row) {
-  requests_.resize(kSlots);
   const auto [src_port, protocol, flags, ack_marks_reply, microseconds] = *row.direction;
   const Key src = row.cell[flows::kSrc];
   const Key dst = row.cell[flows::kDst];
@@ -54,29 +77,29 @@ bool Replies::is_reply(const Row& row) {
   const bool opens = (flags & (kSyn | kAck)) == kSyn;
   const bool alike = tier(src_port) == tier(dst_port);
   const uint64_t opposite = flow_hash(dst, dst_port, src, src_port, protocol);
-  uint64_t& opposite_slot = requests_[opposite % kSlots];
+  const bool answers = was_request(opposite);
   next_.flow = flow_hash(src, src_port, dst, dst_port, protocol);
   next_.start = row.seconds * 1'000'000 + microseconds;
 
-  const bool overturned = alike && opposite_slot == opposite && overturn(opposite, opens);
-  if (overturned) opposite_slot = 0;
-  if (!opens && !overturned) {
+  if (alike && answers) settle(opposite, opens);
+  if (overturned_ != nullptr) {
+    requests_.erase(opposite % kSlots);
+  } else if (!opens) {
     const bool refusal = alike && (flags & (kSyn | kRst | kPush | kAck)) == (kRst | kAck);
-    if (opposite_slot == opposite || refusal || tier(src_port) < tier(dst_port)) return true;
-    if (alike && requests_[next_.flow % kSlots] != next_.flow) next_.until = rows_ + kRowsOfDoubt;
+    if (answers || refusal || tier(src_port) < tier(dst_port)) return true;
+    if (alike && !was_request(next_.flow)) next_.until = rows_ + kRowsOfDoubt;
   }
   requests_[next_.flow % kSlots] = next_.flow;
   return false;
 }
 
-// Settles the doubt about the opposite flow, if it is waiting. Returns whether that was the reply.
-bool Replies::overturn(uint64_t opposite, bool certain) {
+// Settles the doubt about the opposite flow, if it is waiting.
+void Replies::settle(uint64_t opposite, bool certain) {
   const auto place = std::ranges::find_if(
       queue_, [&](const Place& other) { return other.until != 0 && other.flow == opposite; });
-  if (place == queue_.end()) return false;
+  if (place == queue_.end()) return;
   place->until = 0;
-  place->is_reply = certain || next_.start < place->start;
-  return place->is_reply;
+  if (certain || next_.start < place->start) overturned_ = &place->waiting;
 }
 
 }  // namespace tidecp::ingest

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
-#include <vector>
 
 #include "tools/ingest/entry.h"
 #include "tools/ingest/format.h"
@@ -12,8 +13,9 @@ namespace tidecp::ingest {
 // so its replies would look just like a port scan.
 //
 // Mostly a row and those before it tell. But if both ports are alike, the first row of a pair may
-// be either, so it waits for the other, and the one that began first is the request. Later entries
-// wait behind it, since a rerun must find them in the same order wherever the log ended before.
+// be either, so it waits for the other, and the one that began first is the request. A pair has
+// the place of its first row, and later entries wait behind it, since a rerun must find them in the
+// same order wherever the log ended before.
 class Replies {
  public:
   struct Waiting {
@@ -31,8 +33,13 @@ class Replies {
   Verdict judge(const Row& row);
   void hold(Waiting waiting);
 
+  // Another log begins, and must give the same entries here as it does by itself.
+  void start_over();
+
   // The next request that has waited long enough, or with `hurry`, that is waiting at all.
   std::optional<Waiting> release(bool hurry);
+
+  std::vector<uint64_t> waiting_names() const;
 
  private:
   struct Place {
@@ -40,15 +47,17 @@ class Replies {
     uint64_t flow = 0;   // Its hash.
     uint64_t start = 0;  // In microseconds.
     uint64_t until = 0;  // It is in doubt until this many rows have been judged.
-    bool is_reply = false;
   };
 
   bool is_reply(const Row& row);
-  bool overturn(uint64_t opposite, bool certain);
+  void settle(uint64_t opposite, bool certain);
+  bool was_request(uint64_t flow) const;
 
-  std::vector<uint64_t> requests_;  // Hashes of recent ones. A newer one takes an older one's slot.
+  // Hashes of recent requests, by slot. A newer one takes an older one's slot.
+  absl::flat_hash_map<uint32_t, uint64_t> requests_;
   std::deque<Place> queue_;
-  Place next_;  // For the row that was judged last.
+  Place next_;                     // For the row that was judged last.
+  Waiting* overturned_ = nullptr;  // The reply whose place that row takes.
   uint64_t rows_ = 0;
 };
 

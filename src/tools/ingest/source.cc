@@ -51,7 +51,16 @@ std::optional<Source::Glance> Source::glance() const {
     Input input(file_.path, kGlanceBytes);
     if (input.is_pipe()) return {};
     Log log(input, plan_.options, [](uint64_t, std::string_view) {});
-    if (const Entry* const first = log.next(false)) return Glance{first->name, input.text_bytes()};
+    Pieces::Opening opening;
+    while (opening.size() < Pieces::kOpeningEntries) {
+      const Entry* const entry = log.next(false);
+      if (entry == nullptr) break;
+      opening.push_back(entry->name);
+    }
+    for (const uint64_t name : log.waiting_names()) {
+      if (opening.size() < Pieces::kOpeningEntries) opening.push_back(name);
+    }
+    if (!opening.empty()) return Glance{std::move(opening), input.text_bytes()};
   } catch (const Error&) {
     return {};  // The visit meets the same fault, and reports it.
   }

@@ -12,7 +12,7 @@ class Source {
  public:
   // How a file begins, and how much text it has.
   struct Glance {
-    uint64_t name = 0;
+    Pieces::Opening opening;  // Not empty.
     uint64_t bytes = 0;
   };
 

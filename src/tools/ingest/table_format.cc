@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "flows/csv.h"
 #include "tools/ingest/flow.h"
 #include "tools/ingest/text.h"
@@ -22,9 +23,8 @@ class TableFormat final : public Format {
 
     Row row = columns_ ? parse_data(line) : Row::broken("this is above the header");
     if (row.kind == Row::Kind::kEntry || row.kind == Row::Kind::kUnclosed) return row;
-    // A repeated header seems to name a protocol without ports, or another kind of record.
-    if (row.kind != Row::Kind::kBroken && std::ranges::any_of(csv_.fields(), is_address))
-      return row;
+    // A repeated header seems to be broken, or to be another kind of row. But it has no address.
+    if (columns_ && std::ranges::any_of(csv_.fields(), is_address)) return row;
     if (row.kind == Row::Kind::kZero) return row;
     if (is_filler(line) || take_header(line)) return {};
     return row;
@@ -41,6 +41,10 @@ class TableFormat final : public Format {
   }
 
   std::unique_ptr<Format> clone() const override { return std::make_unique<TableFormat>(*this); }
+
+  uint64_t state() const override {
+    return header_hash_ + 3 * path_hash_ + 2 * uint64_t{is_other_zeek_log_} + summary_follows_;
+  }
 
  private:
   Row parse_data(std::string_view line) {
@@ -65,20 +69,29 @@ class TableFormat final : public Format {
       zeek_path_ = trimmed(text.substr(0, text.find(',')));
     } else if (consume(text, "fields") && !text.empty()) {
       take_zeek_header(text[0], text.substr(1));
-    } else if (!columns_) {
+    } else if (!columns_ && !text.starts_with("types\t")) {
       take_header(text);
     }
+    path_hash_ = checksum(zeek_path_);
     return {};
   }
 
   // Zeek escapes separators, and its quotes mean nothing.
   void take_zeek_header(char separator, std::string_view names) {
-    columns_.reset();  // Rows must not be read by an earlier header if this one is of no use.
-    take_header(names, /*quoting=*/false);
+    if (header_hash_ != hash_of(names, /*quoting=*/false)) {
+      columns_.reset();  // Rows must not be read by an earlier header if this one is of no use.
+      header_hash_ = 0;
+      take_header(names, /*quoting=*/false);
+    }
     Csv csv(separator);
     csv.split(names);
-    is_other_zeek_log_ = !zeek_path_.empty() && !(options_.all_records && columns_) &&
-                         !is_zeek_conn(zeek_path_, Columns::find(csv.fields(), {}));
+    is_other_zeek_log_ =
+        !zeek_path_.empty() && !(options_.all_records && columns_) &&
+        !is_zeek_conn(zeek_path_, columns_ ? *columns_ : Columns::find(csv.fields(), {}));
+  }
+
+  static uint64_t hash_of(std::string_view header, bool quoting) {
+    return checksum(header, quoting);
   }
 
   // Rows that spreadsheets, nfdump and pmacct add around the data, or the start of a JSON array.
@@ -99,6 +112,7 @@ class TableFormat final : public Format {
       if (columns.fault.empty()) {
         columns_ = std::move(columns);
         csv_ = std::move(csv);
+        header_hash_ = hash_of(line, quoting);
         return true;
       }
       if (columns.found() > nearest_.found() && (separator != ' ' || columns.found() > 2)) {
@@ -122,12 +136,15 @@ class TableFormat final : public Format {
     const auto separator = std::ranges::find_first_of(kSeparators, line);
     csv_ = Csv(separator == kSeparators.end() ? ',' : *separator);
     csv_.set_width(names.size());
+    header_hash_ = mix(separator - kSeparators.begin() + 1);
   }
 
   const Options& options_;
   std::optional<Columns> columns_;
   Csv csv_;
+  uint64_t header_hash_ = 0;  // It stands for the two above.
   std::string zeek_path_;
+  uint64_t path_hash_ = 0;
   bool is_other_zeek_log_ = false;
   bool summary_follows_ = false;
   Columns nearest_;  // The best of the lines that failed to be a header.

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <atomic>
+#include <algorithm>
 #include <thread>
 
 namespace tidecp::ingest {
@@ -15,7 +15,9 @@ constexpr size_t kMaxConflictsInARow = 100;
 // The longest that an entry of a pipe waits for its batch to fill.
 constexpr Duration kLinger = 1s;
 
-std::atomic<size_t> batches_in_flight = 0;  // Of all uploads.
+// In the whole process.
+std::atomic<size_t> chains_in_flight = 0;
+std::atomic<size_t> uploads_in_flight = 0;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -38,6 +40,7 @@ bool Upload::step(bool complete) {
   try {
     return advance(complete);
   } catch (const Error& error) {
+    flights_.clear();  // It waits for them.
     const bool is_taken = error.code() == Code::kConflict || error.code() == Code::kGone;
     if (!is_taken || ++conflicts_ > kMaxConflictsInARow) throw;
   }
@@ -70,10 +73,14 @@ bool Upload::advance(bool complete) {
   return true;
 }
 
+// Of the entries that all uploads together may have in flight, beyond a batch each.
+size_t Upload::share() const {
+  return settings_.growth_entries / std::max<size_t>(uploads_in_flight, 1);
+}
+
 bool Upload::may_grow() const {
-  const size_t share = settings_.growth_entries / std::max<size_t>(batches_in_flight, 1);
-  return batch_.size() + settings_.batch_entries <= share && in_flight_.valid() &&
-         in_flight_.wait_for(0s) != std::future_status::ready;
+  return batch_.size() + settings_.batch_entries <= share() && !flights_.empty() &&
+         flights_.back().landed.wait_for(0s) != std::future_status::ready;
 }
 
 void Upload::add(const Entry& entry) {
@@ -87,34 +94,55 @@ void Upload::add(const Entry& entry) {
   batch_.append(std::span(entry.cell).first(modes_), entry.count);
   if (lone_entries_ > 0) {
     --lone_entries_;
-    send();
+    full_.push_back(std::exchange(batch_, {}));
   }
 }
 
 // The next batch is read while this one is in flight.
-void Upload::send() {
-  if (batch_.empty()) return;
-  await_acknowledgement();
-  in_flight_ =
-      std::async(std::launch::async, [&destination = destination_, producer = producer_,
-                                      seq = next_seq_++, batch = std::exchange(batch_, {})] {
-        ++batches_in_flight;
-        const absl::Cleanup landed = [] { --batches_in_flight; };
-        const uint64_t outside_window = destination.put(producer, seq, batch);
-        return Sent{batch.size(), outside_window};
+void Upload::send(std::launch launch) {
+  if (!batch_.empty()) full_.push_back(std::exchange(batch_, {}));
+  if (full_.empty()) return;
+  while (is_flying(producer_) || is_crowded()) await_oldest();
+
+  Flight flight{producer_};
+  for (const tensor::Entries& batch : full_) flight.entries += batch.size();
+  const uint64_t first = std::exchange(next_seq_, next_seq_ + full_.size());
+  ++chains_in_flight;
+  if (unlanded_++ == 0) ++uploads_in_flight;
+  flight.landed =
+      std::async(launch, [this, producer = producer_, first, batches = std::exchange(full_, {})] {
+        const absl::Cleanup landed = [this] {
+          --chains_in_flight;
+          if (--unlanded_ == 0) --uploads_in_flight;
+        };
+        for (size_t i = 0; i < batches.size(); ++i) {
+          outside_window_ += destination_.put(producer, first + i, batches[i]);
+          sent_ += batches[i].size();
+        }
       });
+  flights_.push_back(std::move(flight));
 }
 
 void Upload::flush() {
-  send();
-  await_acknowledgement();
+  send(flights_.empty() ? std::launch::deferred : std::launch::async);
+  while (!flights_.empty()) await_oldest();
 }
 
-void Upload::await_acknowledgement() {
-  if (!in_flight_.valid()) return;
-  const Sent batch = in_flight_.get();
-  sent_.entries += batch.entries;
-  sent_.outside_window += batch.outside_window;
+bool Upload::is_flying(const std::string& producer) const {
+  return std::ranges::count(flights_, producer, &Flight::producer) > 0;
+}
+
+bool Upload::is_crowded() const {
+  size_t entries = 0;
+  for (const Flight& flight : flights_) entries += flight.entries;
+  return entries > 0 && (entries >= std::max(settings_.batch_entries, share()) ||
+                         chains_in_flight >= settings_.jobs);
+}
+
+void Upload::await_oldest() {
+  Flight flight = std::move(flights_.front());
+  flights_.pop_front();
+  flight.landed.get();
   conflicts_ = 0;
   if (lone_entries_ == 0) input_.forget();
 }
@@ -122,13 +150,14 @@ void Upload::await_acknowledgement() {
 void Upload::start() {
   // A log may hold the same chain twice, so the receipts must show what this upload has read.
   const auto look_up = [this](const std::string& producer) {
-    flush();
+    if (producer == producer_ || is_flying(producer)) flush();
     return destination_.receipts(producer);
   };
   matcher_.emplace(log_, starts_, settings_.sensor, rival_, look_up, note_);
   chains_ = 0;
+  full_.clear();
   batch_ = {};
-  sent_before_start_ = sent_.entries;
+  sent_before_start_ = sent_;
 }
 
 }  // namespace tidecp::ingest

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <future>
 
 #include "flows/batch.h"
@@ -9,8 +11,9 @@ namespace tidecp::ingest {
 
 // Sends the entries of one log that the cluster lacks.
 //
-// Batches go one at a time, so what is admitted is always the start of a chain. An id takes only
-// one content, so of two uploads that race, one is refused and reads the receipts again.
+// A chain's batches go one at a time, so what is admitted is always its start. The chains of joined
+// logs go side by side. An id takes only one content, so of two uploads that race, one is refused
+// and reads the receipts again.
 //
 // Borrows what it is given. One thread at a time.
 class Upload {
@@ -18,6 +21,7 @@ class Upload {
   struct Settings {
     std::string sensor = "log";  // Begins the producer's name.
     size_t batch_entries = 1 << 17;
+    size_t jobs = 1024;  // Logs in flight at once, whether they are files or joined in one.
 
     // The cluster admits batches once for each version, however large they are. So a batch grows
     // while the one before it is in flight, up to its share of this many entries.
@@ -39,18 +43,28 @@ class Upload {
   // Whether the last step ended at the start of a pending log.
   bool is_blocked() const { return is_blocked_; }
 
-  Sent sent() const { return sent_; }  // What this upload had acknowledged.
+  Sent sent() const { return {sent_, outside_window_}; }  // What this upload had acknowledged.
 
   // Entries that the cluster is known to have.
-  uint64_t safe() const { return matcher_->matched() + sent_.entries - sent_before_start_; }
+  uint64_t safe() const { return matcher_->matched() + sent_ - sent_before_start_; }
 
  private:
+  // Some batches of one chain, which a thread sends in turn.
+  struct Flight {
+    std::string producer;
+    size_t entries = 0;
+    std::future<void> landed;
+  };
+
   bool advance(bool complete);
   void add(const Entry& entry);
   bool may_grow() const;
-  void send();
+  size_t share() const;
+  void send(std::launch launch = std::launch::async);
   void flush();
-  void await_acknowledgement();
+  bool is_flying(const std::string& producer) const;
+  bool is_crowded() const;
+  void await_oldest();
   void start();
 
   Input& input_;
@@ -68,13 +82,16 @@ class Upload {
   size_t chains_ = 0;  // As the matcher counted them when `producer_` was taken.
   std::string producer_;
   uint64_t next_seq_ = 0;
-  size_t lone_entries_ = 0;  // How many more go in batches of their own.
+  size_t lone_entries_ = 0;            // How many more go in batches of their own.
+  std::vector<tensor::Entries> full_;  // They go before `batch_`.
   tensor::Entries batch_;
 
-  Sent sent_;
+  std::atomic<uint64_t> sent_ = 0;
+  std::atomic<uint64_t> outside_window_ = 0;
   uint64_t sent_before_start_ = 0;
   size_t conflicts_ = 0;
-  std::future<Sent> in_flight_;
+  std::atomic<size_t> unlanded_ = 0;
+  std::deque<Flight> flights_;
 };
 
 }  // namespace tidecp::ingest
