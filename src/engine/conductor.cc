@@ -114,7 +114,7 @@ bool Conductor::wants_checkpoint() const {
   return attempt_.env().now() >= next_checkpoint_ && checkpoint_is_due(attempt_, is_idle());
 }
 
-std::optional<SurveyKind> Conductor::take_survey() {
+std::optional<findings::Depth> Conductor::take_survey() {
   if (!attempt_.settings.schema.is_flows()) return std::nullopt;
   const ledger::State& state = attempt_.state();
   const ledger::Figures& figures = state.latest()->figures;

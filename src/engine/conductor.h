@@ -40,7 +40,7 @@ class Conductor {
   void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_flush(Duration took) { flushes_.note_flush(took); }
   void note_failed_checkpoint();
-  void note_failed_survey() { surveys_.note_failure(); }
+  void note_failed_survey() { surveys_.note_change(); }
 
   // Of the rebalance that the last step started.
   const Aim& aim() const { return rebalances_.aim(); }
@@ -55,7 +55,7 @@ class Conductor {
   void ask_for_more(ledger::StripeNumber after) const;
   bool wants_checkpoint() const;
   bool is_idle() const;
-  std::optional<SurveyKind> take_survey();
+  std::optional<findings::Depth> take_survey();
 
   const Attempt& attempt_;
   RefreshSchedule refreshes_{attempt_};

@@ -10,6 +10,7 @@
 namespace tidecp::engine {
 namespace {
 
+using findings::Depth;
 using findings::kPolicy;
 
 // The strongest labels of the latest version's components.
@@ -40,10 +41,10 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
   for (findings::Finding& finding : surveyed.findings) {
     if (findings::hide(finding, hidden)) found.push_back(std::move(finding));
   }
-  if (!surveyed.sources && !found.empty()) {
+  if (surveyed.scope.is_full() && !found.empty()) {
     findings::attribute(found, locked(env, [&] { return read_components(attempt); }));
   }
-  ledger::Survey survey{attempt.number, book->compare(std::move(found), surveyed.sources)};
+  ledger::Survey survey{attempt.number, book->compare(std::move(found), surveyed.scope)};
   survey.update.batches = batches;
   env.locked([&] { attempt.site.ledger.propose(survey); });
 }
@@ -51,46 +52,55 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
 }  // namespace
 
 void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
-  entries_since_full_ += entries;
-  changed_since_full_ = changed_since_any_ = true;
+  entries_ += entries;
   has_new_bin_ |= newest_time > newest_time_;
   newest_time_ = std::max(newest_time_, newest_time);
+  note_change();
 }
 
-std::optional<SurveyKind> SurveySchedule::take_start(const Situation& now) {
-  changed_since_full_ |= std::exchange(rules_stamp_, now.rules_stamp) != now.rules_stamp;
-  Duration rest = std::max<Duration>(kPolicy.least_full_rest,
-                                     kPolicy.full_rest_per_cell * (now.nonzeros / now.workers));
-  if (now.idle) rest /= kPolicy.idle_haste;
-  const bool rested = !last_full_ || now.now >= *last_full_ + rest;
-  const bool paid = has_new_bin_ && now.now >= last_ + kPolicy.quick_interval &&
-                    entries_since_full_ >= kPolicy.full_survey_growth * now.nonzeros;
-  if (changed_since_full_ && (rested || paid)) {
-    changed_since_full_ = changed_since_any_ = has_new_bin_ = false;
-    entries_since_full_ = 0;
-    last_full_ = last_ = now.now;
-    return SurveyKind::kFull;
+std::optional<Depth> SurveySchedule::choose(const Situation& now) const {
+  const auto is_due = [&](Depth depth, Duration rest) {
+    const Last& last = last_[static_cast<size_t>(depth)];
+    return last.is_outdated && now.now >= last.at + rest;
+  };
+  const Duration rest =
+      std::max<Duration>(kPolicy.least_full_rest,
+                         kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)) /
+      (now.idle ? kPolicy.idle_haste : 1);
+  if (is_due(Depth::kFull, rest)) return Depth::kFull;
+  const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
+  const Duration beacon_rest = paid || now.idle ? 0s : rest / kPolicy.beacon_haste;
+  if (is_due(Depth::kBeacons, std::max(beacon_rest, kPolicy.quick_interval)))
+    return Depth::kBeacons;
+  return is_due(Depth::kQuick, kPolicy.quick_interval) ? std::optional(Depth::kQuick)
+                                                       : std::nullopt;
+}
+
+std::optional<Depth> SurveySchedule::take_start(const Situation& now) {
+  // A recovery leaves the workers enough to do, so the rests begin with the attempt.
+  if (!rules_stamp_) last_.fill({now.now});
+  if (std::exchange(rules_stamp_, now.rules_stamp) != now.rules_stamp) note_change();
+  const std::optional<Depth> depth = choose(now);
+  if (!depth) return depth;
+  std::fill_n(last_.begin(), static_cast<size_t>(*depth) + 1, Last{now.now, false});
+  if (depth != Depth::kQuick) {
+    entries_ = 0;
+    has_new_bin_ = false;
   }
-  if (!changed_since_any_ || now.now < last_ + kPolicy.quick_interval) return std::nullopt;
-  changed_since_any_ = false;
-  last_ = now.now;
-  return SurveyKind::kQuick;
+  return depth;
 }
 
-void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyKind kind,
-                    const Share& share) {
-  // Only the root is sure to know of the version, and only it uses this.
+void Surveys::start(const Attempt& attempt, uint32_t job_number, Depth depth, const Share& share) {
+  if (!surveyor_)
+    surveyor_ = std::make_shared<findings::Surveyor>(attempt.settings.schema.bin_seconds());
+  // Only the root is sure to know of the version and its findings, and only it uses these.
   const uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
-  auto survey = [kind, batches, store = share.store, changes = std::exchange(changes_, {}),
-                 tripwire = tripwire_](const Attempt& attempt, Team& team) mutable {
-    const std::vector<Key> tripped =
-        tripwire->watch(std::exchange(changes, {}).sum(attempt.settings), store.nonzeros());
+  auto survey = [depth, batches, book = attempt.state().findings, store = share.store,
+                 changes = std::exchange(changes_, {}),
+                 surveyor = surveyor_](const Attempt& attempt, Team& team) {
     findings::Surveyed surveyed =
-        kind == SurveyKind::kFull
-            ? findings::full_survey(team, store, attempt.settings.schema.bin_seconds())
-            : findings::quick_survey(team, store, tripped, tripwire->crowds());
-    tripwire->ignore(surveyed.too_large);
-    team.gather(true);  // The next survey must not start while any worker still uses its tripwire.
+        surveyor->survey(team, depth, store, changes.sum(attempt.settings), *book);
+    team.gather(true);  // The next survey must not start while any worker still uses its surveyor.
     try {
       if (team.is_root()) record(attempt, std::move(surveyed), batches);
     } catch (const Error& error) {

@@ -2,11 +2,9 @@
 
 #include "engine/job.h"
 #include "engine/share.h"
-#include "findings/tripwire.h"
+#include "findings/survey.h"
 
 namespace tidecp::engine {
-
-enum class SurveyKind : uint8_t { kQuick, kFull };
 
 // When the root calls for a survey of scans and beacons. It reads no clock and no state of its own
 // accord, so that its decisions can be tested.
@@ -22,22 +20,29 @@ class SurveySchedule {
 
   void note_round(uint64_t entries, Key newest_time);
 
-  // The last survey could not be recorded.
-  void note_failure() { changed_since_full_ = true; }
+  // The findings may be out of date, as they also are if the last survey could not be recorded.
+  void note_change() {
+    for (Last& last : last_) last.is_outdated = true;
+  }
 
   // The survey to start now, if any. Ask only while none is running.
-  std::optional<SurveyKind> take_start(const Situation& now);
+  std::optional<findings::Depth> take_start(const Situation& now);
 
  private:
-  // An attempt cannot know what the last one left unsurveyed.
-  bool changed_since_full_ = true;
-  uint64_t entries_since_full_ = 0;
-  bool changed_since_any_ = false;
+  // For each depth: when a survey at least that deep last began, and whether anything has changed
+  // since. An attempt cannot know what the last one left unsurveyed.
+  struct Last {
+    Time at;
+    bool is_outdated = true;
+  };
+
+  std::optional<findings::Depth> choose(const Situation& now) const;
+
+  std::array<Last, 3> last_;
+  uint64_t entries_ = 0;      // Since the last survey of beacons,
+  bool has_new_bin_ = false;  // and likewise.
   Key newest_time_;
-  bool has_new_bin_ = false;
   std::optional<uint64_t> rules_stamp_;
-  std::optional<Time> last_full_;
-  Time last_ = Time::min();
 };
 
 // One worker's part in the surveys, which run in the background, one at a time.
@@ -47,7 +52,8 @@ class Surveys {
 
   // Every worker calls it, under the lock, with its share of the latest version. The root records
   // what is found.
-  void start(const Attempt& attempt, uint32_t job_number, SurveyKind kind, const Share& share);
+  void start(const Attempt& attempt, uint32_t job_number, findings::Depth depth,
+             const Share& share);
 
   // These need the lock. The second throws what the survey threw, and says whether one has ended
   // with its findings unrecorded.
@@ -56,7 +62,7 @@ class Surveys {
 
  private:
   ChangeList changes_;  // Since the last survey began.
-  std::shared_ptr<findings::Tripwire> tripwire_ = std::make_shared<findings::Tripwire>();
+  std::shared_ptr<findings::Surveyor> surveyor_;
   std::optional<Job<bool>> job_;
 };
 

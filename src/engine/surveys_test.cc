@@ -5,32 +5,35 @@
 namespace tidecp::engine {
 namespace {
 
-TEST(SurveySchedule, ReadsALargeTensorOnceABinAndItsChangesOften) {
+using findings::Depth;
+
+TEST(SurveySchedule, LooksForBeaconsOnceABinAndReadsALargeTensorSeldom) {
   SurveySchedule schedule;
   SurveySchedule::Situation now{.nonzeros = 1'000'000'000};
-  EXPECT_EQ(schedule.take_start(now), SurveyKind::kFull);
-  now.now += 1h;
-  EXPECT_EQ(schedule.take_start(now), std::nullopt);
-
-  std::map<std::optional<SurveyKind>, int> started;
-  for (uint64_t second = 0; second < 400; ++second, now.now += 1s) {
+  std::map<std::optional<Depth>, int> started;
+  for (uint64_t second = 0; second < 2100; ++second, now.now += 1s) {
     schedule.note_round(2'000'000, {0, second / 100});
     ++started[schedule.take_start(now)];
   }
-  EXPECT_EQ(started[SurveyKind::kFull], 4);
-  EXPECT_EQ(started[SurveyKind::kQuick], 196);
+  EXPECT_EQ(started[Depth::kFull], 1);
+  EXPECT_EQ(started[Depth::kBeacons], 19);  // The full one came with a bin too.
+  EXPECT_NEAR(started[Depth::kQuick], 1030, 10);
 }
 
-TEST(SurveySchedule, SurveysAgainAfterAFailureOrANewRule) {
+TEST(SurveySchedule, SurveysAgainOnlyAfterAChangeOrANewRule) {
   SurveySchedule schedule;
   SurveySchedule::Situation now{.nonzeros = 1000};
-  schedule.take_start(now);
-  now.now += 5s;
+  const auto later = [&] {
+    now.now += 5s;
+    return schedule.take_start(now);
+  };
+  EXPECT_EQ(later(), std::nullopt);
+  EXPECT_EQ(later(), Depth::kFull);
+  EXPECT_EQ(later(), std::nullopt);
   ++now.rules_stamp;
-  EXPECT_EQ(schedule.take_start(now), SurveyKind::kFull);
-  now.now += 5s;
-  schedule.note_failure();
-  EXPECT_EQ(schedule.take_start(now), SurveyKind::kFull);
+  EXPECT_EQ(later(), Depth::kFull);
+  schedule.note_change();
+  EXPECT_EQ(later(), Depth::kFull);
 }
 
 }  // namespace

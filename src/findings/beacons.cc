@@ -105,6 +105,7 @@ void Flock::add(const Flock& other) {
 
 void TargetCounts::add(const TargetCounts& other) {
   strangers += other.strangers;
+  passed_over |= other.passed_over;
   for (const auto& [port, flock] : other.by_port) by_port[port].add(flock);
 }
 

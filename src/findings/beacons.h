@@ -38,6 +38,7 @@ struct Flock {
 struct TargetCounts {
   uint64_t strangers = 0;  // Fibres that are not steady. A worker stops once it has too many.
   std::map<Key, Flock> by_port;
+  bool passed_over = false;  // By a worker that knows it to be popular.
 
   void add(const TargetCounts& other);
 };

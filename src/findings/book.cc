@@ -9,10 +9,9 @@
 namespace tidecp::findings {
 namespace {
 
-bool has_grown(const Finding& before, const Finding& now) {
-  return now.destinations * now.ports >=
-             kPolicy.least_growth * before.destinations * before.ports ||
-         now.hours.back() != before.hours.back();
+bool differs_much(const Finding& before, const Finding& now) {
+  const auto size = [](const Finding& it) { return it.sources * it.destinations * it.ports; };
+  return size(now) >= kPolicy.least_growth * size(before) || now.hours != before.hours;
 }
 
 bool is_whole(const Finding& finding) {
@@ -46,6 +45,12 @@ void forget(Book& book, std::span<const Version> readable) {
 
 }  // namespace
 
+bool Scope::contains(const Finding& finding) const {
+  const Key host = std::get<1>(finding.subject());
+  return finding.kind == Kind::kBeacon ? beacons && !std::ranges::binary_search(passed_over, host)
+                                       : !sources || std::ranges::binary_search(*sources, host);
+}
+
 uint64_t Book::surveyed_batches(Version version) const {
   const auto later = surveyed.upper_bound(version);
   return later == surveyed.begin() ? 0 : std::prev(later)->second;
@@ -60,8 +65,7 @@ std::vector<const Book::Revision*> Book::history() const {
   return last;
 }
 
-Update Book::compare(std::vector<Finding> found,
-                     const std::optional<std::vector<Key>>& sources) const {
+Update Book::compare(std::vector<Finding> found, const Scope& scope) const {
   std::map<Finding::Subject, const Revision*> known;
   std::set<uint64_t> unseen;
   size_t room = kPolicy.most_current;
@@ -69,8 +73,7 @@ Update Book::compare(std::vector<Finding> found,
     const Finding& finding = *revision->finding;
     known[finding.subject()] = revision;
     if (revision->until != kStill) continue;
-    if (!sources || (finding.kind != Kind::kBeacon &&
-                     std::ranges::binary_search(*sources, finding.src.front()))) {
+    if (scope.contains(finding)) {
       unseen.insert(finding.id);
     } else {
       room -= room > 0;
@@ -91,9 +94,10 @@ Update Book::compare(std::vector<Finding> found,
       finding.id = before.id;
       finding.born = before.born;
       finding.first_seen = std::min(finding.first_seen, before.first_seen);
-      if (sources) finding.components = before.components;
+      if (!scope.is_full()) finding.components = before.components;
       const bool is_listed = unseen.erase(before.id) > 0;
-      if (is_listed && (sources ? !has_grown(before, finding) : before == finding)) continue;
+      if (is_listed && (scope.is_full() ? before == finding : !differs_much(before, finding)))
+        continue;
     }
     update.put.push_back(std::move(finding));
   }

@@ -9,6 +9,16 @@
 
 namespace tidecp::findings {
 
+// What a survey counted. It says nothing of any other finding.
+struct Scope {
+  std::optional<std::vector<Key>> sources;  // The scans of these, ascending, or else of all.
+  bool beacons = true;
+  std::vector<Key> passed_over;  // But not those to these destinations, ascending.
+
+  bool is_full() const { return !sources; }
+  bool contains(const Finding& finding) const;
+};
+
 // How one survey changes the book.
 struct Update {
   uint64_t batches = 0;      // Those that the surveyed version covers.
@@ -47,9 +57,8 @@ struct Book {
   // The last revision of each finding that is remembered, by id.
   std::vector<const Revision*> history() const;
 
-  // What to change so that the book lists what a survey found. With `sources`, which ascend, it
-  // counted only the scans of those, and small changes are left for later.
-  Update compare(std::vector<Finding> found, const std::optional<std::vector<Key>>& sources) const;
+  // What to change so that the book lists what a survey found. Small changes wait for a full one.
+  Update compare(std::vector<Finding> found, const Scope& scope) const;
 
   // Makes the changes for the versions from `from` on. `readable` are the older versions that must
   // keep their findings, ascending.

@@ -35,7 +35,7 @@ std::vector<std::pair<uint64_t, uint64_t>> listed(const Book& book, Version vers
 
 void survey(Book& book, std::vector<Finding> found, Version from,
             std::vector<Version> readable = {}) {
-  book.apply(book.compare(std::move(found), std::nullopt), from, readable);
+  book.apply(book.compare(std::move(found), {}), from, readable);
   book = wire::decode<Book>(wire::encode(book));
 }
 
@@ -63,7 +63,7 @@ TEST(Book, LetsAQuickSurveyChangeOnlyTheSourcesThatItCounted) {
   Book book;
   survey(book, {scan(1, 100), scan(2, 200), scan(3, 300)}, 1);
   const std::vector sources{flows::ipv4(1), flows::ipv4(2)};
-  book.apply(book.compare({scan(1, 110), scan(2, 400)}, sources), 2, {});
+  book.apply(book.compare({scan(1, 110), scan(2, 400)}, {sources}), 2, {});
   EXPECT_THAT(listed(book, 2), ElementsAre(Pair(2, 400), Pair(1, 300), Pair(3, 100)));
 }
 

@@ -22,12 +22,12 @@ struct Fibre {
   std::span<const Cell> cells;  // In no order of time.
 };
 
-// Calls visit(fibre) for a tile's fibres in the order of their indexes, from the source `first` on,
-// for as long as it returns true.
+// Calls visit(fibre) for the fibres of one tile's runs, or of one source in them, in the order of
+// their indexes, for as long as it returns true.
 template <class Visit>
-void for_each_fibre(const tensor::Tile& tile, tensor::Index first, Visit visit) {
-  const tensor::Runs runs = tile.runs();
-  tensor::Merger merger(runs, {first});
+void for_each_fibre(const tensor::Runs& runs, std::optional<tensor::Index> source, Visit visit) {
+  tensor::Merger merger(runs, {source.value_or(0)},
+                        source ? tensor::Tuple{*source + 1} : tensor::kAfterAllCells);
   std::vector<Fibre::Cell> cells;
   tensor::Piece piece;
   for (bool more = merger.next(piece); more;) {

@@ -37,6 +37,7 @@ struct Policy {
   uint64_t strangers = 2;
   double strangers_per_caller = 0.25;
   uint64_t most_strangers = 50;
+  uint64_t strangers_of_popular = 6;  // With so many, only full surveys look at it again.
   size_t popular_target_bins = 48;
 
   // What a finding lists, and how many findings are kept.
@@ -60,12 +61,16 @@ struct Policy {
   uint64_t most_quickly_counted_cells = 1'000'000;
   Duration quick_interval = 2s;
 
-  // A full survey costs a worker about 20 ns for each of its cells, so this keeps it to 1% of a
+  // A full survey costs a worker about 40 ns for each of its cells, so this keeps it to 2% of a
   // core.
   Duration full_rest_per_cell = 2us;
   Duration least_full_rest = 2s;
-  int idle_haste = 10;                // It rests this many times less once no entries come.
-  double full_survey_growth = 0.125;  // So many entries for each cell pay for one at a new bin.
+  int idle_haste = 10;  // It rests this many times less once no entries come.
+
+  // A survey of beacons costs a tenth of that. It also comes as a bin begins, once there have been
+  // so many entries for each stored cell.
+  int beacon_haste = 4;
+  double beacon_survey_growth = 0.0625;
 
   bool is_everyday(Key port) const { return std::ranges::count(everyday_ports, port.low) > 0; }
 };

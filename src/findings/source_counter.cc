@@ -104,8 +104,7 @@ void SourceCounter::count_ports() {
 
   absl::flat_hash_map<Index, Fan> fans;
   for (const Index port : suspect_ports_) fans[port];
-  for_each_fibre(tile_, source_, [&](const Fibre& fibre) {
-    if (fibre.src != source_) return false;
+  for_each_fibre(tile_.runs(), source_, [&](const Fibre& fibre) {
     const auto fan = fans.find(fibre.port);
     if (fan != fans.end()) add_to(fan->second, labels_[kDst][fibre.dst], fibre.cells);
     return true;

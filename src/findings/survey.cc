@@ -7,10 +7,14 @@
 #include "findings/policy.h"
 #include "findings/scans.h"
 #include "findings/source_counter.h"
+#include "tensor/block_kernels.h"
+#include "tensor/run_builder.h"
 
 namespace tidecp::findings {
 namespace {
 
+using flows::kDst;
+using flows::kSrc;
 using tensor::Index;
 
 // What some tiles tell the root. The reports of disjoint tiles add up.
@@ -46,26 +50,28 @@ Report sum(Team& team, std::vector<Report> reports) {
   return team.is_root() ? wire::decode<Report>(all) : Report();
 }
 
-// On every member, ascending: at most about `most` of all members' keys, the first of each.
-std::vector<Key> pooled(Team& team, std::vector<Key> mine, size_t most) {
-  mine.resize(std::min(mine.size(), std::max<size_t>(most / team.size(), 16)));
-  std::set<Key> all;
-  for (const std::vector<Key>& keys : team.gather(mine)) all.insert(keys.begin(), keys.end());
-  return team.agree(std::vector(all.begin(), all.end()));
+// On every member, ascending: the root's `listed`, and about `most` of all members' `suspects`, the
+// first of each.
+std::vector<Key> pooled(Team& team, std::vector<Key> suspects, size_t most, std::set<Key> listed) {
+  suspects.resize(std::min(suspects.size(), std::max<size_t>(most / team.size(), 16)));
+  for (const auto& keys : team.gather(suspects)) listed.insert(keys.begin(), keys.end());
+  return team.agree(std::vector(listed.begin(), listed.end()));
 }
 
-std::vector<Finding> scans_in(const Report& report) {
-  std::vector<Finding> found = report.scans;
-  for (const auto& [source, counts] : report.sources) {
-    if (!counts.abandoned) std::ranges::move(find_scans(source, counts), std::back_inserter(found));
+// The sources of the scans that the book lists, or the destinations of its beacons.
+std::set<Key> listed_hosts(const Book& book, bool beacons) {
+  std::set<Key> hosts;
+  for (const Book::Revision& it : book.revisions) {
+    if (it.until == Book::kStill && (it.finding->kind == Kind::kBeacon) == beacons) {
+      hosts.insert(std::get<1>(it.finding->subject()));
+    }
   }
-  return found;
+  return hosts;
 }
 
-SourceCounts count_quickly(const tensor::Tile& tile, Index source, SourceCounter& counter) {
+SourceCounts count_quickly(const tensor::Runs& runs, Index source, SourceCounter& counter) {
   uint64_t cells = 0;
-  for_each_fibre(tile, source, [&](const Fibre& fibre) {
-    if (fibre.src != source) return false;
+  for_each_fibre(runs, source, [&](const Fibre& fibre) {
     counter.add(fibre);
     cells += fibre.cells.size();
     return cells <= kPolicy.most_quickly_counted_cells;
@@ -75,51 +81,13 @@ SourceCounts count_quickly(const tensor::Tile& tile, Index source, SourceCounter
   return {.abandoned = true};
 }
 
-}  // namespace
-
-Surveyed full_survey(Team& team, const tensor::CellStore& store, uint64_t bin_seconds) {
+void count_sources(const tensor::CellStore& store, std::span<const Key> sources, Crowds& crowds,
+                   std::span<Report> by_tile) {
+  if (sources.empty()) return;
+  const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();
-  const std::vector<tensor::Tile>& tiles = store.tiles();
-  CallerCounter callers(labels, bin_seconds, tiles.size());
-  Crowds crowds;
-  crowds.update(labels[flows::kDst]);
-  std::vector<Report> reports(tiles.size() + 1);
-  parallel_for(tiles.size(), [&](size_t i, int /*slot*/) {
-    SourceCounter counter(tiles[i], labels, tiles[i].nonzeros(), crowds);
-    std::optional<Index> source;
-    const auto finish = [&] {
-      if (source) reports[i].add_source(tiles[i], labels[flows::kSrc][*source], counter.finish());
-    };
-    for_each_fibre(tiles[i], 0, [&](const Fibre& fibre) {
-      if (fibre.src != source) finish();
-      source = fibre.src;
-      counter.add(fibre);
-      callers.add(i, fibre);
-      return true;
-    });
-    finish();
-  });
-  reports.back().targets =
-      callers.count(pooled(team, callers.suspects(), 4 * kPolicy.most_current));
-  const Report all = sum(team, std::move(reports));
-  std::vector<Finding> found = scans_in(all);
-  for (const auto& [destination, counts] : all.targets) {
-    std::ranges::move(find_beacons(destination, counts, bin_seconds), std::back_inserter(found));
-  }
-  return {std::move(found)};
-}
-
-Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Key> suspects,
-                      Crowds& crowds) {
-  // All members count each suspect, since any may hold a part of it.
-  std::vector<Key> sources = pooled(team, std::move(suspects), kPolicy.most_tripped);
-  if (sources.empty()) return {{}, sources};
-
-  const std::vector<Index> indexes = store.indexes_of(flows::kSrc, sources);
-  const std::vector<tensor::Labels> labels = store.labels();
-  crowds.update(labels[flows::kDst]);
-  std::vector<Report> reports(store.tiles().size());
-  parallel_for(reports.size(), [&](size_t i, int /*slot*/) {
+  crowds.update(labels[kDst]);
+  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
     std::optional<SourceCounter> counter;
     for (size_t s = 0; s < sources.size(); ++s) {
@@ -129,18 +97,126 @@ Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Ke
         continue;
       }
       if (!counter) counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, crowds);
-      reports[i].add_source(tile, sources[s], count_quickly(tile, indexes[s], *counter));
+      by_tile[i].add_source(tile, sources[s], count_quickly(tile.runs(), indexes[s], *counter));
     }
   });
+}
+
+void count_everything(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
+                      const Crowds& crowds, CallerCounter& callers, std::span<Report> by_tile) {
+  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
+    const tensor::Tile& tile = store.tiles()[i];
+    SourceCounter counter(tile, labels, tile.nonzeros(), crowds);
+    std::optional<Index> source;
+    const auto finish = [&] {
+      if (source) by_tile[i].add_source(tile, labels[kSrc][*source], counter.finish());
+    };
+    for_each_fibre(tile.runs(), std::nullopt, [&](const Fibre& fibre) {
+      if (fibre.src != source) finish();
+      source = fibre.src;
+      counter.add(fibre);
+      callers.add(i, fibre);
+      return true;
+    });
+    finish();
+  });
+}
+
+// Null if nothing is left. Most blocks are left after a look at one column.
+tensor::RunPointer without(const tensor::Run& run, const tensor::LabelSet& destinations) {
+  tensor::RunBuilder builder(run.kind().as(tensor::Run::Role::kPassing, 0), 0);
+  tensor::Block block{};
+  tensor::Run::Pieces pieces;
+  for (size_t b = 0; b < run.blocks(); ++b) {
+    run.read_ahead(b);
+    block.size = run.block_size(b);
+    run.decode(b, kDst, block.index[kDst]);
+    const tensor::Marks passed = tensor::cells_in(block, kDst, destinations.words.data());
+    tensor::Marks kept = tensor::Marks::first(block.size);
+    for (size_t word = 0; word < kept.words.size(); ++word) kept.words[word] &= ~passed.words[word];
+    if (kept.empty()) continue;
+    run.decode_indexes(b, block);
+    run.decode_counts(b, kept, pieces);
+    kept.for_each([&](size_t i) {
+      pieces[i].cell = {};
+      for (int mode = 0; mode < flows::kFlowModes; ++mode)
+        pieces[i].cell[mode] = block.index[mode][i];
+      builder.add(pieces[i]);
+    });
+  }
+  return builder.finish();
+}
+
+void count_callers(const tensor::CellStore& store, const tensor::LabelSet& popular,
+                   CallerCounter& callers) {
+  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
+    tensor::Runs runs = store.tiles()[i].runs();
+    for (tensor::RunPointer& run : runs) run = without(*run, popular);
+    std::erase(runs, nullptr);
+    for_each_fibre(runs, std::nullopt, [&](const Fibre& fibre) {
+      callers.add(i, fibre);
+      return true;
+    });
+  });
+}
+
+Surveyed judge(const Report& report, Scope scope, uint64_t bin_seconds) {
+  std::vector<Finding> found = report.scans;
+  for (const auto& [source, counts] : report.sources) {
+    if (counts.abandoned) {
+      std::erase(*scope.sources, source);
+    } else {
+      std::ranges::move(find_scans(source, counts), std::back_inserter(found));
+    }
+  }
+  for (const auto& [destination, counts] : report.targets) {
+    if (counts.passed_over) {
+      scope.passed_over.push_back(destination);
+    } else {
+      std::ranges::move(find_beacons(destination, counts, bin_seconds), std::back_inserter(found));
+    }
+  }
+  return {std::move(found), std::move(scope)};
+}
+
+}  // namespace
+
+Surveyed Surveyor::survey(Team& team, Depth depth, const tensor::CellStore& store,
+                          const tensor::Cells& changes, const Book& book) {
+  std::vector<Key> tripped = tripwire_.watch(changes, store.nonzeros());
+  std::vector<Report> reports(store.tiles().size() + 1);
+  Scope scope{.beacons = depth != Depth::kQuick};
+  if (depth != Depth::kFull) {
+    // All members count each suspect, since any may hold a part of it.
+    scope.sources = pooled(team, std::move(tripped), kPolicy.most_tripped,
+                           scope.beacons ? listed_hosts(book, false) : std::set<Key>());
+    count_sources(store, *scope.sources, tripwire_.crowds(), reports);
+  }
+  if (scope.beacons) {
+    const std::vector<tensor::Labels> labels = store.labels();
+    if (depth == Depth::kFull || !labels[kDst].agrees_with(destinations_)) popular_ = {};
+    destinations_ = labels[kDst];
+    popular_.words.resize(destinations_.size() / 32 + 1);
+    CallerCounter callers(store, labels, bin_seconds_);
+    if (depth == Depth::kFull) {
+      tripwire_.crowds().update(destinations_);
+      count_everything(store, labels, tripwire_.crowds(), callers, reports);
+    } else {
+      count_callers(store, popular_, callers);
+    }
+    const std::vector<Key> targets =
+        pooled(team, callers.suspects(), 4 * kPolicy.most_current, listed_hosts(book, true));
+    reports.back().targets = callers.count(targets, popular_);
+    callers.mark_popular(popular_);
+  }
 
   const Report all = sum(team, std::move(reports));
   std::vector<Key> too_large;
   for (const auto& [source, counts] : all.sources) {
     if (counts.abandoned) too_large.push_back(source);
   }
-  too_large = team.agree(too_large);
-  std::erase_if(sources, [&](Key it) { return std::ranges::binary_search(too_large, it); });
-  return {scans_in(all), std::move(sources), std::move(too_large)};
+  tripwire_.ignore(team.agree(too_large));
+  return judge(all, std::move(scope), bin_seconds_);
 }
 
 }  // namespace tidecp::findings

@@ -1,30 +1,41 @@
 #pragma once
 
-// A survey counts scans and beacons in the cells of one version, where they are stored. It keeps
-// nothing from one time to the next, so moves, recoveries, late rows and expiry cannot spoil a
-// count.
-
-#include <optional>
+// A survey counts scans and beacons in the cells of one version, where they are stored. No count is
+// kept from one survey to the next, so moves, recoveries, late rows and expiry cannot spoil any.
 
 #include "base/team.h"
-#include "findings/crowds.h"
-#include "findings/finding.h"
+#include "findings/book.h"
+#include "findings/tripwire.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::findings {
 
-struct Surveyed {
-  std::vector<Finding> findings;  // Only on the root.
-  // After a quick survey, the sources that it counted, ascending. It says nothing of any others.
-  std::optional<std::vector<Key>> sources;
-  std::vector<Key> too_large;  // On every member: the sources that it gave up on.
+enum class Depth : uint8_t {
+  kQuick,    // The scans of the sources whose new cells look like one.
+  kBeacons,  // Also the listed scans, and beacons to any destination not known to be popular.
+  kFull,     // Every cell.
 };
 
-// Collective. Reads every cell once.
-Surveyed full_survey(Team& team, const tensor::CellStore& store, uint64_t bin_seconds);
+// Only the root's means anything.
+struct Surveyed {
+  std::vector<Finding> findings;
+  Scope scope;
+};
 
-// Collective. Counts the scans of the sources that any member suspects. It updates `crowds`.
-Surveyed quick_survey(Team& team, const tensor::CellStore& store, std::vector<Key> suspects,
-                      Crowds& crowds);
+// One worker's part in the surveys. All that it remembers is where not to look.
+class Surveyor {
+ public:
+  explicit Surveyor(uint64_t bin_seconds) : bin_seconds_(bin_seconds) {}
+
+  // Collective. `changes` are those since the last survey. Only the root's `book` is read.
+  Surveyed survey(Team& team, Depth depth, const tensor::CellStore& store,
+                  const tensor::Cells& changes, const Book& book);
+
+ private:
+  uint64_t bin_seconds_;
+  Tripwire tripwire_;
+  tensor::Labels destinations_;  // Those that `popular_` is of.
+  tensor::LabelSet popular_;
+};
 
 }  // namespace tidecp::findings

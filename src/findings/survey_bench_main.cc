@@ -8,20 +8,8 @@
 
 #include "base/malloc_conf.h"
 #include "findings/survey.h"
-#include "findings/tripwire.h"
 #include "partition/placement.h"
 #include "tools/generator/stream.h"
-
-namespace {
-
-template <class Work>
-double processor_seconds(Work work) {
-  const std::clock_t start = std::clock();
-  work();
-  return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
-}
-
-}  // namespace
 
 int main(int argc, char** argv) {
   using namespace tidecp;
@@ -35,9 +23,14 @@ int main(int argc, char** argv) {
   for (size_t tile = 0; tile < ranges.size(); ++tile) ranges[tile] = placement.range(tile);
   store.recut(ranges);
 
-  findings::Tripwire tripwire;
-  double watching = 0;
-  double counting = 0;
+  using findings::Depth;
+  findings::Surveyor surveyor(3600);
+  const auto time = [&](Depth depth, const tensor::Cells& changes) {
+    const std::clock_t start = std::clock();
+    surveyor.survey(team, depth, store, changes, {});
+    return 1e9 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+  };
+  double quick = 0;
   for (uint64_t first = 0; first < stream.batches(); first += kBatchesInRound) {
     std::vector<tensor::Entries> batches;
     for (uint64_t i = first; i < std::min(first + kBatchesInRound, stream.batches()); ++i) {
@@ -45,18 +38,12 @@ int main(int argc, char** argv) {
     }
     const tensor::Cells changes = store.apply(batches);
     store.compact(10 * changes.pieces());
-    std::vector<Key> tripped;
-    watching += processor_seconds([&] { tripped = tripwire.watch(changes, store.nonzeros()); });
-    counting += processor_seconds([&] {
-      tripwire.ignore(findings::quick_survey(team, store, tripped, tripwire.crowds()).too_large);
-    });
+    quick += time(Depth::kQuick, changes);
   }
-  size_t found = 0;
-  const double full =
-      processor_seconds([&] { found = findings::full_survey(team, store, 3600).findings.size(); });
-  const double entries = stream.spec().entries;
+  const double full = time(Depth::kFull, {});
+  const double beacons = time(Depth::kBeacons, {});
   fmt::print(
-      "ns an entry: tripwire {:.1f}, quick surveys {:.1f}. A full survey: {:.1f} ns a cell, {} "
-      "findings\n",
-      1e9 * watching / entries, 1e9 * counting / entries, 1e9 * full / store.nonzeros(), found);
+      "quick surveys: {:.1f} ns an entry. For each cell, a full one: {:.1f} ns; one of beacons: "
+      "{:.1f}\n",
+      quick / stream.spec().entries, full / store.nonzeros(), beacons / store.nonzeros());
 }

@@ -20,6 +20,10 @@ using testing::IsEmpty;
 constexpr Key kAttacker = ipv4(0xc6336401);
 constexpr Key kVictim = ipv4(0x0a000001);
 
+Surveyed full_survey(Team& team, const tensor::CellStore& store) {
+  return Surveyor(3600).survey(team, Depth::kFull, store, {}, {});
+}
+
 struct Traffic {
   tensor::Entries entries{flows::kFlowModes};
 
@@ -52,7 +56,7 @@ struct Traffic {
 
   std::vector<Finding> survey() const {
     SoloTeam team;
-    return full_survey(team, store(), 3600).findings;
+    return full_survey(team, store()).findings;
   }
 };
 
@@ -136,6 +140,8 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
   const std::vector<Finding> whole = sorted(traffic.survey());
   ASSERT_EQ(whole.size(), 3);
   EXPECT_EQ(whole[2].src.size(), 50);
+  Book book;
+  book.apply({.put = {whole[0]}}, 1, {});
 
   for (uint64_t seed = 0; seed < 10; ++seed) {
     std::mt19937_64 random(seed);
@@ -151,14 +157,37 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
     study::run_team(3, [&](Team& team) {
       tensor::CellStore store = traffic.store();
       store.recut(ranges[team.seat()]);
-      const Surveyed full = full_survey(team, store, 3600);
-      Crowds crowds;
-      const Surveyed quick =
-          quick_survey(team, store, std::vector<Key>(team.seat() / 2, kAttacker), crowds);
+      const Surveyed full = full_survey(team, store);
+      const Surveyed quick = Surveyor(3600).survey(team, Depth::kQuick, store, {}, {});
+      const Surveyed recount = Surveyor(3600).survey(team, Depth::kBeacons, store, {}, book);
       if (!team.is_root()) return;
       EXPECT_EQ(sorted(full.findings), whole) << seed;
-      EXPECT_THAT(sorted(quick.findings), ElementsAre(whole[0], whole[1])) << seed;
+      EXPECT_EQ(sorted(recount.findings), whole) << seed;
+      EXPECT_THAT(quick.findings, IsEmpty());
     });
+  }
+}
+
+// A young botnet's destination has many callers that are not steady yet, and must not pass for
+// popular.
+TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
+  SoloTeam team;
+  Surveyor surveyor(3600);
+  tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
+  for (uint64_t hour = 0; hour < 8; ++hour) {
+    Traffic traffic;
+    for (uint32_t i = 0; i < 100; ++i) traffic.add(ipv4(mix(100 * hour + i)), kVictim, 443, hour);
+    for (uint32_t bot = 0; bot < 200 && hour >= 4; ++bot)
+      traffic.add(ipv4(bot), kAttacker, 443, hour, 12);
+    const tensor::Cells changes = store.apply(traffic.entries);
+    Book book;
+    book.apply(
+        {.put =
+             {{.kind = Kind::kBeacon, .src = {{}}, .dst = {kVictim}, .port = {{}}, .hours = {{}}}}},
+        1, {});
+    const Surveyed surveyed = surveyor.survey(team, Depth::kBeacons, store, changes, book);
+    EXPECT_EQ(surveyed.findings.size(), hour >= 6) << hour;
+    EXPECT_EQ(surveyed.scope.passed_over, std::vector<Key>(hour >= 3, kVictim)) << hour;
   }
 }
 
@@ -170,9 +199,9 @@ TEST(Survey, CountsLateRowsAndForgetsExpiredOnes) {
   late.add_port_scan(kVictim, 51, 100, 1);
   store.apply(late.entries);
   SoloTeam team;
-  EXPECT_EQ(full_survey(team, store, 3600).findings.at(0).ports, 150);
+  EXPECT_EQ(full_survey(team, store).findings.at(0).ports, 150);
   store.drop_before({0, 2 * 3600});
-  EXPECT_EQ(full_survey(team, store, 3600).findings.at(0).ports, 100);
+  EXPECT_EQ(full_survey(team, store).findings.at(0).ports, 100);
 }
 
 TEST(Tripwire, IsSetOffByEachKindOfScanThoughItComesACellAtATime) {
