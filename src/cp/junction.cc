@@ -141,7 +141,12 @@ void Junction::take_requests(std::span<const Bytes> requests) {
     for (wire::Reader reader(requests[link]); !reader.rest().empty();) {
       const size_t mode = reader.varint();
       if (mode >= keys_.size()) throw Error(Code::kCorrupt, "there is no mode {}", mode);
-      askers_[link].rows[mode] = numbers[mode].add(tensor::read_keys(reader));
+      const std::vector<Key> keys = tensor::read_keys(reader);
+      // Growing step by step would number each key thrice. In a round, links have few in common.
+      constexpr size_t kMostLinksApart = 8;
+      if (link == 0)
+        numbers[mode].reserve(keys.size() * std::min(requests.size(), kMostLinksApart));
+      askers_[link].rows[mode] = numbers[mode].add(keys);
     }
   }
   std::ranges::transform(numbers, keys_.begin(), &tensor::Dictionary::labels);

@@ -86,18 +86,9 @@ Spread Layout::read(const Model& model) const {
 }
 
 factors::Rows Layout::written(const factors::Rows& stored, int mode, const Matrix& own) const {
-  if (!alone() || named_[mode].size() == own.rows()) return stored.with(mode, keys(mode), own);
-
+  if (!alone()) return stored.with(mode, keys(mode), own);
   // A store's labels include some that no cell names. They get no row.
-  const Indexes named = named_[mode].indexes();
-  const std::span<const Key> labels = keys(mode);
-  std::vector<Key> kept(named.size());
-  Matrix rows(named.size(), own.cols());
-  for_each_row(named.size(), [&](size_t i) {
-    kept[i] = labels[named[i]];
-    std::ranges::copy(own.row(named[i]), rows.row(i).begin());
-  });
-  return stored.with(mode, kept, rows);
+  return stored.with(mode, keys(mode), own, [&](size_t i) { return named_[mode].contains(i); });
 }
 
 // Every member names much of mode 1, and mostly rows of zeros. Dense copies of those would cost

@@ -18,7 +18,8 @@ struct Source {
 };
 
 // Each key's row, grouped into at most `parts` equal spans of the hashes that occur.
-std::vector<std::vector<Source>> spread(int mode, std::span<const Key> keys, size_t parts) {
+std::vector<std::vector<Source>> spread(int mode, std::span<const Key> keys, size_t parts,
+                                        absl::FunctionRef<bool(size_t)> wanted) {
   std::vector<uint64_t> hashes(keys.size());
   std::ranges::transform(keys, hashes.begin(), [mode](Key key) { return hash(key, mode); });
   std::vector<std::vector<Source>> groups(parts);
@@ -26,6 +27,7 @@ std::vector<std::vector<Source>> spread(int mode, std::span<const Key> keys, siz
   const auto [least, most] = std::ranges::minmax(hashes);
   const uint64_t scale = (parts << 32) / ((most >> 32) - (least >> 32) + 1);
   for (size_t row = 0; row < keys.size(); ++row) {
+    if (!wanted(row)) continue;
     groups[((hashes[row] >> 32) - (least >> 32)) * scale >> 32].push_back({hashes[row], row});
   }
   return groups;
@@ -121,8 +123,9 @@ void Layer::index(size_t block) const {
 }
 
 std::shared_ptr<const Layer> Layer::of(int mode, std::span<const Key> keys,
-                                       const tensor::Matrix& values) {
-  auto groups = spread(mode, keys, keys.size() / kRowsPerPart + 1);
+                                       const tensor::Matrix& values,
+                                       absl::FunctionRef<bool(size_t)> wanted) {
+  auto groups = spread(mode, keys, keys.size() / kRowsPerPart + 1, wanted);
   std::vector<std::vector<Block>> parts(groups.size());
   parallel_for(groups.size(), [&](size_t part, int) {
     std::vector<Source>& group = groups[part];

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -53,9 +55,10 @@ class Layer {
 
   Layer(int mode, size_t width, std::vector<Block> blocks, Origin origin = {});
 
-  // If a key repeats, its last row wins.
+  // If a key repeats, its last row wins. Row i is left out unless wanted(i).
   static std::shared_ptr<const Layer> of(int mode, std::span<const Key> keys,
-                                         const tensor::Matrix& values);
+                                         const tensor::Matrix& values,
+                                         absl::FunctionRef<bool(size_t)> wanted);
 
   int mode() const { return mode_; }
   size_t width() const { return width_; }

@@ -103,11 +103,12 @@ void Rows::push(int mode, std::vector<Block> blocks) {
   push(mode, std::make_shared<const Layer>(mode, width_, std::move(blocks)));
 }
 
-Rows Rows::with(int mode, std::span<const Key> keys, const tensor::Matrix& values) const {
+Rows Rows::with(int mode, std::span<const Key> keys, const tensor::Matrix& values,
+                absl::FunctionRef<bool(size_t)> wanted) const {
   if (keys.empty()) return *this;
   check(values.cols() == width_ && values.rows() >= keys.size(), "each key has a row");
   Rows result = *this;
-  result.push(mode, Layer::of(mode, keys, values));
+  result.push(mode, Layer::of(mode, keys, values, wanted));
   return result;
 }
 

@@ -50,8 +50,10 @@ class Rows {
   std::vector<Strong> top(int mode, size_t component, size_t k) const;
 
   // Overwrites or adds rows, at an amortised cost that follows their number. `values` is width()
-  // wide. If a key repeats, its last row wins.
-  [[nodiscard]] Rows with(int mode, std::span<const Key> keys, const tensor::Matrix& values) const;
+  // wide. If a key repeats, its last row wins. Row i is left out unless wanted(i).
+  [[nodiscard]] Rows with(
+      int mode, std::span<const Key> keys, const tensor::Matrix& values,
+      absl::FunctionRef<bool(size_t)> wanted = [](size_t) { return true; }) const;
 
   // The union, in which the rows of `newer` win. Both have the same shape, or one has no modes.
   [[nodiscard]] Rows with(const Rows& newer) const;

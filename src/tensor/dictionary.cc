@@ -135,6 +135,11 @@ std::vector<Index> Dictionary::add(std::span<const Key> keys) {
 }
 
 // A table is from a half to three quarters full, so few buckets overflow.
+void Dictionary::reserve(size_t labels) {
+  const std::unique_lock lock(mutex_);
+  make_room(labels);
+}
+
 void Dictionary::make_room(size_t labels) {
   if (labels + labels / 3 < slots_.table.size()) return;
   const size_t slots = divide_up(2 * labels + 1, Slots::kBucket) * Slots::kBucket;

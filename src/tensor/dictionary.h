@@ -45,6 +45,8 @@ class Dictionary {
   // The index of each key, adding those that are new.
   std::vector<Index> add(std::span<const Key> keys);
 
+  void reserve(size_t labels);
+
   Labels labels() const;
   size_t bytes() const;
 
