@@ -94,7 +94,7 @@ version and keeps the chain. Its ceiling is a million rows for each acknowledgem
 The machine had 32 cores and a load average of 48 to 61. No real cluster that takes 1.5 million rows a second was tried.
 Clones of the format parse blocks of 512 KiB ahead.
 
-With a load average of 55 to 62, 6 million rows of 340 bytes went to the stand-in at 1.1 million a second. One real node with 4 threads took
+With a load average of 55 to 62, 6 million rows of 340 bytes went to the stand-in at 1.1 million a second, and 12 million at 1.7, since the first acknowledgements carry little. One real node with 4 threads took
 296,000 a second, against 199,000 from the sender of 0.3.0 (`bench/ingest_logs.py --pipe`). The sender was busy for 10 of its 20 seconds.
 
 ## Many small logs
@@ -115,6 +115,7 @@ The lone entries tripled the acknowledgements that a log waits for, and a joined
 - **The processor time of joined logs had two causes.** Each `#` line discarded 16 blocks that were parsed ahead; now a row carries a hash of
   the format's state, and holds if that is the state again. The second was not the headers, as I had assumed: a new log tries each
   prefix of its first line, and each broken prefix was tried as a header with five separators. A line with an address is no longer tried.
+  A dry run fell from 1.8 s to 1.04, against 0.69 in 0.3.0. The same rows under one header take 0.83 and 0.76 (medians of five).
 
 ## Where a run ends too early
 
