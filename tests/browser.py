@@ -10,6 +10,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from promises.nemesis import PORTS, reserve_ports
+
 ENTER = "\ue007"
 FLAGS = [
     "--headless",
@@ -71,7 +73,13 @@ class Browser:
 
 @contextmanager
 def start_browser(chromium: str, chromedriver: str) -> Iterator[Browser]:
-    with subprocess.Popen([chromedriver, "--port=0"], stdout=subprocess.PIPE, text=True) as driver:
+    # Left to itself, the driver takes a port that is free in IPv6, and gives up if it is not in IPv4.
+    with (
+        reserve_ports(PORTS) as block,
+        subprocess.Popen(
+            [chromedriver, f"--port={block.getsockname()[1] + 1}"], stdout=subprocess.PIPE, text=True
+        ) as driver,
+    ):
         try:
             assert driver.stdout
             ports = (re.search(r"successfully on port (\d+)", line) for line in driver.stdout)

@@ -38,7 +38,7 @@ def eventually(what: str, attempt: Callable[[], T | None], patience: float = PAT
     return result
 
 
-def _reserve_ports(blocks: range) -> socket.socket:
+def reserve_ports(blocks: range) -> socket.socket:
     """Holding a block's first port keeps the whole block from other tests."""
     for first in random.sample(blocks, len(blocks)) if blocks is PORTS else blocks:
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
@@ -170,7 +170,7 @@ class Cluster:
         self.nodes: list[Node] = []
         self.former_nodes: list[Node] = []
         blocks = PORTS if 2 * size + SPARE_PORTS < PORTS.step else LARGE_CLUSTER_PORTS
-        self._reservation = _reserve_ports(blocks)
+        self._reservation = reserve_ports(blocks)
         port = self._reservation.getsockname()[1] + 1
         self._spare_ports = iter(range(port + 2 * size, port + blocks.step - 1))
         self._argv = [*map(str, (binary, "up", "--nodes", size, "--dir", folder, "--port", port, *flags))]
