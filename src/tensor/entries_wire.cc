@@ -14,7 +14,15 @@
 namespace tidecp::tensor {
 namespace {
 
-constexpr uint8_t kFormat = 1;
+constexpr uint8_t kFormat = 2;
+
+// Format 1 had only the first two.
+enum class Form : uint8_t {
+  kPrefixes,
+  kWholeKeys,
+  kRarePrefixes,  // A bit for each key says whether its number is listed. The others' is zero.
+};
+
 constexpr size_t kMostWholeKeys = 64;
 
 // Identical entries pack to almost nothing. Padding keeps to this, so that a reader can bound what
@@ -60,6 +68,30 @@ bool tabulate(std::span<const Key> keys, int low_bits, size_t limit, std::vector
   return true;
 }
 
+// Overwrites the numbers.
+void write_rare(wire::Writer& writer, std::span<uint32_t> numbers) {
+  Buffer<uint32_t> rare(numbers.size());
+  size_t count = 0;
+  for (uint32_t& number : numbers) {
+    rare[count] = number;
+    count += number = number != 0;
+  }
+  write_numbers(writer, numbers);
+  write_numbers(writer, std::span(rare).first(count));
+}
+
+void read_rare(wire::Reader& reader, std::span<uint32_t> numbers) {
+  read_numbers(reader, numbers);
+  const size_t count = numbers.size() - std::ranges::count(numbers, 0);
+  std::vector<uint32_t> rare(count + 1);
+  read_numbers(reader, std::span(rare).first(count));
+  for (size_t next = 0; uint32_t& number : numbers) {
+    const bool is_rare = number != 0;
+    number = rare[next] * is_rare;
+    next += is_rare;
+  }
+}
+
 void write_keys(wire::Writer& writer, std::span<const Key> keys, std::span<uint32_t> numbers) {
   std::vector<Key> table;
   const size_t limit = std::min(kMostWholeKeys, keys.size() / 4 + 1);
@@ -68,24 +100,28 @@ void write_keys(wire::Writer& writer, std::span<const Key> keys, std::span<uint3
   const bool whole = tabulate(start, 0, limit, table, numbers.first(start.size())) &&
                      tabulate(keys, 0, limit, table, numbers);
   if (!whole) tabulate(keys, 32, keys.size(), table, numbers);
-  writer.put(whole);
+  const Form form = whole              ? Form::kWholeKeys
+                    : table.size() > 2 ? Form::kRarePrefixes
+                                       : Form::kPrefixes;
+  writer.put(form);
   writer.put(table);
-  write_numbers(writer, numbers);
+  form == Form::kRarePrefixes ? write_rare(writer, numbers) : write_numbers(writer, numbers);
   if (whole) return;
   for (size_t i = 0; i < keys.size(); ++i) numbers[i] = static_cast<uint32_t>(keys[i].low);
   write_numbers(writer, numbers);
 }
 
 std::vector<Key> read_keys(wire::Reader& reader, std::span<uint32_t> numbers) {
-  const auto whole = reader.get<bool>();
+  const auto form = reader.get<Form>();
+  if (form > Form::kRarePrefixes) throw Error(Code::kCorrupt, "keys have an unknown form");
   const auto table = reader.get<std::vector<Key>>();
-  read_numbers(reader, numbers);
+  form == Form::kRarePrefixes ? read_rare(reader, numbers) : read_numbers(reader, numbers);
   std::vector<Key> keys(numbers.size());
   for (size_t i = 0; i < keys.size(); ++i) {
     if (numbers[i] >= table.size()) throw Error(Code::kCorrupt, "a key has no prefix");
     keys[i] = table[numbers[i]];
   }
-  if (whole) return keys;
+  if (form == Form::kWholeKeys) return keys;
   read_numbers(reader, numbers);
   for (size_t i = 0; i < keys.size(); ++i) keys[i].low = keys[i].low << 32 | numbers[i];
   return keys;
