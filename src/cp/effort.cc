@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cp/gate.h"
+#include "cp/prune.h"
 
 namespace tidecp::cp {
 namespace {
@@ -113,6 +114,8 @@ class Improver {
                     kPolicy.most_crowded_bonus * effort_.sweeps);
   }
 
+  double clear_lead() const { return (kClearLead - 1) * losses(search_.incumbent().grams).front(); }
+
   double tangled_sweeps() const {
     return std::min(kPolicy.tangled_sweeps * effort_.growth,
                     kPolicy.most_tangled_bonus * effort_.sweeps);
@@ -133,7 +136,7 @@ class Improver {
       // The scouts show whether a sweep would pay, unless the model is far from settled.
       const bool ask = contests > 0 && !exceeds(gain, kPolicy.upheaval);
       const double least = std::min(kPolicy.promising, enough) * search_.allowance();
-      gain = ask ? search_.hopeful_contest(least) : search_.quick_contest(effort_.calm ? least : 0);
+      gain = ask ? search_.hopeful_contest(least) : search_.quick_contest(effort_.calm ? std::min(least, clear_lead()) : 0);
       total += gain;
       // While there are unused columns, a contest is limited by its scouts and not by what is left.
       const bool unused = hadamard(search_.incumbent().grams).diagonal().minCoeff() == 0;

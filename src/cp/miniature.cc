@@ -1,7 +1,6 @@
 #include "cp/miniature.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <array>
@@ -35,11 +34,18 @@ struct Grain {
   size_t most_heavy;
 };
 
-// The cells from which a team judges that: enough for ten in each heavy slice.
-constexpr size_t kGlimpsedForEachHeavy = 10;
+// The cells from which a team judges that: enough for eight in each heavy slice.
+constexpr size_t kGlimpsedForEachHeavy = 8;
 constexpr size_t kLeastGlimpsedCells = 512;  // On each member.
 
 constexpr double kMostKeptShare = 0.4;
+
+// A miniature is mostly the cells of its sources, so heavy ones are thinned too: each that is kept
+// stands for one part in this many of the energy at most. A pattern that matters keeps twenty.
+constexpr double kFinestSources = 5000;
+
+// For each mode but time, the heavy labels, and how many each stands for if it is kept.
+using Heavy = std::vector<std::vector<std::pair<Key, int>>>;
 
 // For each mode but time, the energies of the heaviest slices.
 using Slices = std::vector<std::vector<std::pair<Key, double>>>;
@@ -75,8 +81,7 @@ struct Glimpse {
   std::vector<tensor::Piece> pieces;
 };
 
-std::vector<std::vector<Key>> heavy_labels(Team& team, const tensor::Cells& cells,
-                                           const Glimpse& glimpse, double energy, size_t most) {
+Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimpse, double energy, size_t most) {
   const auto& value = tensor::ValueTable::of(cells.values());
   Slices slices(cells.modes() - 1);
   parallel_for(slices.size(), [&](size_t mode, int /*slot*/) {
@@ -90,12 +95,13 @@ std::vector<std::vector<Key>> heavy_labels(Team& team, const tensor::Cells& cell
   const Bytes merged = team.reduce(wire::encode(slices), [&](BytesView earlier, BytesView later) {
     return merge_slices(earlier, later, most);
   });
-  std::vector<std::vector<Key>> heavy(slices.size());
+  Heavy heavy(slices.size());
   if (team.is_root()) {
     slices = wire::decode<Slices>(merged);
     for (size_t mode = 0; mode < slices.size(); ++mode) {
       for (const auto& [key, slice] : slices[mode]) {
-        if (slice * most >= energy) heavy[mode].push_back(key);
+        if (slice * most < energy) continue;
+        heavy[mode].emplace_back(key, mode == 0 ? energy / (slice * kFinestSources) : 1);
       }
     }
   }
@@ -107,15 +113,17 @@ std::vector<std::vector<Key>> heavy_labels(Team& team, const tensor::Cells& cell
 // Which labels are kept. It is the same on every member.
 class Miniature::Choice {
  public:
-  Choice(const std::vector<std::vector<Key>>& heavy, int one_in, uint64_t seed)
+  Choice(const Heavy& heavy, int one_in, uint64_t seed)
       : one_in_(one_in), seed_(mix(seed)) {
     for (const auto& keys : heavy) heavy_.emplace_back(keys.begin(), keys.end());
   }
 
   // Zero for a label that is left out. Every time bin is kept.
   int weight(size_t mode, Key key) const {
-    if (mode == heavy_.size() || heavy_[mode].contains(key)) return 1;
-    return hash(key, seed_ + mode) % one_in_ == 0 ? one_in_ : 0;
+    if (mode == heavy_.size()) return 1;
+    const auto found = heavy_[mode].find(key);
+    const int one_in = found == heavy_[mode].end() ? one_in_ : std::max(found->second, 1);
+    return (hash(key, seed_ + mode) >> 32) * one_in >> 32 == 0 ? one_in : 0;
   }
 
   bool keeps(const tensor::Cells& cells, const tensor::Piece& piece) const {
@@ -144,7 +152,7 @@ class Miniature::Choice {
  private:
   int one_in_;
   uint64_t seed_;
-  std::vector<absl::flat_hash_set<Key>> heavy_;
+  std::vector<absl::flat_hash_map<Key, int>> heavy_;
 };
 
 std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& given, uint64_t seed,

@@ -119,8 +119,6 @@ TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
 study::Replay due_for_a_look(size_t members) {
   study::Replay replay = large_tensor(members);
   refresh_now(replay);
-  replay.round(large_hour(kHours));
-  refresh_now(replay);
   replay.forget_costs();
   for (auto& member : replay.members()) call_for_sweep(member.model.summary);
   return replay;

@@ -3,7 +3,6 @@
 // A probe is the cheap kind of refresh. It sends scouts over the recent changes alone, to tell
 // diffuse noise, which no refit could explain, from what might deserve a component.
 
-#include <optional>
 #include <vector>
 
 #include "cp/model.h"
@@ -22,8 +21,7 @@ struct Watch {
   std::vector<double> suspects;
 
   double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
-  // What sweeps have lately gained for each unit of that. Unknown after a sweep from a poor start.
-  std::optional<double> pace;
+  double pace = 0;   // What sweeps have lately gained for each unit of that.
 };
 
 // The most that swapping the watched patterns for the model's weakest components could gain. In a

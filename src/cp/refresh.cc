@@ -27,10 +27,8 @@ struct Policy {
 
   // A look gives way to a sweep once this share has changed since the last,
   double most_unswept = 0.16;
-  // or once that would gain this share of the gate's allowance, at the pace of earlier sweeps,
+  // or once that would gain this share of the gate's allowance, at the pace of earlier sweeps.
   double worth_sweeping = 0.25;
-  // or once a pattern is this many times as strong as the weakest component.
-  double clear_lead = 1.25;
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
 
   // With few time bins a refit may gain by fitting the open one, and the gate is strict. It does
@@ -76,9 +74,20 @@ double bins_worth(const Summary& summary) {
   return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
 }
 
-bool is_calm(const Summary& summary, std::optional<double> pace) {
-  return pace.value_or(0) * summary.accounts.sweep_after <
+bool is_calm(const Summary& summary, double pace) {
+  return pace * summary.accounts.sweep_after <
          kPolicy.worth_sweeping * allowance(summary);
+}
+
+// The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
+// Cells that came and rows that were lost both show as less explained than its summary says. After a
+// restart that is little, and the search need not begin again.
+double growth_of_distrusted(const Summary& summary, double energy, double residual) {
+  const double explained_before = summary.energy - residual_energy(summary);
+  if (explained_before <= 0 || energy <= 0) return 1;
+  const double lost = 1 - (energy - residual) / energy / (explained_before / summary.energy);
+  const double added = (std::abs(energy - summary.energy) + unswept(summary.accounts)) / energy;
+  return std::min(std::max(lost, 0.0) + added, 1.0);
 }
 
 // What a sweep leaves. All but the rows is the root's.
@@ -136,9 +145,8 @@ class Refresher {
 
   bool sweep_pays(const Watch& watch) const {
     const double changed = changed_since_sweep(watch);
-    if (!watch.pace) return changed > summary_.accounts.sweep_after;
     return changed > kPolicy.most_unswept * summary_.energy ||
-           *watch.pace * changed > kPolicy.worth_sweeping * allowance(summary_);
+           watch.pace * changed > kPolicy.worth_sweeping * allowance(summary_);
   }
 
   // Ends the refresh with the model as it is, unless the watch has too much owed.
@@ -174,7 +182,7 @@ class Refresher {
     watch.rival = 0;
     watch.suspects = rivals(*miniature_, frozen_, seed_);
     const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
-    if (team_.agree(!watch.suspects.empty() && watch.suspects[0] > kPolicy.clear_lead * weakest)) {
+    if (team_.agree(!watch.suspects.empty() && watch.suspects[0] > kClearLead * weakest)) {
       return std::nullopt;
     }
     Accounts accounts = summary_.accounts;
@@ -184,6 +192,7 @@ class Refresher {
 
   Refreshed sweep(Report report);
   Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, Report report);
+  void appraise(const Als& als, Search& search, Report report);
   void settle(Summary& summary, const Watch& watch) const;
 
   const Context context_;
@@ -200,25 +209,31 @@ class Refresher {
   std::optional<Excess> excess_;        // If the miniature gave a good estimate.
 };
 
+// Gives the search the incumbent's fit, by a pass over the cells if the miniature could not.
+void Refresher::appraise(const Als& als, Search& search, Report report) {
+  Factors& incumbent = search.incumbent();
+  const double model_energy = hadamard(incumbent.grams).sum();
+  if (excess_) return search.estimate_incumbent(model_energy + excess_->value, excess_->doubt / 2);
+
+  const double gain = als.solve_time(incumbent);
+  const double residual = als.residual_energy(incumbent) + gain;
+  search.estimate_incumbent(incumbent.inner, 0);
+  if (!summary_.accounts.trusted()) {
+    effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
+    effort_.calm = effort_.growth < kPolicy.most_unswept;
+  } else if (!expired_) {
+    // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own energy.
+    const double faint = hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() - model_energy;
+    report({(residual_energy(summary_) - (residual - faint)) / 2, summary_.accounts.now.drift});
+  }
+}
+
 Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all,
                             Report report) {
   Als als(context, all);
-  const bool measure = miniature_ && !expired_ && context.team.agree(summary_.accounts.trusted());
   Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
+  if (miniature_) appraise(als, search, report);
   Factors& incumbent = search.incumbent();
-  if (excess_) {
-    search.estimate_incumbent(hadamard(incumbent.grams).sum() + excess_->value, excess_->doubt / 2);
-  } else if (measure) {
-    // The live model's uncertainty rises while the search runs, so this one's is cleared first. The
-    // incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
-    // energy.
-    const double faint = hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() -
-                         hadamard(incumbent.grams).sum();
-    const double gain = als.solve_time(incumbent);
-    const double residual = als.residual_energy(incumbent) + gain - faint;
-    report({(residual_energy(summary_) - residual) / 2, summary_.accounts.now.drift});
-    search.estimate_incumbent(incumbent.inner, 0);
-  }
   const double gain = improve(als, search, effort_);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(incumbent.grams).front());
@@ -245,7 +260,7 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
 
 Refreshed Refresher::sweep(Report report) {
   const Watch* last = census_.watching ? frozen_.watch.get() : nullptr;
-  effort_.calm = excess_ && last != nullptr && last->pace && is_calm(summary_, last->pace);
+  effort_.calm = excess_ && last != nullptr && is_calm(summary_, last->pace);
   Swept swept{empty_model(context_.settings)};
   if (worth_gathering(team_, census_.pieces)) {
     on_root(context_, frozen_, all_, [&](Context solo, const Model& model, const auto& cells) {
@@ -260,11 +275,10 @@ Refreshed Refresher::sweep(Report report) {
   Watch watch{
       .members = team_.members(), .rival = swept.rival, .swept = summary_.accounts.now.changed};
   if (last != nullptr) {
-    // A sweep gains something however little is new, as ALS goes on converging. Expiry is change
-    // too.
+    // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
                            std::abs(summary_.energy - summary.energy);
-    watch.pace = std::max(swept.gain / changed, kPolicy.pace_kept * last->pace.value_or(0));
+    watch.pace = std::max(swept.gain / changed, kPolicy.pace_kept * last->pace);
   }
   if (team_.is_root()) settle(summary, watch);
   summary = team_.agree(summary);

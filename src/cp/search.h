@@ -5,6 +5,10 @@
 
 namespace tidecp::cp {
 
+// A pattern with this many times the energy of the weakest component should take its place, however
+// little that gains. A lesser lead may be a miniature's noise.
+inline constexpr double kClearLead = 1.25;
+
 // How many scouts go out together in a probe.
 size_t scout_count(int rank, tensor::Values values);
 
