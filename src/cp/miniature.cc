@@ -8,7 +8,7 @@
 
 #include "base/parallel.h"
 #include "cp/row_ops.h"
-#include "tensor/merge.h"
+#include "tensor/run.h"
 
 namespace tidecp::cp {
 namespace {
@@ -71,11 +71,26 @@ Bytes merge_slices(BytesView earlier, BytesView later, size_t most) {
   return wire::encode(slices);
 }
 
-// Evenly spaced pieces of a member's cells, each of which stands for `step`.
+// Some of a member's pieces, each of which stands for `step`. It takes a few from each of some evenly
+// spaced blocks, since the cost is in reaching a block.
 struct Glimpse {
-  Glimpse(const tensor::Cells& cells, size_t wanted)
-      : step(cells.pieces() / std::max(wanted, kLeastGlimpsedCells) + 1),
-        pieces(sample_evenly(cells.runs(), step)) {}
+  static constexpr size_t kGap = tensor::kBlockCells / 4;
+
+  Glimpse(const tensor::Cells& cells, size_t wanted) {
+    const size_t blocks_apart = cells.pieces() / std::max(wanted, kLeastGlimpsedCells) / kGap + 1;
+    step = blocks_apart * kGap;
+    std::vector<std::vector<tensor::Piece>> by_run(cells.runs().size());
+    parallel_for(by_run.size(), [&](size_t r, int /*slot*/) {
+      const tensor::Run& run = *cells.runs()[r];
+      tensor::Run::Pieces block;
+      for (size_t b = mix(r) % blocks_apart; b < run.blocks(); b += blocks_apart) {
+        if (b + blocks_apart < run.blocks()) run.prefetch(b + blocks_apart);
+        const size_t size = run.decode(b, block).size();
+        for (size_t i = mix(~r + b) % kGap; i < size; i += kGap) by_run[r].push_back(block[i]);
+      }
+    });
+    for (const auto& some : by_run) pieces.insert(pieces.end(), some.begin(), some.end());
+  }
 
   size_t step;
   std::vector<tensor::Piece> pieces;
