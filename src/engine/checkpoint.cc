@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "cp/waiting.h"
 #include "engine/checkpoint_format.h"
 #include "engine/checkpoint_plan.h"
 #include "engine/checkpoint_schedule.h"
@@ -25,6 +26,28 @@ void read_extracts(const Attempt& attempt, std::span<const Extract> extracts,
           return attempt.site.log.read(segments);
         }));
   }
+}
+
+// Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
+void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body) {
+  env.locked([&] {
+    const std::unique_ptr<Signal> ended = env.make_signal();
+    std::optional<Error> failure;
+    size_t running = count;
+    for (size_t i = 0; i < count; ++i) {
+      env.spawn([&, i] {
+        try {
+          env.unlocked([&] { body(i); });
+        } catch (const Error& error) {
+          failure = error;
+        }
+        --running;
+        ended->notify();
+      });
+    }
+    ended->wait_until(kNever, [&] { return running == 0; });
+    if (failure) throw Error(*failure);
+  });
 }
 
 // Collective. Only the root gets the plan.
@@ -107,27 +130,49 @@ bool record(const Attempt& attempt, const Checkpoint& checkpoint) {
 
 }  // namespace
 
-bool write_checkpoints(const Attempt& attempt, Team& team, Share share, bool with_model) {
+bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
+                       bool with_model) {
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
   share.recent = share.settling = {};
+  // Changes that wait are not saved, and without them the rows do not match the summary.
+  if (cp::is_waiting(share.model)) share.model = cp::distrust(share.model);
   std::vector<Checkpoint> plan = make_plan(attempt, team, share, with_model);
+  std::array<uint64_t, 3> bytes{};  // Of the model, of whole periods and of the overlay.
   for (size_t next = 0;; ++next) {
     Checkpoint checkpoint = team.agree(team.is_root() ? std::move(plan.at(next)) : Checkpoint());
     checkpoint.attempt = attempt.number;
+    checkpoint.version = version;
     checkpoint.through = share.through;
     checkpoint.window_start = share.window_start;
     if (!checkpoint.has_model) share.model = {};
     if (!checkpoint.tiles.empty()) write_objects(attempt, team, share, checkpoint);
     const bool recorded = team.agree(
         team.is_root() && locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
-    if (!recorded || checkpoint.overlay) return recorded;
+    if (!recorded) return false;
+    bytes[checkpoint.has_model ? 0 : 1 + checkpoint.overlay.has_value()] += checkpoint.bytes();
+    if (checkpoint.overlay) break;
   }
+  if (team.is_root()) {
+    spdlog::info("saved {} MB of rows, {} MB of whole bins and {} MB of changes to others",
+                 bytes[0] >> 20, bytes[1] >> 20, bytes[2] >> 20);
+  }
+  return true;
 }
 
+// Reading, and parts of adopting, leave threads idle. So a few copies of the store each take some
+// of the ranges, and fill each other's gaps.
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
                    std::span<const Range> ranges, tensor::CellStore& store) {
-  read_extracts(attempt, locate_cells(checkpoints, ranges),
-                [&](auto extracts, auto segments) { adopt_cells(extracts, segments, store); });
+  std::vector copies(std::min(kCheckpointPolicy.restoring_tasks, ranges.size()), store);
+  const auto ranges_of_copy = [&](size_t i) {
+    return ranges.first((i + 1) * ranges.size() / copies.size())
+        .subspan(i * ranges.size() / copies.size());
+  };
+  run_together(attempt.env(), copies.size(), [&](size_t i) {
+    read_extracts(attempt, locate_cells(checkpoints, ranges_of_copy(i)),
+                  [&](auto extracts, auto bytes) { adopt_cells(extracts, bytes, copies[i]); });
+  });
+  for (size_t i = 0; i < copies.size(); ++i) store.graft(copies[i], ranges_of_copy(i));
 }
 
 cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,

@@ -7,11 +7,13 @@
 
 namespace tidecp::engine {
 
-// Collective. Saves a published share as plan_save() says, and has the root record each checkpoint.
-// Returns false on every member if some member could not write.
-bool write_checkpoints(const Attempt& attempt, Team& team, Share share, bool with_model);
+// Collective. Saves the share of a published version as plan_save() says, and has the root record
+// each checkpoint. Returns false on every member if some member could not write.
+bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
+                       bool with_model);
 
-// These read whatever lies in `ranges`, which ascend. A checkpoint may be one with no writers.
+// These read whatever lies in `ranges`, which ascend and are tiles of the store. A checkpoint may
+// be one with no writers.
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
                    std::span<const Range> ranges, tensor::CellStore& store);
 cp::Model restore_model(const Attempt& attempt, const ledger::Checkpoint& checkpoint,

@@ -15,6 +15,7 @@ struct CheckpointPolicy {
   uint64_t most_periods = 64;  // Of equal size. Smaller neighbours are joined.
   uint64_t most_parts = 8;     // About this share of the tensor is on the disks twice at a time.
   uint64_t bytes_per_cell = 4;
+  size_t restoring_tasks = 3;
 
   // The log may grow to this share of the checkpoints. Recovering one node reads all of it, so each
   // worker's part is bounded too, though not below what that node's own cells take to read.

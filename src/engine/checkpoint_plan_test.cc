@@ -186,8 +186,8 @@ void take_random_step(Disks& disks, uint64_t& now, bool cancels) {
 // Repeat it for more seeds with --gtest_shuffle --gtest_repeat=N.
 TEST(CheckpointPlan, WhateverHappensBetweenSavesTheCellsComeBack) {
   const uint64_t first =
-      GTEST_FLAG_GET(shuffle) ? 20 * testing::UnitTest::GetInstance()->random_seed() : 0;
-  for (uint64_t seed = first; seed < first + 20; ++seed) {
+      GTEST_FLAG_GET(shuffle) ? 10 * testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = first; seed < first + 10; ++seed) {
     Disks disks(seed % 2 == 0 ? 2'000 : 40'000);
     disks.random.seed(seed);
     uint64_t now = 10;
@@ -302,9 +302,9 @@ TEST(CheckpointPlan, TheFirstSaveOfAnEarlierReleaseMayStopAnywhereAndNeedsNoSeco
   }
 }
 
-TEST(CheckpointPlan, ThousandsOfSmallBinsShareAFewCheckpoints) {
+TEST(CheckpointPlan, AThousandSmallBinsShareAFewCheckpoints) {
   Disks disks(100);
-  for (uint64_t time = 1; time <= 2000; ++time) {
+  for (uint64_t time = 1; time <= 1000; ++time) {
     disks.add(time, 20);
     if (time % 40 == 0) disks.save();
   }

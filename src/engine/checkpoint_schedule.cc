@@ -47,7 +47,7 @@ bool checkpoint_is_due(const Attempt& attempt, bool idle) {
     return true;
   }
   if (state.latest()->figures.window_start != catalog.saved_window_start) return true;
-  if (idle && saved_model(catalog).checkpoint.through < state.published_through()) return true;
+  if (idle && saved_model(catalog).checkpoint.version < state.latest_version()) return true;
   if (state.published_through() == catalog.saved_through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
   return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, idle);

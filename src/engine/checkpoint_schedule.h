@@ -7,10 +7,11 @@
 namespace tidecp::engine {
 
 // Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
-// An `idle` cluster also saves a short log, so that its model outlives a restart of every node.
+// An `idle` cluster also saves a short log, and its model. If every node then restarts, none needs
+// a refresh.
 bool checkpoint_is_due(const Attempt& attempt, bool idle);
 
-// Whether that save should have the model, which is only a warm start. Needs the lock.
+// Whether that save should have the model, which under load is only a warm start. Needs the lock.
 bool model_is_due(const Attempt& attempt, bool idle);
 
 // Paces a checkpoint, behind which every hop of a round would queue. It waits for the next

@@ -26,33 +26,40 @@ struct Plan {
   partition::Edits edits;
 };
 
+partition::Edits deal_lost(const Attempt& attempt, const Team& team, const Placement& before,
+                           const std::map<NodeId, TileLoads>& survivors) {
+  std::vector<size_t> lost;
+  bool all_are_back = true;
+  for (size_t tile = 0; tile < before.size(); ++tile) {
+    if (!survivors.contains(before.owner(tile))) lost.push_back(tile);
+    all_are_back &= std::ranges::binary_search(team.members(), before.owner(tile));
+  }
+  // After a restart of every node each takes its own tiles, which were balanced by their loads.
+  if (survivors.empty() && all_are_back) return {};
+
+  // A lost tile's load is unknown, so it is taken to be the mean of the others.
+  TileLoads loads = in_tile_order(before, survivors);
+  const partition::Load total = total_load(loads);
+  const size_t known = std::max<size_t>(before.size() - lost.size(), 1);
+  for (const size_t tile : lost) {
+    loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
+  }
+  return partition::assign_lost(before, loads, lost, team.members(), attempt.site.options.strategy);
+}
+
 Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
                    const std::optional<Share>& kept) {
   std::optional<TileLoads> mine;
   if (kept) mine = tile_loads(kept->store);
   const auto all = team.gather(mine);
   Plan plan;
-  if (team.is_root()) {
-    std::map<NodeId, TileLoads> by_owner;
-    for (size_t seat = 0; seat < all.size(); ++seat) {
-      if (!all[seat]) continue;
-      plan.survivors.insert(team.members()[seat]);
-      by_owner[team.members()[seat]] = *all[seat];
-    }
-    std::vector<size_t> lost;
-    for (size_t tile = 0; tile < before.size(); ++tile) {
-      if (!plan.survivors.contains(before.owner(tile))) lost.push_back(tile);
-    }
-    // A lost tile's load is unknown, so it is taken to be the mean of the others.
-    TileLoads loads = in_tile_order(before, by_owner);
-    const partition::Load total = total_load(loads);
-    const size_t known = std::max<size_t>(before.size() - lost.size(), 1);
-    for (const size_t tile : lost) {
-      loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
-    }
-    plan.edits =
-        partition::assign_lost(before, loads, lost, team.members(), attempt.site.options.strategy);
+  std::map<NodeId, TileLoads> by_owner;
+  for (size_t seat = 0; seat < all.size(); ++seat) {
+    if (!all[seat]) continue;
+    plan.survivors.insert(team.members()[seat]);
+    by_owner[team.members()[seat]] = *all[seat];
   }
+  if (team.is_root()) plan.edits = deal_lost(attempt, team, before, by_owner);
   return team.agree(plan);
 }
 
@@ -146,10 +153,13 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
     return;
   }
 
-  // With most rows gone, the checkpoint's older but whole model is the better start.
-  if (summary.empty() || 2 * missing_tiles > share.placement->size()) {
+  // The checkpoint may have this very model. If it is older, it is still the better start when most
+  // rows are gone.
+  const bool is_latest = checkpoint.version == latest.version;
+  if (is_latest || summary.empty() || 2 * missing_tiles > share.placement->size()) {
     share.model = restore_model(attempt, checkpoint, ranges_of(*share.placement, attempt.self()));
   }
+  if (is_latest) return;
   share.model = cp::distrust(share.model, latest.figures.next_component_id);
   renew_retired_ids(latest.figures, share.model.summary);
 }

@@ -9,8 +9,9 @@ namespace tidecp::engine {
 // which is unset before the first version. `kept` is the share that it had then, if it still does.
 //
 // Survivors keep their tiles. The tiles of all others are spread over the team and rebuilt from the
-// checkpoints and the log. Their rows come from the second copy; if that is gone too, the model is
-// only a warm start, and the gate stays closed until a refresh has solved it again.
+// checkpoints and the log. Their rows come from the second copy. If that is gone too, and that
+// version's model was not saved, the model is only a warm start, and the gate stays closed until a
+// refresh has solved it again.
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept);
 

@@ -133,11 +133,11 @@ void Rounds::start_jobs(const Step& step) {
   std::erase_if(progress_.staged,
                 [&](const auto& staged) { return staged.first.first + 1 < step.version; });
   if (step.start_checkpoint) {
-    checkpoint_.emplace(
-        attempt_, ++jobs_started_,
-        [share = share_, model = step.save_model](const Attempt& attempt, Team& team) mutable {
-          return write_checkpoints(attempt, team, std::move(share), model);
-        });
+    checkpoint_.emplace(attempt_, ++jobs_started_,
+                        [share = share_, version = step.version - 1, model = step.save_model](
+                            const Attempt& attempt, Team& team) mutable {
+                          return write_checkpoints(attempt, team, std::move(share), version, model);
+                        });
   }
   if (step.start_survey) surveys_.start(attempt_, ++jobs_started_, *step.start_survey, share_);
   if (step.start_verify) {

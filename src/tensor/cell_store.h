@@ -49,9 +49,6 @@ class CellStore {
   // ascending and do not overlap. A tile whose range stays the same costs nothing.
   void recut(std::span<const Range> ranges);
 
-  // Empties one tile, at no cost. Its labels stay.
-  void forget(size_t tile) { tiles_.at(tile) = {.range = tiles_.at(tile).range}; }
-
   // Forgets the cells whose key in the last mode is below `first_kept`, and frees their memory.
   // Large bins cost nothing to drop.
   void drop_before(Key first_kept);

@@ -138,6 +138,7 @@ struct Checkpoint {
   // The nonzeros of those times in all tiles. Unset if a release up to 0.3.0 wrote the checkpoint.
   std::optional<uint64_t> cells = 0;
   std::optional<std::vector<Changes>> overlay;  // What an overlay holds.
+  Version version = 0;                          // Zero if it is not known.
 
   uint64_t bytes() const {
     uint64_t sum = 0;

@@ -50,6 +50,19 @@ TEST_P(Saving, OneDiskAfterAnotherIsLostAndRepaired) {
   }
 }
 
+TEST_P(Saving, AnIdleClusterComesBackWithTheSameModel) {
+  stream();
+  ASSERT_TRUE(clients().finish(120s));
+  world().run_for(30s);
+  const ledger::Published before = *state().latest();
+  for (const NodeId node : cluster().members()) cluster().stop(node);
+  for (const NodeId node : cluster().members()) cluster().start(node);
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() > before.version; }, 60s));
+  const ledger::Published& after = *state().versions.at(before.version + 1).published;
+  EXPECT_EQ(wire::encode(after.figures.columns), wire::encode(before.figures.columns));
+  EXPECT_EQ(wire::encode(after.placement), wire::encode(before.placement));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Saving, testing::Range(1, 7));
 
 }  // namespace
