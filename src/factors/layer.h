@@ -68,7 +68,7 @@ class Layer {
 
   const Origin& origin() const { return origin_; }
 
-  // Most layers are merged away or only backed up, so the index is made when a gather needs it.
+  // Most layers are merged away or only backed up, so the index is made when many lookups need it.
   // Until then find() walks a block, and prefetch() and guess() must not be called.
   void make_index() const;
 

@@ -113,6 +113,7 @@ std::vector<Strong> Rows::top(int mode, size_t component, size_t k) const {
   const Layers layers = stacks_.at(mode);
   std::vector<Strong> best;
   for (size_t i = 0; i < layers.size() && k > 0; ++i) {
+    if (i > 0) layers[i - 1]->make_index();
     add_visible(*layers[i], layers.first(i), component, k, best);
     keep_strongest(best, k);
   }
