@@ -1,7 +1,5 @@
 #include "findings/tripwire.h"
 
-#include <bit>
-
 #include "findings/finding.h"
 #include "findings/policy.h"
 #include "flows/schema.h"
@@ -10,9 +8,8 @@
 namespace tidecp::findings {
 namespace {
 
-// The counters take a byte for this many stored cells, and then remember about half a bin.
-constexpr size_t kCellsPerCounter = 16;
-constexpr size_t kLeastCounters = size_t{1} << 16;
+// The counters take a byte for this many stored cells, and then remember about a bin.
+constexpr size_t kCellsPerCounter = 8;
 
 // A scattered scan is wide, so a sample of its cells shows it.
 constexpr uint64_t kSampleOneIn = 8;
@@ -25,24 +22,18 @@ constexpr uint64_t spot_of(uint64_t seed, uint64_t index) {
 
 }  // namespace
 
-uint8_t Tripwire::bump(uint64_t spot) {
-  ++bumps_;
-  uint8_t& count = counter(spot);
-  return count += count < 255;
-}
-
 // Returns whether the spot has had many cells. It has to fill two counters in turn, since other
 // spots also meet a real scan's full counter, and a large source would then be counted for nothing.
 bool Tripwire::counts_up(uint64_t spot) {
-  return bump(spot) >= kPolicy.trip_count / 2 && bump(mix(spot)) >= kPolicy.trip_count / 2;
+  return fans_.add(spot) >= kPolicy.trip_count / 2 && fans_.add(mix(spot)) >= kPolicy.trip_count / 2;
 }
 
 // Counts a sampled cell. A source that has filled its counter, even before that was halved, cannot
 // be compared with its port.
 bool Tripwire::is_scattering(uint64_t source, uint64_t port) {
-  const uint8_t of_source = bump(source);
+  const uint8_t of_source = samples_.add(source);
   if (kPolicy.is_everyday({0, port})) return false;
-  const uint8_t of_port = bump(mix(source + port + 1));
+  const uint8_t of_port = samples_.add(mix(source + port + 1));
   return of_port >= kSampledTrip && of_source < 127 &&
          of_port >= kPolicy.scattered_source_share * of_source;
 }
@@ -61,7 +52,7 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
   for (size_t i = 0; i < size; ++i) {
     const tensor::Tuple& cell = fresh[i]->cell;
     spots[i] = spot_of(mix(uint64_t{cell[kHour]} << 32 | cell[kSrc]), cell[kDst]);
-    __builtin_prefetch(&counter(spots[i]));
+    fans_.prefetch(spots[i]);
   }
   for (size_t i = 0; i < size; ++i) {
     const tensor::Tuple& cell = fresh[i]->cell;
@@ -78,14 +69,8 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
 }
 
 std::vector<Key> Tripwire::watch(const tensor::Cells& changes, size_t stored_cells) {
-  // Doubling the table copies it, since a spot's lower bits stay the same.
-  counters_.resize(std::max(counters_.size(), kLeastCounters));
-  while (counters_.size() < stored_cells / kCellsPerCounter) {
-    const size_t half = counters_.size();
-    counters_.resize(2 * half);
-    std::copy_n(counters_.data(), half, counters_.data() + half);
-    bumps_ *= 2;
-  }
+  fans_.reserve(stored_cells / kCellsPerCounter);
+  samples_.reserve(stored_cells / kCellsPerCounter / 4);
   if (changes.empty()) return {};
   crowds_.update(changes.labels(flows::kDst));
   absl::flat_hash_set<Key> tripped;
@@ -93,9 +78,6 @@ std::vector<Key> Tripwire::watch(const tensor::Cells& changes, size_t stored_cel
   for (const tensor::RunPointer& run : changes.runs()) {
     for (size_t block = 0; block < run->blocks(); ++block) {
       watch(run->decode(block, buffer), changes.labels(), tripped);
-      if (bumps_ < 2 * counters_.size()) continue;
-      for (uint8_t& count : counters_) count /= 2;
-      bumps_ = 0;
     }
   }
   std::vector<Key> sources(tripped.begin(), tripped.end());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "findings/crowds.h"
+#include "findings/sketch.h"
 #include "tensor/cells.h"
 #include "tensor/piece.h"
 
@@ -25,15 +26,13 @@ class Tripwire {
   Crowds& crowds() { return crowds_; }
 
  private:
-  uint8_t& counter(uint64_t spot) { return counters_[(spot >> 32) & (counters_.size() - 1)]; }
-  uint8_t bump(uint64_t spot);
   bool counts_up(uint64_t spot);
   bool is_scattering(uint64_t source, uint64_t port);
   void watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels,
              absl::flat_hash_set<Key>& tripped);
 
-  std::vector<uint8_t> counters_;
-  size_t bumps_ = 0;  // Since the counters were last halved.
+  Sketch fans_;
+  Sketch samples_;  // Every busy source fills one of these, so they would crowd the others.
   Crowds crowds_;
   absl::flat_hash_set<Key> ignored_;
 };
