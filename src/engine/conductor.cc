@@ -43,11 +43,11 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
 
   refreshes_.note_admissions();
+  if (!now.surveying) step.start_survey = take_survey();
   if (!now.unpublished) {
     step.start_checkpoint = !now.checkpointing && wants_checkpoint();
     step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
     step.start_verify = now.verify_seed;
-    if (!now.surveying) step.start_survey = take_survey();
     step.show_findings = state.findings->awaits_version(state.latest_version());
   }
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
@@ -115,13 +115,17 @@ bool Conductor::wants_checkpoint() const {
 }
 
 std::optional<findings::Depth> Conductor::take_survey() {
-  if (!attempt_.settings.schema.is_flows()) return std::nullopt;
   const ledger::State& state = attempt_.state();
+  if (!attempt_.settings.schema.is_flows() || state.latest() == nullptr) return std::nullopt;
   const ledger::Figures& figures = state.latest()->figures;
   const Time now = attempt_.env().now();
-  return surveys_.take_start(
-      {now, figures.nonzeros, attempt_.workers->size(), now > last_round_at_ + kIdle,
-       hash(figures.window_start.value_or(Key()), state.known_good_changes)});
+  return surveys_.take_start({.now = now,
+                              .nonzeros = figures.nonzeros,
+                              .workers = attempt_.workers->size(),
+                              .idle = now > last_round_at_ + kIdle && state.pending_entries == 0,
+                              .loading = refreshes_.is_loading(),
+                              .stamp = hash(figures.window_start.value_or(Key()),
+                                            state.latest()->batches + state.known_good_changes)});
 }
 
 bool Conductor::is_idle() const {

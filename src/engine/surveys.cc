@@ -67,10 +67,10 @@ std::optional<Depth> SurveySchedule::choose(const Situation& now) const {
       std::max<Duration>(kPolicy.least_full_rest,
                          kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)) /
       (now.idle ? kPolicy.idle_haste : 1);
-  if (is_due(Depth::kFull, rest)) return Depth::kFull;
+  if (!now.loading && is_due(Depth::kFull, rest)) return Depth::kFull;
   const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
   const Duration beacon_rest = paid || now.idle ? 0s : rest / kPolicy.beacon_haste;
-  if (is_due(Depth::kBeacons, std::max(beacon_rest, kPolicy.quick_interval)))
+  if (!now.loading && is_due(Depth::kBeacons, std::max(beacon_rest, kPolicy.quick_interval)))
     return Depth::kBeacons;
   return is_due(Depth::kQuick, kPolicy.quick_interval) ? std::optional(Depth::kQuick)
                                                        : std::nullopt;
@@ -78,8 +78,8 @@ std::optional<Depth> SurveySchedule::choose(const Situation& now) const {
 
 std::optional<Depth> SurveySchedule::take_start(const Situation& now) {
   // A recovery leaves the workers enough to do, so the rests begin with the attempt.
-  if (!rules_stamp_) last_.fill({now.now});
-  if (std::exchange(rules_stamp_, now.rules_stamp) != now.rules_stamp) note_change();
+  if (!stamp_) last_.fill({now.now});
+  if (std::exchange(stamp_, now.stamp) != now.stamp) note_change();
   const std::optional<Depth> depth = choose(now);
   if (!depth) return depth;
   std::fill_n(last_.begin(), static_cast<size_t>(*depth) + 1, Last{now.now, false});
@@ -93,7 +93,7 @@ std::optional<Depth> SurveySchedule::take_start(const Situation& now) {
 void Surveys::start(const Attempt& attempt, uint32_t job_number, Depth depth, const Share& share) {
   if (!surveyor_)
     surveyor_ = std::make_shared<findings::Surveyor>(attempt.settings.schema.bin_seconds());
-  // Only the root is sure to know of the version and its findings, and only it uses these.
+  // Only the root uses these. The share may hold more batches, which the next version will cover.
   const uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
   auto survey = [depth, batches, book = attempt.state().findings, store = share.store,
                  changes = std::exchange(changes_, {}),

@@ -14,8 +14,10 @@ class SurveySchedule {
     Time now;
     uint64_t nonzeros = 0;
     size_t workers = 1;
-    bool idle = false;         // No entries have come for a while.
-    uint64_t rules_stamp = 0;  // It changes with the window, and with the known-good hosts.
+    bool idle = false;     // No entries have come for a while.
+    bool loading = false;  // A backlog needs the processors.
+    uint64_t stamp =
+        0;  // It changes with the latest version's batches and window, and the known-good hosts.
   };
 
   void note_round(uint64_t entries, Key newest_time);
@@ -42,7 +44,7 @@ class SurveySchedule {
   uint64_t entries_ = 0;      // Since the last survey of beacons,
   bool has_new_bin_ = false;  // and likewise.
   Key newest_time_;
-  std::optional<uint64_t> rules_stamp_;
+  std::optional<uint64_t> stamp_;
 };
 
 // One worker's part in the surveys, which run in the background, one at a time.
@@ -50,7 +52,7 @@ class Surveys {
  public:
   void note_changes(const tensor::Cells& changes) { changes_.push(changes); }
 
-  // Every worker calls it, under the lock, with its share of the latest version. The root records
+  // Every worker calls it, under the lock, with its share. The root records
   // what is found.
   void start(const Attempt& attempt, uint32_t job_number, findings::Depth depth,
              const Share& share);

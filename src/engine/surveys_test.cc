@@ -30,7 +30,7 @@ TEST(SurveySchedule, SurveysAgainOnlyAfterAChangeOrANewRule) {
   EXPECT_EQ(later(), std::nullopt);
   EXPECT_EQ(later(), Depth::kFull);
   EXPECT_EQ(later(), std::nullopt);
-  ++now.rules_stamp;
+  ++now.stamp;
   EXPECT_EQ(later(), Depth::kFull);
   schedule.note_change();
   EXPECT_EQ(later(), Depth::kFull);

@@ -6,8 +6,8 @@
 
 namespace tidecp::findings {
 
-// Small counters under hashes. Whenever they have had two counts each on average, all are halved, so
-// chance alone seldom fills one. Only the upper half of a spot needs to be well mixed.
+// Small counters under hashes. Whenever they have had two counts each on average, all are halved,
+// so chance alone seldom fills one. Only the upper half of a spot needs to be well mixed.
 class Sketch {
  public:
   // Doubling copies the counters, since the bits of a spot that were used stay the same.

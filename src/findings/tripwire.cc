@@ -25,7 +25,8 @@ constexpr uint64_t spot_of(uint64_t seed, uint64_t index) {
 // Returns whether the spot has had many cells. It has to fill two counters in turn, since other
 // spots also meet a real scan's full counter, and a large source would then be counted for nothing.
 bool Tripwire::counts_up(uint64_t spot) {
-  return fans_.add(spot) >= kPolicy.trip_count / 2 && fans_.add(mix(spot)) >= kPolicy.trip_count / 2;
+  return fans_.add(spot) >= kPolicy.trip_count / 2 &&
+         fans_.add(mix(spot)) >= kPolicy.trip_count / 2;
 }
 
 // Counts a sampled cell. A source that has filled its counter, even before that was halved, cannot
