@@ -96,6 +96,13 @@ void sift_block(Block& block, int modes, const Marks& cells) {
   });
 }
 
+void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes) {
+#pragma clang loop vectorize(disable)
+  for (Index& index : indexes) {
+    index = earlier[index / 64] + std::popcount(words[index / 64] & ~(~uint64_t{0} << index % 64));
+  }
+}
+
 void renumber_block(Block& block, const Subset& subset) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToSigned<decltype(d)> di;
@@ -197,6 +204,7 @@ HWY_EXPORT(trim_block);
 HWY_EXPORT(cells_from);
 HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
+HWY_EXPORT(rank_among_marks);
 HWY_EXPORT(renumber_block);
 HWY_EXPORT(set_values);
 HWY_EXPORT(pair_indexes);
@@ -234,6 +242,10 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end) {
 
 void sift_block(Block& block, int modes, const Marks& cells) {
   HWY_DYNAMIC_DISPATCH(sift_block)(block, modes, cells);
+}
+
+void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes) {
+  HWY_DYNAMIC_DISPATCH(rank_among_marks)(words, earlier, indexes);
 }
 
 void renumber_block(Block& block, const Subset& subset) {

@@ -37,6 +37,9 @@ void sift_block(Block& block, int modes, const Marks& cells);
 // Replaces each index in mode 1 by its number in `subset`.
 void renumber_block(Block& block, const Subset& subset);
 
+// Replaces each index by the number of bits that are set before it. earlier[i] are before word i.
+void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes);
+
 // Sets each cell's value to its count's entry in `table`, which has at least 32 entries.
 void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table);
 

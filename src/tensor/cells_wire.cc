@@ -1,6 +1,8 @@
 // The wire form of cells, and so of a tile in a checkpoint: a version, the scaling, the keys of
 // each mode, and each run block by block, in columns. In format 1 those had no patches or steps.
 
+#include <numeric>
+
 #include "tensor/cells.h"
 #include "tensor/loops.h"
 #include "tensor/renumbering.h"
@@ -18,9 +20,7 @@ void write_run(wire::Writer& writer, const Run& run, std::span<const Renumbering
   Room room;
   std::array<uint32_t, kBlockCells> whole;
   run.for_each_table([&](Table& table) {
-    for (int mode = 0; mode < table.modes; ++mode) {
-      for (Index& index : table.index[mode]) index = renumberings[mode](index);
-    }
+    for (int mode = 0; mode < table.modes; ++mode) renumberings[mode].apply(table.index[mode]);
     for (size_t first = 0; first < table.size(); first += kBlockCells) {
       const size_t size = std::min(kBlockCells, table.size() - first);
       const auto write = [&](Coding coding) { write_column(writer, {coding, room.data(), size}); };
@@ -46,8 +46,7 @@ void read_old_block(wire::Reader& reader, size_t size, Table& table) {
   read_counts(reader, table.after);
 }
 
-void read_block(wire::Reader& reader, size_t size, Table& table) {
-  Room room{};
+void read_block(wire::Reader& reader, size_t size, Room& room, Table& table) {
   table.resize(kBlockCells);
   for (int mode = 0; mode < table.modes; ++mode) {
     const Column column = read_column(reader, size, room.data());
@@ -66,20 +65,20 @@ void read_block(wire::Reader& reader, size_t size, Table& table) {
 }
 
 void check_block(const Table& table, std::span<const Labels> labels, std::optional<Tuple>& last) {
-  std::array<int32_t, kBlockCells> order{};  // Of each cell and the one before it.
+  const size_t size = table.size();
+  std::array<uint32_t, kBlockCells> rises{};  // Whether each cell follows the one before it.
   for (int mode = table.modes - 1; mode >= 0; --mode) {
-    const Buffer<Index>& indexes = table.index[mode];
-    Index most = indexes[0];
-    for (size_t i = 1; i < indexes.size(); ++i) {
-      most = std::max(most, indexes[i]);
-      order[i] = indexes[i] == indexes[i - 1] ? order[i] : indexes[i] > indexes[i - 1];
+    const Index* const indexes = table.index[mode].data();
+    const auto known = static_cast<Index>(labels[mode].size());
+    uint32_t unknown = 0;
+    for (size_t i = 0; i < size; ++i) unknown |= indexes[i] >= known;
+    if (unknown != 0) throw Error(Code::kCorrupt, "a cell has no key");
+    for (size_t i = 1; i < size; ++i) {
+      rises[i] = (rises[i] & (indexes[i] == indexes[i - 1])) | (indexes[i] > indexes[i - 1]);
     }
-    if (most >= labels[mode].size()) throw Error(Code::kCorrupt, "a cell has no key");
   }
-  order[0] = !last || precedes(*last, table.cell(0));
-  if (std::ranges::count(order, 1) != table.size()) {
-    throw Error(Code::kCorrupt, "cells are unsorted");
-  }
+  rises[0] = !last || precedes(*last, table.cell(0));
+  if (std::reduce(rises.begin(), rises.end()) != size) throw Error(Code::kCorrupt, "cells are unsorted");
   last = table.cell(table.size() - 1);
 }
 
@@ -88,9 +87,11 @@ RunPointer read_run(wire::Reader& reader, uint32_t format, Values values,
   const auto size = reader.get<size_t>();
   Table table(static_cast<int>(labels.size()));
   RunBuilder builder({table.modes, values}, std::min(size, reader.rest().size() / 3));
+  Room room{};
   std::optional<Tuple> last;
   for (size_t left = size; left > 0; left -= table.size()) {
-    (format == 1 ? read_old_block : read_block)(reader, std::min(left, kBlockCells), table);
+    const size_t rows = std::min(left, kBlockCells);
+    format == 1 ? read_old_block(reader, rows, table) : read_block(reader, rows, room, table);
     check_block(table, labels, last);
     builder.add(table);
   }

@@ -156,9 +156,26 @@ void decode_counts(const Column& column, double* out) {
   if (column.coding.style == Style::kDoubles) {
     return void(std::memcpy(out, column.packed, column.size * sizeof *out));
   }
-  alignas(64) Numbers whole;
+  if (column.coding.width == 0) return void(std::fill_n(out, kBlockCells, column.coding.base));
+  alignas(64) Numbers whole{};
   decode_numbers(column, whole.data());
-  for (size_t i = 0; i < column.size; ++i) out[i] = whole[i];
+  std::ranges::copy(whole, out);
+}
+
+uint32_t number_at(const Column& column, size_t i) {
+  const Coding coding = column.coding;
+  if (coding.style == Style::kSteps) {
+    alignas(64) Numbers all;
+    decode_numbers(column, all.data());
+    return all[i];
+  }
+  const uint32_t low = unpack_one(column.packed, {coding.base, coding.low}, i);
+  if (coding.patches == 0) return low;
+  const auto [first, second] = column.patched().words;
+  const uint64_t word = i < 64 ? first : second;
+  const size_t earlier = std::popcount(word & ~(~uint64_t{0} << i % 64)) + i / 64 * std::popcount(first);
+  const uint32_t high = unpack_one(column.patches(), {0, coding.high}, earlier);
+  return low + ((word >> i % 64 & 1) * high << coding.low);
 }
 
 Marks equal_to(const Column& column, uint32_t number) {
@@ -182,6 +199,7 @@ namespace tidecp::tensor {
 HWY_EXPORT(encode_numbers);
 HWY_EXPORT(decode_numbers);
 HWY_EXPORT(decode_counts);
+HWY_EXPORT(number_at);
 HWY_EXPORT(equal_to);
 
 Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* packed) {
@@ -201,19 +219,7 @@ Marks Column::equal_to(uint32_t number) const {
   return HWY_DYNAMIC_DISPATCH(equal_to)(*this, number);
 }
 
-uint32_t Column::number(size_t i) const {
-  if (coding.style == Style::kSteps) {
-    std::array<uint32_t, kBlockCells> all;
-    numbers(all.data());
-    return all[i];
-  }
-  const uint32_t low = unpack_one(packed, {coding.base, coding.low}, i);
-  if (coding.patches == 0) return low;
-  Marks marks = patched();
-  const uint32_t is_patched = marks.words[i / 64] >> i % 64 & 1;
-  marks &= Marks::first(i);
-  return low + (is_patched * unpack_one(patches(), {0, coding.high}, marks.count()) << coding.low);
-}
+uint32_t Column::number(size_t i) const { return HWY_DYNAMIC_DISPATCH(number_at)(*this, i); }
 
 double Column::count(size_t i) const {
   if (coding.style != Style::kDoubles) return number(i);

@@ -17,13 +17,14 @@ enum class Style : uint8_t {
   kDoubles,  // For counts that are not small and whole.
 };
 
+// Decoding a block makes several, so it has no defaults to set.
 struct Coding {
-  uint32_t base = 0;
-  uint8_t width : 6 = 0;  // Of the longest distance from `base`.
-  Style style : 2 = Style::kPlain;
-  uint8_t low = 0;
-  uint8_t high = 0;
-  uint8_t patches = 0;
+  uint32_t base;
+  uint8_t width : 6;  // Of the longest distance from `base`.
+  Style style : 2;
+  uint8_t low;
+  uint8_t high;
+  uint8_t patches;
 
   // No number is larger.
   uint64_t most() const { return base + Frame{base, width}.mask(); }

@@ -26,16 +26,15 @@ class Lookup {
 
   // Runs must come newest first.
   void search(const Run& run) {
-    constexpr size_t kAhead = 6;
     const size_t count = sift(run);
     place(run, count);
-    for (size_t i = 0; i < count + kAhead; ++i) {
-      if (i < count) run.prefetch(blocks_[i]);
-      if (i >= kAhead) search(run, blocks_[i - kAhead], likely_[i - kAhead]);
-    }
+    for (size_t i = 0; i < std::min(count, kGroup); ++i) run.prefetch(blocks_[i]);
+    for (size_t first = 0; first < count; first += kGroup) search_group(run, first, count);
   }
 
  private:
+  static constexpr size_t kGroup = 16;
+
   // Lists in `likely_` the rows that the run may have, and returns how many.
   size_t sift(const Run& run) {
     size_t first = 0;
@@ -88,24 +87,36 @@ class Lookup {
     }
   }
 
-  // The second mode rules out most of a block's cells, and usually all but one.
-  void search(const Run& run, size_t block, size_t row) {
-    const Run::Columns columns = run.columns(block);
-    Marks marks = columns.index[1].equal_to(table_.index[1][row]);
-    for (int mode = 0; mode < table_.modes && !marks.empty(); mode += mode == 0 ? 2 : 1) {
-      const Column& column = columns.index[mode];
-      const Index wanted = table_.index[mode][row];
-      if (column.coding.width == 0) {
-        if (column.coding.base != wanted) return;
-      } else if (marks.is_single()) {
-        if (column.number(marks.lowest()) != wanted) return;
-      } else {
-        marks &= column.equal_to(wanted);
+  // The second mode rules out most of a block's cells, and usually all but one. A step in one block
+  // waits for the last, so the processor is given those of several blocks to overlap.
+  void search_group(const Run& run, size_t first, size_t count) {
+    const size_t size = std::min(kGroup, count - first);
+    const uint32_t* const rows = &likely_[first];
+    for (size_t i = 0; i < size; ++i) {
+      if (first + kGroup + i < count) run.prefetch(blocks_[first + kGroup + i]);
+      run.find_columns(blocks_[first + i], columns_[i]);
+      marks_[i] = columns_[i].index[1].equal_to(table_.index[1][rows[i]]);
+    }
+    for (int mode = 0; mode < table_.modes; mode += mode == 0 ? 2 : 1) {
+      for (size_t i = 0; i < size; ++i) {
+        narrow(marks_[i], columns_[i].index[mode], table_.index[mode][rows[i]]);
       }
     }
-    if (marks.empty()) return;
-    table_.before[row] = columns.after.count(marks.lowest());
-    found_[row] = 1;
+    for (size_t i = 0; i < size; ++i) {
+      if (marks_[i].empty()) continue;
+      table_.before[rows[i]] = columns_[i].after.count(marks_[i].lowest());
+      found_[rows[i]] = 1;
+    }
+  }
+
+  static void narrow(Marks& marks, const Column& column, Index wanted) {
+    if (column.coding.width == 0) {
+      marks.keep_if(column.coding.base == wanted);
+    } else if (marks.is_single()) {
+      marks.keep_if(column.number(marks.lowest()) == wanted);
+    } else if (!marks.empty()) {
+      marks &= column.equal_to(wanted);
+    }
   }
 
   Table& table_;
@@ -114,6 +125,8 @@ class Lookup {
   Buffer<uint8_t> found_;
   Buffer<uint32_t> likely_;
   Buffer<uint32_t> blocks_;  // Of each likely row.
+  std::array<Run::Columns, kGroup> columns_;
+  std::array<Marks, kGroup> marks_;
 };
 
 void look_up(std::span<const RunPointer> runs, Table& table) {

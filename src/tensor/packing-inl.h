@@ -82,8 +82,15 @@ HWY_INLINE void pack_bits(const Numbers& numbers, size_t size, size_t width, uin
   for (uint64_t& two : twos) two = (two & 0xffffffff) | two >> 32 << width;
   if (width > 16) return pack_words({twos.data(), (size + 1) / 2}, 2 * width, packed);
   std::array<uint64_t, kBlockCells / 4> fours;
-  for (size_t i = 0; i < fours.size(); ++i) fours[i] = twos[2 * i] | twos[2 * i + 1] << 2 * width;
+  const hn::CappedTag<uint64_t, 8> d;
+  for (size_t i = 0; i < fours.size(); i += hn::Lanes(d)) {
+    auto even = hn::Zero(d);
+    auto odd = hn::Zero(d);
+    hn::LoadInterleaved2(d, &twos[2 * i], even, odd);
+    hn::StoreU(even | hn::ShiftLeftSame(odd, static_cast<int>(2 * width)), d, &fours[i]);
+  }
   // Eight numbers fill whole bytes.
+#pragma clang loop vectorize(disable)
   for (size_t i = 0; i < size; i += 8, packed += width) {
     const uint64_t later = fours[i / 4 + 1];
     const std::array eight{fours[i / 4] | later << 1 << (4 * width - 1), later >> (64 - 4 * width)};

@@ -1,5 +1,6 @@
 #include "tensor/renumbering.h"
 
+#include "tensor/block_kernels.h"
 #include "tensor/merge.h"
 #include "tensor/run_builder.h"
 #include "tensor/stretch.h"
@@ -97,6 +98,12 @@ void Renumbering::list_marks() {
   }
 }
 
+void Renumbering::apply(std::span<Index> indexes) const {
+  if (named_.empty() || named_.back() + 1 == named_.size()) return;
+  if (!marks_.empty()) return rank_among_marks(marks_.data(), earlier_.data(), indexes);
+  for (Index& index : indexes) index = (*this)(index);
+}
+
 std::vector<Key> Renumbering::keys(const Labels& old_keys) const {
   std::vector<Key> kept(named_.size());
   for (size_t i = 0; i < kept.size(); ++i) {
@@ -110,9 +117,7 @@ std::vector<Key> Renumbering::keys(const Labels& old_keys) const {
 RunPointer renumber(const Run& run, Run::Kind kind, std::span<const Renumbering> modes) {
   RunBuilder builder(kind, run.size());
   run.for_each_table([&](Table& table) {
-    for (size_t mode = 0; mode < modes.size(); ++mode) {
-      for (Index& index : table.index[mode]) index = modes[mode](index);
-    }
+    for (size_t mode = 0; mode < modes.size(); ++mode) modes[mode].apply(table.index[mode]);
     builder.add(table);
   });
   return builder.finish();

@@ -29,6 +29,9 @@ class Renumbering {
     return earlier_[old / 64] + std::popcount(marks_[old / 64] & ((uint64_t{1} << old % 64) - 1));
   }
 
+  // The same for many, in place.
+  void apply(std::span<Index> indexes) const;
+
  private:
   void list(std::span<const RunPointer> runs, int mode);
   void mark(std::span<const uint8_t> seen);

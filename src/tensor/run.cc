@@ -17,21 +17,21 @@ bool is_tabulated(const Column& counts) {
 
 }  // namespace
 
-Run::Columns Run::columns(size_t block) const {
+void Run::find_columns(size_t block, Columns& found) const {
   const Start start = starts_[block];
   const size_t size = block_size(block);
-  const uint8_t* packed =
-      &packed_[start.offset] + (kind_.modes + 1 + start.has_before) * sizeof(Coding);
-  const auto next = [&](int number) {
-    const Column column{coding(block, number), packed, size};
+  const int modes = kind_.modes;
+  const uint8_t* codings = &packed_[start.offset];
+  const uint8_t* packed = codings + (modes + 1 + start.has_before) * sizeof(Coding);
+  const auto next = [&] {
+    Column column{.packed = packed, .size = size};
+    std::memcpy(&column.coding, std::exchange(codings, codings + sizeof(Coding)), sizeof(Coding));
     packed += column.coding.bytes(size);
     return column;
   };
-  Columns found;
-  for (int mode = 0; mode < kind_.modes; ++mode) found.index[mode] = next(mode);
-  found.after = next(kind_.modes);
-  found.before = start.has_before ? next(kind_.modes + 1) : Column{{}, packed, size};
-  return found;
+  for (int mode = 0; mode < modes; ++mode) found.index[mode] = next();
+  found.after = next();
+  found.before = start.has_before ? next() : Column{{}, packed, size};
 }
 
 Tuple Run::first_cell(size_t block) const {

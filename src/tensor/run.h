@@ -136,7 +136,12 @@ class Run {
     return found;
   }
 
-  Columns columns(size_t block) const;
+  void find_columns(size_t block, Columns& found) const;
+  Columns columns(size_t block) const {
+    Columns found;
+    find_columns(block, found);
+    return found;
+  }
 
   // The same among the blocks from `first` to before `end`.
   size_t block_of(const Tuple& cell, size_t first, size_t end) const;

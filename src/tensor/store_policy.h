@@ -21,12 +21,12 @@ struct StorePolicy {
 
   // Young runs are merged into the base when they have this share of its pieces. Tiles fill at the
   // same rate, so each scales the first by a factor of its own, or all would merge at once.
-  double busy_young_share = 0.5;
+  double busy_young_share = 1;
   double quiet_young_share = 1.0 / 8;
   double stagger = 0.3;
 
   // A young run is merged with the later ones when they are this many times its size.
-  double tier_ratio = 5;
+  double tier_ratio = 7;
 
   // A run, and a merge into a base, cost about as much as this many pieces, however small they are.
   size_t least_run_pieces = 64;

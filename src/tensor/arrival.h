@@ -1,0 +1,51 @@
+#pragma once
+
+#include "tensor/cells.h"
+#include "tensor/tile.h"
+
+namespace tidecp::tensor {
+
+// Cells from another store on their way into one tile. Their indexes mean other keys there, so they
+// are numbered, sorted and packed again. Call the methods in their order.
+class Arrival {
+ public:
+  // The cells of `cells` that lie in `keep` and `times`, as an arrival for each tile that gets any.
+  // Their runs share no cell. Throws kInvalid if one of those cells lies in no tile.
+  static std::vector<Arrival> divide(const Cells& cells, Stamp stamp, Range keep, Times times,
+                                     std::span<const Tile> tiles);
+
+  size_t tile() const { return tile_; }
+
+  // Different modes may take these two steps at the same time.
+  void find_keys(int mode, const Dictionary& dictionary);
+  void add_keys(int mode, Dictionary& dictionary);
+
+  // Slabs that have only a base. `times` are the store's labels in the last mode. Throws kCorrupt
+  // unless every old count is zero.
+  std::vector<Slab> take_slabs(const Labels& times);
+
+ private:
+  // What is known about the labels of one mode that the cells name.
+  struct Mode {
+    std::vector<Index> named;
+    std::vector<Index> indexes;  // In the store, of each that is named.
+    Buffer<uint64_t> terms;      // By the arrival's own index, as in digest_term().
+  };
+
+  struct Bin {
+    int64_t pieces = 0;
+    uint64_t digest = 0;
+  };
+
+  Arrival(size_t tile, Stamp stamp, Cells cells, bool names_all);
+
+  // Adds the table's cells to the bins, which go by the arrival's own index.
+  void tally(const Table& table, std::span<Bin> bins) const;
+
+  size_t tile_;
+  Stamp stamp_;
+  Cells cells_;
+  std::array<Mode, kMaxModes> modes_;
+};
+
+}  // namespace tidecp::tensor
