@@ -70,7 +70,8 @@ std::vector<Arrival> Arrival::divide(const Cells& cells, Stamp stamp, Range keep
   const std::optional<size_t> sole = sole_range(cells.labels(0), ranges);
   std::map<size_t, Runs> by_range;
   for (const RunPointer& run : runs) {
-    for (auto& [i, dealt] : sole ? std::map{std::pair(*sole, run)} : deal(run, ranges, cells.labels())) {
+    for (auto& [i, dealt] :
+         sole ? std::map{std::pair(*sole, run)} : deal(run, ranges, cells.labels())) {
       by_range[i].push_back(dealt);
     }
   }
@@ -101,7 +102,8 @@ void Arrival::find_keys(int mode, const Dictionary& dictionary) {
 
 void Arrival::add_keys(int mode, Dictionary& dictionary) {
   Mode& known = modes_[mode];
-  dictionary.add_absent([&](size_t i) { return cells_.labels(mode)[known.named[i]]; }, known.indexes);
+  dictionary.add_absent([&](size_t i) { return cells_.labels(mode)[known.named[i]]; },
+                        known.indexes);
 }
 
 void Arrival::tally(const Table& table, std::span<Bin> bins) const {
@@ -116,7 +118,8 @@ void Arrival::tally(const Table& table, std::span<Bin> bins) const {
     while (end < table.size() && times[end] == times[first]) ++end;
     Bin& bin = bins[times[first]];
     bin.pieces += static_cast<int64_t>(end - first);
-    bin.digest += digest_changes(slice(names, first, end - first), &table.before[first], &table.after[first]);
+    bin.digest +=
+        digest_changes(slice(names, first, end - first), &table.before[first], &table.after[first]);
   }
 }
 
@@ -126,7 +129,8 @@ std::vector<Slab> Arrival::take_slabs(const Labels& times) {
   for (int mode = 0; mode < kind.modes; ++mode) {
     const Mode& known = modes_[mode];
     in_store[mode].resize(cells_.labels(mode).size());
-    for (size_t i = 0; i < known.named.size(); ++i) in_store[mode][known.named[i]] = known.indexes[i];
+    for (size_t i = 0; i < known.named.size(); ++i)
+      in_store[mode][known.named[i]] = known.indexes[i];
   }
   const Labels own_times = cells_.labels().back();
   std::vector<Bin> bins(own_times.size());
@@ -160,7 +164,8 @@ std::vector<Slab> Arrival::take_slabs(const Labels& times) {
   for (size_t i = 0; i < groups.size(); ++i) slabs.emplace_back(groups[i]).add(bases[i]);
   for (size_t i = 0; i < bins.size(); ++i) {
     if (bins[i].pieces == 0) continue;
-    slabs[std::ranges::lower_bound(groups, own_times[i], {}, &Times::last) - groups.begin()].digest += bins[i].digest;
+    slabs[std::ranges::lower_bound(groups, own_times[i], {}, &Times::last) - groups.begin()]
+        .digest += bins[i].digest;
   }
   return slabs;
 }

@@ -33,8 +33,12 @@ struct Marks {
   bool empty() const { return (words[0] | words[1]) == 0; }
   size_t count() const { return std::popcount(words[0]) + std::popcount(words[1]); }
 
-  bool is_single() const { return std::has_single_bit(words[0] | words[1]) && words[0] != words[1]; }
-  size_t lowest() const { return std::countr_zero(words[0] != 0 ? words[0] : words[1]) + (words[0] != 0 ? 0 : 64); }
+  bool is_single() const {
+    return std::has_single_bit(words[0] | words[1]) && words[0] != words[1];
+  }
+  size_t lowest() const {
+    return std::countr_zero(words[0] != 0 ? words[0] : words[1]) + (words[0] != 0 ? 0 : 64);
+  }
   void keep_if(bool keep) { words = {words[0] * keep, words[1] * keep}; }
 
   // By words: one wide load would wait for the two stores that made them.

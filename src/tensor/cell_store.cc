@@ -14,10 +14,17 @@ std::span<const Range> overlapping(std::span<const Range> ranges, Range range) {
           std::ranges::upper_bound(ranges, range.last, {}, &Range::first)};
 }
 
-SlabPointer renumbered(const Slab& slab, std::span<const Renumbering> modes) {
+// To rewrite every cell at once would hold up a round, and take twice the memory while snapshots
+// last. So sealed runs, which are most, are left for compaction to rewrite one by one.
+SlabPointer renumbered(const Slab& slab,
+                       const std::shared_ptr<const std::vector<Renumbering>>& modes) {
   auto copy = std::make_shared<Slab>(slab);
   copy->truncate(0);
-  for (const RunPointer& run : slab.runs()) copy->add(renumber(*run, run->kind(), modes));
+  for (const RunPointer& run : slab.runs()) {
+    const bool can_wait = !run->kind().has_filter() && !run->is_renumbered();
+    copy->add(can_wait ? std::make_shared<const Run>(run, modes)
+                       : renumber(*run, run->kind(), *modes));
+  }
   return copy;
 }
 
@@ -140,14 +147,15 @@ void CellStore::shed_dead_labels(size_t pieces_before) {
   most_pieces = std::max(most_pieces, pieces_before);
   if (known < 2 * live && 2 * pieces > most_pieces) return;
 
-  const std::vector<Renumbering> renumberings = Renumbering::of(cells().runs(), old);
+  const auto renumberings =
+      std::make_shared<const std::vector<Renumbering>>(Renumbering::of(cells().runs(), old));
   live = 0;
   most_pieces = pieces;
-  for (const Renumbering& mode : renumberings) live += mode.named().size();
+  for (const Renumbering& mode : *renumberings) live += mode.named().size();
   if (3 * live > 2 * known) return;
   parallel_for(modes(), [&](size_t mode, int /*slot*/) {
     dictionaries_[mode] = std::make_shared<Dictionary>();
-    dictionaries_[mode]->add(renumberings[mode].keys(old[mode]));
+    dictionaries_[mode]->add((*renumberings)[mode].keys(old[mode]));
   });
   parallel_for(tiles_.size(), [&](size_t i, int /*slot*/) {
     for (SlabPointer& slab : tiles_[i].slabs) slab = renumbered(*slab, renumberings);

@@ -94,7 +94,9 @@ void CellStore::adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts
       if (layer.cells.modes() != modes() || layer.cells.values() != values_) {
         throw Error(Code::kCorrupt, "an encoded tile is of another kind of tensor");
       }
-      std::ranges::move(Arrival::divide(layer.cells, layer.stamp, parts[i].keep, parts[i].times, tiles), std::back_inserter(divided[i]));
+      std::ranges::move(
+          Arrival::divide(layer.cells, layer.stamp, parts[i].keep, parts[i].times, tiles),
+          std::back_inserter(divided[i]));
     }
   });
   std::vector<Arrival> arrivals;
@@ -107,11 +109,13 @@ void CellStore::adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts
     arrivals[item / modes()].find_keys(mode, *dictionaries_[mode]);
   });
   parallel_for_locking(modes(), [&](size_t mode, int /*slot*/) {
-    for (Arrival& arrival : arrivals) arrival.add_keys(static_cast<int>(mode), *dictionaries_[mode]);
+    for (Arrival& arrival : arrivals)
+      arrival.add_keys(static_cast<int>(mode), *dictionaries_[mode]);
   });
   const std::vector<Labels> labels = this->labels();
   std::vector<std::vector<Slab>> slabs(arrivals.size());
-  parallel_for(arrivals.size(), [&](size_t i, int /*slot*/) { slabs[i] = arrivals[i].take_slabs(labels.back()); });
+  parallel_for(arrivals.size(),
+               [&](size_t i, int /*slot*/) { slabs[i] = arrivals[i].take_slabs(labels.back()); });
 
   std::vector<Tile*> changed(tiles.size());
   parallel_for(tiles.size(), [&](size_t tile, int /*slot*/) {

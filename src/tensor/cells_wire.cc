@@ -78,7 +78,8 @@ void check_block(const Table& table, std::span<const Labels> labels, std::option
     }
   }
   rises[0] = !last || precedes(*last, table.cell(0));
-  if (std::reduce(rises.begin(), rises.end()) != size) throw Error(Code::kCorrupt, "cells are unsorted");
+  if (std::reduce(rises.begin(), rises.end()) != size)
+    throw Error(Code::kCorrupt, "cells are unsorted");
   last = table.cell(table.size() - 1);
 }
 

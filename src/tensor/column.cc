@@ -173,7 +173,8 @@ uint32_t number_at(const Column& column, size_t i) {
   if (coding.patches == 0) return low;
   const auto [first, second] = column.patched().words;
   const uint64_t word = i < 64 ? first : second;
-  const size_t earlier = std::popcount(word & ~(~uint64_t{0} << i % 64)) + i / 64 * std::popcount(first);
+  const size_t earlier =
+      std::popcount(word & ~(~uint64_t{0} << i % 64)) + i / 64 * std::popcount(first);
   const uint32_t high = unpack_one(column.patches(), {0, coding.high}, earlier);
   return low + ((word >> i % 64 & 1) * high << coding.low);
 }

@@ -55,7 +55,8 @@ TEST(Column, KeepsItsNumbersInEveryStyleAndInstructionSet) {
       const Bytes bytes = writer.take();
       wire::Reader reader(bytes);
       std::array<uint8_t, kMostColumnBytes> room{};
-      ASSERT_NO_FATAL_FAILURE(expect_holds(read_column(reader, numbers.size(), room.data()), numbers));
+      ASSERT_NO_FATAL_FAILURE(
+          expect_holds(read_column(reader, numbers.size(), room.data()), numbers));
       EXPECT_TRUE(reader.rest().empty());
     }
   }

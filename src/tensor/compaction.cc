@@ -42,8 +42,10 @@ std::optional<Merge> due_in(Tile& tile, size_t number) {
   }
   const double share = young / (count_pieces(slab.base()) + policy.least_base_pieces);
   if (tile.rounds - slab.busy_at > policy.quiet_rounds) {
-    const bool is_open = std::ranges::any_of(slab.base(), &Run::Kind::has_filter, &Run::kind);
-    const double need = std::max<double>(is_open, share / policy.quiet_young_share);
+    const bool is_unsealed = std::ranges::any_of(slab.base(), [](const RunPointer& run) {
+      return run->kind().has_filter() || run->is_renumbered();
+    });
+    const double need = std::max<double>(is_unsealed, share / policy.quiet_young_share);
     return need >= 1 ? Merge{&tile, number, 0, Role::kSealed, std::min(need, 1 + share)} : tier;
   }
   const double draw = static_cast<double>(mix(tile.range.first + 1) >> 11) * 0x1p-52 - 1;

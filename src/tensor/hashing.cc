@@ -38,15 +38,18 @@ void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashe
   }
 }
 
-size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first, uint32_t* listed) {
+size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first,
+                    uint32_t* listed) {
   namespace hn = hwy::HWY_NAMESPACE;
   const hn::CappedTag<uint64_t, 8> d;
   size_t count = 0;
   size_t i = 0;
   for (; i + hn::Lanes(d) <= words.size(); i += hn::Lanes(d)) {
-    const auto covered = hn::Eq(hn::AndNot(hn::LoadU(d, &words[i]), hn::LoadU(d, bits + i)), hn::Zero(d));
+    const auto covered =
+        hn::Eq(hn::AndNot(hn::LoadU(d, &words[i]), hn::LoadU(d, bits + i)), hn::Zero(d));
     const hn::Rebind<uint32_t, decltype(d)> half;
-    hn::StoreU(hn::TruncateTo(half, hn::Compress(hn::Iota(d, first + i), covered)), half, listed + count);
+    hn::StoreU(hn::TruncateTo(half, hn::Compress(hn::Iota(d, first + i), covered)), half,
+               listed + count);
     count += hn::CountTrue(d, covered);
   }
   for (; i < words.size(); ++i) {
@@ -89,7 +92,8 @@ void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashe
   HWY_DYNAMIC_DISPATCH(hash_cells)(columns, hashes, bits);
 }
 
-size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first, uint32_t* listed) {
+size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first,
+                    uint32_t* listed) {
   return HWY_DYNAMIC_DISPATCH(list_covered)(words, bits, first, listed);
 }
 

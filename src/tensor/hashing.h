@@ -19,7 +19,8 @@ void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashe
 
 // Lists `first` + i for each word that has all of bits[i], and returns how many it listed. It may
 // overwrite 16 more items.
-size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first, uint32_t* listed);
+size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first,
+                    uint32_t* listed);
 
 // What cells add to a digest when their counts change. `names` are as in cell_digest().
 uint64_t digest_changes(std::span<const uint64_t> names, const double* before, const double* after);

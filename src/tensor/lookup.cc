@@ -67,7 +67,8 @@ class Lookup {
     for (; first < end; first += words.size()) {
       const size_t size = std::min(words.size(), end - first);
       const uint32_t* const hashes = &hashes_[first];
-      for (size_t i = 0; i < size; ++i) words[i] = filter[Run::filter_word(hashes[i], filter.size())];
+      for (size_t i = 0; i < size; ++i)
+        words[i] = filter[Run::filter_word(hashes[i], filter.size())];
       count += list_covered({words.data(), size}, &bits_[first], first, &likely_[count]);
     }
     return count;
@@ -95,11 +96,12 @@ class Lookup {
     for (size_t i = 0; i < size; ++i) {
       if (first + kGroup + i < count) run.prefetch(blocks_[first + kGroup + i]);
       run.find_columns(blocks_[first + i], columns_[i]);
-      marks_[i] = columns_[i].index[1].equal_to(table_.index[1][rows[i]]);
+      marks_[i] = columns_[i].index[1].equal_to(run.number_of(1, table_.index[1][rows[i]]));
     }
     for (int mode = 0; mode < table_.modes; mode += mode == 0 ? 2 : 1) {
       for (size_t i = 0; i < size; ++i) {
-        narrow(marks_[i], columns_[i].index[mode], table_.index[mode][rows[i]]);
+        narrow(marks_[i], columns_[i].index[mode],
+               run.number_of(mode, table_.index[mode][rows[i]]));
       }
     }
     for (size_t i = 0; i < size; ++i) {

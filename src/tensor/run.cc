@@ -4,6 +4,7 @@
 
 #include "tensor/block_kernels.h"
 #include "tensor/loops.h"
+#include "tensor/renumbering.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -16,6 +17,44 @@ bool is_tabulated(const Column& counts) {
 }
 
 }  // namespace
+
+Run::Run(RunPointer original, std::shared_ptr<const std::vector<Renumbering>> modes)
+    : kind_(original->kind_),
+      size_(original->size_),
+      nonzeros_(original->nonzeros_),
+      energy_(original->energy_),
+      memory_(std::in_place, original->starts_.size_bytes()),
+      starts_(reinterpret_cast<Start*>(memory_->data()), original->blocks()),
+      packed_(original->packed_),
+      original_(std::move(original)),
+      renumberings_(std::move(modes)) {
+  check(!kind_.has_filter() && !original_->is_renumbered(), "the run can share its blocks");
+  const std::vector<Renumbering>& renumber = *renumberings_;
+  for (int mode = 0; mode < kind_.modes; ++mode) {
+    first_cell_[mode] = renumber[mode](original_->first_cell_[mode]);
+    last_cell_[mode] = renumber[mode](original_->last_cell_[mode]);
+  }
+  std::ranges::transform(original_->starts_, starts_.begin(), [&](Start start) {
+    start.head = head({renumber[0](start.head >> 32), renumber[1](start.head)});
+    return start;
+  });
+}
+
+void Run::unpack_indexes(const Columns& columns, int mode, Index* out) const {
+  columns.index[mode].numbers(out);
+  if (original_) (*renumberings_)[mode].apply({out, columns.after.size});
+}
+
+Index Run::index_at(const Columns& columns, int mode, size_t i) const {
+  const uint32_t number = columns.index[mode].number(i);
+  return original_ ? (*renumberings_)[mode](number) : number;
+}
+
+// No cell has the number that it gives for a label that is newer than the renumbering.
+Index Run::old_index(int mode, Index index) const {
+  const std::vector<Index>& named = (*renumberings_)[mode].named();
+  return index < named.size() ? named[index] : ~Index{0};
+}
 
 void Run::find_columns(size_t block, Columns& found) const {
   const Start start = starts_[block];
@@ -38,7 +77,7 @@ Tuple Run::first_cell(size_t block) const {
   const Columns column = columns(block);
   const uint64_t head = starts_[block].head;
   Tuple cell{static_cast<Index>(head >> 32), static_cast<Index>(head)};
-  for (int mode = 2; mode < kind_.modes; ++mode) cell[mode] = column.index[mode].number(0);
+  for (int mode = 2; mode < kind_.modes; ++mode) cell[mode] = index_at(column, mode, 0);
   return cell;
 }
 
@@ -63,13 +102,16 @@ const std::map<Index, int64_t>& Run::nonzeros_by_time() const {
 void Run::decode_indexes(size_t block, Block& out) const {
   const Columns column = columns(block);
   out.size = block_size(block);
-  for (int mode = 0; mode < kind_.modes; ++mode) column.index[mode].numbers(out.index[mode].data());
+  for (int mode = 0; mode < kind_.modes; ++mode)
+    unpack_indexes(column, mode, out.index[mode].data());
 }
 
 void Run::decode(size_t block, Block& out) const {
-  const auto [index, after, before] = columns(block);
+  const Columns column = columns(block);
+  const auto& [index, after, before] = column;
   const size_t size = out.size = block_size(block);
-  for (int mode = 0; mode < kind_.modes; ++mode) index[mode].numbers(out.index[mode].data());
+  for (int mode = 0; mode < kind_.modes; ++mode)
+    unpack_indexes(column, mode, out.index[mode].data());
   if (!is_tabulated(before) || !is_tabulated(after)) {
     std::array<double, kBlockCells> befores;
     std::array<double, kBlockCells> afters;
@@ -112,7 +154,7 @@ void Run::decode(size_t block, const Marks& marks, Block& out) const {
 
 void Run::decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const {
   if (mode >= kind_.modes) return out.fill(0);
-  columns(block).index[mode].numbers(out.data());
+  unpack_indexes(columns(block), mode, out.data());
 }
 
 std::span<Piece> Run::decode(size_t block, Pieces& out) const {
@@ -122,7 +164,7 @@ std::span<Piece> Run::decode(size_t block, Pieces& out) const {
   std::array<double, kBlockCells> before;
   std::array<double, kBlockCells> after;
   for (int mode = 0; mode < kMaxModes; ++mode) {
-    mode < kind_.modes ? column.index[mode].numbers(index[mode].data()) : index[mode].fill(0);
+    mode < kind_.modes ? unpack_indexes(column, mode, index[mode].data()) : index[mode].fill(0);
   }
   column.before.counts(before.data());
   column.after.counts(after.data());
@@ -154,7 +196,7 @@ void Run::append_blocks(size_t first, size_t end, Table& table) const {
     read_ahead(block);
     const Columns column = columns(block);
     for (int mode = 0; mode < kind_.modes; ++mode) {
-      column.index[mode].numbers(&table.index[mode][row]);
+      unpack_indexes(column, mode, &table.index[mode][row]);
     }
     column.before.counts(&table.before[row]);
     column.after.counts(&table.after[row]);
@@ -175,7 +217,7 @@ Piece Run::at(size_t i) const {
   const Columns column = columns(i / kBlockCells);
   i %= kBlockCells;
   Piece piece{{}, column.before.count(i), column.after.count(i)};
-  for (int mode = 0; mode < kind_.modes; ++mode) piece.cell[mode] = column.index[mode].number(i);
+  for (int mode = 0; mode < kind_.modes; ++mode) piece.cell[mode] = index_at(column, mode, i);
   return piece;
 }
 

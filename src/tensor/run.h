@@ -15,6 +15,8 @@
 
 namespace tidecp::tensor {
 
+class Renumbering;
+
 // Pieces of distinct cells, sorted by cell, in blocks of packed columns. Immutable, so any thread
 // may read it. A RunBuilder makes it.
 class Run {
@@ -43,6 +45,11 @@ class Run {
 
   explicit Run(Kind kind) : kind_(kind) {}
 
+  // The pieces of a run that has no filter, with each mode's indexes renumbered. It shares the
+  // original's blocks and renumbers them whenever they are decoded, which is slower.
+  Run(std::shared_ptr<const Run> original, std::shared_ptr<const std::vector<Renumbering>> modes);
+  bool is_renumbered() const { return original_ != nullptr; }
+
   Kind kind() const { return kind_; }
   size_t size() const { return size_; }
   size_t blocks() const { return starts_.size(); }
@@ -51,7 +58,9 @@ class Run {
   }
   int64_t nonzeros() const { return nonzeros_; }
   double energy() const { return energy_; }
-  size_t bytes() const { return sizeof *this + memory_->size(); }
+  size_t bytes() const {
+    return sizeof *this + memory_->size() + (original_ ? original_->bytes() : 0);
+  }
 
   const Tuple& first_cell() const { return first_cell_; }
   const Tuple& last_cell() const { return last_cell_; }
@@ -66,7 +75,7 @@ class Run {
   // Whether a block may have an index in `mode` from `first` to before `end`.
   bool may_name(size_t block, int mode, size_t first, size_t end) const {
     const Coding found = coding(block, mode);
-    return found.base < end && found.most() >= first;
+    return is_renumbered() || (found.base < end && found.most() >= first);
   }
 
   // Whether it may have a cell from `from` to before `end`.
@@ -143,7 +152,15 @@ class Run {
     return found;
   }
 
-  // The same among the blocks from `first` to before `end`.
+  // Between an index and the number that the blocks hold for it.
+  void unpack_indexes(const Columns& columns, int mode, Index* out) const;
+  Index index_at(const Columns& columns, int mode, size_t i) const;
+  uint32_t number_of(int mode, Index index) const {
+    return original_ ? old_index(mode, index) : index;
+  }
+  Index old_index(int mode, Index index) const;
+
+  // The same as block_of() among the blocks from `first` to before `end`.
   size_t block_of(const Tuple& cell, size_t first, size_t end) const;
 
   // A Bloom filter in which a cell's bits share one word. See hash_cells().
@@ -159,6 +176,8 @@ class Run {
   std::span<uint64_t> filter_;
   std::span<Start> starts_;
   std::span<uint8_t> packed_;
+  std::shared_ptr<const Run> original_;
+  std::shared_ptr<const std::vector<Renumbering>> renumberings_;
 
   mutable std::once_flag tallied_;
   mutable std::map<Index, int64_t> nonzeros_by_time_;

@@ -74,9 +74,13 @@ Coding RunBuilder::encode_counts(std::span<const double> counts, int sign, uint8
           : encode_doubles(counts, packed);
   const bool is_tabulated = coding.style != Style::kDoubles && coding.most() < ValueTable::kSize;
   const double* const squares = value.squares();
-  run_->energy_ += sign * (is_tabulated ? sum_of(numbers, [&](uint32_t count) { return squares[count]; })
-                                        : sum_of(counts, [&](double count) { return std::pow(value(count), 2); }));
-  const size_t zeros = coding.base > 0 ? 0 : is_tabulated ? std::ranges::count(numbers, 0U) : std::ranges::count(counts, 0.0);
+  run_->energy_ +=
+      sign * (is_tabulated
+                  ? sum_of(numbers, [&](uint32_t count) { return squares[count]; })
+                  : sum_of(counts, [&](double count) { return std::pow(value(count), 2); }));
+  const size_t zeros = coding.base > 0 ? 0
+                       : is_tabulated  ? std::ranges::count(numbers, 0U)
+                                       : std::ranges::count(counts, 0.0);
   run_->nonzeros_ += sign * static_cast<int64_t>(counts.size() - zeros);
   return coding;
 }
@@ -91,7 +95,8 @@ void RunBuilder::add_block(const Rows& rows) {
   std::array<uint64_t, kBlockCells> bits;
   const std::span words = slice(hashes, 0, filter_.empty() ? 0 : size);
   if (!words.empty()) hash_cells(slice(rows.index, 0, modes), words, bits.data());
-  for (uint32_t& word : words) __builtin_prefetch(&filter_[word = Run::filter_word(word, filter_.size())]);
+  for (uint32_t& word : words)
+    __builtin_prefetch(&filter_[word = Run::filter_word(word, filter_.size())]);
 
   static constexpr std::array<double, kBlockCells> kZeros{};
   const bool has_before = std::memcmp(rows.before, kZeros.data(), size * sizeof(double)) != 0;

@@ -114,6 +114,33 @@ TEST(Slab, SmallBinsShareSlabsWhichAreDividedAsTheyGrow) {
   }
 }
 
+TEST(Slab, ShedsDeadLabelsAtOnceAndRewritesSealedBinsLater) {
+  Stream stream;
+  CellStore& store = stream.store;
+  Entries flood;
+  for (uint64_t i = 0; i < 200'000; ++i) flood.append({{1, i}, {2, i}, {3, i % 999}, {0, 0}}, 1);
+  store.apply(flood);
+  for (uint64_t time = 1; time < 4; ++time) stream.fill(time);
+  store.drop_before({0, 1});
+  std::erase_if(stream.counts, [](const auto& cell) { return cell.first[3].low < 1; });
+  for (int mode = 0; mode < 4; ++mode) {
+    EXPECT_EQ(store.labels()[mode].size(), store.cells().named(mode).size());
+  }
+  ASSERT_TRUE(base_of(store, 1).at(0)->is_renumbered());
+
+  Entries late = random_entries(stream.random, 4, 2000, 5000);
+  std::ranges::fill(late.keys[3], Key{0, 2});
+  add_counts(stream.counts, late);
+  store.apply(late);
+  expect_same(store, stream.counts);
+  CellStore split = store;
+  split.recut(kHalves);
+  expect_same(split, stream.counts);
+  store.compact(1'000'000);
+  EXPECT_FALSE(base_of(store, 1).at(0)->is_renumbered());
+  expect_same(store, stream.counts);
+}
+
 TEST(Slab, AStrayRowInTheFutureDoesNotJoinTheBinsBeforeIt) {
   Stream stream;
   stream.round(1, [] { return 1000; });

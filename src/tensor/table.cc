@@ -67,7 +67,9 @@ Distinct::Distinct(std::span<const uint32_t> column) : places(column.size()) {
       counts.push_back(0);
     }
     const size_t first = row;
-    row = std::find_if(column.begin() + row, column.end(), [&](uint32_t other) { return other != value; }) - column.begin();
+    row = std::find_if(column.begin() + row, column.end(),
+                       [&](uint32_t other) { return other != value; }) -
+          column.begin();
     std::fill(places.begin() + first, places.begin() + row, place);
     counts[place] += row - first;
   }
