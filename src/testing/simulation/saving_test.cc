@@ -40,14 +40,30 @@ TEST_P(Saving, EveryNodeCrashesInTheMiddleOfASave) {
 TEST_P(Saving, OneDiskAfterAnotherIsLostAndRepaired) {
   stream();
   ASSERT_GT(state().catalog.checkpoints.size(), 3);
+  int repairs = 0;
   for (const NodeId node : cluster().members()) {
+    const auto old_boot = state().roster.members.at(node).boot;
     cluster().stop(node);
     drive(node).wipe();
     demand_progress(cluster(), clients(), all_but({node}));
     cluster().start(node);
-    ASSERT_TRUE(world().run_until([&] { return state().needs_repair; }, 120s, 200us));
+    // The loss must be noticed, unless ordinary saves replace every object before it can be.
+    const std::vector<fragments::Receipt> before = state().catalog.receipts();
+    const auto is_lost = [&](const fragments::Receipt& receipt) {
+      return receipt.holders.contains(node) &&
+             std::ranges::count(before, receipt.id, &fragments::Receipt::id) > 0;
+    };
+    const auto is_settled = [&] {
+      if (state().needs_repair) return true;
+      const ledger::Member& member = state().roster.members.at(node);
+      return member.audited && member.boot != old_boot &&
+             std::ranges::none_of(state().catalog.receipts(), is_lost);
+    };
+    ASSERT_TRUE(world().run_until(is_settled, 120s, 200us));
+    repairs += state().needs_repair;
     demand_convergence(cluster(), clients());
   }
+  EXPECT_GE(repairs, cluster().members().size() - 1);
 }
 
 TEST_P(Saving, AnIdleClusterComesBackWithTheSameModel) {
