@@ -122,7 +122,7 @@ std::optional<findings::Depth> Conductor::take_survey() {
   return surveys_.take_start({.now = now,
                               .nonzeros = figures.nonzeros,
                               .workers = attempt_.workers->size(),
-                              .idle = now > last_round_at_ + kIdle && state.pending_entries == 0,
+                              .quiet = state.pending_entries == 0 ? now - last_round_at_ : 0s,
                               .loading = refreshes_.is_loading(),
                               .stamp = hash(figures.window_start.value_or(Key()),
                                             state.latest()->batches + state.known_good_changes)});

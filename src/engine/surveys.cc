@@ -63,13 +63,14 @@ std::optional<Depth> SurveySchedule::choose(const Situation& now) const {
     const Last& last = last_[static_cast<size_t>(depth)];
     return last.is_outdated && now.now >= last.at + rest;
   };
-  const Duration rest =
-      std::max<Duration>(kPolicy.least_full_rest,
-                         kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)) /
-      (now.idle ? kPolicy.idle_haste : 1);
+  Duration rest = std::max<Duration>(kPolicy.least_full_rest,
+                                     kPolicy.full_rest_per_cell * (now.nonzeros / now.workers));
+  const bool idle =
+      now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / kPolicy.idle_haste, 1s);
+  if (idle) rest /= kPolicy.idle_haste;
   if (!now.loading && is_due(Depth::kFull, rest)) return Depth::kFull;
   const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
-  const Duration beacon_rest = paid || now.idle ? 0s : rest / kPolicy.beacon_haste;
+  const Duration beacon_rest = paid || idle ? 0s : rest / kPolicy.beacon_haste;
   if (!now.loading && is_due(Depth::kBeacons, std::max(beacon_rest, kPolicy.quick_interval)))
     return Depth::kBeacons;
   return is_due(Depth::kQuick, kPolicy.quick_interval) ? std::optional(Depth::kQuick)

@@ -14,7 +14,7 @@ class SurveySchedule {
     Time now;
     uint64_t nonzeros = 0;
     size_t workers = 1;
-    bool idle = false;     // No entries have come for a while.
+    Duration quiet{};      // For how long no entries have come or waited.
     bool loading = false;  // A backlog needs the processors.
     uint64_t stamp =
         0;  // It changes with the latest version's batches and window, and the known-good hosts.

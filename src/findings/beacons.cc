@@ -118,7 +118,7 @@ std::vector<Finding> find_beacons(Key destination, const TargetCounts& counts,
                                   uint64_t bin_seconds) {
   uint64_t steady = 0;
   for (const auto& [port, flock] : counts.by_port) steady += flock.size;
-  const bool rare = is_rare(counts.strangers, steady);
+  const bool rare = !counts.passed_over && is_rare(counts.strangers, steady);
   std::vector<Finding> found;
   for (auto [port, flock] : counts.by_port) {
     if (!rare) {

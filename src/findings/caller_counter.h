@@ -21,8 +21,8 @@ class CallerCounter {
   // least one worker names it. The most promising come first.
   std::vector<Key> suspects() const;
 
-  // The counts of those of `destinations` that this worker's cells name. It was given no
-  // fibres of those that are `passed_over`.
+  // The counts of those of `destinations` that this worker's cells name. It was not given
+  // all fibres of those that are `passed_over`.
   std::map<Key, TargetCounts> count(std::span<const Key> destinations,
                                     const tensor::LabelSet& passed_over) const;
 

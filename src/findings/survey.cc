@@ -102,9 +102,20 @@ void count_sources(const tensor::CellStore& store, std::span<const Key> sources,
   });
 }
 
+// Most destinations prove popular within the first tiles, and later tiles then pass over them.
+void in_waves(size_t tiles, tensor::LabelSet& popular, const CallerCounter& callers,
+              absl::FunctionRef<void(size_t tile)> count) {
+  for (size_t first = 0, end = 0; first < tiles; first = end) {
+    end = std::min(std::max(2 * first, tiles / 8 + 1), tiles);
+    parallel_for(end - first, [&](size_t i, int /*slot*/) { count(first + i); });
+    callers.mark_popular(popular);
+  }
+}
+
 void count_everything(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
-                      const Crowds& crowds, CallerCounter& callers, std::span<Report> by_tile) {
-  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
+                      const Crowds& crowds, tensor::LabelSet& popular, CallerCounter& callers,
+                      std::span<Report> by_tile) {
+  in_waves(store.tiles().size(), popular, callers, [&](size_t i) {
     const tensor::Tile& tile = store.tiles()[i];
     SourceCounter counter(tile, labels, tile.nonzeros(), crowds);
     std::optional<Index> source;
@@ -115,7 +126,8 @@ void count_everything(const tensor::CellStore& store, std::span<const tensor::La
       if (fibre.src != source) finish();
       source = fibre.src;
       counter.add(fibre);
-      callers.add(i, fibre);
+      if (!popular.contains(fibre.dst) || fibre.cells.size() >= kPolicy.popular_target_bins)
+        callers.add(i, fibre);
       return true;
     });
     finish();
@@ -147,9 +159,9 @@ tensor::RunPointer without(const tensor::Run& run, const tensor::LabelSet& desti
   return builder.finish();
 }
 
-void count_callers(const tensor::CellStore& store, const tensor::LabelSet& popular,
+void count_callers(const tensor::CellStore& store, tensor::LabelSet& popular,
                    CallerCounter& callers) {
-  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
+  in_waves(store.tiles().size(), popular, callers, [&](size_t i) {
     tensor::Runs runs = store.tiles()[i].runs();
     for (tensor::RunPointer& run : runs) run = without(*run, popular);
     std::erase(runs, nullptr);
@@ -170,7 +182,7 @@ Surveyed judge(const Report& report, Scope scope, uint64_t bin_seconds) {
     }
   }
   for (const auto& [destination, counts] : report.targets) {
-    if (counts.passed_over) {
+    if (counts.passed_over && !scope.is_full()) {
       scope.passed_over.push_back(destination);
     } else {
       std::ranges::move(find_beacons(destination, counts, bin_seconds), std::back_inserter(found));
@@ -200,14 +212,13 @@ Surveyed Surveyor::survey(Team& team, Depth depth, const tensor::CellStore& stor
     CallerCounter callers(store, labels, bin_seconds_);
     if (depth == Depth::kFull) {
       tripwire_.crowds().update(destinations_);
-      count_everything(store, labels, tripwire_.crowds(), callers, reports);
+      count_everything(store, labels, tripwire_.crowds(), popular_, callers, reports);
     } else {
       count_callers(store, popular_, callers);
     }
     const std::vector<Key> targets =
         pooled(team, callers.suspects(), 4 * kPolicy.most_current, listed_hosts(book, true));
     reports.back().targets = callers.count(targets, popular_);
-    callers.mark_popular(popular_);
   }
 
   const Report all = sum(team, std::move(reports));

@@ -187,7 +187,7 @@ TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
         1, {});
     const Surveyed surveyed = surveyor.survey(team, Depth::kBeacons, store, changes, book);
     EXPECT_EQ(surveyed.findings.size(), hour >= 6) << hour;
-    EXPECT_EQ(surveyed.scope.passed_over, std::vector<Key>(hour >= 3, kVictim)) << hour;
+    EXPECT_EQ(surveyed.scope.passed_over, std::vector<Key>(hour >= 2, kVictim)) << hour;
   }
 }
 
