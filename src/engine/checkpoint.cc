@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/parallel.h"
 #include "cp/waiting.h"
 #include "engine/checkpoint_format.h"
 #include "engine/checkpoint_plan.h"
@@ -13,19 +12,14 @@ namespace {
 
 using ledger::Checkpoint;
 
-// Reads a few at a time, so that memory stays bounded and every thread has one to decode.
-void read_extracts(const Attempt& attempt, std::span<const Extract> extracts,
-                   absl::FunctionRef<void(std::span<const Extract>, std::span<const Bytes>)> use) {
-  const size_t at_once = std::max(8, 2 * thread_count());
-  for (size_t first = 0; first < extracts.size(); first += at_once) {
-    const auto some = extracts.subspan(first, std::min(at_once, extracts.size() - first));
-    std::vector<fragments::SegmentRef> segments;
-    for (const Extract& extract : some) segments.push_back(extract.segment);
-    use(some, locked(attempt.env(), [&] {
-          attempt.insist_on_current();
-          return attempt.site.log.read(segments);
-        }));
-  }
+// A ReadSegments that borrows the attempt.
+auto reader(const Attempt& attempt) {
+  return [&attempt](std::span<const fragments::SegmentRef> segments) {
+    return locked(attempt.env(), [&] {
+      attempt.insist_on_current();
+      return attempt.site.log.read(segments);
+    });
+  };
 }
 
 // Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
@@ -80,11 +74,10 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
   Env& env = attempt.env();
   ledger::Ledger& ledger = attempt.site.ledger;
   checkpoint.writers = team.members();
-  const std::vector<Segment> segments = lay_out(checkpoint)[team.seat()];
+  ObjectEncoder object(checkpoint, share, team.seat());
   const auto produce = [&](size_t segment) {
     attempt.insist_on_current();
-    return unlocked(
-        env, [&] { return encode_segment(checkpoint, share, team.is_root(), segments[segment]); });
+    return unlocked(env, [&] { return object.take(segment); });
   };
   // Each checkpoint has a later era than the one before. So they share no file, and the freeing of
   // one never voids the next.
@@ -98,8 +91,8 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
       targets.await_wave = [&] { return await_checkpoint_wave(attempt); };
     }
     try {
-      mine =
-          attempt.site.log.write(targets, segments.size(), produce, fragments::Patience::kThorough);
+      mine = attempt.site.log.write(targets, object.segments(), produce,
+                                    fragments::Patience::kThorough);
     } catch (const Error& error) {
       spdlog::warn("could not write a checkpoint: {}", error.what());
     }
@@ -169,8 +162,7 @@ void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkp
         .subspan(i * ranges.size() / copies.size());
   };
   run_together(attempt.env(), copies.size(), [&](size_t i) {
-    read_extracts(attempt, locate_cells(checkpoints, ranges_of_copy(i)),
-                  [&](auto extracts, auto bytes) { adopt_cells(extracts, bytes, copies[i]); });
+    adopt_cells(locate_cells(checkpoints, ranges_of_copy(i)), reader(attempt), copies[i]);
   });
   for (size_t i = 0; i < copies.size(); ++i) store.graft(copies[i], ranges_of_copy(i));
 }
@@ -182,12 +174,7 @@ cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,
   model.summary = decode_summary(
       locked(attempt.env(), [&] { return attempt.site.log.read(checkpoint.receipts[0], 0); }));
   const ledger::Region wanted{.ranges = {ranges.begin(), ranges.end()}};
-  read_extracts(attempt, locate(checkpoint, Segment::Kind::kRows, {&wanted, 1}),
-                [&](auto extracts, auto segments) {
-                  for (size_t i = 0; i < extracts.size(); ++i) {
-                    model.rows = model.rows.with(decode_rows(extracts[i], segments[i]));
-                  }
-                });
+  adopt_rows(locate(checkpoint, Segment::Kind::kRows, {&wanted, 1}), reader(attempt), model.rows);
   return model;
 }
 

@@ -1,7 +1,9 @@
 #include "engine/checkpoint_format.h"
 
 #include "base/bytes.h"
+#include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
+#include "tensor/loops.h"
 
 namespace tidecp::engine {
 namespace {
@@ -24,8 +26,7 @@ T unstamped(BytesView bytes) {
 }
 
 // An overlay's segment has a string for each of its periods, empty if the tile has no change there.
-Bytes encode_cells(const Checkpoint& checkpoint, const tensor::CellStore& store, size_t tile) {
-  if (!checkpoint.overlay) return store.encode(tile, checkpoint.times);
+Bytes encode_overlay(const Checkpoint& checkpoint, const tensor::CellStore& store, size_t tile) {
   Bytes bytes;
   for (const auto& [times, since] : *checkpoint.overlay) {
     const bool changed = store.changed(tile, times, since) > 0;
@@ -56,6 +57,51 @@ std::vector<Range> join_adjacent(std::span<const Range> ranges) {
   return joined;
 }
 
+size_t segments_at_once() { return std::max(8, 2 * thread_count()); }
+
+std::vector<fragments::SegmentRef> segments_of(std::span<const Extract> extracts) {
+  std::vector<fragments::SegmentRef> segments(extracts.size());
+  std::ranges::transform(extracts, segments.begin(), &Extract::segment);
+  return segments;
+}
+
+using KeyLists = std::map<std::pair<fragments::ObjectId, size_t>, tensor::SharedKeys>;
+
+// The lists that the extracts need. It reads those that are not `known`.
+KeyLists read_key_lists(std::span<const Extract> extracts, ReadSegments read, KeyLists known) {
+  KeyLists lists;
+  std::vector<fragments::SegmentRef> unknown;
+  for (const Extract& extract : extracts) {
+    if (!extract.keys) continue;
+    const fragments::Receipt* object = extract.segment.receipt;
+    lists.insert(known.extract({object->id, *extract.keys}));
+    const bool is_listed = !unknown.empty() && unknown.back().receipt == object &&
+                           unknown.back().segment == *extract.keys;
+    if (!is_listed && !lists.contains({object->id, *extract.keys})) {
+      unknown.push_back({object, *extract.keys});
+    }
+  }
+  if (unknown.empty()) return lists;
+  const std::vector<Bytes> bytes = read(unknown);
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    lists.emplace(std::pair(unknown[i].receipt->id, unknown[i].segment),
+                  wire::decode<tensor::SharedKeys>(decompress(bytes[i])));
+  }
+  return lists;
+}
+
+void add_parts(const Extract& extract, BytesView segment, const KeyLists& lists,
+               std::vector<tensor::CellStore::Part>& parts) {
+  const tensor::SharedKeys* keys =
+      extract.keys ? &lists.at({extract.segment.receipt->id, *extract.keys}) : nullptr;
+  for (const auto& [times, cells] : split_cells(*extract.checkpoint, segment)) {
+    for (const Region& region : extract.wanted) {
+      if (!region.times.meets(times)) continue;
+      for (const Range range : region.ranges) parts.push_back({range, cells, region.times, keys});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::vector<Segment>> lay_out(const Checkpoint& checkpoint) {
@@ -64,22 +110,62 @@ std::vector<std::vector<Segment>> lay_out(const Checkpoint& checkpoint) {
   if (writers.empty()) return objects;
   for (const Checkpoint::Tile& tile : checkpoint.tiles) {
     auto& segments = objects.at(std::ranges::lower_bound(writers, tile.writer) - writers.begin());
+    const size_t sharing = checkpoint.tiles_sharing_keys;
+    if (sharing > 0 && (segments.size() - 1) % (sharing + 1) == 0) {
+      segments.push_back({Segment::Kind::kKeys});
+    }
     if (tile.has_cells) segments.push_back({Segment::Kind::kCells, tile.range});
     if (checkpoint.has_model) segments.push_back({Segment::Kind::kRows, tile.range});
   }
   return objects;
 }
 
-Bytes encode_segment(const Checkpoint& checkpoint, const Share& share, bool first_writer,
-                     Segment segment) {
+ObjectEncoder::ObjectEncoder(const Checkpoint& checkpoint, const Share& share, size_t writer)
+    : checkpoint_(checkpoint),
+      share_(share),
+      writer_(writer),
+      layout_(lay_out(checkpoint)[writer]) {}
+
+Bytes ObjectEncoder::take(size_t segment) {
+  if (auto ready = ready_.extract(segment)) return std::move(ready.mapped());
+  if (layout_[segment].kind == Segment::Kind::kKeys) share_keys(segment);
+  size_t end = segment + 1;
+  while (end < std::min(layout_.size(), segment + thread_count()) &&
+         layout_[end].kind != Segment::Kind::kKeys) {
+    ++end;
+  }
+  std::vector<Bytes> made(end - segment);
+  parallel_for(made.size(),
+               [&](size_t i, int /*slot*/) { made[i] = encode(layout_[segment + i]); });
+  ready_.clear();
+  for (size_t i = 1; i < made.size(); ++i) ready_[segment + i] = std::move(made[i]);
+  return std::move(made.front());
+}
+
+void ObjectEncoder::share_keys(size_t segment) {
+  const std::vector<tensor::Tile>& tiles = share_.store.tiles();
+  tensor::Runs runs;
+  for (const Segment cells : tensor::slice(layout_, segment + 1, checkpoint_.tiles_sharing_keys)) {
+    const tensor::Tile& tile = tiles[tensor::tile_at(tiles, cells.range.first)];
+    for (const tensor::SlabPointer& slab : tile.slabs_meeting(checkpoint_.times)) {
+      runs.insert(runs.end(), slab->runs().begin(), slab->runs().end());
+    }
+  }
+  keys_.emplace(runs, share_.store.labels());
+}
+
+Bytes ObjectEncoder::encode(Segment segment) const {
+  if (segment.kind == Segment::Kind::kKeys) return compress(wire::encode(*keys_));
   if (segment.kind == Segment::Kind::kCells) {
-    return encode_cells(checkpoint, share.store,
-                        tensor::tile_at(share.store.tiles(), segment.range.first));
+    const size_t tile = tensor::tile_at(share_.store.tiles(), segment.range.first);
+    return checkpoint_.overlay
+               ? encode_overlay(checkpoint_, share_.store, tile)
+               : share_.store.encode(tile, checkpoint_.times, {}, keys_ ? &*keys_ : nullptr);
   }
   if (segment.kind == Segment::Kind::kRows) {
-    return stamped(share.model.rows.within({&segment.range, 1}));
+    return stamped(share_.model.rows.within({&segment.range, 1}));
   }
-  return checkpoint.has_model && first_writer ? stamped(share.model.summary) : Bytes(1, '\0');
+  return checkpoint_.has_model && writer_ == 0 ? stamped(share_.model.summary) : Bytes(1, '\0');
 }
 
 std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,
@@ -87,9 +173,11 @@ std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,
   std::vector<Extract> extracts;
   const std::vector<std::vector<Segment>> objects = lay_out(checkpoint);
   for (size_t writer = 0; writer < objects.size(); ++writer) {
+    std::optional<size_t> keys;
     for (size_t i = 0; i < objects[writer].size(); ++i) {
+      if (objects[writer][i].kind == Segment::Kind::kKeys) keys = i;
       if (objects[writer][i].kind != kind) continue;
-      Extract extract{&checkpoint, {&checkpoint.receipts[writer], i}};
+      Extract extract{&checkpoint, {&checkpoint.receipts[writer], i}, {}, keys};
       for (const Region& region : wanted) {
         const auto ranges = ledger::intersection({&objects[writer][i].range, 1}, region.ranges);
         if (!ranges.empty()) extract.wanted.push_back({region.times, join_adjacent(ranges)});
@@ -112,22 +200,26 @@ std::vector<Extract> locate_cells(std::span<const ledger::Saved> checkpoints,
   return extracts;
 }
 
-void adopt_cells(std::span<const Extract> extracts, std::span<const Bytes> segments,
-                 tensor::CellStore& store) {
-  std::vector<tensor::CellStore::Part> parts;
-  for (size_t i = 0; i < extracts.size(); ++i) {
-    for (const auto& [times, cells] : split_cells(*extracts[i].checkpoint, segments[i])) {
-      for (const Region& region : extracts[i].wanted) {
-        if (!region.times.meets(times)) continue;
-        for (const Range range : region.ranges) parts.push_back({range, cells, region.times});
-      }
-    }
+void adopt_cells(std::span<const Extract> extracts, ReadSegments read, tensor::CellStore& store) {
+  KeyLists lists;
+  for (size_t first = 0; first < extracts.size(); first += segments_at_once()) {
+    const auto some = tensor::slice(extracts, first, segments_at_once());
+    lists = read_key_lists(some, read, std::move(lists));
+    const std::vector<Bytes> segments = read(segments_of(some));
+    std::vector<tensor::CellStore::Part> parts;
+    for (size_t i = 0; i < some.size(); ++i) add_parts(some[i], segments[i], lists, parts);
+    store.adopt(parts);
   }
-  store.adopt(parts);
 }
 
-factors::Rows decode_rows(const Extract& extract, BytesView segment) {
-  return unstamped<factors::Rows>(segment).within(extract.wanted.front().ranges);
+void adopt_rows(std::span<const Extract> extracts, ReadSegments read, factors::Rows& rows) {
+  for (size_t first = 0; first < extracts.size(); first += segments_at_once()) {
+    const auto some = tensor::slice(extracts, first, segments_at_once());
+    const std::vector<Bytes> segments = read(segments_of(some));
+    for (size_t i = 0; i < some.size(); ++i) {
+      rows = rows.with(unstamped<factors::Rows>(segments[i]).within(some[i].wanted.front().ranges));
+    }
+  }
 }
 
 cp::Summary decode_summary(BytesView segment) { return unstamped<cp::Summary>(segment); }

@@ -1,15 +1,17 @@
 #pragma once
 
 // A checkpoint is one coded object from each worker. Its segments can be read alone: the model's
-// summary, then for each of the worker's tiles the cells and the rows, where it has those.
+// summary, then for each of the worker's tiles the cells and the rows, where it has those. Tiles
+// that share a list of keys follow a segment with that list.
 
 #include "cluster/ledger/catalog.h"
 #include "engine/share.h"
+#include "tensor/shared_keys.h"
 
 namespace tidecp::engine {
 
 struct Segment {
-  enum class Kind : uint8_t { kSummary, kCells, kRows };
+  enum class Kind : uint8_t { kSummary, kKeys, kCells, kRows };
 
   Kind kind;
   Range range;
@@ -18,15 +20,34 @@ struct Segment {
 // What each writer's object holds, in order.
 std::vector<std::vector<Segment>> lay_out(const ledger::Checkpoint& checkpoint);
 
-// Only the `first_writer` writes the summary.
-Bytes encode_segment(const ledger::Checkpoint& checkpoint, const Share& share, bool first_writer,
-                     Segment segment);
+// Makes the segments of one writer's object. It borrows the checkpoint and the share.
+class ObjectEncoder {
+ public:
+  ObjectEncoder(const ledger::Checkpoint& checkpoint, const Share& share, size_t writer);
+
+  size_t segments() const { return layout_.size(); }
+
+  // Ask in order, starting again at 0 if need be. It makes a few at a time, on all threads.
+  Bytes take(size_t segment);
+
+ private:
+  Bytes encode(Segment segment) const;
+  void share_keys(size_t segment);
+
+  const ledger::Checkpoint& checkpoint_;
+  const Share& share_;
+  const size_t writer_;
+  const std::vector<Segment> layout_;
+  std::optional<tensor::SharedKeys> keys_;
+  std::map<size_t, Bytes> ready_;
+};
 
 // A segment to read, and what is wanted of it. It borrows the checkpoint.
 struct Extract {
   const ledger::Checkpoint* checkpoint;
   fragments::SegmentRef segment;
   std::vector<ledger::Region> wanted;
+  std::optional<size_t> keys;  // The segment of the same object that lists its keys.
 };
 
 // The segments of that kind which have anything in `wanted`.
@@ -37,10 +58,12 @@ std::vector<Extract> locate(const ledger::Checkpoint& checkpoint, Segment::Kind 
 std::vector<Extract> locate_cells(std::span<const ledger::Saved> checkpoints,
                                   std::span<const Range> ranges);
 
-// Each of `segments` is the bytes of that extract.
-void adopt_cells(std::span<const Extract> extracts, std::span<const Bytes> segments,
-                 tensor::CellStore& store);
-factors::Rows decode_rows(const Extract& extract, BytesView segment);
+// Returns the bytes of each of these segments.
+using ReadSegments = absl::FunctionRef<std::vector<Bytes>(std::span<const fragments::SegmentRef>)>;
+
+// Reads a few at a time, so that memory stays bounded and every thread has one to decode.
+void adopt_cells(std::span<const Extract> extracts, ReadSegments read, tensor::CellStore& store);
+void adopt_rows(std::span<const Extract> extracts, ReadSegments read, factors::Rows& rows);
 cp::Summary decode_summary(BytesView segment);
 
 }  // namespace tidecp::engine

@@ -119,10 +119,15 @@ void plan_whole(const SaveRequest& request, const Period& period, uint64_t least
   for (std::vector<Checkpoint::Tile>& tiles : by_part) {
     std::ranges::sort(tiles, {}, &Checkpoint::Tile::range);
     for (const tensor::Times times : pieces) {
+      const uint64_t cells = nonzeros_in(request.inventory, times);
+      const uint32_t sharing =
+          std::min(kCheckpointPolicy.cells_sharing_keys * all.size() / (cells + 1),
+                   kCheckpointPolicy.most_tiles_sharing_keys);
       plan.push_back({.tiles = tiles,
                       .has_model = false,
                       .times = times,
-                      .cells = nonzeros_in(request.inventory, times)});
+                      .cells = cells,
+                      .tiles_sharing_keys = sharing > 1 ? sharing : 0});
     }
   }
 }

@@ -17,6 +17,10 @@ struct CheckpointPolicy {
   uint64_t bytes_per_cell = 4;
   size_t restoring_tasks = 3;
 
+  // Tiles with about this many cells share a list of keys. Whoever needs one tile reads all of it.
+  uint64_t cells_sharing_keys = 16'000'000;
+  uint64_t most_tiles_sharing_keys = 64;
+
   // The log may grow to this share of the checkpoints. Recovering one node reads all of it, so each
   // worker's part is bounded too, though not below what that node's own cells take to read.
   double log_share = 0.25;

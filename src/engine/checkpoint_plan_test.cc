@@ -77,11 +77,15 @@ class Disks {
       checkpoint.through = share.through;
       checkpoint.window_start = share.window_start;
       if (!checkpoint.tiles.empty()) checkpoint.writers = {kNodes.begin(), kNodes.end()};
-      for (const std::vector<Segment>& segments : lay_out(checkpoint)) {
+      // Tiles are far too small here for the plan to give a writer several lists.
+      if (checkpoint.tiles_sharing_keys > 0 && varies_sharing)
+        checkpoint.tiles_sharing_keys = random() % 3 * 2;
+      for (size_t writer = 0; writer < checkpoint.writers.size(); ++writer) {
+        ObjectEncoder object(checkpoint, share, writer);
         fragments::Receipt receipt{.id = {objects_.size()}, .holders = {0, 1, 2}};
         objects_.emplace_back();
-        for (const Segment segment : segments) {
-          objects_.back().push_back(encode_segment(checkpoint, share, false, segment));
+        for (size_t segment = 0; segment < object.segments(); ++segment) {
+          objects_.back().push_back(object.take(segment));
           receipt.bytes += objects_.back().back().size();
         }
         checkpoint.receipts.push_back(receipt);
@@ -96,13 +100,14 @@ class Disks {
   tensor::CellStore restored() const {
     tensor::CellStore store = Share(settings_).store;
     store.recut(ranges());
-    const std::vector<Extract> extracts = locate_cells(state.catalog.checkpoints, ranges());
-    std::vector<Bytes> segments;
-    segments.reserve(extracts.size());
-    for (const Extract& extract : extracts) {
-      segments.push_back(objects_[extract.segment.receipt->id.value].at(extract.segment.segment));
-    }
-    adopt_cells(extracts, segments, store);
+    const auto read = [&](std::span<const fragments::SegmentRef> segments) {
+      std::vector<Bytes> bytes;
+      for (const auto [object, segment] : segments) {
+        bytes.push_back(objects_[object->id.value].at(segment));
+      }
+      return bytes;
+    };
+    adopt_cells(locate_cells(state.catalog.checkpoints, ranges()), read, store);
     for (const Stretch& stretch : stretches_to_replay(state.catalog, share.through)) {
       for (ledger::StripeNumber stripe = stretch.after; stripe < stretch.through; ++stripe) {
         tensor::Entries entries = log_[stripe];
@@ -136,6 +141,7 @@ class Disks {
   ledger::State state;
   Share share{settings_};
   std::mt19937_64 random;
+  bool varies_sharing = false;
   uint64_t written_bytes = 0;
   uint64_t peak_bytes = 0;
 };
@@ -190,6 +196,7 @@ TEST(CheckpointPlan, WhateverHappensBetweenSavesTheCellsComeBack) {
   for (uint64_t seed = first; seed < first + 10; ++seed) {
     Disks disks(seed % 2 == 0 ? 2'000 : 40'000);
     disks.random.seed(seed);
+    disks.varies_sharing = true;
     uint64_t now = 10;
     for (int step = 0; step < 150; ++step) {
       take_random_step(disks, now, seed % 5 == 0);

@@ -21,6 +21,7 @@ class CellStore {
     Range keep;
     BytesView encoded;
     Times times{};
+    const SharedKeys* keys = nullptr;  // If it was encoded with them.
   };
 
   struct Found {
@@ -58,8 +59,10 @@ class CellStore {
 
   // A tile's cells with their keys, which any node can adopt. Given `since`, it is an *overlay*:
   // the present counts of at least those cells that changed under a later stamp. Only the whole of
-  // a tile carries its arriving load.
-  Bytes encode(size_t tile, Times times = {}, std::optional<Stamp> since = {}) const;
+  // a tile carries its arriving load. `keys` must be of all the runs of the slabs that meet
+  // `times`.
+  Bytes encode(size_t tile, Times times = {}, std::optional<Stamp> since = {},
+               const SharedKeys* keys = nullptr) const;
 
   // Sets the counts of the cells of encoded tiles, one part after another, and adds their arriving
   // load. Throws, with no effect on the cells,

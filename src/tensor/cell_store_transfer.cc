@@ -26,21 +26,30 @@ struct Encoded {
   std::vector<Position> recent;
   std::vector<Layer> layers;  // The base and then the young runs of each slab.
 
-  void write(wire::Writer& writer) const {
+  Bytes encode(const SharedKeys* keys) const {
+    wire::Writer writer;
     writer.put(kFormat);
     writer.put(arriving);
     writer.put(recent);
-    writer.put(layers);
+    writer.put(layers.size());
+    for (const Layer& layer : layers) {
+      writer.put(layer.stamp);
+      layer.cells.write(writer, keys);
+    }
+    return writer.take();
   }
 
-  static Encoded read(wire::Reader& reader) {
+  static Encoded decode(BytesView bytes, const SharedKeys* keys) {
+    wire::Reader reader(bytes);
     const uint32_t format = reader.format("a tile", 1, kFormat);
     Encoded tile{reader.get<double>(), reader.get<std::vector<Position>>()};
     if (!(0 <= tile.arriving && tile.arriving < 0x1p64)) {
       throw Error(Code::kCorrupt, "a tile is malformed");
     }
-    tile.layers =
-        format == 1 ? std::vector{Layer{0, reader.get<Cells>()}} : reader.get<std::vector<Layer>>();
+    for (size_t left = format == 1 ? 1 : reader.count(); left > 0; --left) {
+      tile.layers.push_back({format == 1 ? 0 : reader.get<Stamp>(), Cells::read(reader, keys)});
+    }
+    if (!reader.rest().empty()) throw Error(Code::kCorrupt, "bytes are left over");
     return tile;
   }
 };
@@ -55,7 +64,8 @@ size_t CellStore::changed(size_t tile, Times times, Stamp since) const {
   return pieces;
 }
 
-Bytes CellStore::encode(size_t tile, Times times, std::optional<Stamp> since) const {
+Bytes CellStore::encode(size_t tile, Times times, std::optional<Stamp> since,
+                        const SharedKeys* keys) const {
   const Tile& from = tiles_.at(tile);
   const std::vector<Labels> labels = this->labels();
   Encoded encoded;
@@ -73,7 +83,7 @@ Bytes CellStore::encode(size_t tile, Times times, std::optional<Stamp> since) co
       if (!cells.empty()) encoded.layers.push_back({newest_stamp(runs), std::move(cells)});
     }
   }
-  return wire::encode(encoded);
+  return encoded.encode(keys);
 }
 
 void CellStore::adopt(std::span<const Part> parts) {
@@ -89,7 +99,7 @@ void CellStore::adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts
   std::vector<Encoded> decoded(parts.size());
   std::vector<std::vector<Arrival>> divided(parts.size());
   parallel_for(parts.size(), [&](size_t i, int /*slot*/) {
-    decoded[i] = wire::decode<Encoded>(parts[i].encoded);
+    decoded[i] = Encoded::decode(parts[i].encoded, parts[i].keys);
     for (const Layer& layer : std::exchange(decoded[i].layers, {})) {
       if (layer.cells.modes() != modes() || layer.cells.values() != values_) {
         throw Error(Code::kCorrupt, "an encoded tile is of another kind of tensor");

@@ -14,6 +14,8 @@
 
 namespace tidecp::tensor {
 
+class SharedKeys;
+
 class Run;
 using Runs = std::vector<std::shared_ptr<const Run>>;
 
@@ -87,9 +89,9 @@ class Cells {
   // Each piece with its keys, and its new count less its old.
   Entries entries() const;
 
-  // Portable: it carries the keys that it names.
-  void write(wire::Writer& writer) const;
-  static Cells read(wire::Reader& reader);
+  // Portable: it carries the keys that it names, or says which of the `shared` ones they are.
+  void write(wire::Writer& writer, const SharedKeys* shared = nullptr) const;
+  static Cells read(wire::Reader& reader, const SharedKeys* shared = nullptr);
 
  private:
   // Appends `later` if its indexes mean the same as these, and returns whether it did.

@@ -7,6 +7,7 @@
 #include "tensor/loops.h"
 #include "tensor/renumbering.h"
 #include "tensor/run_builder.h"
+#include "tensor/shared_keys.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -101,19 +102,20 @@ RunPointer read_run(wire::Reader& reader, uint32_t format, Values values,
 
 }  // namespace
 
-void Cells::write(wire::Writer& writer) const {
+void Cells::write(wire::Writer& writer, const SharedKeys* shared) const {
   const std::vector<Renumbering> renumberings = Renumbering::of(runs_, labels_);
   writer.put(kFormat);
   writer.put(values_);
   writer.put(labels_.size());
   for (int mode = 0; mode < modes(); ++mode) {
-    write_keys(writer, renumberings[mode].keys(labels_[mode]));
+    SharedKeys::cover(shared, mode) ? shared->write_subset(writer, mode, renumberings[mode].named())
+                                    : write_keys(writer, renumberings[mode].keys(labels_[mode]));
   }
   writer.put(runs_.size());
   for (const RunPointer& run : runs_) write_run(writer, *run, renumberings);
 }
 
-Cells Cells::read(wire::Reader& reader) {
+Cells Cells::read(wire::Reader& reader, const SharedKeys* shared) {
   const uint32_t format = reader.format("a set of cells", 1, kFormat);
   const auto values = reader.get<Values>();
   if (values > Values::kBinary) throw Error(Code::kCorrupt, "cells have an unknown scaling");
@@ -121,7 +123,11 @@ Cells Cells::read(wire::Reader& reader) {
   if (modes < kMinModes || modes > kMaxModes)
     throw Error(Code::kCorrupt, "cells have {} modes", modes);
   std::vector<Labels> labels(modes);
-  for (Labels& mode : labels) mode = Labels(read_keys(reader));
+  for (size_t mode = 0; mode < modes; ++mode) {
+    labels[mode] = SharedKeys::cover(shared, mode)
+                       ? shared->read_subset(reader, static_cast<int>(mode))
+                       : Labels(read_keys(reader));
+  }
   Runs runs;
   for (size_t left = reader.count(); left > 0; --left)
     runs.push_back(read_run(reader, format, values, labels));

@@ -139,6 +139,7 @@ struct Checkpoint {
   std::optional<uint64_t> cells = 0;
   std::optional<std::vector<Changes>> overlay;  // What an overlay holds.
   Version version = 0;                          // Zero if it is not known.
+  uint32_t tiles_sharing_keys = 0;  // So many of a writer's tiles have one list, or each its own.
 
   uint64_t bytes() const {
     uint64_t sum = 0;

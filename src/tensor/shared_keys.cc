@@ -1,0 +1,85 @@
+#include "tensor/shared_keys.h"
+
+#include "tensor/column.h"
+#include "tensor/entries.h"
+#include "tensor/loops.h"
+#include "tensor/renumbering.h"
+
+namespace tidecp::tensor {
+namespace {
+
+constexpr uint8_t kFormat = 1;
+
+// The place of `index` among ascending ones. It is mostly near their start.
+size_t place_of(Index index, std::span<const Index> among) {
+  size_t end = 8;
+  while (end < among.size() && among[end - 1] < index) end *= 4;
+  const auto near = slice(among, 0, end);
+  return std::ranges::lower_bound(near, index) - near.begin();
+}
+
+}  // namespace
+
+SharedKeys::SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> labels) {
+  labels.front() = {};
+  for (Renumbering& mode : Renumbering::of(runs, labels)) {
+    keys_.push_back(mode.keys(labels[keys_.size()]));
+    indexes_.push_back(std::move(mode).named());
+  }
+}
+
+// A subset is how many keys are passed over before each of its own.
+void SharedKeys::write_subset(wire::Writer& writer, int mode, std::span<const Index> named) const {
+  std::span<const Index> left = indexes_.at(mode);
+  std::vector<uint32_t> gaps(named.size());
+  for (size_t i = 0; i < named.size(); ++i) {
+    gaps[i] = place_of(named[i], left);
+    check(gaps[i] < left.size() && left[gaps[i]] == named[i], "a tile names only shared keys");
+    left = left.subspan(gaps[i] + 1);
+  }
+  writer.put(gaps.size());
+  std::array<uint8_t, kMostColumnBytes> room;
+  for (size_t first = 0; first < gaps.size(); first += kBlockCells) {
+    const auto block = slice(gaps, first, kBlockCells);
+    write_column(writer,
+                 {encode_numbers(block, Style::kPatched, room.data()), room.data(), block.size()});
+  }
+}
+
+Labels SharedKeys::read_subset(wire::Reader& reader, int mode) const {
+  const auto size = reader.get<size_t>();
+  if (std::cmp_greater_equal(mode, keys_.size()) || size > keys_[mode].size()) {
+    throw Error(Code::kCorrupt, "a tile has more keys than it shares");
+  }
+  std::vector<Key> keys;
+  keys.reserve(size);
+  std::array<uint8_t, kMostColumnBytes> room{};
+  std::array<uint32_t, kBlockCells> gaps;
+  for (size_t next = 0; keys.size() < size;) {
+    const Column column =
+        read_column(reader, std::min(size - keys.size(), kBlockCells), room.data());
+    if (column.coding.style == Style::kDoubles) throw Error(Code::kCorrupt, "a key is no number");
+    column.numbers(gaps.data());
+    for (const uint32_t gap : slice(gaps, 0, column.size)) {
+      next += gap;
+      if (next >= keys_[mode].size()) throw Error(Code::kCorrupt, "a key is not among the shared");
+      keys.push_back(keys_[mode][next++]);
+    }
+  }
+  return Labels(keys);
+}
+
+void SharedKeys::write(wire::Writer& writer) const {
+  writer.put(kFormat);
+  writer.put(keys_.size());
+  for (const std::vector<Key>& keys : keys_) write_keys(writer, keys);
+}
+
+SharedKeys SharedKeys::read(wire::Reader& reader) {
+  reader.format("a list of keys", 1, kFormat);
+  SharedKeys shared;
+  for (size_t left = reader.count(); left > 0; --left) shared.keys_.push_back(read_keys(reader));
+  return shared;
+}
+
+}  // namespace tidecp::tensor
