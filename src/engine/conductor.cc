@@ -10,6 +10,7 @@ namespace tidecp::engine {
 namespace {
 
 constexpr Duration kIdle = 1s;
+constexpr int kIdleForSaves = 10;  // Times as long as the last one took.
 
 // A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
 constexpr size_t kMostIdleSavers = 32;
@@ -128,9 +129,11 @@ std::optional<findings::Depth> Conductor::take_survey() {
                                             state.latest()->batches + state.known_good_changes)});
 }
 
+// A feed with short pauses must not keep a large tensor saving.
 bool Conductor::is_idle() const {
+  const Time rested_at = std::max(last_round_at_, saved_at_) + kIdleForSaves * save_took_;
   return attempt_.workers->size() <= kMostIdleSavers && attempt_.state().pending_entries == 0 &&
-         attempt_.env().now() > last_round_at_ + kIdle;
+         attempt_.env().now() > std::max(last_round_at_ + kIdle, rested_at);
 }
 
 void Conductor::note(const Step& step, std::vector<Tally> tallies) {
@@ -146,7 +149,11 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies) {
   if (step.finish_rebalance) rebalances_.note_tiles(tallies_);
 }
 
-void Conductor::note_failed_checkpoint() { next_checkpoint_ = attempt_.env().now() + 5s; }
+void Conductor::note_checkpoint(bool recorded, Duration took) {
+  saved_at_ = attempt_.env().now();
+  save_took_ = took;
+  if (!recorded) next_checkpoint_ = saved_at_ + 5s;
+}
 
 bool Conductor::publish(const Share& share) {
   const ledger::State& state = attempt_.state();

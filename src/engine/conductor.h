@@ -39,7 +39,7 @@ class Conductor {
   void note_rebalance(bool changed, Duration took) { rebalances_.note_finish(changed, took); }
   void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_flush(Duration took) { flushes_.note_flush(took); }
-  void note_failed_checkpoint();
+  void note_checkpoint(bool recorded, Duration took);
   void note_failed_survey() { surveys_.note_change(); }
 
   // Of the rebalance that the last step started.
@@ -66,6 +66,8 @@ class Conductor {
   Time last_round_at_ = attempt_.env().now();
   FlushSchedule flushes_{last_round_at_};
   Time next_checkpoint_;
+  Time saved_at_;
+  Duration save_took_{};
 };
 
 }  // namespace tidecp::engine

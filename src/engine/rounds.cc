@@ -116,8 +116,9 @@ Step Rounds::await_step() {
 
 void Rounds::collect_jobs() {
   if (checkpoint_ && checkpoint_->done()) {
-    const bool recorded = std::exchange(checkpoint_, {})->take(attempt_);
-    recorded ? void(++progress_.checkpoints) : conductor_.note_failed_checkpoint();
+    const bool recorded = checkpoint_->take(attempt_);
+    conductor_.note_checkpoint(recorded, std::exchange(checkpoint_, {})->took());
+    if (recorded) ++progress_.checkpoints;
   }
   if (surveys_.collect_failure(attempt_)) conductor_.note_failed_survey();
   if (verify_ && verify_->done()) {
