@@ -18,6 +18,7 @@ struct Options {
   int threads = 1;
   uint64_t retained_bins = 8;
   int reports = 4;
+  uint64_t scattered_times = 0;
 };
 
 // Adds the time that `work` takes to `seconds`.
@@ -78,6 +79,17 @@ std::vector<Entries> make_batches(const generator::Stream& stream, uint64_t firs
   return batches;
 }
 
+// Makes the stream a generic tensor: its times come in no order, and its counts are fractions.
+void scatter_times(std::span<Entries> batches, uint64_t times) {
+  for (Entries& batch : batches) {
+    for (size_t i = 0; i < batch.size(); ++i) {
+      batch.keys.back()[i].high = 1 + hash(batch.keys[1][i], batch.keys[0][i].low) % times;
+      batch.keys.back()[i].low = 0;
+      batch.counts[i] /= 7;
+    }
+  }
+}
+
 void fill(CellStore& store, const generator::Stream& stream, const Options& options) {
   const generator::Spec& spec = stream.spec();
   const uint64_t at_once = std::max<uint64_t>(options.round_entries / spec.batch_entries, 1);
@@ -85,7 +97,8 @@ void fill(CellStore& store, const generator::Stream& stream, const Options& opti
   uint64_t dropped = 0;
   for (uint64_t first = 0; first < stream.batches(); first += at_once) {
     const uint64_t end = std::min(first + at_once, stream.batches());
-    const std::vector<Entries> batches = make_batches(stream, first, end);
+    std::vector<Entries> batches = make_batches(stream, first, end);
+    if (options.scattered_times > 0) scatter_times(batches, options.scattered_times);
     const uint64_t entries = stream.entries_before(end) - stream.entries_before(first);
     timed(totals.apply, [&] { return store.apply(batches); });
     totals.most_bytes = std::max<double>(totals.most_bytes, store.bytes());
@@ -154,6 +167,7 @@ int main(int argc, char** argv) {
   app.add_option("--hours", options.stream.hours);
   app.add_option("--retain", options.retained_bins, "Time bins kept");
   app.add_option("--reports", options.reports, "Lines of figures");
+  app.add_option("--scatter-times", options.scattered_times, "Make it a generic tensor with this many time labels");
   std::string scenario = "standard";
   app.add_option("--scenario", scenario);
   CLI11_PARSE(app, argc, argv);
