@@ -16,6 +16,9 @@ namespace {
 using tensor::Index;
 using tensor::Matrix;
 
+// The place of a label that is still known, though no cell of the whole tensor names it.
+constexpr Index kNowhere = ~Index{0};
+
 struct Grain {
   // A community's hosts grow with the square root of the cells, and too few of them in the
   // miniature would misjudge its energy.
@@ -71,8 +74,8 @@ Bytes merge_slices(BytesView earlier, BytesView later, size_t most) {
   return wire::encode(slices);
 }
 
-// Some of a member's pieces, each of which stands for `step`. It takes a few from each of some evenly
-// spaced blocks, since the cost is in reaching a block.
+// Some of a member's pieces, each of which stands for `step`. It takes a few from each of some
+// evenly spaced blocks, since the cost is in reaching a block.
 struct Glimpse {
   static constexpr size_t kGap = tensor::kBlockCells / 4;
 
@@ -96,7 +99,8 @@ struct Glimpse {
   std::vector<tensor::Piece> pieces;
 };
 
-Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimpse, double energy, size_t most) {
+Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimpse, double energy,
+                   size_t most) {
   const auto& value = tensor::ValueTable::of(cells.values());
   Slices slices(cells.modes() - 1);
   parallel_for(slices.size(), [&](size_t mode, int /*slot*/) {
@@ -128,8 +132,7 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimps
 // Which labels are kept. It is the same on every member.
 class Miniature::Choice {
  public:
-  Choice(const Heavy& heavy, int one_in, uint64_t seed)
-      : one_in_(one_in), seed_(mix(seed)) {
+  Choice(const Heavy& heavy, int one_in, uint64_t seed) : one_in_(one_in), seed_(mix(seed)) {
     for (const auto& keys : heavy) heavy_.emplace_back(keys.begin(), keys.end());
   }
 
@@ -191,9 +194,11 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
                 });
   team.sum({&kept, 1});
   if (kept > kMostKeptShare * pieces) return std::nullopt;
-  // Recent changes name few of their store's labels.
+  // Recent changes name few of their store's labels. Otherwise a kept label needs its row even if
+  // none of its cells is kept, since the model is wrong wherever it expects one.
   const tensor::Cells small = choice.kept(cells);
-  return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small, choice);
+  return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small.naming_all(),
+                   choice);
 }
 
 Miniature::Miniature(Context context, tensor::Cells kept, const Choice& choice)
@@ -210,7 +215,7 @@ void Miniature::place_in(const Layout& whole) {
     const std::span<const Key> keys = whole.keys(mode);
     absl::flat_hash_map<Key, Index> own(layout_.keys(mode).size());
     for (const Key key : layout_.keys(mode)) own.emplace(key, own.size());
-    places_[mode].resize(own.size());
+    places_[mode].resize(own.size(), kNowhere);
     for (size_t i = 0; i < keys.size(); ++i) {
       if (const auto found = own.find(keys[i]); found != own.end())
         places_[mode][found->second] = i;
@@ -222,7 +227,8 @@ void Miniature::place_in(const Layout& whole) {
 Matrix Miniature::shrunk(int mode, const Matrix& whole) const {
   Matrix own(places_[mode].size(), whole.cols());
   for_each_row(own.rows(), [&](size_t i) {
-    std::ranges::copy(whole.row(places_[mode][i]), own.row(i).begin());
+    const Index place = places_[mode][i];
+    if (place != kNowhere) std::ranges::copy(whole.row(place), own.row(i).begin());
   });
   return own;
 }
@@ -230,7 +236,8 @@ Matrix Miniature::shrunk(int mode, const Matrix& whole) const {
 Matrix Miniature::enlarged(int mode, const Matrix& own) const {
   Matrix whole(whole_rows_[mode], own.cols());
   for_each_row(own.rows(), [&](size_t i) {
-    std::ranges::copy(own.row(i), whole.row(places_[mode][i]).begin());
+    const Index place = places_[mode][i];
+    if (place != kNowhere) std::ranges::copy(own.row(i), whole.row(place).begin());
   });
   return whole;
 }

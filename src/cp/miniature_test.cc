@@ -29,9 +29,9 @@ tensor::Entries scan(uint64_t source, uint64_t port, uint64_t hosts) {
   return entries;
 }
 
-study::Replay large_tensor(size_t members) {
+study::Replay large_tensor(size_t members, int rank = 2) {
   study::Replay replay(
-      {.settings = {.rank = 2}, .values = tensor::Values::kBinary, .members = members});
+      {.settings = {.rank = rank}, .values = tensor::Values::kBinary, .members = members});
   for (uint64_t hour = 0; hour < kHours; ++hour) replay.round(large_hour(hour));
   return replay;
 }
@@ -115,34 +115,35 @@ TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
   EXPECT_NEAR(fit(summary), exact, 2e-4);
 }
 
-// A model that was just swept, and whose gate has nothing to do but read all cells again.
-study::Replay due_for_a_look(size_t members) {
-  study::Replay replay = large_tensor(members);
-  refresh_now(replay);
-  replay.forget_costs();
-  for (auto& member : replay.members()) call_for_sweep(member.model.summary);
-  return replay;
-}
-
 TEST(Look, ClearsNoiseWithNoSweepUntilMuchHasChanged) {
   for (const size_t members : {1, 3}) {
-    study::Replay replay = due_for_a_look(members);
+    study::Replay replay = large_tensor(members);
+    refresh_now(replay);
+    replay.forget_costs();
     for (uint64_t part = 0; replay.costs().sweeps.calls == 0; ++part) {
-      ASSERT_LT(part, 5);
-      replay.round(noise(120'000, kHours - 1, 400'000, 100 + part));
+      ASSERT_LT(part, 3);
+      replay.round(noise(110'000, kHours - 1, 400'000, 100 + part));
       refresh_now(replay);
       EXPECT_EQ(need(replay.summary()), Need::kNothing);
       EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 5e-4);
     }
-    EXPECT_GE(replay.costs().looks.calls, 2);
+    EXPECT_EQ(replay.costs().looks.calls, 1);
   }
 }
 
-TEST(Look, GivesWayToASweepForALateCampaign) {
-  study::Replay replay = due_for_a_look(1);
-  replay.round(scan(2'000'001, 23, 290'000));
+// The late scan would gain too little for the gate to mind, and little else has changed.
+TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
+  study::Replay replay = large_tensor(1, 3);
+  replay.round(scan(2'000'001, 23, 12'000));
   refresh_now(replay);
-  EXPECT_NEAR(predicted(replay, {key(2'000'001), key(7), key(23), key(kHours - 1)}), 1, 0.01);
+  replay.forget_costs();
+  for (const uint64_t hosts : {12'500, 16'500}) {
+    replay.round(scan(2'000'002, 25, hosts));
+    call_for_sweep(replay.members()[0].model.summary);
+    refresh_now(replay);
+    EXPECT_EQ(replay.costs().looks.calls, 1);
+  }
+  EXPECT_NEAR(predicted(replay, {key(2'000'002), key(7), key(25), key(kHours - 1)}), 1, 0.01);
 }
 
 TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {

@@ -24,10 +24,12 @@ struct Policy {
   double least_growth = 0.02;
   double growth_per_bin = 0.0003;
   double most_growth = 0.06;
+  double most_growth_for_looks = 0.045;
 
-  // A look gives way to a sweep once this share has changed since the last,
-  double most_unswept = 0.16;
-  // or once that would gain this share of the gate's allowance, at the pace of earlier sweeps.
+  // Rounds leave the row of a host that has gone quiet as it is, so it is off by about the share
+  // that has changed since the last sweep. The next comes at about this share,
+  double most_unswept = 0.085;
+  // or once it would gain this share of the gate's allowance, at the pace of earlier sweeps.
   double worth_sweeping = 0.25;
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
 
@@ -75,13 +77,12 @@ double bins_worth(const Summary& summary) {
 }
 
 bool is_calm(const Summary& summary, double pace) {
-  return pace * summary.accounts.sweep_after <
-         kPolicy.worth_sweeping * allowance(summary);
+  return pace * summary.accounts.sweep_after < kPolicy.worth_sweeping * allowance(summary);
 }
 
 // The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
-// Cells that came and rows that were lost both show as less explained than its summary says. After a
-// restart that is little, and the search need not begin again.
+// Cells that came and rows that were lost both show as less explained than its summary says. After
+// a restart that is little, and the search need not begin again.
 double growth_of_distrusted(const Summary& summary, double energy, double residual) {
   const double explained_before = summary.energy - residual_energy(summary);
   if (explained_before <= 0 || energy <= 0) return 1;
@@ -145,7 +146,7 @@ class Refresher {
 
   bool sweep_pays(const Watch& watch) const {
     const double changed = changed_since_sweep(watch);
-    return changed > kPolicy.most_unswept * summary_.energy ||
+    return changed + summary_.accounts.sweep_after / 2 > kPolicy.most_unswept * summary_.energy ||
            watch.pace * changed > kPolicy.worth_sweeping * allowance(summary_);
   }
 
@@ -220,10 +221,12 @@ void Refresher::appraise(const Als& als, Search& search, Report report) {
   search.estimate_incumbent(incumbent.inner, 0);
   if (!summary_.accounts.trusted()) {
     effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
-    effort_.calm = effort_.growth < kPolicy.most_unswept;
+    effort_.calm = effort_.growth < 2 * kPolicy.most_unswept;
   } else if (!expired_) {
-    // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own energy.
-    const double faint = hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() - model_energy;
+    // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
+    // energy.
+    const double faint =
+        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() - model_energy;
     report({(residual_energy(summary_) - (residual - faint)) / 2, summary_.accounts.now.drift});
   }
 }
@@ -253,6 +256,9 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
   const double growth = kPolicy.least_growth + kPolicy.growth_per_bin * bins * bins;
   accounts.sweep_after = leeway * std::min(growth, kPolicy.most_growth) * summary.energy;
   const bool calm = miniature_ && is_calm(summary, watch.pace);
+  if (calm)
+    accounts.sweep_after =
+        std::min(accounts.sweep_after, kPolicy.most_growth_for_looks * summary.energy);
   if (bins < (calm ? kPolicy.mature_calm_bins : kPolicy.mature_bins)) summary.usual_bin.clear();
   accounts.checked = accounts.swept = accounts.now;
   accounts.owed = std::min(owed(summary, watch), 0.0);
@@ -278,7 +284,9 @@ Refreshed Refresher::sweep(Report report) {
     // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
                            std::abs(summary_.energy - summary.energy);
-    watch.pace = std::max(swept.gain / changed, kPolicy.pace_kept * last->pace);
+    // A component that takes the place of an expired one says nothing about the time before.
+    const double gain = expired_ && summary.next_id != summary_.next_id ? 0 : swept.gain;
+    watch.pace = std::max(gain / changed, kPolicy.pace_kept * last->pace);
   }
   if (team_.is_root()) settle(summary, watch);
   summary = team_.agree(summary);

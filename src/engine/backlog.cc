@@ -6,8 +6,9 @@
 
 namespace tidecp::engine {
 
-void Backlog::note_admission(Time now, double share) {
-  if (share < ledger::PleaseAdmitMore::kLeastShare) return note_caught_up();
+void Backlog::note_admission(Time now, double entries, double most_entries) {
+  if (entries < ledger::PleaseAdmitMore::kLeastShare * most_entries) return note_caught_up();
+  entries_ = (began_at_ ? entries_ : 0) + entries;
   if (!began_at_) began_at_ = now;
   last_step_at_ = now;
 }

@@ -9,8 +9,7 @@ namespace tidecp::engine {
 // Tells whether batches come faster than versions take them, and since when. It reads no clock.
 class Backlog {
  public:
-  // `share` is that of a full admission.
-  void note_admission(Time now, double share);
+  void note_admission(Time now, double entries, double most_entries);
 
   // Every admitted batch is published, and the leader saw no need to admit more with it.
   void note_caught_up() { began_at_.reset(); }
@@ -19,10 +18,12 @@ class Backlog {
 
   // How long it has lasted, or nothing if there is none.
   std::optional<Duration> age(Time now) const;
+  double entries() const { return entries_; }  // Admitted since it began.
 
  private:
   std::optional<Time> began_at_;
   Time last_step_at_;
+  double entries_ = 0;
 };
 
 }  // namespace tidecp::engine

@@ -60,8 +60,9 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (step.finish_refresh) refreshes_.note_finish();
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
-    // Expiry takes a refresh of its own.
-    if (!closed) step.window_check = window_.take_check();
+    // Expiry takes a long refresh of its own. A short one that is due first makes room at the gate.
+    const bool due = !now.refreshing && refreshes_.is_due(summary);
+    if (!closed && !due) step.window_check = window_.take_check();
   }
   // A refresh that has to open the gate starts from all that is admitted, and rounds wait for it.
   const bool behind = closed && now.share.through < state.catalog.last();

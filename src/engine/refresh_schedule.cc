@@ -7,20 +7,26 @@
 namespace tidecp::engine {
 namespace {
 
-// A backlog that is younger than this is only the tail of a stall.
+// A backlog is only the tail of a stall until it is this old, and has brought this many entries for
+// each stored nonzero. Refreshes cost such a tail little, and its versions are still wanted.
 constexpr Duration kLeastBacklog = 1s;
+constexpr double kLeastBacklogShare = 0.25;
 
 // The most entries between refreshes, for each stored nonzero. The disks hold them as log.
 constexpr double kMostGrowth = 0.5;
 
 }  // namespace
 
-std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {
+bool RefreshSchedule::is_due(const cp::Summary& summary) const {
   const cp::Need need = cp::need(summary);
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
                       (entries_ > 0 && need == cp::Need::kRefreshSoon);
-  if (!wanted || yields_to_backlog(summary)) return std::nullopt;
+  return wanted && !yields_to_backlog(summary);
+}
+
+std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {
+  if (!is_due(summary)) return std::nullopt;
   entries_ = 0;
   return attempt_.env().random();
 }
@@ -32,8 +38,8 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Duration age = backlog_.age(now).value_or(0s);
   // It goes on without a refresh for no longer than it had lasted before the last one.
   const Duration rest = std::min(age / 2, attempt_.site.options.refresh_rest * took_);
-  return age >= kLeastBacklog && now < finished_at_ + rest &&
-         entries_ < kMostGrowth * summary.nonzeros &&
+  return age >= kLeastBacklog && backlog_.entries() > kLeastBacklogShare * summary.nonzeros &&
+         now < finished_at_ + rest && entries_ < kMostGrowth * summary.nonzeros &&
          attempt_.state().latest_version() > finished_in_ &&
          !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries());
 }
@@ -53,7 +59,7 @@ void RefreshSchedule::note_admissions() {
   const double entries =
       catalog.entries(std::max(admitted_, catalog.saved_through), catalog.last());
   admitted_ = catalog.last();
-  backlog_.note_admission(attempt_.env().now(), entries / attempt_.version_entries());
+  backlog_.note_admission(attempt_.env().now(), entries, attempt_.version_entries());
 }
 
 void RefreshSchedule::note_finish() {

@@ -12,7 +12,8 @@ class RefreshSchedule {
  public:
   explicit RefreshSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // The seed of a refresh, if one should start now.
+  // Whether a refresh should start now, and if so its seed.
+  bool is_due(const cp::Summary& summary) const;
   std::optional<uint64_t> take_start(const cp::Summary& summary);
 
   // Whether refreshes are put off for now, even behind a closed gate.

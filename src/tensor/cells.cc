@@ -201,6 +201,12 @@ Cells Cells::among(std::span<const std::vector<Index>> kept) const {
   return {values_, std::move(left), map_runs(*this, restrict)};
 }
 
+Cells Cells::naming_all() const {
+  Cells same = *this;
+  same.narrow_ = true;
+  return same;
+}
+
 Cells Cells::merged() const {
   if (runs_.size() < 2) return *this;
   return {values_, labels_, {merge(runs_, kind_of(*this), pieces())}};

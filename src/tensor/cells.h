@@ -73,6 +73,9 @@ class Cells {
   // which ascends.
   Cells among(std::span<const std::vector<Index>> kept) const;
 
+  // The same cells, with every label counted as named.
+  Cells naming_all() const;
+
   // One run, in which each cell comes once. It works on one thread.
   Cells merged() const;
 
