@@ -177,7 +177,7 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
                                        Of what) {
   Team& team = context.team;
   // A member with no cells may not know how many modes they have.
-  const tensor::Cells cells =
+  tensor::Cells cells =
       given.empty() ? tensor::Cells(context.settings.modes, given.values()) : given;
   std::array<double, 2> totals{static_cast<double>(cells.pieces()), cells.energy()};
   team.sum(totals);
@@ -196,6 +196,7 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   if (kept > kMostKeptShare * pieces) return std::nullopt;
   // Recent changes name few of their store's labels. Otherwise a kept label needs its row even if
   // none of its cells is kept, since the model is wrong wherever it expects one.
+  if (what == Of::kRecentChanges && cells.label_count() > cells.pieces()) cells = cells.narrowed();
   const tensor::Cells small = choice.kept(cells);
   return Miniature(context, what == Of::kRecentChanges ? small.narrowed() : small.naming_all(),
                    choice);

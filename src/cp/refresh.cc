@@ -235,8 +235,10 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
                             Report report) {
   Als als(context, all);
   Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
-  if (miniature_) appraise(als, search, report);
   Factors& incumbent = search.incumbent();
+  std::vector<SetAside> start(incumbent.rows.own.size());
+  std::ranges::transform(incumbent.rows.own, start.begin(), &SetAside::nonzero_of);
+  if (miniature_) appraise(als, search, report);
   const double gain = improve(als, search, effort_);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(incumbent.grams).front());
@@ -244,7 +246,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
     spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
                   gain / als.energy());
   }
-  return {succeed(frozen, als, std::move(incumbent)), rival, gain};
+  return {succeed(frozen.summary, start, als, std::move(incumbent)), rival, gain};
 }
 
 // Opens the gate on a model that was just swept.

@@ -41,6 +41,13 @@ Eigen::VectorXd column_sums(const Matrix& shape, Term term) {
   return total;
 }
 
+void pack(const Matrix& rows, size_t i, Parcel& parcel) {
+  std::array<factors::Word, factors::kMaxRowWords> packed;
+  const size_t words = factors::pack_row(rows.row(i).data(), rows.cols(), packed.data());
+  parcel.labels.push_back(i);
+  parcel.rows.insert(parcel.rows.end(), packed.begin(), packed.begin() + words);
+}
+
 }  // namespace
 
 void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body) {
@@ -124,15 +131,18 @@ void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least, SetA
     if (!nonzero.contains(i)) return;
     const float energy = (row_of(rows, i) * norms).square().sum();
     if (energy == 0 || energy >= least) return;
-    if (aside != nullptr) {
-      std::array<factors::Word, factors::kMaxRowWords> packed;
-      const size_t words = factors::pack_row(rows.row(i).data(), rows.cols(), packed.data());
-      Parcel& parcel = aside->chunks[chunk];
-      parcel.labels.push_back(i);
-      parcel.rows.insert(parcel.rows.end(), packed.begin(), packed.begin() + words);
-    }
+    if (aside != nullptr) pack(rows, i, aside->chunks[chunk]);
     row_of(rows, i) = 0;
   });
+}
+
+SetAside SetAside::nonzero_of(const Matrix& rows) {
+  const tensor::LabelSet nonzero = tensor::LabelSet::nonzero(rows);
+  SetAside aside{std::vector<Parcel>(cp::chunks(rows.rows()))};
+  in_chunks(rows.rows(), [&](size_t i, size_t chunk) {
+    if (nonzero.contains(i)) pack(rows, i, aside.chunks[chunk]);
+  });
+  return aside;
 }
 
 void SetAside::put_back(Matrix& rows) const {

@@ -49,11 +49,13 @@ double unit_energy(double energy, double nonzeros);
 void sparsify(tensor::Matrix& rows, const Eigen::VectorXd& weights, double unit);
 tensor::Negligible negligible(const Eigen::VectorXd& weights, double unit);  // What it zeroes.
 
-// Some rows of a matrix, taken out of it.
+// Some rows of a matrix, packed.
 struct SetAside {
   std::vector<Parcel> chunks;
 
-  void put_back(tensor::Matrix& rows) const;
+  static SetAside nonzero_of(const tensor::Matrix& rows);  // It leaves them there too.
+
+  void put_back(tensor::Matrix& rows) const;  // Where they are zeros.
 };
 
 // Zeroes the rows whose energy, as in sparsify(), is below `least`. They go to `aside`, if given.

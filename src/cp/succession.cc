@@ -23,13 +23,14 @@ struct Plan {
   ComponentId next_id;
 };
 
-Resemblance compare(const Model& previous, const Layout& layout, const Factors& factors) {
+Resemblance compare(std::span<const SetAside> start, const Layout& layout, const Factors& factors) {
   const int modes = layout.modes();
   Resemblance found{PerMode(modes), Small(factors.width(), modes)};
   PerMode grams(modes);
   std::vector<Small*> sums{&found.leanings};
   for (int mode = 0; mode < modes; ++mode) {
-    const tensor::Matrix old = layout.read(previous.rows, mode);
+    tensor::Matrix old(factors.rows.own[mode].rows(), factors.width());
+    start[mode].put_back(old);
     grams[mode] = tensor::gram(old);
     found.cosines[mode] = tensor::cross(old, factors.rows.own[mode]);
     found.leanings.col(mode) = leanings(factors.rows.own[mode]);
@@ -107,11 +108,12 @@ std::vector<double> usual_row(const Layout& layout, const tensor::Matrix& rows,
 
 }  // namespace
 
-Model succeed(const Model& previous, const Als& als, Factors factors) {
+Model succeed(const Summary& previous, std::span<const SetAside> start, const Als& als,
+              Factors factors) {
   const Layout& layout = als.layout();
   factors.rows.copies.clear();
-  const Resemblance resemblance = compare(previous, layout, factors);
-  Plan plan = layout.team().agree(make_plan(previous.summary, factors.grams, resemblance));
+  const Resemblance resemblance = compare(start, layout, factors);
+  Plan plan = layout.team().agree(make_plan(previous, factors.grams, resemblance));
   expect_shape(plan.mix, layout.modes(), factors.width() * factors.width());
   const PerMode mix = unflattened(plan.mix, factors.width());
 
@@ -134,7 +136,7 @@ Model succeed(const Model& previous, const Als& als, Factors factors) {
            .nonzeros = als.nonzeros(),
            .exact = true,
            .usual_bin = std::move(usual_bin),
-           .accounts = previous.summary.accounts},
+           .accounts = previous.accounts},
           std::move(rows),
           nullptr,
           nullptr,
