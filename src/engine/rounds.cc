@@ -203,7 +203,9 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
 void Rounds::flush() {
   const Time started_at = env_.now();
   share_.model = cp::flush(attempt_.context(team_, *share_.placement), share_.model);
-  env_.locked([&] { conductor_.note_flush(env_.now() - started_at); });
+  const Duration took = env_.now() - started_at;
+  if (team_.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
+  env_.locked([&] { conductor_.note_flush(took); });
 }
 
 void Rounds::start_rebalance(const partition::Limits& limits) {

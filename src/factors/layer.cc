@@ -87,7 +87,7 @@ size_t Layer::bytes() const {
 void Layer::make_index() const {
   std::call_once(indexing_, [this] {
     slots_.assign(2 * size_ + 1, 0);
-    parallel_for(blocks_.size(), [this](size_t block, int) { index(block); });
+    parallel_for_locking(blocks_.size(), [this](size_t block, int) { index(block); });
     indexed_ = true;
   });
 }
