@@ -49,14 +49,16 @@ void Campaign::receive(NodeId from, const Vote& vote) {
 
 void Campaign::step() {
   if (!voting_ && has_quorum()) return start_vote();
-  const bool hopeful = voting_ || (opinions_.size() >= majority_ && unopposed());
-  if (hopeful && replica_.now >= asked_at_ + timing_.resend()) ask();
+  if ((voting_ || is_backed()) && replica_.now >= asked_at_ + timing_.resend()) ask();
 }
 
 // A vote is sent once it is on the disk. Standing again would only give a slow disk more to write.
+// A canvass that is known to need every voter goes on too, or the answers of nodes with bad links
+// would all have to come within one short try.
 bool Campaign::expired() const {
   if (replica_.now < deadline_) return false;
-  return !voting_ || !unopposed() || replica_.now >= deadline_ + timing_.patience;
+  const bool hopeful = voting_ ? unopposed() : is_backed() && replica_.shortfall;
+  return !hopeful || replica_.now >= deadline_ + timing_.patience;
 }
 
 bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {

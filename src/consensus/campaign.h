@@ -37,6 +37,7 @@ class Campaign {
   const Answers& answers() const { return voting_ ? votes_ : opinions_; }
   bool has_quorum() const;
   bool unopposed() const;
+  bool is_backed() const { return opinions_.size() >= majority_ && unopposed(); }
   void start_vote();
   void ask();
 

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxUncommittedBytes = 16 << 20;
 constexpr size_t kMaxReads = 8 * kMaxNodes;
 constexpr Duration kSharedReadGap = 15ms;
+constexpr int kPatiencesToSeat = 4;
 constexpr size_t kMaxSnapshotsInFlight = 4;
 constexpr double kSlowestSnapshotBytesPerSecond = 1e6;
 
@@ -98,8 +99,18 @@ bool Leader::step() {
     }
   }
   if (!heartbeat || now < elected_at_ + timing_.longest_election_timeout()) return true;
-  return !replica_.disk_lags() &&
-         agreed([this](const Peer& peer) { return is_responsive(peer); }, 0) > 0;
+  return !replica_.disk_lags() && keeps_its_quorum();
+}
+
+// While seats await every voter, one bad link must not cost the election, which needed them all
+// too.
+bool Leader::keeps_its_quorum() const {
+  if (agreed([this](const Peer& peer) { return is_responsive(peer); }, 0) > 0) return true;
+  const size_t responsive = std::ranges::count_if(
+      replica_.log.members(),
+      [&](const Member& member) { return member.voter && is_responsive(peers_.at(member.id)); });
+  return !established() && responsive > count_voters(replica_.log.members()) / 2 &&
+         replica_.now < elected_at_ + kPatiencesToSeat * timing_.patience;
 }
 
 Time Leader::wake_at() const {

@@ -57,6 +57,7 @@ class Leader {
   uint64_t agreed(Measure value, uint64_t floor) const;
   bool needs_seat(NodeId id, const Peer& peer) const;
   std::optional<Welcome> welcome_for(NodeId id, const Peer& peer) const;
+  bool keeps_its_quorum() const;
   bool is_responsive(const Peer& peer) const;
   bool has_live_majority(const Members& members) const;
   bool read_needs_beat() const;
