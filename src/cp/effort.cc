@@ -136,7 +136,8 @@ class Improver {
       // The scouts show whether a sweep would pay, unless the model is far from settled.
       const bool ask = contests > 0 && !exceeds(gain, kPolicy.upheaval);
       const double least = std::min(kPolicy.promising, enough) * search_.allowance();
-      gain = ask ? search_.hopeful_contest(least) : search_.quick_contest(effort_.calm ? std::min(least, clear_lead()) : 0);
+      gain = ask ? search_.hopeful_contest(least)
+                 : search_.quick_contest(effort_.calm ? std::min(least, clear_lead()) : 0);
       total += gain;
       // While there are unused columns, a contest is limited by its scouts and not by what is left.
       const bool unused = hadamard(search_.incumbent().grams).diagonal().minCoeff() == 0;

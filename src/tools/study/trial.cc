@@ -108,6 +108,7 @@ Input Input::from_csv(const std::string& path, tensor::Values values, size_t bat
 }
 
 Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::VerifyEffort effort) {
+  if (input.batches == 0) throw Error(Code::kInvalid, "the input has no flows");
   Replay replay(setup);
   const uint64_t first = preload(input, setup.preload, replay);
   const uint64_t batches = input.batches - first;
