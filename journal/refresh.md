@@ -1,7 +1,7 @@
 # Refreshes
 
 Figures come from `fit_study`, as worst / median ratios of fit, on a busy 32-core AMD EPYC virtual
-machine. Today's results are in [the model](../docs/model.md), and later changes in [the search](search.md).
+machine. Today's results are in [the model](../docs/model.md), and later changes in [the search](search.md) and [looks](looks.md).
 
 ## The problem
 
