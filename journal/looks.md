@@ -7,7 +7,7 @@ refit, both shortened, with no random starts.
 ## The problem
 
 In the steady state of the standard stream, refreshes were over 40% of a node's time, about 3 us an entry at 51 million nonzeros. The budget was 0.2. An hour brings
-one entry for every five stored cells, so that budget is 40 ns for each stored cell in an hour. There were about four full refreshes and 15 probes an hour, and the gate was closed for much of it.
+one entry for every five stored cells, so that budget is 40 ns for each stored cell in an hour. There were three or four full refreshes and a dozen probes an hour, and the gate often closed.
 
 The plan was a faster sweep, on a folded copy of the core. Two measurements spoke against starting there.
 
@@ -61,7 +61,7 @@ A distrusted model was searched as if every cell were new. Its first pass now sh
 
 ## What is left
 
-A sweep's memory and time still follow the labels, at 128 bytes a row in up to three copies. That is nothing at a thousand cells a host, but in a flood of spoofed sources, with 7 million sources for 11 million cells, refreshes take over 10 us an entry. A third of that was looking
+A sweep's memory and time still follow the labels, at 128 bytes a row in up to three copies. That is nothing at a thousand cells a host, but in a flood of spoofed sources, with 7 million sources for 10 million cells, refreshes take over 10 us an entry. A third of that was looking
 up the old rows twice, which is now done once. The same holds in the first minutes of a very large stream. There a core in the space of labels would pay, if scouts can still add a pattern that lies wholly in light hosts.
 
 With 5-minute bins every expiry is still a sweep. Dropping a small bin's row, and leaving its labels until the next sweep, would be nearly free.
