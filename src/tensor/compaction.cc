@@ -94,7 +94,6 @@ void finish(Merge& merge) {
   if (merge.groups.size() < 2) {
     Slab& slab = merge.divided.emplace_back(merge.from());
     slab.truncate(merge.first);
-    if (merge.role == Role::kSealed) slab.open = nullptr;
     for (RunPointer& segment : merge.segments) slab.add(std::move(segment));
   }
   for (Slab& slab : merge.divided) slab.busy_at = merge.from().busy_at;

@@ -2,7 +2,6 @@
 
 #include "tensor/hashing.h"
 #include "tensor/loops.h"
-#include "tensor/store_policy.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -34,8 +33,7 @@ double sum_of(std::span<const Count> counts, Square square) {
 RunBuilder::RunBuilder(Run::Kind kind, size_t most_pieces) : run_(std::make_shared<Run>(kind)) {
   starts_.reserve(divide_up(most_pieces, kBlockCells));
   packed_.reserve(most_pieces * kUsualBytesPerCell + kMostBlockBytes);
-  if (kind.has_filter() && !(kStorePolicy.hashes_open_bins && most_pieces > 2000))
-    filter_.resize(most_pieces * kFilterBitsPerCell / 64 + 1);
+  if (kind.has_filter()) filter_.resize(most_pieces * kFilterBitsPerCell / 64 + 1);
   std::ranges::fill(filter_, 0);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "tensor/labels.h"
-#include "tensor/open_counts.h"
 #include "tensor/run.h"
 
 namespace tidecp::tensor {
@@ -16,7 +15,6 @@ class Slab {
   Times times;           // No cell lies outside them.
   uint64_t digest = 0;   // The sum of cell_digest() over the cells.
   uint64_t busy_at = 0;  // The last of its tile's rounds in which it was busy.
-  std::shared_ptr<OpenCounts> open;
 
   const Runs& runs() const { return runs_; }  // Oldest first.
   std::span<const RunPointer> base() const { return std::span(runs_).first(based_); }
@@ -27,7 +25,7 @@ class Slab {
 
   int64_t nonzeros() const { return totals_.nonzeros; }
   double energy() const { return totals_.energy; }
-  size_t bytes() const { return totals_.bytes + (open ? open->bytes() : 0); }
+  size_t bytes() const { return totals_.bytes; }
   size_t pieces() const { return totals_.pieces; }
 
   // Adds a run as the newest, unless it is null. A tight one goes before any young one.

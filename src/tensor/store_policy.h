@@ -7,9 +7,6 @@ namespace tidecp::tensor {
 
 // See journal/cell-storage.md for what was measured.
 struct StorePolicy {
-  // An experiment for store_bench alone: see open_counts.h. It is faster, and takes more memory.
-  bool hashes_open_bins = false;
-
   // A time bin with this many cells in a tile gets a slab of its own.
   size_t least_slab_cells = 8192;
 

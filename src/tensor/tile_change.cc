@@ -71,11 +71,7 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
   for (size_t i = 0; i < named.size(); ++i) {
     auto slab = std::make_shared<Slab>(*slabs[named[i]]);
     const Buffer<uint32_t> order = sort_and_join(table, rows[i], sorted);
-    if (kStorePolicy.hashes_open_bins && slab->runs().empty() &&
-        slab->times.first == slab->times.last)
-      slab->open = std::make_shared<OpenCounts>();
-    if (slab->open && slab->times.first != slab->times.last) slab->open = nullptr;
-    slab->open ? slab->open->exchange(sorted) : look_up(slab->runs(), sorted);
+    look_up(slab->runs(), sorted);
     if (how == Change::kAdd) {
       std::ranges::transform(sorted.before, sorted.after, sorted.after.begin(), Piece::sum);
       if (rows[i].size() >= kStorePolicy.busy_share * most) slab->busy_at = rounds;
