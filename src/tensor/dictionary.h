@@ -18,29 +18,20 @@ class Dictionary {
  public:
   static constexpr Index kAbsent = ~Index{0};
 
-  // A hash table of indexes. A bucket is a cache line, which fills from its start and overflows
-  // into the next. The bits of a slot that its index does not need hold a *tag*, from its key's
-  // print.
-  //
-  // A *print* has 48 bits. For a key that has no more, as IPv4 hosts do, it is a bijection, and the
-  // bucket and the tag fix all of it. So most lookups need not read the key, which would be a
-  // second cache miss. The flag marks the slots whose key is longer, or has overflowed.
+  // A hash table of indexes. The bits that an index does not need hold a tag from its key's hash.
+  // A bucket is a cache line, which fills from its start and overflows into the next.
   struct Slots {
-    static constexpr size_t kBucket = 8;
-    static constexpr uint64_t kFlag = uint64_t{1} << 63;
-    static constexpr uint64_t kFree = ~uint64_t{0};
+    static constexpr size_t kBucket = 16;
 
-    Buffer<uint64_t> table;
-    int index_bits = 0;
+    Buffer<Index> table;
+    Index index_mask = 0;
 
-    // Here the print of a longer key has the flag.
-    uint64_t tag(uint64_t print) const { return (print << index_bits & ~kFlag) | (print & kFlag); }
-    size_t home(uint64_t print) const {
-      return (static_cast<uint32_t>(print >> 16) * table.size() >> 32) & -kBucket;
-    }
+    Index tag(uint64_t hash) const { return static_cast<Index>(hash) & ~index_mask; }
+    size_t home(uint64_t hash) const { return ((hash >> 32) * table.size() >> 32) & -kBucket; }
     size_t after(size_t slot) const { return slot + 1 == table.size() ? 0 : slot + 1; }
-    void prefetch(uint64_t print) const { __builtin_prefetch(&table[home(print)]); }
-    void insert(uint64_t print, Index index);
+    size_t first_free(uint64_t hash) const;
+    void prefetch(uint64_t hash) const { __builtin_prefetch(&table[home(hash)]); }
+    void insert(uint64_t hash, Index index) { table[first_free(hash)] = tag(hash) | index; }
   };
 
   Dictionary();
@@ -60,7 +51,7 @@ class Dictionary {
   size_t bytes() const;
 
  private:
-  Index search(Key key, uint64_t print) const;
+  Index search(Key key, uint64_t hash) const;
   void add_new(std::span<const Key> keys, std::span<Index> indexes);
   void make_room(size_t labels);
 
