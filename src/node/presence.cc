@@ -7,6 +7,7 @@ namespace {
 
 // Refreshes may follow each other at once, so a new attempt must fit in at the start of one.
 constexpr Duration kYoungRefresh = 250ms;
+constexpr Duration kIdle = 3s;
 
 }  // namespace
 
@@ -38,13 +39,17 @@ bool Presence::is_sidelined() const {
   return prober_.loss() >= leader::kHeavyLoss && !site_.ledger.state().is_worker(options_.self);
 }
 
-// Only the root says so, since each change is reported at once.
+// Only the root says so, since each change is reported at once. A sweep that is due must not be put
+// off either, or the gate would close. But an idle cluster starts none.
 bool Presence::is_refreshing() const {
-  const std::vector<NodeId>& workers = *site_.ledger.state().workers;
+  const ledger::State& state = site_.ledger.state();
+  if (state.latest() == nullptr || state.workers->empty() ||
+      state.workers->front() != options_.self)
+    return false;
   const engine::Progress& progress = worker_.progress();
-  return !workers.empty() && workers.front() == options_.self &&
-         (progress.gate_closed ||
-          progress.refreshing_since.value_or(kNever) < env_.now() - kYoungRefresh);
+  const bool is_idle = site_.ledger.learnt_at(state.latest_version()) < env_.now() - kIdle;
+  return progress.gate_closed || (progress.sweep_due && !is_idle) ||
+         progress.refreshing_since.value_or(kNever) < env_.now() - kYoungRefresh;
 }
 
 Duration Presence::period() const {
@@ -99,8 +104,8 @@ void Presence::register_once() {
 void Presence::report_forever() {
   consensus::Consensus& consensus = site_.ledger.consensus();
   const auto urgent = [&] {
-    return std::tuple(consensus.leader(), worker_.progress().recovering, has_arrived(), is_refreshing(),
-                      worker_.stuck() ? worker_.stuck()->attempt : 0);
+    return std::tuple(consensus.leader(), worker_.progress().recovering, has_arrived(),
+                      is_refreshing(), worker_.stuck() ? worker_.stuck()->attempt : 0);
   };
   for (;;) {
     const auto before = urgent();
