@@ -1,0 +1,65 @@
+# Refusing before the memory limit
+
+## The problem
+
+Release 0.3.0 refused batches while a node's resident memory was over 85% of its limit. That says nothing about what accepted work
+will need. `bench/memory_cap.py` kills a node whose peak resident size passes its limit, as a control group would, and starts it again.
+It feeds 100,000 entries/s of `spoofed-flood` to three nodes of two threads and 1,000 MB, and then kills one node, and then all.
+
+The first node died after 40 s. A node that had just started held little, so the cluster took batches again, and each recovery was
+larger than the last. In a two-minute run of a build from just before this change, no version was published after 63 s.
+
+We had expected labels to be the cost. They were not: **a share of 60 MB of cells and rows took 900 MB**. Each refresh rewrites every row,
+versions stay for ten seconds on two nodes, and a refresh has dense matrices over all labels. So the cost of a cell runs from about
+10 bytes to over 1,000 with the traffic, and the design that sets it was changing. Any formula would have been wrong soon.
+
+## The choice
+
+`intake/headroom.cc` measures. What a node needs is its memory at rest, plus the greatest rise of a recent refresh scaled to its present
+share, all times the factor by which a failed peer would enlarge that share. What is left, divided by the cost of an entry, is the room
+for entries that are queued or admitted.
+
+Each node applies its own room to its own queue. A refusal through the leader takes a report and a record, in which time a node
+can accept a million entries. The leader's refusal remains, for the node that is fullest.
+
+| Considered, not built | Why not |
+|---|---|
+| Bytes for each cell and label | It misses the versions and the refresh, which were nine tenths |
+| The highest peak of the last minute | An idle cluster forgets, accepts more, and ratchets up until a refresh kills it |
+| The highest peak ever | One burst on a small tensor would refuse for ever. A rise is capped at 16 times the share for the same reason |
+| Room for a largest minority | It would leave half of all memory unused |
+| Counting every allocation | It misses the allocator's own waste, and must refuse in the middle of accepted work |
+
+So a rise is forgotten only by new entries: after a quarter to a half of the node's cells, which must have caused a full refresh.
+
+Four faults of the first drafts:
+
+- The failover factor was N / (N - 1) whenever all nodes worked. Just after a node's return the others still hold its share, so they would
+  have reserved it twice. The factor now aims at an even part of the tensor among N - 1 nodes.
+- A restart forgot the rise, and the refresh inside the recovery was not learnt from. A full cluster grew by a fifth.
+- A rise was kept as a ratio. That of a nearly empty node would have been scaled to a full one. It now scales by two at most.
+- A batch kept its HTTP memory until it was admitted. With the clients' share cut from 1.2 GB to a twentieth of the limit, senders would have waited
+  there in place of getting 429. The body is now given back once it is decoded, and the entries once they are encoded.
+
+## Results
+
+One run each, on a quiet machine with 8 AMD EPYC cores, at commit 2faa172. That was before this release's savings in cells, rounds and refreshes.
+
+| `bench/memory_cap.py` | Kills | Highest, of 1,000 MB | Cells at the first refusal, and at the end |
+|---|---|---|---|
+| 0.3.0, `--seconds 60` | 26 | 1,322 | |
+| The flood at 100,000 entries/s | 0 | 669 | 1.5M, 2.4M |
+| The flood, `--rate 0` | 0 | 653 | 2.9M, 3.1M |
+| The standard stream, `--rate 0 --nodes 1 --threads 6` | 0 | 922 | 3.9M, 6.9M |
+
+A third of each limit on three nodes is the failed peer's share. The estimate errs high while a tensor is young, since the fixed part of a
+rise is scaled too. A restart measures afresh, and so may admit more.
+
+Synced files already left the page cache, but what a recovery or the scrub read stayed there. Reads now drop it too. Under load, `fincore`
+found 1 MB cached of a node's 112 MB of files.
+
+## What is left
+
+- The limit is kept by an estimate with 5% to spare, and not by a proof. A first refresh that is far larger than any before it can pass it.
+- If two nodes of a full cluster fail, the survivors try to take all their tiles, and may be killed.
+- The cap in these runs was a watcher of the peak resident size. No real control group was used.
