@@ -41,9 +41,17 @@ Four faults of the first drafts:
 - A batch kept its HTTP memory until it was admitted. With the clients' share cut from 1.2 GB to a twentieth of the limit, senders would have waited
   there in place of getting 429. The body is now given back once it is decoded, and the entries once they are encoded.
 
+A fifth showed only later, when the test of a flood failed. A burst into an empty cluster filled all the room at the least cost of an
+entry, before any refresh of that size had been seen. One node was then killed, and the other two passed their 500 MB at every start. That
+least cost now includes the failover factor, and entries that would enlarge a share by over a quarter get only 40% of the room.
+
+The test then failed once more, in one run of three. All nodes restarted before any model had been saved, and a search from nothing took more
+than any refresh before it. Starting that folder again, the peak was 613 MB, and 466 MB with jemalloc's `dirty_decay_ms:0`: a quarter was freed pages
+that waited to be reused. A node within 256 MB of its room now gives them back at once.
+
 ## Results
 
-One run each, on a quiet machine with 8 AMD EPYC cores, at commit 2faa172. That was before this release's savings in cells, rounds and refreshes.
+One run each, on a quiet machine with 8 AMD EPYC cores, at commit 2faa172. That was before the last two changes above, and before this release's savings in cells, rounds and refreshes.
 
 | `bench/memory_cap.py` | Kills | Highest, of 1,000 MB | Cells at the first refusal, and at the end |
 |---|---|---|---|
@@ -61,5 +69,7 @@ found 1 MB cached of a node's 112 MB of files.
 ## What is left
 
 - The limit is kept by an estimate with 5% to spare, and not by a proof. A first refresh that is far larger than any before it can pass it.
+- Every entry on its way is priced as one with a new label: 384 bytes at rank 32. With two million on their way to one node that is
+  770 MB, which a calm stream does not need. Looking up a sample of each batch's labels would tell the two apart.
 - If two nodes of a full cluster fail, the survivors try to take all their tiles, and may be killed.
 - The cap in these runs was a watcher of the peak resident size. No real control group was used.

@@ -77,7 +77,12 @@ uint64_t Headroom::entries(uint32_t rank) const {
   const double with_new_label =
       kPolicy.least_entry_bytes + kPolicy.row_copies * rank * sizeof(float);
   const double measured = (needed_ - fixed_) / ((last_ ? last_->cells : 0) + kPolicy.least_cells);
-  return static_cast<uint64_t>(room / std::max(with_new_label, measured));
+  const double entries = room / std::max(with_new_label * (last_ ? last_->failover : 1), measured);
+
+  // What a node has seen says little about a share that is much larger, so it grows to that in
+  // steps.
+  const double near = last_ ? kPolicy.epoch_share * last_->cells : 0;
+  return static_cast<uint64_t>(std::clamp(near, kPolicy.unmeasured_room * entries, entries));
 }
 
 }  // namespace tidecp::intake

@@ -105,6 +105,15 @@ TEST_F(HeadroomTest, EntriesCostMoreAtAHighRankAndWhereCellsHaveCostMore) {
   EXPECT_LT(headroom_.entries(32), 0.6 * usual);
 }
 
+TEST_F(HeadroomTest, ASmallShareGrowsInStepsAndALargeOneMayUseAllItsRoom) {
+  constexpr double kWithNewLabel = 384;  // At rank 32.
+  sample_.failover = 1.5;
+  see(Phase::kRounds, 50, 0);
+  EXPECT_NEAR(headroom_.entries(32), 0.4 * 950 * kMb / (1.5 * kWithNewLabel), 1);
+  see(Phase::kRounds, 450, 400);
+  EXPECT_NEAR(headroom_.entries(32), 350 * kMb / (1.5 * kWithNewLabel), 1);
+}
+
 TEST_F(HeadroomTest, ItDoesNotFlutterAtTheLimit) {
   for (const auto& [resident_mb, full] :
        {std::pair(975, false), {995, true}, {975, true}, {950, false}}) {

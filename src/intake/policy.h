@@ -40,6 +40,12 @@ struct Policy {
   // first.
   double least_cells = 250'000;
 
+  // Entries that would enlarge a share by more than `epoch_share` get only this part of the room.
+  double unmeasured_room = 0.4;
+
+  // About what a node can allocate between two samples. With less room it keeps no freed pages.
+  uint64_t thrifty_within_bytes = uint64_t{256} << 20;
+
   // A batch that does not fit by itself makes the cluster count as full for this long.
   Duration full_after_large_batch = 3s;
 };

@@ -22,12 +22,14 @@ class MemoryWatch {
 
  private:
   intake::MemorySample sample() const;
+  void steer_allocator(const intake::MemorySample& now);
 
   const engine::Site& site_;
   const engine::Worker& worker_;
   intake::Intake& intake_;
   const Options& options_;
   intake::Headroom headroom_;
+  std::optional<Time> thrifty_until_;
 };
 
 }  // namespace tidecp::node

@@ -31,6 +31,8 @@ struct Options {
   consensus::Options control;
   engine::Options engine;
   fragments::Options log;
+  // Tells the allocator to give freed pages back at once, or to keep them for reuse as usual.
+  std::function<void(bool)> set_thrifty = [](bool) {};
   std::function<Usage()> usage = [] { return Usage(); };
 };
 
