@@ -24,7 +24,6 @@ struct Progress {
 
   bool recovering = false;
   bool gate_closed = false;
-  bool sweep_due = false;
   std::optional<Time> refreshing_since;
 
   uint64_t entries_applied = 0;

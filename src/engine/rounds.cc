@@ -79,7 +79,6 @@ void Rounds::run() {
       progress_.round_time += took;
       progress_.busy_time += took - (team_.waited() - waited_before);
       progress_.gate_closed = closed;
-      progress_.sweep_due = cp::sweep_due(share_.model.summary);
       if (!refresh_ || step.finish_refresh) progress_.refreshing_since.reset();
       if (refresh_ && !progress_.refreshing_since) progress_.refreshing_since = started_at;
       if (!team_.is_root()) return;

@@ -5,9 +5,9 @@
 namespace tidecp::node {
 namespace {
 
-// Refreshes may follow each other at once, so a new attempt must fit in at the start of one.
-constexpr Duration kYoungRefresh = 250ms;
-constexpr Duration kIdle = 3s;
+// The end of a long refresh holds up the rounds, and a new attempt should not come on top of that.
+constexpr Duration kLongRefresh = 1s;
+constexpr Duration kAfterRefresh = 600ms;
 
 }  // namespace
 
@@ -37,19 +37,6 @@ bool Presence::has_arrived() const {
 
 bool Presence::is_sidelined() const {
   return prober_.loss() >= leader::kHeavyLoss && !site_.ledger.state().is_worker(options_.self);
-}
-
-// Only the root says so, since each change is reported at once. A sweep that is due must not be put
-// off either, or the gate would close. But an idle cluster starts none.
-bool Presence::is_refreshing() const {
-  const ledger::State& state = site_.ledger.state();
-  if (state.latest() == nullptr || state.workers->empty() ||
-      state.workers->front() != options_.self)
-    return false;
-  const engine::Progress& progress = worker_.progress();
-  const bool is_idle = site_.ledger.learnt_at(state.latest_version()) < env_.now() - kIdle;
-  return progress.gate_closed || (progress.sweep_due && !is_idle) ||
-         progress.refreshing_since.value_or(kNever) < env_.now() - kYoungRefresh;
 }
 
 Duration Presence::period() const {
@@ -105,7 +92,7 @@ void Presence::report_forever() {
   consensus::Consensus& consensus = site_.ledger.consensus();
   const auto urgent = [&] {
     return std::tuple(consensus.leader(), worker_.progress().recovering, has_arrived(),
-                      is_refreshing(), worker_.stuck() ? worker_.stuck()->attempt : 0);
+                      worker_.stuck() ? worker_.stuck()->attempt : 0);
   };
   for (;;) {
     const auto before = urgent();
@@ -128,6 +115,9 @@ void Presence::look_into_failure() {
 leader::Report Presence::compose_report() {
   const bool disk_full = !site_.log.has_room();
   const engine::Progress& progress = worker_.progress();
+  if (progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh) {
+    refreshing_until_ = env_.now() + kAfterRefresh;
+  }
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
   const uint64_t bin =
       site_.ledger.state().settings.value_or(options_.settings).schema.bin_seconds();
@@ -142,7 +132,7 @@ leader::Report Presence::compose_report() {
           .lateness = prober_.lateness(),
           .loss = prober_.loss(),
           .recovering = progress.recovering,
-          .refreshing = is_refreshing(),
+          .refreshing = progress.gate_closed || env_.now() < refreshing_until_,
           .disk_full = disk_full,
           .memory = memory_.look(),
           .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,

@@ -28,7 +28,6 @@ class Presence {
   bool has_stalled_link() const { return !prober_.stalled().empty(); }
 
  private:
-  bool is_refreshing() const;
   Duration period() const;
   void register_forever();
   void register_once();
@@ -46,6 +45,7 @@ class Presence {
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool stopping_ = false;
+  Time refreshing_until_;
 };
 
 }  // namespace tidecp::node

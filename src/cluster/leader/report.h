@@ -32,7 +32,7 @@ struct Report {
   int lateness = 0;  // How often it woke late, as a machine does that is starved or keeps pausing.
   int loss = 0;      // How often it had to resend, on more links than a faulty minority explains.
   bool recovering = false;
-  bool refreshing = false;  // For a while already, or a full one is due or awaited.
+  bool refreshing = false;  // For a while already, or behind a closed gate.
   bool disk_full = false;
   Memory memory = Memory::kFree;
   uint64_t retain_bins = 0;  // What its operator asked for.
