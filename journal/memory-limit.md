@@ -49,9 +49,12 @@ The test then failed once more, in one run of three. All nodes restarted before 
 than any refresh before it. Starting that folder again, the peak was 613 MB, and 466 MB with jemalloc's `dirty_decay_ms:0`: a quarter was freed pages
 that waited to be reused. A node within 256 MB of its room now gives them back at once.
 
+It failed a third time, in one run of four. Two nodes had filled up while the third was away, and after the restart each took its own tiles
+again, so that the third stood idle. Tiles are now dealt out anew in that case, and a rise counts a quarter more than was seen.
+
 ## Results
 
-One run each, on a quiet machine with 8 AMD EPYC cores, at commit 2faa172. That was before the last two changes above, and before this release's savings in cells, rounds and refreshes.
+One run each, on a quiet machine with 8 AMD EPYC cores, at commit 2faa172. That was before the changes that these failures led to, and before this release's savings in cells, rounds and refreshes.
 
 | `bench/memory_cap.py` | Kills | Highest, of 1,000 MB | Cells at the first refusal, and at the end |
 |---|---|---|---|

@@ -29,13 +29,14 @@ struct Plan {
 partition::Edits deal_lost(const Attempt& attempt, const Team& team, const Placement& before,
                            const std::map<NodeId, TileLoads>& survivors) {
   std::vector<size_t> lost;
-  bool all_are_back = true;
+  fragments::NodeSet owners;
   for (size_t tile = 0; tile < before.size(); ++tile) {
     if (!survivors.contains(before.owner(tile))) lost.push_back(tile);
-    all_are_back &= std::ranges::binary_search(team.members(), before.owner(tile));
+    owners.insert(before.owner(tile));
   }
   // After a restart of every node each takes its own tiles, which were balanced by their loads.
-  if (survivors.empty() && all_are_back) return {};
+  // But a node that had none must take its part, since the others may be near their memory limit.
+  if (survivors.empty() && std::ranges::equal(owners.list(), team.members())) return {};
 
   // A lost tile's load is unknown, so it is taken to be the mean of the others.
   TileLoads loads = in_tile_order(before, survivors);

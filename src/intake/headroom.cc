@@ -36,7 +36,7 @@ void Headroom::note(const MemorySample& sample) {
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
     const double rise =
         std::max(rises_[0].scaled_to(sample.share_bytes), rises_[1].scaled_to(sample.share_bytes));
-    needed_ = after_failure(std::max(peak, at_rest + rise));
+    needed_ = after_failure(std::max(peak, at_rest + kPolicy.rise_margin * rise));
     known_ |= sample.share_bytes > 0;
   }
   full_ = needed_ > usable_ * (1 - (full_ ? kPolicy.free_above_room : kPolicy.full_below_room));

@@ -10,7 +10,8 @@ namespace {
 using Phase = MemorySample::Phase;
 constexpr uint64_t kMb = 1'000'000;
 
-// The node started with 50 MB, and may use 1,000. A cell takes 10 bytes of its share.
+// A rise counts a quarter more than it was. The node started with 50 MB, and may use 1,000. A cell
+// takes 10 bytes of its share.
 class HeadroomTest : public testing::Test {
  protected:
   HeadroomTest() { see(Phase::kRecovering, 50, 0); }
@@ -33,11 +34,11 @@ class HeadroomTest : public testing::Test {
 
 TEST_F(HeadroomTest, ARefreshIsReservedForInProportionToTheShare) {
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
-  EXPECT_EQ(see(Phase::kRefreshing, 400, 200, 60s), 400);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 400);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200, 24h), 400);
-  EXPECT_EQ(see(Phase::kRounds, 400, 300), 550);
-  EXPECT_EQ(see(Phase::kRounds, 900, 800), 1100);
+  EXPECT_EQ(see(Phase::kRefreshing, 400, 200, 60s), 425);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 425);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200, 24h), 425);
+  EXPECT_EQ(see(Phase::kRounds, 420, 320), 620);
+  EXPECT_EQ(see(Phase::kRounds, 900, 800), 1150);
   EXPECT_TRUE(headroom_.is_full());
   EXPECT_EQ(headroom_.entries(32), 0);
 }
@@ -45,21 +46,21 @@ TEST_F(HeadroomTest, ARefreshIsReservedForInProportionToTheShare) {
 TEST_F(HeadroomTest, TheRiseOfANodeThatIsBeingFilledIsNotScaledWithoutBound) {
   see(Phase::kRounds, 100, 2);
   see(Phase::kRefreshing, 120, 2);
-  EXPECT_EQ(see(Phase::kRounds, 698, 600), 738);
+  EXPECT_EQ(see(Phase::kRounds, 698, 600), 748);
 }
 
 TEST_F(HeadroomTest, WhatARecoveryTookIsReservedAfterwards) {
   see(Phase::kRecovering, 900, 0);
-  EXPECT_EQ(see(Phase::kRounds, 600, 200), 900);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 900);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200, 1h), 900);
+  EXPECT_EQ(see(Phase::kRounds, 600, 200), 975);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 1050);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200, 1h), 1050);
 }
 
 TEST_F(HeadroomTest, APeakBetweenTwoSamplesCounts) {
   see(Phase::kRefreshing, 300, 200);
   sample_.peak_bytes = 500 * kMb;
   see(Phase::kRounds, 300, 200);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 500);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 550);
 }
 
 TEST_F(HeadroomTest, OnlyNewEntriesMakeItForgetARefresh) {
@@ -67,7 +68,7 @@ TEST_F(HeadroomTest, OnlyNewEntriesMakeItForgetARefresh) {
   see(Phase::kRefreshing, 400, 200);
   see(Phase::kRounds, 300, 200);
   sample_.entries_applied += sample_.cells;
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 400);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 425);
   sample_.entries_applied += sample_.cells;
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
 }

@@ -29,6 +29,9 @@ struct Policy {
   double epoch_share = 0.25;
   double most_rise = 16;
 
+  // The next refresh may search harder than those that were seen, above all after a restart.
+  double rise_margin = 1.25;
+
   // Much of a small share's rise is fixed, so it is not scaled further as the node is filled.
   double most_scaling = 2;
 
