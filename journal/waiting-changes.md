@@ -95,6 +95,15 @@ A flush does not filter out what was urgent, which meant rewriting every cell tw
 One fault was found by reading: the uncertainty's factor for raw counts came from a member's own changes, and one that held none could
 disagree with the others about the gate. It is now part of the team's sum.
 
+## On a cluster
+
+`tidecp bench --window 1G --nodes 1 --threads 6` at 50568a7 passed its audit, with a fit of 0.3339 claimed and 0.3335 recomputed. Rows took
+0.1 bytes a nonzero. Over a minute, sorting out changes took 21 ns an entry and the row layers about 45. The profile could not tell a flush's kernels
+from a refresh's, since they share threads, so there is no total. That node had 1,113 tiles, and so a flush reads many thousands of tiny runs, where
+the timings above had 33 tiles.
+
+Three nodes with 14 million cells lost their leader while changes waited. The last version claimed 0.2857, and had 0.2859.
+
 ## What is left
 
 The profile is flat. On one node, in ns an entry: the flush's three passes over cells 65, young sources 50, fetching and writing
