@@ -1,6 +1,8 @@
 """The checker must accept a true history, and catch each way of doctoring it. No cluster runs here."""
 
 import json
+import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
@@ -12,8 +14,8 @@ import pytest
 from promises.checker import check
 from promises.record import MODES, NO_ANSWER, NO_LONGER_ALONE, Fault, Put, Read, Record, Settings, digest, factor_part
 from promises.refit import Refitter
-from promises.tensor import Entries, Factors, Tensor
-from promises.workload import Workload
+from promises.tensor import Entries, Factors, Tensor, address_of
+from promises.workload import FIRST_HOUR, Workload
 
 SETTINGS = Settings(rank=6)
 BODIES = [Workload(batch_entries=1500).batch(number) for number in range(4)]
@@ -23,7 +25,8 @@ GOOD_MODEL = Refitter(X).seeded(SETTINGS.rank)[0]
 
 
 def put(record: Record, start: float, status: int, seq: int, body: str | None = None, **changes: Any) -> None:
-    reply = {"producer": "p", "seq": seq, "entries": 1500, "version": seq + 1} if status == 200 else {"error": "line 2"}
+    ack = {"producer": "p", "seq": seq, "entries": 1500, "version": seq + 1, "outside_window": 0, "ahead_of_clock": 0}
+    reply = ack if status == 200 else {"error": "line 2"}
     event = Put("a", start, start + 0.1, status, "p", seq, record.keep(body or BODIES[seq]), start, None, reply, True)
     record.puts.append(replace(event, **changes))
 
@@ -62,6 +65,25 @@ def read_component(record: Record, ranks: tuple[int, int], scale: float = 1, ide
     read(record, 52, 4, {"id": identity, "top": top}, part="/components/0?top=2", asked=4)
 
 
+def read_findings(record: Record, *versions: dict[int, tuple[str, int]]) -> None:
+    """From version 2 on, each one's ids with their sources and births."""
+    for version, listed in enumerate(versions, 2):
+        findings = [{"id": i, "kind": "port_scan", "src": [src], "born": born} for i, (src, born) in listed.items()]
+        read(record, 40, version, {"findings": findings, "next": None}, part="/findings", asked=version)
+
+
+def read_host(record: Record, batches: int = 3, cells: slice = slice(None), limit: int | None = None) -> None:
+    """With version 3, the busiest source's cells in that many batches."""
+    rows = [[*line.split(","), "1"] for body in BODIES[:batches] for line in body.splitlines()[1:]]
+    source = Counter(row[0] for row in rows[:1500]).most_common(1)[0][0]
+    counts: Counter[tuple[int, int, str]] = Counter()
+    for src, dst, port, _, count, *_ in rows:
+        counts[address_of(dst), int(port), dst] += int(count) * (src == source)
+    page = [{"dst": d, "port": p, "hour": FIRST_HOUR, "count": n} for (_, p, d), n in sorted((+counts).items())][:limit]
+    last = f"{page[-1]['dst']},{page[-1]['port']},{FIRST_HOUR}" if limit else None
+    read(record, 28, 3, {"cells": page[cells], "next": last}, part=f"/hosts/{source}/cells")
+
+
 def true_history() -> Record:
     """Batch n is acknowledged at 10n + 0.1 s, and version n + 1 is read 5 s later. Batch 3 is refused."""
     record = Record(SETTINGS)
@@ -87,6 +109,9 @@ def test_a_true_history_passes_every_check(tmp_path: Path) -> None:
     publish(record, GOOD_MODEL)
     fail(record, 52, 404, asked=4, part="/rows/port/65535")
     read_component(record, (0, 1))
+    read_findings(record, {1: ("a", 1), 2: ("b", 2)}, {1: ("a", 1), 3: ("c", 3)})
+    read_host(record)
+    read_host(record, limit=5)
     record.save(tmp_path / "record.gz")
     report = check(Record.load(tmp_path / "record.gz"), refits=1)
     assert report.violations == {}
@@ -124,7 +149,7 @@ def wrong_labels(ranks: tuple[int, int], scale: float = 1, identity: int = 0) ->
 def wrong_row(status: int) -> Callable[[Record], None]:
     def doctor(record: Record) -> None:
         publish(record, GOOD_MODEL)
-        read(record, 52, 4, {"values": [0] * 6}, part=f"/rows/port/{X.labels[2][0]}", asked=4, status=status)
+        read(record, 52, 4, {"values": [2] * 6}, part=f"/rows/port/{X.labels[2][0]}", asked=4, status=status)
 
     return doctor
 
@@ -185,6 +210,19 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("component_ids_are_never_reused", components_of({0: 4}, {1: 5}, {0: 4})),
     ("component_ids_are_never_reused", components_of({0: 4}, {0: 5})),
     ("component_ids_are_never_reused", components_of(dict.fromkeys(range(7), 4))),
+    ("finding_ids_last", lambda r: read_findings(r, {1: ("a", 1)}, {1: ("b", 1)})),
+    ("finding_ids_last", lambda r: read_findings(r, {1: ("a", 1)}, {2: ("a", 3)})),
+    ("finding_ids_last", lambda r: read_findings(r, {}, {1: ("a", 2)})),
+    ("finding_ids_last", lambda r: read_findings(r, {1: ("a", 1), 2: ("a", 2)})),
+    ("hosts_cells_are_those_sent", lambda r: read_host(r, batches=2)),
+    ("hosts_cells_are_those_sent", lambda r: read_host(r, batches=4)),
+    ("hosts_cells_are_those_sent", lambda r: read_host(r, cells=slice(0))),
+    ("hosts_cells_are_those_sent", lambda r: read_host(r, cells=slice(1, None), limit=5)),
+    ("hosts_cells_are_those_sent", lambda r: read_host(r, cells=slice(None, None, -1))),
+    ("outside_window_is_true", lambda r: r.puts[1].reply.update(outside_window=1)),
+    ("outside_window_is_true", lambda r: r.puts[1].reply.update(outside_window=1, ahead_of_clock=1)),
+    ("staleness_is_known", lambda r: read(r, 24, 2, staleness=math.inf)),
+    ("malformed_batches_get_400", lambda r: put(r, 40, 410, 0)),
     ("identical_bytes", lambda r: read(r, 40, 3, {"fit": 0.5})),
     ("identical_bytes", other_factor_bytes),
     ("reads_answer_or_fail_cleanly", lambda r: fail(r, 40, 500)),

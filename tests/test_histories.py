@@ -20,7 +20,9 @@ def flip_a_bit(host: Host) -> None:
     path = max(host.folder.glob("control*"), key=lambda path: path.stat().st_mtime_ns)
     content, kept = bytearray(path.read_bytes()), (host.folder.with_suffix(".old") / path.name).stat().st_size
     assert len(content) > kept
-    content[kept + (len(content) - kept) // 8] ^= 1
+    first = kept + (len(content) - kept) // 8
+    for place in (first, first + 8):  # Writes are set apart by marks of 8 bytes, in which a flip harms nothing.
+        content[place] ^= 1
     path.write_bytes(content)
 
 

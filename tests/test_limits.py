@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 
 from promises.cap import MIB, Cap
 from promises.nemesis import Cluster, Node, eventually, kill
-from promises.workload import ENTRIES_PER_HOUR, FIRST_HOUR, HEADER, Workload
+from promises.workload import FIRST_HOUR, HEADER, Workload
 from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, deliver, generated_batches
 
 
@@ -180,5 +180,5 @@ def test_retention_follows_the_stream_and_not_a_stray_row(start_cluster: StartCl
     assert starts == sorted(starts)
     for version, start in zip(history.versions, starts, strict=True):
         last_seq = max(ranges[-1][1] for ranges in history.documents[version]["covers"].values())
-        newest_hour = (last_seq + 1) * LIGHT_LOAD.producers * workload.batch_entries // ENTRIES_PER_HOUR
+        newest_hour = (last_seq + 1) * LIGHT_LOAD.producers * workload.batch_entries // workload.hour_entries
         assert start <= FIRST_HOUR + 3600 * (newest_hour + 1 - hours), version

@@ -5,14 +5,17 @@
 
 import random
 import signal
+import statistics
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pytest
 
+from promises.bulk import Bulk
+from promises.cap import MIB, resident_bytes
 from promises.hosts import PEER_PORT, Host, HostCluster, cut, cut_power, private_network, why_no_disks, why_no_hosts
 from promises.nemesis import eventually, kill, start
 from promises.recorder import Load
@@ -23,13 +26,24 @@ from trial import TIDECP, Trial, print_logs
 @dataclass(frozen=True)
 class Scale:
     rank: int
-    batch_entries: int
+    workload: Workload
+    batches_per_second: int
     retain_hours: int
     refits: int
+    nodes: int = 9
+    factor_bytes: int = 20_000_000
 
 
-LIGHT = Scale(rank=8, batch_entries=100, retain_hours=6, refits=8)
-HEAVY = Scale(rank=32, batch_entries=300, retain_hours=120, refits=2)
+SCALES = {
+    "light": Scale(8, Workload(has_future_rows=True), batches_per_second=20, retain_hours=6, refits=8),
+    "heavy": Scale(32, Workload(batch_entries=300), batches_per_second=20, retain_hours=120, refits=2),
+    # A bin is saved by itself, and its late rows as an overlay, once it has half a million cells for each node.
+    "bulk": Scale(
+        16, Bulk(1, 20_000, 4_000_000), batches_per_second=5, retain_hours=4, refits=0, nodes=5, factor_bytes=1
+    ),
+}
+LEVEL_SECONDS = 900  # A shorter soak says nothing about growth.
+MOST_GROWTH = 1.25
 CUTS = {
     "dropped": "drop",
     "reset": "meta l4proto tcp reject with tcp reset",
@@ -46,6 +60,7 @@ class Storm:
         self.scale = scale
         self.rng = random.Random(seed)
         self.has_disks = all(host.disk for host in cluster.hosts)
+        self.usage: list[tuple[int, int]] = []  # All nodes' memory and disk after each episode, in MiB.
 
     def run(self, episode: Callable[["Storm"], None], hold_seconds: float = 0) -> None:
         self.trial.recorder.note(episode.__name__)
@@ -60,6 +75,8 @@ class Storm:
         start(host for host in self.cluster.hosts if host.pid is None)
         self.cluster.await_repair()
         self.trial.await_progress("  healed", batches=5)
+        hosts = self.cluster.hosts
+        self.usage.append((sum(map(resident_bytes, hosts)) // MIB, sum(host.disk_bytes() for host in hosts) // MIB))
 
     def sides(self, size: int | None = None, with_leader: bool = True) -> tuple[list[Host], list[Host]]:
         """A minority, by default a largest one, and the rest."""
@@ -70,7 +87,7 @@ class Storm:
         return hosts[:size], hosts[size:]
 
     def expect_progress(self, fault: str) -> None:
-        self.trial.await_progress(f"  with {fault}", batches=40)
+        self.trial.await_progress(f"  with {fault}", batches=2 * self.scale.batches_per_second)
 
     def expect_silence(self, hosts: list[Host]) -> None:
         """They reach no majority, and must say so. The note has the checker judge all their answers from now on."""
@@ -122,7 +139,7 @@ class Storm:
         self.expect_progress(f"{few} linked to the rest only by {rest[0]}")
 
     def no_majority(self) -> None:
-        few, rest = self.sides(3)
+        few, rest = self.sides(len(self.cluster.hosts) // 3)
         cut(few, rest)
         cut(rest[::2], rest[1::2])
         self.expect_silence(self.cluster.hosts)
@@ -140,7 +157,7 @@ class Storm:
     def flapping(self) -> None:
         """Each new cut falls while the cluster is dealing with the last."""
         for _ in range(4):
-            few = self.rng.sample(self.cluster.hosts, 4)
+            few = self.rng.sample(self.cluster.hosts, (len(self.cluster.hosts) - 1) // 2)
             cut(few, [host for host in self.cluster.hosts if host not in few], self.rng.choice(list(CUTS.values())))
             time.sleep(2.5 * self.rng.random())
             self.cluster.heal()
@@ -258,6 +275,36 @@ class Storm:
             assert "disk" in self.trial.await_refusal().reply["error"]
             eventually("staleness to name the disk", lambda: "disk" in self.trial.latest()["staleness"]["refusal"])
 
+    def rolling_restart(self) -> None:
+        """Every node is stopped with SIGTERM in turn, and half of them reboot. A pin must outlast them all."""
+        client, hosts = self.trial.client, self.cluster.hosts
+        pinned = eventually("a pin", lambda: client.read(client.good_node(), pin_seconds=600)[0].version)
+        for host in self.rng.sample(hosts, len(hosts)):
+            kill([host], signal.SIGTERM)
+            eventually(f"the pinned factors without {host}", lambda: client.factors(client.good_node(), pinned))
+            if self.rng.random() < 0.5:
+                host.reboot()
+            host.start()
+            self.cluster.await_repair()
+        eventually("the pinned factors", lambda: client.factors(client.good_node(), pinned))
+
+    def replaced_machine(self) -> None:
+        """The machine that was replaced comes back. Neither `init` nor `resume` then has anything to do."""
+        (old,), rest = self.sides(1, with_leader=self.rng.random() < 0.5)
+        identity = self.cluster.id_of(old)
+        kill([old])
+        self.cluster.disown(old)
+        self.expect_progress(f"{old} gone")
+        new = self.trial.join(replaces=identity)
+        self.cluster.await_repair()
+        old.start()
+        self.trial.recorder.note(f"  cut off {old.url}")
+        self.expect_progress(f"{old} back beside {new}")
+        assert self.cluster.command("init", rest[0]).returncode == 1
+        assert self.cluster.command("resume", rest[0]).returncode == 0
+        kill([old])
+        self.trial.client.nodes.remove(old.url)
+
     def join_and_remove(self) -> None:
         """A node joins while another is cut off, takes cells, and then a third leaves."""
         absent = self.cluster.hosts[-1:]
@@ -286,6 +333,8 @@ NETWORK_EPISODES = [
     Storm.flapping,
     Storm.mixed_minority,
     Storm.wiped_behind_a_cut,
+    Storm.rolling_restart,
+    Storm.replaced_machine,
     Storm.join_and_remove,
 ]
 DISK_EPISODES = [
@@ -303,13 +352,15 @@ def storm(tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Storm]:
     if reason := why_no_hosts():
         pytest.skip(reason)
     seed = pytestconfig.getoption("soak_seed")
-    scale = HEAVY if pytestconfig.getoption("soak_heavy") else LIGHT
+    scale = SCALES[pytestconfig.getoption("soak_scale")]
     flags = ("--rank", scale.rank, "--threads", 1, "--retain-hours", scale.retain_hours)
-    load = Load(Workload(seed, scale.batch_entries), connections=128, poll_seconds=0.15, factor_bytes=20_000_000)
+    workload = replace(scale.workload, seed=seed)
+    load = Load(workload, scale.batches_per_second, connections=128, poll_seconds=0.15, factor_bytes=scale.factor_bytes)
     with ExitStack() as stack:
         stack.enter_context(private_network())
         stack.callback(print_logs, tmp_path)
-        cluster = stack.enter_context(closing(HostCluster(TIDECP, tmp_path, 9, flags, not why_no_disks(tmp_path))))
+        with_disks = not why_no_disks(tmp_path)
+        cluster = stack.enter_context(closing(HostCluster(TIDECP, tmp_path, scale.nodes, flags, with_disks)))
         cluster.up()
         trial = Trial(cluster, load)
         stack.callback(trial.stop)
@@ -347,4 +398,9 @@ def test_soak(pytestconfig: pytest.Config, request: pytest.FixtureRequest) -> No
         for episode in storm.rng.sample(episodes, len(episodes)):
             if time.monotonic() < deadline:
                 storm.run(episode, pytestconfig.getoption("soak_hold"))
+    print("memory and disk after each episode, in MiB:", storm.usage)
     finish(storm, storm.scale.refits)
+    if seconds >= LEVEL_SECONDS:
+        third = len(storm.usage) // 3
+        for usage in zip(*storm.usage, strict=True):
+            assert statistics.median(usage[-third:]) <= MOST_GROWTH * statistics.median(usage[third:-third])

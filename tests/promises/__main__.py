@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from .client import Client
@@ -17,8 +18,14 @@ def record(options: argparse.Namespace) -> int:
     token = options.token_file.read_text().strip() if options.token_file else None
     nodes = [url.rstrip("/") for urls in options.url for url in urls.split(",")]
     client = Client(nodes, Transport(token, options.ca_file, options.timeout))
-    workload, poll_seconds = Workload(options.seed, options.batch_entries), len(nodes) / options.polls_per_second
-    load = Load(workload, options.batches_per_second, poll_seconds=poll_seconds, preload_batches=options.preload)
+    workload = Workload(options.seed, options.batch_entries, has_future_rows=options.future_rows)
+    load = Load(workload, options.batches_per_second, poll_seconds=len(nodes) / options.polls_per_second)
+    load = replace(load, preload_batches=options.preload)
+    if options.bulk:
+        from .bulk import Bulk  # Imported late, so that other loads need no NumPy.
+
+        workload = Bulk(options.seed, options.batch_entries, options.bulk)
+        load = replace(load, workload=workload, audit_seconds=3, factor_bytes=1)
     recorder = Recorder(client, load)
     recorder.note(f"started at {time.time():.3f} by the wall clock")
     recorder.start()
@@ -63,6 +70,8 @@ def main() -> int:
     add("--seed", type=int, default=1)
     add("--batches-per-second", type=float, default=20)
     add("--batch-entries", type=int, default=100)
+    add("--bulk", type=int, metavar="N", help="send binary batches, N entries to an hour; needs NumPy")
+    add("--future-rows", action="store_true", help="date some rows 2100, for a cluster with retention")
     add("--preload", type=int, default=0, help="batches to send first, as fast as they are taken")
     add("--polls-per-second", type=float, default=180, help="reads of the latest version, over all nodes")
     add("--timeout", type=float, default=5, help="seconds before a silent node is given up for another")

@@ -11,8 +11,12 @@ MIB = 1 << 20
 
 def peak_bytes(node: Node) -> int:
     """The kernel keeps the highest resident size, so no peak is missed between two looks."""
+    return resident_bytes(node, "VmHWM")
+
+
+def resident_bytes(node: Node, figure: str = "VmRSS") -> int:
     try:
-        found = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())
+        found = re.search(rf"{figure}:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())
     except OSError:
         return 0
     return int(found[1]) << 10 if found else 0

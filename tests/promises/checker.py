@@ -6,7 +6,7 @@ import statistics
 from collections import Counter
 from dataclasses import dataclass
 
-from . import model, protocol
+from . import findings, model, protocol
 from .history import History
 from .record import Record
 
@@ -23,6 +23,7 @@ PROTOCOL_CHECKS = (
     protocol.versions_never_go_backward,
     protocol.cut_off_nodes_do_not_guess,
     protocol.component_ids_are_never_reused,
+    findings.finding_ids_last,
     protocol.identical_bytes,
     protocol.reads_answer_or_fail_cleanly,
     protocol.staleness_is_never_understated,
@@ -31,6 +32,7 @@ PROTOCOL_CHECKS = (
 MODEL_CHECKS = (
     model.Models.nonzeros_are_exact,
     model.Models.counts_are_exact,
+    model.Models.outside_window_is_true,
     model.Models.factors_have_the_labels_sent,
     model.Models.rows_match_factors,
     model.Models.components_match_factors,
@@ -88,6 +90,8 @@ def check(
     refitted = models.refit(refits, jobs)
     verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS}
     verdicts["versions_stay_readable"] = list(protocol.versions_stay_readable(history, versions_may_be_lost))
+    verdicts["staleness_is_known"] = list(protocol.staleness_is_known(history, versions_may_be_lost))
+    verdicts["hosts_cells_are_those_sent"] = list(findings.hosts_cells_are_those_sent(history, models))
     verdicts["only_old_hours_expire"] = list(models.only_old_hours_expire(retain_hours))
     verdicts |= {check.__name__: list(check(models)) for check in MODEL_CHECKS}
     verdicts["within_two_percent"] = list(model.within_two_percent(refitted))

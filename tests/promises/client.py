@@ -5,7 +5,7 @@ import math
 import random
 import time
 
-from .record import MODES, NO_ANSWER, BatchId, Json, Put, Read, Record, Settings, digest, factor_part
+from .record import MODES, NO_ANSWER, RECIPE, BatchId, Json, Put, Read, Record, Settings, digest, factor_part
 from .transport import Reply, Transport
 
 RETRY_SECONDS = 0.1
@@ -40,7 +40,7 @@ class Client:
     def put(
         self, node: str, batch: BatchId, body: str, due: float | None = None, malformed_line: int | None = None
     ) -> Put:
-        reply = self._request("PUT", node, f"/v1/batches/{batch[0]}/{batch[1]}", body)
+        reply = self._request("PUT", node, f"/v1/batches/{batch[0]}/{batch[1]}", _as_sent(body))
         put = Put(
             node,
             reply.start,
@@ -66,6 +66,8 @@ class Client:
     ) -> tuple[Read, str]:
         """Also returns the body, less its staleness. The record keeps it unless it is a whole factor."""
         path = f"/v1/versions/{'latest' if version is None else version}{part}"
+        if part.startswith("/hosts/"):
+            path = f"/v1{part}"
         if pin_seconds is not None:
             path += f"/pin?seconds={pin_seconds}"
         if min_version is not None:
@@ -107,11 +109,19 @@ class Client:
         text = json.dumps(body, separators=(",", ":"))
         return found | {"content": self.record.keep(text)}, text
 
-    def _request(self, method: str, node: str, path: str, body: str | None = None) -> Reply:
+    def _request(self, method: str, node: str, path: str, body: str | bytes | None = None) -> Reply:
         reply = self._transport.request(method, node + path, body)
         if "allow_stale" not in path:
             self._failing[node] = reply.status in (NO_ANSWER, 503)
         return reply
+
+
+def _as_sent(body: str) -> str | bytes:
+    if not body.startswith(RECIPE):
+        return body
+    from . import bulk  # Imported late, so that other loads need no NumPy.
+
+    return bulk.body(body)
 
 
 def _json_or_error(reply: Reply) -> Json:

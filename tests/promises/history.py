@@ -56,6 +56,13 @@ class History:
             for batch in self.attempts
         }
         self._earliest_sight = RunningMax((-version, -seen) for version, seen in self.first_seen.items())
+        self._lowest_later = RunningMax(
+            (-read.start, -read.version) for read in self.answers if read.wants_current and read.version is not None
+        )
+
+    def first_asked_after(self, moment: float) -> float:
+        """The lowest version that `latest` gave to a read begun after that moment, or infinity."""
+        return -self._lowest_later.below(-moment)
 
     def first_covering(self, batch: BatchId) -> float:
         """The first version seen to cover the batch, or infinity."""
@@ -70,6 +77,14 @@ class History:
     def seen_covered_at(self, batch: BatchId) -> float:
         """When a client first held a document that covers the batch, or infinity."""
         return -self._earliest_sight.below(1 - self.first_covering(batch))
+
+    def window_start(self, version: float) -> int:
+        """That of the last version seen up to this one, or 0."""
+        index = bisect.bisect_right(self.versions, version)
+        return (self.documents[self.versions[index - 1]].get("window_start") or 0) if index else 0
+
+    def first_sent(self, batch: BatchId) -> float:
+        return min(put.start for put in self.attempts[batch])
 
     def content(self, batch: BatchId) -> str | None:
         """The body that the cluster holds under this id, if the record can tell."""

@@ -1,5 +1,7 @@
 """The promises about cells, factors and fit. They hold the cluster to the client's batches, not to its own claims."""
 
+import bisect
+import functools
 import heapq
 import json
 import math
@@ -13,6 +15,7 @@ from .protocol import Verdicts, unless
 from .record import MODES, BatchId, factor_part
 from .refit import Refitter
 from .tensor import Entries, Factors, Tensor, align, parse_factor
+from .workload import YEAR_2100
 
 FIT_TOLERANCE = 0.005
 EXACT_FIT_TOLERANCE = 0.001  # Float factors, and a square root that magnifies their error near a fit of 1.
@@ -44,7 +47,7 @@ def _refit(version: int, x: Tensor, published: Factors, rank: int) -> Refit:
     )
 
 
-def _stored(history: History, batch: BatchId) -> str | None:
+def stored(history: History, batch: BatchId) -> str | None:
     """A batch less the rows that its acknowledgement says were ahead of the clock, which must be its latest."""
     body = history.content(batch)
     ahead = max((put.reply.get("ahead_of_clock", 0) for put in history.attempts[batch]), default=0)
@@ -62,10 +65,11 @@ class Models:
     def __init__(self, history: History) -> None:
         self._history = history
         record = history.record
-        batches = [(history.first_covering(batch), _stored(history, batch)) for batch in history.attempts]
+        batches = [(history.first_covering(batch), stored(history, batch)) for batch in history.attempts]
         unknown_from = min((version for version, body in batches if body is None), default=math.inf)
         self.versions = [] if history.has_other_producers() else [v for v in history.versions if v < unknown_from]
-        self._entries = Entries(((v, body) for v, body in batches if body and v < math.inf), record.settings)
+        self.entries = Entries(((v, body) for v, body in batches if body and v < math.inf), record.settings)
+        self.tensor = functools.lru_cache(maxsize=2)(self._tensor)
         kept = {(read.version, read.part): record.texts.get(read.content) for read in history.answers}
         self.rows = {
             version: [parse_factor(text) for text in texts if text]
@@ -73,8 +77,8 @@ class Models:
             if all(texts := [kept.get((version, factor_part(mode))) for mode in MODES])
         }
 
-    def tensor(self, version: int) -> Tensor:
-        return self._entries.tensor(version, self._history.documents[version].get("window_start"))
+    def _tensor(self, version: int) -> Tensor:
+        return self.entries.tensor(version, self._history.documents[version].get("window_start"))
 
     def model(self, version: int) -> tuple[Tensor, Factors] | None:
         """None if the tensor is empty or a label has no row."""
@@ -88,12 +92,12 @@ class Models:
     def nonzeros_are_exact(self) -> Verdicts:
         for version in self.versions:
             document = self._history.documents[version]
-            cells = self._entries.nonzeros(version, document.get("window_start"))
+            cells = self.entries.nonzeros(version, document.get("window_start"))
             yield unless(document["nonzeros"] == cells, f"version {version} has {document['nonzeros']}, not {cells}")
 
     def counts_are_exact(self) -> Verdicts:
         """A batch that counts twice adds no cell and barely moves the fit, but it changes the digest."""
-        for version, digest in self._entries.digests(self._windows()).items():
+        for version, digest in self.entries.digests(self._windows()).items():
             found = self._history.documents[version].get("cell_digest")
             yield unless(found == f"{digest:016x}", f"version {version} has the digest {found}, not {digest:016x}")
 
@@ -101,9 +105,23 @@ class Models:
         """The other checks take each version's window from the cluster, so it must not excuse a loss."""
         previous, width = 0, self._history.record.settings.bin_seconds
         for version, start in self._windows().items():
-            limit = max(0, self._entries.newest_bin(version) + width - 3600 * retain_hours) if retain_hours else 0
+            limit = max(0, self.entries.newest_bin(version) + width - 3600 * retain_hours) if retain_hours else 0
             yield unless(previous <= start <= limit, f"version {version} starts at {start}, not in {previous}..{limit}")
             previous = start
+
+    def outside_window_is_true(self) -> Verdicts:
+        """It counts the rows from the far future, and those before the window of some version that was then out."""
+        history = self._history
+        for put in history.record.puts:
+            if put.status == 200 and "version" in put.reply:
+                hours = self.entries.rows(history.record.texts[put.body])[0][3]
+                first, last = put.reply["version"] - 1, history.first_asked_after(put.end)
+                following = history.versions[min(bisect.bisect_left(history.versions, last), len(history.versions) - 1)]
+                least, most = (int((hours < history.window_start(version)).sum()) for version in (first, following))
+                future, ahead = int((hours >= YEAR_2100).sum()), put.reply.get("ahead_of_clock")
+                held = ahead == future or (ahead == 0 and not history.window_start(first))
+                held = held and least <= put.reply.get("outside_window", -1) - ahead <= most
+                yield unless(held, f"{least} to {most} rows are old, and {future} from the future:", put)
 
     def _windows(self) -> dict[int, int]:
         return {version: self._history.documents[version].get("window_start") or 0 for version in self.versions}
@@ -111,9 +129,9 @@ class Models:
     def factors_have_the_labels_sent(self) -> Verdicts:
         """With retention, a label's row may outlive its cells."""
         for version, factors in self.rows.items():
-            ever = self._entries.tensor(version).labels
+            ever = [self.entries.labels(version, mode) for mode in range(len(MODES))]
             for mode, rows, live, sent in zip(MODES, factors, self.tensor(version).labels, ever, strict=True):
-                wrong = sorted((set(live) - rows.keys()) | (rows.keys() - set(sent)))
+                wrong = sorted((set(live) - rows.keys()) | (rows.keys() - sent))
                 yield unless(not wrong, f"version {version}: {len(wrong)} {mode} rows missing or extra:", wrong[:5])
 
     def rows_match_factors(self) -> Verdicts:

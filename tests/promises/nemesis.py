@@ -142,15 +142,22 @@ class Node:
         for path in self._files():
             os.truncate(path, rng.randrange(path.stat().st_size))
 
+    def disk_bytes(self) -> int:
+        total = 0
+        for path in self.folder.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                total += 512 * path.stat().st_blocks
+        return total
+
     def _files(self) -> list[Path]:
         return [path for path in sorted(self.folder.rglob("*")) if path.is_file() and path.stat().st_size]
 
 
-def kill(nodes: Iterable[Node]) -> None:
-    """SIGKILL, to all at once."""
+def kill(nodes: Iterable[Node], number: signal.Signals = signal.SIGKILL) -> None:
+    """Signals all at once, and waits until they have ended."""
     victims = list(nodes)
     for node in victims:
-        node.signal(signal.SIGKILL)
+        node.signal(number)
     eventually("killed nodes to end", lambda: not any(node.is_running() for node in victims))
     for node in victims:
         node.pid = None

@@ -11,7 +11,7 @@ import math
 from collections.abc import Iterator
 
 from .history import History, RunningMax, may_have_stored
-from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read
+from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
 
 Verdicts = Iterator[str | None]
 
@@ -27,11 +27,8 @@ def unless(held: bool, *complaint: object) -> str | None:
 
 def acknowledged_means_included(history: History) -> Verdicts:
     """If `latest` was still u after an acknowledgement, every version above u was published after it."""
-    lowest_later = RunningMax(
-        (-read.start, -read.version) for read in history.answers if read.wants_current and read.version is not None
-    )
     for batch, ack in history.acks.items():
-        current, lacking = -lowest_later.below(-ack.end), history.last_lacking(batch)
+        current, lacking = history.first_asked_after(ack.end), history.last_lacking(batch)
         yield unless(lacking <= current, f"version {lacking} lacks a batch acknowledged by version {current}:", ack)
 
 
@@ -44,7 +41,7 @@ def acknowledgement_is_true(history: History) -> Verdicts:
     """It repeats the id, counts the entries, and names the first version that covers the batch."""
     for put in history.record.puts:
         if put.status == 200:
-            entries = history.record.texts[put.body].count("\n") - 1
+            entries = entries_in(history.record.texts[put.body])
             lacking, covering = history.last_lacking(put.batch), history.first_covering(put.batch)
             echo = [put.reply.get(name) for name in ("producer", "seq", "entries")]
             held = echo == [*put.batch, entries] and lacking < put.reply.get("version", 0) <= covering
@@ -152,7 +149,7 @@ def identical_bytes(history: History) -> Verdicts:
     first: dict[tuple[int | None, str], Read] = {}
     for read in history.answers:
         earlier = first.setdefault((read.version, read.part), read)
-        if earlier is not read:
+        if earlier is not read and not read.part.startswith("/hosts/"):
             yield unless(earlier.content == read.content, "two answers differ:", earlier, read)
 
 
@@ -204,6 +201,26 @@ def staleness_is_never_understated(history: History) -> Verdicts:
         age = max(0, read.start + oldest_lacked.below(1 - (read.version or 0)))
         held = read.staleness is not None and read.staleness >= age * (1 - CLOCK_RATE_ERROR)
         yield unless(held, f"it lacks a batch acknowledged {age:.3f} s before:", read)
+
+
+def staleness_is_known(history: History, several_failed: bool = False) -> Verdicts:
+    """A confirmed answer may call it unknown only if most nodes have failed since a batch that it lacks was sent.
+
+    If the record does not list its faults, `several_failed` is taken on trust.
+    """
+    faults, nodes = history.record.faults, {read.node for read in history.answers}
+    oldest_lacked = RunningMax((-history.last_lacking(batch), -history.first_sent(batch)) for batch in history.attempts)
+    for read in history.answers:
+        if read.min_version is not None:
+            continue
+        if read.staleness != math.inf:
+            yield None
+            continue
+        seen = history.versions[max(0, bisect.bisect_right(history.versions, read.version or 0) - 1)]
+        since = -oldest_lacked.below(1 - seen)
+        failed = {fault.node for fault in faults if fault.start < read.end and fault.end > since}
+        held = 2 * len(failed) > len(nodes) if faults else several_failed
+        yield unless(held, f"unknown, though only {len(failed)} nodes have failed since a batch that it lacks:", read)
 
 
 def batches_behind_is_never_understated(history: History) -> Verdicts:

@@ -11,6 +11,7 @@ FORMAT = 1
 MODES = ("src", "dst", "port", "hour")
 NO_ANSWER = 0  # In place of a status: refused connection, timeout, or a reply cut short.
 NO_LONGER_ALONE = "no longer alone"  # A note: the nodes that joined a cluster of one are up.
+RECIPE = "bulk\n"  # Begins a text that stands for a large batch. Its next line starts with the number of entries.
 
 BatchId = tuple[str, int]
 Json = dict[str, Any]
@@ -45,7 +46,7 @@ class Read:
     start: float
     end: float
     status: int
-    part: str = ""  # The path after the version: empty for its document.
+    part: str = ""  # The path after the version, or one that starts with /hosts/. Empty for the document.
     asked: int | None = None  # None stands for `latest`.
     min_version: int | None = None  # Set if a stale answer was allowed.
     pin_seconds: float | None = None
@@ -78,6 +79,10 @@ class Settings:
 
 def digest(text: str) -> str:
     return hashlib.blake2b(text.encode(), digest_size=10).hexdigest()
+
+
+def entries_in(body: str) -> int:
+    return int([*body.split(), "0"][1]) if body.startswith(RECIPE) else body.count("\n") - 1
 
 
 def factor_part(mode: str) -> str:

@@ -14,6 +14,7 @@ from .record import MODES, BatchId, Read, Record, factor_part
 from .workload import Workload
 
 UNSEEN_HOST = "198.51.100.1"
+HOST_PAGES = 2
 WHOLE_READS_AT_ONCE = 20  # In a cluster of hundreds, each takes a second.
 
 
@@ -164,8 +165,14 @@ class Recorder:
                     self._offer_sample(factors)
                     client.factors(client.good_node(), pin.version)
                     read_details(client, client.good_node(), pin.version, factors)
+                    read_host(client, random.choice(factors[0].splitlines()[1:] or [UNSEEN_HOST]).partition(",")[0])
+                if (text := client.read(client.good_node(), "/findings", pin.version)[1]) and (
+                    findings := json.loads(text)["findings"]
+                ):
+                    read_host(client, random.choice(findings)["src"][0])
             for old in random.sample(pins, min(2, len(pins))):
                 client.read(client.good_node(), factor_part(random.choice(MODES)), old.version)
+                client.read(client.good_node(), "/findings", old.version)
 
     def _offer_sample(self, factors: list[str]) -> None:
         """Keeps a uniform sample of versions within the budget. The cluster cannot tell which they will be."""
@@ -187,6 +194,16 @@ def read_details(client: Client, node: str, version: int, factors: list[str]) ->
         client.read(
             node, f"/components/{random.choice(components)['id']}?top={random.choice((2, 10, 30, 100))}", version
         )
+
+
+def read_host(client: Client, source: str) -> None:
+    """Reads the first pages of a source's cells, each through any node."""
+    after = ""
+    for _ in range(HOST_PAGES):
+        _, text = client.read(client.good_node(), f"/hosts/{source}/cells?limit={random.choice((5, 100))}{after}")
+        if not text or not (last := json.loads(text)["next"]):
+            return
+        after = f"&after={last}"
 
 
 def keep_latest(client: Client) -> bool:

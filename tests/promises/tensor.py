@@ -1,20 +1,29 @@
 """The tensor that a version should hold, rebuilt from the client's own batches, and the model that it published."""
 
+import bisect
 import functools
 import ipaddress
+import itertools
+import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .record import Settings
+from . import bulk
+from .bulk import Numbers
+from .record import RECIPE, Settings
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]
 Words = NDArray[np.uint64]
 Factors = list[Floats]  # Per mode, components x labels.
+Rows = tuple[Numbers, Floats]  # Modes x entries, and each entry's count.
+
+IPV4_HOSTS = 1 << 32  # An IPv4 host's number is its address. The others are numbered on from here.
+IPV4_MAPPED = 0xFFFF << 32
 
 
 @dataclass(frozen=True)
@@ -24,10 +33,20 @@ class Tensor:
     values: Floats
 
 
+@dataclass(frozen=True)
+class Bin:
+    """A time bin's figures after each version that added to it."""
+
+    start: int
+    versions: list[float]
+    nonzeros: list[int]
+    digests: list[int]
+
+
 @functools.cache
-def canonical_host(text: str) -> str:
-    address = ipaddress.ip_address(text)
-    return str(getattr(address, "ipv4_mapped", None) or address)
+def address_of(host: str) -> int:
+    """An IPv4 host is ::ffff:a.b.c.d."""
+    return int(ipaddress.IPv6Address(host if ":" in host else f"::ffff:{host}"))
 
 
 def _mix(x: Words) -> Words:
@@ -36,78 +55,127 @@ def _mix(x: Words) -> Words:
     return x ^ (x >> np.uint64(31))
 
 
-def _hashes(mode: int, labels: list[str]) -> Words:
-    """Each label's term in the `cell_digest` of a version. An IPv4 host is hashed as ::ffff:a.b.c.d."""
-    keys = [int(x) if mode > 1 else int(ipaddress.IPv6Address(x if ":" in x else f"::ffff:{x}")) for x in labels]
-    high = np.array([((key >> 64) + 0x9E3779B97F4A7C15 * (mode + 1)) % 2**64 for key in keys], dtype=np.uint64)
-    return _mix(np.array([key % 2**64 for key in keys], dtype=np.uint64) ^ _mix(high))
+def _joined(parts: Iterable[Rows]) -> Rows:
+    keys, counts = zip((np.zeros((4, 0), dtype=np.int64), np.zeros(0)), *parts, strict=True)
+    return np.concatenate(keys, axis=1), np.concatenate(counts)
 
 
 class Entries:
-    """Every entry of some CSV batches, each batch tagged with the first version that covers it."""
+    """Every entry of some batches, each batch tagged with the first version that covers it.
+
+    Cells are told apart by the 64-bit hash of their labels that a version's `cell_digest` uses.
+    """
 
     def __init__(self, batches: Iterable[tuple[float, str]], settings: Settings) -> None:
         self._settings = settings
-        self._numbers: list[dict[str, int]] = [{}, {}, {}, {}]
-        self._cells: dict[tuple[int, ...], int] = {}
-        parse = functools.cache(self._parse)
-        self._batches = [(version, *parse(body)) for version, body in batches]
-        self._labels = [list(seen) for seen in self._numbers]
-        self._index = np.array(list(self._cells), dtype=np.intp).reshape(-1, 4).T
-        self._hour = np.array(self._labels[3], dtype=float)[self._index[3]]
-        self._born = np.full(len(self._cells), np.inf)
-        for version, cells, _ in self._batches:
-            self._born[cells] = np.minimum(self._born[cells], version)
+        self._ipv6: dict[int, int] = {}  # From each address to its number.
+        self._parse = functools.cache(self._parse_csv)
+        self._batches = sorted(batches, key=lambda batch: batch[0])
+        for _, body in self._batches:
+            if not body.startswith(RECIPE):
+                self._parse(body)
+        self._addresses = list(self._ipv6)
+        self._halves = np.array([divmod(x, 1 << 64) for x in self._addresses], dtype=np.uint64).reshape(-1, 2).T
+
+        self._are_whole = True
+        self._new_labels: list[tuple[float, int, Numbers]] = []  # A version, a mode, and the labels that it brought.
+        self._newest: dict[float, int] = {}  # The newest bin that each version added to.
+        known = [np.zeros(0, dtype=np.int64)] * 4
+        added: dict[int, list[tuple[float, Words, int]]] = defaultdict(list)
+        for version, group in itertools.groupby(self._batches, key=lambda batch: batch[0]):
+            keys, counts = _joined(self.rows(body) for _, body in group)
+            self._are_whole &= not np.any(counts % 1)
+            self._newest[version] = keys[3].max(initial=0)
+            names = self._names(keys)
+            terms = (_mix(names) | np.uint64(1)) * counts.astype(np.uint64)
+            for start in np.unique(keys[3]).tolist():
+                inside = keys[3] == start
+                added[start].append((version, names[inside], int(terms[inside].sum())))
+            for mode, labels in enumerate(keys):
+                if len(new := np.unique(labels[~np.isin(labels, known[mode])])):
+                    known[mode] = np.concatenate([known[mode], new])
+                    self._new_labels.append((version, mode, new))
+        self._bins = [self._bin(start, added.pop(start)) for start in sorted(added)]
+
+    def rows(self, body: str) -> Rows:
+        """A batch's entries, each time rounded down to its bin."""
+        keys, counts = bulk.rows(body) if body.startswith(RECIPE) else self._parse(body)
+        width = self._settings.bin_seconds
+        return np.vstack([keys[:3], keys[3] // width * width]), counts.astype(float)
+
+    def number(self, host: str) -> int:
+        address = address_of(host)
+        if 0 <= address - IPV4_MAPPED < IPV4_HOSTS:
+            return address - IPV4_MAPPED
+        return self._ipv6.setdefault(address, IPV4_HOSTS + len(self._ipv6))
+
+    def text(self, mode: int, number: int) -> str:
+        if mode > 1:
+            return str(number)
+        if number < IPV4_HOSTS:
+            return str(ipaddress.IPv4Address(number))
+        return str(ipaddress.IPv6Address(self._addresses[number - IPV4_HOSTS]))
 
     def nonzeros(self, version: int, window_start: int | None) -> int:
-        return int(np.count_nonzero(self._live(version, window_start)))
+        return sum(it.nonzeros[place] for it, place in self._live(version, window_start))
 
     def newest_bin(self, version: int) -> int:
-        return int(self._hour[self._born <= version].max(initial=0))
+        return next((it.start for it in reversed(self._bins) if it.versions[0] <= version), 0)
 
     def digests(self, windows: dict[int, int]) -> dict[int, int]:
         """Per version, the sum over its cells of count x an odd hash of the labels. Empty unless counts are whole."""
-        if any(np.any(added % 1) for _, _, added in self._batches):
-            return {}
-        names = np.zeros(len(self._cells), dtype=np.uint64)
-        for mode, labels in enumerate(self._labels):
-            names += _hashes(mode, labels)[self._index[mode]]
-        weights, counts = _mix(names) | np.uint64(1), np.zeros_like(names)
-        waiting, digests = sorted(self._batches, key=lambda batch: -batch[0]), {}
-        for version, start in sorted(windows.items()):
-            while waiting and waiting[-1][0] <= version:
-                _, cells, added = waiting.pop()
-                counts[cells] += added.astype(np.uint64)
-            digests[version] = int(np.sum(weights * counts, where=self._hour >= start))
-        return digests
+        return {
+            version: sum(it.digests[place] for it, place in self._live(version, start)) % 2**64
+            for version, start in sorted(windows.items())
+            if self._are_whole
+        }
+
+    def labels(self, version: int, mode: int) -> set[str]:
+        """All that were sent up to that version, expired or not."""
+        news = (new.tolist() for first, of_mode, new in self._new_labels if first <= version and of_mode == mode)
+        return {self.text(mode, number) for number in itertools.chain(*news)}
 
     def tensor(self, version: int, window_start: int | None = None) -> Tensor:
-        live = self._live(version, window_start)
-        counts = np.zeros(len(live))
-        for first_version, cells, added in self._batches:
-            if first_version <= version:
-                counts[cells] += added
-        counts = counts[live]
+        start = window_start or 0
+        bodies = (body for first, body in self._batches if first <= version and self._newest[first] >= start)
+        keys, added = _joined(map(self.rows, bodies))
+        keys, added = keys[:, keys[3] >= start], added[keys[3] >= start]
+        _, first, cell = np.unique(self._names(keys), return_index=True, return_inverse=True)
+        counts = np.bincount(cell, added, len(first)).astype(float)
         values = {"log1p": np.log1p(counts), "count": counts, "binary": np.ones(len(counts))}[self._settings.values]
-        used = [np.unique(index[live], return_inverse=True) for index in self._index]
-        labels = [[names[i] for i in kept] for names, (kept, _) in zip(self._labels, used, strict=True)]
+        used = [np.unique(column[first], return_inverse=True) for column in keys]
+        labels = [[self.text(mode, number) for number in kept.tolist()] for mode, (kept, _) in enumerate(used)]
         return Tensor(labels, [index for _, index in used], values)
 
-    def _parse(self, body: str) -> tuple[Indices, Floats]:
-        """The distinct cells of a batch, and what it adds to each."""
-        width = self._settings.bin_seconds
-        added: dict[int, float] = defaultdict(float)
-        for line in body.splitlines()[1:]:
-            src, dst, port, seconds, *count = line.split(",")
-            labels = (canonical_host(src), canonical_host(dst), port, str(int(float(seconds) // width) * width))
-            key = tuple(seen.setdefault(label, len(seen)) for seen, label in zip(self._numbers, labels, strict=True))
-            added[self._cells.setdefault(key, len(self._cells))] += float(count[0]) if count else 1
-        return np.array(list(added), dtype=np.intp), np.array(list(added.values()), dtype=float)
+    def _parse_csv(self, body: str) -> Rows:
+        lines = [line.split(",") for line in body.splitlines()[1:]]
+        keys = [(self.number(it[0]), self.number(it[1]), int(it[2]), math.floor(float(it[3]))) for it in lines]
+        counts = [float(it[4]) if len(it) > 4 else 1.0 for it in lines]
+        return np.array(keys, dtype=np.int64).reshape(-1, 4).T, np.array(counts)
 
-    def _live(self, version: int, window_start: int | None) -> NDArray[np.bool_]:
-        live: NDArray[np.bool_] = self._born <= version
-        live &= self._hour >= (window_start or 0)
-        return live
+    def _names(self, keys: Numbers) -> Words:
+        names = np.zeros(keys.shape[1], dtype=np.uint64)
+        for mode, column in enumerate(keys):
+            high, low = np.zeros_like(names), column.astype(np.uint64)
+            if mode < 2:
+                wide = column >= IPV4_HOSTS
+                low |= np.uint64(IPV4_MAPPED)
+                high[wide], low[wide] = self._halves[:, column[wide] - IPV4_HOSTS]
+            names += _mix(low ^ _mix(high + np.uint64(0x9E3779B97F4A7C15 * (mode + 1) % 2**64)))
+        return names
+
+    @staticmethod
+    def _bin(start: int, added: list[tuple[float, Words, int]]) -> Bin:
+        versions, names, terms = zip(*added, strict=True)
+        first = np.sort(np.unique(np.concatenate(names), return_index=True)[1])
+        nonzeros = np.searchsorted(first, np.cumsum([len(part) for part in names]))
+        return Bin(start, list(versions), nonzeros.tolist(), list(itertools.accumulate(terms)))
+
+    def _live(self, version: int, window_start: int | None) -> Iterator[tuple[Bin, int]]:
+        """Each bin that the version has, with the place of its figures."""
+        for it in self._bins[bisect.bisect_left(self._bins, window_start or 0, key=lambda it: it.start) :]:
+            if it.versions[0] <= version:
+                yield it, bisect.bisect_right(it.versions, version) - 1
 
 
 def parse_factor(text: str) -> dict[str, list[float]]:

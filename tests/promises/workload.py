@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 HEADER = "src,dst,port,ts,count"
 FIRST_HOUR = 1_700_002_800
-ENTRIES_PER_HOUR = 6000
+YEAR_2100 = 4_102_444_800
 STANDING_PATTERNS = 6
 CAMPAIGN_HOURS = 4
 NOISE_SHARE = 0.1
@@ -63,12 +63,16 @@ class Workload:
 
     seed: int = 1
     batch_entries: int = 100
+    hour_entries: int = 6000
+    has_future_rows: bool = False  # For a cluster with retention, which must leave them out.
 
     def batch(self, number: int, variant: int = 0) -> str:
         """The stream's batch of that number. Each variant has other content."""
         rng = random.Random(f"{self.seed}/batch/{number}/{variant}")
-        hour = number * self.batch_entries // ENTRIES_PER_HOUR
+        hour = number * self.batch_entries // self.hour_entries
         lines = [self._line(rng, hour) for _ in range(self.batch_entries)]
+        if self.has_future_rows and hour > 8 and number % 11 == 0:
+            lines[0] = f"{host(1)},{host(2)},80,{YEAR_2100},1"
         if number % 7 == 0:
             return "src,dst,port,ts\n" + "".join(line.rpartition(",")[0] + "\n" for line in lines)
         return "\n".join([HEADER, *lines, ""])
