@@ -63,6 +63,9 @@ One run each, on a quiet machine with 8 AMD EPYC cores, at commit 2faa172. That 
 | The flood, `--rate 0` | 0 | 653 | 2.9M, 3.1M |
 | The standard stream, `--rate 0 --nodes 1 --threads 6` | 0 | 922 | 3.9M, 6.9M |
 
+With those changes and the new store, rounds and refresh (8bea5b0), the two floods peaked at 601 and 577 MB with no kill, and ended with 2.2M and 2.6M cells.
+The test at 500 MB then had no kill in eight runs. One of them timed out in the refresh after the restart, at a load average of 139.
+
 A third of each limit on three nodes is the failed peer's share. The estimate errs high while a tensor is young, since the fixed part of a
 rise is scaled too. A restart measures afresh, and so may admit more.
 
