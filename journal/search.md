@@ -101,6 +101,9 @@ That left a hole, which a last check found. The same logs in *one* batch, of 512
 tangled until a random start has won. The sign that comes first is that most components share a host: the mean squared cosine of one host mode's columns was 0.1 to 0.9 on the logs, and under 0.01 on the standard stream.
 Such a *crowded* model gets a random start for each fifth of its energy that is new, up to 500 times the fixed work, or about 15 million cells. Those two loads now have 1.009 and 1.000, for some 20 s of one core.
 
+On a cluster that fed itself: the backlog that built up during one start was a fifth of the tensor, and called for the next. Real logs at 6 million cells ran at 28,000 entries a second a core, with a p99 of 26 s. So over half of the energy must now be new.
+That gave 183,000 and 2.4 s, on a busy machine. On four tensors of real logs that grew in five equal batches, every version had the same fit as before, and at least 0.993 of the best refit with one random start.
+
 Tangled models now get 500 sweeps, not 200. On the first row's last version, over four seeds, that took the ratio to the best refit from 0.971-0.995 to 0.979-1.006, for a third more time. So that case is still marginal.
 On a cluster, one run of `wide-logs` had three versions at 0.975 to 0.979 of the seeded refit before these two changes, and none below 0.995 after. Another seed then had one at 0.9798.
 There the seeded refit itself varies by several percent from one version to the next. More work on tangled models is the known remedy, and freshness is its price.

@@ -34,6 +34,9 @@ struct Policy {
   // and they are not tangled until one has won.
   double crowded = 0.1;
   double crowded_starts = 5;  // For each time that the tensor is all new.
+  // A tensor that has less than doubled keeps what earlier starts found. Else the backlog that
+  // builds up during one start would call for the next.
+  double least_crowded_growth = 0.5;
   double most_crowded_bonus = 500;
 
   double settled = 1e-5;  // ALS stops once a sweep moves the fit by under this share of itself.
@@ -110,6 +113,7 @@ class Improver {
   }
 
   double crowded_sweeps() const {
+    if (effort_.growth < kPolicy.least_crowded_growth) return 0;
     return std::min(std::floor(kPolicy.crowded_starts * effort_.growth) * kPolicy.long_run,
                     kPolicy.most_crowded_bonus * effort_.sweeps);
   }

@@ -88,7 +88,7 @@ double growth_of_distrusted(const Summary& summary, double energy, double residu
   if (explained_before <= 0 || energy <= 0) return 1;
   const double lost = 1 - (energy - residual) / energy / (explained_before / summary.energy);
   const double added = (std::abs(energy - summary.energy) + unswept(summary.accounts)) / energy;
-  return std::min(std::max(lost, 0.0) + added, 1.0);
+  return std::min(std::max(lost, added), 1.0);
 }
 
 // What a sweep leaves. All but the rows is the root's.
