@@ -167,7 +167,8 @@ int main(int argc, char** argv) {
   app.add_option("--hours", options.stream.hours);
   app.add_option("--retain", options.retained_bins, "Time bins kept");
   app.add_option("--reports", options.reports, "Lines of figures");
-  app.add_option("--scatter-times", options.scattered_times, "Make it a generic tensor with this many time labels");
+  app.add_option("--scatter-times", options.scattered_times,
+                 "Make it a generic tensor with this many time labels");
   std::string scenario = "standard";
   app.add_option("--scenario", scenario);
   CLI11_PARSE(app, argc, argv);
