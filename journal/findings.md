@@ -1,4 +1,61 @@
-# Findings read the whole model
+# Findings count cells
+
+## The problem
+
+Until 0.3.0, findings were read from the factors. Eight ordinary attacks planted in 100 million entries gave no finding at rank 32
+or 128, and seven of the attackers' rows were exactly zero. A rank-R model keeps the R strongest patterns, and an attack is rarely
+one of them. The [rules that tried](#the-rules-that-read-the-model) are below. The new ones count in the cells, which are already
+partitioned by source.
+
+## Where the counts live
+
+| Option | Outcome |
+|---|---|
+| Exact counters, updated with every change | Not built. Distinct ports over a window need a set for each source and destination, which is a second copy of the cells' keys, against a budget of a tenth. Every move, recovery, late row and expiry would have to keep them right. |
+| Recount every cell as each bin begins (f8e934f) | Right by construction, and built first. It took 24 to 35% of the processor in the steady state, at about 150 ns a cell. Half of that was looking up destinations' addresses, to see whether a sweep was dense. |
+| **Recount, but remember where not to look** (7f4a9ea to a978e6d) | Kept. 4.9% of the processor, on one node with 200 million nonzeros at 1M entries/s. |
+
+The kept design has no count that outlives a survey. What a worker remembers is only a hint, and losing it costs time:
+
+- A *tripwire* counts new cells under hashes, and names the sources to recount exactly. So a scan is listed in seconds.
+- A bitmap marks the destinations that lie among many known ones. Only those can be part of a dense sweep.
+- A bitmap marks the destinations with many unsteady callers. Most cells go to those, and a survey of beacons skips them.
+
+| ns, on a shared machine (`build/survey_bench`) | First | Kept |
+|---|---|---|
+| Tripwire, an entry | 57 | 10 to 15 |
+| Quick surveys, an entry | 107 | 20 to 35 |
+| Full survey, a cell | about 150 | 38 to 50 |
+| Survey of beacons, a cell | the full one | 5.5 to 6 |
+
+**Wrong guesses.** We thought that a scan of all cells would be cheap beside an ALS sweep, since it multiplies nothing. But
+sweeps had become rare, and the survey's lookups missed the cache. We also thought that a tripwire's false alarms were harmless,
+as each only causes a recount. They were the proxies, which are the largest sources, so the recounts cost twice what the tripwire did.
+A second counter behind the first, in a table of its own, made them rare.
+
+**The price.** A scan of under 20 ports a bin waits for a full survey, which rests 2 s for each million cells of a node. That is
+half an hour at a billion.
+
+## What tells a beacon from a poller
+
+The plan was to ask the model whether a destination is popular. It cannot say: a service with a thousand clients has a zero row
+too. So the survey counts the destination's *strangers*, the fibres that are not steady. A beacon's destination has next to none.
+
+That rule misses the published beacon in the real capture, whose destination is the honeypot itself, called by thousands. So a fibre
+that keeps its pace for 48 bins counts whatever its destination. We added this rule after seeing that capture, so finding it there is
+no evidence of recall. The first score ranked it 110th. Scoring by the amount of steady traffic (68def10) put it in the top ten.
+
+The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The manual's figures](../docs/findings.md#accuracy) are from other seeds.
+
+## One list on every node
+
+A survey's result is a control record, and the ledger keeps the book of findings. So ids, the history and the list for a version are
+the same everywhere, and last through any failure that the ledger does. To keep records small, a finding is revised between full surveys
+only once it has grown by a quarter.
+
+## The rules that read the model
+
+These were in 0.1.0 to 0.3.0, and f8e934f removed them.
 
 **The problem.** The obvious rule takes one component as one actor, and classes it by the shape of its columns. That holds on
 generated streams. On real logs it does not: at rank 32 the labelled scanner took 13 signed components, because it tries other
@@ -30,11 +87,11 @@ is not.
 **Hiding** first removed a known-good host from both ends of a finding. Then hiding one's own network hid every scan of it, so a
 scan's targets now stay.
 
-Tuning used the two captures and generator seeds 1 to 3. The figures in docs/findings.md are from seeds 101 to 103.
+Tuning used the two captures and generator seeds 1 to 3. Its figures were from seeds 101 to 103.
 
-## Measured again for 0.3.0
+### Measured again for 0.3.0
 
-Over the eight rows of [the manual's table](../docs/findings.md#accuracy), 8144895 found 107 port scans, 126 host scans and 39 beacons.
+Over the eight rows of that release's table, 8144895 found 107 port scans, 126 host scans and 39 beacons.
 The run before it had found 109, 119 and 41. The largest fall was in `one-off-flood`, from 11 port scans to 9. False findings went from 8 to 6,
 and are now all beacons at rank 128.
 

@@ -1,0 +1,36 @@
+# Versions come as seldom as freshness allows
+
+## The problem
+
+In 0.3.0 the leader admitted the next batches as soon as a version was published. So rounds ran back to back, and the faster a
+round became, the fewer entries it took. Its fixed costs then filled the time that was saved: messages between all workers, a control record
+and its sync on every node, and solving each popular row again. A profile of nine nodes at a modest rate showed mostly
+wake-ups and small messages, and little arithmetic. No faster kernel could have helped.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A fixed interval between versions | Not built. A sender that waits for each acknowledgement would get one batch through in each interval, and small clusters would be slow for nothing. |
+| **One target for freshness** (7323153) | Kept. The interval is the target less twice a version's measured time. It is cut short when versions are cheap, when an admission is full, or when the senders have gone quiet. |
+
+The rule for quiet senders matters most to users. A script that sends one batch at a time sees no pacing at all.
+
+Three smaller costs showed once rounds were rarer:
+
+- Every task that waited on the node's lock woke at every notification. Now the notifier tests the waiter's condition (87006af).
+- Each read of `latest` asked the leader for a heartbeat of its own, to and from every node. While several nodes have readers, they share one in 15 ms (c07be27).
+- A stripe was written as soon as the last was durable, so stripes shrank as rounds had. A writer now lingers for more batches.
+
+| Nine nodes of one thread on 8 cores, 20M nonzeros, 200k entries/s | Entries a core-second | p99 freshness | Bytes between nodes, an entry |
+|---|---|---|---|
+| Before | 29,400 | 8.5 s | 311 |
+| With all four, and a cheaper survey | 40,200 | 4.1 s | 248 |
+
+Each is one run, and we did not measure the changes apart.
+
+## Loading without a flag
+
+`--bulk-load` existed because the engine could not tell a load from a burst. The difference is how long it lasts. `engine::Backlog` notes when
+admissions began to be full, and refreshes are put off for longer as that age grows. So the flag was removed, and the backlog after an outage
+gets the same treatment as a planned load. [Loading billions of entries](bulk-load.md) has the earlier designs.
