@@ -34,23 +34,50 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
   return figures;
 }
 
+bool does_work(const Step& step, const Share& share) {
+  return step.start_checkpoint || step.start_verify || step.start_survey || step.show_findings ||
+         step.flush || step.reading || step.replay_refresh || step.finish_refresh ||
+         step.window_check || step.start_refresh || step.through > share.through ||
+         step.finish_rebalance || step.start_rebalance;
+}
+
 }  // namespace
 
 std::optional<Step> Conductor::decide(const Situation& now) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
-  const cp::Summary& summary = now.share.model.summary;
-  const bool closed = cp::need(summary) == cp::Need::kRefreshNow;
   Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
 
+  const bool held = now.checkpointing && !now.gate_closed() &&
+                    log_outruns_checkpoints(state, attempt_.version_entries());
+
   refreshes_.note_admissions();
+  plan_background(now, step);
+  plan_refresh(now, step);
+  plan_round(now, held, step);
+  step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
+  step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
+  step.start_rebalance = rebalances_.take_start(tallies_);
+
+  const bool publishes = now.unpublished && !now.gate_closed() && !held;
+  return publishes || does_work(step, now.share) ? std::optional(step) : std::nullopt;
+}
+
+// All but a survey must start from a share that is the latest version.
+void Conductor::plan_background(const Situation& now, Step& step) {
   if (!now.surveying) step.start_survey = take_survey();
-  if (!now.unpublished) {
-    step.start_checkpoint = !now.checkpointing && wants_checkpoint();
-    step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
-    step.start_verify = now.verify_seed;
-    step.show_findings = state.findings->awaits_version(state.latest_version());
-  }
+  if (now.unpublished) return;
+  const ledger::State& state = attempt_.state();
+  step.start_checkpoint = !now.checkpointing && wants_checkpoint();
+  step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
+  step.start_verify = now.verify_seed;
+  step.show_findings = state.findings->awaits_version(state.latest_version());
+}
+
+void Conductor::plan_refresh(const Situation& now, Step& step) {
+  const ledger::State& state = attempt_.state();
+  const cp::Summary& summary = now.share.model.summary;
+  const bool closed = now.gate_closed();
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
   step.flush = !(closed && now.refreshing) && !now.refresh_has_model &&
@@ -69,10 +96,14 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (!now.refreshing && !step.window_check && !behind) {
     step.start_refresh = refreshes_.take_start(summary);
   }
+}
+
+// Rounds are `held` while the log outruns the checkpoints.
+void Conductor::plan_round(const Situation& now, bool held, Step& step) {
+  const cp::Summary& summary = now.share.model.summary;
+  const bool closed = now.gate_closed();
   const bool between = !now.refreshing && !step.start_refresh && !step.window_check;
   const bool loading = refreshes_.is_loading();
-  const bool held =
-      now.checkpointing && !closed && log_outruns_checkpoints(state, attempt_.version_entries());
   if (!held && (!closed || step.finish_refresh || between)) {
     step.through = take_round(now.share.through);
   }
@@ -80,16 +111,6 @@ std::optional<Step> Conductor::decide(const Situation& now) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
   }
-  step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
-  step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
-  step.start_rebalance = rebalances_.take_start(tallies_);
-
-  const bool busy = step.start_checkpoint || step.start_verify || step.start_survey ||
-                    step.show_findings || step.flush || step.reading || step.replay_refresh ||
-                    step.finish_refresh || step.window_check || step.start_refresh ||
-                    step.through > now.share.through || step.finish_rebalance ||
-                    step.start_rebalance || (now.unpublished && !closed && !held);
-  return busy ? std::optional(step) : std::nullopt;
 }
 
 ledger::StripeNumber Conductor::take_round(ledger::StripeNumber after) {

@@ -22,6 +22,8 @@ struct Situation {
   bool checkpointing = false;
   bool surveying = false;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
+
+  bool gate_closed() const { return cp::need(share.model.summary) == cp::Need::kRefreshNow; }
 };
 
 // The root's judgement: which step comes next, and when a version is published. One for each
@@ -50,6 +52,11 @@ class Conductor {
   bool publish(const Share& share);
 
  private:
+  // Each fills in its part of the step, and reads the parts before it.
+  void plan_background(const Situation& now, Step& step);
+  void plan_refresh(const Situation& now, Step& step);
+  void plan_round(const Situation& now, bool held, Step& step);
+
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
   void ask_for_more(ledger::StripeNumber after) const;
