@@ -2,6 +2,88 @@
 
 [The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
 
+## Release 0.3.0 on separate machines
+
+Each table is one record on nine virtual machines, all AMD EPYC, with TLS and `--rank 16`. Refreshes, expiry, checkpoints and tile moves
+ran throughout. The tensors are small, so add the time of a larger one's recovery. The machines' traffic went through tunnels, and their
+speed varies.
+
+*Resumed* is the time from a fault until a version covered a batch that fell due 2 s or more into it, and so is at least 2 s.
+*Worst* is the freshness of the batches due before the next fault, which may add to it. The recorder gives a silent node 5 s before it tries another.
+A cut was judged from within 0.5 s of its start until within 0.5 s of its end, except where noted. A request that ran past the end was not.
+
+### Nine nodes
+
+Commit 46995b8 had two cores a machine, `--threads 2 --retain-hours 48`, and 130,000 cells. The recorder had
+`--preload 2900 --batches-per-second 8 --polls-per-second 120 --seed 706541`.
+
+**Every check held**: 11,090 acknowledged batches, the exact cells of 6,876 versions, 82,102 answered reads, 867 refusals and 1,894 requests
+to cut-off nodes. In 8 refitted versions the fit was 1.000 of both references. With no fault, the p99 freshness was 0.2 s.
+
+| Fault | Held for | Resumed | Worst |
+|---|---|---|---|
+| Power loss of the leader; of the root | 16 s | 3.5 s; 2.4 s | 3.4 s; 2.4 s |
+| Power loss of four with the leader; of four others, twice | 16 s | 3.7 s; 2.9 s | 3.7 s; 5.4 s |
+| Power loss of all, twice; with four disks wiped; with wrong clocks | 1 s | 3.5 s; 3.2 s; 4.3 s | 5.3 s; 13.0 s, into the next row; 5.3 s |
+| Power loss of all, and only five come back | 26 s | 13.0 s | 12.9 s |
+| Partition of four with the leader, twice; of four others, twice | 15 s | 3.9 s; 2.8 s | 5.4 s; 10.4 s |
+| Four with the leader are not heard; four others; four hear nothing. Only the last cut was judged. | 15 s | 3.7 s; 2.7 s; 2.8 s | 5.3 s |
+| Three sides of three | 12 s | 13.8 s | 13.8 s |
+| Four are cut off. Then all lose power, and four of the other five are wiped. | 15 s, then 1 s | 2.8 s, 3.6 s | 10.3 s |
+| The same, but one of the five is rolled back and cannot reach the other four, which start 2 s or 5 s late | 16 s, then 21-24 s | 3.1 s, 7.5 s | 10.4 s |
+| The same, but one of the five is restored from a copy, and the other four are cut off. All nodes rightly wait. | 16 s, then 19 s | 3.9 s, 21.1 s | 24.7 s |
+| Pause of the leader; of four with the leader; of four others | 15-17 s | 5.5 s; 3.9 s; 2.7 s | 5.3 s |
+| Four restart at once: two wiped, one restored and one rolled back | 1 s | 8.4 s | 8.4 s |
+| Four with the leader lose 25% of their packets | 28 s | 6.8 s | 6.7 s |
+| All lose 3%, with 20-30 ms of delay, reordering and duplicates | 28 s | 7.0 s | 14.4 s |
+| Every disk at 100 operations a second, and one at 20. Then all lose power. | 16 s, then 30 s | 2.6 s, 15.8 s | 16.6 s |
+| Clocks from 8 minutes behind to 8 ahead | 16 s | 2.3 s | 0.2 s |
+| One full disk; all full, with 429s | 16 s; 11 s | 2.2 s; 11.9 s | 0.2 s; 12.0 s |
+| The leader is removed, wiped, and joins again | | 2.7 s | 1.2 s |
+| A machine is destroyed; a new one joins with `--replace` | 41 s | 2.5 s; 2.2 s | 5.3 s; 3.0 s |
+
+A row of several trials gives the worst. In the rollback and the restore, only the last 8 s of the first cut were judged.
+
+### Nine nodes, on the released code
+
+Elections and probes changed after the other two records. So commit ece9033 repeated these faults in the same setting, with `--seed 732519`.
+
+**Every check held**: 5,463 acknowledged batches, the exact cells of 1,965 versions, 24,098 answered reads, 345 refusals and 1,859 requests
+to cut-off nodes. In 6 refitted versions the fit was 1.000 of both references.
+
+| Fault | Held for | Resumed | Worst |
+|---|---|---|---|
+| Power loss of four with the leader. Two return wiped. | 16 s | 4.0 s | 3.9 s |
+| Power loss of all; and only five come back | 1 s; 24 s | 3.2 s; 12.5 s | 3.1 s; 12.8 s |
+| Four are cut off. Then all lose power, and four of the other five are wiped. | 15 s, then 1 s | 2.7 s, 3.4 s | 6.3 s |
+| The same, but one of the five is rolled back and cannot reach the other four, which start 5 s late | 15 s, then 21 s | 2.9 s, 9.0 s | 8.9 s |
+| The same, but one of the five is restored from a copy, and the other four are cut off. All nodes rightly wait. | 15 s, then 20 s | 2.7 s, 21.8 s | 21.8 s |
+| Pause of the leader; four with the leader are not heard (a cut that was not judged) | 14-15 s | 5.3 s; 4.2 s | 5.2 s |
+| Four lose 25% of their packets. Then all lose power. | 17 s, then 34 s | 4.1 s, 3.7 s | 8.6 s |
+| All lose 3%, with delay, reordering and duplicates | 18 s | 6.8 s | 11.7 s |
+| All disks full; the leader is removed, wiped, and joins again | 5 s | 5.8 s; 2.3 s | 5.6 s; 1.3 s |
+
+### 261 nodes
+
+Commit 541dde4 had 29 nodes on each machine of four cores, `--threads 1 --retain-hours 24`, and up to 75,000 cells. The recorder had
+`--preload 400 --batches-per-second 3 --batch-entries 200 --polls-per-second 60 --seed 715339`.
+Node i ran on machine i mod 9, so a machine held relays of every row.
+
+**Every check that it exercised held**: 1,876 acknowledged batches, the exact cells of 182 versions, 27,438 answered reads and 551 requests to
+cut-off nodes. In 6 refitted versions the fit was 1.000 of the promised reference, and at least 0.998 of the seeded one. There was no 429.
+
+| Fault | Held for | Resumed | Worst |
+|---|---|---|---|
+| The links between two machines are cut; between the leader's and another | 45 s | 17 s; 33 s | 34 s, into the second; 33 s |
+| One machine loses 25% of its packets | 45 s | 23 s | 22 s |
+| 116 with the leader lose power and 14 are killed; they return wiped | 44 s | 18 s; 5 s | 17 s; 39 s, into the next row |
+| 87 lose power, while the leader's machine loses 10% of its packets and its links to another. Versions then came about 15 s apart. | 92 s | 36 s | 39 s |
+| Partition of 116 without the leader | 45 s | 23 s | 33 s |
+| Power loss of all, with 130 disks wiped | 2 s | 31 s | 30 s |
+
+The code of ece9033 ran 260 nodes on one machine, with `--relay-nodes 260 --soak-seed 75106`. Every check that it exercised held, on 884 batches
+and 201 versions, and the worst freshness was 16 s.
+
 ## The last check of 0.3.0
 
 The run of f7d3a8d below had a median freshness of 4.4 s, which hid what the faults cost. Twice the cells, a third of the entries a second and two cores

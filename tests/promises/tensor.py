@@ -7,6 +7,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,6 +23,7 @@ Words = NDArray[np.uint64]
 Factors = list[Floats]  # Per mode, components x labels.
 Rows = tuple[Numbers, Floats]  # Modes x entries, and each entry's count.
 
+THREADS = 4  # That sort.
 IPV4_HOSTS = 1 << 32  # An IPv4 host's number is its address. The others are numbered on from here.
 IPV4_MAPPED = 0xFFFF << 32
 
@@ -78,9 +80,9 @@ class Entries:
         self._halves = np.array([divmod(x, 1 << 64) for x in self._addresses], dtype=np.uint64).reshape(-1, 2).T
 
         self._are_whole = True
-        self._new_labels: list[tuple[float, int, Numbers]] = []  # A version, a mode, and the labels that it brought.
+        self._new_labels: list[tuple[float, int, set[int]]] = []  # A version, a mode, and the labels that it brought.
         self._newest: dict[float, int] = {}  # The newest bin that each version added to.
-        known = [np.zeros(0, dtype=np.int64)] * 4
+        known: list[set[int]] = [set(), set(), set(), set()]
         added: dict[int, list[tuple[float, Words, int]]] = defaultdict(list)
         for version, group in itertools.groupby(self._batches, key=lambda batch: batch[0]):
             keys, counts = _joined(self.rows(body) for _, body in group)
@@ -92,10 +94,11 @@ class Entries:
                 inside = keys[3] == start
                 added[start].append((version, names[inside], int(terms[inside].sum())))
             for mode, labels in enumerate(keys):
-                if len(new := np.unique(labels[~np.isin(labels, known[mode])])):
-                    known[mode] = np.concatenate([known[mode], new])
+                if new := set(labels.tolist()) - known[mode]:
+                    known[mode] |= new
                     self._new_labels.append((version, mode, new))
-        self._bins = [self._bin(start, added.pop(start)) for start in sorted(added)]
+        with ThreadPoolExecutor(THREADS) as pool:
+            self._bins = list(pool.map(lambda start: self._bin(start, added[start]), sorted(added)))
 
     def rows(self, body: str) -> Rows:
         """A batch's entries, each time rounded down to its bin."""
@@ -132,7 +135,7 @@ class Entries:
 
     def labels(self, version: int, mode: int) -> set[str]:
         """All that were sent up to that version, expired or not."""
-        news = (new.tolist() for first, of_mode, new in self._new_labels if first <= version and of_mode == mode)
+        news = (new for first, of_mode, new in self._new_labels if first <= version and of_mode == mode)
         return {self.text(mode, number) for number in itertools.chain(*news)}
 
     def tensor(self, version: int, window_start: int | None = None) -> Tensor:
@@ -143,7 +146,8 @@ class Entries:
         _, first, cell = np.unique(self._names(keys), return_index=True, return_inverse=True)
         counts = np.bincount(cell, added, len(first)).astype(float)
         values = {"log1p": np.log1p(counts), "count": counts, "binary": np.ones(len(counts))}[self._settings.values]
-        used = [np.unique(column[first], return_inverse=True) for column in keys]
+        with ThreadPoolExecutor(THREADS) as pool:
+            used = list(pool.map(lambda column: np.unique(column[first], return_inverse=True), keys))
         labels = [[self.text(mode, number) for number in kept.tolist()] for mode, (kept, _) in enumerate(used)]
         return Tensor(labels, [index for _, index in used], values)
 
