@@ -65,7 +65,9 @@ def look(url: str, watch: Watch) -> None:
     for finding in document["findings"]:
         watch.listed_at_batch.setdefault(finding["id"], document["batches"])
         if (source := finding["src"][0]) in watch.probes_sent:
-            watch.delays.setdefault(source, time.monotonic() - watch.probes_sent[source])
+            delay = time.monotonic() - watch.probes_sent[source]
+            if watch.delays.setdefault(source, delay) == delay > 30:
+                print(f"slow: {source} {finding['kind']} after {delay:.0f} s, in {finding['born']}", file=sys.stderr)
 
 
 def feed(url: str, command: list[str]) -> Watch:
