@@ -1,5 +1,7 @@
 # Bringing back a lost node's tiles
 
+These are the figures of releases up to 0.3.0. [Later ones](write-once.md#recovery) are with the checkpoints by time bin.
+
 ## The problem
 
 A node that is destroyed must cost at most 30 s of freshness, with 120 to 235 million nonzeros on each node. Its tiles

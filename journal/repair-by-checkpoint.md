@@ -20,6 +20,8 @@ changes, once nothing damaged or unsafe is left in the catalog.
 
 ## Whole, or in parts
 
+This section and the next are about releases up to 0.3.0. [A sealed bin is now written once](write-once.md).
+
 An incremental checkpoint would keep the replay short at any size. But it leaves layers of objects
 under old placements and old memberships, each of which must be repaired, and at 1,000 nodes each
 layer is a million fragments. So we save the whole tensor, when the log reaches a quarter of it in

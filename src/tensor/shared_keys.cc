@@ -3,39 +3,29 @@
 #include "tensor/column.h"
 #include "tensor/entries.h"
 #include "tensor/loops.h"
-#include "tensor/renumbering.h"
 
 namespace tidecp::tensor {
 namespace {
 
 constexpr uint8_t kFormat = 1;
 
-// The place of `index` among ascending ones. It is mostly near their start.
-size_t place_of(Index index, std::span<const Index> among) {
-  size_t end = 8;
-  while (end < among.size() && among[end - 1] < index) end *= 4;
-  const auto near = slice(among, 0, end);
-  return std::ranges::lower_bound(near, index) - near.begin();
-}
-
 }  // namespace
 
 SharedKeys::SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> labels) {
   labels.front() = {};
-  for (Renumbering& mode : Renumbering::of(runs, labels)) {
-    keys_.push_back(mode.keys(labels[keys_.size()]));
-    indexes_.push_back(std::move(mode).named());
-  }
+  places_ = Renumbering::of(runs, labels);
+  for (const Renumbering& mode : places_) keys_.push_back(mode.keys(labels[keys_.size()]));
 }
 
 // A subset is how many keys are passed over before each of its own.
 void SharedKeys::write_subset(wire::Writer& writer, int mode, std::span<const Index> named) const {
-  std::span<const Index> left = indexes_.at(mode);
+  const Renumbering& places = places_.at(mode);
   std::vector<uint32_t> gaps(named.size());
-  for (size_t i = 0; i < named.size(); ++i) {
-    gaps[i] = place_of(named[i], left);
-    check(gaps[i] < left.size() && left[gaps[i]] == named[i], "a tile names only shared keys");
-    left = left.subspan(gaps[i] + 1);
+  for (Index i = 0, next = 0; i < named.size(); ++i) {
+    const Index place = places(named[i]);
+    check(place < places.named().size() && places.named()[place] == named[i],
+          "a tile names only shared keys");
+    gaps[i] = place - std::exchange(next, place + 1);
   }
   writer.put(gaps.size());
   std::array<uint8_t, kMostColumnBytes> room;

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "base/wire.h"
-#include "tensor/labels.h"
-#include "tensor/run.h"
+#include "tensor/renumbering.h"
 
 namespace tidecp::tensor {
 
@@ -28,7 +27,7 @@ class SharedKeys {
   SharedKeys() = default;
 
   std::vector<std::vector<Key>> keys_;
-  std::vector<std::vector<Index>> indexes_;  // Of those keys in `labels`, ascending.
+  std::vector<Renumbering> places_;  // From an index in `labels` to its place in `keys_`.
 };
 
 }  // namespace tidecp::tensor
