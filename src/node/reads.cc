@@ -147,17 +147,20 @@ std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) 
   return view;
 }
 
-// A node that started after this version was overtaken cannot tell how long ago that was.
+// A node that started after this version was overtaken cannot tell how long ago that was. Most
+// others can, so it asks a few at first.
 void Reads::borrow_staleness(ledger::StripeNumber through) {
-  const Time asked_at = site_.rpc.env().now();
-  net::Calls<AskStaleness> calls(site_.rpc);
-  for (const NodeId node : *site_.ledger.state().workers | std::views::take(5))
-    calls.add(node, {through});
-  while (const auto answer = calls.next(asked_at + kPeerPatience)) {
-    if (!answer->reply || !*answer->reply) continue;
-    const Duration age = **answer->reply;
-    site_.ledger.note_complete(through, asked_at - age - age / 100);  // Its clock may run slow.
-    return;
+  const std::vector<NodeId> workers = *site_.ledger.state().workers;
+  for (size_t next = 0, end = 5; next < workers.size(); end *= 8) {
+    const Time asked_at = site_.rpc.env().now();
+    net::Calls<AskStaleness> calls(site_.rpc);
+    for (; next < std::min(end, workers.size()); ++next) calls.add(workers[next], {through});
+    while (const auto answer = calls.next(asked_at + kPeerPatience)) {
+      if (!answer->reply || !*answer->reply) continue;
+      const Duration age = **answer->reply;
+      site_.ledger.note_complete(through, asked_at - age - age / 100);  // Its clock may run slow.
+      return;
+    }
   }
 }
 
