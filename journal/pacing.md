@@ -34,3 +34,17 @@ Each is one run, and we did not measure the changes apart.
 `--bulk-load` existed because the engine could not tell a load from a burst. The difference is how long it lasts. `engine::Backlog` notes when
 admissions began to be full, and refreshes are put off for longer as that age grows. So the flag was removed, and the backlog after an outage
 gets the same treatment as a planned load. [Loading billions of entries](bulk-load.md) has the earlier designs.
+
+## A batch waits before it is refused
+
+Under a backlog on one core, 2,000 batches met over 7,000 refusals. Each refused batch had been received, decoded and digested first, and an
+unlucky one could be refused again and again. Now a batch waits up to 5 s for a place in the queue.
+
+| One core, 20M entries as fast as accepted, one run each | Entries/s | Refusals | p99 freshness | Peak memory, a nonzero |
+|---|---|---|---|---|
+| Refuse at once | 325,000 | 7,142 | 61 s | 67 bytes |
+| **Wait** | 343,000 | 681, and 28 attempts that failed and were sent again | 29 s | 71 |
+| Wait, and keep freed pages for 10 s in place of 1 s | 387,000 | 499 | 25 s | 78 |
+
+The last was only a setting of the allocator, `dirty_decay_ms:10000`. We left it, because it also raised memory at rest from 25 to 40 bytes, and
+a node refuses batches by its resident size.

@@ -101,14 +101,12 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   }
   const bool has_room = has_room_in_queue(batch.stub.entries);
   const bool fits = fits_in_memory(batch.stub.entries);
-  if (state.refusing.empty()) {
-    reserve_.release_all();
-    if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
-    if (!fits) return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
-  } else if (!has_room || !reserve_.take(state, batch)) {
-    return Error(Code::kBusy, "{}", state.refusing);
-  }
-  return std::nullopt;
+  const bool full = !fits || !state.refusing.empty();
+  if (!full) reserve_.release_all();
+  if (has_room && (!full || reserve_.take(state, batch))) return std::nullopt;
+  if (!state.refusing.empty()) return Error(Code::kBusy, "{}", state.refusing);
+  if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
+  return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
 }
 
 NodeId Intake::choose_writer(const Batch& batch) const {
@@ -146,6 +144,10 @@ Admission Intake::write_here(Batch batch) {
   if (!ledger_.wait_until(rpc_.env().now() + kLeaderlessPatience, led)) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
+
+  writer_.wait_until(rpc_.env().now() + kPolicy.wait_for_queue, [&] {
+    return has_room_in_queue(stub.entries) || !ledger_.state().refusing.empty();
+  });
 
   auto ticket = writer_.find(stub.id);
   if (!ticket && !is_admitted(stub)) {

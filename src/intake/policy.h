@@ -8,6 +8,10 @@ struct Policy {
   // A sensor that takes local time for UTC is up to 14 hours ahead, and its rows are still wanted.
   uint64_t most_seconds_ahead = 24 * 3600;
 
+  // A refused batch is sent and decoded again, so it first waits this long for a place in the
+  // queue.
+  Duration wait_for_queue = 5s;
+
   // By how much of its cells a full cluster may grow in order to move its window.
   double reserve_share = 0.05;
 

@@ -79,7 +79,7 @@ void StripeWriter::linger(double expansion) {
   };
   wake_->wait_until(env_.now() + usual / 2 + Duration(env_.random() % usual.count()), [&] {
     return waiting_.size() == unpacked_.size() ||
-           unpacked_bytes() * expansion > kCodedStripeBytes / 4;
+           4 * unpacked_bytes() * expansion > kCodedStripeBytes;
   });
   if (!waiting_.empty()) env_.sleep(2ms + 400us * nodes);
 }

@@ -30,6 +30,11 @@ class StripeWriter {
   size_t waiting_batches() const { return waiting_.size(); }
   uint64_t waiting_entries() const { return waiting_entries_; }
 
+  // Waits for batches to leave the queue until `ready()` holds.
+  void wait_until(Time deadline, absl::FunctionRef<bool()> ready) {
+    wake_->wait_until(deadline, ready);
+  }
+
   // At least 1. Near a bare majority a byte is sent to hundreds of nodes, and counts this many
   // times against the queue.
   double surcharge() const { return surcharge_; }
