@@ -134,8 +134,8 @@ def test_a_backup_is_restored(begin: Begin, size: int, copies_lost: int) -> None
     later = [put for put in story.client.record.puts[len(record_then.puts) :] if put.status == 200]
     numbers = {read.version for read in story.client.record.reads}
 
-    for stop in (kill, reboot):
-        stop(hosts)
+    for reboots in (False, True):
+        (reboot if reboots else kill)(hosts)
         for host in hosts:
             subprocess.run(["find", host.folder, "-mindepth", "1", "-delete"], check=True)
         for host in hosts[copies_lost:]:

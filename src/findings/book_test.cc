@@ -70,8 +70,8 @@ TEST(Book, LetsAQuickSurveyChangeOnlyTheSourcesThatItCounted) {
 TEST(Book, StaysWithinItsLimits) {
   Book book;
   for (uint32_t round = 0; round < 5; ++round) {
-    std::vector<Finding> found;
-    for (uint32_t i = 0; i < 5000; ++i) found.push_back(scan(round * 5000 + i, 20 + i));
+    std::vector<Finding> found(5000);
+    for (uint32_t i = 0; i < 5000; ++i) found[i] = scan(round * 5000 + i, 20 + i);
     survey(book, found, round + 1);
   }
   EXPECT_EQ(listed(book, 5).size(), kPolicy.most_current);
