@@ -48,3 +48,13 @@ unlucky one could be refused again and again. Now a batch waits up to 5 s for a 
 
 The last was only a setting of the allocator, `dirty_decay_ms:10000`. We left it, because it also raised memory at rest from 25 to 40 bytes, and
 a node refuses batches by its resident size.
+
+## A backlog that never ended
+
+The first rule said that a backlog lasts while admissions are at least an eighth full. A run of the findings' benchmark then showed three nodes
+with 14 versions in 150 s, at 500,000 entries/s, on a machine that was 85% idle. During a backlog the root asks the leader for more, and the leader waits
+until it has that eighth. So any steady stream above some rate kept a backlog alive for ever. The benchmark had hidden it, because its preload
+ends with a pause.
+
+The queue's length cannot tell a load from a fast stream, since rounds that only store cells empty it in both cases. The workers' idleness can.
+A backlog now ends once they have been idle for two thirds of the last second. That share is a guess at what the model adds to storing, and was not tuned.

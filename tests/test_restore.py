@@ -135,7 +135,10 @@ def test_a_backup_is_restored(begin: Begin, size: int, copies_lost: int) -> None
     numbers = {read.version for read in story.client.record.reads}
 
     for reboots in (False, True):
-        (reboot if reboots else kill)(hosts)
+        if reboots:
+            reboot(hosts)
+        else:
+            kill(hosts)
         for host in hosts:
             subprocess.run(["find", host.folder, "-mindepth", "1", "-delete"], check=True)
         for host in hosts[copies_lost:]:

@@ -16,6 +16,9 @@ class Backlog {
 
   void note_step(Time now) { last_step_at_ = now; }
 
+  // Whether the workers have nothing to do from now on, until the next call.
+  void note_idle(Time now, bool idle);
+
   // How long it has lasted, or nothing if there is none.
   std::optional<Duration> age(Time now) const;
   double entries() const { return entries_; }  // Admitted since it began.
@@ -24,6 +27,10 @@ class Backlog {
   std::optional<Time> began_at_;
   Time last_step_at_;
   double entries_ = 0;
+
+  std::optional<Time> idle_since_;
+  Time watched_since_;
+  Duration idled_{};  // Since then.
 };
 
 }  // namespace tidecp::engine

@@ -60,7 +60,9 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   step.start_rebalance = rebalances_.take_start(tallies_);
 
   const bool publishes = now.unpublished && !now.gate_closed() && !held;
-  return publishes || does_work(step, now.share) ? std::optional(step) : std::nullopt;
+  const bool busy = publishes || does_work(step, now.share);
+  refreshes_.note_idle(!busy && !now.refreshing && !held);
+  return busy ? std::optional(step) : std::nullopt;
 }
 
 // All but a survey must start from a share that is the latest version.

@@ -32,6 +32,7 @@ class RefreshSchedule {
 
   void note_admissions();
   void note_step() { backlog_.note_step(attempt_.env().now()); }
+  void note_idle(bool idle) { backlog_.note_idle(attempt_.env().now(), idle); }
   void note_finish();
   void note_none_running();  // Though this step may start one.
 
