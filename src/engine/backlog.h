@@ -12,25 +12,30 @@ class Backlog {
   void note_admission(Time now, double entries, double most_entries);
 
   // Every admitted batch is published, and the leader saw no need to admit more with it.
-  void note_caught_up() { began_at_.reset(); }
+  void note_caught_up();
 
-  void note_step(Time now) { last_step_at_ = now; }
+  // Whether, from now on, the rounds wait for nothing but batches.
+  void note_starved(Time now, bool starved);
 
-  // Whether the workers have nothing to do from now on, until the next call.
-  void note_idle(Time now, bool idle);
+  // A full refresh has ended that versions were waiting for.
+  void note_stall();
 
   // How long it has lasted, or nothing if there is none.
   std::optional<Duration> age(Time now) const;
   double entries() const { return entries_; }  // Admitted since it began.
+  int stalls() const { return stalls_; }
 
  private:
   std::optional<Time> began_at_;
-  Time last_step_at_;
   double entries_ = 0;
+  int stalls_ = 0;
 
-  std::optional<Time> idle_since_;
-  Time watched_since_;
-  Duration idled_{};  // Since then.
+  int lulls_left_ = 0;    // That will not end it.
+  bool in_lull_ = false;  // Since the last admission.
+
+  std::optional<Time> starved_since_;
+  Time busy_since_;
+  Duration slack_{};  // By how much the rounds have lately waited longer than they worked.
 };
 
 }  // namespace tidecp::engine

@@ -37,10 +37,11 @@ struct CheckpointPolicy {
   Duration longest_wave_gap = 3s;
 
   // The disks must stay under 16 bytes a nonzero, with the checkpoint that is being written. Fewer
-  // nodes code less efficiently, and a tensor of a few full admissions is mostly log anyway.
+  // nodes code less efficiently. A short log is left alone: cutting it costs a load a full refresh,
+  // and every node keeps more than that free (journal/rehearsal.md).
   double most_bytes_per_nonzero = 14;
   size_t least_bounded_workers = 9;
-  uint64_t least_bounded_admissions = 5;
+  double least_bounded_log_per_worker = 384 << 20;
   double admissions_to_come = 3;  // Under a backlog these reach the disks whatever the rounds do.
 
   uint64_t stripe_overhead_bytes = 8 << 10;

@@ -80,7 +80,6 @@ double await_checkpoint_wave(const Attempt& attempt) {
 
 bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {
   if (state.latest() == nullptr || state.workers->size() < kPolicy.least_bounded_workers ||
-      state.latest()->figures.nonzeros < kPolicy.least_bounded_admissions * version_entries ||
       2 * state.pending_entries < version_entries) {
     return false;
   }
@@ -97,6 +96,7 @@ bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entrie
   const double to_come = kPolicy.admissions_to_come * version_entries * logged /
                          catalog.entries(catalog.saved_through, catalog.last());
   return logged > kPolicy.log_share * saved &&
+         logged > kPolicy.least_bounded_log_per_worker * state.workers->size() &&
          saved + logged + to_come >
              kPolicy.most_bytes_per_nonzero * state.latest()->figures.nonzeros;
 }

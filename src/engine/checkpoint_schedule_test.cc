@@ -5,9 +5,11 @@
 namespace tidecp::engine {
 namespace {
 
-// 1,000 nonzeros in checkpoints of 7 coded bytes each, and stripes of 10 entries at 36 each. The
-// last is not published yet.
-ledger::State loaded(NodeId nodes, int stripes) {
+constexpr uint64_t kMillion = 1'000'000;
+
+// 1,000 units of nonzeros in checkpoints of 7 coded bytes each, and stripes of 10 units of entries
+// at 36 each. The last is not published yet.
+ledger::State loaded(NodeId nodes, int stripes, uint64_t unit = kMillion) {
   ledger::State state;
   std::vector<NodeId> workers;
   for (NodeId node = 0; node < nodes; ++node) {
@@ -16,26 +18,32 @@ ledger::State loaded(NodeId nodes, int stripes) {
   }
   state.workers = Shared(workers);
   const auto coded = [&](uint64_t bytes) {
-    return fragments::Receipt{.k = nodes, .bytes = bytes, .holders = fragments::NodeSet(workers)};
+    return fragments::Receipt{
+        .k = nodes, .bytes = bytes * unit, .holders = fragments::NodeSet(workers)};
   };
   state.catalog.add({.receipts = {coded(7'000)}}, false);
-  while (stripes-- > 0) state.catalog.append({.receipt = coded(360), .entries = 10});
-  state.versions[1].published = Shared(ledger::Published{.figures = {.nonzeros = 1000}});
-  state.pending_entries = 10;
+  while (stripes-- > 0)
+    state.catalog.append({.receipt = coded(360), .entries = static_cast<uint32_t>(10 * unit)});
+  state.versions[1].published = Shared(ledger::Published{.figures = {.nonzeros = 1000 * unit}});
+  state.pending_entries = 10 * unit;
   return state;
 }
 
 TEST(CheckpointSchedule, ABacklogYieldsBeforeTheDisksHoldSixteenBytesANonzero) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 15), 10));
-  EXPECT_TRUE(log_outruns_checkpoints(loaded(9, 20), 10));
+  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 15), 10 * kMillion));
+  EXPECT_TRUE(log_outruns_checkpoints(loaded(9, 20), 10 * kMillion));
+}
+
+TEST(CheckpointSchedule, ALogThatIsShortForAnyDiskIsLeftAlone) {
+  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 50, 100'000), kMillion));
 }
 
 TEST(CheckpointSchedule, AStreamASmallClusterAndARepairNeverYield) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 100), 50));
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(3, 100), 10));
+  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 100), 50 * kMillion));
+  EXPECT_FALSE(log_outruns_checkpoints(loaded(3, 100), 10 * kMillion));
   ledger::State damaged = loaded(9, 100);
   damaged.needs_repair = true;
-  EXPECT_FALSE(log_outruns_checkpoints(damaged, 10));
+  EXPECT_FALSE(log_outruns_checkpoints(damaged, 10 * kMillion));
 }
 
 }  // namespace

@@ -48,21 +48,20 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
   Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
 
-  const bool held = now.checkpointing && !now.gate_closed() &&
-                    log_outruns_checkpoints(state, attempt_.version_entries());
-
   refreshes_.note_admissions();
+  refreshes_.note_starved(!now.refreshing && now.share.through == state.catalog.last());
   plan_background(now, step);
-  plan_refresh(now, step);
+  // A log that is too long waits for the checkpoint that will free it. A refresh would not help.
+  const bool held = (now.checkpointing || step.start_checkpoint) && !now.gate_closed() &&
+                    log_outruns_checkpoints(state, attempt_.version_entries());
+  plan_refresh(now, held, step);
   plan_round(now, held, step);
   step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
   step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
   step.start_rebalance = rebalances_.take_start(tallies_);
 
   const bool publishes = now.unpublished && !now.gate_closed() && !held;
-  const bool busy = publishes || does_work(step, now.share);
-  refreshes_.note_idle(!busy && !now.refreshing && !held);
-  return busy ? std::optional(step) : std::nullopt;
+  return publishes || does_work(step, now.share) ? std::optional(step) : std::nullopt;
 }
 
 // All but a survey must start from a share that is the latest version.
@@ -76,7 +75,7 @@ void Conductor::plan_background(const Situation& now, Step& step) {
   step.show_findings = state.findings->awaits_version(state.latest_version());
 }
 
-void Conductor::plan_refresh(const Situation& now, Step& step) {
+void Conductor::plan_refresh(const Situation& now, bool held, Step& step) {
   const ledger::State& state = attempt_.state();
   const cp::Summary& summary = now.share.model.summary;
   const bool closed = now.gate_closed();
@@ -86,7 +85,7 @@ void Conductor::plan_refresh(const Situation& now, Step& step) {
                flushes_.take(attempt_.env().now(),
                              {cp::is_waiting(now.share.model), cp::flush_due(now.share.model),
                               now.share.through == state.catalog.last()});
-  if (step.finish_refresh) refreshes_.note_finish();
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, closed);
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
     // Expiry takes a long refresh of its own. A short one that is due first makes room at the gate.
@@ -95,7 +94,7 @@ void Conductor::plan_refresh(const Situation& now, Step& step) {
   }
   // A refresh that has to open the gate starts from all that is admitted, and rounds wait for it.
   const bool behind = closed && now.share.through < state.catalog.last();
-  if (!now.refreshing && !step.window_check && !behind) {
+  if (!now.refreshing && !step.window_check && !behind && !held) {
     step.start_refresh = refreshes_.take_start(summary);
   }
 }
@@ -169,7 +168,6 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies) {
       rebalances_.note_change();
   }
   tallies_ = std::move(tallies);
-  refreshes_.note_step();
   if (step.finish_rebalance) rebalances_.note_tiles(tallies_);
 }
 

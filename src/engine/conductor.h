@@ -54,7 +54,7 @@ class Conductor {
  private:
   // Each fills in its part of the step, and reads the parts before it.
   void plan_background(const Situation& now, Step& step);
-  void plan_refresh(const Situation& now, Step& step);
+  void plan_refresh(const Situation& now, bool held, Step& step);
   void plan_round(const Situation& now, bool held, Step& step);
 
   // The last stripe of the next round.

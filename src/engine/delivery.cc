@@ -81,6 +81,14 @@ StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber 
   return after;
 }
 
+void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through) {
+  attempt.env().locked([&] {
+    attempt.insist_on_current();
+    while (after < through)
+      attempt.site.writer.uncache(attempt.state().catalog.stripe(++after).receipt.id);
+  });
+}
+
 Delivery deliver(const Attempt& attempt, Team& team, StripeNumber after, StripeNumber through,
                  std::optional<Key> window_start, std::optional<SeatAt> seat_at) {
   const std::vector<Fetched> own =

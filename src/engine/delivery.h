@@ -33,4 +33,9 @@ Delivery deliver(const Attempt& attempt, Team& team, ledger::StripeNumber after,
                  ledger::StripeNumber through, std::optional<Key> window_start,
                  std::optional<SeatAt> seat_at);
 
+// Frees the writer's copies of stripes that were delivered. In a load their version is minutes
+// away.
+void uncache_stripes(const Attempt& attempt, ledger::StripeNumber after,
+                     ledger::StripeNumber through);
+
 }  // namespace tidecp::engine

@@ -22,6 +22,11 @@ struct Progress {
   std::map<std::pair<Version, ledger::AttemptNumber>, std::shared_ptr<const Share>> staged;
   std::shared_ptr<Verifying> verifying;
 
+  // Where its rounds have got to, which under a backlog is far ahead of any version.
+  ledger::StripeNumber stored_through = 0;
+  size_t stored_labels = 0;
+  size_t staged_labels = 0;  // When it last staged a version.
+
   bool recovering = false;
   bool gate_closed = false;
   std::optional<Time> refreshing_since;

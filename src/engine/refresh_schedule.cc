@@ -12,8 +12,16 @@ namespace {
 constexpr Duration kLeastBacklog = 1s;
 constexpr double kLeastBacklogShare = 0.25;
 
+// Or until it has itself met this many long stalls, since it then gains little on the stream.
+constexpr int kLeastStalls = 2;
+
 // The most entries between refreshes, for each stored nonzero. The disks hold them as log.
 constexpr double kMostGrowth = 0.5;
+
+// A young tensor's labels outnumber its cells, so its refreshes are long for its size. After a long
+// one, this many full admissions may come however small the tensor is.
+constexpr Duration kLongRefresh = 2s;
+constexpr double kFreeAdmissions = 32;
 
 }  // namespace
 
@@ -38,8 +46,12 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Duration age = backlog_.age(now).value_or(0s);
   // It goes on without a refresh for no longer than it had lasted before the last one.
   const Duration rest = std::min(age / 2, attempt_.site.options.refresh_rest * took_);
-  return age >= kLeastBacklog && backlog_.entries() > kLeastBacklogShare * summary.nonzeros &&
-         now < finished_at_ + rest && entries_ < kMostGrowth * summary.nonzeros &&
+  const double most_entries =
+      std::max(kMostGrowth * summary.nonzeros,
+               took_ > kLongRefresh ? kFreeAdmissions * attempt_.version_entries() : 0);
+  const bool lasts = backlog_.entries() > kLeastBacklogShare * summary.nonzeros ||
+                     backlog_.stalls() >= kLeastStalls;
+  return age >= kLeastBacklog && lasts && now < finished_at_ + rest && entries_ < most_entries &&
          attempt_.state().latest_version() > finished_in_ &&
          !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries());
 }
@@ -62,10 +74,12 @@ void RefreshSchedule::note_admissions() {
   backlog_.note_admission(attempt_.env().now(), entries, attempt_.version_entries());
 }
 
-void RefreshSchedule::note_finish() {
+void RefreshSchedule::note_finish(bool swept, bool stalled) {
   finished_at_ = attempt_.env().now();
-  took_ = finished_at_ - started_at_;
-  longest_ = std::max(longest_, took_);
+  // A probe says nothing about the full refresh that a backlog puts off.
+  if (swept) took_ = finished_at_ - started_at_;
+  if (swept && stalled && took_ > kLongRefresh) backlog_.note_stall();
+  longest_ = std::max(longest_, finished_at_ - started_at_);
   finished_in_ = attempt_.state().latest_version();
 }
 

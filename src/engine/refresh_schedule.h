@@ -31,9 +31,8 @@ class RefreshSchedule {
   }
 
   void note_admissions();
-  void note_step() { backlog_.note_step(attempt_.env().now()); }
-  void note_idle(bool idle) { backlog_.note_idle(attempt_.env().now(), idle); }
-  void note_finish();
+  void note_starved(bool starved) { backlog_.note_starved(attempt_.env().now(), starved); }
+  void note_finish(bool swept, bool stalled);
   void note_none_running();  // Though this step may start one.
 
  private:
@@ -44,9 +43,9 @@ class RefreshSchedule {
 
   Time started_at_;
   Time finished_at_ = Time::min();  // Of the last refresh,
-  Duration took_{};                 // with its length
   Version finished_in_ = 0;         // and the latest version then.
   ledger::StripeNumber admitted_ = attempt_.state().catalog.last();
+  Duration took_{};     // By the last full refresh.
   Duration longest_{};  // Of all refreshes.
   Backlog backlog_;
 };

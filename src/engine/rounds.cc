@@ -79,6 +79,9 @@ void Rounds::run() {
       progress_.round_time += took;
       progress_.busy_time += took - (team_.waited() - waited_before);
       progress_.gate_closed = closed;
+      progress_.stored_through = share_.through;
+      progress_.stored_labels = share_.store.label_count();
+      if (!closed) progress_.staged_labels = progress_.stored_labels;
       if (!refresh_ || step.finish_refresh) progress_.refreshing_since.reset();
       if (refresh_ && !progress_.refreshing_since) progress_.refreshing_since = started_at;
       if (!team_.is_root()) return;
@@ -183,6 +186,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
                      ? cp::distrust(share_.model)
                      : cp::absorb(attempt_.context(team_, placement), share_.model, changes);
+  if (step.cells_only) uncache_stripes(attempt_, share_.through, step.through);
   share_.through = step.through;
 
   const size_t pieces = changes.pieces();

@@ -77,12 +77,19 @@ uint64_t Headroom::entries(uint32_t rank) const {
   const double with_new_label =
       kPolicy.least_entry_bytes + kPolicy.row_copies * rank * sizeof(float);
   const double measured = (needed_ - fixed_) / ((last_ ? last_->cells : 0) + kPolicy.least_cells);
-  const double entries = room / std::max(with_new_label * (last_ ? last_->failover : 1), measured);
+  const double unknown = std::max(with_new_label * (last_ ? last_->failover : 1), measured);
+  const double entries = room / unknown;
+
+  // Once entries are stored, their labels are known. A load would otherwise have to stop for a
+  // version, and so for a full refresh, after every few million.
+  const double stored = last_ ? last_->stored_entries : 0;
+  const double cheaper = stored * (1 - measured / unknown) - (last_ ? last_->new_labels : 0);
 
   // What a node has seen says little about a share that is much larger, so it grows to that in
   // steps.
   const double near = last_ ? kPolicy.epoch_share * last_->cells : 0;
-  return static_cast<uint64_t>(std::clamp(near, kPolicy.unmeasured_room * entries, entries));
+  return static_cast<uint64_t>(std::clamp(near, kPolicy.unmeasured_room * entries, entries) +
+                               std::max(cheaper, 0.0));
 }
 
 }  // namespace tidecp::intake

@@ -23,7 +23,13 @@ struct MemorySample {
   uint64_t share_bytes = 0;  // Its cells, labels and rows in the latest version.
   uint64_t cells = 0;
   uint64_t entries_applied = 0;  // Since it started.
-  double failover = 1;           // By what factor its share grows if a peer fails.
+
+  // What rounds have stored since the latest version: its part of the entries, and their new
+  // labels.
+  uint64_t stored_entries = 0;
+  uint64_t new_labels = 0;
+
+  double failover = 1;  // By what factor its share grows if a peer fails.
 };
 
 // How much more a node can accept, and still run a refresh after it has taken over its part of a

@@ -115,6 +115,22 @@ TEST_F(HeadroomTest, ASmallShareGrowsInStepsAndALargeOneMayUseAllItsRoom) {
   EXPECT_NEAR(headroom_.entries(32), 350 * kMb / (1.5 * kWithNewLabel), 1);
 }
 
+TEST_F(HeadroomTest, StoredEntriesCostLittleUnlessTheyBroughtLabels) {
+  see(Phase::kRounds, 300, 200);
+  const uint64_t unknown = headroom_.entries(32);
+  sample_.stored_entries = 10 * unknown;
+  see(Phase::kRounds, 300, 200);
+  EXPECT_GT(headroom_.entries(32), sample_.stored_entries);
+
+  sample_.stored_entries = 100 * unknown;  // As cells alone they would not fit.
+  see(Phase::kRounds, 300, 200);
+  EXPECT_LT(headroom_.entries(32), sample_.stored_entries);
+
+  sample_.stored_entries = sample_.new_labels = unknown;
+  see(Phase::kRounds, 300, 200);
+  EXPECT_EQ(headroom_.entries(32), unknown);
+}
+
 TEST_F(HeadroomTest, ItDoesNotFlutterAtTheLimit) {
   for (const auto& [resident_mb, full] :
        {std::pair(975, false), {995, true}, {975, true}, {950, false}}) {

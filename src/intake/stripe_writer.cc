@@ -105,8 +105,7 @@ void StripeWriter::carry(const Tickets& tickets) {
     request.offer.batches.push_back(ticket->batch.stub);
     parts.emplace_back(ticket->batch.entries);
   }
-  const auto bytes =
-      std::make_shared<const Bytes>(unlocked(env_, [&] { return pack_stripe(parts); }));
+  auto bytes = std::make_shared<const Bytes>(unlocked(env_, [&] { return pack_stripe(parts); }));
   for (const auto& ticket : tickets) Bytes().swap(ticket->batch.entries);
 
   const auto admitted = [&] {
@@ -134,11 +133,13 @@ void StripeWriter::carry(const Tickets& tickets) {
     fail(tickets, Error(code, "{}", error.what()));
   }
   settle(tickets);
+  bytes.reset();
 
   const ledger::StripeNumber last = ledger_.state().catalog.last();
   if (cache_.contains(receipt.id)) {
-    ledger_.wait_until(env_.now() + kMostCached,
-                       [&] { return ledger_.state().published_through() >= last; });
+    ledger_.wait_until(env_.now() + kMostCached, [&] {
+      return ledger_.state().published_through() >= last || !cache_.contains(receipt.id);
+    });
     cache_.erase(receipt.id);
   }
 }

@@ -41,6 +41,7 @@ class StripeWriter {
 
   // A stripe written here stays in memory until it is published, to save its round a decoding.
   std::shared_ptr<const Bytes> cached(fragments::ObjectId stripe) const;
+  void uncache(fragments::ObjectId stripe) { cache_.erase(stripe); }
 
  private:
   using Tickets = std::vector<std::shared_ptr<Ticket>>;

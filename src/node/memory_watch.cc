@@ -75,6 +75,12 @@ intake::MemorySample MemoryWatch::sample() const {
   if (state.latest() != nullptr && state.is_worker(options_.self) &&
       (!share || state.latest()->attempt != state.attempt)) {
     sample.phase = Phase::kRecovering;
+  } else if (share && progress.stored_through > state.published_through()) {
+    const auto through = std::min(progress.stored_through, state.catalog.last());
+    sample.stored_entries =
+        state.catalog.entries(state.published_through(), through) / state.workers->size();
+    sample.new_labels =
+        progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
   }
   return sample;
 }

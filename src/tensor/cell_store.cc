@@ -41,6 +41,8 @@ std::vector<Labels> CellStore::labels() const {
   return all;
 }
 
+size_t CellStore::label_count() const { return Cells(values_, labels(), {}).label_count(); }
+
 Cells CellStore::cells(Times times) const {
   std::vector<Labels> labels = this->labels();
   Runs runs;

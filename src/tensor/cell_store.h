@@ -93,6 +93,7 @@ class CellStore {
 
   // The keys of each mode by index, and the indexes of some keys, or Dictionary::kAbsent.
   std::vector<Labels> labels() const;
+  size_t label_count() const;  // In all modes.
   std::vector<Index> indexes_of(int mode, std::span<const Key> keys) const;
 
   int64_t nonzeros() const;
