@@ -26,8 +26,9 @@ struct Grain {
     const bool recent = what == Miniature::Of::kRecentChanges;
     const double scale = pieces / (recent ? 25'000 : 400'000);
     pays = scale >= 5;
-    one_in = std::clamp(std::sqrt(scale), 3.0, 32.0);
-    most_heavy = recent ? 250 * one_in : std::max(5000, 1500 * one_in);
+    const int coarseness = std::clamp(std::sqrt(scale), 3.0, 32.0);
+    one_in = recent ? coarseness : std::min(coarseness, 16);
+    most_heavy = recent ? 250 * coarseness : std::max(5000, 1500 * coarseness);
   }
 
   bool pays;
@@ -46,6 +47,10 @@ constexpr double kMostKeptShare = 0.4;
 // A miniature is mostly the cells of its sources, so heavy ones are thinned too: each that is kept
 // stands for one part in this many of the energy at most. A pattern that matters keeps twenty.
 constexpr double kFinestSources = 5000;
+
+// In other modes a label may fall short of heavy by up to this factor, and stand for as many. A
+// community's few servers are alike, and would be misjudged if half of them counted as light.
+constexpr double kNearlyHeavy = 3;
 
 // For each mode but time, the heavy labels, and how many each stands for if it is kept.
 using Heavy = std::vector<std::vector<std::pair<Key, int>>>;
@@ -119,8 +124,8 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimps
     slices = wire::decode<Slices>(merged);
     for (size_t mode = 0; mode < slices.size(); ++mode) {
       for (const auto& [key, slice] : slices[mode]) {
-        if (slice * most < energy) continue;
-        heavy[mode].emplace_back(key, mode == 0 ? energy / (slice * kFinestSources) : 1);
+        if (slice * most * (mode == 0 ? 1 : kNearlyHeavy) < energy) continue;
+        heavy[mode].emplace_back(key, energy / (slice * (mode == 0 ? kFinestSources : most)));
       }
     }
   }

@@ -183,9 +183,10 @@ class Refresher {
     watch.rival = 0;
     watch.suspects = rivals(*miniature_, frozen_, seed_);
     const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
-    if (team_.agree(!watch.suspects.empty() && watch.suspects[0] > kClearLead * weakest)) {
-      return std::nullopt;
-    }
+    const double best = watch.suspects.empty() ? 0 : watch.suspects[0];
+    if (team_.is_root())
+      spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
+    if (team_.agree(best > kClearLead * weakest)) return std::nullopt;
     Accounts accounts = summary_.accounts;
     accounts.swept.changed = accounts.now.changed;
     return clear(accounts, std::move(watch));
