@@ -52,7 +52,7 @@ source by source, it has 1.3 to 2.3 times, and sweeps gain 10-60% of the allowan
 - **A sparser choice of light labels makes a smaller miniature.** It stayed at 6.4% of the cells from 51M to 270M, because the bar for heavy labels fell too, and most clients passed it. Heavy sources are now kept in proportion to their energy.
 - **A tighter limit on the uncertainty lowers the worst error of the reported fit.** With 0.0025 for 0.003, a small tensor's worst went from 0.0044 to 0.0050. That error comes of one large catch-up. The limit was put back, and small tensors keep their schedule exactly.
 - **A sweep takes 7 ns a cell at 270 million.** That profile counted only stacks that named the refresh, and so one thread of five. The study's own clock showed the mistake late, when there was no time left to build the core after all.
-- **Near-ties stay under the bar at any size.** At 270M two looks in three called for a sweep whose challenger then lost. A marginal community's servers there lie near the bar for heavy labels, and one light label in 26 was kept. Now it is one in 16 at most, and nearly heavy labels are kept in proportion.
+- **Near-ties stay under the bar at any size.** At 270M two looks in three called for a sweep whose challenger then lost. A marginal community's servers there lie near the bar for heavy labels, and one light label in 26 was kept. Now it is one in 16 at most, and nearly heavy labels are kept in proportion. Four looks on two seeds then found 0.83 to 0.87, and refreshes fell from 1.13 us an entry to about 0.6.
 
 ## The stall was not the refresh
 
@@ -85,7 +85,11 @@ The runs before also had an earlier round and store. No reported fit was off by 
 
 ## What is left
 
-The budget is not met. Two sweeps an hour are most of the cost, and a core would now be the next step.
+The budget is not met. One hour at 280 million nonzeros took 0.58 and 0.66 us an entry on two seeds: 0.01 for three probes, 0.10 for two looks, and the rest for two full refreshes of one sweep each.
+
+    fit_study --entries 450000000 --hours 9 --retain-bins 8 --batch-entries 500000 --preload 399000000 --lag-rounds 2 --threads 4 --checks 0 --seed 921
+
+Going back to one sweep an hour should save about 0.2 of that, at some cost to the rows. Beyond it, the next step is a core that lasts from one refresh to the next.
 
 A sweep's memory and time still follow the labels, at 128 bytes a row in up to three copies. That is nothing at a thousand cells a host, but in a flood of spoofed sources, with 7 million sources for 10 million cells, refreshes take over 10 us an entry. A third of that was looking
 up the old rows twice, which is now done once. The same holds in the first minutes of a very large stream. There a core in the space of labels would pay, if scouts can still add a pattern that lies wholly in light hosts.
