@@ -102,9 +102,11 @@ Holder::Sent Holder::last_copied_to(NodeId backup) const {
 bool Holder::copy(const Stage& stage, const factors::Rows& rows, const Sent& base, NodeId backup,
                   absl::FunctionRef<bool()> abandoned) {
   const Bytes patch = unlocked(env_, [&] { return wire::encode(rows.patch_from(base.rows)); });
+  const uint64_t transfer = next_serial_++;
   for (size_t offset = 0; offset < patch.size(); offset += kPieceBytes) {
     const bool last = offset + kPieceBytes >= patch.size();
-    const StagePiece piece{stage, base.stage, offset, last, patch.substr(offset, kPieceBytes)};
+    const StagePiece piece{stage,  base.stage, transfer,
+                           offset, last,       patch.substr(offset, kPieceBytes)};
     if (!deliver(piece, backup, abandoned)) return false;
   }
   return true;
@@ -133,12 +135,12 @@ void Holder::receive(const StagePiece& piece) {
   if (holds(piece.stage.share) && held(piece.stage.share).serial == piece.stage.serial) return;
   if (piece.base && held(*piece.base) == nullptr) throw Error(Code::kGone, "the base is not held");
   Arriving& arriving = arriving_[piece.stage.share];
-  if (piece.offset == 0 && arriving.stage != piece.stage) arriving = {.stage = piece.stage};
-  if (arriving.stage == piece.stage && arriving.applying) {
+  if (piece.offset == 0 && arriving.transfer != piece.transfer) arriving = {piece.transfer};
+  if (arriving.transfer == piece.transfer && arriving.applying) {
     if (piece.last) throw Error(Code::kBusy, "the copy is being made");
     return;
   }
-  if (arriving.stage != piece.stage || piece.offset > arriving.patch.size()) {
+  if (arriving.transfer != piece.transfer || piece.offset > arriving.patch.size()) {
     throw Error(Code::kGone, "earlier pieces are missing");
   }
   if (piece.offset < arriving.patch.size()) return;

@@ -68,7 +68,7 @@ class Holder {
   };
 
   struct Arriving {
-    Stage stage;
+    uint64_t transfer = 0;
     Bytes patch;
     bool applying = false;
   };

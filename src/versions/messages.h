@@ -29,6 +29,7 @@ struct StagePiece {
 
   Stage stage;
   std::optional<Stage> base;
+  uint64_t transfer = 0;  // A stage may be sent again as another patch, whose pieces must not mix.
   uint64_t offset = 0;
   bool last = false;
   Bytes bytes;

@@ -130,6 +130,8 @@ class Cluster {
         through);
   }
 
+  Holder& holder(NodeId id) { return nodes_[id]->holder; }
+
   uint64_t sent_bytes() {
     uint64_t bytes = 0;
     for (NodeId id = 0; id <= outsider; ++id) {
@@ -227,6 +229,31 @@ TEST(Versions, StagingAgainReplacesBothCopies) {
   cluster.publish();
   cluster.world.machine(0).crash();
   cluster.expect_readable();
+}
+
+TEST(Versions, ACopyThatLosesItsBaseOnTheWayStartsOver) {
+  Cluster cluster(1);
+  cluster.fill(1000);
+  cluster.fill(400000);
+  sim::World& world = cluster.world;
+  const NodeId to = cluster.outsider;
+  Holder::Sent last;
+  world.call(0, [&] { cluster.holder(0).copy_again({1, 1, 0}, to, last); });
+
+  const uint64_t two_pieces = cluster.sent_bytes() + (2 << 20);
+  world.spawn([&] {
+    ASSERT_TRUE(world.run_until([&] { return cluster.sent_bytes() > two_pieces; }, 10s, 10us));
+    world.call(to, [&] {
+      EXPECT_FALSE(cluster.holder(to).holds({2, 1, 0}));
+      cluster.holder(to).keep_only([](Version version, uint64_t) { return version == 2; });
+    });
+  });
+  world.call(0, [&] { cluster.holder(0).copy_again({2, 1, 0}, to, last); });
+  world.call(to, [&] {
+    const factors::Rows copy = cluster.holder(to).find(2, 1, 0).value_or(factors::Rows());
+    const std::vector<Range> all(1);
+    EXPECT_TRUE(wire::encode(copy.within(all)) == wire::encode(cluster.whole.within(all)));
+  });
 }
 
 TEST(Versions, WhatIsNotHeldIsAnErrorAndNeverOtherNumbers) {
