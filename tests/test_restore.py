@@ -71,6 +71,7 @@ def test_rebooted_machines_await_the_last(begin: Begin) -> None:
     reboot(story.cluster.hosts)
     start(early)
     await_complaint(story, early[0], late.address, "tidecp resume")
+    assert late.address in story.cluster.command("status", early[0]).stderr
     story.tempt(early)
     late.start()
     story.finish()

@@ -232,7 +232,7 @@ class HostCluster(Cluster):
         return self._start("--join", self.running()[0].url, *(() if replaces is None else ("--replace", replaces)))
 
     def command(self, verb: str, host: Host) -> subprocess.CompletedProcess[str]:
-        """Runs `tidecp init` or `tidecp resume` as an operator."""
+        """Runs a command such as `tidecp init` as an operator."""
         access = ("--token-file", self.keys / "admin.token", "--ca-file", self.keys / "ca.pem")
         argv = (self._command[0], verb, "--url", host.url, *access)
         return subprocess.run([*map(str, argv)], capture_output=True, text=True, check=False)
