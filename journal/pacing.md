@@ -57,4 +57,4 @@ until it has that eighth. So any steady stream above some rate kept a backlog al
 ends with a pause.
 
 The queue's length cannot tell a load from a fast stream, since rounds that only store cells empty it in both cases. The workers' idleness can.
-A backlog now ends once they have been idle for two thirds of the last second. That share is a guess at what the model adds to storing, and was not tuned.
+A backlog now ends once they have waited longer than they worked, by 1 to 10 s. We first watched single seconds, but [on 32 machines](rehearsal.md) one round takes that long.
