@@ -191,7 +191,7 @@ TEST(Refresh, CatchesUpWithRoundsAndMovesThatCameMeanwhile) {
   const Verification found = replay.verify({});
   EXPECT_EQ(replay.summary().nonzeros, found.nonzeros);
   EXPECT_GT(found.fit, 0.99 * found.seeded);
-  EXPECT_GT(predicted(replay, {key(0), key(0), key(0), key(6)}), 0.9);
+  EXPECT_NEAR(predicted(replay, {key(0), key(0), key(0), key(6)}), 1, 0.01);
   EXPECT_TRUE(replay.members()[1].model.rows.empty());
 }
 

@@ -192,8 +192,8 @@ void take_random_step(Disks& disks, uint64_t& now, bool cancels) {
 // Repeat it for more seeds with --gtest_shuffle --gtest_repeat=N.
 TEST(CheckpointPlan, WhateverHappensBetweenSavesTheCellsComeBack) {
   const uint64_t first =
-      GTEST_FLAG_GET(shuffle) ? 10 * testing::UnitTest::GetInstance()->random_seed() : 0;
-  for (uint64_t seed = first; seed < first + 10; ++seed) {
+      GTEST_FLAG_GET(shuffle) ? 20 * testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = first; seed < first + 20; ++seed) {
     Disks disks(seed % 2 == 0 ? 2'000 : 40'000);
     disks.random.seed(seed);
     disks.varies_sharing = true;
@@ -262,18 +262,27 @@ TEST(CheckpointPlan, OneGrowingBinGoesInPartsWhichTheOwnersWriteAlike) {
   disks.retile(32);
   disks.add(1, 100'000);
   disks.save();
-  for (const size_t tiles : {32, 32, 40}) {
+  // Retiles and saves everything again. Returns the most bytes held, as a share of those kept.
+  const auto rewrite = [&](size_t tiles) {
     disks.retile(tiles);
     disks.peak_bytes = 0;
     for (ledger::Saved& saved : disks.state.catalog.checkpoints) saved.damaged = true;
+    EXPECT_EQ(std::ranges::count(disks.plan(), true, &Checkpoint::has_model), 1);
     disks.save();
-  }
-  EXPECT_LT(disks.peak_bytes, 1.4 * disks.state.catalog.checkpoint_bytes());
-  for (const ledger::Saved& saved : disks.state.catalog.checkpoints) {
-    std::array<int, 3> written{};
-    for (const auto& tile : saved.checkpoint.tiles) ++written[tile.writer];
-    EXPECT_LE(std::ranges::max(written) - std::ranges::min(written), 3);
-  }
+    return static_cast<double>(disks.peak_bytes) / disks.state.catalog.checkpoint_bytes();
+  };
+  const auto expect_even_within = [&](int tiles) {
+    for (const ledger::Saved& saved : disks.state.catalog.checkpoints) {
+      std::array<int, 3> written{};
+      for (const auto& tile : saved.checkpoint.tiles) ++written[tile.writer];
+      EXPECT_LE(std::ranges::max(written) - std::ranges::min(written), tiles);
+    }
+  };
+  rewrite(32);  // Nothing was known of the size at first, so that save was one part.
+  EXPECT_LE(rewrite(32), 1.25);
+  expect_even_within(1);
+  EXPECT_LT(rewrite(40), 1.4);
+  expect_even_within(3);
 }
 
 // Eight rolling checkpoints of all times, each of a later version, and the first with the model.
@@ -309,9 +318,9 @@ TEST(CheckpointPlan, TheFirstSaveOfAnEarlierReleaseMayStopAnywhereAndNeedsNoSeco
   }
 }
 
-TEST(CheckpointPlan, AThousandSmallBinsShareAFewCheckpoints) {
+TEST(CheckpointPlan, ThousandsOfSmallBinsShareAFewCheckpoints) {
   Disks disks(100);
-  for (uint64_t time = 1; time <= 1000; ++time) {
+  for (uint64_t time = 1; time <= 2000; ++time) {
     disks.add(time, 20);
     if (time % 40 == 0) disks.save();
   }

@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "tensor/store_policy.h"
 #include "tensor/test_data.h"
 
 namespace tidecp::tensor {
@@ -307,7 +308,10 @@ TEST(CellStore, StaysSmallAndFreesWhatExpires) {
   }
   EXPECT_LT(store.bytes(), 9 * store.nonzeros());
   EXPECT_LT(store.encode(0).size(), 6 * store.tiles()[0].nonzeros());
-  for (const Tile& tile : store.tiles()) EXPECT_LT(tile.runs().size(), 2 * tile.slabs.size() + 14);
+  for (const Tile& tile : store.tiles()) {
+    EXPECT_LE(tile.slabs.size(), tile.nonzeros() / kStorePolicy.least_slab_cells + 2);
+    EXPECT_LT(tile.runs().size(), tile.slabs.size() + 14);
+  }
 
   const size_t full = store.bytes();
   store.drop_before({0, 190});
@@ -344,6 +348,23 @@ TEST(CellStore, MergesALargeBinInSegmentsWhileCellsChange) {
   EXPECT_EQ(store.nonzeros(), std::ssize(counts) - std::ranges::count(counts, 0));
   EXPECT_EQ(store.energy(), std::inner_product(counts.begin(), counts.end(), counts.begin(), 0.0));
   EXPECT_EQ(store.cells().digest(), digest);
+}
+
+TEST(CellStore, SpreadsTheMergesOfManyTilesOverCalls) {
+  constexpr size_t kBudget = 100'000;
+  std::mt19937_64 random(1);
+  CellStore store(4, Values::kLog1p);
+  store.recut(even_ranges(16));
+  for (int i = 0; i < 4; ++i) store.apply(random_entries(random, 4, 200'000, 100'000));
+
+  size_t largest = 0;
+  for (const Tile& tile : store.tiles()) largest = std::max(largest, tile.sum(&Slab::pieces));
+  int calls = 0;
+  while (const size_t rewritten = store.compact(kBudget)) {
+    EXPECT_LT(rewritten, kBudget + largest);
+    ASSERT_LT(++calls, 100);
+  }
+  EXPECT_GE(calls, 3);
 }
 
 TEST(CellStore, ASnapshotCanBeReadWhileTheStoreGrows) {

@@ -27,6 +27,14 @@ class SuspicionTest : public testing::Test {
     }
   }
 
+  // It sheds tiles first, and is barred if that does not help.
+  void expect_only_node_1_is_slow(absl::FunctionRef<void(NodeId, Report&)> work) {
+    pass(18, false, work);
+    for (const NodeId node : workers_) EXPECT_EQ(suspicion_.should_shed(node), node == 1) << node;
+    pass(10, false, work);
+    EXPECT_EQ(barred(), std::vector<NodeId>{1});
+  }
+
   const std::vector<NodeId> workers_ = {0, 1, 2, 3, 4};
   Reports reports_;
   Suspicion suspicion_;
@@ -66,11 +74,10 @@ TEST_F(SuspicionTest, ARepeatOffenderIsBarredAtOnceAndForLonger) {
 }
 
 TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {
-  pass(28, false, [](NodeId node, Report& report) {
+  expect_only_node_1_is_slow([](NodeId node, Report& report) {
     report.busy_time += node < 2 ? 900ms : 10ms;
     report.entries_applied += node == 0 ? 5000 : 100;
   });
-  EXPECT_EQ(barred(), std::vector<NodeId>{1});
 }
 
 TEST_F(SuspicionTest, ANodeThatIsBrieflySlowShedsTilesAndIsBarredOnlyTheThirdTime) {
@@ -86,12 +93,11 @@ TEST_F(SuspicionTest, ANodeThatIsBrieflySlowShedsTilesAndIsBarredOnlyTheThirdTim
 }
 
 TEST_F(SuspicionTest, AWriterThatRoutesForManyIsNotSlow) {
-  pass(28, false, [](NodeId node, Report& report) {
+  expect_only_node_1_is_slow([](NodeId node, Report& report) {
     report.busy_time += node < 2 ? 900ms : 10ms;
     report.entries_applied += 100;
     report.entries_routed += node == 0 ? 3000 : node == 1 ? 500 : 0;
   });
-  EXPECT_EQ(barred(), std::vector<NodeId>{1});
 }
 
 TEST_F(SuspicionTest, ANodeThatWorksAloneIsBarredOnlyIfPublishingStalls) {

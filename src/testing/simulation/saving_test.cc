@@ -48,10 +48,10 @@ TEST_P(Saving, OneDiskAfterAnotherIsLostAndRepaired) {
     demand_progress(cluster(), clients(), all_but({node}));
     cluster().start(node);
     // The loss must be noticed, unless ordinary saves replace every object before it can be.
-    const std::vector<fragments::Receipt> before = state().catalog.receipts();
+    std::vector<fragments::Receipt> held = state().catalog.receipts();
+    std::erase_if(held, [&](const auto& receipt) { return !receipt.holders.contains(node); });
     const auto is_lost = [&](const fragments::Receipt& receipt) {
-      return receipt.holders.contains(node) &&
-             std::ranges::count(before, receipt.id, &fragments::Receipt::id) > 0;
+      return std::ranges::count(held, receipt.id, &fragments::Receipt::id) > 0;
     };
     const auto is_settled = [&] {
       if (state().needs_repair) return true;

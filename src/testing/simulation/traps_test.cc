@@ -354,6 +354,20 @@ TEST_F(Traps, OverloadIsRefusedAndTheBacklogStaysBounded) {
   EXPECT_LE(backlog, 3 * plan.options.engine.round_entries + plan.options.queue_entries);
 }
 
+TEST_F(Traps, ABatchWaitsForAPlaceInAFullQueue) {
+  Plan plan = calm_plan(3);
+  plan.options.queue_entries = 1;  // Any batch fills it.
+  found(plan);
+  const ledger::StripeNumber stripes = state().catalog.last();
+  std::vector<std::optional<Code>> errors;
+  for (int i = 0; i < 8; ++i) {
+    world().spawn([&] { errors.push_back(clients().put(0, clients().new_batch("p")).error); });
+  }
+  ASSERT_TRUE(world().run_until([&] { return errors.size() == 8; }, 30s));
+  EXPECT_EQ(std::ranges::count(errors, std::optional<Code>()), 8);
+  EXPECT_EQ(state().catalog.last(), stripes + 8) << "they were not queued one at a time";
+}
+
 TEST_F(Traps, ANodeThatLagsDoesNotRefuseAnAdmittedBatch) {
   Plan plan = calm_plan(3);
   plan.options.memory_limit_bytes = 1 << 30;
@@ -369,6 +383,7 @@ TEST_F(Traps, ANodeThatLagsDoesNotRefuseAnAdmittedBatch) {
   ASSERT_TRUE(world().run_until([&] { return state().refusing.empty(); }, 400ms));
   const ledger::BatchId id = clients().new_batch("p");
   ASSERT_FALSE(clients().put(leader, id).error);
+  ASSERT_NE(cluster().ledger(lagging)->state().refusing, "") << "it has no cause to refuse";
   EXPECT_EQ(clients().put(lagging, id).error, Code::kUnavailable);
   world().fabric().heal();
 }

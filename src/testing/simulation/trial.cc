@@ -55,8 +55,10 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
     mark_if(saved.overlays > 3, "a sealed bin outlived several saves");
     mark_if(checkpoint.through > catalog.saved_through && checkpoint.attempt != state.attempt,
             "a save was cut short");
-    mark_if(state.latest() != nullptr && checkpoint.attempt == state.attempt &&
-                2 * checkpoint.tiles.size() <= state.latest()->placement->size(),
+    const auto leaves_gap = [](const auto& tile, const auto& next) {
+      return tile.range.last + 1 != next.range.first;
+    };
+    mark_if(std::ranges::adjacent_find(checkpoint.tiles, leaves_gap) != checkpoint.tiles.end(),
             "checkpoints rolled");
   }
   mark_if(catalog.has_degraded_checkpoint(), "a checkpoint was written while degraded");
