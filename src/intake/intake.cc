@@ -1,5 +1,7 @@
 #include "intake/intake.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/bytes.h"
 #include "intake/policy.h"
 #include "net/topology.h"
@@ -138,6 +140,15 @@ bool Intake::is_admitted(const ledger::BatchStub& stub) const {
   return covers(ledger_.state().book.admitted, stub.id);
 }
 
+void Intake::wait_for_queue(uint64_t entries) {
+  if (entries_in_line_ + entries > kPolicy.queues_in_line * queue_entries_) return;
+  entries_in_line_ += entries;
+  const absl::Cleanup leave = [&] { entries_in_line_ -= entries; };
+  writer_.wait_until(rpc_.env().now() + kPolicy.wait_for_queue, [&] {
+    return has_room_in_queue(entries) || !ledger_.state().refusing.empty();
+  });
+}
+
 Admission Intake::write_here(Batch batch) {
   const ledger::BatchStub stub = batch.stub;
   const auto led = [&] { return ledger_.consensus().leader() && ledger_.state().attempt != 0; };
@@ -145,9 +156,7 @@ Admission Intake::write_here(Batch batch) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
 
-  writer_.wait_until(rpc_.env().now() + kPolicy.wait_for_queue, [&] {
-    return has_room_in_queue(stub.entries) || !ledger_.state().refusing.empty();
-  });
+  wait_for_queue(stub.entries);
 
   auto ticket = writer_.find(stub.id);
   if (!ticket && !is_admitted(stub)) {

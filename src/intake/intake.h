@@ -34,6 +34,7 @@ class Intake {
   std::optional<Error> refusal(const Batch& batch);
   NodeId choose_writer(const Batch& batch) const;
   ledger::Admission forward(Batch batch);
+  void wait_for_queue(uint64_t entries);
   ledger::Admission write_here(Batch batch);
   ledger::Admission refuse(const ledger::BatchStub& stub, const Error& cause);
 
@@ -44,6 +45,7 @@ class Intake {
   Reserve reserve_;
   std::optional<uint64_t> room_;
   Time lacks_room_until_ = Time::min();
+  uint64_t entries_in_line_ = 0;  // Of the batches that wait for a place in the queue.
   uint64_t refused_ = 0;
 };
 
