@@ -65,6 +65,21 @@ def test_a_majority_of_processes_resumes_by_itself_and_so_do_all_machines(begin:
     story.finish()
 
 
+@pytest.mark.parametrize("with_its_contact", [False, True])
+def test_a_joined_machine_loses_its_disk_in_a_power_loss(begin: Begin, with_its_contact: bool) -> None:
+    """It must learn its id again while there is no quorum, and the node that `--join` names may be empty too."""
+    story = begin(3)
+    story.grow(5)
+    story.publish()
+    hosts = story.cluster.hosts
+    reboot(hosts)
+    for host in [hosts[-1], *hosts[:with_its_contact]]:
+        host.wipe()
+    start(hosts)
+    assert story.publish() < VERSION_JUMP
+    story.finish()
+
+
 def test_rebooted_machines_await_the_last(begin: Begin) -> None:
     story = begin(3)
     *early, late = story.cluster.hosts

@@ -69,6 +69,8 @@ std::string Consensus::obstacle() const {
          "with `tidecp init`";
 }
 
+const Members& Consensus::members() const { return driver_->raft().log().members(); }
+
 Error Consensus::unavailable(std::string_view otherwise) const {
   const std::string cause = obstacle();
   return {Code::kUnavailable, "{}", cause.empty() ? otherwise : cause};

@@ -41,6 +41,9 @@ class Consensus {
   // A kUnavailable that names the obstacle, or `otherwise` if none is known.
   Error unavailable(std::string_view otherwise) const;
 
+  // As far as this node's log says. An empty node knows the founders, if it is one.
+  const Members& members() const;
+
   // The leader that this node has heard from lately, perhaps itself.
   std::optional<NodeId> leader() const;
 

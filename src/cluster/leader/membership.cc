@@ -6,6 +6,7 @@ namespace tidecp::leader {
 namespace {
 
 constexpr Duration kPatience = 20s;
+constexpr Duration kRecallPatience = 2s;
 constexpr Duration kStepPeriod = 200ms;
 
 struct Enrol {
@@ -15,6 +16,22 @@ struct Enrol {
   std::string address;
   std::optional<NodeId> replaces;
 };
+
+// A member that has lost its disk asks for its id again, and an election may be awaiting it.
+struct Recall {
+  static constexpr net::MessageKind kKind = 75;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = std::optional<NodeId>;
+  std::string address;
+  std::optional<NodeId> replaces;
+};
+
+std::optional<NodeId> recall(const ledger::Roster& roster, const Recall& request) {
+  for (const auto& [node, member] : roster.members) {
+    if (member.address == request.address && request.replaces.value_or(node) == node) return node;
+  }
+  return std::nullopt;
+}
 
 // While a change is prepared, every write needs a majority of the voters after it too.
 bool is_feasible(const ledger::State& state, NodeId node) {
@@ -30,6 +47,8 @@ Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& rep
     : rpc_(rpc), ledger_(ledger), reports_(reports) {
   rpc.serve<Enrol>(
       [this](NodeId, const Enrol& request) { return enrol(request.address, request.replaces); });
+  rpc.serve<Recall>(
+      [this](NodeId, const Recall& request) { return recall(ledger_.state().roster, request); });
 }
 
 void Membership::start() {
@@ -48,9 +67,14 @@ void Membership::start() {
 NodeId Membership::add(const std::string& address, std::optional<NodeId> replaces) {
   const std::optional<NodeId> leader = ledger_.consensus().leader();
   if (!leader) {
-    // A member that has lost its disk asks for its id again, and an election may be awaiting it.
-    for (const auto& [node, member] : ledger_.state().roster.members) {
-      if (member.address == address && replaces.value_or(node) == node) return node;
+    const Recall request{address, replaces};
+    if (const auto node = recall(ledger_.state().roster, request)) return *node;
+    // This node may have lost its disk too, and then knows only the founders.
+    net::Calls<Recall> calls(rpc_);
+    for (const consensus::Member& member : ledger_.consensus().members()) calls.add(member.id, request);
+    const Time deadline = rpc_.env().now() + kRecallPatience;
+    while (const auto answer = calls.next(deadline)) {
+      if (answer->reply && *answer->reply) return **answer->reply;
     }
     throw ledger_.consensus().unavailable("the cluster has no leader");
   }
