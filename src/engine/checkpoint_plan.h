@@ -13,7 +13,7 @@ namespace tidecp::engine {
 
 struct CheckpointPolicy {
   uint64_t most_periods = 64;  // Of equal size. Smaller neighbours are joined.
-  uint64_t most_parts = 8;     // About this share of the tensor is on the disks twice at a time.
+  uint64_t most_parts = 16;    // About this share of the tensor is on the disks twice at a time.
   uint64_t bytes_per_cell = 4;
   size_t restoring_tasks = 3;
 

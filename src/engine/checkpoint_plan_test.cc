@@ -283,6 +283,12 @@ TEST(CheckpointPlan, OneGrowingBinGoesInPartsWhichTheOwnersWriteAlike) {
   expect_even_within(1);
   EXPECT_LT(rewrite(40), 1.4);
   expect_even_within(3);
+
+  // As a tensor grows, its tiles change a little at each save.
+  for (size_t tiles = 100; tiles < 200; tiles += 5) {
+    const double peak = rewrite(tiles);
+    if (tiles > 105) EXPECT_LE(peak, 1.25) << tiles;
+  }
 }
 
 // Eight rolling checkpoints of all times, each of a later version, and the first with the model.
