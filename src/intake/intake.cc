@@ -141,9 +141,16 @@ bool Intake::is_admitted(const ledger::BatchStub& stub) const {
 }
 
 void Intake::wait_for_queue(uint64_t entries) {
-  if (entries_in_line_ + entries > kPolicy.queues_in_line * queue_entries_) return;
+  if (batches_in_line_ >= kPolicy.least_batches_in_line &&
+      entries_in_line_ + entries > kPolicy.queues_in_line * queue_entries_) {
+    return;
+  }
+  ++batches_in_line_;
   entries_in_line_ += entries;
-  const absl::Cleanup leave = [&] { entries_in_line_ -= entries; };
+  const absl::Cleanup leave = [&] {
+    --batches_in_line_;
+    entries_in_line_ -= entries;
+  };
   writer_.wait_until(rpc_.env().now() + kPolicy.wait_for_queue, [&] {
     return has_room_in_queue(entries) || !ledger_.state().refusing.empty();
   });

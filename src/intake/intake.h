@@ -45,7 +45,8 @@ class Intake {
   Reserve reserve_;
   std::optional<uint64_t> room_;
   Time lacks_room_until_ = Time::min();
-  uint64_t entries_in_line_ = 0;  // Of the batches that wait for a place in the queue.
+  size_t batches_in_line_ = 0;  // They wait for a place in the queue.
+  uint64_t entries_in_line_ = 0;
   uint64_t refused_ = 0;
 };
 

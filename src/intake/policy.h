@@ -11,7 +11,9 @@ struct Policy {
   // A refused batch is sent and decoded again, so it first waits this long for a place in the
   // queue.
   Duration wait_for_queue = 5s;
-  uint64_t queues_in_line = 4;  // With so many queues' worth waiting, it is refused at once.
+  // It is refused at once if both so many queues' worth and so many batches are waiting.
+  uint64_t queues_in_line = 4;
+  size_t least_batches_in_line = 16;
 
   // By how much of its cells a full cluster may grow in order to move its window.
   double reserve_share = 0.05;
