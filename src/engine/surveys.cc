@@ -42,7 +42,12 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
     if (findings::hide(finding, hidden)) found.push_back(std::move(finding));
   }
   if (surveyed.scope.is_full() && !found.empty()) {
-    findings::attribute(found, locked(env, [&] { return read_components(attempt); }));
+    try {
+      findings::attribute(found, locked(env, [&] { return read_components(attempt); }));
+    } catch (const Error& error) {
+      // As after a restart of all nodes. Findings need no component, so they do not wait for one.
+      spdlog::debug("could not read the components: {}", error.what());
+    }
   }
   ledger::Survey survey{attempt.number, book->compare(std::move(found), surveyed.scope)};
   survey.update.batches = batches;
