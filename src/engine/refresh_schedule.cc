@@ -45,7 +45,9 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
   const Duration age = backlog_.age(now).value_or(0s);
   // It goes on without a refresh for no longer than it had lasted before the last one.
-  const Duration rest = std::min(age / 2, attempt_.site.options.refresh_rest * took_);
+  const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
+  if (longest_rest < kLeastBacklog) return false;  // Such refreshes cost too little to put off.
+  const Duration rest = std::min(age / 2, longest_rest);
   const double most_entries =
       std::max(kMostGrowth * summary.nonzeros,
                took_ > kLongRefresh ? kFreeAdmissions * attempt_.version_entries() : 0);
