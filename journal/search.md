@@ -108,6 +108,20 @@ Tangled models now get 500 sweeps, not 200. On the first row's last version, ove
 On a cluster, one run of `wide-logs` had three versions at 0.975 to 0.979 of the seeded refit before these two changes, and none below 0.995 after. Another seed then had one at 0.9798.
 There the seeded refit itself varies by several percent from one version to the next. More work on tangled models is the known remedy, and freshness is its price.
 
+## Rebuilding a crowded model
+
+A larger study then had a version of `wide-logs` at 0.972 of the seeded refit. Only small tensors got a challenger built from nothing. And on these logs such a
+challenger looks poor until it has had many sweeps. So a crowded model of up to 2 million cells now gets one for each seventh of its energy that is new.
+
+| `wide-logs` above 250,000 cells, on a cluster | Versions | Worst | Below 0.98 | Below 0.99 |
+|---|---|---|---|---|
+| Before | 360 | 0.971 | 5 | 89 |
+| With the challenger, and up to 100 sweeps for it | 360 | 0.979 | 2 | 21 |
+| **And up to 100 more for the winner** | 566 | 0.982 | 0 | 23 |
+
+The first two rows have the same 30 seeds, and the last has those and 30 more. The two misses of the second row were against continued ALS: a model that had just won was still
+creeping upward. This costs some 260 sweeps each time, so a backlog of such logs loads more slowly than in 0.3.0. We chose the fit.
+
 ## The references
 
 An independent ALS had beaten the random starts of `verify` by 18%, by solving the modes in another order. Neither order is the better. The best of eight starts:

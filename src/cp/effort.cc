@@ -38,6 +38,9 @@ struct Policy {
   // builds up during one start would call for the next.
   double least_crowded_growth = 0.5;
   double most_crowded_bonus = 500;
+  // They have also lost to a model built from nothing, which takes many sweeps to show its worth.
+  double crowded_rebuilds = 7;  // For each time that the tensor is all new.
+  double least_sweeps_to_rebuild = 1;
 
   double settled = 1e-5;  // ALS stops once a sweep moves the fit by under this share of itself.
 
@@ -80,6 +83,7 @@ class Improver {
     if (creeps) sweeps_ = std::max(sweeps_, tangled_sweeps());
     settle(sweeps_ / (creeps ? 2 : 3), creeps);
     if (affords(kPolicy.fresh_sweeps) && effort_.small()) search_.fresh_contest();
+    if (agree(rugged() && crowded() && rebuild_is_due())) rebuild();
     try_random_starts();
     return gain;
   }
@@ -116,6 +120,19 @@ class Improver {
     if (effort_.growth < kPolicy.least_crowded_growth) return 0;
     return std::min(std::floor(kPolicy.crowded_starts * effort_.growth) * kPolicy.long_run,
                     kPolicy.most_crowded_bonus * effort_.sweeps);
+  }
+
+  bool rebuild_is_due() const {
+    return effort_.sweeps >= kPolicy.least_sweeps_to_rebuild &&
+           effort_.luck < kPolicy.crowded_rebuilds * effort_.growth;
+  }
+
+  // Its work is on top of the rest. Whichever model wins may still gain 2% by ALS alone.
+  void rebuild() {
+    const double before = search_.work();
+    search_.fresh_contest(kPolicy.long_run);
+    settle(kPolicy.long_run, true);
+    sweeps_ += search_.work() - before;
   }
 
   double clear_lead() const { return (kClearLead - 1) * losses(search_.incumbent().grams).front(); }

@@ -149,10 +149,11 @@ double Search::random_contest(int most_sweeps) {
   return reached;
 }
 
-double Search::fresh_contest() {
+double Search::fresh_contest(int most_sweeps) {
   Factors held = std::exchange(incumbent_, als_.zeros(incumbent_.width()));
   while (als_.layout().team().agree(contest() > kClearWin * allowance())) {
   }
+  if (most_sweeps > 0) als_.accelerate(incumbent_, most_sweeps, 2e-5);
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());
 }

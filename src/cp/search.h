@@ -47,7 +47,8 @@ class Search {
   double random_contest(int most_sweeps);
 
   // The challenger is built from nothing by contests, so it shares none of the incumbent's habits.
-  double fresh_contest();
+  // It then gets up to `most_sweeps` of ALS.
+  double fresh_contest(int most_sweeps = 0);
 
   double allowance() const;  // The gate's, for the incumbent.
 
