@@ -45,6 +45,9 @@ That rule misses the published beacon in the real capture, whose destination is 
 that keeps its pace for 48 bins counts whatever its destination. We added this rule after seeing that capture, so finding it there is
 no evidence of recall. The first score ranked it 110th. Scoring by the amount of steady traffic (68def10) put it in the top ten.
 
+At a billion nonzeros, services grew to over 64 servers, and four clients' first rounds were listed as scans of scattered hosts. Such a scan must now go mostly to
+destinations that are not popular.
+
 The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The manual's figures](../docs/findings.md#accuracy) are from other seeds.
 
 ## One list on every node

@@ -23,7 +23,8 @@ struct Policy {
   uint64_t hosts_in_network = 64;
   uint64_t scattered_hosts = 64;
   double scattered_source_share = 0.75;
-  double scattered_fresh_share = 0.8;  // Of its hosts, that are called in one bin only.
+  double scattered_fresh_share = 0.8;    // Of its hosts, that are called in one bin only.
+  double scattered_popular_share = 0.5;  // At most, or it is a new client of some service.
   double most_flows_per_cell = 5;
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
 

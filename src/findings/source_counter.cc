@@ -19,8 +19,12 @@ bool is_split(const tensor::Tile& tile, Key source) {
 }
 
 SourceCounter::SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
-                             size_t fibres, const Crowds& crowds)
-    : tile_(tile), labels_(labels), crowds_(crowds), density_(std::bit_ceil(fibres / 8 + 64)) {}
+                             size_t fibres, const Crowds& crowds, const tensor::LabelSet& popular)
+    : tile_(tile),
+      labels_(labels),
+      crowds_(crowds),
+      popular_(popular),
+      density_(std::bit_ceil(fibres / 8 + 64)) {}
 
 void SourceCounter::begin(Index source) {
   source_ = source;
@@ -106,7 +110,9 @@ void SourceCounter::count_ports() {
   for (const Index port : suspect_ports_) fans[port];
   for_each_fibre(tile_.runs(), source_, [&](const Fibre& fibre) {
     const auto fan = fans.find(fibre.port);
-    if (fan != fans.end()) add_to(fan->second, labels_[kDst][fibre.dst], fibre.cells);
+    if (fan == fans.end()) return true;
+    add_to(fan->second, labels_[kDst][fibre.dst], fibre.cells);
+    fan->second.popular += popular_.contains(fibre.dst);
     return true;
   });
   for (auto& [port, fan] : fans) {

@@ -82,7 +82,7 @@ SourceCounts count_quickly(const tensor::Runs& runs, Index source, SourceCounter
 }
 
 void count_sources(const tensor::CellStore& store, std::span<const Key> sources, Crowds& crowds,
-                   std::span<Report> by_tile) {
+                   const tensor::LabelSet& popular, std::span<Report> by_tile) {
   if (sources.empty()) return;
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();
@@ -96,7 +96,8 @@ void count_sources(const tensor::CellStore& store, std::span<const Key> sources,
           slice.first > tile.range.last) {
         continue;
       }
-      if (!counter) counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, crowds);
+      if (!counter)
+        counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, crowds, popular);
       by_tile[i].add_source(tile, sources[s], count_quickly(tile.runs(), indexes[s], *counter));
     }
   });
@@ -115,9 +116,12 @@ void in_waves(size_t tiles, tensor::LabelSet& popular, const CallerCounter& call
 void count_everything(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
                       const Crowds& crowds, tensor::LabelSet& popular, CallerCounter& callers,
                       std::span<Report> by_tile) {
+  // Popularity is learnt anew. The first tiles would know none, so scans are judged by the old.
+  const tensor::LabelSet were_popular = popular;
+  std::ranges::fill(popular.words, 0);
   in_waves(store.tiles().size(), popular, callers, [&](size_t i) {
     const tensor::Tile& tile = store.tiles()[i];
-    SourceCounter counter(tile, labels, tile.nonzeros(), crowds);
+    SourceCounter counter(tile, labels, tile.nonzeros(), crowds, were_popular);
     std::optional<Index> source;
     const auto finish = [&] {
       if (source) by_tile[i].add_source(tile, labels[kSrc][*source], counter.finish());
@@ -197,18 +201,18 @@ Surveyed Surveyor::survey(Team& team, Depth depth, const tensor::CellStore& stor
                           const tensor::Cells& changes, const Book& book) {
   std::vector<Key> tripped = tripwire_.watch(changes, store.nonzeros());
   std::vector<Report> reports(store.tiles().size() + 1);
+  const std::vector<tensor::Labels> labels = store.labels();
+  if (!labels[kDst].agrees_with(destinations_)) popular_ = {};
+  destinations_ = labels[kDst];
+  popular_.words.resize(destinations_.size() / 32 + 1);
   Scope scope{.beacons = depth != Depth::kQuick};
   if (depth != Depth::kFull) {
     // All members count each suspect, since any may hold a part of it.
     scope.sources = pooled(team, std::move(tripped), kPolicy.most_tripped,
                            scope.beacons ? listed_hosts(book, false) : std::set<Key>());
-    count_sources(store, *scope.sources, tripwire_.crowds(), reports);
+    count_sources(store, *scope.sources, tripwire_.crowds(), popular_, reports);
   }
   if (scope.beacons) {
-    const std::vector<tensor::Labels> labels = store.labels();
-    if (depth == Depth::kFull || !labels[kDst].agrees_with(destinations_)) popular_ = {};
-    destinations_ = labels[kDst];
-    popular_.words.resize(destinations_.size() / 32 + 1);
     CallerCounter callers(store, labels, bin_seconds_);
     if (depth == Depth::kFull) {
       tripwire_.crowds().update(destinations_);

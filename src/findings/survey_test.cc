@@ -103,6 +103,22 @@ TEST(Survey, FindsAScanOfScatteredHosts) {
   EXPECT_EQ(found[0].destinations, 1000);
 }
 
+TEST(Survey, TakesANewClientOfPopularServersForNoScan) {
+  Traffic traffic;
+  traffic.add_noise(1, 50'000, 8);
+  for (uint32_t i = 0; i < 100; ++i) {
+    traffic.add(kVictim, ipv4(mix(1000 + i)), 23, 7);
+    traffic.add(kAttacker, ipv4(mix(5000 + i)), 23, 7);
+  }
+  SoloTeam team;
+  Surveyor surveyor(3600);
+  const tensor::CellStore store = traffic.store();
+  surveyor.survey(team, Depth::kFull, store, {}, {});
+  const std::vector<Finding> found = surveyor.survey(team, Depth::kFull, store, {}, {}).findings;
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
+}
+
 TEST(Survey, FindsABeaconAsItsFourthBinBegins) {
   Traffic traffic;
   traffic.add_calls(kVictim, kAttacker, {4, 13, 11});

@@ -71,7 +71,8 @@ NodeId Membership::add(const std::string& address, std::optional<NodeId> replace
     if (const auto node = recall(ledger_.state().roster, request)) return *node;
     // This node may have lost its disk too, and then knows only the founders.
     net::Calls<Recall> calls(rpc_);
-    for (const consensus::Member& member : ledger_.consensus().members()) calls.add(member.id, request);
+    for (const consensus::Member& member : ledger_.consensus().members())
+      calls.add(member.id, request);
     const Time deadline = rpc_.env().now() + kRecallPatience;
     while (const auto answer = calls.next(deadline)) {
       if (answer->reply && *answer->reply) return **answer->reply;
