@@ -123,7 +123,7 @@ class Improver {
   }
 
   bool rebuild_is_due() const {
-    return effort_.sweeps >= kPolicy.least_sweeps_to_rebuild &&
+    return !search_.has_miniature() && effort_.sweeps >= kPolicy.least_sweeps_to_rebuild &&
            effort_.luck < kPolicy.crowded_rebuilds * effort_.growth;
   }
 

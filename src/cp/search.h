@@ -47,8 +47,9 @@ class Search {
   double random_contest(int most_sweeps);
 
   // The challenger is built from nothing by contests, so it shares none of the incumbent's habits.
-  // It then gets up to `most_sweeps` of ALS.
+  // It then gets up to `most_sweeps` of ALS. Not for a search that has a miniature.
   double fresh_contest(int most_sweeps = 0);
+  bool has_miniature() const { return miniature_.has_value(); }
 
   double allowance() const;  // The gate's, for the incumbent.
 
