@@ -50,7 +50,10 @@ void Leader::receive(NodeId from, const Ack& ack) {
 
 void Leader::hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up) {
   if (!peer.voice || peer.voice->boot != voice.boot) {
-    if (mandate_ && mandate_->is_outlived_by(id, voice.boot)) mandate_.reset();
+    if (mandate_ && mandate_->is_outlived_by(id, voice.boot)) {
+      mandate_.reset();
+      done_ = true;  // Or it might add records to a founding that has to be done again.
+    }
     // What an earlier boot stored may be gone.
     peer = {.feed = peer.feed, .voice = voice, .welcome = replica_.log.last().index + 1};
     if (!caught_up) newest_welcome_ = peer.welcome;
@@ -89,6 +92,7 @@ bool Leader::step() {
   }
   replicate(heartbeat);
   send_snapshots();
+  if (done_) return false;
 
   // Those who leave are fed until they have been told that their removal is committed.
   if (replica_.commit >= std::max(log.members_index(), first_index_)) {
@@ -252,6 +256,15 @@ void Leader::add_peers() {
   timing_ = replica_.timing();
 }
 
+// A leader that removes itself may be stopped once that commits, before the others have heard so.
+// If they are no majority of the old members, they could then never elect another.
+bool Leader::needs_heir_to_commit() const {
+  const Electorate electorate = replica_.electorate();
+  return electorate.before != nullptr && !mandate_ &&
+         !is_voter(electorate.members, replica_.self) &&
+         2 * count_voters(electorate.members) <= count_voters(*electorate.before);
+}
+
 void Leader::advance() {
   const auto own = peers_.find(replica_.self);
   if (own != peers_.end()) {
@@ -262,7 +275,11 @@ void Leader::advance() {
   // Copies of an older term's entry prove nothing: a later leader may still replace it.
   const auto durable = [](const Peer& peer) { return peer.durable; };
   const Index stored = agreed(durable, seats_due_ ? kOnlySound : newest_seats_);
-  if (stored >= first_index_) replica_.commit = std::max(replica_.commit, stored);
+  if (needs_heir_to_commit()) {
+    done_ = done_ || stored == replica_.log.last().index;
+  } else if (stored >= first_index_) {
+    replica_.commit = std::max(replica_.commit, stored);
+  }
   if (own != peers_.end()) {
     if (const auto welcome = welcome_for(replica_.self, own->second)) replica_.heed(*welcome);
   }

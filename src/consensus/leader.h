@@ -21,7 +21,7 @@ class Leader {
 
   // Whether an entry of this term is committed, and with it all of earlier terms, and no mandate is
   // needed any longer.
-  bool established() const { return replica_.commit >= first_index_ && !mandate_; }
+  bool established() const { return replica_.commit >= first_index_ && !mandate_ && !done_; }
 
   // These need established(), and throw kBusy or kInvalid without effect.
   Index propose(Bytes record);
@@ -58,6 +58,7 @@ class Leader {
   bool needs_seat(NodeId id, const Peer& peer) const;
   std::optional<Welcome> welcome_for(NodeId id, const Peer& peer) const;
   bool keeps_its_quorum() const;
+  bool needs_heir_to_commit() const;
   bool is_responsive(const Peer& peer) const;
   bool has_live_majority(const Members& members) const;
   bool read_needs_beat() const;
@@ -80,6 +81,7 @@ class Leader {
 
   // Boots that are not sound add up to every voter only if all were alive at one moment. So they
   // must have an entry, or echo a beat, from after the last of them was first heard.
+  bool done_ = false;  // It steps down at its next step.
   bool seats_due_ = false;
   Index newest_seats_ = 0;
   uint64_t fresh_beat_ = 0;
