@@ -117,10 +117,11 @@ challenger looks poor until it has had many sweeps. So a crowded model of up to 
 |---|---|---|---|---|
 | Before | 360 | 0.971 | 5 | 89 |
 | With the challenger, and up to 100 sweeps for it | 360 | 0.979 | 2 | 21 |
-| **And up to 100 more for the winner** | 566 | 0.982 | 0 | 23 |
+| **And up to 100 more for the winner** | 720 | 0.976 | 1 | 29 |
 
 The first two rows have the same 30 seeds, and the last has those and 30 more. The two misses of the second row were against continued ALS: a model that had just won was still
 creeping upward. This costs some 260 sweeps each time, so a backlog of such logs loads more slowly than in 0.3.0. We chose the fit.
+The one miss that is left is against a lucky seeded refit, so the promise is still not kept on these logs every time.
 
 ## The references
 

@@ -14,7 +14,8 @@ TEST(Targets, AcceptTheirSeeds) {
   for (const Target& target : all_targets()) {
     const std::vector<Bytes> seeds = target.seeds();
     EXPECT_FALSE(seeds.empty()) << target.name;
-    for (const Bytes& seed : seeds) EXPECT_TRUE(target.run(seed)) << target.name;
+    for (const Bytes& seed : seeds)
+      EXPECT_TRUE(target.run(seed)) << target.name << ": " << seed.substr(0, 80);
   }
 }
 

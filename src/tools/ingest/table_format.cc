@@ -91,7 +91,7 @@ class TableFormat final : public Format {
   }
 
   static uint64_t hash_of(std::string_view header, bool quoting) {
-    return checksum(header, quoting);
+    return checksum(header, quoting) | 1;  // Zero stands for no header.
   }
 
   // Rows that spreadsheets, nfdump and pmacct add around the data, or the start of a JSON array.
