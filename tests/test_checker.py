@@ -288,6 +288,16 @@ def test_only_a_lone_nodes_rows_may_be_lost_to_one_failure(grown: float, failure
     assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
 
 
+@pytest.mark.parametrize(("failed", "is_excused"), [("ab", True), ("b", False)])
+def test_staleness_may_be_unknown_only_after_most_nodes_failed(failed: str, is_excused: bool) -> None:
+    record = true_history()
+    read(record, 27, 3, node="a")
+    read(record, 27, 3, node="c")
+    read(record, 24, 2, staleness=math.inf)
+    record.faults = [Fault(node, 22, 22) for node in failed]
+    assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
+
+
 def test_the_sparse_fit_equals_the_dense_one() -> None:
     rng = np.random.default_rng(1)
     dense = rng.random((5, 4, 3, 6)) * (rng.random((5, 4, 3, 6)) < 0.4)

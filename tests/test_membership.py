@@ -102,6 +102,18 @@ def test_five_shrink_to_three_and_lose_one(start_cluster: StartCluster, start_tr
     trial.finish(versions_may_be_lost=True)
 
 
+def test_the_leader_of_two_is_removed(start_cluster: StartCluster, start_trial: StartTrial) -> None:
+    """It is killed as soon as the command returns, and the other must by then be able to go on alone."""
+    cluster = start_cluster(2)
+    trial = start_trial(cluster)
+    trial.remove(cluster.leader())
+    trial.await_progress("on one node")
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    trial.await_progress("after its restart")
+    trial.finish(refits=0, versions_may_be_lost=True)
+
+
 def test_a_removed_node_tells_clients_so(start_cluster: StartCluster, start_trial: StartTrial) -> None:
     cluster = start_cluster(4)
     trial = start_trial(cluster)

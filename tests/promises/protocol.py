@@ -208,7 +208,7 @@ def staleness_is_known(history: History, several_failed: bool = False) -> Verdic
 
     If the record does not list its faults, `several_failed` is taken on trust.
     """
-    faults, nodes = history.record.faults, {read.node for read in history.answers}
+    faults, last_answers = history.record.faults, {read.node: read.end for read in history.answers}
     oldest_lacked = RunningMax((-history.last_lacking(batch), -history.first_sent(batch)) for batch in history.attempts)
     for read in history.answers:
         if read.min_version is not None:
@@ -219,6 +219,7 @@ def staleness_is_known(history: History, several_failed: bool = False) -> Verdic
         seen = history.versions[max(0, bisect.bisect_right(history.versions, read.version or 0) - 1)]
         since = -oldest_lacked.below(1 - seen)
         failed = {fault.node for fault in faults if fault.start < read.end and fault.end > since}
+        nodes = failed | {node for node, moment in last_answers.items() if moment > since}  # The others had left.
         held = 2 * len(failed) > len(nodes) if faults else several_failed
         yield unless(held, f"unknown, though only {len(failed)} nodes have failed since a batch that it lacks:", read)
 
