@@ -3,7 +3,8 @@
     cd tests && TIDECP=the/release/tidecp python3 -m released.make released/0.1.0.tar.xz
 
 The folders are left by SIGKILL. They hold a control snapshot with records after it, and a checkpoint with four stripes
-after it. 0.1.0.tar.xz was written by commit f8ccfd9, 0.2.0.tar.xz by 1967430, and 0.3.0.tar.xz by ece9033.
+after it. 0.1.0.tar.xz was written by commit f8ccfd9, 0.2.0.tar.xz by 1967430, 0.3.0.tar.xz by ece9033,
+and 0.4.0.tar.xz by 1d6ad5d.
 """
 
 import json
