@@ -138,7 +138,8 @@ void Driver::announce() {
   const std::tuple state(raft_->leader(), raft_->term(), applied(), caught_up_, serving_term_,
                          raft_->shortfall().has_value());
   if (std::exchange(announced_, state) != state) changed_->notify();
-  if (raft_->barriers().passed() > passed_ticket_) {
+  // An operator who sees that a node has left stops it, so it must never be awaited again.
+  if (raft_->barriers().passed() > passed_ticket_ && !raft_->could_forget_a_change()) {
     passed_ticket_ = raft_->barriers().passed();
     barrier_passed_->notify();
   }

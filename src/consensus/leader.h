@@ -79,9 +79,10 @@ class Leader {
   std::map<NodeId, Peer> peers_;
   Index newest_welcome_ = 0;
 
+  bool done_ = false;  // It steps down at its next step.
+
   // Boots that are not sound add up to every voter only if all were alive at one moment. So they
   // must have an entry, or echo a beat, from after the last of them was first heard.
-  bool done_ = false;  // It steps down at its next step.
   bool seats_due_ = false;
   Index newest_seats_ = 0;
   uint64_t fresh_beat_ = 0;

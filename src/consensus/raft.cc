@@ -25,6 +25,7 @@ Raft::Raft(NodeId self, BootId boot, const Write& stored, Members founders, Time
       written_soundness_(replica_.soundness) {
   const Log& log = replica_.log;
   replica_.commit = std::clamp(stored.update.commit, log.base().index, log.last().index);
+  durable_commit_ = replica_.commit;
   replica_.listen_until = now + 2 * replica_.timing().timeout;
   postpone_election();
 }
@@ -56,6 +57,12 @@ bool Raft::has_write() const {
          soundness_to_write() != written_soundness_ || replica_.log.has_unwritten();
 }
 
+bool Raft::could_forget_a_change() const {
+  const Log& log = replica_.log;
+  return log.members_index() <= replica_.commit &&
+         log.electorate(std::max(durable_commit_, log.base().index)).before != nullptr;
+}
+
 Soundness Raft::soundness_to_write() const {
   return replica_.welcomed ? Soundness::kSound : replica_.soundness;
 }
@@ -76,6 +83,7 @@ void Raft::finish_write() {
   writing_ = false;
   replica_.log.finish_write();
   replica_.soundness = written_soundness_;
+  durable_commit_ = written_commit_;
   move_all(after_write_, replica_.outbox);
 }
 

@@ -38,6 +38,9 @@ class Raft {
   std::optional<NodeId> leader() const;
   Term term() const { return replica_.term; }
   Index commit() const { return replica_.commit; }
+
+  // Whether a change of voters is committed, but a restart now would forget that it is.
+  bool could_forget_a_change() const;
   bool caught_up() const { return replica_.caught_up(); }
   Electorate electorate() const { return replica_.electorate(); }
   Badge badge() const { return replica_.badge; }
@@ -101,6 +104,7 @@ class Raft {
 
   Term written_term_;
   Index written_commit_ = 0;
+  Index durable_commit_ = 0;
   Badge written_badge_;
   Soundness written_soundness_;
   bool writing_ = false;

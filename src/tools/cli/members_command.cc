@@ -58,6 +58,9 @@ void remove(const MembersOptions& options) {
   std::fflush(stdout);
   cluster.discover();  // The node that was asked may be the one that leaves.
   while (is_member(cluster, options.id)) std::this_thread::sleep_for(500ms);
+  // A node confirms a read only once its disk has the change, so no restart can undo it then.
+  cluster.discover();
+  cluster.get_json("/v1/known-good", 1min);
   fmt::print("Node {} has left, and may be stopped.\n", options.id);
 }
 
