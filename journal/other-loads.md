@@ -35,6 +35,18 @@ Thousand entries a second for each busy core, with the p99 freshness in seconds.
 The first column of new code has the cells by time bin and the waiting changes, but still sweeps as 0.3.0 did. Most of the gain came
 between the second and the third, with [looks](looks.md) and cheaper surveys.
 
+At ac0b4c1, which changed the search again, the wide logs gave 70 (6.4), the long ones 108 (2.2) and 3 modes 65 (4.9). On three nodes of two threads the
+backlog took 49 s with 0.3.0, 74 s at 8bea5b0 and 52 s at 9827cb6.
+
+Seconds for the 20M entries on which [the peer](../docs/peers.md) is compared:
+
+| | ba8ada3 | f3ad8cc | 8bea5b0 | 9827cb6 | ALTO-stream |
+|---|---|---|---|---|---|
+| 24 hours, one core | 89 | 66 | 82 | 46, 44, 59 | 78 to 104 |
+| 24 hours, eight cores | 9.5 | | 15.5 | 12.7, 8.9, 12.3 | 29 to 36 |
+| 8 hours, one core | | | 99 | 38 | 64, 65 |
+| 8 hours, eight cores | | | 16 | 10.1 | 22, 24 |
+
 ## Where the time goes
 
 From `perf record -e cpu-clock -g` on the node.
