@@ -20,13 +20,15 @@ class FlushSchedule {
   bool take(Time now, Facts facts);
 
   void note_round(Time started_at);
-  void note_flush(Duration took) { took_ = took; }
+  void note_flush(Duration took);
 
  private:
   Time waiting_since_;
   Time last_round_at_;
-  Duration between_rounds_{};  // The last two.
-  Duration took_{};            // The last flush.
+  Duration between_rounds_{};             // The last two.
+  Duration took_{};                       // The last flush,
+  Duration waited_{};                     // and the wait before it.
+  Duration most_wait_ = Duration::max();  // For the next to be short.
 };
 
 }  // namespace tidecp::engine
