@@ -20,15 +20,13 @@ class FlushSchedule {
   bool take(Time now, Facts facts);
 
   void note_round(Time started_at);
-  void note_flush(Duration took);
+  void note_flush(Duration took) { took_ = took; }
 
  private:
   Time waiting_since_;
   Time last_round_at_;
-  Duration between_rounds_{};             // The last two.
-  Duration took_{};                       // The last flush,
-  Duration waited_{};                     // and the wait before it.
-  Duration most_wait_ = Duration::max();  // For the next to be short.
+  Duration between_rounds_{};  // The last two.
+  Duration took_{};            // The last flush.
 };
 
 }  // namespace tidecp::engine

@@ -30,21 +30,6 @@ TEST(FlushSchedule, TellsAPauseFromASlowPace) {
   EXPECT_EQ(first_flush(5s, 3s, 12s), 18'100ms);
 }
 
-TEST(FlushSchedule, ALongFlushShortensTheNextWait) {
-  const auto next_wait = [](Duration took) {
-    FlushSchedule schedule{Time()};
-    const Time flushed_at = Time() + 40s;
-    EXPECT_TRUE(schedule.take(flushed_at, {.waiting = true, .due = true}));
-    schedule.note_flush(took);
-    Duration wait = 0s;
-    while (!schedule.take(flushed_at + wait + 1ms, {.waiting = true})) wait += 1s;
-    return wait;
-  };
-  EXPECT_EQ(next_wait(900ms), 60s);
-  EXPECT_EQ(next_wait(3s), 20s);
-  EXPECT_EQ(next_wait(30s), 6s);
-}
-
 TEST(FlushSchedule, NeedsSomethingToDo) {
   FlushSchedule schedule{Time()};
   EXPECT_FALSE(schedule.take(Time() + 1h, {.caught_up = true}));
