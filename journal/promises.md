@@ -2,6 +2,57 @@
 
 [The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
 
+## The check of 0.4.0
+
+The old recorder's bins held a few thousand cells. A bin is saved by itself only from half a million cells a node, so no record had ever
+reached a sealed bin or an overlay. The bulk load keeps a recipe for each batch in place of its rows. A digest is a sum over entries, so the
+checker can still rebuild every version's, and judges 88 million entries in under three minutes. The nodes' logs showed overlays of 1 to 5 MB.
+
+| Commit | Run | Batches | Versions | Result |
+|---|---|---|---|---|
+| 4827083 | The soak, 480 s, seed 71: 34 episodes of 21 kinds | 9,950 | 2,328 | Held |
+| 4827083 | Nine machines, 330 s, seed 105, from 0.3.0: light; bulk | 2,630; 1,643 | 1,287; 718 | Held, but for the order of fields |
+| 3c901a1 | The soak, 1,050 s, seed 61: 69 episodes of 21 kinds | 21,115 | 2,979 | **One page of a host's cells was old** |
+| 3c901a1 | The bulk soak, 540 s, seed 62: 30 episodes of 21 kinds | 2,742 | 1,025 | Held |
+| 3c901a1 | Nine machines, 560 s, seed 104, from 0.3.0: light; bulk | 4,463; 2,786 | 2,727; 1,596 | Held, but for the order of fields |
+| 3c901a1 | `test_forgetting.py`: 410 through three lost disks | 2,050,000 | | Held |
+| e5261e3 | Nine machines, 420 s, seed 103: a machine destroyed and replaced, three wiped again and again, wrong clocks | 3,349; 2,096 | 1,172; 942 | Held |
+| 8bea5b0 | Nine machines, 590 s, seed 102: four wiped and then four others, lossy links, slow disks, power loss in a recovery | 4,697; 2,935 | 2,114; 1,455 | Held |
+| 0aa06f7 | The soak, 2,100 s, seed 22: 18 kinds, without joins, replacements or bad links after a power loss | 41,891 | 8,776 | **One page of a host's cells was old** |
+
+A record that spans the upgrade was judged without 0.3.0's findings and its acknowledgements' `outside_window`, which it lacked. 0.3.0 also
+stored rows from the future, so four resends rightly said that none was left out. The checker flags those.
+
+### What it found
+
+| Fault | Cause | Fixed in |
+|---|---|---|
+| No leader for 120 s after a power loss, with 25% packet loss at four of nine | Every voter had to answer within one short canvass. The simulation's trap for this had been changed from a power loss to a restart. | 86ce78a. Publishing then resumed in 11 to 30 s, in eight episodes. 0.3.0's trap had 50% loss, which now prevents the restart. |
+| After a power loss, an emptied node that had joined never came back if its contact was empty too | It awaited its id, and the election awaited it. | 6b4ec73 |
+| Staleness was unknown though 10 nodes of 19 knew it | Only the first five workers were asked. | fc0b65e |
+| A host's cells had a count of 4 where the version named had 5, and cells that it had expired | The request to their owner names no version, and the owner had not yet taken the newest. | Open at 4827083 |
+
+### Growth
+
+Medians over each third of a soak, for all nine nodes. No soak lasted an hour.
+
+| Soak | Memory, MiB | Disk, MiB |
+|---|---|---|
+| 2,100 s | 592, 620, 638 | 64, 72, 84 |
+| 1,150 s of network faults only, so that no process restarted | 640, 671, 732 | 39, 59, 59 |
+| 1,050 s | 569, 599, 595 | 50, 67, 80 |
+| Bulk, 540 s, on five nodes | 491, 493, 486 | 86, 76, 80 |
+
+So the bulk soak was level, and the light ones still rose slowly. Nine tenths of the node's folder that was looked at was room for the control log. That
+keeps a digest for each batch and the ended findings, up to limits that these soaks did not reach. It is the likely cause, but that is not shown.
+
+### False alarms
+
+- The check of findings first demanded that an id never returns. An ended finding does go on under its id, and the manual now says so.
+- The check of unknown staleness counted a removed node among those that could have known.
+- A test flipped one bit of the control log, and once the node stayed sound. A flip in the mark between two writes does that, and loses nothing.
+- 1.7 million batches are too few for a 410, since digests are forgotten 250,000 at a time.
+
 ## Release 0.3.0 on separate machines
 
 Each table is one record on nine virtual machines, all AMD EPYC, with TLS and `--rank 16`. Refreshes, expiry, checkpoints and tile moves
