@@ -58,7 +58,8 @@ struct Policy {
 
   // Quick surveys recount the sources that set off the tripwire, unless they are very large.
   uint8_t trip_count = 20;
-  size_t most_tripped = 4096;
+  size_t most_tripped = 4096;     // In one survey.
+  size_t most_waiting = 1 << 18;  // On each worker, for later ones.
   uint64_t most_quickly_counted_cells = 1'000'000;
   Duration quick_interval = 2s;
 

@@ -50,10 +50,25 @@ Report sum(Team& team, std::vector<Report> reports) {
   return team.is_root() ? wire::decode<Report>(all) : Report();
 }
 
+size_t share_of(const Team& team, size_t most) { return std::max<size_t>(most / team.size(), 16); }
+
+// Queues the sources that are not waiting yet, and takes the first `most`. The others get a turn
+// in later surveys.
+std::vector<Key> take_turn(std::vector<Key>& waiting, std::span<const Key> tripped, size_t most) {
+  const absl::flat_hash_set<Key> known(waiting.begin(), waiting.end());
+  for (const Key source : tripped) {
+    if (waiting.size() < kPolicy.most_waiting && !known.contains(source)) waiting.push_back(source);
+  }
+  const auto end = waiting.begin() + static_cast<ptrdiff_t>(std::min(most, waiting.size()));
+  std::vector<Key> turn(waiting.begin(), end);
+  waiting.erase(waiting.begin(), end);
+  return turn;
+}
+
 // On every member, ascending: the root's `listed`, and about `most` of all members' `suspects`, the
 // first of each.
 std::vector<Key> pooled(Team& team, std::vector<Key> suspects, size_t most, std::set<Key> listed) {
-  suspects.resize(std::min(suspects.size(), std::max<size_t>(most / team.size(), 16)));
+  suspects.resize(std::min(suspects.size(), share_of(team, most)));
   for (const auto& keys : team.gather(suspects)) listed.insert(keys.begin(), keys.end());
   return team.agree(std::vector(listed.begin(), listed.end()));
 }
@@ -199,7 +214,9 @@ Surveyed judge(const Report& report, Scope scope, uint64_t bin_seconds) {
 
 Surveyed Surveyor::survey(Team& team, Depth depth, const tensor::CellStore& store,
                           const tensor::Cells& changes, const Book& book) {
-  std::vector<Key> tripped = tripwire_.watch(changes, store.nonzeros());
+  std::vector<Key> tripped = take_turn(waiting_, tripwire_.watch(changes, store.nonzeros()),
+                                       share_of(team, kPolicy.most_tripped));
+  if (depth == Depth::kFull) waiting_.clear();
   std::vector<Report> reports(store.tiles().size() + 1);
   const std::vector<tensor::Labels> labels = store.labels();
   if (!labels[kDst].agrees_with(destinations_)) popular_ = {};

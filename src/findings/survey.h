@@ -34,6 +34,7 @@ class Surveyor {
  private:
   uint64_t bin_seconds_;
   Tripwire tripwire_;
+  std::vector<Key> waiting_;     // Suspects for which the last survey had no room.
   tensor::Labels destinations_;  // Those that `popular_` is of.
   tensor::LabelSet popular_;
 };

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "findings/policy.h"
 #include "findings/tripwire.h"
 #include "flows/address.h"
 #include "flows/schema.h"
@@ -117,6 +118,21 @@ TEST(Survey, TakesANewClientOfPopularServersForNoScan) {
   const std::vector<Finding> found = surveyor.survey(team, Depth::kFull, store, {}, {}).findings;
   ASSERT_EQ(found.size(), 1);
   EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
+}
+
+TEST(Survey, ComesBackToSuspectsForWhichItHadNoRoom) {
+  constexpr uint32_t kScanners = kPolicy.most_tripped + 500;
+  Traffic traffic;
+  for (uint32_t source = 1; source <= kScanners; ++source) {
+    for (uint64_t port = 1; port <= 64; ++port) traffic.add(ipv4(source), kVictim, port, 0);
+  }
+  tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
+  const tensor::Cells changes = store.apply(traffic.entries);
+  SoloTeam team;
+  Surveyor surveyor(3600);
+  const size_t first = surveyor.survey(team, Depth::kQuick, store, changes, {}).findings.size();
+  EXPECT_EQ(first, kPolicy.most_tripped);
+  EXPECT_EQ(surveyor.survey(team, Depth::kQuick, store, {}, {}).findings.size(), 500);
 }
 
 TEST(Survey, FindsABeaconAsItsFourthBinBegins) {
