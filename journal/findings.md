@@ -48,6 +48,9 @@ no evidence of recall. The first score ranked it 110th. Scoring by the amount of
 At a billion nonzeros, services grew to over 64 servers, and four clients' first rounds were listed as scans of scattered hosts. Such a scan must now go mostly to
 destinations that are not popular.
 
+That took one run's false host scans from 4 and another's from 67 to one each, on new seeds. But 26 of 292 timed scans were then never listed, while the others took 6 s at most.
+A quick survey took the first 4,096 suspects by address and forgot the rest, and the timed scans have IPv6 addresses, which sort last. We infer that from the code. The rest now wait their turn.
+
 The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The manual's figures](../docs/findings.md#accuracy) are from other seeds.
 
 ## One list on every node
