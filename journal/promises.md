@@ -30,7 +30,7 @@ stored rows from the future, so four resends rightly said that none was left out
 | No leader for 120 s after a power loss, with 25% packet loss at four of nine | Every voter had to answer within one short canvass. The simulation's trap for this had been changed from a power loss to a restart. | 86ce78a. Publishing then resumed in 11 to 30 s, in eight episodes. 0.3.0's trap had 50% loss, which now prevents the restart. |
 | After a power loss, an emptied node that had joined never came back if its contact was empty too | It awaited its id, and the election awaited it. | 6b4ec73 |
 | Staleness was unknown though 10 nodes of 19 knew it | Only the first five workers were asked. | fc0b65e |
-| A host's cells had a count of 4 where the version named had 5, and cells that it had expired | The request to their owner names no version, and the owner had not yet taken the newest. | Open at 4827083 |
+| A host's cells had a count of 4 where the version named had 5, and cells that it had expired | The request to their owner names no version, and the owner had not yet taken the newest. | The request now names its version, and the owner waits for that. `Traps.ANodeThatLagsGivesNoCellsOfAnOlderVersion` fails without it |
 
 ### Growth
 

@@ -27,6 +27,7 @@ struct AskCells {
   size_t limit = 0;
   std::optional<std::vector<Key>> after;
   std::vector<Range> ranges;  // Those that the asker counts on this node for.
+  Version version = 0;        // The cells must be of this version or a later one.
 };
 
 serve::VersionInfo info_of(const ledger::Published& published) {
@@ -53,6 +54,11 @@ Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intak
   site.rpc.serve<AskStaleness>(
       [this](NodeId, const AskStaleness& ask) { return site_.ledger.staleness(ask.through); });
   site.rpc.serve<AskCells>([this](NodeId, const AskCells& ask) {
+    const auto is_current = [&] { return site_.ledger.state().latest_version() >= ask.version; };
+    if (!site_.ledger.wait_until(site_.rpc.env().now() + kPeerPatience, is_current)) {
+      throw Error(Code::kUnavailable, "node {} has not heard of version {} yet", site_.rpc.self(),
+                  ask.version);
+    }
     const auto share = worker_.published_share();
     if (!share) throw Error(Code::kUnavailable, "node {} has no cells now", site_.rpc.self());
     for (const Range range : ask.ranges) {
@@ -189,8 +195,10 @@ std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among
       owners[placement.owner(tile)].push_back(overlap(placement.range(tile), slice_of(key)));
     }
   }
+  const Version version = site_.ledger.state().latest_version();
   net::Calls<AskCells> calls(site_.rpc);
-  for (const auto& [owner, ranges] : owners) calls.add(owner, {among, limit, after, ranges});
+  for (const auto& [owner, ranges] : owners)
+    calls.add(owner, {among, limit, after, ranges, version});
 
   std::map<std::vector<Key>, double> counts;  // A tile that is moving may answer twice.
   for (const Time deadline = site_.rpc.env().now() + 10s; calls.outstanding() > 0;) {

@@ -20,29 +20,6 @@ void demand(Cluster& cluster, Duration limit, absl::FunctionRef<std::string()> c
   require(last.empty(), "after {:.0f} s, {}", to_seconds(limit), last);
 }
 
-std::string compare_cells(Cluster& cluster, const History& history) {
-  std::set<Key> sources;
-  for (const auto& [id, batch] : history.batches) {
-    for (const auto& entries : batch.contents) {
-      sources.insert(entries.keys[0].begin(), entries.keys[0].end());
-    }
-  }
-  const auto error = cluster.ask(cluster.any_of(cluster.members()), [&](serve::Service& service) {
-    const auto view = service.view({});
-    CellCounts stored;
-    for (const auto& cell :
-         view->cells({{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt)) {
-      stored[cell.keys] = cell.count;
-    }
-    const CellCounts expected = expected_cells(history, {view->info(), view->coverage(0)});
-    if (stored != expected) {
-      throw Error(Code::kCorrupt, "the {} stored cells are not the clients' {}", stored.size(),
-                  expected.size());
-    }
-  });
-  return error ? error->what() : "";
-}
-
 std::string find_untidy_log(const ledger::State& state, const engine::Options& options) {
   const ledger::Catalog& catalog = state.catalog;
   if (state.roster.changing) return "a change of membership is still under way";
@@ -77,6 +54,28 @@ std::string find_garbage(sim::Drive& drive, const ledger::State& state, size_t m
 }
 
 }  // namespace
+
+std::optional<Error> compare_cells(Cluster& cluster, NodeId asked, const History& history) {
+  std::set<Key> sources;
+  for (const auto& [id, batch] : history.batches) {
+    for (const auto& entries : batch.contents) {
+      sources.insert(entries.keys[0].begin(), entries.keys[0].end());
+    }
+  }
+  return cluster.ask(asked, [&](serve::Service& service) {
+    const auto view = service.view({});
+    CellCounts stored;
+    for (const auto& cell :
+         view->cells({{sources.begin(), sources.end()}, {}, {}, {}}, 1 << 20, std::nullopt)) {
+      stored[cell.keys] = cell.count;
+    }
+    const CellCounts expected = expected_cells(history, {view->info(), view->coverage(0)});
+    if (stored != expected) {
+      throw Error(Code::kCorrupt, "the {} stored cells are not the clients' {}", stored.size(),
+                  expected.size());
+    }
+  });
+}
 
 Duration demand_progress(Cluster& cluster, Clients& clients, const std::set<NodeId>& healthy,
                          Duration limit) {
@@ -134,7 +133,8 @@ void demand_convergence(Cluster& cluster, Clients& clients) {
         return fmt::format("node {} does not serve the latest version", node);
       }
     }
-    return compare_cells(cluster, clients.history());
+    const auto error = compare_cells(cluster, cluster.any_of(cluster.members()), clients.history());
+    return error ? error->what() : "";
   });
 }
 

@@ -17,6 +17,9 @@ void demand_refusal(Cluster& cluster, Clients& clients);
 // The nodes that the cluster lists as up. It asks the leader, and lists none without one.
 std::set<NodeId> nodes_up(Cluster& cluster);
 
+// Asks a node for all stored cells. It is kCorrupt if they are not those of its latest version.
+std::optional<Error> compare_cells(Cluster& cluster, NodeId asked, const History& history);
+
 // Every node is up, every acknowledged batch is published, every node serves that version, and the
 // stored cells are the clients'. The clients must have finished.
 void demand_convergence(Cluster& cluster, Clients& clients);

@@ -388,6 +388,24 @@ TEST_F(Traps, ANodeThatLagsDoesNotRefuseAnAdmittedBatch) {
   world().fabric().heal();
 }
 
+TEST_F(Traps, ANodeThatLagsGivesNoCellsOfAnOlderVersion) {
+  found(3);
+  for (int episode = 0; episode < 20; ++episode) {
+    const NodeId leader = cluster().leader().value();
+    const NodeId lagging = (leader + 1 + episode % 2) % 3;
+    const NodeId asked = 3 - leader - lagging;
+    ASSERT_FALSE(clients().put(leader, clients().new_batch("p")).error);
+    const ledger::State& known = cluster().ledger(leader)->state();
+    const auto is_published = [&] { return known.published_through() == known.catalog.last(); };
+    ASSERT_TRUE(world().run_until(is_published, 10s, 10us));
+    world().fabric().cut(leader, lagging);
+    const std::optional<Error> error = compare_cells(cluster(), asked, clients().history());
+    if (error) EXPECT_EQ(error->code(), Code::kUnavailable) << error->what();
+    world().fabric().heal();
+    demand_convergence(cluster(), clients());
+  }
+}
+
 TEST_F(Traps, FullDisksRefuseAndRecover) {
   found(3);
   for (const NodeId node : {0, 1, 2})
