@@ -104,7 +104,10 @@ void Ledger::note_complete(StripeNumber through, Time at) {
   known->second = std::max(known->second, at);
   if (state_.versions.empty()) return;
   const auto after = complete_at_.upper_bound(state_.versions.begin()->second.published->through);
-  if (after != complete_at_.begin()) complete_at_.erase(complete_at_.begin(), std::prev(after));
+  // The first stays, as a loose bound for a version that expires while it is being read.
+  if (std::distance(complete_at_.begin(), after) > 2) {
+    complete_at_.erase(std::next(complete_at_.begin()), std::prev(after));
+  }
 }
 
 template <class T>
