@@ -23,10 +23,11 @@ std::string play(uint64_t seed, Marks& marks, const Sabotage& sabotage = [](Tria
   return {};
 }
 
-std::string first_violation(const Sabotage& sabotage) {
+std::string first_violation(const Sabotage& sabotage, std::string_view naming = "") {
   Marks marks;
   for (uint64_t seed = 1; seed <= 40; ++seed) {
-    if (std::string violation = play(seed, marks, sabotage); !violation.empty()) return violation;
+    std::string violation = play(seed, marks, sabotage);
+    if (!violation.empty() && violation.find(naming) != std::string::npos) return violation;
   }
   return {};
 }
@@ -147,7 +148,8 @@ TEST(Planted, ABatchStoredWithOtherCountsIsCaught) {
       return node.put(id.producer, id.seq, std::move(entries)).version;
     };
   };
-  EXPECT_THAT(first_violation(doubling), testing::HasSubstr("stored cells are not the clients'"));
+  // In some seeds the check of the versions' digests catches it instead.
+  EXPECT_NE(first_violation(doubling, "stored cells are not the clients'"), "");
 }
 
 TEST(Planted, ARefusalThatHasAnEffectIsCaught) {
