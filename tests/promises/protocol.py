@@ -11,7 +11,7 @@ import math
 from collections.abc import Iterator
 
 from .history import History, RunningMax, may_have_stored
-from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
+from .record import JOINED, NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
 
 Verdicts = Iterator[str | None]
 
@@ -219,6 +219,10 @@ def staleness_is_known(history: History, several_failed: bool = False) -> Verdic
         seen = history.versions[max(0, bisect.bisect_right(history.versions, read.version or 0) - 1)]
         since = -oldest_lacked.below(1 - seen)
         failed = {fault.node for fault in faults if fault.start < read.end and fault.end > since}
+        # A node that has joined since then cannot tell either.
+        failed |= {
+            note.removeprefix(JOINED) for at, note in history.record.notes if note.startswith(JOINED) and at > since
+        }
         nodes = failed | {node for node, moment in last_answers.items() if moment > since}  # The others had left.
         held = 2 * len(failed) > len(nodes) if faults else several_failed
         yield unless(held, f"unknown, though only {len(failed)} nodes have failed since a batch that it lacks:", read)

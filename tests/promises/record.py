@@ -10,6 +10,7 @@ from typing import Any
 FORMAT = 1
 MODES = ("src", "dst", "port", "hour")
 NO_ANSWER = 0  # In place of a status: refused connection, timeout, or a reply cut short.
+JOINED = "joined: "  # A note, which goes on with the URL of a node that has just been started.
 NO_LONGER_ALONE = "no longer alone"  # A note: the nodes that joined a cluster of one are up.
 RECIPE = "bulk\n"  # Begins a text that stands for a large batch. Its next line starts with the number of entries.
 

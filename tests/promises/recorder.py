@@ -10,7 +10,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from .client import RETRY_SECONDS, Client
-from .record import MODES, BatchId, Read, Record, factor_part
+from .record import JOINED, MODES, BatchId, Read, Record, factor_part
 from .workload import Workload
 
 UNSEEN_HOST = "198.51.100.1"
@@ -55,6 +55,7 @@ class Recorder:
         self._reading += [self._readers.submit(task) for task in (self._audit, self._browse, self._browse)]
 
     def add_node(self, node: str) -> None:
+        self.note(JOINED + node)
         self.client.nodes.append(node)
         self._reading.append(self._readers.submit(self._watch, node))
 
