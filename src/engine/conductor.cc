@@ -35,10 +35,10 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
 }
 
 bool does_work(const Step& step, const Share& share) {
-  return step.start_checkpoint || step.start_verify || step.start_survey || step.show_findings ||
-         step.flush || step.reading || step.replay_refresh || step.finish_refresh ||
-         step.window_check || step.start_refresh || step.through > share.through ||
-         step.finish_rebalance || step.start_rebalance;
+  return step.start_checkpoint || step.start_verify || step.start_survey.any() ||
+         step.show_findings || step.flush || step.reading || step.replay_refresh ||
+         step.finish_refresh || step.window_check || step.start_refresh ||
+         step.through > share.through || step.finish_rebalance || step.start_rebalance;
 }
 
 }  // namespace
@@ -66,7 +66,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 
 // All but a survey must start from a share that is the latest version.
 void Conductor::plan_background(const Situation& now, Step& step) {
-  if (!now.surveying) step.start_survey = take_survey();
+  step.start_survey = take_survey(now.surveys);
   if (now.unpublished) return;
   const ledger::State& state = attempt_.state();
   step.start_checkpoint = !now.checkpointing && wants_checkpoint();
@@ -138,12 +138,13 @@ bool Conductor::wants_checkpoint() const {
   return attempt_.env().now() >= next_checkpoint_ && checkpoint_is_due(attempt_, is_idle());
 }
 
-std::optional<findings::Depth> Conductor::take_survey() {
+SurveyStart Conductor::take_survey(SurveyState surveys) {
   const ledger::State& state = attempt_.state();
-  if (!attempt_.settings.schema.is_flows() || state.latest() == nullptr) return std::nullopt;
+  if (!attempt_.settings.schema.is_flows() || state.latest() == nullptr) return {};
   const ledger::Figures& figures = state.latest()->figures;
   const Time now = attempt_.env().now();
   return surveys_.take_start({.now = now,
+                              .surveys = surveys,
                               .nonzeros = figures.nonzeros,
                               .workers = attempt_.workers->size(),
                               .quiet = state.pending_entries == 0 ? now - last_round_at_ : 0s,

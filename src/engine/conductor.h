@@ -20,7 +20,7 @@ struct Situation {
   std::optional<cp::Reading> reading;  // It comes only once.
   bool rebalance_done = false;
   bool checkpointing = false;
-  bool surveying = false;
+  SurveyState surveys;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
 
   bool gate_closed() const { return cp::need(share.model.summary) == cp::Need::kRefreshNow; }
@@ -42,7 +42,7 @@ class Conductor {
   void note_spread(Duration took) { rebalances_.note_spread(took); }
   void note_flush(Duration took) { flushes_.note_flush(took); }
   void note_checkpoint(bool recorded, Duration took);
-  void note_failed_survey() { surveys_.note_change(); }
+  void note_unfinished_survey() { surveys_.note_change(); }
 
   // Of the rebalance that the last step started.
   const Aim& aim() const { return rebalances_.aim(); }
@@ -62,7 +62,7 @@ class Conductor {
   void ask_for_more(ledger::StripeNumber after) const;
   bool wants_checkpoint() const;
   bool is_idle() const;
-  std::optional<findings::Depth> take_survey();
+  SurveyStart take_survey(SurveyState surveys);
 
   const Attempt& attempt_;
   RefreshSchedule refreshes_{attempt_};

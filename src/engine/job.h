@@ -16,7 +16,8 @@ class Job {
   using Body = std::function<Result(const Attempt&, Team&)>;
 
   // Every worker starts the same jobs, with the same numbers.
-  Job(const Attempt& attempt, uint32_t number, Body body) : outcome_(std::make_shared<Outcome>()) {
+  Job(const Attempt& attempt, uint32_t number, Body body, Priority priority = Priority::kBackground)
+      : outcome_(std::make_shared<Outcome>()) {
     auto task = [attempt, number, body = std::move(body), outcome = outcome_]() mutable {
       Env& env = attempt.env();
       const Time started_at = env.now();
@@ -30,7 +31,7 @@ class Job {
       outcome->took = env.now() - started_at;
       attempt.wake();
     };
-    attempt.env().spawn(std::move(task), Priority::kBackground);
+    attempt.env().spawn(std::move(task), priority);
   }
 
   bool done() const { return outcome_->result || outcome_->error; }

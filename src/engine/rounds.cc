@@ -108,7 +108,7 @@ Step Rounds::await_step() {
         .reading = std::exchange(*reading_, {}),
         .rebalance_done = rebalance_ && rebalance_->done(),
         .checkpointing = checkpoint_.has_value(),
-        .surveying = surveys_.is_running(),
+        .surveys = surveys_.state(),
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
     team_.note_idle();
@@ -123,7 +123,7 @@ void Rounds::collect_jobs() {
     conductor_.note_checkpoint(recorded, std::exchange(checkpoint_, {})->took());
     if (recorded) ++progress_.checkpoints;
   }
-  if (surveys_.collect_failure(attempt_)) conductor_.note_failed_survey();
+  if (surveys_.collect(attempt_)) conductor_.note_unfinished_survey();
   if (verify_ && verify_->done()) {
     const cp::Verification result = std::exchange(verify_, {})->take(attempt_);
     if (team_.is_root() && progress_.verifying) progress_.verifying->result = result;
@@ -143,7 +143,7 @@ void Rounds::start_jobs(const Step& step) {
                           return write_checkpoints(attempt, team, std::move(share), version, model);
                         });
   }
-  if (step.start_survey) surveys_.start(attempt_, ++jobs_started_, *step.start_survey, share_);
+  if (step.start_survey.any()) surveys_.start(attempt_, ++jobs_started_, step.start_survey, share_);
   if (step.start_verify) {
     if (team_.is_root() && progress_.verifying) {
       progress_.verifying->version = step.version - 1;

@@ -5,6 +5,7 @@
 #include "engine/hand_over.h"
 #include "engine/progress.h"
 #include "engine/rebalance.h"
+#include "engine/surveys.h"
 
 namespace tidecp::engine {
 

@@ -3,7 +3,7 @@
 #include "cp/gate.h"
 #include "engine/share.h"
 #include "engine/site.h"
-#include "engine/surveys.h"
+#include "engine/survey_schedule.h"
 
 namespace tidecp::engine {
 
@@ -20,7 +20,7 @@ struct Step {
   bool start_checkpoint = false;
   bool save_model = false;               // With that checkpoint.
   std::optional<uint64_t> start_verify;  // With this seed.
-  std::optional<findings::Depth> start_survey;
+  SurveyStart start_survey;
   bool show_findings = false;          // Publish a version, even if only the findings are new.
   bool flush = false;                  // Solve the rows for the changes that wait.
   std::optional<cp::Reading> reading;  // Correct the fit by what the refresh has measured.

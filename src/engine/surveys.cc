@@ -4,14 +4,9 @@
 
 #include "findings/components.h"
 #include "findings/networks.h"
-#include "findings/policy.h"
-#include "findings/survey.h"
 
 namespace tidecp::engine {
 namespace {
-
-using findings::Depth;
-using findings::kPolicy;
 
 // The strongest labels of the latest version's components.
 std::vector<findings::Component> read_components(const Attempt& attempt) {
@@ -56,70 +51,57 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
 
 }  // namespace
 
-void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
-  entries_ += entries;
-  has_new_bin_ |= newest_time > newest_time_;
-  newest_time_ = std::max(newest_time_, newest_time);
-  note_change();
-}
-
-std::optional<Depth> SurveySchedule::choose(const Situation& now) const {
-  const auto is_due = [&](Depth depth, Duration rest) {
-    const Last& last = last_[static_cast<size_t>(depth)];
-    return last.is_outdated && now.now >= last.at + rest;
-  };
-  Duration rest = std::max<Duration>(kPolicy.least_full_rest,
-                                     kPolicy.full_rest_per_cell * (now.nonzeros / now.workers));
-  const bool idle =
-      now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / kPolicy.idle_haste, 1s);
-  if (idle) rest /= kPolicy.idle_haste;
-  if (!now.loading && is_due(Depth::kFull, rest)) return Depth::kFull;
-  const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
-  const Duration beacon_rest = paid || idle ? 0s : rest / kPolicy.beacon_haste;
-  if (!now.loading && is_due(Depth::kBeacons, std::max(beacon_rest, kPolicy.quick_interval)))
-    return Depth::kBeacons;
-  return is_due(Depth::kQuick, kPolicy.quick_interval) ? std::optional(Depth::kQuick)
-                                                       : std::nullopt;
-}
-
-std::optional<Depth> SurveySchedule::take_start(const Situation& now) {
-  // A recovery leaves the workers enough to do, so the rests begin with the attempt.
-  if (!stamp_) last_.fill({now.now});
-  if (std::exchange(stamp_, now.stamp) != now.stamp) note_change();
-  const std::optional<Depth> depth = choose(now);
-  if (!depth) return depth;
-  std::fill_n(last_.begin(), static_cast<size_t>(*depth) + 1, Last{now.now, false});
-  if (depth != Depth::kQuick) {
-    entries_ = 0;
-    has_new_bin_ = false;
-  }
-  return depth;
-}
-
-void Surveys::start(const Attempt& attempt, uint32_t job_number, Depth depth, const Share& share) {
-  if (!surveyor_)
-    surveyor_ = std::make_shared<findings::Surveyor>(attempt.settings.schema.bin_seconds());
+void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart start,
+                    const Share& share) {
   // Only the root uses these. The share may hold more batches, which the next version will cover.
-  const uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
-  auto survey = [depth, batches, book = attempt.state().findings, store = share.store,
+  uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
+  const Shared<findings::Book> book = attempt.state().findings;
+  if (start.deep) {
+    if (!deeply_)
+      deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());
+    deep_.emplace(
+        attempt, job_number,
+        [=, store = share.store, surveyor = deeply_](const Attempt&, Team& team) {
+          Deep deep{surveyor->survey(team, *start.deep, store, *book), batches};
+          team.gather(
+              true);  // The next survey must not start while any worker still uses its surveyor.
+          return deep;
+        });
+    return;
+  }
+  std::optional<findings::Surveyed> deep;
+  if (state().deep == SurveyState::Deep::kDone) {
+    Deep done = std::exchange(deep_, {})->take(attempt);
+    deep = std::move(done.surveyed);
+    batches = std::max(done.batches, book->surveyed_batches(attempt.state().next_version()));
+  }
+  auto survey = [batches, book, deep = std::move(deep), store = share.store,
                  changes = std::exchange(changes_, {}),
-                 surveyor = surveyor_](const Attempt& attempt, Team& team) {
+                 surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
     findings::Surveyed surveyed =
-        surveyor->survey(team, depth, store, changes.sum(attempt.settings), *book);
-    team.gather(true);  // The next survey must not start while any worker still uses its surveyor.
+        surveyor->survey(team, store, changes.sum(attempt.settings), *book, std::move(deep));
+    const bool has_suspects_left = surveyor->has_suspects_left();
+    team.gather(true);
     try {
       if (team.is_root()) record(attempt, std::move(surveyed), batches);
     } catch (const Error& error) {
       spdlog::warn("could not record the findings: {}", error.what());
-      return false;
+      return true;
     }
-    return true;
+    return has_suspects_left;
   };
-  job_.emplace(attempt, job_number, std::move(survey));
+  quick_.emplace(attempt, job_number, std::move(survey), Priority::kNormal);
 }
 
-bool Surveys::collect_failure(const Attempt& attempt) {
-  return job_ && job_->done() && !std::exchange(job_, {})->take(attempt);
+SurveyState Surveys::state() const {
+  using enum SurveyState::Deep;
+  if (!deep_) return {quick_.has_value(), kNone};
+  return {quick_.has_value(), deep_->done() ? kDone : kRunning};
+}
+
+bool Surveys::collect(const Attempt& attempt) {
+  if (deep_ && deep_->done() && !deep_->result()) deep_->take(attempt);
+  return quick_ && quick_->done() && std::exchange(quick_, {})->take(attempt);
 }
 
 }  // namespace tidecp::engine

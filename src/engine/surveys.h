@@ -2,70 +2,36 @@
 
 #include "engine/job.h"
 #include "engine/share.h"
-#include "findings/survey.h"
+#include "engine/survey_schedule.h"
+#include "findings/quick_survey.h"
 
 namespace tidecp::engine {
 
-// When the root calls for a survey of scans and beacons. It reads no clock and no state of its own
-// accord, so that its decisions can be tested.
-class SurveySchedule {
- public:
-  struct Situation {
-    Time now;
-    uint64_t nonzeros = 0;
-    size_t workers = 1;
-    Duration quiet{};      // For how long no entries have come or waited.
-    bool loading = false;  // A backlog needs the processors.
-    uint64_t stamp =
-        0;  // It changes with the latest version's batches and window, and the known-good hosts.
-  };
-
-  void note_round(uint64_t entries, Key newest_time);
-
-  // The findings may be out of date, as they also are if the last survey could not be recorded.
-  void note_change() {
-    for (Last& last : last_) last.is_outdated = true;
-  }
-
-  // The survey to start now, if any. Ask only while none is running.
-  std::optional<findings::Depth> take_start(const Situation& now);
-
- private:
-  // For each depth: when a survey at least that deep last began, and whether anything has changed
-  // since. An attempt cannot know what the last one left unsurveyed.
-  struct Last {
-    Time at;
-    bool is_outdated = true;
-  };
-
-  std::optional<findings::Depth> choose(const Situation& now) const;
-
-  std::array<Last, 3> last_;
-  uint64_t entries_ = 0;      // Since the last survey of beacons,
-  bool has_new_bin_ = false;  // and likewise.
-  Key newest_time_;
-  std::optional<uint64_t> stamp_;
-};
-
-// One worker's part in the surveys, which run in the background, one at a time.
+// One worker's part in the surveys. A deep one may take minutes of spare time, so quick ones go on
+// beside it. Only a quick one records findings, and the next after a deep one records that too.
 class Surveys {
  public:
   void note_changes(const tensor::Cells& changes) { changes_.push(changes); }
 
-  // Every worker calls it, under the lock, with its share. The root records
-  // what is found.
-  void start(const Attempt& attempt, uint32_t job_number, findings::Depth depth,
-             const Share& share);
+  // These need the lock. Every worker starts the same surveys, each with its own share.
+  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share);
+  SurveyState state() const;
 
-  // These need the lock. The second throws what the survey threw, and says whether one has ended
-  // with its findings unrecorded.
-  bool is_running() const { return job_.has_value(); }
-  bool collect_failure(const Attempt& attempt);
+  // Throws what a survey threw. Says whether one has ended and left work: suspects for which it had
+  // no room, or findings that it could not record.
+  bool collect(const Attempt& attempt);
 
  private:
-  ChangeList changes_;  // Since the last survey began.
-  std::shared_ptr<findings::Surveyor> surveyor_;
-  std::optional<Job<bool>> job_;
+  struct Deep {
+    findings::Surveyed surveyed;
+    uint64_t batches = 0;
+  };
+
+  ChangeList changes_;  // Since the last quick survey began.
+  std::shared_ptr<findings::QuickSurveyor> quickly_ = std::make_shared<findings::QuickSurveyor>();
+  std::shared_ptr<findings::DeepSurveyor> deeply_;
+  std::optional<Job<bool>> quick_;
+  std::optional<Job<Deep>> deep_;
 };
 
 }  // namespace tidecp::engine

@@ -69,17 +69,14 @@ std::vector<Key> CallerCounter::suspects() const {
     ++promise.callers;
     promise.bins = std::max(promise.bins, steady.caller.bins);
   }
-  std::vector<std::tuple<uint8_t, int64_t, Key>> ranked;
+  std::vector<Key> keys;
   for (const auto& [index, promise] : by_destination) {
-    const uint8_t strangers = strangers_[index].load().all;
-    if (is_rare(strangers, promise.callers) || promise.bins >= kPolicy.popular_target_bins) {
-      ranked.emplace_back(strangers, -int64_t{promise.bins}, labels_[kDst][index]);
+    if (is_rare(strangers_[index].load().all, promise.callers) ||
+        promise.bins >= kPolicy.popular_target_bins) {
+      keys.push_back(labels_[kDst][index]);
     }
   }
-  std::ranges::sort(ranked);
-  std::vector<Key> keys;
-  keys.reserve(ranked.size());
-  for (const auto& [strangers, bins, key] : ranked) keys.push_back(key);
+  std::ranges::sort(keys);
   return keys;
 }
 

@@ -18,7 +18,7 @@ class CallerCounter {
   void add(size_t tile, const Fibre& fibre);
 
   // The destinations that might have a beacon, as far as this worker can tell. If one has, then at
-  // least one worker names it. The most promising come first.
+  // least one worker names it.
   std::vector<Key> suspects() const;
 
   // The counts of those of `destinations` that this worker's cells name. It was not given

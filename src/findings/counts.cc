@@ -11,7 +11,7 @@ void Fan::add(const Fan& other) {
   cells += other.cells;
   flows += other.flows;
   seen_once += other.seen_once;
-  popular += other.popular;
+  busy += other.busy;
   reply_ports += other.reply_ports;
   for (const auto& [bin, count] : other.by_bin) by_bin[bin] += count;
   for (const auto& [network, count] : other.by_network) by_network[network] += count;

@@ -18,7 +18,7 @@ struct Fan {
   uint64_t cells = 0;
   double flows = 0;
   uint64_t seen_once = 0;    // Labels that have a cell in just one bin.
-  uint64_t popular = 0;      // Destinations that many others are known to call.
+  uint64_t busy = 0;         // Destinations that many others call.
   uint64_t reply_ports = 0;  // Labels in the range from which clients take their ports.
   std::map<Key, uint64_t> by_bin;
   std::map<Key, uint64_t> by_network;  // Destinations, in the networks that have most.

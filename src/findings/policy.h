@@ -23,8 +23,9 @@ struct Policy {
   uint64_t hosts_in_network = 64;
   uint64_t scattered_hosts = 64;
   double scattered_source_share = 0.75;
-  double scattered_fresh_share = 0.8;    // Of its hosts, that are called in one bin only.
-  double scattered_popular_share = 0.5;  // At most, or it is a new client of some service.
+  double scattered_fresh_share = 0.8;  // Of its hosts, that are called in one bin only.
+  double scattered_busy_share = 0.5;   // At most, or it is a new client of some service.
+  uint8_t cells_of_busy_host = 16;     // On one worker.
   double most_flows_per_cell = 5;
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
 
@@ -62,6 +63,9 @@ struct Policy {
   size_t most_waiting = 1 << 18;  // On each worker, for later ones.
   uint64_t most_quickly_counted_cells = 1'000'000;
   Duration quick_interval = 2s;
+  Duration quick_patience =
+      10s;                      // For a deep survey, which would include the quick one's findings.
+  size_t most_targets = 16384;  // Suspected of beacons, in one message.
 
   // A full survey costs a worker about 40 ns for each of its cells, so this keeps it to 2% of a
   // core.

@@ -28,7 +28,7 @@ bool is_host_scan(Key port, const Fan& fan, uint64_t fibres_of_source) {
   return fan.width >= kPolicy.scattered_hosts && !kPolicy.is_everyday(port) &&
          fan.width >= kPolicy.scattered_source_share * fibres_of_source &&
          fan.seen_once >= kPolicy.scattered_fresh_share * fan.width &&
-         fan.popular <= kPolicy.scattered_popular_share * fan.width;
+         fan.busy <= kPolicy.scattered_busy_share * fan.width;
 }
 
 // The fans of one scan, taken together.

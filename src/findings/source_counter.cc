@@ -19,11 +19,11 @@ bool is_split(const tensor::Tile& tile, Key source) {
 }
 
 SourceCounter::SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
-                             size_t fibres, const Crowds& crowds, const tensor::LabelSet& popular)
+                             size_t fibres, const Crowds& crowds, const BusyHosts& busy)
     : tile_(tile),
       labels_(labels),
       crowds_(crowds),
-      popular_(popular),
+      busy_(busy),
       density_(std::bit_ceil(fibres / 8 + 64)) {}
 
 void SourceCounter::begin(Index source) {
@@ -112,7 +112,7 @@ void SourceCounter::count_ports() {
     const auto fan = fans.find(fibre.port);
     if (fan == fans.end()) return true;
     add_to(fan->second, labels_[kDst][fibre.dst], fibre.cells);
-    fan->second.popular += popular_.contains(fibre.dst);
+    fan->second.busy += busy_.contains(fibre.dst);
     return true;
   });
   for (auto& [port, fan] : fans) {

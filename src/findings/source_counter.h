@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "findings/busy_hosts.h"
 #include "findings/counts.h"
 #include "findings/crowds.h"
 #include "findings/fibres.h"
@@ -19,7 +20,7 @@ class SourceCounter {
  public:
   // It will be given about `fibres` in all.
   SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels, size_t fibres,
-                const Crowds& crowds, const tensor::LabelSet& popular);
+                const Crowds& crowds, const BusyHosts& busy);
 
   // Takes the next fibre of one source, in their order.
   void add(const Fibre& fibre);
@@ -40,7 +41,7 @@ class SourceCounter {
   const tensor::Tile& tile_;
   std::span<const tensor::Labels> labels_;
   const Crowds& crowds_;
-  const tensor::LabelSet& popular_;
+  const BusyHosts& busy_;
   // Counts fibres by a hash of their source, port and network. Collisions only cost time.
   std::vector<uint8_t> density_;
 

@@ -7,7 +7,8 @@
 #include <ctime>
 
 #include "base/malloc_conf.h"
-#include "findings/survey.h"
+#include "findings/deep_survey.h"
+#include "findings/quick_survey.h"
 #include "partition/placement.h"
 #include "tools/generator/stream.h"
 
@@ -24,10 +25,11 @@ int main(int argc, char** argv) {
   store.recut(ranges);
 
   using findings::Depth;
-  findings::Surveyor surveyor(3600);
-  const auto time = [&](Depth depth, const tensor::Cells& changes) {
+  findings::QuickSurveyor quickly;
+  findings::DeepSurveyor deeply(3600);
+  const auto time = [](const auto& survey) {
     const std::clock_t start = std::clock();
-    surveyor.survey(team, depth, store, changes, {});
+    survey();
     return 1e9 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
   };
   double quick = 0;
@@ -38,10 +40,10 @@ int main(int argc, char** argv) {
     }
     const tensor::Cells changes = store.apply(batches);
     store.compact(10 * changes.pieces());
-    quick += time(Depth::kQuick, changes);
+    quick += time([&] { quickly.survey(team, store, changes, {}); });
   }
-  const double full = time(Depth::kFull, {});
-  const double beacons = time(Depth::kBeacons, {});
+  const double full = time([&] { deeply.survey(team, Depth::kFull, store, {}); });
+  const double beacons = time([&] { deeply.survey(team, Depth::kBeacons, store, {}); });
   fmt::print(
       "quick surveys: {:.1f} ns an entry. For each cell, a full one: {:.1f} ns; one of beacons: "
       "{:.1f}\n",

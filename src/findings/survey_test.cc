@@ -1,11 +1,11 @@
-#include "findings/survey.h"
-
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <random>
 
+#include "findings/deep_survey.h"
 #include "findings/policy.h"
+#include "findings/quick_survey.h"
 #include "findings/tripwire.h"
 #include "flows/address.h"
 #include "flows/schema.h"
@@ -22,7 +22,7 @@ constexpr Key kAttacker = ipv4(0xc6336401);
 constexpr Key kVictim = ipv4(0x0a000001);
 
 Surveyed full_survey(Team& team, const tensor::CellStore& store) {
-  return Surveyor(3600).survey(team, Depth::kFull, store, {}, {});
+  return DeepSurveyor(3600).survey(team, Depth::kFull, store, {});
 }
 
 struct Traffic {
@@ -107,17 +107,48 @@ TEST(Survey, FindsAScanOfScatteredHosts) {
 TEST(Survey, TakesANewClientOfPopularServersForNoScan) {
   Traffic traffic;
   traffic.add_noise(1, 50'000, 8);
-  for (uint32_t i = 0; i < 100; ++i) {
+  for (uint32_t i = 0; i < 300; ++i) {
     traffic.add(kVictim, ipv4(mix(1000 + i)), 23, 7);
     traffic.add(kAttacker, ipv4(mix(5000 + i)), 23, 7);
   }
+  tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   SoloTeam team;
-  Surveyor surveyor(3600);
-  const tensor::CellStore store = traffic.store();
-  surveyor.survey(team, Depth::kFull, store, {}, {});
-  const std::vector<Finding> found = surveyor.survey(team, Depth::kFull, store, {}, {}).findings;
-  ASSERT_EQ(found.size(), 1);
-  EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
+  QuickSurveyor quickly;
+  // Both calls set off the tripwire, and a new cluster's first survey already tells them apart.
+  const Surveyed quick = quickly.survey(team, store, store.apply(traffic.entries), {});
+  EXPECT_THAT(*quick.scope.sources, testing::IsSupersetOf({kVictim, kAttacker}));
+  for (const std::vector<Finding>& found : {quick.findings, traffic.survey()}) {
+    ASSERT_EQ(found.size(), 1);
+    EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
+  }
+}
+
+TEST(Survey, KeepsAScanThatBeganDuringADeepSurvey) {
+  Traffic before;
+  before.add_calls(kVictim, ipv4(9), {12, 12, 12, 12});
+  tensor::CellStore store = before.store();
+  SoloTeam team;
+  const Surveyed deep = full_survey(team, store);
+
+  Traffic later;
+  later.add_port_scan(kVictim, 1, 100, 3);
+  QuickSurveyor quickly;
+  Book book;
+  const Surveyed quick = quickly.survey(team, store, store.apply(later.entries), book);
+  book.apply(book.compare(quick.findings, quick.scope), 1, {});
+  const Surveyed both = quickly.survey(team, store, {}, book, deep);
+  const Update update = book.compare(both.findings, both.scope);
+  EXPECT_TRUE(both.scope.is_full());
+  EXPECT_THAT(update.ended, IsEmpty());
+  ASSERT_EQ(update.put.size(), 1);
+  EXPECT_EQ(update.put[0].kind, Kind::kBeacon);
+}
+
+TEST(Survey, JudgesMoreTargetsThanOneMessageHolds) {
+  constexpr uint32_t kBeacons = kPolicy.most_targets + 100;
+  Traffic traffic;
+  for (uint32_t i = 0; i < kBeacons; ++i) traffic.add_calls(ipv4(i), ipv4(mix(i)), {12, 12, 12});
+  EXPECT_EQ(traffic.survey().size(), kBeacons);
 }
 
 TEST(Survey, ComesBackToSuspectsForWhichItHadNoRoom) {
@@ -129,10 +160,11 @@ TEST(Survey, ComesBackToSuspectsForWhichItHadNoRoom) {
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   const tensor::Cells changes = store.apply(traffic.entries);
   SoloTeam team;
-  Surveyor surveyor(3600);
-  const size_t first = surveyor.survey(team, Depth::kQuick, store, changes, {}).findings.size();
-  EXPECT_EQ(first, kPolicy.most_tripped);
-  EXPECT_EQ(surveyor.survey(team, Depth::kQuick, store, {}, {}).findings.size(), 500);
+  QuickSurveyor surveyor;
+  EXPECT_EQ(surveyor.survey(team, store, changes, {}).findings.size(), kPolicy.most_tripped);
+  EXPECT_TRUE(surveyor.has_suspects_left());
+  EXPECT_EQ(surveyor.survey(team, store, {}, {}).findings.size(), 500);
+  EXPECT_FALSE(surveyor.has_suspects_left());
 }
 
 TEST(Survey, FindsABeaconAsItsFourthBinBegins) {
@@ -190,8 +222,9 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
       tensor::CellStore store = traffic.store();
       store.recut(ranges[team.seat()]);
       const Surveyed full = full_survey(team, store);
-      const Surveyed quick = Surveyor(3600).survey(team, Depth::kQuick, store, {}, {});
-      const Surveyed recount = Surveyor(3600).survey(team, Depth::kBeacons, store, {}, book);
+      const Surveyed quick = QuickSurveyor().survey(team, store, {}, {});
+      const Surveyed beacons = DeepSurveyor(3600).survey(team, Depth::kBeacons, store, book);
+      const Surveyed recount = QuickSurveyor().survey(team, store, {}, book, beacons);
       if (!team.is_root()) return;
       EXPECT_EQ(sorted(full.findings), whole) << seed;
       EXPECT_EQ(sorted(recount.findings), whole) << seed;
@@ -204,20 +237,20 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
 // popular.
 TEST(Survey, FindsABotnetThatGrowsUpBetweenSurveysOfBeacons) {
   SoloTeam team;
-  Surveyor surveyor(3600);
+  DeepSurveyor surveyor(3600);
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   for (uint64_t hour = 0; hour < 8; ++hour) {
     Traffic traffic;
     for (uint32_t i = 0; i < 100; ++i) traffic.add(ipv4(mix(100 * hour + i)), kVictim, 443, hour);
     for (uint32_t bot = 0; bot < 200 && hour >= 4; ++bot)
       traffic.add(ipv4(bot), kAttacker, 443, hour, 12);
-    const tensor::Cells changes = store.apply(traffic.entries);
+    store.apply(traffic.entries);
     Book book;
     book.apply(
         {.put =
              {{.kind = Kind::kBeacon, .src = {{}}, .dst = {kVictim}, .port = {{}}, .hours = {{}}}}},
         1, {});
-    const Surveyed surveyed = surveyor.survey(team, Depth::kBeacons, store, changes, book);
+    const Surveyed surveyed = surveyor.survey(team, Depth::kBeacons, store, book);
     EXPECT_EQ(surveyed.findings.size(), hour >= 6) << hour;
     EXPECT_EQ(surveyed.scope.passed_over, std::vector<Key>(hour >= 2, kVictim)) << hour;
   }

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "tensor/cell_store.h"
+
+namespace tidecp::findings {
+
+// The destinations that many of a worker's cells name. A source that calls mostly those is a client
+// of some service, or a monitor, however many they are.
+class BusyHosts {
+ public:
+  // `changes` are those since the last call. It counts only them, unless much else has happened to
+  // the store: to count all cells costs about 2 ns each.
+  void update(const tensor::CellStore& store, const tensor::Cells& changes);
+
+  bool contains(tensor::Index destination) const;
+
+ private:
+  void count(const tensor::Run& run);
+
+  tensor::Labels known_;
+  std::vector<uint8_t> cells_;  // By destination, up to the bar.
+  uint64_t counted_ = 0;
+};
+
+}  // namespace tidecp::findings
