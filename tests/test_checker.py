@@ -12,7 +12,19 @@ import numpy as np
 import pytest
 
 from promises.checker import check
-from promises.record import MODES, NO_ANSWER, NO_LONGER_ALONE, Fault, Put, Read, Record, Settings, digest, factor_part
+from promises.record import (
+    JOINED,
+    MODES,
+    NO_ANSWER,
+    NO_LONGER_ALONE,
+    Fault,
+    Put,
+    Read,
+    Record,
+    Settings,
+    digest,
+    factor_part,
+)
 from promises.refit import Refitter
 from promises.tensor import Entries, Factors, Tensor, address_of
 from promises.workload import FIRST_HOUR, Workload
@@ -295,6 +307,17 @@ def test_staleness_may_be_unknown_only_after_most_nodes_failed(failed: str, is_e
     read(record, 27, 3, node="c")
     read(record, 24, 2, staleness=math.inf)
     record.faults = [Fault(node, 22, 22) for node in failed]
+    assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
+
+
+@pytest.mark.parametrize(("joined_at", "is_excused"), [(22, True), (26, False), (1, False)])
+def test_only_a_join_between_the_batch_and_the_read_excuses_unknown_staleness(joined_at: int, is_excused: bool) -> None:
+    record = true_history()
+    read(record, 27, 3, node="a")
+    read(record, 27, 3, node="c")
+    read(record, 24, 2, staleness=math.inf)
+    record.faults = [Fault("b", 22, 22)]
+    record.notes.append((joined_at, f"{JOINED}c"))
     assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
 
 

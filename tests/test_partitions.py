@@ -235,7 +235,7 @@ class Storm:
         start(self.cluster.hosts)
         self.expect_progress(f"25% loss at {few}")
 
-    def old_disk_behind_a_cut(self) -> None:
+    def old_disk_behind_a_cut(self, end: Callable[[list[Host]], None] = kill) -> None:
         """One node forgets what a bare majority acknowledged. It starts first, and meets only those that never knew."""
         unaware, rest = self.sides(with_leader=False)
         forgetful, keepers = rest[0], rest[1:]
@@ -243,7 +243,7 @@ class Storm:
         self.expect_progress(f"{unaware} cut off")
         forgetful.back_up()
         self.expect_progress(f"a copy of {forgetful}")
-        kill(self.cluster.hosts)
+        end(self.cluster.hosts)
         self.cluster.heal()
         cut([forgetful], keepers)
         forgetful.roll_back()
@@ -252,6 +252,9 @@ class Storm:
         time.sleep(1 + 3 * self.rng.random())
         start(keepers)
         self.expect_progress(f"{forgetful} rolled back and cut from {keepers}")
+
+    def old_disk_after_a_blackout(self) -> None:
+        self.old_disk_behind_a_cut(cut_power)
 
     def failed_disks(self) -> None:
         """Their nodes must stop by themselves. They return with the disks as they were before."""
@@ -342,6 +345,7 @@ DISK_EPISODES = [
     Storm.blackout_while_degraded,
     Storm.blackout_with_bad_links,
     Storm.old_disk_behind_a_cut,
+    Storm.old_disk_after_a_blackout,
     Storm.failed_disks,
     Storm.full_disks,
 ]

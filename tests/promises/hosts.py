@@ -16,7 +16,7 @@ from pathlib import Path
 from .nemesis import Cluster, Node, eventually, kill
 from .transport import Transport
 
-ADDRESSES = [f"172.29.0.{number}" for number in range(10, 50)]
+ADDRESSES = [f"172.29.0.{number}" for number in range(10, 90)]
 CLIENT_ADDRESS = "172.29.0.1"
 PORT, PEER_PORT = 29000, 29001
 CLONE_NEWNET = 0x40000000

@@ -204,11 +204,12 @@ def staleness_is_never_understated(history: History) -> Verdicts:
 
 
 def staleness_is_known(history: History, several_failed: bool = False) -> Verdicts:
-    """A confirmed answer may call it unknown only if most nodes have failed since a batch that it lacks was sent.
+    """A confirmed answer may call it unknown only if most nodes failed or joined after a batch that it lacks.
 
     If the record does not list its faults, `several_failed` is taken on trust.
     """
     faults, last_answers = history.record.faults, {read.node: read.end for read in history.answers}
+    joins = {note.removeprefix(JOINED): at for at, note in history.record.notes if note.startswith(JOINED)}
     oldest_lacked = RunningMax((-history.last_lacking(batch), -history.first_sent(batch)) for batch in history.attempts)
     for read in history.answers:
         if read.min_version is not None:
@@ -219,11 +220,9 @@ def staleness_is_known(history: History, several_failed: bool = False) -> Verdic
         seen = history.versions[max(0, bisect.bisect_right(history.versions, read.version or 0) - 1)]
         since = -oldest_lacked.below(1 - seen)
         failed = {fault.node for fault in faults if fault.start < read.end and fault.end > since}
-        # A node that has joined since then cannot tell either.
-        failed |= {
-            note.removeprefix(JOINED) for at, note in history.record.notes if note.startswith(JOINED) and at > since
-        }
-        nodes = failed | {node for node, moment in last_answers.items() if moment > since}  # The others had left.
+        failed |= {node for node, moment in joins.items() if since < moment < read.end}
+        # The others had left, or were yet to join.
+        nodes = failed | {node for node, last in last_answers.items() if last > since and joins.get(node, 0) < read.end}
         held = 2 * len(failed) > len(nodes) if faults else several_failed
         yield unless(held, f"unknown, though only {len(failed)} nodes have failed since a batch that it lacks:", read)
 

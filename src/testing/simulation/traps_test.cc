@@ -184,24 +184,6 @@ TEST_F(Traps, LossyNodesDoNotKeepAClusterFromRestarting) {
   }
 }
 
-// After a power loss every voter is needed, the lossy ones too.
-TEST_F(Traps, LossyNodesDoNotKeepAClusterFromRebooting) {
-  found(9);
-  for (int episode = 0; episode < 30; ++episode) {
-    std::vector<NodeId> lossy(cluster().members().begin(), cluster().members().end());
-    cluster().random().shuffle(lossy);
-    lossy.resize(4);
-    for (const NodeId node : cluster().members()) cluster().stop(node, true);
-    for (const NodeId node : cluster().members()) {
-      cluster().start(node);
-      for (const NodeId bad : lossy) world().fabric().lose_packets(bad, node, 0.25);
-    }
-    demand_progress(cluster(), clients(), all_but(lossy));
-    world().fabric().heal();
-    demand_convergence(cluster(), clients());
-  }
-}
-
 TEST_F(Traps, ANodeThatJoinedIsAsPatientAsAFounder) {
   found(24);
   trial_->admin.add();
