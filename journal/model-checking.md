@@ -31,7 +31,7 @@ memory beyond the smallest case, so we built none such. These choices make five 
 - **Founders that nothing has touched are alike,** so only the first is tried. Spin has no symmetry reduction of its own.
 
 Five nodes, one fault and two entries did not finish in four minutes at first. With the last choice and at most two elections they took 5 s and 0.9 million
-states. We did not measure those two apart. [Guarantees](../docs/guarantees.md#the-model) lists the sizes. They are small: at five nodes a history has only two entries,
+states. We did not measure those two apart. [Guarantees](../docs/promises.md#the-model-of-agreement) lists the sizes. They are small: at five nodes a history has only two entries,
 so a forgotten vote that needs five nodes *and* a welcome is beyond it. The control log's random test covers that.
 
 ### What it found
@@ -95,3 +95,20 @@ With incarnations ignored, 11 of 400 seeds fail. With rebooted disks trusted, th
 clients were still sending, and it believed a large cluster's cached census that a machine was up a moment after its start, and so cut off one node too many.
 
 After those two were mended, `build/simulate 400000 --seeds 100000 --jobs 8 --seconds 780` ran 24,813 seeds, or 328 simulated hours, and all passed.
+
+## The sizes that were exhausted for 0.4.0
+
+These are the largest. Each took at most 9 minutes of one core, on a busy machine.
+
+| Nodes | Also | Faults | Elections begun | Records | States |
+|---|---|---|---|---|---|
+| 3 | | 3 | 3 | 3 | 38 million |
+| 3 | One is replaced, and its old machine goes on | 2 | 2 | 4 | 43 million |
+| 3 | A second machine runs under one's address | 1 | 3 | 4 | 9 million |
+| 1 to 3 | Two changes of voters | 2 | 3 | 4 | 44 million |
+| 3 | A resume | 2 | 3 | 3 | 23 million |
+| 3 to 4 | One change of voters | 1 | 2 | 3 | 7 million |
+| 4 | | 2 | 2 | 3 | 12 million |
+| 5 | | 2 | 2 | 2 | 26 million |
+
+A fault is a restart, a reboot, or a start from an old or empty disk. Cuts, pauses and delays are unlimited.
