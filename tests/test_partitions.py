@@ -235,7 +235,7 @@ class Storm:
         start(self.cluster.hosts)
         self.expect_progress(f"25% loss at {few}")
 
-    def old_disk_behind_a_cut(self, end: Callable[[list[Host]], None] = kill) -> None:
+    def old_disk_behind_a_cut(self, after_blackout: bool = False) -> None:
         """One node forgets what a bare majority acknowledged. It starts first, and meets only those that never knew."""
         unaware, rest = self.sides(with_leader=False)
         forgetful, keepers = rest[0], rest[1:]
@@ -243,7 +243,7 @@ class Storm:
         self.expect_progress(f"{unaware} cut off")
         forgetful.back_up()
         self.expect_progress(f"a copy of {forgetful}")
-        end(self.cluster.hosts)
+        (cut_power if after_blackout else kill)(self.cluster.hosts)
         self.cluster.heal()
         cut([forgetful], keepers)
         forgetful.roll_back()
@@ -251,10 +251,14 @@ class Storm:
         start([forgetful, *unaware])
         time.sleep(1 + 3 * self.rng.random())
         start(keepers)
+        if after_blackout:
+            time.sleep(8)
+            eventually("a resume", lambda: self.cluster.command("resume", keepers[0]).returncode == 0)
         self.expect_progress(f"{forgetful} rolled back and cut from {keepers}")
 
     def old_disk_after_a_blackout(self) -> None:
-        self.old_disk_behind_a_cut(cut_power)
+        """Only the keepers can lead, and they cannot reach every voter. So it takes the operator's word."""
+        self.old_disk_behind_a_cut(after_blackout=True)
 
     def failed_disks(self) -> None:
         """Their nodes must stop by themselves. They return with the disks as they were before."""
