@@ -132,3 +132,24 @@ that two stages share is not split between them. Shares are sums of rounded figu
 Hours are all the same size, and services and attacks start on a bin's edge. Chatter has no memory from hour to hour. Scanners do nothing else.
 A service's clients differ in their counts, but not in how many of its servers they call. The spoofed sources are all IPv6, because the
 reserved IPv4 networks are too small for them at the full load.
+
+## The census at each size
+
+`build/generator_census ENTRIES HOURS SCENARIO` reads a whole stream and measures it. With seed 1:
+
+| | Required | 20M entries, 24 hours | 77.6M, 8 hours | 3.2G, 8 hours | `classic`, 20M |
+|---|---|---|---|---|---|
+| Nonzeros | | 14.0M | 54.1M | 2.26G | 13.6M |
+| Hosts | A million, and 1 for 1,500 nonzeros | 1.25M | 1.25M | 1.79M | 1.07M |
+| Nonzeros of the top 3 sources | 5% | 5.9% | 5.9% | 5.9% | 5.8% |
+| New sources in an hour | 15% | 15.0% | 15.0% | 15.0% | 15.0% |
+| Entries that repeat a cell | At most half | 30% | 30% | 30% | 32% |
+| Late entries | 1% | 0.94% | 0.78% | 0.78% | 1.01% |
+| Sources whose next address is a host too | Few | 0.4% | 0.4% | 0.5% | 12.9% |
+| Two cells of a destination share a port | Seldom | 13% | 13% | 14% | 99% |
+| Sources and ports in an hour's first tenth, over those in a random tenth | 1 | 1.01 | 1.01 | 1.00 | 0.55 |
+
+Late entries reach their full share only from the sixth hour. With 50M nonzeros in 8 hours the fit at rank 32 is 0.33 to 0.34. It is below
+0.25 for much of a stream's very first hour, when every block is still sparse. At a million entries an hour, 8 hours have 870,000
+hosts, which is too few for speed figures; at 2.5M they have 1.2M. 5.4G entries an hour make over 3.7G cells. One core makes 10 million entries a second
+(`build/generator_speed`, on a busy AMD EPYC).
