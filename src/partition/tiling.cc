@@ -12,8 +12,11 @@ namespace {
 // A tile is at most these shares of a node's load, which comes to about 35 tiles a node. The pieces
 // that spread() cuts are within the second.
 constexpr Load kTileShare{.stored = 1.0 / 24, .arriving = 1.0 / 8};
-constexpr double kMostCells = 1.5e6;
 constexpr Load kLeastLimits{.stored = 512, .arriving = 256};
+
+// A round pays some 20 us for each tile that it names, and cutting a tile holds up a round for 30
+// ns a cell.
+constexpr double kMostCells = 6e6;
 
 // New pieces have room to grow, and joined tiles are far from being split again.
 constexpr double kPieceFill = 0.75;
