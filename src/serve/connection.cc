@@ -54,6 +54,7 @@ awaitable<bool> Connection::serve_one() {
     co_await read_header(message);
     has_begun = true;
     ++workers_.requests;
+    if (workers_.finishing) message.make_last();
     co_await answer(message, plan, memory);
   } catch (...) {
     Bytes().swap(message.body());
@@ -167,7 +168,9 @@ awaitable<void> Connection::send(Bytes bytes, Quota::Lease& memory) {
   socket_.allow(policy_.idle);
   for (size_t sent = 0; sent < bytes.size();) {
     memory.note_progress(sent, bytes.size());
-    sent += co_await socket_.write_some(BytesView(bytes).substr(sent));
+    const size_t step = co_await socket_.write_some(BytesView(bytes).substr(sent));
+    sent += step;
+    workers_.sent_bytes += step;
     socket_.extend(socket_.waited({}) + policy_.idle);
   }
   memory.settle(0);

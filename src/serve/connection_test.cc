@@ -150,6 +150,25 @@ TEST_F(Http, LeavesAFailedStreamVisiblyUnfinished) {
   EXPECT_THAT(converse("GET /cut HTTP/1.1\r\n\r\n"), EndsWith("4\r\nhalf\r\n"));
 }
 
+TEST_F(Http, FinishesADownloadThatOutlastsItsPatienceAndThenTakesNoMore) {
+  constexpr Duration kPatience = 500ms;
+  Client download = connect("GET /endless HTTP/1.1\r\n\r\n");
+  std::string piece(kMebibyte, '\0');
+  asio::read(download, asio::buffer(piece));
+  std::atomic<bool> finished = false;
+  const std::jthread finishing([&] {
+    listener_->finish(kPatience);
+    finished = true;
+  });
+  for (const Time end = std::chrono::steady_clock::now() + 2 * kPatience;
+       std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(5ms)) {
+    asio::read(download, asio::buffer(piece));
+  }
+  EXPECT_FALSE(finished);
+  asio::write(client_, asio::buffer(std::string_view("GET /healthz HTTP/1.1\r\n\r\n")));
+  EXPECT_THAT(hear(client_), HasSubstr("Connection: close"));
+}
+
 TEST_F(Http, KeepsOutPagesOfOtherSites) {
   const auto post = [&](std::string_view headers) {
     return converse(fmt::format("POST / HTTP/1.1\r\n{}\r\n\r\n", headers)).substr(9, 3);

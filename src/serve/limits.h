@@ -59,7 +59,8 @@ struct ConnectionPolicy {
   Duration idle = 120s;      // Between requests, and between the steps of a reply.
   Duration slow_after = 1s;  // A client is slow once a transfer has waited this long for it.
   static constexpr Duration kLinger = 5s;
-  static constexpr Duration kTick = 200ms;  // How often these times are checked.
+  static constexpr Duration kLongestFinish = 10min;  // For the last downloads of a node that stops.
+  static constexpr Duration kTick = 200ms;           // How often these times are checked.
   static constexpr size_t kSlowestBytesPerSecond = size_t{32} << 10;
 
   // A connection moves up to kStepBytes in one call, and then lets the others have their turn.

@@ -52,11 +52,19 @@ void Listener::start(Router router) {
 }
 
 void Listener::finish(Duration patience) {
-  asio::post(io_, [this] { acceptor_.close(); });
-  const Time deadline = std::chrono::steady_clock::now() + patience;
-  do {
+  asio::post(io_, [this] {
+    acceptor_.close();
+    workers_.finishing = true;
+  });
+  Time moved_at = std::chrono::steady_clock::now();
+  const Time deadline = moved_at + ConnectionPolicy::kLongestFinish;
+  for (size_t sent = workers_.sent_bytes;;) {
     std::this_thread::sleep_for(5ms);
-  } while (workers_.requests > 0 && std::chrono::steady_clock::now() < deadline);
+    const Time now = std::chrono::steady_clock::now();
+    if (const size_t before = std::exchange(sent, workers_.sent_bytes); sent > before)
+      moved_at = now;
+    if (workers_.requests == 0 || now > std::min(moved_at + patience, deadline)) return;
+  }
 }
 
 awaitable<void> Listener::accept_all() {

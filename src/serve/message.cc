@@ -44,7 +44,7 @@ void Message::set_header(std::string_view name, std::string_view value) {
 void Message::reply(int status, std::string_view content_type, BytesView body) {
   set_header("Content-Length", std::to_string(body.size()));
   // The rest of an unread body would be taken for the next request.
-  keeps_alive_ = is_whole() && parser_.keep_alive();
+  keeps_alive_ = !is_last_ && is_whole() && parser_.keep_alive();
   begin(status, content_type);
   if (parser_.get().method() != http::verb::head) output_ += body;
 }
@@ -53,7 +53,7 @@ void Message::stream(std::string_view content_type, BytesView first, Source rest
   source_ = std::move(rest);
   // HTTP/1.0 has no chunks, and ends a body by closing.
   if (has_chunks()) set_header("Transfer-Encoding", "chunked");
-  keeps_alive_ = is_whole() && parser_.keep_alive() && has_chunks();
+  keeps_alive_ = !is_last_ && is_whole() && parser_.keep_alive() && has_chunks();
   begin(200, content_type);
   add_piece(first);
 }

@@ -33,6 +33,7 @@ class Message final : public Exchange {
 
   // Whether another request may follow, once the whole reply is sent.
   bool keeps_alive() const { return keeps_alive_; }
+  void make_last() { is_last_ = true; }  // Call it before the reply begins.
 
   std::string_view method() const override { return parser_.get().method_string(); }
   std::string_view target() const override { return parser_.get().target(); }
@@ -74,6 +75,7 @@ class Message final : public Exchange {
   Source source_;
   int status_ = 0;
   bool keeps_alive_ = false;
+  bool is_last_ = false;
 };
 
 }  // namespace tidecp::serve

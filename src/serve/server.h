@@ -31,7 +31,8 @@ class Server {
   // Begins to answer, and returns at once.
   void start();
 
-  // Takes no new connections, and waits up to `patience` for the requests that are under way.
+  // Takes no new connections, and waits for the requests that are under way, until no reply has
+  // moved for `patience`.
   void finish(Duration patience);
 
   uint16_t port() const;

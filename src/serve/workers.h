@@ -30,6 +30,9 @@ class Workers {
 
   // From their routing to the end of their replies. Any thread may read it.
   std::atomic<size_t> requests = 0;
+  std::atomic<size_t> sent_bytes = 0;  // Of all replies. Any thread may read it too.
+
+  bool finishing = false;  // No connection takes a further request.
 
  private:
   Quota header_memory_;

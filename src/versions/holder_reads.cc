@@ -56,8 +56,14 @@ ReadTop::Reply answer(const factors::Rows& rows, const ReadTop& request) {
 
 template <class Request>
 typename Request::Reply Holder::read(const Request& request) {
-  Held& found = held(request.share);
-  if (std::is_same_v<Request, ReadPage>) found.exported_until = env_.now() + kExportLease;
+  if (std::is_same_v<Request, ReadPage>) {
+    // The copy of the neighbour's rows stays too, since that node may end before the export does.
+    const Share first{request.share.version, request.share.attempt, 0};
+    const Share past{first.version, first.attempt + 1, 0};
+    for (auto it = held_.lower_bound(first); it != held_.end() && it->first < past; ++it) {
+      it->second.exported_until = env_.now() + kExportLease;
+    }
+  }
   const factors::Rows rows = rows_of(request.share);
   return unlocked(env_, [&] { return answer(rows, request); });
 }

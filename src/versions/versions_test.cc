@@ -328,6 +328,19 @@ TEST(Versions, AnExportKeepsItsVersionWhileItGoesOn) {
   EXPECT_EQ(next_after(40s), Code::kGone);
 }
 
+TEST(Versions, AnExportOutlastsItsVersionAndThenOneOfItsHolders) {
+  Cluster cluster(3);
+  cluster.fill(150000);
+  const auto factor = cluster.read([&](Reader& r) { return r.factor(cluster.location, 0); });
+  cluster.keep_from(2);
+  cluster.world.machine(0).crash();
+  size_t rows = 0;
+  while (const size_t more = cluster.read([&](Reader&) { return factor->next(); }).keys.size()) {
+    rows += more;
+  }
+  EXPECT_EQ(rows, cluster.whole.count(0));
+}
+
 TEST(Versions, TopIsExactWhenOneWorkerHasAllTheStrongest) {
   Cluster cluster(30);
   cluster.fill(5000);

@@ -36,7 +36,8 @@ Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
       ledger_(ledger),
       state_(ledger.state()),
       roll_{rpc.self(), state_, reports_,
-            [&ledger](NodeId node) { return ledger.consensus().silence(node); }} {
+            [&ledger](NodeId node) { return ledger.consensus().silence(node); }},
+      suspicion_([this](NodeId node) { return rebuilding_time(state_, node); }) {
   rpc.on<Report>([this](NodeId from, const Report& report) { reports_[from] = report; });
 }
 
@@ -86,11 +87,12 @@ void Supervisor::watch_workers() {
   suspicion_.watch_stall(reports_, *state_.workers, unchanged && !is_up_to_date(state_), now);
 
   // A machine that keeps pausing does little work, and still delays every step. It is borne with
-  // for as long as versions flow.
+  // for as long as versions flow, and then for as long as its tiles would take to rebuild.
   starved_ = find_starved(reports_, state_.roster.voters(), *state_.workers);
   if (now - flowed_at_ < silence_limit(roll_.size())) return;
   for (const NodeId node : *state_.workers) {
-    if (starved_.contains(node) && !is_barred(node)) {
+    if (starved_.contains(node) && !is_barred(node) &&
+        now - flowed_at_ > rebuilding_time(state_, node)) {
       suspicion_.bar(node, "is starved of the processor", now);
     }
   }

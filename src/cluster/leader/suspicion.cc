@@ -28,6 +28,9 @@ constexpr int kStallSilences = 6;
 constexpr int kOftenLate = kProbeWindow / 2;
 constexpr int kSometimesLate = kProbeWindow / 4;
 
+// Of a lost node's cell, in all: journal/write-once.md measured 50 to 160 ns.
+constexpr Duration kRebuildingPerCell = 100ns;
+
 template <class T>
 T median(std::vector<T> values) {
   std::ranges::nth_element(values, values.begin() + (values.size() - 1) / 2);
@@ -46,7 +49,36 @@ auto excess_of(int Report::* count, const Reports& reports, const fragments::Nod
   return [=](NodeId node) { return count_of(node) - 2 * usual; };
 }
 
+// The worker that has worked longest between two sets of reports, and how long is usual.
+struct Lead {
+  NodeId node = 0;
+  Duration most{};
+  Duration usual{};
+};
+
+Lead find_lead(const Reports& earlier, const Reports& later, std::span<const NodeId> workers) {
+  std::vector<std::pair<Duration, NodeId>> worked;
+  for (const NodeId node : workers) {
+    const auto before = earlier.find(node);
+    const auto after = later.find(node);
+    if (before != earlier.end() && after != later.end()) {
+      worked.emplace_back(after->second.team_work_time - before->second.team_work_time, node);
+    }
+  }
+  if (worked.empty()) return {};
+  std::ranges::sort(worked, std::greater());
+  return {worked[0].second, worked[0].first, worked[std::min<size_t>(2, worked.size() / 2)].first};
+}
+
 }  // namespace
+
+Duration rebuilding_time(const ledger::State& state, NodeId node) {
+  const ledger::Published* latest = state.latest();
+  if (latest == nullptr) return {};
+  return kRebuildingPerCell *
+         static_cast<int64_t>(latest->figures.nonzeros / latest->placement->size() *
+                              state.tiles_of(node));
+}
 
 fragments::NodeSet find_lossy(const Reports& reports, const fragments::NodeSet& voters,
                               std::span<const NodeId> workers) {
@@ -81,7 +113,8 @@ Time Suspicion::barred_until(NodeId node) const {
 
 bool Suspicion::should_shed(NodeId node) const {
   const auto history = nodes_.find(node);
-  return history != nodes_.end() && history->second.slow_windows >= kWindowsToShed;
+  return (history != nodes_.end() && history->second.slow_windows >= kWindowsToShed) ||
+         (stall_ && stall_->laggard == node);
 }
 
 void Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations,
@@ -135,7 +168,7 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
       const bool slow = busy[i] > kSlowRatio * usual_busy && busy[i] > rounds[i] * kSlowRound &&
                         entries[i] <= 2 * usual_entries;
       if (lags || slow) {
-        note_slow_window(seen[i], now);
+        note_slow_window(seen[i], now - window_start_, now);
       } else if (busy[i] > 0s || should_shed(seen[i])) {
         // A round longer than a window shows only in the window in which it ends. But a cluster
         // that has become idle must not go on draining the node.
@@ -147,14 +180,14 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
   committed_at_window_start_ = committed;
 }
 
-void Suspicion::note_slow_window(NodeId node, Time now) {
+void Suspicion::note_slow_window(NodeId node, Duration window, Time now) {
   History& history = nodes_[node];
   if (++history.slow_windows == kWindowsToShed) {
     if (now - std::exchange(history.shed_at, now) > 10 * kMemory) history.sheddings = 0;
     ++history.sheddings;
   }
-  if (history.slow_windows >= kWindowsToBar ||
-      (should_shed(node) && history.sheddings >= kSheddingsToBar)) {
+  const int windows = history.sheddings >= kSheddingsToBar ? kWindowsToShed : kWindowsToBar;
+  if (history.slow_windows >= windows && history.slow_windows * window > rebuilding_time_(node)) {
     bar(node, "is much slower than the others", now);
   }
 }
@@ -163,32 +196,26 @@ void Suspicion::note_slow_window(NodeId node, Time now) {
 void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> workers, bool stalled,
                             Time now) {
   if (!stalled) return stall_.reset();
-  if (!stall_) stall_ = {now, reports};
-  const Duration length = now - stall_->since;
+  if (!stall_) stall_ = {reports, now, reports};
+  const Duration length = now - stall_->window_start;
   // Barring starts the work again. Should that be a mistake, the next try gets twice as long.
   const int doublings = now - stall_barred_at_ > 10 * kMemory ? 0 : stall_doublings_;
   const Duration silence = silence_limit(workers.size());
   if (length < silence) return;
   const bool is_overdue = length >= kStallSilences * silence * (1 << doublings);
 
-  std::vector<std::pair<Duration, NodeId>> worked;
-  for (const NodeId node : workers) {
-    const auto before = stall_->reports.find(node);
-    const auto after = reports.find(node);
-    if (before != stall_->reports.end() && after != reports.end()) {
-      worked.emplace_back(after->second.team_work_time - before->second.team_work_time, node);
-    }
-  }
-  if (is_overdue) stall_.reset();
-  if (worked.empty()) return;
-  std::ranges::sort(worked, std::greater());
-  const auto [most, node] = worked.front();
-  const Duration usual = worked[std::min<size_t>(2, worked.size() / 2)].first;
+  const auto [node, most, usual] = find_lead(stall_->at_window_start, reports, workers);
+  if (is_overdue) stall_ = {std::move(stall_->at_start), now, reports};
   if (most <= length / 4 || most <= kSlowRatio * usual) return;
   // Only work shows whether a barred node has recovered, so its return is watched closely.
   const Time returned_at = barred_until(node);
   const bool relapsed = returned_at != Time() && returned_at < now && now < returned_at + kMemory;
   if (!is_overdue && !relapsed) return;
+  if (!reports.at(node).recovering) stall_->laggard = node;
+  // The others would do again all that they have done since the last version.
+  const Lead whole = find_lead(stall_->at_start, reports, workers);
+  if (whole.node != node || whole.most - whole.usual <= whole.usual + rebuilding_time_(node))
+    return;
   bar(node, "keeps all others waiting", now);
   if (relapsed) return;
   stall_barred_at_ = now;

@@ -16,10 +16,19 @@ fragments::NodeSet find_lossy(const Reports& reports, const fragments::NodeSet& 
 fragments::NodeSet find_starved(const Reports& reports, const fragments::NodeSet& voters,
                                 std::span<const NodeId> workers);
 
+// About how long the others would take to rebuild that node's tiles.
+Duration rebuilding_time(const ledger::State& state, NodeId node);
+
 // Finds the nodes that answer the leader and still hold the others up, because they cannot reach
 // some peer or are much slower than the rest, and bars them from attempts for a while.
+//
+// A bar throws the node's tiles away, and all unpublished work. So a slow node is barred only once
+// it has cost the others more time than that would (journal/slow-nodes.md).
 class Suspicion {
  public:
+  explicit Suspicion(std::function<Duration(NodeId)> rebuilding_time)
+      : rebuilding_time_(std::move(rebuilding_time)) {}
+
   Time barred_until(NodeId node) const;
 
   // A slow node first sheds tiles, which takes no new attempt. It is barred if that does not help.
@@ -41,8 +50,10 @@ class Suspicion {
 
  private:
   struct Stall {
-    Time since;
-    Reports reports;
+    Reports at_start;
+    Time window_start;
+    Reports at_window_start;
+    std::optional<NodeId> laggard;  // It kept the others waiting in the last window.
   };
 
   struct History {
@@ -56,8 +67,9 @@ class Suspicion {
     Time barred_until;
   };
 
-  void note_slow_window(NodeId node, Time now);
+  void note_slow_window(NodeId node, Duration window, Time now);
 
+  std::function<Duration(NodeId)> rebuilding_time_;
   std::map<NodeId, History> nodes_;
   std::optional<Stall> stall_;
   Time stall_barred_at_;

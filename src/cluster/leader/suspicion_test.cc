@@ -37,7 +37,8 @@ class SuspicionTest : public testing::Test {
 
   const std::vector<NodeId> workers_ = {0, 1, 2, 3, 4};
   Reports reports_;
-  Suspicion suspicion_;
+  Duration rebuilding_{};
+  Suspicion suspicion_{[this](NodeId) { return rebuilding_; }};
   Time now_{1h};
 };
 
@@ -126,6 +127,48 @@ TEST_F(SuspicionTest, ANodeThatReturnsAsSlowAsBeforeIsSoonBarredAgain) {
 TEST_F(SuspicionTest, ALongRecoveryOnSeveralNodesBarsNobody) {
   pass(60, true, [](NodeId node, Report& report) { report.team_work_time += node < 3 ? 1s : 0s; });
   EXPECT_TRUE(barred().empty());
+}
+
+TEST_F(SuspicionTest, TheLastToEndALongRecoveryIsAwaitedUntilItHasCostAsMuchAgain) {
+  pass(110, true, [](NodeId, Report& report) { report.team_work_time += 900ms; });
+  const auto straggle = [](NodeId node, Report& report) {
+    report.recovering = true;
+    report.team_work_time += node == 4 ? 900ms : 0ms;
+  };
+  pass(100, true, straggle);
+  EXPECT_TRUE(barred().empty());
+  EXPECT_FALSE(suspicion_.should_shed(4));
+  pass(24, true, straggle);
+  EXPECT_EQ(barred(), std::vector<NodeId>{4});
+}
+
+TEST_F(SuspicionTest, ANodeThatStallsTheOthersShedsUntilRebuildingItsTilesIsCheaper) {
+  rebuilding_ = 60s;
+  const auto work = [](NodeId node, Report& report) {
+    report.team_work_time += node == 4 ? 900ms : 10ms;
+  };
+  pass(50, true, work);
+  EXPECT_TRUE(barred().empty());
+  EXPECT_TRUE(suspicion_.should_shed(4));
+  pass(1, false, work);
+  EXPECT_FALSE(suspicion_.should_shed(4));
+  pass(80, true, work);
+  EXPECT_EQ(barred(), std::vector<NodeId>{4});
+}
+
+TEST_F(SuspicionTest, ALargeNodeThatIsOftenBrieflySlowKeepsItsTiles) {
+  rebuilding_ = 60s;
+  const auto slow = [](NodeId node, Report& report) {
+    report.busy_time += node == 1 ? 900ms : 10ms;
+  };
+  for (int time = 0; time < 5; ++time) {
+    pass(10, false, [](NodeId, Report& report) { report.busy_time += 10ms; });
+    pass(40, false, slow);
+    EXPECT_TRUE(suspicion_.should_shed(1));
+    EXPECT_TRUE(barred().empty());
+  }
+  pass(32, false, slow);
+  EXPECT_EQ(barred(), std::vector<NodeId>{1});
 }
 
 TEST_F(SuspicionTest, LossCountsOnlyIfItIsHeavyAtSomeWorkerAndRareElsewhere) {

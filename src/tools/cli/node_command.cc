@@ -18,7 +18,7 @@
 namespace tidecp::cli {
 namespace {
 
-constexpr Duration kLastRepliesPatience = 1s;
+constexpr Duration kLastRepliesPatience = 5s;
 
 struct Flags {
   std::filesystem::path dir;
