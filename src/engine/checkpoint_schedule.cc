@@ -34,7 +34,7 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
 
 }  // namespace
 
-bool checkpoint_is_due(const Attempt& attempt, bool idle) {
+bool checkpoint_is_due(const Attempt& attempt, ledger::StripeNumber through, bool idle) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
   if (state.needs_repair) return true;
@@ -46,9 +46,9 @@ bool checkpoint_is_due(const Attempt& attempt, bool idle) {
   } else if (is_wasteful(catalog)) {
     return true;
   }
-  if (state.latest()->figures.window_start != catalog.saved_window_start) return true;
+  if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
   if (idle && saved_model(catalog).checkpoint.version < state.latest_version()) return true;
-  if (state.published_through() == catalog.saved_through) return false;
+  if (through == catalog.saved_through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
   return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, idle);
 }
@@ -78,7 +78,8 @@ double await_checkpoint_wave(const Attempt& attempt) {
                   kPolicy.wave_bytes_per_entry * state.pending_entries / attempt.workers->size());
 }
 
-bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries) {
+bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
+                             uint64_t version_entries) {
   if (state.latest() == nullptr || state.workers->size() < kPolicy.least_bounded_workers ||
       2 * state.pending_entries < version_entries) {
     return false;
@@ -97,8 +98,7 @@ bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entrie
                          catalog.entries(catalog.saved_through, catalog.last());
   return logged > kPolicy.log_share * saved &&
          logged > kPolicy.least_bounded_log_per_worker * state.workers->size() &&
-         saved + logged + to_come >
-             kPolicy.most_bytes_per_nonzero * state.latest()->figures.nonzeros;
+         saved + logged + to_come > kPolicy.most_bytes_per_nonzero * nonzeros;
 }
 
 }  // namespace tidecp::engine

@@ -6,10 +6,11 @@
 
 namespace tidecp::engine {
 
-// Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
+// Whether the log has grown long, or is damaged, unsafe or wasteful. The share to save has the
+// stripes up to `through`. Needs the lock.
 // An `idle` cluster also saves a short log, and its model. If every node then restarts, none needs
 // a refresh.
-bool checkpoint_is_due(const Attempt& attempt, bool idle);
+bool checkpoint_is_due(const Attempt& attempt, ledger::StripeNumber through, bool idle);
 
 // Whether that save should have the model, which under load is only a warm start. Needs the lock.
 bool model_is_due(const Attempt& attempt, bool idle);
@@ -20,6 +21,6 @@ bool model_is_due(const Attempt& attempt, bool idle);
 double await_checkpoint_wave(const Attempt& attempt);
 
 // Whether a backlog has made the log so long that the disks need a checkpoint before more batches.
-bool log_outruns_checkpoints(const ledger::State& state, uint64_t version_entries);
+bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries);
 
 }  // namespace tidecp::engine

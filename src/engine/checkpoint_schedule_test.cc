@@ -29,21 +29,25 @@ ledger::State loaded(NodeId nodes, int stripes, uint64_t unit = kMillion) {
   return state;
 }
 
+bool outruns(const ledger::State& state, uint64_t version_entries) {
+  return log_outruns_checkpoints(state, state.latest()->figures.nonzeros, version_entries);
+}
+
 TEST(CheckpointSchedule, ABacklogYieldsBeforeTheDisksHoldSixteenBytesANonzero) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 15), 10 * kMillion));
-  EXPECT_TRUE(log_outruns_checkpoints(loaded(9, 20), 10 * kMillion));
+  EXPECT_FALSE(outruns(loaded(9, 15), 10 * kMillion));
+  EXPECT_TRUE(outruns(loaded(9, 20), 10 * kMillion));
 }
 
 TEST(CheckpointSchedule, ALogThatIsShortForAnyDiskIsLeftAlone) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 50, 100'000), kMillion));
+  EXPECT_FALSE(outruns(loaded(9, 50, 100'000), kMillion));
 }
 
 TEST(CheckpointSchedule, AStreamASmallClusterAndARepairNeverYield) {
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(9, 100), 50 * kMillion));
-  EXPECT_FALSE(log_outruns_checkpoints(loaded(3, 100), 10 * kMillion));
+  EXPECT_FALSE(outruns(loaded(9, 100), 50 * kMillion));
+  EXPECT_FALSE(outruns(loaded(3, 100), 10 * kMillion));
   ledger::State damaged = loaded(9, 100);
   damaged.needs_repair = true;
-  EXPECT_FALSE(log_outruns_checkpoints(damaged, 10 * kMillion));
+  EXPECT_FALSE(outruns(damaged, 10 * kMillion));
 }
 
 }  // namespace

@@ -49,11 +49,11 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
 
   refreshes_.note_admissions();
-  refreshes_.note_starved(!now.refreshing && now.share.through == state.catalog.last());
+  refreshes_.note_outgrew_window(state.retained_bins > 0 && refreshes_.is_loading() &&
+                                 now.share.store.nonzeros_by_time().size() > state.retained_bins);
   plan_background(now, step);
-  // A log that is too long waits for the checkpoint that will free it. A refresh would not help.
-  const bool held = (now.checkpointing || step.start_checkpoint) && !now.gate_closed() &&
-                    log_outruns_checkpoints(state, attempt_.version_entries());
+  const bool held = must_await_checkpoint(now, step);
+  refreshes_.note_starved(!now.refreshing && !held && now.share.through == state.catalog.last());
   plan_refresh(now, held, step);
   plan_round(now, held, step);
   step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
@@ -64,13 +64,26 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   return publishes || does_work(step, now.share) ? std::optional(step) : std::nullopt;
 }
 
-// All but a survey must start from a share that is the latest version.
+// A log that is too long waits for the checkpoint that will free it. But a refresh that is needed
+// for the next version does not.
+bool Conductor::must_await_checkpoint(const Situation& now, const Step& step) const {
+  if (!now.checkpointing && !step.start_checkpoint) return false;
+  if (now.gate_closed() && !refreshes_.yields_to_backlog(now.share.model.summary)) return false;
+  double nonzeros = 0;
+  for (const Tally& tally : tallies_) nonzeros += tally.load.stored;
+  return log_outruns_checkpoints(attempt_.state(), nonzeros, attempt_.version_entries());
+}
+
+// Most jobs must start from a share that is the latest version. But a load saves its cells ahead of
+// that, or it would need a refresh each time that it frees the log.
 void Conductor::plan_background(const Situation& now, Step& step) {
   step.start_survey = take_survey(now.surveys);
+  const bool loads = now.gate_closed() && refreshes_.yields_to_backlog(now.share.model.summary);
+  step.start_checkpoint =
+      !now.checkpointing && (!now.unpublished || loads) && wants_checkpoint(now.share);
+  step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
   if (now.unpublished) return;
   const ledger::State& state = attempt_.state();
-  step.start_checkpoint = !now.checkpointing && wants_checkpoint();
-  step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
   step.start_verify = now.verify_seed;
   step.show_findings = state.findings->awaits_version(state.latest_version());
 }
@@ -108,7 +121,7 @@ void Conductor::plan_round(const Situation& now, bool held, Step& step) {
   if (!held && (!closed || step.finish_refresh || between)) {
     step.through = take_round(now.share.through);
   }
-  if (between && (closed || loading) && refreshes_.yields_to_backlog(summary)) {
+  if (between && !held && (closed || loading) && refreshes_.yields_to_backlog(summary)) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
   }
@@ -134,8 +147,9 @@ void Conductor::ask_for_more(ledger::StripeNumber after) const {
   }
 }
 
-bool Conductor::wants_checkpoint() const {
-  return attempt_.env().now() >= next_checkpoint_ && checkpoint_is_due(attempt_, is_idle());
+bool Conductor::wants_checkpoint(const Share& share) const {
+  return attempt_.env().now() >= next_checkpoint_ &&
+         checkpoint_is_due(attempt_, share.through, is_idle());
 }
 
 SurveyStart Conductor::take_survey(SurveyState surveys) {

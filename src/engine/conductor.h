@@ -60,7 +60,8 @@ class Conductor {
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
   void ask_for_more(ledger::StripeNumber after) const;
-  bool wants_checkpoint() const;
+  bool wants_checkpoint(const Share& share) const;
+  bool must_await_checkpoint(const Situation& now, const Step& step) const;
   bool is_idle() const;
   SurveyStart take_survey(SurveyState surveys);
 

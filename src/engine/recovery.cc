@@ -216,8 +216,6 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const bool survived = kept.has_value();
   Share share = survived ? *std::move(kept) : Share(attempt.settings);
   share.placement = Shared(latest->placement->edited(plan.edits));
-  share.through = latest->through;
-  share.window_start = latest->figures.window_start;
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   share.store.recut(owned);
   std::vector<Range> lost;
@@ -236,10 +234,17 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     }
     return ledger::Catalog{catalog.checkpoints, catalog.saved_through, catalog.saved_window_start};
   });
+  const bool ahead = locked(attempt.env(), [&] { return attempt.state().is_saved_ahead(); });
+  share.through = std::max(latest->through, saved.newest().through);
+  share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
   if (!lost.empty()) rebuild_cells(attempt, team, saved, lost, adopted, share);
   recover_model(attempt, team, *latest, saved.checkpoints[saved.model_place()].checkpoint, adopted,
                 survived, share);
-  check_cells(attempt, team, latest->figures, share.store);
+  if (ahead) {
+    share.model = cp::distrust(share.model);
+  } else {
+    check_cells(attempt, team, latest->figures, share.store);
+  }
   return share;
 }
 

@@ -2,7 +2,6 @@
 
 #include "cluster/ledger/messages.h"
 #include "cp/gate.h"
-#include "engine/checkpoint_schedule.h"
 
 namespace tidecp::engine {
 namespace {
@@ -15,13 +14,13 @@ constexpr double kLeastBacklogShare = 0.25;
 // Or until it has itself met this many long stalls, since it then gains little on the stream.
 constexpr int kLeastStalls = 2;
 
-// The most entries between refreshes, for each stored nonzero. The disks hold them as log.
+// The most entries between refreshes, for each stored nonzero. After a long refresh only time
+// counts, unless old cells are waiting to expire.
 constexpr double kMostGrowth = 0.5;
-
-// A young tensor's labels outnumber its cells, so its refreshes are long for its size. After a long
-// one, this many full admissions may come however small the tensor is.
 constexpr Duration kLongRefresh = 2s;
-constexpr double kFreeAdmissions = 32;
+
+// A backlog goes on without a refresh for at most this share of its age.
+constexpr double kMostRestShare = 0.75;
 
 }  // namespace
 
@@ -44,18 +43,17 @@ std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) 
 bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
   const Duration age = backlog_.age(now).value_or(0s);
-  // It goes on without a refresh for no longer than it had lasted before the last one.
   const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
   if (longest_rest < kLeastBacklog) return false;  // Such refreshes cost too little to put off.
-  const Duration rest = std::min(age / 2, longest_rest);
-  const double most_entries =
-      std::max(kMostGrowth * summary.nonzeros,
-               took_ > kLongRefresh ? kFreeAdmissions * attempt_.version_entries() : 0);
+  // The next refresh will take longer than the last by as much as the tensor has grown.
+  const double growth = entries_ / std::max<double>(summary.nonzeros, 1);
+  const double rest =
+      std::min(kMostRestShare * to_seconds(age), (1 + growth) * to_seconds(longest_rest));
+  const bool may_grow = growth < kMostGrowth || (took_ > kLongRefresh && !outgrew_window_);
   const bool lasts = backlog_.entries() > kLeastBacklogShare * summary.nonzeros ||
                      backlog_.stalls() >= kLeastStalls;
-  return age >= kLeastBacklog && lasts && now < finished_at_ + rest && entries_ < most_entries &&
-         attempt_.state().latest_version() > finished_in_ &&
-         !log_outruns_checkpoints(attempt_.state(), attempt_.version_entries());
+  return age >= kLeastBacklog && lasts && to_seconds(now - finished_at_) < rest && may_grow &&
+         attempt_.state().latest_version() > finished_in_;
 }
 
 // Skipping the model costs one full refresh. That is surely worth it only once the backlog has

@@ -31,6 +31,7 @@ class RefreshSchedule {
   }
 
   void note_admissions();
+  void note_outgrew_window(bool outgrew) { outgrew_window_ = outgrew; }
   void note_starved(bool starved) { backlog_.note_starved(attempt_.env().now(), starved); }
   void note_finish(bool swept, bool stalled);
   void note_none_running();  // Though this step may start one.
@@ -48,6 +49,7 @@ class RefreshSchedule {
   Duration took_{};     // By the last full refresh.
   Duration longest_{};  // Of all refreshes.
   Backlog backlog_;
+  bool outgrew_window_ = false;  // More time bins are stored than retention keeps.
 };
 
 }  // namespace tidecp::engine

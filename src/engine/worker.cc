@@ -57,6 +57,7 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   Env& env = attempt.env();
   std::optional<ledger::Published> latest;
   if (attempt.state().latest() != nullptr) latest = *attempt.state().latest();
+  if (attempt.state().is_saved_ahead()) progress_.staged.clear();
   std::optional<Share> kept;
   if (const auto share = published_share()) kept = *share;
   std::erase_if(progress_.staged, [&](const auto& staged) {

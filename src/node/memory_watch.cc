@@ -76,9 +76,10 @@ intake::MemorySample MemoryWatch::sample() const {
       (!share || state.latest()->attempt != state.attempt)) {
     sample.phase = Phase::kRecovering;
   } else if (share && progress.stored_through > state.published_through()) {
-    const auto through = std::min(progress.stored_through, state.catalog.last());
+    const ledger::Catalog& catalog = state.catalog;
+    const auto through = std::clamp(progress.stored_through, catalog.saved_through, catalog.last());
     sample.stored_entries =
-        state.catalog.entries(state.published_through(), through) / state.workers->size();
+        (state.pending_entries - catalog.entries(through, catalog.last())) / state.workers->size();
     sample.new_labels =
         progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
   }

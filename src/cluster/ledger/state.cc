@@ -42,6 +42,12 @@ std::optional<uint64_t> State::window_end() const {
   return start->low + retained_bins * settings->schema.bin_seconds();
 }
 
+bool State::is_saved_ahead() const {
+  const Checkpoint& newest = catalog.newest();
+  return latest() != nullptr && (newest.through > latest()->through ||
+                                 newest.window_start > latest()->figures.window_start);
+}
+
 bool State::has_room_for_pin(const std::string& name) const {
   const auto is_pinned = [](const auto& version) { return version.second.pins > 0; };
   if (versions.empty() || (pins.size() >= kPolicy.most_pins && !pins.contains(name))) return false;
@@ -154,7 +160,7 @@ void State::on(uint64_t index, const Advance& advance) {
 void State::on(uint64_t /*index*/, const Checkpoint& checkpoint) {
   const auto accepted = [this](const fragments::Receipt& receipt) { return accepts(receipt); };
   if (checkpoint.attempt != attempt || checkpoint.through < catalog.newest().through ||
-      checkpoint.through > published_through() ||
+      checkpoint.through > catalog.last() ||
       (checkpoint.receipts.empty() && !(checkpoint.overlay && checkpoint.overlay->empty())) ||
       checkpoint.receipts.size() != checkpoint.writers.size() ||
       !std::ranges::all_of(checkpoint.receipts, accepted)) {

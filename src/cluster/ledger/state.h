@@ -49,6 +49,9 @@ struct State {
   Version latest_version() const { return versions.empty() ? 0 : versions.rbegin()->first; }
   Version next_version() const { return std::max(latest_version() + 1, least_version); }
   StripeNumber published_through() const { return versions.empty() ? 0 : latest()->through; }
+  // Whether a load has saved cells that no version has yet. The latest version's own cells can then
+  // not be rebuilt.
+  bool is_saved_ahead() const;
 
   // With retention, the first time after the latest version's window.
   std::optional<uint64_t> window_end() const;

@@ -22,6 +22,7 @@ class Backlog : public Scenario {
     plan.options.engine.round_entries = 10;
     plan.options.engine.refresh_rest = 10'000;
     plan.options.queue_entries = 40;
+    plan.options.engine.least_log_bytes = 100'000;
     plan.compute = 2ms;
     found(plan);
     const ledger::AttemptNumber attempt = state().attempt;
@@ -55,6 +56,28 @@ TEST_F(Backlog, LosingTheRootMeanwhileLosesNothing) {
   drive(root).wipe();
   EXPECT_TRUE(world().run_until([&] { return state().published_through() >= admitted; }, 120s));
   cluster().start(root);
+}
+
+TEST_F(Backlog, FreesItsLogWithoutAVersionAndSurvivesALossThen) {
+  ASSERT_NO_FATAL_FAILURE(run_ahead());
+  ASSERT_TRUE(
+      press_until([&] { return state().catalog.saved_through > state().published_through(); }));
+  const NodeId last = state().workers->back();
+  const ledger::StripeNumber admitted = state().catalog.last();
+  cluster().stop(last);
+  drive(last).wipe();
+  EXPECT_TRUE(world().run_until([&] { return state().published_through() >= admitted; }, 120s));
+  cluster().start(last);
+}
+
+TEST_F(Backlog, SurvivesACrashOfAllInASaveThatIsAhead) {
+  ASSERT_NO_FATAL_FAILURE(run_ahead());
+  ASSERT_TRUE(press_until([&] { return state().is_saved_ahead(); }));
+  const ledger::StripeNumber admitted = state().catalog.last();
+  for (NodeId node = 0; node < 3; ++node) cluster().stop(node);
+  for (NodeId node = 0; node < 3; ++node) cluster().start(node);
+  ASSERT_TRUE(clients().finish(120s));
+  EXPECT_TRUE(world().run_until([&] { return state().published_through() >= admitted; }, 120s));
 }
 
 }  // namespace
