@@ -16,7 +16,7 @@ constexpr Load kLeastLimits{.stored = 512, .arriving = 256};
 
 // A round pays some 20 us for each tile that it names, and cutting a tile holds up a round for 30
 // ns a cell.
-constexpr double kMostCells = 6e6;
+constexpr double kMostCells = 5e6;
 
 // New pieces have room to grow, and joined tiles are far from being split again.
 constexpr double kPieceFill = 0.75;

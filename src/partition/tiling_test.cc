@@ -9,12 +9,12 @@ constexpr Position slice(uint64_t number) { return number << 32; }
 
 TEST(Tiling, LargeAndHotTilesSplitButTinyTensorsAndNaiveOnesDoNot) {
   const Limits large = limits({3e10, 4.5e7}, 100, Strategy::kMaxMinFit);
-  EXPECT_FALSE(wants_split({6'000'000, 100}, large));
-  EXPECT_EQ(wants_split({6'000'001, 100}, large).pieces, 2);
-  EXPECT_FALSE(wants_split({6'000'001, 100}, large).by_arriving);
+  EXPECT_FALSE(wants_split({5'000'000, 100}, large));
+  EXPECT_EQ(wants_split({5'000'001, 100}, large).pieces, 2);
+  EXPECT_FALSE(wants_split({5'000'001, 100}, large).by_arriving);
   EXPECT_EQ(wants_split({10, 2e6}, large).pieces, 48);
   EXPECT_TRUE(wants_split({10, 2e6}, large).by_arriving);
-  EXPECT_FALSE(needs_split({6'000'001, 100}, large));
+  EXPECT_FALSE(needs_split({5'000'001, 100}, large));
   EXPECT_TRUE(needs_split({8'000'000, 100}, large));
   EXPECT_FALSE(wants_split({200, 200}, limits({200, 200}, 9, Strategy::kMaxMinFit)));
   EXPECT_FALSE(wants_split({1'000'000'000, 1e9}, limits({1e9, 1e9}, 9, Strategy::kNaive)));
