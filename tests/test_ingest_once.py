@@ -145,6 +145,17 @@ def test_a_first_line_that_was_cut_counts_once(site: Site) -> None:
     site.await_rows([44])
 
 
+def test_a_line_that_is_still_being_written_is_not_sent(site: Site) -> None:
+    row = f"1767225600,{site.host},198.51.100.7,"
+    path = site.write("a.csv", f"ts,src,dst,port\n{row}80\n")
+    with path.open("a", buffering=1) as writer:
+        print(row + "44", end="", file=writer, flush=True)
+        assert "line 3: it is still being written" in site.ingest(path)
+        print("3", file=writer)
+        assert site.ingest(path) == ""
+    site.await_rows([80, 443])
+
+
 def test_a_whole_first_line_is_not_taken_for_a_cut_one(site: Site) -> None:
     text = f"ts,src,dst,port\n1767225600,{site.host},198.51.100.7,"
     site.ingest(site.write("a.csv", f"{text}44\n1767225600,{site.host},198.51.100.7,80\n"))

@@ -6,6 +6,8 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <csignal>
+#include <ctime>
 #include <system_error>
 
 #include "base/error.h"
@@ -20,6 +22,7 @@ constexpr size_t kLeastChunkBytes = 4 << 10;
 constexpr size_t kTailBytes = 256;
 constexpr int kPipeBytes = 1 << 20;
 constexpr int kPipeWaitMs = 200;
+constexpr time_t kRecentSeconds = 60;
 constexpr auto kGzipMagic = "\x1f\x8b"sv;
 
 size_t checked(ssize_t result, std::string_view doing) {
@@ -48,6 +51,22 @@ struct stat Input::status() const {
   struct stat status{};
   checked(fstat(fd_, &status), "look at it");
   return status;
+}
+
+// Linux grants a lease only on a file that nobody has open for writing. It tells only the file's
+// owner, so another user's file is taken to have a writer for a while after each write.
+bool Input::ends_in_unfinished_line() const {
+  const struct stat now = status();
+  char last = '\n';
+  if (is_pipe_ || is_gzip() || now.st_size == 0) return false;
+  checked(pread(fd_, &last, 1, now.st_size - 1), "read it");
+  if (last == '\n' || last == '\r') return false;
+  fcntl(fd_, F_SETSIG, SIGURG);  // A writer that came meanwhile would end this process with SIGIO.
+  if (fcntl(fd_, F_SETLEASE, F_RDLCK) != 0) {
+    return errno == EAGAIN || now.st_mtime + kRecentSeconds > std::time(nullptr);
+  }
+  fcntl(fd_, F_SETLEASE, F_UNLCK);
+  return false;
 }
 
 bool Input::read(Bytes& out, bool wait) {

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "base/types.h"
 
@@ -42,6 +43,10 @@ class Input {
   // Whether what was read is no longer in the file, as after a rotation by copy and truncate. Such
   // a file gives no more bytes until it is rewound.
   bool was_rewritten() const { return !is_pipe_ && !holds_what_was_read(fd_); }
+
+  // Whether the file ends inside a line, which some program may yet finish.
+  bool ends_in_unfinished_line() const;
+  bool has_grown() const { return !is_pipe_ && std::cmp_greater(status().st_size, offset_); }
 
   // Goes on in the file at `path`, if that is a copy of what was read, and says whether it is.
   bool move_to(const std::string& path);

@@ -142,6 +142,9 @@ Row Log::parse(std::string_view line) {
     unclosed_lines_ = 1;
   }
   if (row.kind != Kind::kEntry) return row;
+  if (!lines_->was_ended() && (input_.ends_in_unfinished_line() || input_.has_grown())) {
+    return Row::broken("it is still being written, and is left for the next run");
+  }
   // An epoch time that has lost digits is still a number.
   if (!lines_->was_ended() && last_time_ > 1'000'000'000 && row.seconds < last_time_ / 5) {
     return Row::broken("the last line is cut short");

@@ -111,7 +111,8 @@ void Source::send(const std::atomic<bool>& stop) {
   }
 
   read_at_ = Stamp::of(input_->status());
-  drain(!plan_.follow || std::chrono::system_clock::now() - read_at_.written > plan_.settle, stop);
+  const bool is_quiet = std::chrono::system_clock::now() - read_at_.written > plan_.settle;
+  drain(!plan_.follow || (is_quiet && !input_->ends_in_unfinished_line()), stop);
   if (!plan_.follow && input_->was_rewritten()) {
     throw Error(Code::kIo, "it was truncated while it was read, after line {}",
                 open_->log.line_number());
