@@ -65,19 +65,19 @@ class Team {
   // because processors may round differently.
   template <class T>
   T agree(const T& value) {
-    return wire::decode<T>(broadcast(is_root() ? wire::encode(value) : Bytes()));
+    return wire::decode_message<T>(broadcast(is_root() ? wire::encode(value) : Bytes()));
   }
 
   // Every member's value by seat, on the root. The others get an empty list.
   template <class T>
   std::vector<T> gather(const T& mine) {
-    const Bytes all = reduce(wire::encode(std::pair(seat(), mine)),
+    const Bytes all = reduce(wire::encode(std::pair(seat(), wire::encode(mine))),
                              [](Bytes earlier, Bytes later) { return std::move(earlier) + later; });
     if (!is_root()) return {};
     std::vector<T> values(size());
     for (wire::Reader reader(all); !reader.rest().empty();) {
-      auto [from, value] = reader.get<std::pair<size_t, T>>();
-      values.at(from) = std::move(value);
+      const auto from = reader.get<size_t>();
+      values.at(from) = wire::decode_message<T>(reader.raw(reader.count()));
     }
     return values;
   }

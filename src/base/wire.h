@@ -207,4 +207,19 @@ T decode(BytesView bytes) {
   return value;
 }
 
+// The same for a message between nodes, which a later release may have given more fields.
+template <class T>
+T decode_message(BytesView bytes) {
+  return Reader(bytes).get<T>();
+}
+
+// A field that a message gained at its end. From an earlier release it has its default value.
+template <class T>
+struct Added {
+  T value{};
+
+  void write(Writer& writer) const { writer.put(value); }
+  static Added read(Reader& reader) { return {reader.rest().empty() ? T{} : reader.get<T>()}; }
+};
+
 }  // namespace tidecp::wire

@@ -55,6 +55,22 @@ TEST(Wire, ReadsARangeOfFormatsAndNamesAnyOther) {
   EXPECT_EQ(read(4), "it has format 4, and the newest that this release reads is 3");
 }
 
+TEST(Wire, AMessageMayGainFields) {
+  struct Old {
+    std::vector<int> numbers;
+  };
+  struct New {
+    std::vector<int> numbers;
+    wire::Added<std::string> name;
+  };
+  const Bytes from_new = wire::encode(New{{1, 2}, {"a"}});
+  EXPECT_EQ(wire::decode_message<Old>(from_new).numbers, std::vector({1, 2}));
+  EXPECT_EQ(wire::decode_message<New>(from_new).name.value, "a");
+  const New from_old = wire::decode_message<New>(wire::encode(Old{{3}}));
+  EXPECT_EQ(from_old.numbers, std::vector({3}));
+  EXPECT_EQ(from_old.name.value, "");
+}
+
 TEST(Wire, RefusesAHugeSizeBeforeAllocating) {
   EXPECT_THROW(wire::decode<std::vector<double>>(wire::encode(uint64_t{1} << 60)), Error);
 }

@@ -76,7 +76,7 @@ class Rpc {
   template <class Message, class Handler>
   void on(Handler handler) {
     add_handler(Message::kKind, [handler](NodeId from, Path, Payload body) mutable {
-      handler(from, wire::decode<Message>(body.view()));
+      handler(from, wire::decode_message<Message>(body.view()));
     });
   }
 
@@ -96,7 +96,7 @@ class Rpc {
   template <class Request, class Handler>
   void serve(Handler handler, size_t tasks = 4) {
     add_service(Request::kKind, tasks, 1, [this, handler](std::span<const Incoming> one) {
-      const auto reply = handler(one[0].from, wire::decode<Request>(one[0].request.view()));
+      const auto reply = handler(one[0].from, wire::decode_message<Request>(one[0].request.view()));
       answer(one[0], wire::encode<typename Request::Reply>(reply));
     });
   }
@@ -111,7 +111,7 @@ class Rpc {
       requests.reserve(all.size());
       env_.unlocked([&] {
         for (const Incoming& one : all)
-          requests.push_back(wire::decode<Request>(one.request.view()));
+          requests.push_back(wire::decode_message<Request>(one.request.view()));
       });
       const std::vector<typename Request::Reply> replies = handler(std::move(requests));
       for (size_t i = 0; i < all.size(); ++i) {
@@ -250,7 +250,8 @@ class Calls {
       if (const auto* error = std::get_if<Error>(&outcome)) {
         answers_.push_back({to, call, std::nullopt, *error});
       } else {
-        answers_.push_back({to, call, wire::decode<Reply>(std::get<Payload>(outcome).view())});
+        answers_.push_back(
+            {to, call, wire::decode_message<Reply>(std::get<Payload>(outcome).view())});
       }
       arrived_->notify();
     };

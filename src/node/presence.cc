@@ -72,6 +72,12 @@ void Presence::register_once() {
         state.settings->rank));
   }
 
+  if (state.roster.protocol() > kProtocol.newest) {
+    env_.die(fmt::format(
+        "the cluster has moved on to protocol {}, and this release speaks {}: upgrade it",
+        state.roster.protocol(), kProtocol.newest));
+  }
+
   if (state.roster.find(options_.self) == nullptr) return;
   if (!has_arrived()) ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
   if (!has_arrived() || (state.roster.find(options_.self)->audited && !damaged_)) return;

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/key.h"
+#include "base/protocol.h"
 #include "cluster/ledger/coverage.h"
 #include "cluster/ledger/settings.h"
 #include "findings/book.h"
@@ -25,17 +26,12 @@ struct Found {
   Settings settings;
 };
 
-// The newest protocol between nodes that this release speaks. A release that adds one also speaks
-// the one before, and sends nothing new until Roster::protocol() shows that every member can read
-// it.
-inline constexpr uint32_t kProtocolLevel = 4;
-
 // A node has started. Its receipts from earlier boots are void unless already admitted.
 struct Boot {
   NodeId node = 0;
   BootId boot = 0;
   std::string url;
-  uint32_t protocol = kProtocolLevel;
+  uint32_t protocol = kProtocol.newest;
 };
 
 // A node has compared its disk with the catalog.

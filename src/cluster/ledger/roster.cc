@@ -51,9 +51,10 @@ std::vector<consensus::Member> Roster::control_members() const {
 
 std::vector<NodeId> Roster::update(const std::vector<consensus::Member>& configuration) {
   const bool voted = changing && voters().contains(*changing);
+  const uint32_t level = protocol();
   std::map<NodeId, Member> before = std::exchange(members, {});
   for (const consensus::Member& listed : configuration) {
-    Member& member = members[listed.id];
+    Member& member = members[listed.id] = {.protocol = level};
     if (auto known = before.extract(listed.id)) member = std::move(known.mapped());
     member.address = listed.address;
     member.voter = listed.voter;

@@ -28,7 +28,8 @@ struct Roster {
   fragments::NodeSet voters() const;
   fragments::NodeSet voters_after(NodeId changed) const;  // Once it has gained or lost its vote.
 
-  // The newest protocol that every member speaks, or 0 while that of any is not known.
+  // The newest protocol that every member speaks, or 0 while that of any is not known. It never
+  // falls: a new member starts at it, and a boot that does not speak it has no effect.
   uint32_t protocol() const;
 
   // The voters, then the voters after the change if one is being prepared.

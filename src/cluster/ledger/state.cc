@@ -117,6 +117,7 @@ void State::on(uint64_t /*index*/, const Found& found) {
 void State::on(uint64_t index, const Boot& boot) {
   const auto found = roster.members.find(boot.node);
   if (found == roster.members.end() || found->second.boot == boot.boot) return;
+  if (boot.protocol < roster.protocol()) return;
   Member& member = found->second;
   member.url = boot.url;
   member.protocol = boot.protocol;

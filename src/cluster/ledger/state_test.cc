@@ -274,6 +274,13 @@ TEST(Roster, TheProtocolIsThatOfTheOldestMember) {
   EXPECT_EQ(state.roster.protocol(), 4);
   state.apply(3, Boot{1, 2, "", 5});
   EXPECT_EQ(state.roster.protocol(), 5);
+
+  state.apply(4, Boot{1, 3, "", 4});
+  EXPECT_EQ(state.roster.find(1)->boot, 2);
+  state.set_members({{0, "a:1"}, {1, "b:1"}, {2, "c:1"}});
+  state.apply(5, Boot{2, 1, "", 4});
+  EXPECT_EQ(state.roster.find(2)->boot, 0);
+  EXPECT_EQ(state.roster.protocol(), 5);
 }
 
 TEST(Skip, VoidsTheAttemptAndTheNextVersionNumbers) {

@@ -13,6 +13,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/protocol.h"
 #include "env/env.h"
 
 namespace tidecp::os {
@@ -21,12 +22,11 @@ namespace asio = boost::asio;
 using asio::awaitable;
 using asio::ip::tcp;
 
-inline constexpr uint8_t kProtocolVersion = 4;
 inline constexpr Duration kHandshakeTimeout = 10s;
 
 struct Preamble {
   std::array<char, 6> magic = {'t', 'i', 'd', 'e', 'c', 'p'};
-  uint8_t version = kProtocolVersion;
+  uint8_t level = kProtocol.newest;
   uint8_t uses_tls = 0;
   uint8_t lane = 0;
 };

@@ -81,9 +81,10 @@ awaitable<void> Listener::pass_to_lane(std::shared_ptr<Connection> connection) {
   co_await asio::async_read(socket, asio::buffer(&preamble, sizeof preamble), use_awaitable);
   if (preamble.magic != Preamble().magic || preamble.lane >= kLanes) {
     complain("the caller is not a tidecp node");
-  } else if (preamble.version != kProtocolVersion) {
-    complain(fmt::format("the caller speaks protocol {} and this node {}: run one release on all",
-                         preamble.version, kProtocolVersion));
+  } else if (!kProtocol.meets(preamble.level)) {
+    complain(fmt::format(
+        "the caller speaks protocol {} and this node {}: upgrade through each release in turn",
+        preamble.level, kProtocol.newest));
   } else if ((preamble.uses_tls != 0) != (identity_.tls != nullptr)) {
     complain("only one of the two nodes has credentials");
   } else {
@@ -121,7 +122,7 @@ awaitable<Hello> Listener::greet(Connection& connection) {
   connection.tune(kCallerSilence);
   connection.close_after(2 * kHandshakeTimeout);
   if (identity_.tls) co_await connection.start_tls(*identity_.tls, asio::ssl::stream_base::server);
-  const auto hello = wire::decode<Hello>(co_await connection.read_greeting());
+  const auto hello = wire::decode_message<Hello>(co_await connection.read_greeting());
   std::string cause = refusal(hello, identity_);
   if (cause.empty()) cause = handlers_.objection(hello);
   if (!cause.empty()) {

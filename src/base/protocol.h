@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tidecp {
+
+// The levels of the protocol between nodes that this build speaks. docs/formats.md says how a
+// release may change the protocol, so that a cluster can be upgraded one node at a time.
+struct Protocol {
+  uint8_t oldest = 0;
+  uint8_t newest = 0;
+
+  // Whether a peer whose newest level is this speaks one of these. It also speaks the one before.
+  bool meets(uint8_t newest_of_peer) const {
+    return oldest <= newest_of_peer && newest_of_peer <= newest + 1;
+  }
+};
+
+// It has a file of its own, which the tests replace to get a build of the next level.
+extern const Protocol kProtocol;
+
+}  // namespace tidecp

@@ -1,0 +1,9 @@
+// Makes build/tidecp_next, a stand-in for the next release, for the test of a rolling upgrade.
+
+#include "base/protocol.h"
+
+namespace tidecp {
+
+constinit const Protocol kProtocol{.oldest = 4, .newest = 5};
+
+}  // namespace tidecp
