@@ -21,6 +21,8 @@ double most_log_bytes(const Attempt& attempt, bool idle) {
       idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
   const double saved = attempt.state().catalog.checkpoint_bytes();
   const double quick_to_read = std::max(kPolicy.most_log_bytes_per_worker * nodes, saved / nodes);
+  // No recovery in a load is quick, and each save would write much of the open bin again.
+  if (attempt.state().is_saved_ahead()) return std::max(least, kPolicy.log_share * saved);
   return std::max(least, std::min(kPolicy.log_share * saved, quick_to_read));
 }
 

@@ -11,8 +11,10 @@ namespace {
 constexpr Duration kLeastBacklog = 1s;
 constexpr double kLeastBacklogShare = 0.25;
 
-// Or until it has itself met this many long stalls, since it then gains little on the stream.
+// Or until it has itself met this many long stalls, or has lasted this long and twice as long as a
+// refresh, since it then gains little on the stream.
 constexpr int kLeastStalls = 2;
+constexpr Duration kLongBacklog = 60s;
 
 // The most entries between refreshes, for each stored nonzero. After a long refresh only time
 // counts, unless old cells are waiting to expire.
@@ -51,7 +53,7 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
       std::min(kMostRestShare * to_seconds(age), (1 + growth) * to_seconds(longest_rest));
   const bool may_grow = growth < kMostGrowth || (took_ > kLongRefresh && !outgrew_window_);
   const bool lasts = backlog_.entries() > kLeastBacklogShare * summary.nonzeros ||
-                     backlog_.stalls() >= kLeastStalls;
+                     backlog_.stalls() >= kLeastStalls || age > std::max(kLongBacklog, 2 * took_);
   return age >= kLeastBacklog && lasts && to_seconds(now - finished_at_) < rest && may_grow &&
          attempt_.state().latest_version() > finished_in_;
 }
