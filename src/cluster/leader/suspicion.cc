@@ -11,8 +11,8 @@ constexpr int kMostDoublings = 5;
 constexpr int kSuspectBlame = 3;
 constexpr int kAccuserBlame = 2;
 
-// A slow node works this many times as long as the median on no more than twice the entries, and
-// makes rounds take long enough to matter.
+// A slow node works this many times as long as the median, and makes rounds take long enough to
+// matter. More than twice the usual entries excuse much more work, but not any amount.
 constexpr double kSlowRatio = 4;
 constexpr Duration kSlowRound = 1s;
 
@@ -165,8 +165,9 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
     const uint64_t usual_entries = median(entries);
     for (size_t i = 0; i < seen.size(); ++i) {
       const bool lags = reports.at(seen[i]).applied_index < committed_at_window_start_;
-      const bool slow = busy[i] > kSlowRatio * usual_busy && busy[i] > rounds[i] * kSlowRound &&
-                        entries[i] <= 2 * usual_entries;
+      const double load = static_cast<double>(entries[i]) / std::max<uint64_t>(usual_entries, 1);
+      const bool slow = busy[i] > kSlowRatio * std::pow(std::max(load - 1, 1.0), 2) * usual_busy &&
+                        busy[i] > rounds[i] * kSlowRound;
       if (lags || slow) {
         note_slow_window(seen[i], now - window_start_, now);
       } else if (busy[i] > 0s || should_shed(seen[i])) {
