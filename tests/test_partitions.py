@@ -39,7 +39,7 @@ SCALES = {
     "heavy": Scale(32, Workload(batch_entries=300), batches_per_second=20, retain_hours=120, refits=2),
     # A bin is saved by itself, and its late rows as an overlay, once it has half a million cells for each node.
     "bulk": Scale(
-        16, Bulk(1, 20_000, 4_000_000), batches_per_second=5, retain_hours=4, refits=0, nodes=5, factor_bytes=1
+        16, Bulk(1, 20_000, 4_000_000), batches_per_second=5, retain_hours=4, refits=0, nodes=5, factor_bytes=4_000_000
     ),
 }
 LEVEL_SECONDS = 900  # A shorter soak says nothing about growth.
@@ -209,6 +209,24 @@ class Storm:
         self.trial.recorder.note(f"  with {forgetful} wiped and {keepers} cut off")
         time.sleep(8)
 
+    def failure_in_a_recovery(self) -> None:
+        """Each loses its disk as soon as publishing has resumed, when old bins may still be on their way back."""
+        few, _ = self.sides(with_leader=self.rng.random() < 0.5)
+        for host in few:
+            kill([host])
+            host.wipe()
+            if self.rng.random() < 0.5:
+                host.start()
+            self.trial.await_progress(f"  with {host} wiped", batches=1)
+
+    def failure_after_a_restart(self) -> None:
+        kill(self.cluster.hosts)
+        start(self.cluster.hosts)
+        self.trial.await_progress("  with all restarted", batches=1)
+        few, _ = self.sides()
+        kill(few)
+        self.expect_progress(f"{few} killed")
+
     def blackout(self) -> None:
         """Only a bare majority comes back at first. It must wait for the operator's word, and then lose nothing."""
         _, rest = self.sides()
@@ -340,6 +358,8 @@ NETWORK_EPISODES = [
     Storm.flapping,
     Storm.mixed_minority,
     Storm.wiped_behind_a_cut,
+    Storm.failure_in_a_recovery,
+    Storm.failure_after_a_restart,
     Storm.rolling_restart,
     Storm.replaced_machine,
     Storm.join_and_remove,
@@ -408,6 +428,10 @@ def test_soak(pytestconfig: pytest.Config, request: pytest.FixtureRequest) -> No
                 storm.run(episode, pytestconfig.getoption("soak_hold"))
     print("memory and disk after each episode, in MiB:", storm.usage)
     finish(storm, storm.scale.refits)
+    if not storm.scale.refits:  # The tensor is too large for NumPy's refits.
+        verdict = storm.cluster.command("verify", storm.cluster.leader())
+        print(verdict.stdout)
+        assert verdict.returncode == 0, verdict.stderr
     if seconds >= LEVEL_SECONDS:
         third = len(storm.usage) // 3
         for usage in zip(*storm.usage, strict=True):
