@@ -131,6 +131,24 @@ TEST(Look, ClearsNoiseWithNoSweepUntilMuchHasChanged) {
   }
 }
 
+TEST(Look, IsEnoughAfterAMemberWasReplaced) {
+  study::Replay replay = large_tensor(3);
+  refresh_now(replay);
+  replay.forget_costs();
+  replay.members()[0].model.watch.reset();
+  study::run_team(3, [&](Team& team) {
+    Model& model = replay.members()[team.seat()].model;
+    model = regroup(team, model);
+  });
+  for (const uint64_t probes : {0, 1}) {
+    replay.round(noise(1000, kHours - 1, 400'000, 100 + probes));
+    refresh_now(replay);
+    EXPECT_EQ(replay.costs().looks.calls, 1);
+    EXPECT_EQ(replay.costs().probes.calls, probes);
+  }
+  EXPECT_EQ(replay.costs().sweeps.calls, 0);
+}
+
 // The late scan would gain too little for the gate to mind, and little else has changed.
 TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
   study::Replay replay = large_tensor(1, 3);

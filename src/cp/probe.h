@@ -12,8 +12,8 @@ namespace tidecp::cp {
 
 // What one refresh leaves for the next. All but the rows is the same on every member.
 struct Watch {
-  std::vector<NodeId> members;
-  Model base;  // As of that refresh's frozen version, with no watch of its own.
+  std::vector<NodeId> members;  // Who hold the rows of `base`. Nobody does after regroup().
+  Model base;                   // As of that refresh's frozen version, with no watch of its own.
   // The energy of the best pattern left out when all cells were last read, plus what has come since
   // that scouts cannot see.
   double rival = 0;

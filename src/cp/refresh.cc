@@ -57,15 +57,16 @@ Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
                    const tensor::Cells& recent) {
   const Watch* watch = frozen.watch.get();
   const Accounts& accounts = frozen.summary.accounts;
-  const bool watching = watch != nullptr && watch->members == team.members() &&
-                        accounts.trusted() &&
+  const bool watching = watch != nullptr && accounts.trusted() &&
                         watch->base.summary.accounts.now.changed == accounts.checked.changed;
   std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
                              recent.energy()};
   team.sum(sums);
   if (!watching || sums[1] > 0) return {sums[0], false, false};
   const double missing = frozen.summary.energy - watch->base.summary.energy - sums[2];
-  return {sums[0], true, std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
+  return {
+      sums[0], true,
+      watch->members == team.members() && std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
 }
 
 // The model's energy over that of a usual time bin.
@@ -179,6 +180,7 @@ class Refresher {
 
   std::optional<Refreshed> look() const {
     Watch watch = *frozen_.watch;
+    watch.members = team_.members();
     watch.base = {summary_, frozen_.rows};
     watch.rival = 0;
     watch.suspects = rivals(*miniature_, frozen_, seed_);

@@ -96,9 +96,9 @@ Settled::Pointer Settled::after_sweep(const tensor::Cells& all,
   return std::make_shared<const Settled>(std::move(settled));
 }
 
-Settled::Pointer Settled::after_flush(const Pointer& earlier, const tensor::Cells& changes) {
-  Settled settled(earlier.get(), changes.labels());
-  settled.add(changes, changes.named(), /*recent=*/true);
+Settled::Pointer Settled::with(const Pointer& earlier, const tensor::Cells& cells, bool recent) {
+  Settled settled(earlier.get(), cells.labels());
+  settled.add(cells, cells.named(), recent);
   return std::make_shared<const Settled>(std::move(settled));
 }
 

@@ -21,8 +21,9 @@ class Settled {
   // Once rows were solved from all the cells, which name these indexes.
   static Pointer after_sweep(const tensor::Cells& all, std::span<const tensor::LabelSet> named);
 
-  // Once rows were solved for all the changes since the last flush. `earlier` may be null.
-  static Pointer after_flush(const Pointer& earlier, const tensor::Cells& changes);
+  // Once rows were solved for these cells too. They are `recent` if they are all the changes since
+  // the last flush. `earlier` may be null.
+  static Pointer with(const Pointer& earlier, const tensor::Cells& cells, bool recent);
 
   // The same labels, with a bit for every index in `labels`. That is free while a store only gains
   // labels, and takes a pass over them once it has numbered them anew.

@@ -5,12 +5,15 @@
 #include <ranges>
 
 #include "cp/algebra.h"
+#include "cp/combine.h"
 #include "cp/gate.h"
 #include "cp/layout.h"
+#include "cp/probe.h"
 #include "cp/round.h"
 #include "cp/row_ops.h"
 #include "cp/settled.h"
 #include "cp/sift.h"
+#include "factors/redeal.h"
 #include "tensor/loops.h"
 #include "tensor/run_builder.h"
 
@@ -24,9 +27,18 @@ struct Policy {
   // The energy that may wait, as a multiple of the gate's allowance. That is 1% at a fit of 0.33.
   double most_allowances = 1.6;
 
-  // What solving time for the waiting changes may stand to gain, in the same unit. It is usually a
-  // quarter of this, since it grows with their square.
-  double most_gain = 0.25;
+  // What solving time for the waiting changes may stand to gain, in the same unit. It is usually
+  // under half of this, since it grows with their square.
+  double most_gain = 0.15;
+
+  // While a flush runs, both may grow to this multiple.
+  double overdue = 2;
+
+  // Toward the next sweep, changes that waited on a lost member count this many times more.
+  double lost_weight = 3;
+
+  // Adopted cells call for a flush at this share of all. Until then their labels are urgent.
+  double most_adopted = 0.02;
 
   // The changes in new time bins call for a flush at this share of the energy that may wait, since
   // it settles their bins. So little of a bin is urgent.
@@ -57,12 +69,14 @@ struct Books {
   double opening = 0;        // and about how much of that is in new time bins.
   double urgent_pieces = 0;  // Those that are urgent in all modes,
   double source_pieces = 0;  // and in mode 0 only.
+  double adopted = 0;        // Pieces of old cells. See adopt().
 
   std::vector<double> pull;  // The waiting ones' MTTKRP for time, summed over the bins, estimated.
 
   static constexpr std::array kScalars{
-      &Books::pieces, &Books::nonzeros, &Books::energy,        &Books::squares,      &Books::inner,
-      &Books::urgent, &Books::opening,  &Books::urgent_pieces, &Books::source_pieces};
+      &Books::pieces,        &Books::nonzeros, &Books::energy,  &Books::squares,
+      &Books::inner,         &Books::urgent,   &Books::opening, &Books::urgent_pieces,
+      &Books::source_pieces, &Books::adopted};
 
   std::vector<double> flat(size_t rank) const {
     std::vector<double> all = pull;
@@ -81,9 +95,10 @@ struct Books {
     return books;
   }
 
-  Books plus(const Books& other, size_t rank) const {
+  Books plus(const Books& other, size_t rank, double times = 1) const {
     std::vector<double> all = flat(rank);
-    std::ranges::transform(all, other.flat(rank), all.begin(), std::plus());
+    const std::vector<double> more = other.flat(rank);
+    as_vector(all) += times * as_vector(more);
     return of(all);
   }
 
@@ -101,6 +116,7 @@ struct Held {
   bool waits;                // If not, they only count toward settling their labels.
   Cells undone;              // Those that were solved for in all modes,
   Cells undone_for_sources;  // and those that were in mode 0 only.
+  bool recent = true;        // Adopted cells are not.
 };
 
 }  // namespace
@@ -110,6 +126,9 @@ struct Waiting {
   Books mine;
   Books all;                // The sum over the team.
   Accounts::Totals booked;  // What they have added to the gate's totals.
+
+  // Rounds pass it on, so a model that has the same one holds at least the same changes.
+  std::shared_ptr<const void> lineage = std::make_shared<char>();
 };
 
 namespace {
@@ -199,6 +218,10 @@ Settled::Pointer settled_after(HeldList held, Settled::Pointer settled) {
   // The store may have numbered its labels anew meanwhile.
   std::vector<std::vector<Cells>> by_numbering;
   for (const auto& batch : held) {
+    if (!batch->recent) {
+      settled = Settled::with(settled, batch->changes, /*recent=*/false);
+      continue;
+    }
     if (by_numbering.empty() ||
         !std::ranges::equal(by_numbering.back().back().labels(), batch->changes.labels(),
                             &tensor::Labels::agrees_with)) {
@@ -207,7 +230,7 @@ Settled::Pointer settled_after(HeldList held, Settled::Pointer settled) {
     by_numbering.back().push_back(batch->changes);
   }
   for (const std::vector<Cells>& alike : by_numbering) {
-    settled = Settled::after_flush(settled, Cells::concat(alike));
+    settled = Settled::with(settled, Cells::concat(alike), /*recent=*/true);
   }
   return settled;
 }
@@ -225,14 +248,51 @@ std::pair<Cells, Cells> released(HeldList held) {
   return parts.empty() ? std::pair<Cells, Cells>() : Cells::concat(parts).split_at(runs);
 }
 
+// Some survivor's watch, without its rows. That rules out a probe, but a look needs no more.
+// Changes that were `lost` will reach the rows only by a sweep, so they bring it nearer.
+std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double lost) {
+  struct Figures {
+    Summary base;
+    std::vector<double> suspects;
+    double rival, swept, pace;
+  };
+  Bytes bytes;
+  if (mine != nullptr) {
+    bytes = wire::encode(
+        Figures{mine->base.summary, mine->suspects, mine->rival, mine->swept, mine->pace});
+  }
+  bytes = team.broadcast(team.reduce(
+      bytes, [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
+  if (bytes.empty()) return nullptr;
+  const auto [base, suspects, rival, swept, pace] = wire::decode<Figures>(bytes);
+  Watch watch{.base = {base}, .rival = rival, .suspects = suspects, .swept = swept, .pace = pace};
+  watch.swept -= kPolicy.lost_weight * lost;
+  return std::make_shared<const Watch>(std::move(watch));
+}
+
+bool is_large(Context context, const Summary& summary) {
+  return summary.nonzeros >= kPolicy.least_nonzeros * context.settings.effort;
+}
+
+// Whether more than `multiple` times what calls for a flush is waiting.
+bool exceeds(const Model& model, double multiple) {
+  if (!is_waiting(model)) return false;
+  const Summary& summary = model.summary;
+  const Books& all = model.waiting->all;
+  const double changed = std::max(model.waiting->booked.changed, all.squares) + all.urgent;
+  if (changed > multiple * most_waiting(summary)) return true;
+  const PerMode grams = unflattened(summary.grams, summary.ids.size());
+  const Small inverse = ridge_inverse(hadamard(grams, grams.size() - 1), kRidge);
+  const double gain = as_vector(all.pull).dot(inverse * as_vector(all.pull));
+  return gain > multiple * kPolicy.most_gain * allowance(summary);
+}
+
 }  // namespace
 
 Model absorb(Context context, const Model& model, const Cells& changes) {
   const Summary& summary = model.summary;
   const size_t rank = summary.ids.size();
-  if (summary.nonzeros < kPolicy.least_nonzeros * context.settings.effort) {
-    return round(context, model, changes);
-  }
+  if (!is_large(context, summary)) return round(context, model, changes);
 
   Model next = model;
   Waiting waiting = model.waiting ? *model.waiting : Waiting();
@@ -270,11 +330,27 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
   return next;
 }
 
-Model flush(Context context, const Model& model) {
-  Model next = model;
+Model adopt(Context context, Model model, const Cells& cells) {
+  if (!is_large(context, model.summary) || !model.summary.accounts.trusted()) return model;
+  const size_t rank = model.summary.ids.size();
+  Waiting waiting = model.waiting ? *model.waiting : Waiting();
+  const Cells none(cells.modes(), cells.values());
+  if (!cells.empty()) {
+    waiting.held.push_back(std::make_shared<const Held>(cells, false, none, none, false));
+  }
+  const Books books{.adopted = static_cast<double>(cells.pieces())};
+  waiting.mine = waiting.mine.plus(books, rank);
+  waiting.all = waiting.all.plus(books.summed(context.team, rank), rank);
+  model.waiting = std::make_shared<const Waiting>(std::move(waiting));
+  return model;
+}
+
+Flushed flush(Context context, const Model& frozen) {
+  Flushed flushed{frozen, frozen, context.placement};
+  Model& next = flushed.after;
   const auto waiting = next.waiting ? std::exchange(next.waiting, {}) : std::make_shared<Waiting>();
-  next.settled = settled_after(waiting->held, model.settled);
-  if (waiting->all.pieces == 0) return next;
+  next.settled = settled_after(waiting->held, frozen.settled);
+  if (waiting->all.pieces == 0) return flushed;
   const auto [changes, undone] = released(waiting->held);
 
   // The round counts these changes again, and exactly.
@@ -284,8 +360,41 @@ Model flush(Context context, const Model& model) {
   summary.inner -= waiting->all.inner;
   for_each_total(summary.accounts.now, waiting->booked, [](double& a, double b) { a -= b; });
   next = large_round(context, next, changes, undone);
-  for_each_total(next.summary.accounts.now, model.summary.accounts.now,
-                 [](double& a, double b) { a = std::max(a, b); });
+  return flushed;
+}
+
+std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
+  auto& [before, after, placement] = flushed;
+  if (!live.waiting || !before.waiting || live.waiting->lineage != before.waiting->lineage) {
+    return std::nullopt;
+  }
+  Model next = live;
+  if (is_waiting(before)) {
+    if (placement != context.placement) {
+      before.rows = factors::redeal(context.team, before.rows, context.placement);
+      after.rows = factors::redeal(context.team, after.rows, context.placement);
+    }
+    next = combine(context.team, before, after, live);
+    // The totals never fall, so only what the waiting changes had booked too little is added.
+    Accounts::Totals more = after.summary.accounts.now;
+    for_each_total(more, before.summary.accounts.now, [](double& a, double b) { a -= b; });
+    Accounts::Totals& now = next.summary.accounts.now;
+    for_each_total(now, more, [](double& a, double b) { a += std::max(b, 0.0); });
+    now.drift += more.drift - before.summary.accounts.now.drift;
+  }
+
+  const size_t rank = live.summary.ids.size();
+  const Waiting& done = *before.waiting;
+  const Waiting& since = *live.waiting;
+  Waiting left{{since.held.begin() + std::ssize(done.held), since.held.end()},
+               since.mine.plus(done.mine, rank, -1),
+               since.all.plus(done.all, rank, -1),
+               since.booked};
+  for_each_total(left.booked, done.booked, [](double& a, double b) { a -= b; });
+  // The bins that were new are most likely those that this flush has settled.
+  left.mine.opening = left.all.opening = 0;
+  next.waiting = std::make_shared<const Waiting>(std::move(left));
+  next.settled = after.settled;
   return next;
 }
 
@@ -301,7 +410,10 @@ Model regroup(Team& team, Model model) {
       wire::decode<std::pair<double, Accounts::Totals>>(team.broadcast(
           team.reduce(wire::encode(std::pair(waiting.all.pieces, waiting.booked)), larger)));
   waiting.all = waiting.mine.summed(team, model.summary.ids.size());
-  if (waiting.all.pieces < pieces_before) call_for_sweep(model.summary);
+  const double lost =
+      waiting.all.pieces < pieces_before ? 1 - waiting.all.pieces / pieces_before : 0;
+  if (lost > 0) call_for_sweep(model.summary);
+  model.watch = shared_watch(team, model.watch.get(), lost * waiting.booked.changed);
   model.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return model;
 }
@@ -310,16 +422,12 @@ bool is_waiting(const Model& model) { return model.waiting && model.waiting->all
 
 bool flush_due(const Model& model) {
   if (!model.waiting) return false;
-  const Summary& summary = model.summary;
   const Books& all = model.waiting->all;
-  const double most = most_waiting(summary);
-  const double changed = std::max(model.waiting->booked.changed, all.squares) + all.urgent;
-  if (changed > most || all.opening > kPolicy.most_opening * most) return true;
-  if (all.pieces == 0) return false;
-  const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  const Small inverse = ridge_inverse(hadamard(grams, grams.size() - 1), kRidge);
-  const double gain = as_vector(all.pull).dot(inverse * as_vector(all.pull));
-  return gain > kPolicy.most_gain * allowance(summary);
+  const double most = most_waiting(model.summary);
+  return exceeds(model, 1) || all.urgent > most || all.opening > kPolicy.most_opening * most ||
+         all.adopted > kPolicy.most_adopted * model.summary.nonzeros;
 }
+
+bool flush_overdue(const Model& model) { return exceeds(model, kPolicy.overdue); }
 
 }  // namespace tidecp::cp

@@ -1,8 +1,10 @@
 #include "cp/waiting.h"
 
+#include "cp/algebra.h"
 #include "cp/fixtures_test.h"
 #include "cp/layout.h"
 #include "cp/round.h"
+#include "cp/row_ops.h"
 
 namespace tidecp::cp {
 namespace {
@@ -44,6 +46,11 @@ void send_parts(Replay& replay, uint64_t count) {
   for (uint64_t i = 0; i < count; ++i) replay.round(service(kHours, 2 * i + 1));
 }
 
+void flush_now(Replay& replay) {
+  replay.start_flush();
+  replay.finish_flush();
+}
+
 const Model& root_model(Replay& replay) { return replay.members()[0].model; }
 
 class WaitingTest : public testing::TestWithParam<size_t> {};
@@ -72,7 +79,7 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
   Replay replay = grown(GetParam());
   Replay at_once = replay;
   send_parts(replay, 20);
-  replay.flush();
+  flush_now(replay);
 
   tensor::Entries all(4);
   for (uint64_t i = 0; i < 20; ++i) all.append(service(kHours, 2 * i + 1));
@@ -119,7 +126,7 @@ TEST_P(WaitingTest, ANewHostsCellsReachTheOtherModesOnceAtTheFlush) {
   }
   replay.round(batch);
   EXPECT_EQ(server_row(replay), before);
-  replay.flush();
+  flush_now(replay);
   at_once.round(batch);
 
   EXPECT_NE(server_row(replay), before);
@@ -133,6 +140,80 @@ TEST_P(WaitingTest, ANewHostsCellsReachTheOtherModesOnceAtTheFlush) {
   }
 }
 
+tensor::Entries new_hosts(uint64_t first) {
+  tensor::Entries batch = service(kHours, 2 * first + 1, 100);
+  for (uint64_t dst = 0; dst < kServers; ++dst) {
+    batch.append({key(90'000 + first), key(dst), key(0), key(3)}, 3);
+  }
+  batch.append({key(7), key(80'000 + first), key(0), key(3)}, 3);
+  return batch;
+}
+
+TEST_P(WaitingTest, AFlushBesideRoundsGivesWhatOneBeforeThemDoes) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 20);
+  Replay in_turn = replay;
+  flush_now(in_turn);
+  replay.start_flush();
+  for (uint64_t part = 20; part < 24; ++part) {
+    replay.round(new_hosts(part));
+    in_turn.round(new_hosts(part));
+    if (part == 21) replay.place(partition::Placement::even(first_nodes(GetParam()), 3));
+  }
+  replay.finish_flush();
+
+  for (const bool waiting : {true, false}) {
+    EXPECT_EQ(is_waiting(root_model(replay)), waiting);
+    EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+    EXPECT_NEAR(replay.summary().energy, in_turn.summary().energy, 1e-6);
+    EXPECT_NEAR(replay.exact_fit(), in_turn.exact_fit(), 1e-5);
+    // What still waits was weighed against the model from before the flush.
+    EXPECT_NEAR(fit(replay.summary()), fit(in_turn.summary()), waiting ? 3e-4 : 5e-5);
+    for (const auto& [source, server] : {std::pair(7, 2), {90'020, 2}, {90'023, 2}, {7, 80'021}}) {
+      const std::vector cell{key(source), key(server), key(0), key(kHours)};
+      EXPECT_NEAR(predicted(replay, cell), predicted(in_turn, cell), 0.01);
+    }
+    for (int mode = 0; mode < 4; ++mode) {
+      tensor::Matrix rows = replay.rows().all(mode).values;
+      scale_columns(rows, as_vector(replay.summary().scales[mode]));
+      EXPECT_TRUE(tensor::gram(rows).isApprox(unflattened(replay.summary().grams, 2)[mode], 1e-5));
+    }
+    flush_now(replay);
+    flush_now(in_turn);
+  }
+}
+
+TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 20);
+  replay.start_flush();
+  for (Replay::Member& member : replay.members()) member.model = distrust(member.model);
+  refresh_now(replay);
+  replay.round(service(kHours, 41));
+  const Bytes rows = wire::encode(replay.rows());
+  replay.finish_flush();
+  EXPECT_EQ(wire::encode(replay.rows()), rows);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+}
+
+TEST_P(WaitingTest, AdoptedCellsSettleTheirLabelsAndChangeNoRow) {
+  Replay replay = grown(GetParam());
+  const Bytes rows = wire::encode(replay.rows());
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  study::run_team(GetParam(), [&](Team& team) {
+    Replay::Member& member = replay.members()[team.seat()];
+    member.model.settled.reset();
+    member.model =
+        adopt({team, placement, {.rank = 2, .effort = 0.002}}, member.model, member.store.cells());
+  });
+  ASSERT_TRUE(flush_due(root_model(replay)));
+  flush_now(replay);
+  EXPECT_FALSE(flush_due(root_model(replay)));
+  send_parts(replay, 5);
+  EXPECT_TRUE(is_waiting(root_model(replay)));
+  EXPECT_EQ(wire::encode(replay.rows()), rows);
+}
+
 TEST(Waiting, ANewTimeBinIsUrgentUntilTheFlushThatItCallsFor) {
   Replay replay = grown(1);
   uint64_t part = 0;
@@ -142,7 +223,7 @@ TEST(Waiting, ANewTimeBinIsUrgentUntilTheFlushThatItCallsFor) {
     EXPECT_FALSE(is_waiting(root_model(replay)));
     EXPECT_TRUE(replay.rows().find(kTime, key(kHours + 1)));
   }
-  replay.flush();
+  flush_now(replay);
   replay.round(service(kHours + 1, part));
   EXPECT_TRUE(is_waiting(root_model(replay)));
 }
@@ -153,7 +234,7 @@ TEST(Waiting, AMemberWithNoChangesKeepsTheSameSummary) {
   for (uint64_t dst = 0; dst < kServers; ++dst) batch.append({key(1), key(dst), key(0), key(3)}, 1);
   replay.round(batch);
   ASSERT_TRUE(is_waiting(root_model(replay)));
-  replay.flush();
+  flush_now(replay);
   for (const Replay::Member& member : replay.members()) {
     EXPECT_EQ(wire::encode(member.model.summary), wire::encode(replay.summary()));
   }
@@ -169,6 +250,11 @@ TEST_P(WaitingTest, AFlushIsDueBeforeMuchEnergyWaits) {
   }
   EXPECT_GT(parts, 10);
   EXPECT_LT(replay.summary().energy - before, 0.012 * before);
+  for (; !flush_overdue(root_model(replay)); ++parts) {
+    ASSERT_LT(parts, kParts / 2);
+    replay.round(service(kHours, 2 * parts + 1));
+  }
+  EXPECT_LT(replay.summary().energy - before, 0.024 * before);
 }
 
 TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
@@ -177,7 +263,7 @@ TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
   tensor::Entries batch = service(kHours, 1);
   batch.append(cell, 1);
   replay.round(batch);
-  replay.flush();
+  flush_now(replay);
   Replay::Member& member = replay.members()[0];
   member.store.drop_before(key(1));
   member.model = distrust(member.model);

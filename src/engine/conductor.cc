@@ -36,8 +36,8 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
 
 bool does_work(const Step& step, const Share& share) {
   return step.start_checkpoint || step.start_verify || step.start_survey.any() ||
-         step.show_findings || step.flush || step.reading || step.replay_refresh ||
-         step.finish_refresh || step.window_check || step.start_refresh ||
+         step.show_findings || step.start_flush || step.finish_flush || step.reading ||
+         step.replay_refresh || step.finish_refresh || step.window_check || step.start_refresh ||
          step.through > share.through || step.finish_rebalance || step.start_rebalance;
 }
 
@@ -54,6 +54,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   plan_background(now, step);
   const bool held = must_await_checkpoint(now, step);
   refreshes_.note_starved(!now.refreshing && !held && now.share.through == state.catalog.last());
+  plan_flush(now, step);
   plan_refresh(now, held, step);
   plan_round(now, held, step);
   step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
@@ -88,16 +89,24 @@ void Conductor::plan_background(const Situation& now, Step& step) {
   step.show_findings = state.findings->awaits_version(state.latest_version());
 }
 
+void Conductor::plan_flush(const Situation& now, Step& step) {
+  const cp::Model& model = now.share.model;
+  // The model of a refresh is about to replace this one, or is needed to open the gate.
+  const bool pointless = now.refresh_has_model || (now.gate_closed() && now.refreshing);
+  step.start_flush =
+      !now.flushing && !pointless &&
+      flushes_.take(attempt_.env().now(), {cp::is_waiting(model), cp::flush_due(model),
+                                           now.share.through == attempt_.state().catalog.last()});
+  step.finish_flush = now.flush_done || ((now.flushing || step.start_flush) && !pointless &&
+                                         cp::flush_overdue(model));
+}
+
 void Conductor::plan_refresh(const Situation& now, bool held, Step& step) {
   const ledger::State& state = attempt_.state();
   const cp::Summary& summary = now.share.model.summary;
   const bool closed = now.gate_closed();
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  step.flush = !(closed && now.refreshing) && !now.refresh_has_model &&
-               flushes_.take(attempt_.env().now(),
-                             {cp::is_waiting(now.share.model), cp::flush_due(now.share.model),
-                              now.share.through == state.catalog.last()});
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, closed);
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();

@@ -18,6 +18,8 @@ struct Situation {
   bool refresh_done = false;
   bool refresh_has_model = false;
   std::optional<cp::Reading> reading;  // It comes only once.
+  bool flushing = false;
+  bool flush_done = false;
   bool rebalance_done = false;
   bool checkpointing = false;
   SurveyState surveys;
@@ -54,6 +56,7 @@ class Conductor {
  private:
   // Each fills in its part of the step, and reads the parts before it.
   void plan_background(const Situation& now, Step& step);
+  void plan_flush(const Situation& now, Step& step);
   void plan_refresh(const Situation& now, bool held, Step& step);
   void plan_round(const Situation& now, bool held, Step& step);
 

@@ -145,7 +145,6 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
   double missing_tiles = 0;
   if (!summary.empty()) {
     share.model.summary = wire::decode<cp::Summary>(summary);
-    share.model.watch.reset();
     missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
   }
   team.sum({&missing_tiles, 1});

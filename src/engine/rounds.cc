@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
-#include "cp/waiting.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 
@@ -42,10 +42,12 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
       conductor_(attempt) {}
 
 void Rounds::run() {
+  adopt_new_tiles();
   for (bool first = true;; first = false) {
     const Step step =
         team_.agree(team_.is_root() ? locked(env_, [&] { return await_step(); }) : Step());
     if (((step.replay_refresh || step.finish_refresh) && !refresh_) ||
+        (step.finish_flush && !flush_ && !step.start_flush) ||
         (step.finish_rebalance && !rebalance_)) {
       throw Error(Code::kCorrupt, "the root would finish a job that was not started");
     }
@@ -55,10 +57,11 @@ void Rounds::run() {
       return team_.waited();
     });
 
-    bool changed = first || step.show_findings || step.flush || step.reading ||
-                   step.finish_refresh || step.through > share_.through;
+    bool changed = first || step.show_findings || step.reading || step.finish_refresh ||
+                   step.through > share_.through;
     Tally tally;
-    if (step.flush) flush();
+    if (step.start_flush) start_flush();
+    if (step.finish_flush) changed |= finish_flush();
     if (step.reading) cp::correct(share_.model.summary, *step.reading);
     if (step.replay_refresh) replay_refresh();
     if (step.finish_refresh) finish_refresh();
@@ -106,6 +109,8 @@ Step Rounds::await_step() {
         .refresh_done = refresh_ && refresh_->done(),
         .refresh_has_model = refresh_ && refresh_->result() && refresh_->result()->model,
         .reading = std::exchange(*reading_, {}),
+        .flushing = flush_.has_value(),
+        .flush_done = flush_ && flush_->done(),
         .rebalance_done = rebalance_ && rebalance_->done(),
         .checkpointing = checkpoint_.has_value(),
         .surveys = surveys_.state(),
@@ -204,12 +209,41 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   return pieces;
 }
 
-void Rounds::flush() {
-  const Time started_at = env_.now();
-  share_.model = cp::flush(attempt_.context(team_, *share_.placement), share_.model);
-  const Duration took = env_.now() - started_at;
-  if (team_.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
-  env_.locked([&] { conductor_.note_flush(took); });
+void Rounds::start_flush() {
+  auto flush = [model = share_.model, placement = share_.placement](const Attempt& attempt,
+                                                                    Team& team) {
+    return cp::flush(attempt.context(team, *placement), model);
+  };
+  env_.locked([&] { flush_.emplace(attempt_, ++jobs_started_, std::move(flush)); });
+}
+
+// Returns whether any rows have changed.
+bool Rounds::finish_flush() {
+  cp::Flushed flushed = locked(env_, [&] {
+    cp::Flushed result = flush_->take(attempt_);
+    const Duration took = std::exchange(flush_, {})->took();
+    if (team_.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
+    if (cp::is_waiting(result.before)) conductor_.note_flush(took);
+    return result;
+  });
+  const bool solved = cp::is_waiting(flushed.before);
+  auto joined =
+      cp::join(attempt_.context(team_, *share_.placement), std::move(flushed), share_.model);
+  if (joined) share_.model = *std::move(joined);
+  return joined && solved;
+}
+
+// Without this, every change to a tile that came from elsewhere would be urgent until a sweep.
+void Rounds::adopt_new_tiles() {
+  if (!share_.model.settled && !share_.model.waiting) share_.adopted.clear();
+  tensor::Runs runs;
+  for (const tensor::Tile& tile : share_.store.tiles()) {
+    if (ledger::difference({&tile.range, 1}, share_.adopted).empty()) continue;
+    std::ranges::copy(tile.runs(), std::back_inserter(runs));
+  }
+  share_.model = cp::adopt(attempt_.context(team_, *share_.placement), share_.model,
+                           {share_.store.values(), share_.store.labels(), std::move(runs)});
+  share_.adopted = ranges_of(*share_.placement, attempt_.self());
 }
 
 void Rounds::start_rebalance(const partition::Limits& limits) {
@@ -227,7 +261,10 @@ void Rounds::start_rebalance(const partition::Limits& limits) {
 bool Rounds::finish_rebalance() {
   const Time started_at = env_.now();
   Rebalanced planned = locked(env_, [&] { return std::exchange(rebalance_, {})->take(attempt_); });
-  if (planned.changed) hand_over_->finish(team_, std::move(planned.share), share_);
+  if (planned.changed) {
+    hand_over_->finish(team_, std::move(planned.share), share_);
+    adopt_new_tiles();
+  }
   hand_over_.reset();
   env_.locked([&] {
     progress_.moved_bytes += planned.sent_bytes;

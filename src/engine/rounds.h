@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cp/refresh.h"
+#include "cp/waiting.h"
 #include "engine/conductor.h"
 #include "engine/hand_over.h"
 #include "engine/progress.h"
@@ -24,7 +25,9 @@ class Rounds {
   void start_jobs(const Step& step);
   void spread_heavy_sources(const partition::Edits& edits);
   size_t absorb(const Step& step, Tally& tally);
-  void flush();
+  void start_flush();
+  bool finish_flush();
+  void adopt_new_tiles();
   void start_rebalance(const partition::Limits& limits);
   bool finish_rebalance();
   void stage(Version version);
@@ -53,6 +56,8 @@ class Rounds {
   // What that job has measured, until a step takes it.
   std::shared_ptr<std::optional<cp::Reading>> reading_ =
       std::make_shared<std::optional<cp::Reading>>();
+  std::vector<Range> refreshed_ranges_;  // This worker's tiles when that job was started.
+  std::optional<Job<cp::Flushed>> flush_;
   std::optional<Job<Rebalanced>> rebalance_;
   std::optional<HandOver> hand_over_;  // Of that job.
   std::optional<Job<bool>> checkpoint_;

@@ -24,6 +24,7 @@ bool Rounds::move_window(const WindowCheck& check, uint64_t seed) {
 
 void Rounds::start_refresh(uint64_t seed) {
   share_.settling.append(std::exchange(share_.recent, {}));
+  refreshed_ranges_ = ranges_of(*share_.placement, attempt_.self());
   auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, seed](
                      const Attempt& attempt, Team& team) mutable {
     const cp::Context context = attempt.context(team, *frozen.placement);
@@ -79,6 +80,10 @@ void Rounds::finish_refresh() {
   }
   share_.model =
       cp::catch_up(attempt_.context(team_, *share_.placement), refreshed, share_.model, missed);
+  if (refreshed.model) {
+    share_.adopted = refreshed_ranges_;
+    adopt_new_tiles();
+  }
   share_.settling = {};
   env_.locked([&] { ++progress_.refreshes; });
 }

@@ -27,6 +27,7 @@ struct Share {
   Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.
   cp::Model model;
+  std::vector<Range> adopted;  // The model knows the labels of the cells here. See cp::adopt().
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,
   std::optional<Key> window_start;   // less the cells before this time.
   ChangeList recent;                 // Since the last refresh was started.

@@ -22,7 +22,8 @@ struct Step {
   std::optional<uint64_t> start_verify;  // With this seed.
   SurveyStart start_survey;
   bool show_findings = false;          // Publish a version, even if only the findings are new.
-  bool flush = false;                  // Solve the rows for the changes that wait.
+  bool start_flush = false;            // Solve the rows for the changes that wait, in a job.
+  bool finish_flush = false;           // Wait for that job, and add its step to the model.
   std::optional<cp::Reading> reading;  // Correct the fit by what the refresh has measured.
   bool replay_refresh = false;         // Bring its model up to date, still in the background.
   bool finish_refresh = false;

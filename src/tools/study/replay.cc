@@ -3,7 +3,6 @@
 #include <ctime>
 
 #include "cp/gate.h"
-#include "cp/waiting.h"
 #include "factors/redeal.h"
 
 namespace tidecp::study {
@@ -27,7 +26,11 @@ Replay::Replay(const Setup& setup) : setup_(setup) {
 }
 
 void Replay::ingest(const tensor::Entries& batch) {
-  if (cp::flush_due(members_[0].model)) flush();
+  const Member& root = members_[0];
+  if (!root.flushed && cp::flush_due(root.model)) start_flush();
+  if (root.flushed && (costs_.rounds.calls >= flush_round_ || cp::flush_overdue(root.model))) {
+    finish_flush();
+  }
   round(batch);
   if (refreshing_ && costs_.rounds.calls >= due_round_ && costs_.entries >= due_entries_) {
     finish_refresh();
@@ -74,9 +77,20 @@ void Replay::round(const tensor::Entries& batch) {
   });
 }
 
-void Replay::flush() {
-  costs_.flushes += run(
-      [](cp::Context context, Member& member) { member.model = cp::flush(context, member.model); });
+void Replay::start_flush() {
+  costs_.flushes += run([](cp::Context context, Member& member) {
+    member.flushed = cp::flush(context, member.model);
+  });
+  flush_round_ = costs_.rounds.calls + setup_.lag_rounds;
+}
+
+void Replay::finish_flush() {
+  Cost cost = run([](cp::Context context, Member& member) {
+    auto joined = cp::join(context, *std::exchange(member.flushed, {}), member.model);
+    if (joined) member.model = *std::move(joined);
+  });
+  cost.calls = 0;
+  costs_.flushes += cost;
 }
 
 void Replay::start_refresh() {

@@ -5,6 +5,7 @@
 
 #include "cp/refresh.h"
 #include "cp/verify.h"
+#include "cp/waiting.h"
 #include "tensor/cell_store.h"
 #include "tools/study/row_accuracy.h"
 #include "tools/study/thread_team.h"
@@ -16,7 +17,7 @@ struct Setup {
   tensor::Values values = tensor::Values::kLog1p;
   size_t members = 1;
   // A refresh ends after this many more rounds, and after as many more entries as would arrive
-  // during its CPU time. It ends at once if the gate closes.
+  // during its CPU time. It ends at once if the gate closes. A flush lags by as many rounds.
   int lag_rounds = 2;
   double entries_per_refresh_second = 0;
   uint64_t seed = 1;
@@ -47,6 +48,7 @@ class Replay {
     cp::Model model;
     std::vector<tensor::Cells> recent;  // Changes since the last frozen version.
     cp::Refreshed refreshed;
+    std::optional<cp::Flushed> flushed;
   };
 
   explicit Replay(const Setup& setup);
@@ -57,7 +59,8 @@ class Replay {
   // The steps of ingest(), whatever the gate says.
   void round(const tensor::Entries& batch);
   void load(const tensor::Entries& batch);  // The same, but it leaves the model to a refresh.
-  void flush();
+  void start_flush();
+  void finish_flush();
   void start_refresh();
   void finish_refresh();
 
@@ -90,6 +93,7 @@ class Replay {
   std::set<Key> bins_;  // From the start of the window on.
   Key window_start_;
   bool refreshing_ = false;
+  uint64_t flush_round_ = 0;
   uint64_t due_round_ = 0;
   uint64_t due_entries_ = 0;
 };

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cp/model.h"
+
+namespace tidecp::cp {
+
+// Rounds on different changes led from `base` to `large`, and also from `base` to `small`. Each
+// step is the answer to its own changes, so to first order the answer to both is their sum:
+//
+//     A = large + (small - base)
+//
+// This makes that model. Its cost follows the rows that `small` changed, and no row is sent. The
+// summary of `small` must already count all the cells, and all three have their rows on the same
+// members.
+Model combine(Team& team, const Model& base, const Model& large, Model small);
+
+}  // namespace tidecp::cp
