@@ -163,7 +163,7 @@ Admission Intake::write_here(Batch batch) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
 
-  wait_for_queue(stub.entries);
+  if (!writer_.find(stub.id)) wait_for_queue(stub.entries);
 
   auto ticket = writer_.find(stub.id);
   if (!ticket && !is_admitted(stub)) {

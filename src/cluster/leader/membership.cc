@@ -23,12 +23,11 @@ struct Recall {
   static constexpr Lane kLane = Lane::kControl;
   using Reply = std::optional<NodeId>;
   std::string address;
-  std::optional<NodeId> replaces;
 };
 
-std::optional<NodeId> recall(const ledger::Roster& roster, const Recall& request) {
+std::optional<NodeId> member_at(const ledger::Roster& roster, const std::string& address) {
   for (const auto& [node, member] : roster.members) {
-    if (member.address == request.address && request.replaces.value_or(node) == node) return node;
+    if (member.address == address) return node;
   }
   return std::nullopt;
 }
@@ -48,7 +47,7 @@ Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& rep
   rpc.serve<Enrol>(
       [this](NodeId, const Enrol& request) { return enrol(request.address, request.replaces); });
   rpc.serve<Recall>(
-      [this](NodeId, const Recall& request) { return recall(ledger_.state().roster, request); });
+      [this](NodeId, const Recall& request) { return member_at(ledger_.state().roster, request.address); });
 }
 
 void Membership::start() {
@@ -67,15 +66,15 @@ void Membership::start() {
 NodeId Membership::add(const std::string& address, std::optional<NodeId> replaces) {
   const std::optional<NodeId> leader = ledger_.consensus().leader();
   if (!leader) {
-    const Recall request{address, replaces};
-    if (const auto node = recall(ledger_.state().roster, request)) return *node;
+    const auto is_wanted = [&](std::optional<NodeId> it) { return it && replaces.value_or(*it) == *it; };
+    if (const auto node = member_at(ledger_.state().roster, address); is_wanted(node)) return *node;
     // This node may have lost its disk too, and then knows only the founders.
     net::Calls<Recall> calls(rpc_);
     for (const consensus::Member& member : ledger_.consensus().members())
-      calls.add(member.id, request);
+      calls.add(member.id, Recall{address});
     const Time deadline = rpc_.env().now() + kRecallPatience;
     while (const auto answer = calls.next(deadline)) {
-      if (answer->reply && *answer->reply) return **answer->reply;
+      if (answer->reply && is_wanted(*answer->reply)) return **answer->reply;
     }
     throw ledger_.consensus().unavailable("the cluster has no leader");
   }
@@ -98,10 +97,9 @@ void Membership::remove(NodeId node) {
 NodeId Membership::enrol(const std::string& address, std::optional<NodeId> replaces) {
   if (!ledger_.consensus().is_leader()) throw Error(Code::kUnavailable, "the leader has changed");
   const ledger::Roster& roster = ledger_.state().roster;
-  for (const auto& [node, member] : roster.members) {
-    if (member.address != address) continue;
-    if (replaces.value_or(node) == node) return node;
-    throw Error(Code::kConflict, "{} is the address of node {}", address, node);
+  if (const auto node = member_at(roster, address)) {
+    if (replaces.value_or(*node) == *node) return *node;
+    throw Error(Code::kConflict, "{} is the address of node {}", address, *node);
   }
 
   consensus::Member added{.address = address, .voter = false};
