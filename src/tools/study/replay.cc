@@ -1,6 +1,11 @@
 #include "tools/study/replay.h"
 
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
 #include <ctime>
+#include <thread>
 
 #include "cp/gate.h"
 #include "factors/redeal.h"
@@ -14,6 +19,25 @@ void operator+=(Cost& total, const Cost& more) {
   total.traffic.bytes += more.traffic.bytes;
   total.traffic.collectives += more.traffic.collectives;
 }
+
+// Watches how far the heap rises above its size at the start.
+class HeapWatch {
+ public:
+  double rise() const { return peak_ - start_; }
+
+ private:
+  static double heap() {
+    const struct mallinfo2 usage = mallinfo2();
+    return usage.uordblks + usage.hblkhd;
+  }
+
+  const double start_ = heap();
+  std::atomic<double> peak_ = start_;
+  std::jthread watcher_{[this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(5)))
+      peak_ = std::max(peak_.load(), heap());
+  }};
+};
 
 }  // namespace
 
@@ -97,6 +121,8 @@ void Replay::start_refresh() {
   const bool expiring = must_expire();
   while (must_expire()) window_start_ = *bins_.erase(bins_.begin());
   bool measured = false;
+  std::optional<HeapWatch> heap;
+  if (spdlog::should_log(spdlog::level::debug)) heap.emplace();
   const Cost cost = run([&](cp::Context context, Member& member) {
     std::optional<cp::Reading> reading;
     const uint64_t seed = mix(setup_.seed) + costs_.rounds.calls;
@@ -115,6 +141,10 @@ void Replay::start_refresh() {
     member.recent.clear();
   });
   (members_[0].refreshed.model ? costs_.sweeps : measured ? costs_.looks : costs_.probes) += cost;
+  if (heap) {
+    spdlog::debug("it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} collectives",
+                  cost.cpu_seconds, heap->rise() / 1e6, cost.traffic.bytes / 1e6, cost.traffic.collectives);
+  }
   refreshing_ = true;
   due_round_ = costs_.rounds.calls + setup_.lag_rounds;
   due_entries_ = costs_.entries + cost.cpu_seconds * setup_.entries_per_refresh_second;
