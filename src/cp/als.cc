@@ -42,6 +42,12 @@ std::vector<int> time_near_last(int modes) {
   return order;
 }
 
+void make_core(const PackedRows& strong, int mode, Spread& rows) {
+  rows.core.set(mode, strong.named());
+  rows.own[mode] = {};
+  strong.unpack(rows.core[mode].get(), rows.own[mode]);
+}
+
 }  // namespace
 
 Als::Als(Context context, const tensor::Cells& all) : layout_(context, all) {
@@ -98,27 +104,70 @@ Factors Als::factors(Spread rows) const {
 }
 
 Factors Als::warm_start(const Model& model) const {
-  Spread rows = layout_.read(model);
-  drop_faint(rows, unflattened(model.summary.grams, model.summary.ids.size()));
+  const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
+  Spread rows;
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    rows.own.push_back(may_be_faint(mode) ? tensor::Matrix() : layout_.read(model, mode));
+    if (!may_be_faint(mode)) continue;
+    PackedRows strong(layout_.keys(mode).size(), model.rows.width());
+    layout_.read(model, mode, [&](tensor::Matrix& some, const tensor::Subset* slab) {
+      const auto kept = strong_rows(some, hadamard(grams, mode).diagonal(), faint_);
+      strong.add(some, slab, [&](size_t i) { return kept.contains(i); });
+    });
+    make_core(strong, mode, rows);
+  }
   return factors(std::move(rows));
 }
 
-void Als::drop_faint(Spread& rows, const PerMode& grams) const {
+PackedRows Als::packed(const Spread& rows, int mode) const {
+  PackedRows own(layout_.keys(mode).size(), rows.own[mode].cols());
+  own.add(rows.own[mode], rows.core[mode].get());
+  return own;
+}
+
+Spread Als::whole(const Spread& rows) const {
+  Spread all;
+  for (int mode = 0; mode < layout_.modes(); ++mode)
+    all.own.push_back(packed(rows, mode).unpacked(nullptr));
+  return all;
+}
+
+Spread Als::mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode& mix_b) const {
+  Spread sum;
   for (int mode = 0; mode < layout_.modes(); ++mode) {
-    if (may_be_faint(mode))
-      cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_);
+    tensor::multiply(b.own[mode], mix_b[mode], b.own[mode]);
+    if (!a.core[mode] && !b.core[mode]) {
+      tensor::multiply_add(a.own[mode], mix_a[mode], sum.own.emplace_back(std::move(b.own[mode])));
+      continue;
+    }
+    PackedRows terms = packed(a, mode);
+    terms.multiply(mix_a[mode]);
+    terms.sum_with(packed(b, mode));
+    b.own[mode] = {};
+    sum.own.emplace_back();
+    make_core(terms, mode, sum);
+  }
+  return sum;
+}
+
+void Als::drop_faint(Spread& rows, const PerMode& grams) const {
+  for (int mode = 0; may_be_faint(mode); ++mode) {
+    cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_);
+    make_core(packed(rows, mode), mode, rows);
   }
 }
 
 bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_.modes(); }
 
-// A member's part of a row is not sent if it is very faint. Even if the parts of all members that
+// A member's part of a row is left out if it is very faint. Even if the parts of all members that
 // are lost were to add up in the same rows, they would be worth a small share of the energy.
-void Als::trim(tensor::Matrix& part, size_t rows, const Small& normal) const {
+Floor Als::floor(const PerMode& grams, int mode) const {
   const double members = layout_.team().size();
-  const double least =
-      std::min(kTrimmedShare * energy_ / (members * members * rows), kMostTrimmed * unit());
-  cp::drop_faint(part, inverse_diagonal(normal), least);
+  const double rows = layout_.cells().labels(mode).size() + 1;
+  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows),
+                                 kMostTrimmed * unit())};
+  std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
+  return floor;
 }
 
 Factors Als::zeros(int width) const {
@@ -162,42 +211,70 @@ double Als::solve_time(Factors& factors) const {
 
 double Als::quick_sweep(Factors& factors) {
   ++sweeps_;
-  return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable, /*sparing=*/true);
+  return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable,
+               /*every_label=*/true);
 }
 
-// If `sparing`, faint rows sit out the later modes: they go unsent, and their cells
-// unread.
+void Als::complete(Factors& factors) {
+  if (factors.rows.core[0] && !factors.faint[0]) quick_sweep(factors);
+}
+
+tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint restraint,
+                               tensor::Sweep* passes) const {
+  tensor::Matrix& own = factors.rows.own[mode];
+  tensor::Matrix kept;
+  tensor::Matrix& sums = first ? kept : own;
+  layout_.mttkrp(factors.rows, mode, sums, passes);
+  const tensor::Negligible slight = negligible(hadamard(factors.grams, mode).diagonal(), unit());
+  return tensor::solve(sums, inverse(factors.grams, mode, restraint),
+                       restraint == Restraint::kExact ? nullptr : &slight, own);
+}
+
+// A source with one cell may be a new client of a large service, so mode 0 has no floor.
+tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) const {
+  Spread& rows = factors.rows;
+  const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
+  const tensor::Negligible slight = negligible(weights, unit());
+  const Small solver = inverse(factors.grams, mode, Restraint::kReadable);
+  const Floor least = floor(factors.grams, mode);
+  PackedRows strong(layout_.keys(mode).size(), factors.width());
+  Faint faint{strong, Small::Zero(factors.width(), factors.width())};
+  tensor::Solved solved;
+  layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least,
+                 [&](tensor::Matrix& sums, const tensor::Subset* slab) {
+                   if (first)
+                     solved.inner_before += dot(sums, slab, rows.own[mode], rows.core[mode].get());
+                   faint.gram += tensor::solve(sums, solver, &slight, sums).gram;
+                   const tensor::LabelSet kept = strong_rows(sums, weights, faint_);
+                   strong.add(sums, slab, [&](size_t i) { return kept.contains(i); });
+                   faint.rows.add(sums, slab, [&](size_t i) { return !kept.contains(i); });
+                 });
+  make_core(strong, mode, rows);
+  solved.gram = tensor::gram(rows.own[mode]);
+  faint.gram -= solved.gram;
+  factors.faint[mode] = std::move(faint);
+  return solved;
+}
+
 double Als::solve(Factors& factors, std::span<const int> order, Restraint restraint,
-                  bool sparing) const {
+                  bool every_label) const {
   tensor::Sweep passes;
-  std::vector<SetAside> faint(layout_.modes());
-  PerMode faint_grams(layout_.modes());
   const double energy_before = hadamard(factors.grams).sum();
   Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
   for (const int mode : order) {
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
-    const bool spares = sparing && may_be_faint(mode);
-    const Small normal = hadamard(factors.grams, mode);
-    tensor::Matrix& own = factors.rows.own[mode];
-    tensor::Matrix kept;
-    tensor::Matrix& mttkrp = mode == order.front() ? kept : own;
-    layout_.mttkrp(factors.rows, mode, mttkrp, order.size() > 1 ? &passes : nullptr,
-                   [&](tensor::Matrix& part, size_t rows) {
-                     if (spares && mode > 0) trim(part, rows, normal);
-                   });
-    const tensor::Negligible slight = negligible(normal.diagonal(), unit());
-    tensor::Solved solved = tensor::solve(mttkrp, inverse(factors.grams, mode, restraint),
-                                          restraint == Restraint::kExact ? nullptr : &slight, own);
-    if (mode == order.front()) inners(0) = solved.inner_before;
+    const bool first = mode == order.front();
+    std::optional<Faint>& faint = factors.faint[mode];
+    faint.reset();
+    tensor::Solved solved =
+        every_label && may_be_faint(mode)
+            ? solve_every_label(factors, mode, first)
+            : solve_core(factors, mode, first, restraint, order.size() > 1 ? &passes : nullptr);
+    if (first) inners(0) = solved.inner_before;
 
     factors.grams[mode] = std::move(solved.gram);
     std::vector<Small*> sums{&factors.grams[mode]};
-    if (spares) {
-      cp::drop_faint(own, normal.diagonal(), faint_, &faint[mode]);
-      faint_grams[mode] = std::exchange(factors.grams[mode], tensor::gram(own));
-      faint_grams[mode] -= factors.grams[mode];
-      sums.push_back(&faint_grams[mode]);
-    }
+    if (faint) sums.push_back(&faint->gram);
     if (mode == order.back()) {
       inners(1) = solved.inner;
       sums.push_back(&inners);
@@ -206,13 +283,6 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
     sum_over(layout_.team(), sums);
   }
   factors.inner = inners(1);
-  for (const int mode : order) {
-    if (faint_grams[mode].size() == 0) continue;
-    // A least-squares row adds to <X, M> what it adds to |M|^2.
-    faint[mode].put_back(factors.rows.own[mode]);
-    factors.grams[mode] += faint_grams[mode];
-    factors.inner += faint_grams[mode].cwiseProduct(hadamard(factors.grams, mode)).sum();
-  }
   return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
 }
 

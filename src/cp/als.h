@@ -8,11 +8,22 @@
 
 namespace tidecp::cp {
 
-// A model in the open, of any width. All but `rows` is the same on every member.
+// The rows of one mode that a sweep found too faint for the core.
+struct Faint {
+  PackedRows rows;
+  Small gram;
+};
+
+// A model in the open, of any width. All but the rows is the same on every member.
+//
+// In a large tensor most rows are noise. There a model is its *core*, the rows that are strong, and
+// the other labels take no memory and no arithmetic. `grams` and `inner` are exactly the core's.
 struct Factors {
   Spread rows;
   PerMode grams;
   double inner = 0;  // <X, M>, once swept or measured.
+  // Kept only to be published, for the modes in which the last sweep solved every label.
+  std::array<std::optional<Faint>, kMaxModes> faint;
 
   Eigen::Index width() const { return grams[0].cols(); }
 };
@@ -47,9 +58,15 @@ class Als {
 
   // Completes factors from their owners' rows.
   Factors factors(Spread rows) const;
-  // The model less its faint rows, which the next sweep restores.
+  // The model's core.
   Factors warm_start(const Model& model) const;
-  void drop_faint(Spread& rows, const PerMode& grams) const;  // Local.
+  // Local: a * mix_a + b * mix_b in each mode, for the labels of both cores. It has no copies.
+  Spread mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode& mix_b) const;
+  // Local: cuts the owners' rows down to their core, or gives every label a row.
+  void drop_faint(Spread& rows, const PerMode& grams) const;
+  Spread whole(const Spread& rows) const;
+  // Local: one mode of the owners' rows.
+  PackedRows packed(const Spread& rows, int mode) const;
   Factors zeros(int width) const;
   // Uniform from zero up, with about the tensor's energy, and by key: the same model however the
   // rows are spread.
@@ -58,16 +75,20 @@ class Als {
   // Sets `inner`, in one pass over the cells.
   void measure(Factors& factors) const;
 
-  // Solves each mode in turn, in one pass over the cells each. Returns the energy gained.
+  // Solves the core's rows of each mode in turn, in one pass over the cells each. Returns the
+  // energy gained.
   double sweep(Factors& factors, Restraint restraint = Restraint::kReadable,
                Order order = Order::kTimeFirst);
 
   // The same for only the time mode. It costs what measure() does.
   double solve_time(Factors& factors) const;
 
-  // A sweep that starts with mode 0, for factors whose time mode is good already. In a large tensor
-  // it spares the cells of faint rows, which can move the fit by about 1e-4 at most.
+  // A sweep that starts with mode 0, for factors whose time mode is good already. It solves the row
+  // of every label against the core, a slab at a time, and those that are strong are the new core.
   double quick_sweep(Factors& factors);
+
+  // Makes that sweep unless the factors have their faint rows already.
+  void complete(Factors& factors);
 
   // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
   void converge(Factors& factors, int most, double tolerance, Order order = Order::kTimeFirst);
@@ -81,9 +102,12 @@ class Als {
 
  private:
   double solve(Factors& factors, std::span<const int> order, Restraint restraint,
-               bool sparing = false) const;
+               bool every_label = false) const;
+  tensor::Solved solve_core(Factors& factors, int mode, bool first, Restraint restraint,
+                            tensor::Sweep* passes) const;
+  tensor::Solved solve_every_label(Factors& factors, int mode, bool first) const;
   bool may_be_faint(int mode) const;
-  void trim(tensor::Matrix& part, size_t rows, const Small& normal) const;
+  Floor floor(const PerMode& grams, int mode) const;
   double most_charge(const Small& overlap) const;
   Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
 

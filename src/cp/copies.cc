@@ -1,50 +1,51 @@
 #include "cp/copies.h"
 
-#include "base/parallel.h"
-
 namespace tidecp::cp {
 
 using tensor::LabelSet;
 
-void Copies::keep_packed(std::vector<Parcel> parcels, size_t labels, size_t cols) {
-  LabelSet nonzero(labels);
-  for (const Parcel& parcel : parcels) {
-    for (const tensor::Index label : parcel.labels) nonzero.insert(label);
+tensor::Subsets Core::subsets() const {
+  tensor::Subsets borrowed;
+  std::ranges::transform(*this, borrowed.begin(), [](const auto& subset) { return subset.get(); });
+  return borrowed;
+}
+
+void Core::set(int mode, LabelSet labels) {
+  (*this)[mode] = std::make_shared<const tensor::Subset>(std::move(labels));
+}
+
+void Copies::keep(int mode, PackedRows rows, bool whole) {
+  core_[mode].reset();
+  if (mode == 1) packed_.reset();
+  if (whole) return rows.unpack(nullptr, dense_[mode]);
+  LabelSet named = rows.named();
+  if (mode == 1) {
+    packed_ = {std::move(rows), std::move(named)};
+    return;
   }
-  packed_ = {std::move(parcels), std::move(nonzero), cols};
+  core_.set(mode, std::move(named));
+  rows.unpack(core_[mode].get(), dense_[mode]);
 }
 
 tensor::Factors Copies::factors() const {
-  if (packed_) unpack(packed_->labels);
+  if (packed_) factors(packed_->labels);
   packed_.reset();
-  return {dense_, subset_ ? &*subset_ : nullptr};
+  return {dense_, core_.subsets()};
 }
 
 tensor::Factors Copies::factors(LabelSet labels) const {
   check(packed_.has_value(), "a slab is of packed rows");
-  unpack(std::move(labels));
-  return {dense_, &*subset_};
+  core_.set(1, std::move(labels));
+  packed_->rows.unpack(core_[1].get(), dense_[1]);
+  return {dense_, core_.subsets()};
 }
 
-tensor::Factors Copies::make_way(LabelSet labels) {
-  packed_.reset();
-  subset_.emplace(std::move(labels));
-  return factors();
-}
-
-void Copies::unpack(LabelSet labels) const {
-  const tensor::Subset& subset = subset_.emplace(std::move(labels));
-  const size_t cols = packed_->cols;
-  tensor::Matrix& matrix = dense_[1];
-  matrix.reset(subset.size() + 1, cols);
-  parallel_for(packed_->parcels.size(), [&](size_t i, int /*slot*/) {
-    const factors::Word* row = packed_->parcels[i].rows.data();
-    for (const tensor::Index label : packed_->parcels[i].labels) {
-      if (subset.labels().contains(label))
-        factors::unpack_row(row, cols, matrix.row(subset[label]).data());
-      row += factors::packed_words(row, cols);
-    }
-  });
+LabelSet Copies::forget(int mode) {
+  LabelSet had = core_[mode] ? core_[mode]->labels() : LabelSet();
+  if (mode == 1 && packed_) had = std::exchange(packed_, {})->labels;
+  core_[mode].reset();
+  dense_[mode] = tensor::Matrix(0, dense_[mode].cols());
+  return had;
 }
 
 }  // namespace tidecp::cp

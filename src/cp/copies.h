@@ -1,19 +1,18 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "factors/packing.h"
+#include "cp/packed_rows.h"
 #include "tensor/kernels.h"
 
 namespace tidecp::cp {
 
-using Indexes = std::vector<tensor::Index>;
-
-// The nonzero rows of one mode that one member sent, packed end to end.
-struct Parcel {
-  Indexes labels;
-  tensor::Buffer<factors::Word> rows;
+// For each mode, the labels that have a row in some matrices. Null stands for all labels.
+struct Core : std::array<std::shared_ptr<const tensor::Subset>, kMaxModes> {
+  tensor::Subsets subsets() const;
+  void set(int mode, tensor::LabelSet labels);
 };
 
 // A member's copies of the rows that its cells name. In a large cluster it names most labels of
@@ -26,8 +25,8 @@ class Copies {
   const std::vector<tensor::Matrix>& dense() const { return dense_; }
   void clear() { *this = {}; }
 
-  // Makes mode 1 these rows, and zeros for the rest of its labels.
-  void keep_packed(std::vector<Parcel> parcels, size_t labels, size_t cols);
+  // Makes a mode these rows. Unless it is `whole`, its other labels take no memory.
+  void keep(int mode, PackedRows rows, bool whole);
 
   // The labels that have a packed row, or null if mode 1 is not packed.
   const tensor::LabelSet* packed() const { return packed_ ? &packed_->labels : nullptr; }
@@ -38,21 +37,18 @@ class Copies {
   // Only while mode 1 is packed. Its other labels than these count as zeros.
   tensor::Factors factors(tensor::LabelSet labels) const;
 
-  // Forgets mode 1, so that its matrix can take an MTTKRP for just these labels.
-  tensor::Factors make_way(tensor::LabelSet labels);
+  // Drops a mode's rows. Returns the labels that had one, unless it was whole.
+  tensor::LabelSet forget(int mode);
 
  private:
   struct Packed {
-    std::vector<Parcel> parcels;
+    PackedRows rows;
     tensor::LabelSet labels;
-    size_t cols;
   };
-
-  void unpack(tensor::LabelSet labels) const;
 
   mutable std::optional<Packed> packed_;
   mutable std::vector<tensor::Matrix> dense_;
-  mutable std::optional<tensor::Subset> subset_;
+  mutable Core core_;
 };
 
 }  // namespace tidecp::cp

@@ -64,14 +64,6 @@ Indexes read_indexes(wire::Reader& reader, std::span<const Index> list) {
   return rows;
 }
 
-void add_rows(const Parcel& parcel, Matrix& matrix) {
-  const factors::Word* row = parcel.rows.data();
-  for (size_t k = 0; k < parcel.labels.size(); ++k) {
-    fetch_ahead(matrix, parcel.labels, k);
-    row += factors::add_row(row, matrix.cols(), matrix.row(parcel.labels[k]).data());
-  }
-}
-
 Parcel read_parcel(wire::Reader& reader, std::span<const Index> list, size_t cols) {
   Parcel parcel{read_indexes(reader, list)};
   parcel.rows.resize(std::min(parcel.labels.size() * (factors::mask_words(cols) + cols),
@@ -81,6 +73,8 @@ Parcel read_parcel(wire::Reader& reader, std::span<const Index> list, size_t col
     words += factors::read_packed_row(reader, cols, parcel.rows.data() + words);
   }
   parcel.rows.resize(words);
+  // A message may hold many parcels, and each had room for all that was left of it.
+  if (2 * words < parcel.rows.capacity()) parcel.rows.shrink_to_fit();
   return parcel;
 }
 
@@ -152,13 +146,13 @@ void Junction::take_requests(std::span<const Bytes> requests) {
   std::ranges::transform(numbers, keys_.begin(), &tensor::Dictionary::labels);
 }
 
-void Junction::share(tensor::Factors far, std::vector<Matrix>& near, int first_mode, int end_mode,
-                     Copies* packed) const {
+void Junction::share(tensor::Factors far, Copies& near, int first_mode, int end_mode,
+                     absl::FunctionRef<bool(int mode)> whole) const {
   const Busy to(askers_, first_mode, end_mode);
   const Busy from(asked_, first_mode, end_mode);
   std::vector<Sender> senders;
   for (int mode = first_mode; mode < end_mode; ++mode) {
-    senders.emplace_back(far[mode], mode == 1 ? far.subset : nullptr);
+    senders.emplace_back(far[mode], far.subsets[mode]);
   }
   const auto write = [&](wire::Writer& writer, size_t link) {
     for (int mode = first_mode; mode < end_mode; ++mode) {
@@ -172,13 +166,10 @@ void Junction::share(tensor::Factors far, std::vector<Matrix>& near, int first_m
   for (int mode = first_mode; mode < end_mode; ++mode) {
     const size_t cols = far[mode].cols();
     std::vector<Parcel> parcels(readers.size());
-    const bool keep = mode == 1 && packed != nullptr;
-    if (!keep) near[mode].reset(near_rows_[mode], cols);
     parallel_for(readers.size(), [&](size_t link, int /*slot*/) {
       parcels[link] = read_parcel(readers[link], from.links[link]->rows[mode], cols);
-      if (!keep) add_rows(parcels[link], near[mode]);
     });
-    if (keep) packed->keep_packed(std::move(parcels), near_rows_[mode], cols);
+    near.keep(mode, {near_rows_[mode], cols, std::move(parcels)}, whole(mode));
   }
 }
 
@@ -192,7 +183,7 @@ void Junction::pack(const Matrix& near, int mode, Terms& terms, const Subset* su
   });
 }
 
-void Junction::sum(Terms terms, Matrix& far, int mode, std::optional<Subset>* subset) const {
+PackedRows Junction::sum(Terms terms, int mode) const {
   const Busy to(asked_, mode, mode + 1);
   const Busy from(askers_, mode, mode + 1);
   std::vector<Bytes> outgoing(terms.by_link.size());
@@ -205,20 +196,9 @@ void Junction::sum(Terms terms, Matrix& far, int mode, std::optional<Subset>* su
       parcels[link].push_back(read_parcel(reader, from.links[link]->rows[mode], terms.cols));
     }
   });
-  if (subset != nullptr) {
-    LabelSet labels(keys_[mode].size());
-    for (const Parcel& parcel : std::views::join(parcels)) {
-      for (const Index label : parcel.labels) labels.insert(label);
-    }
-    subset->emplace(std::move(labels));
-  }
-  far.reset(subset != nullptr ? (*subset)->size() + 1 : keys_[mode].size(), terms.cols);
-  for (Parcel& parcel : std::views::join(parcels)) {
-    if (subset != nullptr) {
-      for (Index& label : parcel.labels) label = (**subset)[label];
-    }
-    add_rows(parcel, far);
-  }
+  std::vector<Parcel> all;
+  std::ranges::move(std::views::join(parcels), std::back_inserter(all));
+  return {keys_[mode].size(), terms.cols, std::move(all), /*overlap=*/true};
 }
 
 }  // namespace tidecp::cp

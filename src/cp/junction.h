@@ -28,9 +28,10 @@ class Junction {
   // Local: the far side's keys.
   const tensor::Labels& keys(int mode) const { return keys_[mode]; }
 
-  // The result may be the argument itself. Given `packed`, mode 1 goes there instead.
-  void share(tensor::Factors far, std::vector<tensor::Matrix>& near, int first_mode, int end_mode,
-             Copies* packed = nullptr) const;
+  // Copies the far side's rows of some modes to the near side, which may hold those very rows. A
+  // mode is kept whole if whole(mode), and otherwise takes memory only for its nonzero rows.
+  void share(tensor::Factors far, Copies& near, int first_mode, int end_mode,
+             absl::FunctionRef<bool(int mode)> whole) const;
 
   // What this member adds to a sum, ready to send.
   struct Terms {
@@ -42,9 +43,8 @@ class Junction {
   void pack(const tensor::Matrix& near, int mode, Terms& terms,
             const tensor::Subset* subset = nullptr) const;
 
-  // Given `subset`, it sets that to the labels that got a term, and `far` has rows only for those.
-  void sum(Terms terms, tensor::Matrix& far, int mode,
-           std::optional<tensor::Subset>* subset = nullptr) const;
+  // Sends the terms, and returns those for the far side.
+  PackedRows sum(Terms terms, int mode) const;
 
  private:
   // The rows that this member has in common with another, by mode, in an order that both know.

@@ -35,15 +35,17 @@ void count_names(Team& team, int mode, absl::FunctionRef<void()> linked) {
   }
   linked();
 
-  std::vector<Matrix> rows(2, Matrix(keys[mode].size(), 3));
+  Copies copies;
+  std::vector<Matrix>& rows = copies.dense();
+  rows.assign(2, Matrix(keys[mode].size(), 3));
   for (size_t i = 0; i < keys[mode].size(); ++i) rows[mode](i, 1) = 1;
   for (const Junction& junction : junctions) {
     Junction::Terms terms;
     junction.pack(rows[mode], mode, terms);
-    junction.sum(std::move(terms), rows[mode], mode);
+    junction.sum(std::move(terms), mode).unpack(nullptr, rows[mode]);
   }
   for (const Junction& junction : junctions | std::views::reverse) {
-    junction.share(rows, rows, mode, mode + 1);
+    junction.share(rows, copies, mode, mode + 1, [](int /*mode*/) { return true; });
   }
   for (size_t i = 0; i < keys[mode].size(); ++i) {
     EXPECT_EQ(rows[mode](i, 1), (team.size() - 1) / (keys[mode][i].low + 1) + 1);

@@ -230,21 +230,36 @@ void Miniature::place_in(const Layout& whole) {
   });
 }
 
-Matrix Miniature::shrunk(int mode, const Matrix& whole) const {
-  Matrix own(places_[mode].size(), whole.cols());
+Matrix Miniature::shrunk(const Spread& whole, int mode) const {
+  const tensor::Subset* core = whole.core[mode].get();
+  Matrix own(places_[mode].size(), whole.own[mode].cols());
   for_each_row(own.rows(), [&](size_t i) {
     const Index place = places_[mode][i];
-    if (place != kNowhere) std::ranges::copy(whole.row(place), own.row(i).begin());
+    if (place == kNowhere) return;
+    std::ranges::copy(whole.own[mode].row(core != nullptr ? (*core)[place] : place),
+                      own.row(i).begin());
   });
   return own;
 }
 
-Matrix Miniature::enlarged(int mode, const Matrix& own) const {
-  Matrix whole(whole_rows_[mode], own.cols());
-  for_each_row(own.rows(), [&](size_t i) {
-    const Index place = places_[mode][i];
-    if (place != kNowhere) std::ranges::copy(own.row(i), whole.row(place).begin());
-  });
+Spread Miniature::enlarged(const Spread& rows, const Core& like) const {
+  Spread whole;
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    const Matrix& own = rows.own[mode];
+    Indexes kept = tensor::LabelSet::nonzero(own).indexes();
+    std::erase_if(kept, [&](Index i) { return places_[mode][i] == kNowhere; });
+    tensor::LabelSet labels(whole_rows_[mode]);
+    for (const Index i : kept) labels.insert(places_[mode][i]);
+    if (like[mode]) whole.core.set(mode, std::move(labels));
+    const tensor::Subset* core = whole.core[mode].get();
+    Matrix& out =
+        whole.own.emplace_back(core != nullptr ? core->size() + 1 : whole_rows_[mode], own.cols());
+    for_each_row(kept.size(), [&](size_t k) {
+      const Index place = places_[mode][kept[k]];
+      std::ranges::copy(own.row(kept[k]),
+                        out.row(core != nullptr ? (*core)[place] : place).begin());
+    });
+  }
   return whole;
 }
 

@@ -27,9 +27,10 @@ class Miniature {
   // Finds this member's own rows among those of the whole tensor.
   void place_in(const Layout& whole);
 
-  // After that: those rows from the whole tensor's, and back. Rows left out become zeros.
-  tensor::Matrix shrunk(int mode, const tensor::Matrix& whole) const;
-  tensor::Matrix enlarged(int mode, const tensor::Matrix& own) const;
+  // After that: those rows from the whole tensor's, and back. Rows left out become zeros, and have
+  // no place in a mode that `like` has a subset for.
+  tensor::Matrix shrunk(const Spread& whole, int mode) const;
+  Spread enlarged(const Spread& rows, const Core& like) const;
 
  private:
   class Choice;

@@ -239,10 +239,11 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   Als als(context, all);
   Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
   Factors& incumbent = search.incumbent();
-  std::vector<SetAside> start(incumbent.rows.own.size());
-  std::ranges::transform(incumbent.rows.own, start.begin(), &SetAside::nonzero_of);
+  std::vector<PackedRows> start(context.settings.modes);
+  for (size_t mode = 0; mode < start.size(); ++mode) start[mode] = als.packed(incumbent.rows, mode);
   if (miniature_) appraise(als, search, report);
   const double gain = improve(als, search, effort_);
+  als.complete(incumbent);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   const double rival = std::min(search.rival(), losses(incumbent.grams).front());
   if (context.team.is_root()) {

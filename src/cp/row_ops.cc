@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "base/parallel.h"
@@ -41,13 +42,6 @@ Eigen::VectorXd column_sums(const Matrix& shape, Term term) {
   return total;
 }
 
-void pack(const Matrix& rows, size_t i, Parcel& parcel) {
-  std::array<factors::Word, factors::kMaxRowWords> packed;
-  const size_t words = factors::pack_row(rows.row(i).data(), rows.cols(), packed.data());
-  parcel.labels.push_back(i);
-  parcel.rows.insert(parcel.rows.end(), packed.begin(), packed.begin() + words);
-}
-
 }  // namespace
 
 void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body) {
@@ -59,6 +53,19 @@ double dot(const Matrix& a, const Matrix& b) {
     return row_of(a, i).cast<double>() * row_of(b, i).cast<double>();
   };
   return column_sums(a, term).sum();
+}
+
+double dot(const Matrix& a, const tensor::Subset* in_a, const Matrix& b,
+           const tensor::Subset* in_b) {
+  const auto labels = in_a != nullptr ? in_a->labels().indexes() : std::vector<tensor::Index>();
+  std::vector<double> sums(chunks(a.rows()));
+  in_chunks(in_a != nullptr ? labels.size() : a.rows(), [&](size_t i, size_t chunk) {
+    const tensor::Index label = in_a != nullptr ? labels[i] : i;
+    if (in_b != nullptr && !in_b->labels().contains(label)) return;
+    const auto other = row_of(b, in_b != nullptr ? (*in_b)[label] : label);
+    sums[chunk] += (row_of(a, i).cast<double>() * other.cast<double>()).sum();
+  });
+  return std::reduce(sums.begin(), sums.end());
 }
 
 Eigen::VectorXd leanings(const Matrix& a) {
@@ -123,34 +130,20 @@ void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
   tensor::sparsify(rows, negligible(weights, unit));
 }
 
-void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least, SetAside* aside) {
+tensor::LabelSet strong_rows(const Matrix& rows, const Eigen::VectorXd& weights, double least) {
+  static_assert(kChunkRows % 32 == 0, "no two threads share a word of the set");
   const Eigen::ArrayXf norms = weights.array().max(0).sqrt().cast<float>();
-  const tensor::LabelSet nonzero = tensor::LabelSet::nonzero(rows);
-  if (aside != nullptr) aside->chunks.resize(chunks(rows.rows()));
-  in_chunks(rows.rows(), [&](size_t i, size_t chunk) {
-    if (!nonzero.contains(i)) return;
-    const float energy = (row_of(rows, i) * norms).square().sum();
-    if (energy == 0 || energy >= least) return;
-    if (aside != nullptr) pack(rows, i, aside->chunks[chunk]);
-    row_of(rows, i) = 0;
+  tensor::LabelSet strong = tensor::LabelSet::nonzero(rows);
+  in_chunks(rows.rows(), [&](size_t i, size_t) {
+    if (strong.contains(i) && (row_of(rows, i) * norms).square().sum() < least) strong.erase(i);
   });
+  return strong;
 }
 
-SetAside SetAside::nonzero_of(const Matrix& rows) {
-  const tensor::LabelSet nonzero = tensor::LabelSet::nonzero(rows);
-  SetAside aside{std::vector<Parcel>(cp::chunks(rows.rows()))};
-  in_chunks(rows.rows(), [&](size_t i, size_t chunk) {
-    if (nonzero.contains(i)) pack(rows, i, aside.chunks[chunk]);
-  });
-  return aside;
-}
-
-void SetAside::put_back(Matrix& rows) const {
-  parallel_for(chunks.size(), [&](size_t chunk, int /*slot*/) {
-    const factors::Word* packed = chunks[chunk].rows.data();
-    for (const tensor::Index i : chunks[chunk].labels) {
-      packed += factors::add_row(packed, rows.cols(), rows.row(i).data());
-    }
+void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least) {
+  const tensor::LabelSet strong = strong_rows(rows, weights, least);
+  in_chunks(rows.rows(), [&](size_t i, size_t) {
+    if (!strong.contains(i)) row_of(rows, i) = 0;
   });
 }
 

@@ -6,7 +6,6 @@
 
 #include <Eigen/Core>
 
-#include "cp/copies.h"
 #include "tensor/kernels.h"
 
 namespace tidecp::cp {
@@ -16,6 +15,10 @@ void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body);
 
 // The sum of the elementwise product.
 double dot(const tensor::Matrix& a, const tensor::Matrix& b);
+
+// The same for rows that go with subsets of one mode's labels, as in tensor::Factors.
+double dot(const tensor::Matrix& a, const tensor::Subset* in_a, const tensor::Matrix& b,
+           const tensor::Subset* in_b);
 
 // For each column, the sum of x |x|. Its sign is that of the column's strong entries.
 Eigen::VectorXd leanings(const tensor::Matrix& a);
@@ -49,17 +52,11 @@ double unit_energy(double energy, double nonzeros);
 void sparsify(tensor::Matrix& rows, const Eigen::VectorXd& weights, double unit);
 tensor::Negligible negligible(const Eigen::VectorXd& weights, double unit);  // What it zeroes.
 
-// Some rows of a matrix, packed.
-struct SetAside {
-  std::vector<Parcel> chunks;
+// The nonzero rows whose energy, as in sparsify(), is at least `least`.
+tensor::LabelSet strong_rows(const tensor::Matrix& rows, const Eigen::VectorXd& weights,
+                             double least);
 
-  static SetAside nonzero_of(const tensor::Matrix& rows);  // It leaves them there too.
-
-  void put_back(tensor::Matrix& rows) const;  // Where they are zeros.
-};
-
-// Zeroes the rows whose energy, as in sparsify(), is below `least`. They go to `aside`, if given.
-void drop_faint(tensor::Matrix& rows, const Eigen::VectorXd& weights, double least,
-                SetAside* aside = nullptr);
+// Zeroes the other rows.
+void drop_faint(tensor::Matrix& rows, const Eigen::VectorXd& weights, double least);
 
 }  // namespace tidecp::cp

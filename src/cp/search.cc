@@ -76,6 +76,7 @@ double Search::contest() {
     tensor::multiply(wide.rows.own[mode], mix[mode], wide.rows.own[mode]);
   }
   Factors challenger = completed(std::move(wide.rows), wide.grams, mix);
+  als_.layout().share(challenger.rows);
   als_.sweep(challenger);
   return judge(std::move(challenger));
 }
@@ -104,8 +105,7 @@ double Search::hopeful_contest(double least) {
 
 std::optional<Factors> Search::quick_challenger(double least_promise) {
   PerMode grams = incumbent_.grams;
-  Scouts scouts =
-      miniature_ ? scout_miniature(grams) : scout(incumbent_.rows, quick_passes(grams.size()));
+  Scouts scouts = miniature_ ? scout_miniature(grams) : scout_all_cells();
   scouts.rows.copies.clear();
   const std::vector<double> weakest = losses(incumbent_.grams);
   const double bar = kRival * weakest.front() + kNegligible * als_.energy();
@@ -131,13 +131,18 @@ std::optional<Factors> Search::quick_challenger(double least_promise) {
   }
   const PerMode mix = agreed_pruning(wide);
   incumbent_.rows.copies.clear();
+  PerMode of_incumbent;
+  PerMode of_scouts;
   for (size_t mode = 0; mode < mix.size(); ++mode) {
-    tensor::Matrix& own = scouts.rows.own[mode];
-    tensor::multiply(own, choice[mode] * mix[mode].bottomRows(joining), own);
-    if (miniature_) own = miniature_->enlarged(mode, own);
-    tensor::multiply_add(incumbent_.rows.own[mode], mix[mode].topRows(rank), own);
+    of_incumbent.emplace_back(mix[mode].topRows(rank));
+    of_scouts.emplace_back(choice[mode] * mix[mode].bottomRows(joining));
   }
-  return completed(std::move(scouts.rows), wide, mix);
+  if (miniature_) scouts.rows = miniature_->enlarged(scouts.rows, incumbent_.rows.core);
+  Factors challenger = completed(
+      als_.mixed(incumbent_.rows, of_incumbent, std::move(scouts.rows), of_scouts), wide, mix);
+  als_.drop_faint(challenger.rows, challenger.grams);
+  als_.layout().share(challenger.rows);
+  return challenger;
 }
 
 double Search::random_contest(int most_sweeps) {
@@ -160,11 +165,19 @@ double Search::fresh_contest(int most_sweeps) {
 
 double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
 
+Scouts Search::scout_all_cells() {
+  const int passes = quick_passes(als_.layout().modes());
+  if (!incumbent_.rows.core[0]) return scout(incumbent_.rows, passes);
+  Spread explained = als_.whole(incumbent_.rows);
+  als_.layout().share(explained);
+  return scout(explained, passes);
+}
+
 Scouts Search::scout_miniature(PerMode& grams) {
   Spread explained;
   std::vector<Small*> sums;
   for (size_t mode = 0; mode < grams.size(); ++mode) {
-    tensor::Matrix own = miniature_->shrunk(mode, incumbent_.rows.own[mode]);
+    tensor::Matrix own = miniature_->shrunk(incumbent_.rows, mode);
     explained.own.push_back(own);
     grams[mode] = weigh(own, miniature_->weights()[mode]);
     sums.push_back(&grams[mode]);
@@ -211,8 +224,6 @@ Factors Search::completed(Spread mixed, const PerMode& wide, const PerMode& mix)
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     sparsify(factors.rows.own[mode], hadamard(factors.grams, mode).diagonal(), als_.unit());
   }
-  als_.drop_faint(factors.rows, factors.grams);
-  als_.layout().share(factors.rows);
   return factors;
 }
 

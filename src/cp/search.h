@@ -30,7 +30,8 @@ class Search {
   // to measure it only if that could explain the challenger's lead.
   void estimate_incumbent(double inner, double doubt);
 
-  // Scouts widen the incumbent, which is swept already. The wide model is swept, pruned, and swept.
+  // Scouts widen the incumbent, which is swept already and has no core. The wide model is swept,
+  // pruned, and swept.
   double contest();
 
   // The same in one sweep. The incumbent need not be swept, but is afterwards.
@@ -61,11 +62,12 @@ class Search {
 
  private:
   Scouts scout(const Spread& explained, int passes);
+  Scouts scout_all_cells();
   Scouts scout_miniature(PerMode& grams);
   std::optional<Factors> quick_challenger(double least_promise);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
   PerMode agreed_pruning(const PerMode& wide) const;
-  // Completes the owners' rows of a wide model times `mix`.
+  // Completes the owners' rows of a wide model times `mix`, but for their copies.
   Factors completed(Spread mixed, const PerMode& wide, const PerMode& mix);
   double judge(Factors challenger, double least_gain = 0);
 

@@ -23,16 +23,17 @@ struct Plan {
   ComponentId next_id;
 };
 
-Resemblance compare(std::span<const SetAside> start, const Layout& layout, const Factors& factors) {
+Resemblance compare(std::span<const PackedRows> start, const Layout& layout,
+                    const Factors& factors) {
   const int modes = layout.modes();
   Resemblance found{PerMode(modes), Small(factors.width(), modes)};
   PerMode grams(modes);
   std::vector<Small*> sums{&found.leanings};
   for (int mode = 0; mode < modes; ++mode) {
-    tensor::Matrix old(factors.rows.own[mode].rows(), factors.width());
-    start[mode].put_back(old);
-    grams[mode] = tensor::gram(old);
-    found.cosines[mode] = tensor::cross(old, factors.rows.own[mode]);
+    const tensor::Subset had(start[mode].named());
+    grams[mode] = tensor::gram(start[mode].unpacked(&had));
+    found.cosines[mode] =
+        tensor::cross(start[mode].unpacked(factors.rows.core[mode].get()), factors.rows.own[mode]);
     found.leanings.col(mode) = leanings(factors.rows.own[mode]);
     sums.insert(sums.end(), {&grams[mode], &found.cosines[mode]});
   }
@@ -108,7 +109,7 @@ std::vector<double> usual_row(const Layout& layout, const tensor::Matrix& rows,
 
 }  // namespace
 
-Model succeed(const Summary& previous, std::span<const SetAside> start, const Als& als,
+Model succeed(const Summary& previous, std::span<const PackedRows> start, const Als& als,
               Factors factors) {
   const Layout& layout = als.layout();
   factors.rows.copies.clear();
@@ -117,14 +118,28 @@ Model succeed(const Summary& previous, std::span<const SetAside> start, const Al
   expect_shape(plan.mix, layout.modes(), factors.width() * factors.width());
   const PerMode mix = unflattened(plan.mix, factors.width());
 
+  // A least-squares row adds to <X, M> what it adds to |M|^2.
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    const std::optional<Faint>& faint = factors.faint[mode];
+    if (!faint) continue;
+    factors.grams[mode] += faint->gram;
+    factors.inner += faint->gram.cwiseProduct(hadamard(factors.grams, mode)).sum();
+  }
+
   std::vector<double> usual_bin;
   factors::Rows rows(layout.modes(), factors.width());
   for (int mode = 0; mode < layout.modes(); ++mode) {
-    tensor::Matrix own = std::move(factors.rows.own[mode]);
+    tensor::Matrix& own = factors.rows.own[mode];
     tensor::multiply(own, mix[mode], own);
     if (mode == layout.modes() - 1)
       usual_bin = usual_row(layout, own, hadamard(factors.grams, mode));
-    rows = layout.written(rows, mode, own);
+    PackedRows all = als.packed(factors.rows, mode);
+    own = {};
+    if (std::optional<Faint>& faint = factors.faint[mode]) {
+      faint->rows.multiply(mix[mode]);
+      all.add(std::move(faint->rows));
+    }
+    rows = layout.written(rows, mode, all);
     factors.grams[mode] = mix[mode].transpose() * factors.grams[mode] * mix[mode];
   }
   return {{.grams = flattened(factors.grams),

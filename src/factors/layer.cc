@@ -33,6 +33,34 @@ std::vector<std::vector<Source>> spread(int mode, std::span<const Key> keys, siz
   return groups;
 }
 
+// row_at(i) points to row i, which may be dense or packed.
+template <class RowAt>
+std::shared_ptr<const Layer> layer_of(int mode, size_t width, std::span<const Key> keys,
+                                      absl::FunctionRef<bool(size_t)> wanted, RowAt row_at) {
+  auto groups = spread(mode, keys, keys.size() / kRowsPerPart + 1, wanted);
+  std::vector<std::vector<Block>> parts(groups.size());
+  parallel_for(groups.size(), [&](size_t part, int) {
+    std::vector<Source>& group = groups[part];
+    boost::sort::pdqsort_branchless(group.begin(), group.end(), [&](Source a, Source b) {
+      if (a.hash != b.hash) [[likely]]
+        return a.hash < b.hash;
+      return std::tie(keys[a.row], b.row) < std::tie(keys[b.row], a.row);
+    });
+    BlockWriter writer(width);
+    for (size_t i = 0; i < group.size(); ++i) {
+      const size_t ahead = group[std::min(i + 8, group.size() - 1)].row;
+      __builtin_prefetch(&keys[ahead]);
+      for (size_t c = 0; c < width; c += 16) __builtin_prefetch(row_at(ahead) + c);
+      const auto [hashed, row] = group[i];
+      if (i == 0 || keys[row] != keys[group[i - 1].row]) {
+        writer.add({hashed, keys[row]}, row_at(row));
+      }
+    }
+    parts[part] = writer.finish();
+  });
+  return std::make_shared<const Layer>(mode, width, joined(std::move(parts)));
+}
+
 }  // namespace
 
 void BlockWriter::add(uint64_t hash, std::span<const Word> record) {
@@ -44,6 +72,12 @@ void BlockWriter::add(const Place& place, const float* row) {
   Word* const out = next_record(place.hash);
   std::memcpy(out, &place.key, sizeof place.key);
   used_ += kKeyWords + pack_row(row, width_, out + kKeyWords);
+}
+
+void BlockWriter::add(const Place& place, const Word* packed) {
+  Word* const out = next_record(place.hash);
+  std::memcpy(out, &place.key, sizeof place.key);
+  used_ += std::copy_n(packed, packed_words(packed, width_), out + kKeyWords) - out;
 }
 
 Word* BlockWriter::next_record(uint64_t hash) {
@@ -125,29 +159,15 @@ void Layer::index(size_t block) const {
 std::shared_ptr<const Layer> Layer::of(int mode, std::span<const Key> keys,
                                        const tensor::Matrix& values,
                                        absl::FunctionRef<bool(size_t)> wanted) {
-  auto groups = spread(mode, keys, keys.size() / kRowsPerPart + 1, wanted);
-  std::vector<std::vector<Block>> parts(groups.size());
-  parallel_for(groups.size(), [&](size_t part, int) {
-    std::vector<Source>& group = groups[part];
-    boost::sort::pdqsort_branchless(group.begin(), group.end(), [&](Source a, Source b) {
-      if (a.hash != b.hash) [[likely]]
-        return a.hash < b.hash;
-      return std::tie(keys[a.row], b.row) < std::tie(keys[b.row], a.row);
-    });
-    BlockWriter writer(values.cols());
-    for (size_t i = 0; i < group.size(); ++i) {
-      const size_t ahead = group[std::min(i + 8, group.size() - 1)].row;
-      __builtin_prefetch(&keys[ahead]);
-      for (size_t c = 0; c < values.cols(); c += 16)
-        __builtin_prefetch(values.row(ahead).data() + c);
-      const auto [hashed, row] = group[i];
-      if (i == 0 || keys[row] != keys[group[i - 1].row]) {
-        writer.add({hashed, keys[row]}, values.row(row).data());
-      }
-    }
-    parts[part] = writer.finish();
-  });
-  return std::make_shared<const Layer>(mode, values.cols(), joined(std::move(parts)));
+  return layer_of(mode, values.cols(), keys, wanted,
+                  [&](size_t i) { return values.row(i).data(); });
+}
+
+std::shared_ptr<const Layer> Layer::of(int mode, size_t width, std::span<const Key> keys,
+                                       std::span<const Word* const> rows) {
+  return layer_of(
+      mode, width, keys, [&](size_t i) { return rows[i] != nullptr; },
+      [&](size_t i) { return rows[i]; });
 }
 
 const std::vector<Record>& Layer::by_key() const {

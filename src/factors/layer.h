@@ -28,6 +28,7 @@ class BlockWriter {
 
   void add(uint64_t hash, std::span<const Word> record);
   void add(const Place& place, const float* row);
+  void add(const Place& place, const Word* packed);
 
   std::vector<Block> finish();
 
@@ -59,6 +60,10 @@ class Layer {
   static std::shared_ptr<const Layer> of(int mode, std::span<const Key> keys,
                                          const tensor::Matrix& values,
                                          absl::FunctionRef<bool(size_t)> wanted);
+
+  // The same from packed rows. A null one is left out.
+  static std::shared_ptr<const Layer> of(int mode, size_t width, std::span<const Key> keys,
+                                         std::span<const Word* const> rows);
 
   int mode() const { return mode_; }
   size_t width() const { return width_; }

@@ -112,6 +112,14 @@ Rows Rows::with(int mode, std::span<const Key> keys, const tensor::Matrix& value
   return result;
 }
 
+Rows Rows::with_packed(int mode, std::span<const Key> keys,
+                       std::span<const Word* const> rows) const {
+  check(rows.size() == keys.size(), "each key has a row");
+  Rows result = *this;
+  result.push(mode, Layer::of(mode, width_, keys, rows));
+  return result;
+}
+
 Rows Rows::with(const Rows& newer) const {
   if (modes() == 0) return newer;
   check(newer.modes() == 0 || same_shape(newer), "a union is of rows of one shape");

@@ -9,6 +9,7 @@
 
 #include "base/key.h"
 #include "base/wire.h"
+#include "factors/packing.h"
 #include "factors/strong.h"
 #include "factors/table.h"
 
@@ -54,6 +55,10 @@ class Rows {
   [[nodiscard]] Rows with(
       int mode, std::span<const Key> keys, const tensor::Matrix& values,
       absl::FunctionRef<bool(size_t)> wanted = [](size_t) { return true; }) const;
+
+  // The same from rows in their packed form. A null one is left out.
+  [[nodiscard]] Rows with_packed(int mode, std::span<const Key> keys,
+                                 std::span<const Word* const> rows) const;
 
   // The union, in which the rows of `newer` win. Both have the same shape, or one has no modes.
   [[nodiscard]] Rows with(const Rows& newer) const;

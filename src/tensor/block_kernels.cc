@@ -103,19 +103,19 @@ void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Ind
   }
 }
 
-void renumber_block(Block& block, const Subset& subset) {
+void renumber_column(Block& block, int mode, const Subset& subset) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToSigned<decltype(d)> di;
   const auto one = hn::Set(d, 1);
   for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
-    const auto index = indexes(d, block, 1, i);
+    const auto index = indexes(d, block, mode, i);
     const auto at = hn::BitCast(di, hn::ShiftRight<5>(index));
     const auto word = hn::GatherIndex(d, subset.labels().words.data(), at);
     const auto bit = one << hn::And(index, hn::Set(d, 31));
     const auto number = hn::Add(hn::GatherIndex(d, subset.earlier(), at),
                                 hn::PopulationCount(hn::And(word, hn::Sub(bit, one))));
     hn::Store(hn::IfThenElse(hn::TestBit(word, bit), number, hn::Set(d, subset.size())), d,
-              &block.index[1][i]);
+              &block.index[mode][i]);
   }
 }
 
@@ -205,7 +205,7 @@ HWY_EXPORT(cells_from);
 HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
 HWY_EXPORT(rank_among_marks);
-HWY_EXPORT(renumber_block);
+HWY_EXPORT(renumber_column);
 HWY_EXPORT(set_values);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
@@ -214,11 +214,11 @@ HWY_EXPORT(draw_cells);
 Operands operands_of(const Cells& cells, Factors factors, int unread) {
   check(factors.size() == cells.modes(), "there is a factor for each mode");
   const Matrix& any = factors[unread == 0 ? 1 : 0];
-  check(factors.subset == nullptr || cells.modes() > kMinModes, "a subset is not of paired rows");
-  Operands operands{.modes = cells.modes(), .stride = any.stride(), .subset = factors.subset};
+  Operands operands{.modes = cells.modes(), .stride = any.stride(), .subsets = factors.subsets};
   for (int mode = 0; mode < cells.modes(); ++mode) {
-    const bool some = mode == 1 && factors.subset != nullptr;
-    operands.sizes[mode] = some ? factors.subset->size() + 1 : cells.labels(mode).size();
+    const Subset* some = factors.subsets[mode];
+    check(some == nullptr || mode + 2 < cells.modes(), "a subset is not of paired rows");
+    operands.sizes[mode] = some != nullptr ? some->size() + 1 : cells.labels(mode).size();
     check(operands.sizes[mode] * any.stride() / 2 <= ~uint32_t{0}, "a factor is under 32 GiB");
     if (mode == unread) continue;
     check(factors[mode].cols() == any.cols(), "factors have one rank");
@@ -248,8 +248,11 @@ void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Ind
   HWY_DYNAMIC_DISPATCH(rank_among_marks)(words, earlier, indexes);
 }
 
-void renumber_block(Block& block, const Subset& subset) {
-  HWY_DYNAMIC_DISPATCH(renumber_block)(block, subset);
+void renumber_block(Block& block, const Subsets& subsets) {
+  for (int mode = 0; mode < kMaxModes; ++mode) {
+    if (subsets[mode] != nullptr)
+      HWY_DYNAMIC_DISPATCH(renumber_column)(block, mode, *subsets[mode]);
+  }
 }
 
 void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table) {

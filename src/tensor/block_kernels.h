@@ -13,7 +13,7 @@ struct Operands {
   size_t stride = 0;
   std::array<const float*, kMaxModes> rows{};
   std::array<size_t, kMaxModes> sizes{};  // In rows.
-  const Subset* subset = nullptr;         // As in Factors.
+  Subsets subsets{};                      // As in Factors.
 };
 
 // Borrows the factors. That of the mode `unread` may have any shape.
@@ -34,8 +34,8 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end);
 // Keeps the marked cells.
 void sift_block(Block& block, int modes, const Marks& cells);
 
-// Replaces each index in mode 1 by its number in `subset`.
-void renumber_block(Block& block, const Subset& subset);
+// Replaces each index by its number in its mode's subset.
+void renumber_block(Block& block, const Subsets& subsets);
 
 // Replaces each index by the number of bits that are set before it. earlier[i] are before word i.
 void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes);

@@ -17,12 +17,12 @@ namespace tidecp::tensor {
 // One matrix for each mode, all of one rank, with at least a row for each of the cells' labels in
 // that mode. It borrows them.
 struct Factors : std::span<const Matrix> {
-  Factors(const std::vector<Matrix>& matrices, const Subset* subset = nullptr)
-      : span(matrices), subset(subset) {}
+  Factors(const std::vector<Matrix>& matrices, const Subsets& subsets = {})
+      : span(matrices), subsets(subsets) {}
 
-  // With four modes or more, mode 1 may have rows only for these labels, and then one of zeros for
-  // all the rest. So has an MTTKRP for that mode.
-  const Subset* subset;
+  // A mode before the last two may have rows only for these labels, and then one of zeros for all
+  // the rest. So has an MTTKRP for that mode.
+  Subsets subsets;
 };
 
 // Sets out(i, r) to the sum, over the cells whose index in `mode` is i, of the cell's value times
@@ -46,6 +46,12 @@ class Sweep {
 
   std::unique_ptr<Pairs> pairs_;
 };
+
+// The labels of `mode` at which the sum over the cells of |value| times the other modes' sizes may
+// be above `least`. sizes[k] has a number for each row of factors[k]. If they bound the rows, no
+// other label has an MTTKRP above `least`. It takes one byte a label, and a row takes 128.
+using Sizes = std::array<std::vector<float>, kMaxModes>;
+LabelSet reached(const Cells& cells, Factors factors, int mode, const Sizes& sizes, double least);
 
 // Calls visitor(block, predicted, slot) for every block, inside a parallel_for. predicted[i] is the
 // model's value at cell i, so in merged cells the residual is block.value[i] - predicted[i].

@@ -208,19 +208,25 @@ Matrix rows_in(const Matrix& all, size_t labels, const Subset& subset) {
   return some;
 }
 
-TEST_P(Kernels, RowsForASubsetOfModeOneGiveTheSameSums) {
+Subset nonzero_in(const Problem& problem, int mode) {
+  const Matrix& rows = problem.factors[mode];
+  return Subset(LabelSet::nonzero(rows.data(), rows.stride(), problem.cells.labels(mode).size()));
+}
+
+TEST_P(Kernels, RowsForSubsetsOfTheLabelsGiveTheSameSums) {
   static const Problem problem = flow_like_problem(4, 20);
   const Cells& cells = problem.cells;
-  const size_t labels = cells.labels(1).size();
-  const Subset nonzero(
-      LabelSet::nonzero(problem.factors[1].data(), problem.factors[1].stride(), labels));
-  ASSERT_LT(nonzero.size(), labels);
-  std::vector<Matrix> factors = problem.factors;
-  factors[1] = rows_in(factors[1], labels, nonzero);
+  const std::array nonzero{nonzero_in(problem, 0), nonzero_in(problem, 1)};
+  std::vector<Matrix> rows = problem.factors;
+  for (const int mode : {0, 1}) {
+    ASSERT_LT(nonzero[mode].size(), cells.labels(mode).size());
+    rows[mode] = rows_in(rows[mode], cells.labels(mode).size(), nonzero[mode]);
+  }
+  const Factors factors(rows, {&nonzero[0], &nonzero[1]});
   Sweep sweep;
   Matrix out;
-  for (const int mode : {0, 3, 2}) {
-    sweep.mttkrp(cells, {factors, &nonzero}, mode, out);
+  for (const int mode : {3, 2}) {
+    sweep.mttkrp(cells, factors, mode, out);
     expect_close(widened(out), problem.naive_mttkrp(mode), 1e-5);
   }
   const auto squares = [&](Factors given) {
@@ -230,16 +236,40 @@ TEST_P(Kernels, RowsForASubsetOfModeOneGiveTheSameSums) {
     });
     return std::reduce(sums.begin(), sums.end());
   };
-  EXPECT_NEAR(squares({factors, &nonzero}) / squares(problem.factors), 1, 1e-6);
+  EXPECT_NEAR(squares(factors) / squares(problem.factors), 1, 1e-6);
 
-  for (size_t i = 100; i < factors[0].rows(); ++i) std::ranges::fill(factors[0].row(i), 0.0F);
-  const Subset reached(LabelSet::reached(cells, LabelSet::nonzero(factors[0])));
-  ASSERT_LT(reached.size(), labels);
-  Matrix all;
-  mttkrp(cells, factors, 1, all);
-  mttkrp(cells, {factors, &reached}, 1, out);
-  expect_close(widened(out), widened(rows_in(all, labels, reached)), 1e-5);
-  EXPECT_NEAR(widened(out).norm() / widened(all).norm(), 1, 1e-5);
+  for (const int mode : {0, 1}) {
+    const size_t labels = cells.labels(mode).size();
+    Matrix all;
+    mttkrp(cells, problem.factors, mode, all);
+    for (LabelSet& some : LabelSet::all(labels).split(labels / 3)) {
+      const Subset slab(std::move(some));
+      Factors for_slab = factors;
+      for_slab.subsets[mode] = &slab;
+      mttkrp(cells, for_slab, mode, out);
+      expect_close(widened(out), widened(rows_in(all, labels, slab)), 1e-5);
+    }
+  }
+}
+
+TEST_P(Kernels, NoLabelThatIsNotReachedHasALargeSum) {
+  static const Problem problem = flow_like_problem(4, 20);
+  Sizes sizes;
+  for (const int mode : {0, 2, 3}) {
+    const Matrix& rows = problem.factors[mode];
+    for (size_t i = 0; i < rows.rows(); ++i)
+      sizes[mode].push_back(
+          std::abs(std::ranges::max(rows.row(i), {}, [](float x) { return x * x; })));
+  }
+  const Eigen::VectorXd largest = problem.naive_mttkrp(1).cwiseAbs().rowwise().maxCoeff();
+  size_t before = problem.cells.labels(1).size() + 1;
+  for (const double least : {0.0, 1.0, 10.0}) {
+    const LabelSet found = reached(problem.cells, problem.factors, 1, sizes, least);
+    for (Index i = 0; i < problem.cells.labels(1).size(); ++i) {
+      ASSERT_TRUE(found.contains(i) || largest[i] <= least) << i;
+    }
+    EXPECT_LT(found.size(), std::exchange(before, found.size()));
+  }
 }
 
 TEST_P(Kernels, PredictionsMatchTheNaiveSum) {

@@ -1,9 +1,7 @@
 #include "tensor/label_set.h"
 
-#include <atomic>
-
 #include "tensor/block_kernels.h"
-#include "tensor/stretch.h"
+#include "tensor/loops.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -26,25 +24,15 @@ LabelSet LabelSet::nonzero(const float* rows, size_t stride, size_t count) {
   return set;
 }
 
-LabelSet LabelSet::reached(const Cells& cells, const LabelSet& sources) {
-  LabelSet set(cells.labels(1).size());
-  const std::vector<Stretch> stretches = stretches_of(cells.runs());
-  parallel_if_large(cells.pieces(), stretches.size(), [&](size_t item, int /*slot*/) {
-    const auto [run, first, last] = stretches[item];
-    Block block{};
-    for (size_t b = first; (b = sources.next_block(*run, b, last)) < last; ++b) {
-      run->read_ahead(b);
-      block.size = run->block_size(b);
-      for (const int mode : {0, 1}) run->decode(b, mode, block.index[mode]);
-      cells_in(block, 0, sources.words.data()).for_each([&](size_t i) {
-        const std::atomic_ref word(set.words[block.index[1][i] / 32]);
-        const uint32_t bit = 1U << block.index[1][i] % 32;
-        if ((word.load(std::memory_order_relaxed) & bit) == 0)
-          word.fetch_or(bit, std::memory_order_relaxed);
-      });
-    }
-  });
+LabelSet LabelSet::all(size_t labels) {
+  LabelSet set(labels);
+  std::ranges::fill(set.words, ~0U);
+  if (labels % 32 != 0) set.words.back() = ~(~0U << labels % 32);
   return set;
+}
+
+void LabelSet::operator|=(const LabelSet& other) {
+  std::ranges::transform(words, other.words, words.begin(), std::bit_or());
 }
 
 LabelSet LabelSet::of(size_t labels, std::span<const Index> indexes) {
@@ -85,6 +73,12 @@ Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
     if (size_ == 0) first_ = 32 * earlier_.size();
     if (word != 0) end_ = 32 * earlier_.size();
   }
+}
+
+bool Subset::may_meet(const Run& run, size_t block, int mode) const {
+  if (mode != 0) return run.may_name(block, mode, first_, end_);
+  const auto [first, last] = run.span_of(block);
+  return first < end_ && last >= first_ && labels_.next_block(run, block, block + 1) == block;
 }
 
 size_t LabelSet::next_block(const Run& run, size_t block, size_t end) const {

@@ -17,15 +17,13 @@ struct LabelSet {
   explicit LabelSet(size_t labels) : words((labels + 31) / 32) {}
 
   static LabelSet of(size_t labels, std::span<const Index> indexes);
+  static LabelSet all(size_t labels);
 
   // The rows that are not all zeros.
   static LabelSet nonzero(const float* rows, size_t stride, size_t count);
   static LabelSet nonzero(const Matrix& matrix) {
     return nonzero(matrix.data(), matrix.stride(), matrix.rows());
   }
-
-  // The labels in mode 1 of the cells whose label in mode 0 is in `sources`.
-  static LabelSet reached(const Cells& cells, const LabelSet& sources);
 
   size_t size() const;
   std::vector<Index> indexes() const;  // Ascending.
@@ -34,6 +32,7 @@ struct LabelSet {
   // There is at least one.
   std::vector<LabelSet> split(size_t most) const;
 
+  void operator|=(const LabelSet& other);  // Both are of the same labels.
   void insert(Index index) { words[index / 32] |= 1U << index % 32; }
   void erase(Index index) { words[index / 32] &= ~(1U << index % 32); }
   bool contains(Index index) const { return (words[index / 32] >> index % 32 & 1) != 0; }
@@ -52,13 +51,19 @@ class Subset {
   Index size() const { return size_; }
 
   // A label that is not in the set gets size().
-  Index operator[](Index index) const {
-    if (!labels_.contains(index)) return size_;
+  Index operator[](Index index) const { return labels_.contains(index) ? before(index) : size_; }
+
+  // How many of the set's labels are below `index`.
+  Index before(Index index) const {
+    if (index / 32 >= earlier_.size()) return size_;
     return earlier_[index / 32] + std::popcount(labels_.words[index / 32] & ~(~0U << index % 32));
   }
 
-  // Whether a block's indexes in mode 1 may be in the set. It reads no cells.
-  bool may_meet(const Run& run, size_t block) const { return run.may_name(block, 1, first_, end_); }
+  // Bounds on the labels: the first, and one past the last.
+  std::pair<size_t, size_t> span() const { return {first_, end_}; }
+
+  // Whether a block's indexes in a mode may be in the set. It reads no cells.
+  bool may_meet(const Run& run, size_t block, int mode) const;
 
   const Index* earlier() const { return earlier_.data(); }
 
@@ -66,8 +71,10 @@ class Subset {
   LabelSet labels_;
   std::vector<Index> earlier_;  // How many bits are set before each word.
   Index size_ = 0;
-  size_t first_ = 0;  // Bounds on the labels.
+  size_t first_ = 0;
   size_t end_ = 0;
 };
+
+using Subsets = std::array<const Subset*, kMaxModes>;  // By mode. Null stands for all labels.
 
 }  // namespace tidecp::tensor

@@ -23,10 +23,10 @@ TEST(LabelSet, ItsPartsShareItsLabelsAndMeetOnlyNearbyBlocks) {
     EXPECT_NEAR(part.size(), set.size() / 5.0, 32);
     const Subset subset(part);
     size_t met = 0;
-    for (size_t block = 0; block < run->blocks(); ++block) met += subset.may_meet(*run, block);
+    for (size_t block = 0; block < run->blocks(); ++block) met += subset.may_meet(*run, block, 1);
     EXPECT_LT(met, run->blocks() / 2);
     for (size_t i = 0; i < pieces.size(); ++i) {
-      holders[i] += part.contains(pieces[i].cell[1]) && subset.may_meet(*run, i / kBlockCells);
+      holders[i] += part.contains(pieces[i].cell[1]) && subset.may_meet(*run, i / kBlockCells, 1);
     }
   }
   EXPECT_EQ(holders, std::vector(pieces.size(), 1));

@@ -17,9 +17,9 @@ namespace {
 constexpr size_t kWavePiecesPerLane = size_t{1} << 16;
 constexpr size_t kLagWaves = 2;
 
-// The copies must cost little beside the cells: in time, and beyond the usual size in memory.
+// The copies must cost little beside the cells: in time and in memory.
 constexpr size_t kPiecesPerCopiedRow = 32;
-constexpr size_t kUsualCopiedFloats = size_t{1} << 21;  // For each thread.
+constexpr size_t kCopiedFloats = size_t{1} << 21;  // For each thread.
 
 // Where copies are small, more lanes than threads let a fast thread make up for a slow one.
 constexpr size_t kMostLanesPerThread = 4;
@@ -121,11 +121,8 @@ void add_or_post(const Cells& cells, Reading reading, size_t lanes, const Operan
 
 void add_in_lanes(const Cells& cells, Reading reading, size_t threads, const Operands& factors,
                   int mode, Matrix& out) {
-  // A subset is there to save memory, and may be one slab of many, with no hot rows.
-  const size_t spare = mode == 1 && factors.subset != nullptr ? 0 : cells.pieces() / sizeof(float);
-  const size_t floats = std::max(kUsualCopiedFloats * threads, spare);
   const size_t rows_each =
-      std::min(floats / out.stride(), cells.pieces() / kPiecesPerCopiedRow) / threads;
+      std::min(kCopiedFloats / out.stride(), cells.pieces() / kPiecesPerCopiedRow / threads);
   const size_t lanes =
       threads * std::clamp<size_t>(rows_each / out.rows() / 4, 1, kMostLanesPerThread);
   Matrix copies(lanes * std::min(out.rows(), rows_each), out.cols());

@@ -17,9 +17,9 @@ constexpr size_t kMostPairs = 8192;
 constexpr size_t kLeastPiecesPerPair = 64;
 
 void reshape(const Cells& cells, Factors factors, int mode, Matrix& out) {
-  const size_t rows = mode == 1 && factors.subset != nullptr
-                          ? factors.subset->size() + 1
-                          : std::max(cells.labels(mode).size(), factors[mode].rows());
+  const Subset* some = factors.subsets[mode];
+  const size_t rows = some != nullptr ? some->size() + 1
+                                      : std::max(cells.labels(mode).size(), factors[mode].rows());
   out.reset(rows, factors[mode == 0 ? 1 : 0].cols());
 }
 
@@ -65,7 +65,7 @@ void mttkrp(const Cells& cells, Factors factors, int mode, Matrix& out) {
   const Sieve sieve(cells, operands, cells.modes(), mode);
   const auto choose = [&](const Run& run, size_t number) { return sieve.choose(run, number); };
   const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
-    keep_cells(sieve.sift(block, operands.subset), operands, block);
+    keep_cells(sieve.sift(block), operands, block);
   };
   scatter(cells, {choose, edit}, operands, mode, out);
 }
@@ -109,7 +109,7 @@ void Sweep::Pairs::read(const Cells& cells, Factors factors) {
   for (const RunPointer& run : cells.runs()) others[run.get()].assign(run->blocks(), {});
   const auto choose = [&](const Run& run, size_t number) { return sieve.choose(run, number); };
   const auto edit = [&](const Run& run, size_t number, Block& block) {
-    Marks passed = sieve.sift(block, operands.subset);
+    Marks passed = sieve.sift(block);
     pair_indexes(block, port, shifts.data());
     const Marks rare = cells_from(block, time, first_other);
     keep_cells(passed, operands, block);
@@ -131,7 +131,7 @@ void Sweep::Pairs::add_by_port(const Cells& cells, const Operands& operands,
                                const Matrix& time_factor, Matrix& out) const {
   const auto choose = [&](const Run& run, size_t number) { return others.at(&run)[number]; };
   const auto edit = [&](const Run& /*run*/, size_t /*number*/, Block& block) {
-    if (operands.subset != nullptr) renumber_block(block, *operands.subset);
+    renumber_block(block, operands.subsets);
   };
   if (ports.size() < cells.labels(operands.modes - 2).size()) {
     scatter(cells, {choose, edit}, operands, operands.modes - 2, out);

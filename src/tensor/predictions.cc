@@ -10,11 +10,11 @@ void predict(const Cells& cells, Factors factors, PredictionVisitor visitor) {
   const Operands operands = operands_of(cells, factors);
   cells.visit([&](const Block& block, int slot) {
     std::array<float, kBlockCells> predicted;
-    if (factors.subset == nullptr) {
+    if (factors.subsets == Subsets{}) {
       predict_block(block, operands, predicted.data());
     } else {
       Block renumbered = block;
-      renumber_block(renumbered, *factors.subset);
+      renumber_block(renumbered, factors.subsets);
       predict_block(renumbered, operands, predicted.data());
     }
     visitor(block, slice(predicted, 0, block.size), slot);

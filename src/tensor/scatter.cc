@@ -17,12 +17,16 @@ constexpr size_t kRangesPerThread = 8;
 
 // The first index of each range of mode 0, and then the end. Empty if ranges would not pay: when
 // one slice is too heavy, or runs are so short that many blocks would be read twice.
-std::vector<Index> range_bounds(const Cells& cells, size_t threads) {
+std::vector<Index> range_bounds(const Cells& cells, const Subset* subset, size_t threads) {
   constexpr size_t kSamplesPerRange = 16;
   const size_t ranges = kRangesPerThread * threads;
-  const size_t pieces = cells.pieces();
+  const size_t labels = cells.labels(0).size();
+  // A slab of the labels needs all of the samples for itself.
+  const auto [first, end] = subset != nullptr ? subset->span() : std::pair(size_t{0}, labels);
+  const size_t pieces = cells.pieces() / std::max<size_t>(labels / (end - first + 1), 1);
   if (cells.runs().size() * ranges * kBlockCells > pieces / 4) return {};
   std::vector<Piece> sample = sample_evenly(cells.runs(), pieces / ranges / kSamplesPerRange);
+  std::erase_if(sample, [&](const Piece& p) { return p.cell[0] < first || p.cell[0] >= end; });
   std::ranges::sort(sample, precedes, &Piece::cell);
   std::vector<Index> bounds{0};
   for (size_t i = 0, held = 0; i < sample.size(); ++i) {
@@ -32,16 +36,18 @@ std::vector<Index> range_bounds(const Cells& cells, size_t threads) {
     }
     if (++held > sample.size() / threads) return {};
   }
-  bounds.push_back(cells.labels(0).size());
+  bounds.push_back(labels);
   return bounds;
 }
 
-void add_range(const Cells& cells, Index from, Index end, Reading reading, Adder& adder) {
+void add_range(const Cells& cells, const Subset* subset, Index from, Index end, Reading reading,
+               Adder& adder) {
   std::vector<Stretch> stretches;
   for (const RunPointer& run : cells.runs()) {
     if (run->overlaps({from}, {end}))
       stretches.push_back({run.get(), run->block_of({from}), run->block_of({end}) + 1});
   }
+  if (subset != nullptr) std::tie(from, end) = std::pair(subset->before(from), subset->before(end));
   reading.read(stretches, [&](Block& block) {
     if (block.index[0][0] < from || block.index[0][block.size - 1] >= end)
       trim_block(block, cells.modes(), 0, from, end);
@@ -59,11 +65,12 @@ void scatter(const Cells& cells, Reading reading, const Operands& factors, int m
     reading.read(stretches_of(cells.runs()), [&](const Block& block) { adder.add(block); });
     return adder.finish();
   }
-  const auto bounds = mode == 0 ? range_bounds(cells, threads) : std::vector<Index>();
+  const auto bounds =
+      mode == 0 ? range_bounds(cells, factors.subsets[0], threads) : std::vector<Index>();
   if (bounds.empty()) return add_in_lanes(cells, reading, threads, factors, mode, out);
   parallel_for(bounds.size() - 1, [&](size_t range, int /*slot*/) {
     Adder adder(factors, mode, out.data());
-    add_range(cells, bounds[range], bounds[range + 1], reading, adder);
+    add_range(cells, factors.subsets[0], bounds[range], bounds[range + 1], reading, adder);
   });
 }
 

@@ -16,6 +16,14 @@ bool is_zero(const Operands& factors, int mode, Index row) {
   return nonzero_rows(factors.rows[mode] + row * factors.stride, factors.stride, 1) == 0;
 }
 
+bool is_among(const Subsets& subsets, const Piece& piece) {
+  for (int mode = 0; mode < kMaxModes; ++mode) {
+    if (subsets[mode] != nullptr && !subsets[mode]->labels().contains(piece.cell[mode]))
+      return false;
+  }
+  return true;
+}
+
 LabelSet nonzero_labels(const Operands& factors, int mode) {
   return LabelSet::nonzero(factors.rows[mode], factors.stride, factors.sizes[mode]);
 }
@@ -23,16 +31,18 @@ LabelSet nonzero_labels(const Operands& factors, int mode) {
 }  // namespace
 
 Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unread)
-    : subset_(factors.subset) {
+    : subsets_(factors.subsets) {
   if (cells.pieces() < kLeastPieces) return;
   std::vector<Piece> pieces = sample(cells);
   const double cells_each = static_cast<double>(cells.pieces()) / kSampledCells;
   const auto saved = [&](int mode) {
-    const auto useless = [&](const Piece& p) { return is_zero(factors, mode, p.cell[mode]); };
+    const auto useless = [&](const Piece& piece) {
+      return is_zero(factors, mode, piece.cell[mode]) && is_among(subsets_, piece);
+    };
     const double marking = mode == 0 && !sources_.words.empty() ? 0 : factors.sizes[mode];
     return std::ranges::count_if(pieces, useless) - marking / cells_each;
   };
-  if (unread != 0 && saved(0) > kSiftingShare * pieces.size()) {
+  if (unread != 0 && subsets_[0] == nullptr && saved(0) > kSiftingShare * pieces.size()) {
     sources_ = nonzero_labels(factors, 0);
     pieces = sample(cells);
   }
@@ -40,7 +50,7 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
   const double least = kSiftingShare * pieces.size();
   double best = least;
   for (int mode = 0; mode < end_mode; ++mode) {
-    if (mode == unread || (mode == 1 && factors.subset != nullptr)) continue;
+    if (mode == unread || subsets_[mode] != nullptr) continue;
     if (saved(mode) > best) std::tie(best, mode_) = std::pair(saved(mode), mode);
   }
   if (best == least) return;
@@ -48,14 +58,19 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
 }
 
 bool Sieve::is_worth_reading(const Run& run, size_t block) const {
-  return (sources_.words.empty() || sources_.next_block(run, block, block + 1) == block) &&
-         (subset_ == nullptr || subset_->may_meet(run, block));
+  for (const int mode : {0, 1}) {
+    if (subsets_[mode] != nullptr && !subsets_[mode]->may_meet(run, block, mode)) return false;
+  }
+  return sources_.words.empty() || sources_.next_block(run, block, block + 1) == block;
 }
 
-Marks Sieve::sift(const Block& block, const Subset* subset) const {
+Marks Sieve::sift(const Block& block) const {
   Marks cells = Marks::first(block.size);
   if (!nonzero_.words.empty()) cells &= cells_in(block, mode_, nonzero_.words.data());
-  if (subset != nullptr) cells &= cells_in(block, 1, subset->labels().words.data());
+  for (int mode = 0; mode < kMaxModes; ++mode) {
+    if (subsets_[mode] != nullptr)
+      cells &= cells_in(block, mode, subsets_[mode]->labels().words.data());
+  }
   return cells;
 }
 
@@ -76,7 +91,7 @@ std::vector<Piece> Sieve::sample(const Cells& cells) const {
 void keep_cells(const Marks& cells, const Operands& factors, Block& block) {
   if (cells.empty()) block.size = 0;
   if (cells != Marks::first(block.size)) sift_block(block, factors.modes, cells);
-  if (factors.subset != nullptr) renumber_block(block, *factors.subset);
+  renumber_block(block, factors.subsets);
 }
 
 }  // namespace tidecp::tensor

@@ -7,8 +7,9 @@
 namespace tidecp::tensor {
 
 // Passes over cells whose rows are all zeros. They are the noise, whose rows would miss the cache.
-// Whole blocks go unread if their rows in mode 0 are zeros. The others are sifted by one mode: that
-// in which a sample finds most such cells, if any has enough to pay. Any thread may use it.
+// Whole blocks go unread if their rows in mode 0 are zeros. The others are sifted by the subsets,
+// and by one more mode: that in which a sample finds most such cells, if any has enough to pay. Any
+// thread may use it.
 class Sieve {
  public:
   // Looks at the modes before `end_mode`, except `unread`.
@@ -20,13 +21,13 @@ class Sieve {
   }
 
   // The cells that pass.
-  Marks sift(const Block& block, const Subset* subset) const;
+  Marks sift(const Block& block) const;
 
  private:
   bool is_worth_reading(const Run& run, size_t block) const;
   std::vector<Piece> sample(const Cells& cells) const;
 
-  const Subset* subset_;
+  Subsets subsets_;
   LabelSet sources_;  // The nonzero rows of mode 0,
   int mode_ = 0;
   LabelSet nonzero_;  // and of that mode. Either may be left empty.
