@@ -51,6 +51,7 @@ std::string cause_of(const std::exception& error) {
 }
 
 void Connection::close() {
+  const std::lock_guard lock(closing_);
   boost::system::error_code ignored;
   std::ignore = socket_.close(ignored);
 }
@@ -85,23 +86,57 @@ awaitable<void> Connection::start_tls(asio::ssl::context& context,
   co_await tls_.emplace(socket_, context).async_handshake(role, use_awaitable);
 }
 
-awaitable<void> Connection::write(const std::vector<Bytes>& segments) {
-  std::vector<asio::const_buffer> buffers;
-  buffers.reserve(segments.size());
-  for (const Bytes& segment : segments) buffers.push_back(asio::buffer(segment));
-  // The default condition writes only 64 KiB in each system call.
-  const auto all = [](boost::system::error_code error, size_t) { return error ? 0 : SIZE_MAX; };
-  if (tls_) {
-    co_await asio::async_write(*tls_, buffers, all, use_awaitable);
-  } else {
-    co_await asio::async_write(socket_, buffers, all, use_awaitable);
+awaitable<void> Connection::write_frame(BytesView message) {
+  const Bytes frame = Bytes(frame_header(message.size()).data(), kHeaderBytes).append(message);
+  co_await (tls_ ? asio::async_write(*tls_, asio::buffer(frame), use_awaitable)
+                 : asio::async_write(socket_, asio::buffer(frame), use_awaitable));
+}
+
+// Asio's stream would make a system call and a packet for each record of 16 KiB.
+void Connection::start_sending() {
+  if (tls_) SSL_set0_wbio(tls_->native_handle(), BIO_new(BIO_s_mem()));
+}
+
+void Connection::seal(std::vector<Bytes>& segments) {
+  if (!tls_) return;
+  SSL* const ssl = tls_->native_handle();
+  BIO* const records = SSL_get_wbio(ssl);
+  for (Bytes& segment : segments) {
+    Bytes sealed;
+    sealed.reserve(segment.size() + (segment.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1) * 32);
+    for (size_t done = 0, taken = 0; done < segment.size(); done += taken) {
+      check(SSL_write_ex(ssl, &segment[done], segment.size() - done, &taken) == 1,
+            "TLS can write to memory");
+      char* record = nullptr;
+      const size_t size = BIO_get_mem_data(records, &record);
+      sealed.append(record, size);
+      BIO_reset(records);
+    }
+    segment = std::move(sealed);
   }
 }
 
-awaitable<void> Connection::write_frame(BytesView message) {
-  const std::vector<Bytes> frame = {
-      Bytes(frame_header(message.size()).data(), kHeaderBytes).append(message)};
-  co_await write(frame);
+// A failure shows when the rest is written.
+void Connection::try_write(std::vector<Bytes>& sealed) {
+  std::vector<iovec> parts;
+  for (Bytes& segment : sealed) parts.push_back({segment.data(), segment.size()});
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const std::lock_guard lock(closing_);
+  size_t sent =
+      std::max<ssize_t>(0, sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+  auto rest = sealed.begin();
+  for (; rest != sealed.end() && rest->size() <= sent; ++rest) sent -= rest->size();
+  if (rest != sealed.end()) rest->erase(0, sent);
+  sealed.erase(sealed.begin(), rest);
+}
+
+awaitable<void> Connection::write(const std::vector<Bytes>& sealed) {
+  std::vector<asio::const_buffer> buffers;
+  buffers.reserve(sealed.size());
+  for (const Bytes& segment : sealed) buffers.push_back(asio::buffer(segment));
+  // The default condition writes only 64 KiB in each system call.
+  const auto all = [](boost::system::error_code error, size_t) { return error ? 0 : SIZE_MAX; };
+  co_await asio::async_write(socket_, buffers, all, use_awaitable);
 }
 
 awaitable<size_t> Connection::read_some(asio::mutable_buffer into) {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <bit>
+#include <mutex>
 #include <utility>
 // Asio 1.81 uses std::exchange without including it.
 #include <boost/asio/awaitable.hpp>
@@ -86,8 +87,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   awaitable<void> start_tls(asio::ssl::context& context,
                             asio::ssl::stream_base::handshake_type role);
 
-  awaitable<void> write(const std::vector<Bytes>& segments);
   awaitable<void> write_frame(BytesView message);
+
+  // After the handshake the caller only sends, with the three calls below. Any one thread at a time
+  // may use the first two. Sealing gives the bytes for the socket, which must all go, in order.
+  void start_sending();
+  void seal(std::vector<Bytes>& segments);
+  void try_write(std::vector<Bytes>& sealed);  // Leaves what the socket does not take at once.
+  awaitable<void> write(const std::vector<Bytes>& sealed);
 
   // One message, or more if they have arrived. Throws kCorrupt if one is over the limit.
   awaitable<std::vector<Bytes>> read_frames(size_t limit_bytes);
@@ -100,6 +107,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   awaitable<size_t> read_some(asio::mutable_buffer into);
   awaitable<Bytes> read_large(BytesView start, size_t size);
 
+  std::mutex closing_;  // Keeps the descriptor open during try_write().
   tcp::socket socket_;
   asio::steady_timer deadline_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;

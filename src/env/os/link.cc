@@ -19,6 +19,7 @@ using asio::use_awaitable;
 constexpr size_t kMostQueuedBytes = size_t{256} << 20;
 constexpr size_t kSegmentBytes = 32 << 10;
 constexpr size_t kBatchBytes = 1 << 20;
+constexpr size_t kMostBytesAtOnce = 256 << 10;  // That a sender writes itself.
 
 // Long enough for one resent SYN. A fresh dial then beats the kernel's growing gaps.
 constexpr Duration kConnectTimeout = 1800ms;
@@ -37,21 +38,29 @@ Link::Link(asio::io_context& context, const Identity& identity, NodeId peer, Lan
       grace_(grace),
       pause_(context) {}
 
-void Link::send(Bytes message) {
+bool Link::push(Bytes message) {
   const FrameHeader header = frame_header(message.size());
-  std::unique_lock lock(mutex_);
-  if (queued_bytes_ > kMostQueuedBytes) return;
+  const std::lock_guard lock(mutex_);
+  if (queued_bytes_ > kMostQueuedBytes) return false;
   enqueue({header.data(), header.size()});
   if (message.size() < kSegmentBytes) {
     enqueue(message);
-    if (!pumping_ && write_at_once()) return;
   } else {
     queued_bytes_ += message.size();
     queue_.push_back(std::move(message));
   }
-  if (std::exchange(pumping_, true)) return;
-  lock.unlock();
-  asio::co_spawn(context_, pump(), asio::detached);
+  return !std::exchange(pumping_, true);
+}
+
+// Waking the lane's thread costs more than it does to send most messages.
+void Link::flush() {
+  Batch batch = queued_bytes_ <= kMostBytesAtOnce ? take_batch() : Batch();
+  if (!batch.sealed.empty()) batch.connection->try_write(batch.sealed);
+  if (batch.sealed.empty()) {
+    queued_bytes_ -= std::exchange(batch.bytes, 0);
+    if (stop_if_idle()) return;
+  }
+  asio::co_spawn(context_, pump(std::move(batch)), asio::detached);
 }
 
 void Link::open() {
@@ -59,7 +68,7 @@ void Link::open() {
   if (std::exchange(pumping_, true)) return;
   opening_ = true;
   lock.unlock();
-  asio::co_spawn(context_, pump(), asio::detached);
+  asio::co_spawn(context_, pump({}), asio::detached);
 }
 
 void Link::set_address(const std::string& address) {
@@ -84,8 +93,8 @@ void Link::vouch(bool vouched) {
 
 void Link::take_transmissions(Transmissions& total) {
   const std::lock_guard lock(mutex_);
-  if (socket_ < 0) return;
-  const auto [sent, resent] = meter_.take(packet_counts_of(socket_));
+  if (!connection_) return;
+  const auto [sent, resent] = meter_.take(packet_counts_of(connection_->socket().native_handle()));
   total.sent += sent;
   total.resent += resent;
 }
@@ -96,48 +105,35 @@ void Link::enqueue(BytesView bytes) {
   queued_bytes_ += bytes.size();
 }
 
-// The queue holds one small frame. Returns true if it all left. This saves waking the lane's thread
-// but makes a system call under the node's lock, which pays only in a round's dependent hops.
-bool Link::write_at_once() {
-  if (lane_ != Lane::kRound || identity_.tls || socket_ < 0) return false;
-  Bytes& frame = queue_.front();
-  const ssize_t sent = ::send(socket_, frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent <= 0) return false;
-  queued_bytes_ -= sent;
-  if (frame.erase(0, sent).empty()) queue_.pop_front();
-  return queue_.empty();
-}
-
 bool Link::stop_if_idle() {
   const std::lock_guard lock(mutex_);
   pumping_ = (std::exchange(opening_, false) && !connection_) || !queue_.empty();
-  socket_ = connection_ ? connection_->socket().native_handle() : -1;
   return !pumping_;
 }
 
-std::vector<Bytes> Link::take_batch() {
-  const std::lock_guard lock(mutex_);
-  std::vector<Bytes> batch;
-  for (size_t bytes = 0; bytes < kBatchBytes && !queue_.empty(); queue_.pop_front()) {
-    bytes += batch.emplace_back(std::move(queue_.front())).size();
+// It is empty if there is no connection.
+Link::Batch Link::take_batch() {
+  std::unique_lock lock(mutex_);
+  Batch batch{connection_};
+  if (!batch.connection) return batch;
+  for (; batch.bytes < kBatchBytes && !queue_.empty(); queue_.pop_front()) {
+    batch.bytes += batch.sealed.emplace_back(std::move(queue_.front())).size();
   }
+  lock.unlock();
+  batch.connection->seal(batch.sealed);
   return batch;
 }
 
-awaitable<void> Link::pump() {
-  while (!stop_if_idle()) {
-    if (!connection_) {
-      co_await dial();
-      continue;
-    }
-    const std::shared_ptr<Connection> connection = connection_;
-    const std::vector<Bytes> batch = take_batch();
+awaitable<void> Link::pump(Batch batch) {
+  for (;; batch = take_batch()) {
     try {
-      co_await connection->write(batch);
+      if (!batch.sealed.empty()) co_await batch.connection->write(batch.sealed);
     } catch (const std::exception&) {
-      if (connection == connection_) disconnect();
+      if (batch.connection == connection_) disconnect();
     }
-    for (const Bytes& segment : batch) queued_bytes_ -= segment.size();
+    queued_bytes_ -= std::exchange(batch, {}).bytes;
+    if (stop_if_idle()) co_return;
+    if (!connection_) co_await dial();
   }
 }
 
@@ -163,7 +159,11 @@ awaitable<void> Link::dial() {
   }
   backoff_ = kLeastBackoff;
   last_failure_.clear();
-  connection_ = connection;
+  connection->start_sending();
+  {
+    const std::lock_guard lock(mutex_);
+    connection_ = connection;
+  }
   limit_silence();
   asio::co_spawn(context_, watch(connection), asio::detached);
 }
@@ -208,11 +208,11 @@ awaitable<void> Link::greet(Connection& connection) {
 // Nothing more comes back, so a read ends only when the connection does. Noticing that at once
 // saves the first message after the peer's restart.
 awaitable<void> Link::watch(std::shared_ptr<Connection> connection) {
-  try {
-    co_await connection->read_greeting();
-  } catch (const std::exception& error) {
-    spdlog::debug("lost the connection to node {}: {}", peer_, cause_of(error));
-  }
+  char byte = 0;
+  boost::system::error_code error;
+  co_await connection->socket().async_read_some(asio::buffer(&byte, 1),
+                                                asio::redirect_error(use_awaitable, error));
+  spdlog::debug("lost the connection to node {}: {}", peer_, error.message());
   if (connection == connection_) disconnect();
 }
 
@@ -225,7 +225,6 @@ void Link::limit_silence() {
 void Link::disconnect() {
   const std::lock_guard lock(mutex_);
   for (const Bytes& segment : std::exchange(queue_, {})) queued_bytes_ -= segment.size();
-  socket_ = -1;
   meter_ = {};
   if (connection_) std::exchange(connection_, nullptr)->close();
 }

@@ -17,8 +17,10 @@ class Link {
   // A peer that answers nothing gets `grace` more than usual before messages are dropped.
   Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane, Duration grace);
 
-  // Drops the message if too much is queued.
-  void send(Bytes message);
+  // Queues the message, or drops it if too much is queued. If it returns true, the caller must call
+  // flush() soon. That writes a little on the calling thread, and leaves more to the lane's.
+  bool push(Bytes message);
+  void flush();
   size_t queued_bytes() const { return queued_bytes_; }
 
   // Dials once, if there is no connection, even with nothing to send.
@@ -36,13 +38,19 @@ class Link {
   void take_transmissions(Transmissions& total);
 
  private:
+  // Bytes that were sealed for a connection, and how many they were in the queue.
+  struct Batch {
+    std::shared_ptr<Connection> connection;
+    std::vector<Bytes> sealed;
+    size_t bytes = 0;
+  };
+
   void enqueue(BytesView bytes);
-  bool write_at_once();
   bool stop_if_idle();
-  std::vector<Bytes> take_batch();
+  Batch take_batch();
 
   // These run on the context's thread.
-  awaitable<void> pump();
+  awaitable<void> pump(Batch batch);
   awaitable<void> dial();
   awaitable<void> connect(Connection& connection);
   awaitable<void> greet(Connection& connection);
@@ -61,12 +69,11 @@ class Link {
   std::string address_;
   std::deque<Bytes> queue_;  // Small frames share a segment. A large message is its own.
   std::atomic<size_t> queued_bytes_ = 0;
-  bool pumping_ = false;
+  bool pumping_ = false;  // Some thread is writing the queue, or is about to.
   bool opening_ = false;
-  int socket_ = -1;          // The connection's, if it is up.
-  TransmissionMeter meter_;  // Of that connection.
+  std::shared_ptr<Connection> connection_;  // Only the context's thread changes it.
+  TransmissionMeter meter_;                 // Of that connection.
 
-  std::shared_ptr<Connection> connection_;
   asio::steady_timer pause_;
   Duration backoff_{};
   std::string last_failure_;

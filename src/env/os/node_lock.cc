@@ -111,6 +111,10 @@ void NodeLock::unlocked(absl::FunctionRef<void()> body) {
   body();
 }
 
+void NodeLock::after_unlock(std::function<void()> work) {
+  held() ? deferred_.push_back(std::move(work)) : work();
+}
+
 void NodeLock::stop() {
   locked([this] {
     stopped_ = true;
@@ -132,9 +136,11 @@ void NodeLock::unlock() {
     home->push_back(sleeper);
     return true;
   });
+  const auto deferred = std::exchange(deferred_, {});
   owner_.store({}, std::memory_order_relaxed);
   mutex_.unlock();
   for (const auto& sleeper : sleepers) sem_post(&sleeper->semaphore);
+  for (const auto& work : deferred) work();
 }
 
 }  // namespace tidecp::os

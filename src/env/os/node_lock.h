@@ -19,6 +19,9 @@ class NodeLock {
   void locked(absl::FunctionRef<void()> body);
   void unlocked(absl::FunctionRef<void()> body);
 
+  // Runs `work` on this thread as soon as it does not hold the lock. It must not take the lock.
+  void after_unlock(std::function<void()> work);
+
   std::unique_ptr<Signal> make_signal();
 
   // Makes every wait, now or later, throw Stopped.
@@ -37,6 +40,7 @@ class NodeLock {
   std::atomic<std::thread::id> owner_;
   absl::flat_hash_set<Sleeper*> asleep_;
   Sleepers to_wake_;
+  std::vector<std::function<void()>> deferred_;
   bool stopped_ = false;
 };
 

@@ -37,7 +37,7 @@ struct RealEnv::Parts {
   Parts(Env& env, const Options& options)
       : folder(env, options.dir, options.disk_quota_bytes),
         witness(env, options.witness_dir, options.dir),
-        network(env, identity_of(options), options.listen) {
+        network(env, lock, identity_of(options), options.listen) {
     for (const auto& [peer, address] : options.fixed_addresses) network.fix_address(peer, address);
   }
 

@@ -14,8 +14,11 @@ constexpr Duration kGracePerPeer = 10ms;
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(Env& env, Identity identity, const std::string& listen)
-    : env_(env), identity_(std::move(identity)), listener_(contexts_, identity_, listen) {
+TcpNetwork::TcpNetwork(Env& env, NodeLock& lock, Identity identity, const std::string& listen)
+    : env_(env),
+      lock_(lock),
+      identity_(std::move(identity)),
+      listener_(contexts_, identity_, listen) {
   if (identity_.address.empty()) identity_.address = listener_.address();
   HostPort::parse(identity_.address);
   identity_.badge = [this] {
@@ -124,7 +127,8 @@ void TcpNetwork::send(NodeId to, Lane lane, Bytes message) {
   check(message.size() <= kMaxMessageBytes, "a message is within the limit");
   if (to != identity_.self) {
     sent_[size_t(lane)] += message.size();
-    if (Link* link = this->link(to, lane)) link->send(std::move(message));
+    Link* const link = this->link(to, lane);
+    if (link && link->push(std::move(message))) lock_.after_unlock([link] { link->flush(); });
     return;
   }
   queued_to_self_[size_t(lane)] += message.size();

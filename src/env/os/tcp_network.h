@@ -4,6 +4,7 @@
 
 #include "env/os/link.h"
 #include "env/os/listener.h"
+#include "env/os/node_lock.h"
 
 namespace tidecp::os {
 
@@ -11,7 +12,7 @@ namespace tidecp::os {
 class TcpNetwork final : public Network {
  public:
   // An empty address in `identity` means the one that is bound.
-  TcpNetwork(Env& env, Identity identity, const std::string& listen);
+  TcpNetwork(Env& env, NodeLock& lock, Identity identity, const std::string& listen);
   ~TcpNetwork() override { stop(); }
 
   const std::string& address() const { return identity_.address; }
@@ -56,6 +57,7 @@ class TcpNetwork final : public Network {
   void deliver(NodeId from, Lane lane, std::vector<Bytes> messages);
 
   Env& env_;
+  NodeLock& lock_;
   Identity identity_;
   LaneContexts contexts_;
   Listener listener_;

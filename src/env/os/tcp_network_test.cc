@@ -125,6 +125,26 @@ TEST_F(TcpNetworkTest, MessagesOfAnySizeArriveWholeAndInOrder) {
   }
 }
 
+TEST_F(TcpNetworkTest, TheLaneFinishesAWriteThatItsSenderBegan) {
+  for (const std::string keys : {"", "keys"}) {
+    Peer sender(options(0, keys));
+    Peer receiver(options(1, keys));
+    Network& network = sender.env.network();
+    network.set_address(1, receiver.env.address());
+    std::vector<Bytes> messages{"first"};
+    network.send(1, Lane::kRound, messages[0]);
+    receiver.await(1, Lane::kRound);
+    // The receiver reads nothing more while its lock is held, so the socket fills.
+    receiver.env.locked([&] {
+      for (size_t i = 0; i < 600; ++i) {
+        network.send(1, Lane::kRound, messages.emplace_back(100'000 + i, static_cast<char>(i)));
+      }
+      EXPECT_GT(network.queued_bytes(1, Lane::kRound), 0);
+    });
+    EXPECT_TRUE(receiver.await(messages.size(), Lane::kRound) == messages);
+  }
+}
+
 TEST_F(TcpNetworkTest, AnotherClusterAndAReplacedMachineAreTurnedAway) {
   Peer receiver(options(1));
   Peer old(options(0));
