@@ -105,7 +105,7 @@ void Consensus::barrier(Time deadline) {
   // Tickets belong to one Raft, and the first is replaced when the disk has been read.
   if (changed().wait_until(deadline, [this] { return leader().has_value(); })) {
     const uint64_t ticket = driver_->raft().barriers().take_ticket();
-    driver_->wake();
+    driver_->hurry();
     const auto passed = [&] { return driver_->passed_ticket() >= ticket; };
     if (driver_->barrier_passed().wait_until(deadline, passed)) return;
   }

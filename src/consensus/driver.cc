@@ -31,7 +31,11 @@ void Driver::start() {
   }
   update_addresses();
   update_badges();
-  relay_.start(std::bind_front(&Driver::receive, this), [this] { wake(); });
+  const auto on_message = [this](NodeId from, Message message) {
+    receive(from, std::move(message));
+    hurry();
+  };
+  relay_.start(on_message, [this] { wake(); });
   env_.spawn([this] { run(); });
   env_.spawn([this] { write_forever(); });
 }
@@ -53,7 +57,6 @@ void Driver::receive(NodeId from, Message message) {
              ": the two have different histories, and this node keeps its own. Empty the "
              "folders of the nodes whose history is not wanted");
   }
-  wake();
 }
 
 // Raft's clock skips the time in which this process did not run. Otherwise a node that was starved
@@ -65,29 +68,48 @@ void Driver::advance_clock() {
   raft_->set_time(clock_);
 }
 
-// Messages that arrive together are handled by one step, and one write covers many steps.
+void Driver::hurry() {
+  if (woken_ || !raft_->leader() || rest() > 0s) return wake();
+  step();
+  if (next_step_at() < wakes_at_) wake();
+}
+
 void Driver::run() {
   while (true) {
     woken_ = false;
-    advance_clock();
-    update_addresses();
-    std::vector<Envelope> out = raft_->step();
-    update_badges();
-    // A leader's own barrier would otherwise wait for four more threads to be scheduled.
-    const auto own = std::ranges::stable_partition(
-        out, [this](const Envelope& envelope) { return envelope.to != rpc_.self(); });
-    std::vector<Envelope> back(std::move_iterator(own.begin()), std::move_iterator(own.end()));
-    out.erase(own.begin(), own.end());
-    relay_.send(*raft_, std::move(out));
-    for (Envelope& envelope : back) receive(rpc_.self(), std::move(envelope.message));
-    applier_.apply(raft_->log(), raft_->commit());
-    if (raft_->has_write() || wants_snapshot()) write_due_->notify();
-    announce();
-    const Duration rest = Timing(raft_->log().members().size()).step_gap;
-    if (raft_->leading() != nullptr && rest > 0s) env_.sleep(rest);
-    const Time due = std::min(clock_read_at_ + (raft_->wake_at() - clock_), relay_.wake_at());
-    wake_->wait_until(due, [this] { return woken_; });
+    step();
+    if (rest() > 0s) env_.sleep(rest());
+    wakes_at_ = next_step_at();
+    wake_->wait_until(wakes_at_, [this] { return woken_; });
   }
+}
+
+// It never waits. One write covers many steps.
+void Driver::step() {
+  advance_clock();
+  update_addresses();
+  std::vector<Envelope> out = raft_->step();
+  update_badges();
+  // A leader's own barrier would otherwise wait for four more threads to be scheduled.
+  const auto own = std::ranges::stable_partition(
+      out, [this](const Envelope& envelope) { return envelope.to != rpc_.self(); });
+  std::vector<Envelope> back(std::move_iterator(own.begin()), std::move_iterator(own.end()));
+  out.erase(own.begin(), own.end());
+  relay_.send(*raft_, std::move(out));
+  for (Envelope& envelope : back) receive(rpc_.self(), std::move(envelope.message));
+  applier_.apply(raft_->log(), raft_->commit());
+  if (raft_->has_write() || wants_snapshot()) write_due_->notify();
+  announce();
+  if (!back.empty()) step();
+}
+
+Time Driver::next_step_at() const {
+  return std::min(clock_read_at_ + (raft_->wake_at() - clock_), relay_.wake_at());
+}
+
+// The leader of a large cluster handles the messages that arrive meanwhile in one step.
+Duration Driver::rest() {
+  return raft_->leading() != nullptr ? Timing(raft_->log().members().size()).step_gap : 0s;
 }
 
 void Driver::update_addresses() {
@@ -163,7 +185,7 @@ void Driver::write_forever() {
     const Write write = raft_->take_write();
     while (!try_write(write)) env_.sleep(1s);
     raft_->finish_write();
-    wake();
+    hurry();
   }
 }
 

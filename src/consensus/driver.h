@@ -22,6 +22,10 @@ class Driver {
   // Call it after giving raft() work.
   void wake();
 
+  // The same for a caller that expects records to be applied meanwhile. It does the work itself,
+  // which saves waking a thread.
+  void hurry();
+
   Index applied() const { return applier_.applied(); }
   bool caught_up() const { return caught_up_; }
   uint64_t passed_ticket() const { return passed_ticket_; }  // Its entries are applied.
@@ -36,6 +40,9 @@ class Driver {
   void receive(NodeId from, Message message);
   void advance_clock();
   void run();
+  void step();
+  Time next_step_at() const;
+  Duration rest();
   void update_addresses();
   void update_badges();
   void announce();
@@ -56,6 +63,7 @@ class Driver {
   Time clock_read_at_;
   bool started_ = false;
   bool woken_ = false;
+  Time wakes_at_;  // The deadline of run(), while it waits.
   std::unique_ptr<Signal> wake_;
   std::unique_ptr<Signal> write_due_;
   std::unique_ptr<Signal> changed_;
