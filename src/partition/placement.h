@@ -34,7 +34,7 @@ class Placement {
   size_t tile_at(Position position) const {
     const Position* base = firsts_.data();
     for (size_t left = size(); left > 1; left -= left / 2) {
-      base += base[left / 2] <= position ? left / 2 : 0;
+      base += __builtin_unpredictable(base[left / 2] <= position) ? left / 2 : 0;
     }
     return base - firsts_.data();
   }

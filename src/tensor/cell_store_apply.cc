@@ -23,40 +23,38 @@ struct Chunk {
 
   std::span<const Key> keys(int mode) const { return slice(batch->keys[mode], first, size); }
 
-  // The hashes are those of the keys in the first mode.
-  void group(std::span<const uint64_t> hashes, std::span<const Tile> tiles,
-             std::span<const Range> ranges);
+  void group(std::span<const Range> ranges);
 
   // Leaves Dictionary::kAbsent for the keys that are new.
-  void locate(std::span<const Tile> tiles, std::span<const Range> ranges,
+  void locate(std::span<const Range> ranges,
               std::span<const std::shared_ptr<Dictionary>> dictionaries);
 
   void add_absent(int mode, Dictionary& dictionary);
 };
 
-// The source alone decides, unless a tile ends inside its slice.
-void Chunk::group(std::span<const uint64_t> hashes, std::span<const Tile> tiles,
-                  std::span<const Range> ranges) {
+void Chunk::group(std::span<const Range> ranges) {
+  Buffer<Position> positions(size);
+  hash_positions(batch->keys, first, positions);
   Buffer<uint32_t> numbers(size);
   for (size_t i = 0; i < size; ++i) {
-    const Position start = hashes[i] & kSliceMask;
-    const size_t tile =
-        first_failing(0, ranges.size() - 1, [&](size_t k) { return ranges[k].last < start; });
-    const bool is_whole = ranges[tile].first <= start && (start | ~kSliceMask) <= ranges[tile].last;
-    numbers[i] = is_whole ? tile : tile_at(tiles, batch->position(first + i));
+    const Position at = positions[i];
+    numbers[i] = first_failing(0, ranges.size() - 1, [&](size_t k) { return ranges[k].last < at; });
+    if (!ranges[numbers[i]].contains(at)) {
+      throw Error(Code::kInvalid, "no tile here holds position {:#x}", at);
+    }
   }
-  order.emplace(numbers, tiles.size());
+  order.emplace(numbers, ranges.size());
 }
 
-void Chunk::locate(std::span<const Tile> tiles, std::span<const Range> ranges,
+void Chunk::locate(std::span<const Range> ranges,
                    std::span<const std::shared_ptr<Dictionary>> dictionaries) {
   const auto in_order = [&]<class T>(const T* column, Buffer<T>& out) {
     out.resize(size);
     gather(column, order->all(), out.data());
   };
+  group(ranges);
   Buffer<uint64_t> hashes(size);
   hash_keys(keys(0), 0, hashes.data());
-  group(hashes, tiles, ranges);
   Buffer<Index> found(size);
   for (int mode = 0; mode < batch->modes(); ++mode) {
     if (mode > 0) add_hashes(keys(mode), mode, hashes.data());
@@ -115,9 +113,8 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
 
   std::vector<Range> ranges(tiles_.size());
   std::ranges::transform(tiles_, ranges.begin(), &Tile::range);
-  parallel_if_large(entries, chunks.size(), [&](size_t i, int /*slot*/) {
-    chunks[i].locate(tiles_, ranges, dictionaries_);
-  });
+  parallel_if_large(entries, chunks.size(),
+                    [&](size_t i, int /*slot*/) { chunks[i].locate(ranges, dictionaries_); });
   // New keys get the same indexes, whatever the threads do.
   parallel_if_large(entries / 64, modes(), [&](size_t mode, int /*slot*/) {
     for (Chunk& chunk : chunks) chunk.add_absent(static_cast<int>(mode), *dictionaries_[mode]);

@@ -1,8 +1,10 @@
 #include "tensor/entries.h"
 
 #include <algorithm>
-#include <numeric>
-#include <ranges>
+
+#include "tensor/hashing.h"
+#include "tensor/loops.h"
+#include "tensor/table.h"
 
 namespace tidecp::tensor {
 
@@ -21,57 +23,60 @@ void Entries::append(const Entries& more) {
   counts.insert(counts.end(), more.counts.begin(), more.counts.end());
 }
 
-Entries Entries::at(std::span<const uint32_t> places) const {
-  const auto gather = [&]<class T>(const std::vector<T>& column) {
-    const auto items = std::views::transform(places, [&](uint32_t place) { return column[place]; });
-    return std::vector<T>(items.begin(), items.end());
-  };
-  Entries some;
-  for (const std::vector<Key>& column : keys) some.keys.push_back(gather(column));
-  some.counts = gather(counts);
-  return some;
-}
-
 void Entries::keep_times(Key first, Key last) {
-  const auto is_kept = [&](Key time) { return first <= time && time <= last; };
   if (empty()) return;
+  const auto is_lost = [&](Key time) { return time < first || last < time; };
   const std::vector<Key>& times = keys.back();
-  if (std::ranges::all_of(times, is_kept)) return;
-  std::vector<uint32_t> places;
-  for (size_t i = 0; i < size(); ++i) {
-    if (is_kept(times[i])) places.push_back(i);
-  }
-  *this = at(places);
+  const size_t start = std::ranges::find_if(times, is_lost) - times.begin();
+  const auto drop_lost = [&](auto& column) {
+    size_t kept = start;
+    for (size_t i = start; i < column.size(); ++i) {
+      if (!is_lost(times[i])) column[kept++] = column[i];
+    }
+    column.resize(kept);
+  };
+  drop_lost(counts);
+  std::ranges::for_each(keys, drop_lost);  // The times go last.
 }
 
 std::vector<Entries> Entries::scatter(size_t parts,
                                       absl::FunctionRef<size_t(Position)> part_of) const {
-  // The hashes come first, in a loop of their own, so that several are under way at once.
-  std::vector<Position> part(size());
-  for (size_t i = 0; i < size(); ++i) part[i] = position(i);
-  std::vector<uint32_t> ends(parts + 2);
-  for (Position& it : part) {
-    it = std::min(part_of(it), parts);
-    ++ends[it + 1];
-  }
-  std::partial_sum(ends.begin(), ends.end(), ends.begin());
-  std::vector<uint32_t> places(size());
-  for (size_t i = 0; i < size(); ++i) places[ends[part[i]]++] = i;
-
-  std::vector<Entries> dealt;
-  dealt.reserve(parts);
-  for (size_t p = 0, first = 0; p < parts; first = ends[p++]) {
-    dealt.push_back(at(std::span(places).subspan(first, ends[p] - first)));
+  std::vector<Entries> dealt(parts, Entries(modes()));
+  // A stretch's columns stay in the processor's cache while each part takes its own from them.
+  const size_t at_once = std::max<size_t>(4096, 64 * parts);
+  Buffer<Position> positions;
+  Buffer<uint32_t> numbers;
+  for (size_t first = 0; first < size(); first += at_once) {
+    positions.resize(std::min(at_once, size() - first));
+    numbers.resize(positions.size());
+    hash_positions(keys, first, positions);
+    for (size_t i = 0; i < numbers.size(); ++i) numbers[i] = std::min(part_of(positions[i]), parts);
+    const Groups groups(numbers, parts + 1);
+    for (size_t part = 0; part < parts; ++part) {
+      const std::span<const uint32_t> places = groups[part];
+      if (places.empty()) continue;
+      Entries& to = dealt[part];
+      if (first == 0) to.reserve(places.size() * size() / positions.size() * 9 / 8);
+      const auto take = [&](const auto& column, auto& out) {
+        out.resize(out.size() + places.size());
+        gather(&column[first], places, &out[out.size() - places.size()]);
+      };
+      for (int mode = 0; mode < modes(); ++mode) take(keys[mode], to.keys[mode]);
+      take(counts, to.counts);
+    }
   }
   return dealt;
 }
 
 uint64_t Entries::digest() const {
+  static constexpr std::array<double, 512> kZeros{};
   uint64_t sum = 0;
-  for (size_t i = 0; i < size(); ++i) {
-    uint64_t name = 0;
-    for (size_t mode = 0; mode < keys.size(); ++mode) name += digest_term(mode, keys[mode][i]);
-    sum += cell_digest(name, counts[i]);
+  for (size_t first = 0; first < size(); first += kZeros.size()) {
+    std::array<uint64_t, kZeros.size()> names{};
+    for (int mode = 0; mode < modes(); ++mode) {
+      add_hashes(slice(keys[mode], first, names.size()), mode, names.data());
+    }
+    sum += digest_changes(slice(names, 0, size() - first), kZeros.data(), &counts[first]);
   }
   return sum;
 }

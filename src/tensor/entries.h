@@ -41,9 +41,6 @@ struct Entries {
     return cell_position(modes(), [&](int mode) { return keys[mode][i]; });
   }
 
-  // The entries at these places, in that order.
-  Entries at(std::span<const uint32_t> places) const;
-
   // Leaves out those whose key in the last mode is before `first` or after `last`.
   void keep_times(Key first, Key last = {~uint64_t{0}, ~uint64_t{0}});
 

@@ -4,10 +4,11 @@
 // bits. IPv4 hosts share one prefix, and so cost 4 bytes. Where there are few distinct keys, as
 // with hours, the table holds whole keys.
 
-#include <absl/container/flat_hash_map.h>
+#include <algorithm>
 
 #include "tensor/buffer.h"
 #include "tensor/entries.h"
+#include "tensor/hashing.h"
 #include "tensor/loops.h"
 #include "tensor/packing.h"
 
@@ -41,48 +42,74 @@ size_t usual_place(std::span<const Key> keys, int low_bits) {
   return place;
 }
 
-// Numbers the keys less their lowest `low_bits`. Gives up if there are more than `limit`.
-bool tabulate(std::span<const Key> keys, int low_bits, size_t limit, std::vector<Key>& table,
-              std::span<uint32_t> numbers) {
+// A column of keys less their lowest bits. Most have the first prefix of the table.
+struct Prefixes {
+  std::vector<Key> table;
+  Buffer<uint32_t> places;   // Of the keys that have another.
+  Buffer<uint32_t> numbers;  // Of their prefixes.
+
+  // Gives up if there are more than `limit`. Sets `lows` to the lowest 32 bits of each key.
+  bool tabulate(std::span<const Key> keys, int low_bits, size_t limit, uint32_t* lows);
+
+  // Overwrites `all`, which has a place for each key.
+  void write(wire::Writer& writer, Form form, std::span<uint32_t> all) const;
+};
+
+bool Prefixes::tabulate(std::span<const Key> keys, int low_bits, size_t limit, uint32_t* lows) {
   table.clear();
   if (keys.empty()) return true;
   const auto prefix_of = [&](Key key) { return Key{key.high, key.low >> low_bits}; };
-  // Most keys share one prefix, but which do not is unpredictable. So those are only listed at
-  // first.
-  const Key usual = prefix_of(keys[usual_place(keys, low_bits)]);
-  Buffer<uint32_t> others(keys.size());
-  size_t count = 0;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    const Key prefix = prefix_of(keys[i]);
-    others[count] = i;
-    count += ((prefix.high ^ usual.high) | (prefix.low ^ usual.low)) != 0;
-  }
-  std::ranges::fill(numbers, 0);
-  table.push_back(usual);
-  absl::flat_hash_map<Key, uint32_t> known(std::min(count, limit));
-  for (const uint32_t i : std::span(others).first(count)) {
-    numbers[i] = known.try_emplace(prefix_of(keys[i]), table.size()).first->second;
-    if (numbers[i] == limit) return false;
-    if (numbers[i] == table.size()) table.push_back(prefix_of(keys[i]));
+  const Key usual = keys[usual_place(keys, low_bits)];
+  places.resize(keys.size() + 16);
+  places.resize(list_unlike(keys, usual, low_bits, lows, places.data()));
+  numbers.resize(places.size());
+  table.reserve(std::min(places.size(), limit) + 1);
+  table.push_back(prefix_of(usual));
+
+  // A slot remembers only its last prefix. One that is forgotten is listed again, which is
+  // harmless.
+  std::vector<uint32_t> known(std::bit_ceil(8 * std::min(places.size(), limit) + 1));
+  for (size_t i = 0; i < places.size(); ++i) {
+    const Key prefix = prefix_of(keys[places[i]]);
+    uint32_t& number = known[hash(prefix) & (known.size() - 1)];
+    if (table[number] != prefix) {
+      if (table.size() == limit) return false;
+      number = table.size();
+      table.push_back(prefix);
+    }
+    numbers[i] = number;
   }
   return true;
 }
 
-// Overwrites the numbers.
-void write_rare(wire::Writer& writer, std::span<uint32_t> numbers) {
-  Buffer<uint32_t> rare(numbers.size());
-  size_t count = 0;
-  for (uint32_t& number : numbers) {
-    rare[count] = number;
-    count += number = number != 0;
+void Prefixes::write(wire::Writer& writer, Form form, std::span<uint32_t> all) const {
+  writer.put(form);
+  writer.put(table);
+  const bool are_rare = form == Form::kRarePrefixes;
+  std::ranges::fill(all, 0);
+  for (size_t i = 0; i < places.size(); ++i) all[places[i]] = are_rare ? 1 : numbers[i];
+  write_numbers(writer, all);
+  if (are_rare) write_numbers(writer, numbers);
+}
+
+void write_column(wire::Writer& writer, std::span<const Key> keys) {
+  Prefixes prefixes;
+  Buffer<uint32_t> lows(keys.size());
+  const size_t limit = std::min(kMostWholeKeys, keys.size() / 4 + 1);
+  // A short start of most columns already has too many keys.
+  if (prefixes.tabulate(slice(keys, 0, 4 * kMostWholeKeys), 0, limit, lows.data()) &&
+      prefixes.tabulate(keys, 0, limit, lows.data())) {
+    return prefixes.write(writer, Form::kWholeKeys, lows);
   }
-  write_numbers(writer, numbers);
-  write_numbers(writer, std::span(rare).first(count));
+  prefixes.tabulate(keys, 32, keys.size(), lows.data());
+  Buffer<uint32_t> all(keys.size());
+  prefixes.write(writer, prefixes.table.size() > 2 ? Form::kRarePrefixes : Form::kPrefixes, all);
+  write_numbers(writer, lows);
 }
 
 void read_rare(wire::Reader& reader, std::span<uint32_t> numbers) {
   read_numbers(reader, numbers);
-  const size_t count = numbers.size() - std::ranges::count(numbers, 0);
+  const size_t count = numbers.size() - std::ranges::count(numbers, 0U);
   std::vector<uint32_t> rare(count + 1);
   read_numbers(reader, std::span(rare).first(count));
   for (size_t next = 0; uint32_t& number : numbers) {
@@ -92,38 +119,32 @@ void read_rare(wire::Reader& reader, std::span<uint32_t> numbers) {
   }
 }
 
-void write_keys(wire::Writer& writer, std::span<const Key> keys, std::span<uint32_t> numbers) {
-  std::vector<Key> table;
-  const size_t limit = std::min(kMostWholeKeys, keys.size() / 4 + 1);
-  // A short start of most columns already has too many keys.
-  const auto start = slice(keys, 0, 4 * kMostWholeKeys);
-  const bool whole = tabulate(start, 0, limit, table, numbers.first(start.size())) &&
-                     tabulate(keys, 0, limit, table, numbers);
-  if (!whole) tabulate(keys, 32, keys.size(), table, numbers);
-  const Form form = whole              ? Form::kWholeKeys
-                    : table.size() > 2 ? Form::kRarePrefixes
-                                       : Form::kPrefixes;
-  writer.put(form);
-  writer.put(table);
-  form == Form::kRarePrefixes ? write_rare(writer, numbers) : write_numbers(writer, numbers);
-  if (whole) return;
-  for (size_t i = 0; i < keys.size(); ++i) numbers[i] = static_cast<uint32_t>(keys[i].low);
-  write_numbers(writer, numbers);
-}
-
-std::vector<Key> read_keys(wire::Reader& reader, std::span<uint32_t> numbers) {
+std::vector<Key> read_column(wire::Reader& reader, size_t size) {
   const auto form = reader.get<Form>();
   if (form > Form::kRarePrefixes) throw Error(Code::kCorrupt, "keys have an unknown form");
-  const auto table = reader.get<std::vector<Key>>();
+  auto table = reader.get<std::vector<Key>>();
+  Buffer<uint32_t> numbers(size);
   form == Form::kRarePrefixes ? read_rare(reader, numbers) : read_numbers(reader, numbers);
-  std::vector<Key> keys(numbers.size());
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (numbers[i] >= table.size()) throw Error(Code::kCorrupt, "a key has no prefix");
-    keys[i] = table[numbers[i]];
+  uint32_t last = 0;
+  for (const uint32_t number : numbers) last = std::max(last, number);
+  if (size > 0 && last >= table.size()) throw Error(Code::kCorrupt, "a key has no prefix");
+  if (form != Form::kWholeKeys) {
+    for (Key& prefix : table) prefix.low <<= 32;
   }
-  if (form == Form::kWholeKeys) return keys;
-  read_numbers(reader, numbers);
-  for (size_t i = 0; i < keys.size(); ++i) keys[i].low = keys[i].low << 32 | numbers[i];
+
+  // The keys are made a block at a time, so that their memory is written only once.
+  std::vector<Key> keys;
+  keys.reserve(size);
+  std::array<uint32_t, kBlockCells> lows{};
+  std::array<Key, kBlockCells> block;
+  for (size_t first = 0; first < size; first += kBlockCells) {
+    const auto some = slice(numbers, first, kBlockCells);
+    if (form != Form::kWholeKeys) read_numbers(reader, slice(lows, 0, some.size()));
+    for (size_t i = 0; i < some.size(); ++i) {
+      block[i] = {table[some[i]].high, table[some[i]].low | lows[i]};
+    }
+    keys.insert(keys.end(), block.begin(), block.begin() + some.size());
+  }
   return keys;
 }
 
@@ -157,13 +178,11 @@ void write_padded(wire::Writer& writer, size_t size, WriteItems write_items) {
 }  // namespace
 
 void write_keys(wire::Writer& writer, std::span<const Key> keys) {
-  std::vector<uint32_t> numbers(keys.size());
-  write_padded(writer, keys.size(), [&] { write_keys(writer, keys, numbers); });
+  write_padded(writer, keys.size(), [&] { write_column(writer, keys); });
 }
 
 std::vector<Key> read_keys(wire::Reader& reader) {
-  std::vector<uint32_t> numbers(read_size(reader));
-  std::vector<Key> keys = read_keys(reader, numbers);
+  std::vector<Key> keys = read_column(reader, read_size(reader));
   reader.raw(reader.count());
   return keys;
 }
@@ -172,10 +191,9 @@ void Entries::write(wire::Writer& writer) const {
   writer.put(kFormat);
   writer.put(keys.size());
   write_padded(writer, size(), [&] {
-    std::vector<uint32_t> numbers(size());
     for (const auto& column : keys) {
       check(column.size() == size(), "the columns of entries have one length");
-      write_keys(writer, column, numbers);
+      write_column(writer, column);
     }
     write_counts(writer, counts);
   });
@@ -183,15 +201,14 @@ void Entries::write(wire::Writer& writer) const {
 
 std::vector<Key> read_sources(BytesView encoded) {
   wire::Reader reader(encoded);
-  std::vector<uint32_t> numbers(read_shape(reader).second);
-  return numbers.empty() ? std::vector<Key>() : read_keys(reader, numbers);
+  const size_t size = read_shape(reader).second;
+  return size == 0 ? std::vector<Key>() : read_column(reader, size);
 }
 
 Entries Entries::read(wire::Reader& reader) {
   const auto [modes, size] = read_shape(reader);
   Entries entries;
-  std::vector<uint32_t> numbers(size);
-  for (size_t mode = 0; mode < modes; ++mode) entries.keys.push_back(read_keys(reader, numbers));
+  for (size_t mode = 0; mode < modes; ++mode) entries.keys.push_back(read_column(reader, size));
   entries.counts.resize(size);
   read_counts(reader, entries.counts);
   reader.raw(reader.count());

@@ -19,6 +19,20 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* __restrict h
   for (size_t i = 0; i < keys.size(); ++i) hashes[i] += hash(keys[i], seed);
 }
 
+void hash_positions(std::span<const std::vector<Key>> columns, size_t first,
+                    std::span<Position> positions) {
+  Position* __restrict const out = positions.data();
+  std::ranges::fill(positions, 0);
+  for (size_t mode = 1; mode + 1 < columns.size(); ++mode) {
+    const Key* const keys = columns[mode].data() + first;
+    for (size_t i = 0; i < positions.size(); ++i) out[i] = hash(keys[i], out[i]);
+  }
+  const Key* const sources = columns[0].data() + first;
+  for (size_t i = 0; i < positions.size(); ++i) {
+    out[i] = row_position(0, sources[i]) | (out[i] & ~kSliceMask);
+  }
+}
+
 void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes,
                 uint64_t* __restrict bits) {
   std::array<const Index*, kMaxModes> column{};
@@ -59,6 +73,24 @@ size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint3
   return count;
 }
 
+size_t list_unlike(std::span<const Key> keys, Key usual, int low_bits, uint32_t* __restrict lows,
+                   uint32_t* listed) {
+  std::array<uint64_t, 256> differs;
+  std::array<uint64_t, differs.size()> ones;
+  ones.fill(1);
+  size_t count = 0;
+  for (size_t first = 0; first < keys.size(); first += differs.size()) {
+    const size_t size = std::min(differs.size(), keys.size() - first);
+    for (size_t i = 0; i < size; ++i) {
+      const Key key = keys[first + i];
+      lows[first + i] = static_cast<uint32_t>(key.low);
+      differs[i] = ((key.high ^ usual.high) | (key.low ^ usual.low) >> low_bits) != 0;
+    }
+    count += list_covered({differs.data(), size}, ones.data(), first, listed + count);
+  }
+  return count;
+}
+
 uint64_t digest_changes(std::span<const uint64_t> names, const double* before,
                         const double* after) {
   uint64_t sum = 0;
@@ -76,7 +108,9 @@ namespace tidecp::tensor {
 
 HWY_EXPORT(hash_keys);
 HWY_EXPORT(add_hashes);
+HWY_EXPORT(hash_positions);
 HWY_EXPORT(hash_cells);
+HWY_EXPORT(list_unlike);
 HWY_EXPORT(list_covered);
 HWY_EXPORT(digest_changes);
 
@@ -86,6 +120,16 @@ void hash_keys(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
 
 void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
   HWY_DYNAMIC_DISPATCH(add_hashes)(keys, seed, hashes);
+}
+
+void hash_positions(std::span<const std::vector<Key>> columns, size_t first,
+                    std::span<Position> positions) {
+  HWY_DYNAMIC_DISPATCH(hash_positions)(columns, first, positions);
+}
+
+size_t list_unlike(std::span<const Key> keys, Key usual, int low_bits, uint32_t* lows,
+                   uint32_t* listed) {
+  return HWY_DYNAMIC_DISPATCH(list_unlike)(keys, usual, low_bits, lows, listed);
 }
 
 void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes, uint64_t* bits) {

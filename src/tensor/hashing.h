@@ -3,6 +3,7 @@
 // Hashes of many things at once, which vectors make several times as fast.
 
 #include <span>
+#include <vector>
 
 #include "base/key.h"
 #include "tensor/block.h"
@@ -13,6 +14,10 @@ namespace tidecp::tensor {
 void hash_keys(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 
+// Sets positions[i] to the cell_position() of the keys at `first` + i in these columns.
+void hash_positions(std::span<const std::vector<Key>> columns, size_t first,
+                    std::span<Position> positions);
+
 // For the cell whose index in each mode is columns[mode][i], sets what a Bloom filter needs: a
 // hash that chooses a word, and the bits of the cell in that word.
 void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes, uint64_t* bits);
@@ -21,6 +26,11 @@ void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashe
 // overwrite 16 more items.
 size_t list_covered(std::span<const uint64_t> words, const uint64_t* bits, uint32_t first,
                     uint32_t* listed);
+
+// Lists, as list_covered() does, the keys that differ from `usual` above their lowest `low_bits`.
+// It also sets lows[i] to the lowest 32 bits of keys[i].
+size_t list_unlike(std::span<const Key> keys, Key usual, int low_bits, uint32_t* lows,
+                   uint32_t* listed);
 
 // What cells add to a digest when their counts change. `names` are as in cell_digest().
 uint64_t digest_changes(std::span<const uint64_t> names, const double* before, const double* after);

@@ -77,13 +77,17 @@ void write_numbers(wire::Writer& writer, std::span<const uint32_t> numbers) {
 }
 
 void read_numbers(wire::Reader& reader, std::span<uint32_t> numbers) {
-  PackedBlock packed{};
-  std::array<uint32_t, kBlockCells> unpacked;
   for (size_t first = 0; first < numbers.size(); first += kBlockCells) {
     const auto block = slice(numbers, first, kBlockCells);
     const Frame frame{reader.get<uint32_t>(), reader.get<uint8_t>()};
     if (frame.width > 32) throw Error(Code::kCorrupt, "a column is {} bits wide", frame.width);
     const BytesView bytes = reader.raw(packed_bytes(block.size(), frame.width));
+    if (block.size() == kBlockCells && reader.rest().size() >= kPackingSlack) {
+      unpack(reinterpret_cast<const uint8_t*>(bytes.data()), frame, kBlockCells, block.data());
+      continue;
+    }
+    PackedBlock packed{};
+    std::array<uint32_t, kBlockCells> unpacked;
     std::memcpy(packed.data(), bytes.data(), bytes.size());
     unpack(packed.data(), frame, block.size(), unpacked.data());
     std::copy_n(unpacked.begin(), block.size(), block.begin());

@@ -5,6 +5,7 @@
 
 #include "base/malloc_conf.h"
 #include "base/parallel.h"
+#include "flows/batch.h"
 #include "tensor/cell_store.h"
 #include "tools/generator/stream.h"
 
@@ -119,9 +120,31 @@ void fill(CellStore& store, const generator::Stream& stream, const Options& opti
   }
 }
 
+// What an entry costs on its way from a request's body to the store of one of nine nodes.
+void time_intake(const generator::Stream& stream) {
+  const flows::Schema schema = flows::Schema::flows(3600);
+  const uint64_t batches = std::min(stream.batches(), 1 + 3'000'000 / stream.spec().batch_entries);
+  std::map<std::string, double> seconds;
+  for (uint64_t i = 0; i < batches; ++i) {
+    const Bytes body = flows::encode_binary(schema, stream.batch(i));
+    const Entries sent =
+        timed(seconds["parse"], [&] { return flows::decode_binary(schema, Values::kLog1p, body); });
+    timed(seconds["digest"], [&] { return sent.digest(); });
+    const Bytes logged = timed(seconds["encode"], [&] { return wire::encode(sent); });
+    const Entries read = timed(seconds["decode"], [&] { return wire::decode<Entries>(logged); });
+    timed(seconds["scatter"], [&] { return read.scatter(9, [](Position at) { return at % 9; }); });
+  }
+  fmt::print("before the store, ns an entry:");
+  for (const auto& [stage, spent] : seconds) {
+    fmt::print(" {} {:.1f}", stage, 1e9 * spent / stream.entries_before(batches));
+  }
+  fmt::print("\n");
+}
+
 void run(const Options& options) {
   set_thread_count(options.threads);
   const generator::Stream stream(options.stream);
+  time_intake(stream);
   CellStore store = empty_store(options.tiles);
   fill(store, stream, options);
 
