@@ -31,11 +31,10 @@ void Driver::start() {
   }
   update_addresses();
   update_badges();
-  const auto on_message = [this](NodeId from, Message message) {
+  relay_.start([this](NodeId from, Message message) {
     receive(from, std::move(message));
     hurry();
-  };
-  relay_.start(on_message, [this] { wake(); });
+  });
   env_.spawn([this] { run(); });
   env_.spawn([this] { write_forever(); });
 }
@@ -104,7 +103,7 @@ void Driver::step() {
 }
 
 Time Driver::next_step_at() const {
-  return std::min(clock_read_at_ + (raft_->wake_at() - clock_), relay_.wake_at());
+  return clock_read_at_ + (raft_->wake_at() - clock_);
 }
 
 // The leader of a large cluster handles the messages that arrive meanwhile in one step.

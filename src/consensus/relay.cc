@@ -3,95 +3,97 @@
 #include <algorithm>
 #include <map>
 
-#include "net/topology.h"
-
 namespace tidecp::consensus {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = 64 << 20;
-constexpr size_t kMostDirectMembers = 64;
 constexpr int kSilentHeartbeats = 3;  // Well within any election timeout.
 constexpr Duration kDirectFor = 10s;
-constexpr Duration kGatherFor = 20ms;
+
+// Every message travels in this.
+template <class Inner>
+struct Stamped {
+  static constexpr net::MessageKind kKind = Inner::kKind;
+  ClusterId cluster;
+  Inner inner;  // Last, so that it can gain fields.
+};
+
+// One Append for several followers in a row.
+struct Spread {
+  Append append;
+  std::vector<NodeId> followers;
+};
 
 }  // namespace
 
-template <class Any, class Handler>
-void Relay::on(Handler handler) {
-  rpc_.on<Stamped<Any>>([this, handler](NodeId from, Stamped<Any> stamped) {
-    if (!badge_.is_foreign(stamped.cluster)) handler(from, std::move(stamped.inner));
-  });
-}
-
 template <class... Messages>
 void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
-  (on<Messages>([this](NodeId from, Messages message) {
-     if (std::is_same_v<Messages, Append>) route_.reset();
-     receiver_(from, std::move(message));
-   }),
+  (rpc_.on_routed<Stamped<Messages>>(
+       [this](NodeId from, const net::Path& back, Stamped<Messages> stamped) {
+         if (badge_.is_foreign(stamped.cluster)) return;
+         if (std::is_same_v<Messages, Append>) std::tie(appender_, back_) = std::pair(from, back);
+         receiver_(from, std::move(stamped.inner));
+       }),
    ...);
 }
 
-template <class Any>
-void Relay::transmit(NodeId to, const Any& message) {
-  if (rpc_.env().network().queued_bytes(to, Any::kLane) > kMaxQueuedBytes) return;
-  rpc_.send(to, Stamped<Any>{message, badge_.cluster});
+void Relay::start(Receiver receiver) {
+  receiver_ = std::move(receiver);
+  listen(std::type_identity<Message>());
 }
 
-void Relay::start(Receiver receiver, std::function<void()> wake) {
-  receiver_ = std::move(receiver);
-  wake_ = std::move(wake);
-  listen(std::type_identity<Message>());
-  on<Spread>(std::bind_front(&Relay::pass_on, this));
-  on<PassedAppend>([this](NodeId relay, PassedAppend passed) {
-    route_ = {net::checked_id(passed.leader), relay};
-    receiver_(passed.leader, std::move(passed.inner));
-  });
-  on<PassedAck>(std::bind_front(&Relay::gather, this));
-  on<Acks>([this](NodeId, const Acks& row) {
-    for (const auto& [follower, ack] : row.acks) receiver_(net::checked_id(follower), ack);
-  });
+template <class Any>
+void Relay::transmit(std::span<const NodeId> to, const net::Path& path, Any message) {
+  net::Router& router = rpc_.router();
+  if (router.queued_bytes(path.carrier.value_or(to[0]), path.lane) > kMaxQueuedBytes) return;
+  Bytes packed = net::pack(Stamped<Any>{badge_.cluster, std::move(message)});
+  path.carrier ? router.send(to, path, packed) : router.send(to[0], path, std::move(packed));
 }
 
 void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
   const auto is_append = [](const Envelope& one) {
     return std::holds_alternative<Append>(one.message);
   };
-  absl::flat_hash_map<NodeId, NodeId> relays;
-  if (raft.leading() != nullptr && std::ranges::any_of(envelopes, is_append)) {
-    relays = choose_relays(*raft.leading(), raft.log().members());
+  const Members& members = raft.log().members();
+  std::vector<std::optional<NodeId>> relays;
+  if (raft.leading() != nullptr && rpc_.topology().is_wide(members.size()) &&
+      std::ranges::any_of(envelopes, is_append)) {
+    relays = choose_relays(*raft.leading(), members);
   }
   std::map<NodeId, std::vector<Spread>> by_relay;
   for (auto& [to, message] : envelopes) {
     auto* append = std::get_if<Append>(&message);
-    const auto* ack = std::get_if<Ack>(&message);
-    if (append != nullptr && relays.contains(to)) {
-      std::vector<Spread>& spreads = by_relay[relays[to]];
+    if (append != nullptr && to < relays.size() && relays[to]) {
+      std::vector<Spread>& spreads = by_relay[*relays[to]];
       auto same = std::ranges::find(spreads, *append, &Spread::append);
-      if (same == spreads.end()) same = spreads.insert(same, {{}, std::move(*append)});
+      if (same == spreads.end()) same = spreads.insert(same, {std::move(*append)});
       same->followers.push_back(to);
-    } else if (ack != nullptr && route_ && route_->leader == to) {
-      transmit(route_->relay, PassedAck{to, *ack});
-    } else {
-      std::visit([this, to = to](const auto& chosen) { transmit(to, chosen); }, message);
+      continue;
     }
+    const auto send_one = [this, to = to]<class Any>(Any& chosen) {
+      const bool retraces = std::is_same_v<Any, Ack> && to == appender_;
+      transmit({&to, 1}, retraces ? back_ : net::Path{Any::kLane}, std::move(chosen));
+    };
+    std::visit(send_one, message);
   }
-  for (const auto& [relay, spreads] : by_relay) {
-    for (const Spread& spread : spreads) transmit(relay, spread);
-  }
-  if (rpc_.env().now() >= wake_at()) return_acks();
+  rpc_.router().together([&] {
+    for (auto& [relay, spreads] : by_relay) {
+      for (auto& [append, followers] : spreads) {
+        transmit(followers, {Append::kLane, relay, net::Manner::kSpread}, std::move(append));
+      }
+    }
+  });
 }
 
-// A follower must also have been heard by itself lately, or a broken link to it would not show.
-absl::flat_hash_map<NodeId, NodeId> Relay::choose_relays(const Leader& leader,
-                                                         const Members& members) {
-  if (members.size() <= kMostDirectMembers) return {};
+// By follower. One must also have been heard by itself lately, or a broken link to it would not
+// show.
+std::vector<std::optional<NodeId>> Relay::choose_relays(const Leader& leader,
+                                                        const Members& members) {
   const Timing timing(members.size());
   const Time now = rpc_.env().now();
-  direct_until_.resize(kMaxNodes);
-  const size_t columns = net::Grid(members.size()).columns();
-  std::vector<std::optional<NodeId>> by_row(columns);
-  absl::flat_hash_map<NodeId, NodeId> relays(members.size());
+  const net::Lattice grid(members.size());
+  std::vector<std::optional<NodeId>> by_row(grid.row_length());
+  std::vector<std::optional<NodeId>> relays(kMaxNodes);
   // From the end, which spares the workers' root.
   for (size_t seat = members.size(); seat-- > 0;) {
     const NodeId id = members[seat].id;
@@ -100,33 +102,11 @@ absl::flat_hash_map<NodeId, NodeId> Relay::choose_relays(const Leader& leader,
     }
     if (id == rpc_.self() || now < direct_until_[id]) continue;
     if (now > rpc_.last_heard(id) + timing.timeout) continue;
-    std::optional<NodeId>& relay = by_row[seat / columns];
+    std::optional<NodeId>& relay = by_row[grid.row_of(seat)];
     if (!relay) relay = id;
-    relays[id] = *relay;
+    relays[id] = relay;
   }
   return relays;
-}
-
-void Relay::pass_on(NodeId leader, Spread spread) {
-  row_size_ = spread.followers.size();
-  const PassedAppend passed{leader, std::move(spread.append)};
-  for (const NodeId follower : spread.followers) transmit(net::checked_id(follower), passed);
-}
-
-void Relay::gather(NodeId follower, const PassedAck& passed) {
-  if (net::checked_id(passed.leader) != gathered_for_) return_acks();
-  gathered_for_ = passed.leader;
-  gathered_.acks.emplace_back(follower, passed.inner);
-  if (gathered_.acks.size() >= row_size_) {
-    return_acks();
-  } else if (gathered_.acks.size() == 1) {
-    gathered_until_ = rpc_.env().now() + kGatherFor;
-    wake_();
-  }
-}
-
-void Relay::return_acks() {
-  if (!gathered_.acks.empty()) transmit(gathered_for_, std::exchange(gathered_, {}));
 }
 
 }  // namespace tidecp::consensus

@@ -87,7 +87,7 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
   env.locked([&] {
     attempt.wait_until(kNever, [&] { return applied() >= era; });
     fragments::Targets targets = ledger.targets();
-    if (team.size() > net::kMostFullyConnected) {
+    if (attempt.site.rpc.topology().is_sparse(team.size())) {
       targets.await_wave = [&] { return await_checkpoint_wave(attempt); };
     }
     try {

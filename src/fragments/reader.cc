@@ -89,7 +89,8 @@ class Fetch {
       group.insert(node == rpc_.self() ? group.begin() : group.end(), node);
     }
     nodes.insert(nodes.end(), late.begin(), late.end());
-    std::ranges::stable_partition(nodes, [this](NodeId node) { return !rpc_.is_off_grid(node); });
+    std::ranges::stable_partition(nodes,
+                                  [this](NodeId node) { return !rpc_.router().is_off_grid(node); });
     return nodes;
   }
 
@@ -102,7 +103,7 @@ class Fetch {
       for (const NodeId holder : by_preference(segment)) {
         if (segment.expected >= segment.needed() * surplus) break;
         // Hundreds of them may be down, and each would cost a connection.
-        const bool on_grid = !rpc_.is_off_grid(holder);
+        const bool on_grid = !rpc_.router().is_off_grid(holder);
         if (!on_grid && segment.pending >= segment.needed()) break;
         segment.unasked.erase(holder);
         segment.pending += on_grid;

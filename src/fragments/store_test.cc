@@ -93,7 +93,7 @@ TEST(Store, HubsPoolTheFragmentsOfSeveralWriters) {
   size_t written = 0;
   const uint64_t before = cluster.world().fabric().sent_messages();
   for (NodeId writer = 290; writer < 300; ++writer) {
-    cluster.rpc(writer).relay_through(first_nodes(300));
+    cluster.rpc(writer).router().relay_through(first_nodes(300));
     cluster.machine(writer).spawn([&, writer] {
       const auto produce = [](size_t) { return Bytes(50'000, 'x'); };
       const Receipt receipt =
@@ -108,8 +108,8 @@ TEST(Store, HubsPoolTheFragmentsOfSeveralWriters) {
 
 TEST(Store, AWriterThatCannotReachTheHubsGoesDirectly) {
   TestCluster cluster(1, 300);
-  cluster.rpc(299).relay_through(first_nodes(300));
-  const net::Grid grid(300);
+  cluster.rpc(299).router().relay_through(first_nodes(300));
+  const net::Lattice grid(300);
   for (size_t seat = 0; seat < 300; ++seat) cluster.machine(grid.hub(seat)).crash();
   EXPECT_EQ(failure_of([&] { cluster.write(299, {50'000}); }), Code::kUnavailable);
   const TestObject object = cluster.write(299, {50'000});
@@ -138,20 +138,20 @@ TEST(Store, RelaysKeepCheckpointsAndReadsToAFewConnections) {
     return true;
   });
   std::vector<NodeId> workers = first_nodes(101);
-  cluster.rpc(0).relay_through(workers);
+  cluster.rpc(0).router().relay_through(workers);
   const TestObject object = cluster.write(0, {100'000, 50'000}, Patience::kThorough);
   EXPECT_EQ(object.receipt.holders.size(), 101);
   EXPECT_LE(called.size(), 21);
 
   for (NodeId id = 1; id < 101; id += 2) cluster.machine(id).lose_power();
   std::erase_if(workers, [](NodeId id) { return id % 2 == 1; });
-  cluster.rpc(0).relay_through(workers);
+  cluster.rpc(0).router().relay_through(workers);
   called.clear();
   EXPECT_TRUE(cluster.reads_back(0, {object}));
   EXPECT_LE(called.size(), 15);
 
   // Too few are on the grid, so others must help.
-  cluster.rpc(0).relay_through({0, 2, 4, 6});
+  cluster.rpc(0).router().relay_through({0, 2, 4, 6});
   EXPECT_TRUE(cluster.reads_back(0, {object}));
 }
 

@@ -170,7 +170,7 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
     add_in_waves(rpc_.self(), calls, std::move(puts), (part.bytes + 1.0) / receipt.k,
                  targets.await_wave);
   } else {
-    calls.add_all(std::move(puts), by_hubs ? net::Route::kByHub : net::Route::kUsual);
+    calls.add_all(std::move(puts), by_hubs ? net::Route::kByHub : net::kUsualRoute<Put<kPatience>>);
   }
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
   receipt.holders =

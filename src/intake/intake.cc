@@ -4,7 +4,6 @@
 
 #include "base/bytes.h"
 #include "intake/policy.h"
-#include "net/topology.h"
 
 namespace tidecp::intake {
 namespace {
@@ -20,12 +19,9 @@ constexpr size_t kQueueBatches = 4096;
 // In a large cluster only a few nodes write stripes, so that fragments stay large. A batch that
 // makes large fragments by itself, as in a bulk load, is written where it arrives, unless the
 // cluster is too large for all nodes to be connected.
-constexpr size_t kLeastWriters = 16;
 constexpr size_t kMostDeposits = 256;      // At a writer, each waiting for its admission.
 constexpr uint64_t kFewWritersQueues = 4;  // Or they could not fill a round between them.
 constexpr size_t kLargeFragmentBytes = 1024;
-
-size_t few_writers(size_t workers) { return std::max(kLeastWriters, net::Grid(workers).columns()); }
 
 struct Deposit {
   static constexpr net::MessageKind kKind = 66;
@@ -68,7 +64,7 @@ std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
 }
 
 bool Intake::has_room_in_queue(uint64_t entries) const {
-  const bool few_write = ledger_.state().workers->size() > net::kMostFullyConnected;
+  const bool few_write = rpc_.topology().is_sparse(ledger_.state().workers->size());
   const uint64_t most = queue_entries_ * (few_write ? kFewWritersQueues : 1);
   const bool full = writer_.waiting_batches() >= kQueueBatches ||
                     (writer_.waiting_entries() + entries) * writer_.surcharge() > most;
@@ -81,7 +77,8 @@ bool Intake::fits_in_memory(uint64_t entries) {
   if (!room_) return true;
   const ledger::State& state = ledger_.state();
   const size_t workers = std::max<size_t>(state.workers->size(), 1);
-  const size_t writers = workers > net::kMostFullyConnected ? few_writers(workers) : workers;
+  const net::Topology& topology = rpc_.topology();
+  const size_t writers = topology.is_sparse(workers) ? topology.writers(workers) : workers;
   const uint64_t on_their_way = state.pending_entries + writers * writer_.waiting_entries();
   if (on_their_way + entries <= *room_ * workers) return true;
   // A refusal that has another cause must end with that cause.
@@ -113,9 +110,9 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
 
 NodeId Intake::choose_writer(const Batch& batch) const {
   const std::vector<NodeId>& workers = *ledger_.state().workers;
-  const size_t writers = few_writers(workers.size());
+  const size_t writers = rpc_.topology().writers(workers.size());
   const bool large = batch.entries.size() >= workers.size() * kLargeFragmentBytes;
-  if (workers.size() <= writers || (large && workers.size() <= net::kMostFullyConnected)) {
+  if (workers.size() <= writers || (large && !rpc_.topology().is_sparse(workers.size()))) {
     return rpc_.self();
   }
   // The nodes at the end of the list are leaves of the teams' trees, so they have time to spare.

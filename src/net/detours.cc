@@ -4,92 +4,66 @@
 
 #include <algorithm>
 
-#include "net/rpc.h"
-
 namespace tidecp::net {
 namespace {
 
-constexpr MessageKind kToHelper = 4;    // Then its receiver, and a message.
-constexpr MessageKind kFromHelper = 5;  // Then its sender, and the message.
-
 constexpr int kKnocksInAPatience = 8;
+
+// The echo retraces its way, which is thus known to work in both directions.
+struct Knock {
+  uint64_t resets;  // Of the node that knocks.
+  bool is_echo = false;
+
+  Bytes message() const { return wire::encode(std::pair(Detours::kKnock, *this)); }
+};
 
 }  // namespace
 
-// The echo retraces its way, which is thus known to work in both directions.
-struct Detours::Knock {
-  static constexpr MessageKind kKind = 12;
-  NodeId sender;
-  NodeId receiver;
-  uint64_t resets;  // Of the node that knocks.
-  bool is_echo = false;
-};
-
-void Detours::send(NodeId to, Lane lane, Bytes message) {
+std::optional<NodeId> Detours::helper_for(NodeId to) const {
   const auto peer = peers_.find(to);
-  if (peer != peers_.end() && is_detoured(peer->second)) {
-    const NodeId helper = *peer->second.helper;
-    if (!std::exchange(peer->second.used, true)) {
-      spdlog::info("reaching node {} by way of node {}", to, helper);
-    }
-    message.insert(0, wire::encode(std::pair(kToHelper, to)));
-    to = helper;
-  }
-  env_.network().send(to, lane, std::move(message));
+  if (peer == peers_.end() || !peer->second.helper || env_.now() >= helped_until_) return {};
+  return peer->second.helper;
 }
 
-size_t Detours::queued_bytes(NodeId to, Lane lane) const {
+std::optional<NodeId> Detours::use_helper_for(NodeId to) {
+  const std::optional<NodeId> helper = helper_for(to);
+  if (helper && !std::exchange(peers_.at(to).used, true)) {
+    spdlog::info("reaching node {} by way of node {}", to, *helper);
+  }
+  return helper;
+}
+
+std::optional<Lane> Detours::open_lane(NodeId to) const {
   const auto peer = peers_.find(to);
-  if (peer != peers_.end() && is_detoured(peer->second)) to = *peer->second.helper;
-  return env_.network().queued_bytes(to, lane);
+  if (peer == peers_.end() || !peer->second.is_direct()) return std::nullopt;
+  return peer->second.lane;
 }
 
-std::optional<NodeId> Detours::receive(NodeId from, Lane lane, Bytes& message) {
-  wire::Reader reader(message);
-  auto kind = reader.get<MessageKind>();
-  if (kind == kToHelper) {
-    const NodeId to = checked_id(reader.get<NodeId>());
-    env_.network().send(to, lane, wire::encode(std::pair(kFromHelper, from)).append(reader.rest()));
-    return std::nullopt;
-  }
-  if (kind == kFromHelper) {
-    from = checked_id(reader.get<NodeId>());
-    message.erase(0, message.size() - reader.rest().size());
-    reader = wire::Reader(message);
-    kind = reader.get<MessageKind>();
-  }
-  if (kind != Knock::kKind) return from;
-  hear(from, lane, wire::decode<Knock>(reader.rest()));
-  return std::nullopt;
-}
-
-// A helper passes knocks on only over connections that it has, so a search adds no dials.
-void Detours::hear(NodeId from, Lane lane, const Knock& knock) {
-  if (knock.receiver != self_) {
-    const auto next = peers_.find(knock.receiver);
-    if (next == peers_.end() || !next->second.is_direct()) return;
-    return env_.network().send(knock.receiver, next->second.lane, pack(knock));
-  }
+void Detours::hear(NodeId from, const Path& back, BytesView body) {
+  const auto knock = wire::decode_message<Knock>(body);
   if (!knock.is_echo) {
-    return env_.network().send(from, lane, pack(Knock{self_, knock.sender, knock.resets, true}));
+    return send_(from, {back.lane, back.carrier, Manner::kKnocking},
+                 Knock{knock.resets, true}.message());
   }
-  const auto known = peers_.find(knock.sender);
+  const auto known = peers_.find(from);
   if (knock.resets != resets_ || known == peers_.end()) return;
   Peer& peer = known->second;
-  const bool direct = from == knock.sender;
+  const bool direct = !back.carrier;
   if (peer.found && (peer.is_direct() || peer.used || !direct)) return;
   peer.found = true;
-  peer.helper = direct ? std::nullopt : std::optional(from);
+  peer.helper = back.carrier;
   if (direct) connected_at_ = env_.now();
   changed_->notify();
+}
+
+void Detours::knock(NodeId to, Lane lane, std::optional<NodeId> helper) {
+  send_(to, {lane, helper, Manner::kKnocking}, Knock{resets_}.message());
 }
 
 void Detours::knock_by_helpers(std::span<const Way> silent) {
   for (const auto& [helper, peer] : peers_) {
     if (!peer.is_direct()) continue;
-    for (const Way& way : silent) {
-      env_.network().send(helper, peer.lane, pack(Knock{self_, way.first, resets_}));
-    }
+    for (const Way& way : silent) knock(way.first, peer.lane, helper);
   }
 }
 
@@ -115,9 +89,7 @@ void Detours::find(std::span<const Way> ways) {
       for (const Way& way : silent) peers_.at(way.first).given_up = true;
       return;
     }
-    for (const auto& [to, lane] : silent) {
-      env_.network().send(to, lane, pack(Knock{self_, to, resets_}));
-    }
+    for (const auto& [to, lane] : silent) knock(to, lane, std::nullopt);
     if (overdue >= *patience_ / 5) knock_by_helpers(silent);
     changed_->wait_until(env_.now() + *patience_ / kKnocksInAPatience, over);
   }

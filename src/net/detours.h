@@ -5,26 +5,32 @@
 #include <span>
 
 #include "base/wire.h"
-#include "env/env.h"
+#include "net/path.h"
 
 namespace tidecp::net {
 
-// Lies between a node's messages and the network, and takes them round cut links by a *helper*, a
-// third node that reaches both ends. A helper only copies bytes, and never detours them again. Use
-// it under the lock.
+// Finds ways round cut links, each by a *helper*: a third node that reaches both ends. The router
+// takes them. Use it under the lock.
 class Detours {
  public:
+  static constexpr MessageKind kKnock = 3;
+
   // A peer, and a lane on which it is needed.
   using Way = std::pair<NodeId, Lane>;
+  using Send = std::function<void(NodeId to, const Path& path, Bytes message)>;
 
-  Detours(Env& env, NodeId self) : env_(env), self_(self), changed_(env.make_signal()) {}
+  Detours(Env& env, Send send) : env_(env), send_(std::move(send)), changed_(env.make_signal()) {}
 
-  void send(NodeId to, Lane lane, Bytes message);
-  size_t queued_bytes(NodeId to, Lane lane) const;
+  // Nothing if the peer is reached directly. Once a helper is used, it stays.
+  std::optional<NodeId> helper_for(NodeId to) const;
+  std::optional<NodeId> use_helper_for(NodeId to);
 
-  // Sees each message that arrives. Returns its true sender and leaves the message as that node
-  // sent it, or returns nothing if it was not for the layers above. Throws kCorrupt.
-  std::optional<NodeId> receive(NodeId from, Lane lane, Bytes& message);
+  // A lane on which the peer has answered directly. A helper passes knocks on only over such
+  // connections, so that a search adds no dials.
+  std::optional<Lane> open_lane(NodeId to) const;
+
+  // Takes a knock or its echo. Throws kCorrupt.
+  void hear(NodeId from, const Path& back, BytesView body);
 
   // Forgets all ways. A helper that is down loses messages, so they last only for one attempt.
   // With no `patience`, find() does nothing until the next reset.
@@ -43,8 +49,6 @@ class Detours {
   std::vector<NodeId> missing() const;
 
  private:
-  struct Knock;
-
   struct Peer {
     Lane lane;  // Of the knocks.
     bool found = false;
@@ -55,12 +59,11 @@ class Detours {
     bool is_direct() const { return found && !helper; }
   };
 
-  bool is_detoured(const Peer& peer) const { return peer.helper && env_.now() < helped_until_; }
+  void knock(NodeId to, Lane lane, std::optional<NodeId> helper);
   void knock_by_helpers(std::span<const Way> silent);
-  void hear(NodeId from, Lane lane, const Knock& knock);
 
   Env& env_;
-  const NodeId self_;
+  const Send send_;
   const std::unique_ptr<Signal> changed_;
   absl::btree_map<NodeId, Peer> peers_;
   std::optional<Duration> patience_;

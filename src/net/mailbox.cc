@@ -54,7 +54,7 @@ Step Mailbox::send(const std::vector<Outgoing>& parcels) {
   for (const Transfer& transfer : transfers) ways.emplace_back(transfer.to, lane_);
   env_.locked([&] {
     throw_if_ended();
-    office_.rpc().detours().find(ways);
+    office_.rpc().router().detours().find(ways);
     while (!transfers.empty()) {
       wait_for_room(transfers);
       send_chunks(step, transfers);
@@ -66,7 +66,7 @@ Step Mailbox::send(const std::vector<Outgoing>& parcels) {
 }
 
 bool Mailbox::has_room(const Transfer& transfer) const {
-  return office_.rpc().detours().queued_bytes(transfer.to, lane_) < kWindowBytes;
+  return office_.rpc().router().queued_bytes(transfer.to, lane_) < kWindowBytes;
 }
 
 void Mailbox::wait_for_room(const std::vector<Transfer>& transfers) {
@@ -92,7 +92,7 @@ void Mailbox::send_chunks(Step step, std::vector<Transfer>& transfers) {
   });
   throw_if_ended();
   for (auto& [transfer, message] : chunks) {
-    office_.rpc().detours().send(transfer->to, lane_, std::move(message));
+    office_.rpc().router().send(transfer->to, {lane_}, std::move(message));
   }
 }
 

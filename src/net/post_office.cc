@@ -52,7 +52,7 @@ std::shared_ptr<Box> PostOffice::join(TeamId team) {
 
 void PostOffice::leave(TeamId team) {
   if (Box* box = find(team)) box->end("this node left it");
-  if (team == detours_team_) rpc_.detours().wind_down();
+  if (team == detours_team_) rpc_.router().detours().wind_down();
   left_.push_back(team);
   if (left_.size() <= kMostLeftTeams) return;
   boxes_.erase(left_.front());
@@ -109,7 +109,7 @@ void PostOffice::answer(NodeId from, const Ping& ping) {
   rpc_.send(from, Alive{ping.team, joined});
   const bool finished = joined ? box->ended || ping.step < box->sent_before
                                : ping.seen_in_team || ping.team.attempt < first_attempt_;
-  if (finished) rpc_.detours().send(from, ping.lane, pack(Finished{ping.team, ping.step}));
+  if (finished) rpc_.router().send(from, {ping.lane}, pack(Finished{ping.team, ping.step}));
 }
 
 }  // namespace tidecp::net

@@ -5,7 +5,7 @@
 // A message is an aggregate with `static constexpr MessageKind kKind` and `static constexpr Lane
 // kLane`. A request also names its `Reply` type, which comes back on the same lane. One that any
 // worker may send to any node says `static constexpr bool kRelayed = true`: see
-// Rpc::relay_through().
+// Router::relay_through().
 
 #include <absl/container/flat_hash_map.h>
 
@@ -13,25 +13,15 @@
 
 #include "base/wire.h"
 #include "env/env.h"
-#include "net/detours.h"
-#include "net/pool.h"
+#include "net/router.h"
 
 namespace tidecp::net {
-
-// 0 to 7 are replies, and relayed, detoured and pooled messages. Each folder numbers its own from
-// its base: net 8, control 16, log 32, versions 48, node 64.
-using MessageKind = uint32_t;
 
 template <class Request>
 concept Relayed = Request::kRelayed;
 
-// kByHub is for small requests that a few nodes each send to all. It applies while there are
-// relays. All senders use the same hub for one receiver, and the hub pools requests, and then
-// replies, for a tenth of a second. A hub that is down loses those of about sqrt(N) nodes.
-enum class Route : uint8_t { kUsual, kDirect, kByHub };
-
-// For an id inside a message. Throws kCorrupt if no node can have it.
-NodeId checked_id(NodeId node);
+template <class Request>
+inline constexpr Route kUsualRoute = Relayed<Request> ? Route::kByRelay : Route::kDirect;
 
 // The unread end of a message, which it owns.
 class Payload {
@@ -66,22 +56,31 @@ Bytes pack(const Header& header, BytesView payload = {}) {
 
 class Rpc {
  public:
-  Rpc(Env& env, NodeId self);
+  Rpc(Env& env, NodeId self, const Topology& topology = {});
 
   Env& env() const { return env_; }
   NodeId self() const { return self_; }
-  Detours& detours() { return detours_; }
+  Router& router() { return router_; }
+  const Topology& topology() const { return router_.topology(); }
 
   // `handler(from, message)` must not wait.
   template <class Message, class Handler>
   void on(Handler handler) {
-    add_handler(Message::kKind, [handler](NodeId from, Path, Payload body) mutable {
-      handler(from, wire::decode_message<Message>(body.view()));
+    on_routed<Message>([handler](NodeId from, const Path&, Message message) mutable {
+      handler(from, std::move(message));
+    });
+  }
+
+  // The same for `handler(from, back, message)`, where `back` is the path for an answer.
+  template <class Message, class Handler>
+  void on_routed(Handler handler) {
+    add_handler(Message::kKind, [handler](NodeId from, Path back, Payload body) mutable {
+      handler(from, back, wire::decode_message<Message>(body.view()));
     });
   }
 
   // For a message that is a header and then bulk bytes, which `handler(from, header, payload)` may
-  // keep without a copy. The sender makes it with pack(), and gives it to detours() itself.
+  // keep without a copy. The sender makes it with pack(), and gives it to router() itself.
   template <class Header, class Handler>
   void on_packed(Handler handler) {
     add_handler(Header::kKind, [handler](NodeId from, Path, Payload body) mutable {
@@ -114,15 +113,17 @@ class Rpc {
           requests.push_back(wire::decode_message<Request>(one.request.view()));
       });
       const std::vector<typename Request::Reply> replies = handler(std::move(requests));
-      for (size_t i = 0; i < all.size(); ++i) {
-        answer(all[i], wire::encode<typename Request::Reply>(replies[i]));
-      }
+      router_.together([&] {
+        for (size_t i = 0; i < all.size(); ++i) {
+          answer(all[i], wire::encode<typename Request::Reply>(replies[i]));
+        }
+      });
     });
   }
 
   template <class Message>
   void send(NodeId to, const Message& message) {
-    detours_.send(to, Message::kLane, pack(message));
+    router_.send(to, {Message::kLane}, pack(message));
   }
 
   // Throws what the handler threw, or kUnavailable after `timeout` or soon after `hopeless()`
@@ -131,26 +132,12 @@ class Rpc {
   typename Request::Reply call(NodeId to, const Request& request, Duration timeout,
                                const std::function<bool()>& hopeless = {});
 
-  // From now on, relayed requests to these nodes take two hops on their
-  // grid, so that each needs connections to 2 sqrt(N) peers and not to N. A relay that is down
-  // loses them, so name only nodes that the caller cannot do without anyway. Empty turns it off.
-  void relay_through(std::vector<NodeId> ascending);
-
-  // Whether there are relays, and none leads to `peer`.
-  bool is_off_grid(NodeId peer) const;
-
-  // When the last message from `peer` arrived, or the zero time if none has.
-  Time last_heard(NodeId peer) const { return peer < heard_.size() ? heard_[peer] : Time(); }
+  Time last_heard(NodeId peer) const { return router_.last_heard(peer); }
 
  private:
   template <class Request>
   friend class Calls;
 
-  struct Path {
-    Lane lane;
-    std::optional<NodeId> relay;
-    bool pooled = false;
-  };
   using RawHandler = std::function<void(NodeId from, Path path, Payload body)>;
   using Outcome = std::variant<Payload, Error>;
 
@@ -168,21 +155,13 @@ class Rpc {
   void drain(Service& service);
   void answer(const Incoming& incoming, const Bytes& reply);
   void fail(const Incoming& incoming, const Error& error);
-  Path path_to(NodeId peer, Lane lane, Route route) const;
-  void send_by(const Path& path, NodeId to, Bytes message);
-  Pool::Send pool_sender();
-  static wire::Writer address(NodeId to, std::optional<NodeId> relay);
   void send_back(const Incoming& incoming, MessageKind kind, BytesView body);
   void receive(NodeId from, Path path, Bytes message);
 
   Env& env_;
   const NodeId self_;
   uint64_t next_call_;
-  std::vector<Time> heard_ = std::vector<Time>(kMaxNodes);
-  std::vector<NodeId> relays_;
-  Detours detours_;
-  Pool own_pool_;
-  Pool hub_pool_;
+  Router router_;
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
 };
@@ -206,14 +185,15 @@ class Calls {
     for (const uint64_t id : ids_) rpc_.waiting_.erase(id);
   }
 
-  void add(NodeId to, const Request& request, Route route = Route::kUsual) {
+  void add(NodeId to, const Request& request, Route route = kUsualRoute<Request>) {
     Draft draft = begin(to, route);
     draft.writer.put(request);
     send(std::move(draft));
   }
 
   // For large requests, which it encodes and frees without the lock.
-  void add_all(std::vector<std::pair<NodeId, Request>> requests, Route route = Route::kUsual) {
+  void add_all(std::vector<std::pair<NodeId, Request>> requests,
+               Route route = kUsualRoute<Request>) {
     std::vector<Draft> drafts;
     drafts.reserve(requests.size());
     for (const auto& [to, request] : requests) drafts.push_back(begin(to, route));
@@ -222,7 +202,9 @@ class Calls {
         drafts[i].writer.put(std::exchange(requests[i].second, {}));
       }
     });
-    for (Draft& draft : drafts) send(std::move(draft));
+    rpc_.router_.together([&] {
+      for (Draft& draft : drafts) send(std::move(draft));
+    });
   }
 
   size_t outstanding() const { return ids_.size() - taken_; }
@@ -237,10 +219,19 @@ class Calls {
     return answer;
   }
 
+  // For a Reply that is an optional: the first that has a value and is wanted, if one comes in time.
+  Reply first_useful(Time deadline, const std::function<bool(const Reply&)>& is_wanted = {}) {
+    while (auto answer = next(deadline)) {
+      Reply reply = std::move(answer->reply).value_or(std::nullopt);
+      if (reply && (!is_wanted || is_wanted(reply))) return reply;
+    }
+    return std::nullopt;
+  }
+
  private:
   struct Draft {
     NodeId to;
-    Rpc::Path path;
+    Path path;
     wire::Writer writer;
   };
 
@@ -256,14 +247,12 @@ class Calls {
       arrived_->notify();
     };
     ids_.push_back(id);
-    if (route == Route::kUsual && !Relayed<Request>) route = Route::kDirect;
-    const Rpc::Path path = rpc_.path_to(to, Request::kLane, route);
-    Draft draft{to, path, Rpc::address(to, path.relay)};
+    Draft draft{to, rpc_.router_.path_to(to, Request::kLane, route)};
     draft.writer.put(std::pair(Request::kKind, id));
     return draft;
   }
 
-  void send(Draft draft) { rpc_.send_by(draft.path, draft.to, draft.writer.take()); }
+  void send(Draft draft) { rpc_.router_.send(draft.to, draft.path, draft.writer.take()); }
 
   Rpc& rpc_;
   std::unique_ptr<Signal> arrived_;

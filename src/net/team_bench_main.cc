@@ -72,9 +72,8 @@ void run_node(NodeId self, const Settings& settings, const os::ScratchFolder& sc
   env.address().copy(board.addresses[self].data(), board.addresses[self].size() - 1);
   const std::vector<NodeId> members = first_nodes(settings.nodes);
 
-  Rpc rpc(env, self);
-  Teams teams(rpc, {.silence = [] { return 60s; },
-                    .grid_members = settings.call == "grid" ? 0 : kMaxNodes});
+  Rpc rpc(env, self, {.most_direct = settings.call == "grid" ? 0 : kMaxNodes});
+  Teams teams(rpc, {.silence = [] { return 60s; }});
   const auto team = locked(env, [&] { return teams.join(1, 0, members, Lane::kRound); });
   meet(board.listening, settings.nodes);
   for (const NodeId peer : members) env.network().set_address(peer, board.addresses[peer].data());

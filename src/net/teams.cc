@@ -7,11 +7,6 @@
 namespace tidecp::net {
 namespace {
 
-// From about these sizes, sending a part twice costs more than a message of its own, and more than
-// a new connection as well.
-constexpr size_t kWorthAMessageBytes = 8 << 10;
-constexpr size_t kWorthAConnectionBytes = 4 << 20;
-
 std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesView bytes) {
   std::vector<Mailbox::Outgoing> parcels;
   parcels.reserve(seats.size());
@@ -19,44 +14,55 @@ std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesVi
   return parcels;
 }
 
-// In a large team messages cost more than bytes, and each further dimension trades one for the
-// other. Rounds have the smaller parts.
-int dimensions(bool large, Lane lane) { return !large ? 2 : lane == Lane::kBulk ? 3 : 4; }
-
 // Each step of a new team would otherwise wait in turn for its connections. Returns the peers.
-std::vector<Detours::Way> dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members,
-                                          bool large) {
-  std::map<NodeId, Lane> ways;
+std::vector<Detours::Way> dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members) {
+  const Topology& topology = rpc.topology();
+  const size_t size = members.size();
   const size_t seat = std::ranges::lower_bound(members, rpc.self()) - members.begin();
-  const auto dial = [&](Lane lane, int dimensions) {
-    for (const size_t peer : neighbours(seat, members.size(), dimensions)) {
+  std::map<NodeId, Lane> ways;
+  const auto dial = [&](Lane lane, const Lattice& lattice) {
+    for (const size_t peer : topology.neighbours(seat, size, lattice)) {
       rpc.env().network().dial(members[peer], lane);
-      if (peer != seat) ways.emplace(members[peer], lane);
+      ways.emplace(members[peer], lane);
     }
   };
-  for (const Lane lane : {Lane::kRound, Lane::kBulk}) dial(lane, dimensions(large, lane));
-  for (const Lane lane : {Lane::kBulk, Lane::kRead}) dial(lane, 2);  // For relayed requests.
+  if (!topology.is_direct(size)) {
+    for (const Lane lane : {Lane::kRound, Lane::kBulk}) dial(lane, topology.lattice(size, lane));
+    for (const Lane lane : {Lane::kBulk, Lane::kRead}) dial(lane, Lattice(size));  // For requests.
+  }
+  // Bulk data then goes directly, so every link is in use.
+  if (!topology.is_sparse(size)) {
+    for (const NodeId member : members) ways.emplace(member, Lane::kBulk);
+  }
+  ways.erase(rpc.self());
   return {ways.begin(), ways.end()};
 }
 
 }  // namespace
 
-PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, Routing routing)
+PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, const Topology& topology, Lane lane)
     : Team(mailbox->members(), mailbox->seat()),
       mailbox_(std::move(mailbox)),
-      routing_(routing),
-      tree_(seat(), size()),
-      hops_(lattice_hops(seat(), size(), routing.dimensions)) {}
+      topology_(topology),
+      lane_(lane),
+      tree_(seat(), size(), topology.fan_out),
+      hops_(topology.lattice(size(), lane).hops(seat())) {}
 
 PeerTeam::~PeerTeam() = default;
 
 std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
   check(outgoing.size() == size(), "an exchange has a part for each seat");
-  if (!routing_.parts_on_grid) return exchange_directly(*mailbox_, std::move(outgoing));
-  return exchange_by_relays(*mailbox_, hops_, std::move(outgoing), routing_.large_bytes);
+  if (topology_.is_direct(size())) return exchange_directly(*mailbox_, std::move(outgoing));
+  return exchange_by_relays(*mailbox_, hops_, std::move(outgoing),
+                            topology_.large_part_bytes(size()));
 }
 
-std::vector<Hop> PeerTeam::hops() const { return routing_.hops_on_grid ? hops_ : Team::hops(); }
+// A refresh's rows are many, so they travel only once wherever all may be connected.
+std::vector<Hop> PeerTeam::hops() const {
+  const bool direct =
+      lane_ == Lane::kBulk ? !topology_.is_sparse(size()) : topology_.is_direct(size());
+  return direct ? Team::hops() : hops_;
+}
 
 std::vector<Bytes> PeerTeam::exchange_with(std::span<const size_t> receivers,
                                            std::vector<Bytes> parts,
@@ -91,29 +97,26 @@ Teams::~Teams() = default;
 
 std::unique_ptr<PeerTeam> Teams::join(uint64_t attempt, uint32_t job, std::vector<NodeId> members,
                                       Lane lane) {
-  const bool uses_grid = members.size() >= options_.grid_members;
-  const bool large = members.size() >= options_.relay_members;
+  Router& router = office_->rpc().router();
+  const Topology& topology = router.topology();
   if (attempt > newest_attempt_) {
     newest_attempt_ = attempt;
-    office_->rpc().relay_through(large ? members : std::vector<NodeId>());
+    router.relay_through(topology.is_sparse(members.size()) ? members : std::vector<NodeId>());
     office_->tie_detours_to({attempt, job});
-    Detours& detours = office_->rpc().detours();
+    Detours& detours = router.detours();
     detours.reset(options_.takes_detours() ? std::optional(options_.silence()) : std::nullopt);
-    if (uses_grid) detours.find(dial_neighbours(office_->rpc(), members, large));
+    detours.find(dial_neighbours(office_->rpc(), members));
   }
   return std::make_unique<PeerTeam>(
       std::make_unique<Mailbox>(*office_, TeamId{attempt, job}, std::move(members), lane,
                                 options_.silence),
-      PeerTeam::Routing{.parts_on_grid = uses_grid,
-                        .large_bytes = large ? kWorthAConnectionBytes : kWorthAMessageBytes,
-                        .hops_on_grid = lane == Lane::kBulk ? large : uses_grid,
-                        .dimensions = dimensions(large, lane)});
+      topology, lane);
 }
 
 void Teams::drop_before(uint64_t attempt) {
   if (attempt > newest_attempt_) {
-    office_->rpc().relay_through({});
-    office_->rpc().detours().reset();
+    office_->rpc().router().relay_through({});
+    office_->rpc().router().detours().reset();
   }
   office_->drop_before(attempt);
 }

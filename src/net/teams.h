@@ -4,7 +4,6 @@
 
 #include "base/team.h"
 #include "net/rpc.h"
-#include "net/topology.h"
 
 namespace tidecp::net {
 
@@ -13,10 +12,6 @@ struct TeamOptions {
   std::function<Duration()> silence = [] { return 3s; };
   // Whether teams go round cut links. Each attempt asks.
   std::function<bool()> takes_detours = [] { return false; };
-  // Teams of this size or more exchange small parts in two hops on a grid.
-  size_t grid_members = 16;
-  // Teams of this size or more take more hops, for bulk data too: fewer messages, and more bytes.
-  size_t relay_members = kMostFullyConnected + 1;
   // A bound on what is kept for teams that this node has not joined yet.
   size_t early_bytes = size_t{1} << 30;
 };
@@ -34,14 +29,7 @@ class PostOffice;
 // or destroyed, the members that wait for this one throw too.
 class PeerTeam final : public Team {
  public:
-  struct Routing {
-    bool parts_on_grid;  // For exchange(), unless they have `large_bytes`.
-    size_t large_bytes;
-    bool hops_on_grid;
-    int dimensions;
-  };
-
-  PeerTeam(std::unique_ptr<Mailbox> mailbox, Routing routing);
+  PeerTeam(std::unique_ptr<Mailbox> mailbox, const Topology& topology, Lane lane);
   ~PeerTeam() override;
 
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override;
@@ -68,7 +56,8 @@ class PeerTeam final : public Team {
 
  private:
   std::unique_ptr<Mailbox> mailbox_;
-  const Routing routing_;
+  const Topology& topology_;
+  const Lane lane_;
   const TreePlace tree_;
   const std::vector<Hop> hops_;
 };

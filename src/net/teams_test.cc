@@ -8,10 +8,20 @@
 namespace tidecp::net {
 namespace {
 
-constexpr MessageKind kToHelper = 4;
+// The receiver, if `from` is giving a helper the message to take round a cut link.
+std::optional<NodeId> detoured_to(NodeId from, BytesView message) {
+  constexpr MessageKind kFreight = 2;
+  wire::Reader reader(message);
+  if (reader.get<MessageKind>() != kFreight || reader.get<Manner>() != Manner::kDetoured ||
+      reader.get<NodeId>() != from) {
+    return std::nullopt;
+  }
+  return reader.get<std::vector<NodeId>>().at(0);
+}
 
 struct Node {
-  Node(Env& env, NodeId self, TeamOptions options) : rpc(env, self), teams(rpc, options) {}
+  Node(Env& env, NodeId self, TeamOptions options, const Topology& topology)
+      : rpc(env, self, topology), teams(rpc, options) {}
 
   Rpc rpc;
   Teams teams;
@@ -28,11 +38,11 @@ using Job = std::function<void(Env& env, PeerTeam& team)>;
 
 class Cluster {
  public:
-  Cluster(uint64_t seed, NodeId size, TeamOptions options = {})
+  Cluster(uint64_t seed, NodeId size, TeamOptions options = {}, Topology topology = {})
       : nodes(size), members(first_nodes(size)), world(seed) {
     for (const NodeId id : members) {
-      world.machine(id).start([this, id, options](Env& env) {
-        auto node = std::make_shared<Node>(env, id, options);
+      world.machine(id).start([this, id, options, topology](Env& env) {
+        auto node = std::make_shared<Node>(env, id, options, topology);
         nodes[id] = node.get();
         return node;
       });
@@ -107,11 +117,10 @@ Job endless_sums(size_t slow = 0, Duration delay = 10ms) {
 }
 
 TEST(Teams, EveryCallIsRightAtEverySizeOnEveryTopology) {
-  for (const TeamOptions& options :
-       {TeamOptions{.grid_members = kMaxNodes}, TeamOptions{.grid_members = 0},
-        TeamOptions{.grid_members = 0, .relay_members = 0}}) {
+  for (const Topology& topology : {Topology{.most_direct = kMaxNodes}, Topology{.most_direct = 0},
+                                   Topology{.most_direct = 0, .most_connected = 0, .fan_out = 2}}) {
     for (NodeId size = 1; size <= 40; ++size) {
-      Cluster cluster(size, size, options);
+      Cluster cluster(size, size, {}, topology);
       const auto& round = cluster.start(every_call(20'000));
       const auto& refresh = cluster.start(every_call(100), Lane::kBulk);
       cluster.world.run_for(1s);
@@ -124,8 +133,8 @@ TEST(Teams, EveryCallIsRightAtEverySizeOnEveryTopology) {
 // Some teams have large parts, which go to seats that are no neighbours.
 TEST(Teams, EveryCallGoesRoundCutLinks) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    Cluster cluster(seed, 40,
-                    {.takes_detours = [] { return true; }, .relay_members = seed % 2 * kMaxNodes});
+    Cluster cluster(seed, 40, {.takes_detours = [] { return true; }},
+                    {.most_connected = seed % 2 * kMaxNodes});
     sim::Random& random = cluster.world.random();
     for (int i = 0; i < 60; ++i) cluster.world.fabric().cut(random.below(40), random.below(40));
     const auto& round = cluster.start(every_call(20'000));
@@ -141,7 +150,7 @@ TEST(Teams, AMemberThatNoDetourReachesIsMissedAndSuspected) {
   cluster.world.fabric().partition({1});
   const auto& outcomes = cluster.start(endless_sums());
   cluster.world.run_for(10s);
-  EXPECT_EQ(cluster.nodes[0]->rpc.detours().missing(), std::vector<NodeId>{1});
+  EXPECT_EQ(cluster.nodes[0]->rpc.router().detours().missing(), std::vector<NodeId>{1});
   EXPECT_EQ(outcomes[0].suspect, 1);
 }
 
@@ -151,15 +160,14 @@ TEST(Teams, ConnectionsThatTakeLongToOpenMakeFewDetoursAndNobodyMissed) {
   std::set<std::pair<NodeId, NodeId>> helped;
   const Time began = cluster.world.now();
   cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
-    wire::Reader reader(message);
-    if (reader.get<MessageKind>() == kToHelper) helped.emplace(from, reader.get<NodeId>());
+    if (const auto receiver = detoured_to(from, message)) helped.emplace(from, *receiver);
     const Time some_time = began + cluster.world.random().between(0s, 40s);
     return cluster.world.now() >= opens_at.emplace(std::minmax(from, to), some_time).first->second;
   });
   const auto& outcomes = cluster.start(every_call(100));
   for (int second = 0; second < 60; ++second) {
     cluster.world.run_for(1s);
-    for (Node* node : cluster.nodes) ASSERT_TRUE(node->rpc.detours().missing().empty());
+    for (Node* node : cluster.nodes) ASSERT_TRUE(node->rpc.router().detours().missing().empty());
   }
   EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
   EXPECT_LT(helped.size(), opens_at.size() / 20);
@@ -181,7 +189,7 @@ TEST(Teams, AMemberThatHearsOfNoNewAttemptDoesNotKeepADeadHelper) {
   sim::World& world = cluster.world;
   std::optional<NodeId> helper;
   world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
-    if (from == 1 && message[0] == kToHelper) helper = to;
+    if (from == 1 && detoured_to(from, message)) helper = to;
     return true;
   });
   world.fabric().cut(1, 0);
@@ -232,9 +240,9 @@ TEST(Teams, ASlowMemberIsWaitedForAndWaitsLeast) {
 }
 
 TEST(Teams, AnyOneLostChunkFailsTheTeamWithNoSuspect) {
-  for (const size_t grid_members : {size_t{0}, size_t{kMaxNodes}}) {
+  for (const size_t most_direct : {size_t{0}, size_t{kMaxNodes}}) {
     for (int lost = 0, sent = 1; lost < sent; ++lost) {
-      Cluster cluster(lost, 4, {.grid_members = grid_members});
+      Cluster cluster(lost, 4, {}, {.most_direct = most_direct});
       sent = 0;
       cluster.world.fabric().set_filter([&](NodeId, NodeId, Lane, BytesView message) {
         return message[0] != Chunk::kKind || sent++ != lost;
@@ -314,7 +322,7 @@ TEST(Teams, DroppingAnAttemptAbandonsItsTeamsEverywhere) {
 TEST(Teams, ADamagedMessageGivesAnErrorAtWorst) {
   size_t errors = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) {
-    Cluster cluster(seed, 5, {.grid_members = 0});
+    Cluster cluster(seed, 5, {}, {.most_direct = 0});
     sim::Random random(seed);
     bool inside = false;
     cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane lane, BytesView message) {

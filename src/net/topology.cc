@@ -4,17 +4,10 @@
 #include <cmath>
 
 namespace tidecp::net {
-namespace {
 
-// Three levels reach 585 seats with the first, and 1,111 with the second.
-constexpr size_t fan_out(size_t seats) { return seats <= 585 ? 8 : 10; }
-
-}  // namespace
-
-TreePlace::TreePlace(size_t seat, size_t seats) {
-  const size_t width = fan_out(seats);
+TreePlace::TreePlace(size_t seat, size_t seats, size_t fan_out) {
   for (size_t root = 0, end = seats;;) {
-    const size_t span = (end - root - 1 + width - 1) / width;  // The seats under each child.
+    const size_t span = (end - root - 1 + fan_out - 1) / fan_out;  // The seats under each child.
     if (root == seat) {
       for (size_t child = root + 1; child < end; child += span) children.push_back(child);
       return;
@@ -25,44 +18,60 @@ TreePlace::TreePlace(size_t seat, size_t seats) {
   }
 }
 
-Grid::Grid(size_t seats)
-    : seats_(seats), columns_(static_cast<size_t>(std::ceil(std::sqrt(seats)))) {}
-
-size_t Grid::relay(size_t sender, size_t column) const {
-  const size_t seat = row_of(sender) * columns_ + column;
-  return seat < seats_ ? seat : seat - columns_;
+Lattice::Lattice(size_t seats, int dimensions) : seats_(seats), strides_{1} {
+  for (; dimensions > 0; --dimensions) {
+    size_t radix = 1;
+    while (strides_.back() * std::pow(radix, dimensions) < seats) ++radix;
+    strides_.push_back(strides_.back() * radix);
+  }
 }
 
-std::vector<Hop> lattice_hops(size_t seat, size_t seats, int dimensions) {
-  std::vector<Hop> hops;
-  for (size_t stride = 1; dimensions > 0; --dimensions) {
-    size_t radix = 1;
-    while (stride * std::pow(radix, dimensions) < seats) ++radix;
-    const size_t block = stride * radix;
-    const auto next = [&](size_t from, size_t digit) {
-      const size_t to = from - from % block + digit * stride + from % stride;
-      return to < seats || to < block ? to : to - block;
-    };
-    Hop& hop = hops.emplace_back();
-    for (size_t digit = 0; digit < radix && next(seat, digit) < seats; ++digit) {
-      hop.receivers.push_back(next(seat, digit));
+// Where the last block has no seat with that digit, the block before it stands in.
+size_t Lattice::step(size_t from, size_t leg, size_t digit) const {
+  const size_t stride = strides_[leg];
+  const size_t block = strides_[leg + 1];
+  const size_t to = from - from % block + digit * stride + from % stride;
+  return to < seats_ || to < block ? to : to - block;
+}
+
+std::vector<Hop> Lattice::hops(size_t seat) const {
+  std::vector<Hop> hops(strides_.size() - 1);
+  for (size_t leg = 0; leg < hops.size(); ++leg) {
+    const size_t stride = strides_[leg];
+    const size_t block = strides_[leg + 1];
+    Hop& hop = hops[leg];
+    for (size_t digit = 0; digit < block / stride && step(seat, leg, digit) < seats_; ++digit) {
+      hop.receivers.push_back(step(seat, leg, digit));
     }
-    for (size_t from = seat % stride; from < seats; from += stride) {
-      if (next(from, seat % block / stride) == seat) hop.senders.push_back(from);
+    for (size_t from = seat % stride; from < seats_; from += stride) {
+      if (step(from, leg, seat % block / stride) == seat) hop.senders.push_back(from);
     }
-    for (size_t last = 0; last < seats; ++last) hop.toward.push_back(last % block / stride);
-    stride = block;
+    for (size_t last = 0; last < seats_; ++last) hop.toward.push_back(last % block / stride);
   }
   return hops;
 }
 
-std::vector<size_t> neighbours(size_t seat, size_t seats, int dimensions) {
-  const TreePlace tree(seat, seats);
-  std::vector<size_t> peers{(seat + 1) % seats, (seat + seats - 1) % seats};
+size_t Topology::writers(size_t workers) const {
+  return std::max(least_writers, Lattice(workers).row_length());
+}
+
+// Each further dimension trades messages for bytes. Rounds have the smaller parts.
+Lattice Topology::lattice(size_t members, Lane lane) const {
+  return Lattice(members, !is_sparse(members) ? 2 : lane == Lane::kBulk ? 3 : 4);
+}
+
+size_t Topology::large_part_bytes(size_t members) const {
+  return is_sparse(members) ? worth_a_connection_bytes : worth_a_message_bytes;
+}
+
+std::vector<size_t> Topology::neighbours(size_t seat, size_t members,
+                                         const Lattice& lattice) const {
+  const TreePlace tree(seat, members, fan_out);
+  std::vector<size_t> peers{(seat + 1) % members, (seat + members - 1) % members};
   const auto add = [&](const auto& more) { peers.insert(peers.end(), more.begin(), more.end()); };
   add(tree.parent);
   add(tree.children);
-  for (const Hop& hop : lattice_hops(seat, seats, dimensions)) {
+  for (const Hop& hop : lattice.hops(seat)) {
     add(hop.receivers);
     add(hop.senders);
   }

@@ -1,58 +1,91 @@
 #pragma once
 
-// Who talks to whom in a team, by seat.
+// Who talks to whom. Every route between nodes comes from here.
 
 #include "base/team.h"
+#include "env/env.h"
 
 namespace tidecp::net {
-
-// In a larger cluster no work may need a connection between every two nodes.
-inline constexpr size_t kMostFullyConnected = 256;
-
-// So nobody can know all its cut links. Its teams go round them, and leave no node out.
-constexpr bool takes_detours(size_t nodes) { return nodes > kMostFullyConnected; }
-
-// There a probe and its answer may each wait seconds for a new connection, so a link between two
-// nodes is taken for cut only after this many times the usual silence.
-constexpr int link_patience(size_t nodes) { return nodes > kMostFullyConnected ? 2 : 1; }
 
 // A seat's place in the tree of reduce and broadcast. Each subtree is a run of seats that starts at
 // its root, so merging a seat's value with its children's, in order, keeps the order of seats.
 struct TreePlace {
-  TreePlace(size_t seat, size_t seats);
+  TreePlace(size_t seat, size_t seats, size_t fan_out);
 
   std::vector<size_t> parent;  // Empty for the root.
   std::vector<size_t> children;
 };
 
-// Seats in rows, of which the last may be short. A part goes along its sender's row to a relay in
-// its receiver's column, and then along that column.
-class Grid {
+// Seats, numbered with one digit for each dimension. Each leg of a way puts right one digit of the
+// seat's number, lowest first. Seats that differ only in the lowest digit form a row, and the last
+// row may be short. Two dimensions make a grid.
+class Lattice {
  public:
-  explicit Grid(size_t seats);
+  explicit Lattice(size_t seats, int dimensions = 2);
 
-  size_t columns() const { return columns_; }
-  size_t column_of(size_t seat) const { return seat % columns_; }
-  size_t row_of(size_t seat) const { return seat / columns_; }
+  size_t row_length() const { return strides_[1]; }
+  size_t row_of(size_t seat) const { return seat / row_length(); }
 
-  // Where the short row has no seat in that column, the row before it stands in.
-  size_t relay(size_t sender, size_t column) const;
+  // Where the first leg from one seat toward another ends. On a grid, that seat is the relay.
+  size_t relay(size_t from, size_t to) const { return step(from, 0, to % row_length()); }
 
   // One seat for all of this seat's row. Hubs lie apart in the first half, and stripes' writers in
   // the second.
-  size_t hub(size_t seat) const { return (2 * row_of(seat) + 1) * seats_ / (4 * columns_); }
+  size_t hub(size_t seat) const { return (2 * row_of(seat) + 1) * seats_ / (4 * row_length()); }
+
+  // The legs of the way from `seat` to all others.
+  std::vector<Hop> hops(size_t seat) const;
 
  private:
+  size_t step(size_t from, size_t leg, size_t digit) const;
+
   size_t seats_;
-  size_t columns_;
+  std::vector<size_t> strides_;  // What a one is worth in each digit, and then all digits together.
 };
 
-// The legs of the way from `seat` to all others, on a lattice with this many dimensions. Each leg
-// puts right one digit of the seat's number, lowest first. Two dimensions make the Grid.
-std::vector<Hop> lattice_hops(size_t seat, size_t seats, int dimensions);
+// The shape of the network at each size. All nodes of a cluster must have the same. The simulation
+// shrinks it, so that a few nodes take the paths of a thousand. journal/router.md has the reasons
+// for these numbers.
+struct Topology {
+  // A larger team sends its small parts and its rows over a lattice.
+  size_t most_direct = 15;
 
-// The seats that one in a team on that lattice talks to: by its hops, the tree, and the ring on
-// which rows are backed up. Some are listed twice.
-std::vector<size_t> neighbours(size_t seat, size_t seats, int dimensions);
+  // A larger cluster is *wide*: no node can afford to watch every link. Each probes a sample, teams
+  // go round cut links instead of leaving nodes out, and the leader's records go by relays.
+  size_t most_watched = 64;
+
+  // A larger cluster is *sparse*: no work may need a connection between every two nodes, and the
+  // number of messages sets a round's time. So bulk data and reads take relays too.
+  size_t most_connected = 256;
+
+  size_t fan_out = 10;        // Three levels of the tree reach 1,111 seats.
+  size_t least_writers = 16;  // Of stripes.
+
+  // From about these sizes, sending a part twice costs more than a message of its own, and more
+  // than a new connection as well.
+  size_t worth_a_message_bytes = 8 << 10;
+  size_t worth_a_connection_bytes = 4 << 20;
+
+  bool is_direct(size_t members) const { return members <= most_direct; }
+  bool is_wide(size_t nodes) const { return nodes > most_watched; }
+  bool is_sparse(size_t nodes) const { return nodes > most_connected; }
+
+  // In a sparse cluster a probe and its answer may each wait seconds for a new connection, so a
+  // link is taken for cut only after this many times the usual silence.
+  int link_patience(size_t nodes) const { return is_sparse(nodes) ? 2 : 1; }
+
+  // How many of the workers write the stripes of small batches, so that fragments stay large.
+  size_t writers(size_t workers) const;
+
+  // For a team that works on this lane.
+  Lattice lattice(size_t members, Lane lane) const;
+
+  // A part of this size goes straight to its receiver, even where others take the lattice.
+  size_t large_part_bytes(size_t members) const;
+
+  // The seats that one in such a team talks to: by its lattice, the tree, and the ring on which
+  // rows are backed up. Some are listed twice.
+  std::vector<size_t> neighbours(size_t seat, size_t members, const Lattice& lattice) const;
+};
 
 }  // namespace tidecp::net

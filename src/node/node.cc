@@ -25,11 +25,12 @@ Node::Node(Env& env, Options options)
     : env_(env),
       options_(std::move(options)),
       boot_(env.random() | 1),
-      rpc_(env, options_.self),
-      teams_(rpc_,
-             {.silence = [this] { return team_silence(); },
-              .takes_detours =
-                  [this] { return net::takes_detours(ledger_.state().roster.members.size()); }}),
+      rpc_(env, options_.self, options_.topology),
+      teams_(rpc_, {.silence = [this] { return team_silence(); },
+                    .takes_detours =
+                        [this] {
+                          return options_.topology.is_wide(ledger_.state().roster.members.size());
+                        }}),
       ledger_(rpc_, options_.control),
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
@@ -72,7 +73,7 @@ void Node::start() {
 // may be held up in a stalled connection.
 Duration Node::team_silence() const {
   const size_t nodes = ledger_.state().roster.members.size();
-  const int patience = presence_.has_stalled_link() ? 4 : net::link_patience(nodes);
+  const int patience = presence_.has_stalled_link() ? 4 : options_.topology.link_patience(nodes);
   return (leader::silence_limit(nodes) + 1s) * patience + leader::forbearance(ledger_.state());
 }
 

@@ -28,6 +28,7 @@ struct Options {
   uint64_t memory_limit_bytes = 0;    // 0 means none.
   uint64_t client_memory_bytes = 0;   // The part of that which HTTP may fill at any moment.
   uint64_t queue_entries = 1'000'000;
+  net::Topology topology;
   consensus::Options control;
   engine::Options engine;
   fragments::Options log;

@@ -19,7 +19,7 @@ Presence::Presence(const engine::Site& site, const engine::Worker& worker, Memor
       memory_(memory),
       options_(options),
       boot_(boot),
-      prober_(site.rpc, site.ledger) {
+      prober_(site.rpc, [this] { return company(); }) {
   site.log.on_damage([this](fragments::ObjectId) { damaged_ = true; });
   site.reader.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
 }
@@ -36,11 +36,27 @@ bool Presence::has_arrived() const {
 }
 
 bool Presence::is_sidelined() const {
-  return prober_.loss() >= leader::kHeavyLoss && !site_.ledger.state().is_worker(options_.self);
+  return prober_.loss() >= health::kHeavyLoss && !site_.ledger.state().is_worker(options_.self);
 }
 
 Duration Presence::period() const {
   return leader::report_period(site_.ledger.state().roster.members.size());
+}
+
+// A leader doubts every node that it does not hear, since the fault may lie in its own links.
+health::Company Presence::company() const {
+  const ledger::State& state = site_.ledger.state();
+  const consensus::Consensus& consensus = site_.ledger.consensus();
+  health::Company company{.voters = state.roster.voters().list(),
+                          .workers = *state.workers,
+                          .silence = leader::silence_limit(state.roster.members.size())};
+  for (const auto& [node, member] : state.roster.members) {
+    company.members.push_back(node);
+    if (consensus.is_leader() && consensus.silence(node) > company.silence / 2) {
+      company.doubted.push_back(node);
+    }
+  }
+  return company;
 }
 
 void Presence::register_forever() {
@@ -104,7 +120,7 @@ void Presence::report_forever() {
     const auto before = urgent();
     look_into_failure();
     const leader::Report report = compose_report();
-    consensus.set_reluctant(stopping_ || report.loss >= leader::kSomeLoss || report.worse_linked);
+    consensus.set_reluctant(stopping_ || report.loss >= health::kSomeLoss || report.worse_linked);
     if (const auto leader = consensus.leader()) site_.rpc.send(*leader, report);
     site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
   }
@@ -115,7 +131,7 @@ void Presence::look_into_failure() {
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
   if (stuck.attempt != site_.ledger.state().attempt || !stuck.suspect) return;
   if (std::exchange(looked_into_, stuck.attempt) == stuck.attempt) return;
-  stuck.suspect == options_.self ? prober_.doubt_all() : prober_.accuse(*stuck.suspect);
+  if (stuck.suspect != options_.self) prober_.accuse(*stuck.suspect);
 }
 
 leader::Report Presence::compose_report() {
@@ -132,6 +148,7 @@ leader::Report Presence::compose_report() {
           .stuck_in = stuck.attempt,
           .suspect = stuck.suspect,
           .unreachable = prober_.unreachable(),
+          .reached = prober_.reached(),
           .disputed = prober_.disputed(),
           .stalled = prober_.stalled(),
           .worse_linked = prober_.is_worse_linked_than_most(),

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cluster/leader/prober.h"
 #include "cluster/leader/report.h"
 #include "engine/worker.h"
 #include "node/memory_watch.h"
@@ -29,6 +28,7 @@ class Presence {
 
  private:
   Duration period() const;
+  health::Company company() const;
   void register_forever();
   void register_once();
   void report_forever();
@@ -41,7 +41,7 @@ class Presence {
   MemoryWatch& memory_;
   const Options& options_;
   const BootId boot_;
-  leader::Prober prober_;
+  health::Prober prober_;
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool stopping_ = false;

@@ -161,11 +161,9 @@ void Reads::borrow_staleness(ledger::StripeNumber through) {
     const Time asked_at = site_.rpc.env().now();
     net::Calls<AskStaleness> calls(site_.rpc);
     for (; next < std::min(end, workers.size()); ++next) calls.add(workers[next], {through});
-    while (const auto answer = calls.next(asked_at + kPeerPatience)) {
-      if (!answer->reply || !*answer->reply) continue;
-      const Duration age = **answer->reply;
-      site_.ledger.note_complete(through, asked_at - age - age / 100);  // Its clock may run slow.
-      return;
+    if (const std::optional<Duration> age = calls.first_useful(asked_at + kPeerPatience)) {
+      // Its clock may run slow.
+      return site_.ledger.note_complete(through, asked_at - *age - *age / 100);
     }
   }
 }

@@ -72,7 +72,7 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
   std::vector<size_t> request_of_call;
   const auto ask_next = [&](size_t request, Holders& holders) {
     // The relays to both holders may be down.
-    const auto route = holders.asked < 2 ? net::Route::kUsual : net::Route::kDirect;
+    const auto route = holders.asked < 2 ? net::kUsualRoute<Request> : net::Route::kDirect;
     calls.add(holders.nodes[holders.asked++ % holders.nodes.size()], requests[request], route);
     request_of_call.push_back(request);
   };

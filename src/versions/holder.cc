@@ -122,7 +122,7 @@ bool Holder::deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<b
       if (answer->error->code() != Code::kBusy || calls.outstanding() == 0) return false;
       heard = env_.now();
     }
-    if (env_.now() >= sent + kResend && rpc_.detours().queued_bytes(backup, piece.kLane) == 0) {
+    if (env_.now() >= sent + kResend && rpc_.router().queued_bytes(backup, piece.kLane) == 0) {
       calls.add(backup, piece);
       sent = env_.now();
     }

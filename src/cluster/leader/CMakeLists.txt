@@ -1,1 +1,1 @@
-tidecp_folder(leader USES ledger)
+tidecp_folder(leader USES ledger health)

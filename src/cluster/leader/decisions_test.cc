@@ -125,17 +125,15 @@ TEST(Decisions, HowLongANewAttemptWaits) {
     EXPECT_TRUE(wait == 0s || !is_due(occasion));
     occasion.waited = wait;
     EXPECT_TRUE(is_due(occasion));
-    occasion.is_surveying = true;
-    EXPECT_FALSE(is_due(occasion));
   }
 }
 
 TEST(Decisions, WhenALeaderIsHeldBackByItsOwnLinks) {
-  const auto dispute = [](Scene& s) { s.reports[0].disputed = s.reports[0].unreachable = {4}; };
+  const auto dispute = [](Scene& s) { s.reports[0].disputed = s.reports[1].reached = {4}; };
   const auto short_of_nodes = [&](Scene& s) { dispute(s), s.choice.needs_unsound = true; };
   const auto dead_to_all = [&](Scene& s) {
     short_of_nodes(s);
-    for (auto& [node, report] : s.reports) report.unreachable = {4};
+    s.reports[1].reached = {2, 3};
   };
   expect_all<bool>(
       {{"all is well", [](Scene&) {}, false},
@@ -143,7 +141,7 @@ TEST(Decisions, WhenALeaderIsHeldBackByItsOwnLinks) {
        {"it misses a node that is not needed", dispute, false},
        {"it misses one that is needed", short_of_nodes, true},
        {"so does everyone", dead_to_all, false}},
-      [](const Scene& s) { return is_held_back_by_own_links(s.roll, s.choice, false); });
+      [](const Scene& s) { return is_held_back_by_own_links(s.roll, s.choice); });
 }
 
 TEST(Decisions, ALeaderIsCorneredOnlyIfAllFourSignsAreThere) {

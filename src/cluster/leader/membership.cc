@@ -72,9 +72,8 @@ NodeId Membership::add(const std::string& address, std::optional<NodeId> replace
     net::Calls<Recall> calls(rpc_);
     for (const consensus::Member& member : ledger_.consensus().members())
       calls.add(member.id, Recall{address});
-    const Time deadline = rpc_.env().now() + kRecallPatience;
-    while (const auto answer = calls.next(deadline)) {
-      if (answer->reply && is_wanted(*answer->reply)) return **answer->reply;
+    if (const auto node = calls.first_useful(rpc_.env().now() + kRecallPatience, is_wanted)) {
+      return *node;
     }
     throw ledger_.consensus().unavailable("the cluster has no leader");
   }

@@ -1,7 +1,5 @@
 #include "cluster/leader/occasion.h"
 
-#include "net/topology.h"
-
 namespace tidecp::leader {
 namespace {
 
@@ -23,9 +21,10 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
   for (const auto& [node, member] : state.roster.members) {
     const bool wanted = std::ranges::binary_search(choice.workers, node);
     if (wanted == state.is_worker(node) || !roll.is_available(node)) continue;
-    // In a very large cluster a link may only be slow to connect, and a change of workers would
+    // In a wide cluster a link may only be slow to connect, and a change of workers would
     // have all dial again. So there a bad link counts only once the attempt has failed.
-    if (net::takes_detours(roll.size()) && std::ranges::binary_search(choice.badly_linked, node)) {
+    if (roll.topology.is_wide(roll.size()) &&
+        std::ranges::binary_search(choice.badly_linked, node)) {
       continue;
     }
     cause = std::max(cause, wanted || roll.may_go(node) ? Cause::kPlanned : Cause::kEviction);
@@ -38,9 +37,6 @@ bool is_due(const Occasion& occasion) {
   const int silences = occasion.cause == Cause::kFounding ? kFoundingSilences : 1;
   if (occasion.has_unsure_node && !has_waited(silences * silence_limit(occasion.nodes)))
     return false;
-
-  // Each of a survey's findings would start another attempt.
-  if (occasion.is_surveying) return false;
 
   switch (occasion.cause) {
     case Cause::kNone:

@@ -28,8 +28,7 @@ struct Occasion {
   size_t nodes = 0;
   Duration forbearance{};
   bool has_unsure_node = false;
-  bool is_surveying = false;  // The findings of a survey of links are still coming in.
-  bool is_busy = false;       // The attempt has not published yet, or is in a long refresh.
+  bool is_busy = false;  // The attempt has not published yet, or is in a long refresh.
   int fruitless_attempts = 0;
 };
 

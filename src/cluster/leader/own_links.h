@@ -7,13 +7,9 @@
 
 namespace tidecp::leader {
 
-// Each change of workers puts other links to use, so one cut link is a reason to look for all. A
-// node that is merely slow or down is silent to the leader too, and calls for no survey.
-bool needs_survey(const Roll& roll);
-
 // Whether this leader's links are worse than most, or it has no sound majority to choose while
-// others reach a node that it does not. `surveyed` says that a survey of links is current.
-bool is_held_back_by_own_links(const Roll& roll, const Choice& choice, bool surveyed);
+// others reach a node that it does not.
+bool is_held_back_by_own_links(const Roll& roll, const Choice& choice);
 
 // Whether attempts keep failing for a node that is needed only because others seem to be away. The
 // fault may then lie in this leader's own links. `stalled_for` is how long no version has appeared.

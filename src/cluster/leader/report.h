@@ -4,14 +4,9 @@
 #include <map>
 
 #include "cluster/ledger/state.h"
-#include "net/rpc.h"
+#include "net/health/prober.h"
 
 namespace tidecp::leader {
-
-// A node's loss and lateness are counts among this many of its latest rounds of probes.
-inline constexpr size_t kProbeWindow = 16;
-inline constexpr int kSomeLoss = 2;
-inline constexpr int kHeavyLoss = 5;
 
 // A node that has started does not know what it will hold until it has its share again.
 enum class Memory : uint8_t { kFree, kFull, kUnknown };
@@ -25,12 +20,13 @@ struct Report {
   uint64_t applied_index = 0;
   ledger::AttemptNumber stuck_in = 0;  // The last attempt that it had to give up,
   std::optional<NodeId> suspect;       // and the node that it blames, perhaps itself.
-  std::vector<NodeId> unreachable;     // See Prober.
+  std::vector<NodeId> unreachable;     // These seven are from health::Prober.
+  std::vector<NodeId> reached;
   std::vector<NodeId> disputed;
   std::vector<NodeId> stalled;
   bool worse_linked = false;  // Than most of its peers, so that another would lead better.
-  int lateness = 0;  // How often it woke late, as a machine does that is starved or keeps pausing.
-  int loss = 0;      // How often it had to resend, on more links than a faulty minority explains.
+  int lateness = 0;
+  int loss = 0;
   bool recovering = false;
   bool refreshing = false;  // For a while already, or behind a closed gate.
   bool disk_full = false;

@@ -12,6 +12,7 @@ struct Roll {
   const ledger::State& state;
   const Reports& reports;
   std::function<Duration(NodeId)> silence;  // Since that node last answered the leader.
+  net::Topology topology;
 
   size_t size() const { return state.roster.members.size(); }
 

@@ -5,7 +5,6 @@
 
 #include "cluster/leader/limits.h"
 #include "cluster/leader/own_links.h"
-#include "cluster/leader/prober.h"
 
 namespace tidecp::leader {
 namespace {
@@ -14,9 +13,6 @@ constexpr Duration kLeastTick = 50ms;
 
 // The nodes notice a silent peer at slightly different times.
 constexpr Duration kLinkPatience = 2s;
-
-// How long a survey's findings take to come in. They are current for as long again.
-Duration survey_time(size_t nodes) { return 2 * silence_limit(nodes); }
 
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
@@ -31,12 +27,11 @@ bool is_up_to_date(const ledger::State& state) {
 }  // namespace
 
 Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
-    : rpc_(rpc),
-      env_(rpc.env()),
+    : env_(rpc.env()),
       ledger_(ledger),
       state_(ledger.state()),
       roll_{rpc.self(), state_, reports_,
-            [&ledger](NodeId node) { return ledger.consensus().silence(node); }},
+            [&ledger](NodeId node) { return ledger.consensus().silence(node); }, rpc.topology()},
       suspicion_([this](NodeId node) { return rebuilding_time(state_, node); }) {
   rpc.on<Report>([this](NodeId from, const Report& report) { reports_[from] = report; });
 }
@@ -66,7 +61,9 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (!state_.settings) return std::nullopt;
   watch_workers();
   choose();
-  watch_links();
+  if (!lossy_.contains(roll_.self) && !is_held_back_by_own_links(roll_, choice_)) {
+    unhindered_at_ = env_.now();
+  }
   if (env_.now() - unhindered_at_ > kLinkPatience) {
     step_down();
     return std::nullopt;
@@ -95,20 +92,6 @@ void Supervisor::watch_workers() {
         now - flowed_at_ > rebuilding_time(state_, node)) {
       suspicion_.bar(node, "is starved of the processor", now);
     }
-  }
-}
-
-void Supervisor::watch_links() {
-  const Time now = env_.now();
-  if (surveyed_at_ && now - *surveyed_at_ > survey_time(roll_.size())) surveyed_at_.reset();
-  if (!surveyed_at_ && needs_survey(roll_)) {
-    spdlog::warn("some workers do not reach each other, so more links are probed");
-    surveyed_at_ = now + survey_time(roll_.size());
-    for (const auto& [node, member] : state_.roster.members) rpc_.send(node, Survey{});
-  }
-  if (!lossy_.contains(roll_.self) &&
-      !is_held_back_by_own_links(roll_, choice_, surveyed_at_.has_value())) {
-    unhindered_at_ = now;
   }
 }
 
@@ -151,7 +134,6 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
       .nodes = roll_.size(),
       .forbearance = forbearance(state_),
       .has_unsure_node = roll_.any_member([this](NodeId node) { return roll_.is_unsure(node); }),
-      .is_surveying = surveyed_at_ && now < *surveyed_at_,
       .is_busy = !is_fruitful(state_) || is_refreshing(state_, reports_),
       .fruitless_attempts = fruitless_attempts_};
   if (!is_due(occasion)) return std::nullopt;

@@ -21,7 +21,6 @@ class Supervisor {
   std::optional<ledger::Record> decide();
 
   void watch_workers();
-  void watch_links();
   bool is_barred(NodeId node) const;
   void choose();
 
@@ -34,7 +33,6 @@ class Supervisor {
   std::optional<ledger::Relieve> next_relief() const;
   std::optional<ledger::Record> next_limit() const;
 
-  net::Rpc& rpc_;
   Env& env_;
   ledger::Ledger& ledger_;
   const ledger::State& state_;
@@ -44,7 +42,6 @@ class Supervisor {
   fragments::NodeSet starved_;
   fragments::NodeSet lossy_;
   Choice choice_;
-  std::optional<Time> surveyed_at_;   // When the current survey has all its findings.
   std::optional<Time> wanted_since_;  // When a new attempt became due.
   std::pair<ledger::AttemptNumber, Version> awaited_;
   Time flowed_at_;      // When a version last appeared, or none was awaited.

@@ -25,8 +25,8 @@ constexpr int kSheddingsToBar = 3;
 // In a large cluster a few writers route every entry, which is work and not slowness.
 constexpr uint64_t kRoutedPerApplied = 5;
 constexpr int kStallSilences = 6;
-constexpr int kOftenLate = kProbeWindow / 2;
-constexpr int kSometimesLate = kProbeWindow / 4;
+constexpr int kOftenLate = health::kProbeWindow / 2;
+constexpr int kSometimesLate = health::kProbeWindow / 4;
 
 // Of a lost node's cell, in all: journal/write-once.md measured 50 to 160 ns.
 constexpr Duration kRebuildingPerCell = 100ns;
@@ -84,10 +84,11 @@ fragments::NodeSet find_lossy(const Reports& reports, const fragments::NodeSet& 
                               std::span<const NodeId> workers) {
   const auto excess = excess_of(&Report::loss, reports, voters);
   const bool certain =
-      std::ranges::any_of(workers, [&](NodeId node) { return excess(node) >= kHeavyLoss; });
+      std::ranges::any_of(workers, [&](NodeId node) { return excess(node) >= health::kHeavyLoss; });
   fragments::NodeSet lossy;
   for (const auto& [node, report] : reports) {
-    if (excess(node) >= kSomeLoss && (certain || !std::ranges::binary_search(workers, node))) {
+    if (excess(node) >= health::kSomeLoss &&
+        (certain || !std::ranges::binary_search(workers, node))) {
       lossy.insert(node);
     }
   }

@@ -1,13 +1,11 @@
 // Episodes of bad links, whose faults depend only on their numbers, so that two commits compare.
 
-#include "net/topology.h"
 #include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
 namespace {
 
 constexpr auto kBarredForLoss = "node loses packets, so it gets no tiles for s";
-constexpr auto kSurveyed = "some workers do not reach each other, so more links are probed";
 constexpr auto kDetoured = "reaching node by way of node";
 constexpr auto kSteppedDown = "stepping down, in case another leader reaches more nodes";
 
@@ -79,7 +77,7 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
   }
 
   static NodeId large() { return setting("TIDECP_NODES", 70); }
-  static Duration large_limit() { return large() <= net::kMostFullyConnected ? 30s : 90s; }
+  static Duration large_limit() { return net::Topology().is_sparse(large()) ? 90s : 30s; }
 
   void cut_three_links_each(size_t count) {
     found_under_load(large());
@@ -118,7 +116,7 @@ TEST_P(Links, SlightLossEverywhereBlamesNobody) {
 TEST_P(Links, AFewNodesOfALargeClusterLoseLinks) { cut_three_links_each(8); }
 TEST_P(Links, AMinorityOfALargeClusterLosesLinks) {
   cut_three_links_each(largest_minority(large()));
-  EXPECT_GT(cluster().marks()[net::takes_detours(large()) ? kDetoured : kSurveyed], 0);
+  EXPECT_GT(cluster().marks()[kDetoured], 0);
 }
 
 TEST_P(Links, TwoRacksOfALargeClusterLoseEachOther) {
@@ -158,7 +156,7 @@ TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {
   }
   worst_wait(cluster().members(), 30s);
   EXPECT_EQ(attempts_, 0);
-  EXPECT_EQ(cluster().marks()[kSurveyed], 0);
+  EXPECT_EQ(cluster().marks()[kDetoured], 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Episode, Links,

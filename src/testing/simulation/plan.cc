@@ -8,11 +8,26 @@ T one_of(sim::Random& random, std::initializer_list<T> choices) {
   return choices.begin()[random.below(choices.size())];
 }
 
+// Small enough that these few nodes take some of the paths of a large cluster, or all of them. The
+// limits often lie within the cluster's size, so that a fault or a newcomer takes a team across
+// one.
+net::Topology shrunken_topology(sim::Random& random, size_t nodes) {
+  std::array<size_t, 3> limits{};
+  for (size_t& limit : limits) limit = 1 + random.below(random.chance(0.5) ? 2 : nodes + 1);
+  std::ranges::sort(limits);
+  return {.most_direct = limits[0],
+          .most_watched = limits[1],
+          .most_connected = limits[2],
+          .fan_out = 2 + random.below(2),
+          .least_writers = 1 + random.below(3),
+          .worth_a_message_bytes = one_of<size_t>(random, {16, 200}),
+          .worth_a_connection_bytes = one_of<size_t>(random, {200, 1 << 20})};
+}
+
 }  // namespace
 
 Plan::Plan(uint64_t seed) : seed(seed) {
   sim::Random random(~seed);
-  // From 17 nodes on, teams exchange on a grid, and batches are forwarded to a few writers.
   nodes = random.chance(0.01) ? 17 + random.below(24)
                               : one_of(random, {1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 9});
 
@@ -41,6 +56,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   options.engine.least_checkpoint_bytes = one_of<uint64_t>(random, {20, 100, 1 << 20});
   options.engine.refresh_rest = one_of(random, {2, 10'000});
   if (random.chance(0.2)) options.freshness = 100ms;
+  if (random.chance(nodes >= 4 ? 0.5 : 0.2)) options.topology = shrunken_topology(random, nodes);
 }
 
 }  // namespace tidecp::simulation

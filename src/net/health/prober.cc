@@ -1,10 +1,9 @@
-#include "cluster/leader/prober.h"
+#include "net/health/prober.h"
 
+#include <algorithm>
 #include <ranges>
 
-#include "net/topology.h"
-
-namespace tidecp::leader {
+namespace tidecp::health {
 namespace {
 
 // Silence is counted in probes and not in time, so a node that was itself paused blames nobody.
@@ -28,7 +27,7 @@ constexpr uint32_t kTolerableResendOdds = 16;
 Duration tolerable_lateness(size_t nodes) { return 15ms + nodes * 500us; }
 
 struct Probe {
-  static constexpr net::MessageKind kKind = 79;
+  static constexpr net::MessageKind kKind = 12;
   static constexpr Lane kLane = Lane::kControl;
   bool is_echo;
   Prober::Outlook outlook;  // In an echo, its sender's.
@@ -36,32 +35,32 @@ struct Probe {
 
 // Follows a probe that went unanswered, on another connection.
 struct ProbeAside {
-  static constexpr net::MessageKind kKind = 80;
+  static constexpr net::MessageKind kKind = 13;
   static constexpr Lane kLane = Lane::kRead;
   bool is_echo;
 };
 
-// A sample is spread over the cluster, and mutual, so that probes and echoes share connections.
-fragments::NodeSet watched_by(NodeId self, const ledger::Roster& roster) {
-  fragments::NodeSet watched;
-  if (roster.members.size() <= kMostFullyProbedNodes) {
-    for (const auto& [node, member] : roster.members) watched.insert(node);
-  } else {
-    const std::vector<NodeId> voters = roster.voters().list();
-    const size_t seat = std::ranges::lower_bound(voters, self) - voters.begin();
-    for (size_t step = 1; step <= kSampledPeers / 2; ++step) {
-      const size_t offset = step * voters.size() / (kSampledPeers + 1);
-      watched.insert(voters[(seat + offset) % voters.size()]);
-      watched.insert(voters[(seat + voters.size() - offset) % voters.size()]);
-    }
+// It is spread over the cluster, and mutual, so that probes and echoes share connections.
+std::vector<NodeId> sample_of(NodeId self, const std::vector<NodeId>& voters) {
+  std::vector<NodeId> sample;
+  const size_t seat = std::ranges::lower_bound(voters, self) - voters.begin();
+  for (size_t step = 1; step <= kSampledPeers / 2; ++step) {
+    const size_t offset =
+        std::max(step, step * voters.size() / (kSampledPeers + 1)) % voters.size();
+    sample.push_back(voters[(seat + offset) % voters.size()]);
+    sample.push_back(voters[(seat + voters.size() - offset) % voters.size()]);
   }
-  return watched;
+  return sample;
+}
+
+bool has(const std::vector<NodeId>& ascending, NodeId node) {
+  return std::ranges::binary_search(ascending, node);
 }
 
 }  // namespace
 
-Prober::Prober(net::Rpc& rpc, const ledger::Ledger& ledger) : rpc_(rpc), ledger_(ledger) {
-  rpc.on<Survey>([this](NodeId, const Survey&) { doubt_all(); });
+Prober::Prober(net::Rpc& rpc, std::function<Company()> company)
+    : rpc_(rpc), ask_company_(std::move(company)) {
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
     if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_});
     const auto link = links_.find(from);
@@ -84,20 +83,10 @@ void Prober::start() {
   rpc_.env().spawn([this] { probe_forever(); });
 }
 
-// A larger cluster cannot afford to connect every two nodes.
-void Prober::doubt_all() {
-  const auto& members = ledger_.state().roster.members;
-  if (members.size() > net::kMostFullyConnected) return;
-  for (const auto& [peer, member] : members) doubt(peer);
-}
-
-bool Prober::is_fully_probed() const {
-  return ledger_.state().roster.members.size() <= kMostFullyProbedNodes;
-}
+bool Prober::is_fully_probed() const { return !rpc_.topology().is_wide(company_.members.size()); }
 
 bool Prober::is_silent(const Link& link) const {
-  const size_t nodes = ledger_.state().roster.members.size();
-  return link.unanswered > kMostUnanswered * net::link_patience(nodes);
+  return link.unanswered > kMostUnanswered * rpc_.topology().link_patience(company_.members.size());
 }
 
 // This node's own loss is what most of its links show.
@@ -114,7 +103,7 @@ bool Prober::is_stalled(NodeId peer, const Link& link) const {
 // At most a minority is faulty, so a peer that more nodes have trouble with is itself at fault.
 bool Prober::is_at_fault(NodeId peer, bool troubles_self) const {
   return witnesses_against(peer) + (troubles_self ? 1 : 0) >
-         largest_minority(ledger_.state().roster.voters().size());
+         largest_minority(company_.voters.size());
 }
 
 // Where only a bare majority is sound, that verdict needs every one of them. It is worth waiting
@@ -127,7 +116,7 @@ bool Prober::awaits_witnesses(NodeId peer, const Link& link) const {
 
 size_t Prober::witnesses_against(NodeId peer) const {
   return std::ranges::count_if(links_ | std::views::values, [&](const Link& link) {
-    return link.peers_outlook.troubled.contains(peer) && !is_silent(link);
+    return has(link.peers_outlook.troubled, peer) && !is_silent(link);
   });
 }
 
@@ -145,11 +134,16 @@ bool Prober::is_unreachable(NodeId peer) const {
 }
 
 std::vector<NodeId> Prober::unreachable() const {
-  const ledger::State& state = ledger_.state();
   return peers_where([&](NodeId peer, const Link& link) {
-    if (!net::takes_detours(state.roster.members.size())) return is_unreachable(peer);
-    const bool in_team = state.is_worker(peer) && state.is_worker(rpc_.self());
+    if (is_fully_probed()) return is_unreachable(peer);
+    const bool in_team = has(company_.workers, peer) && has(company_.workers, rpc_.self());
     return (link.missed || (link.accused && !in_team)) && link.unanswered > 1;
+  });
+}
+
+std::vector<NodeId> Prober::reached() const {
+  return peers_where([this](NodeId peer, const Link& link) {
+    return link.watched && (link.unanswered <= kMostUnanswered || is_stalled(peer, link));
   });
 }
 
@@ -176,6 +170,7 @@ bool Prober::is_worse_linked_than_most() const {
 
 void Prober::probe_forever() {
   for (;;) {
+    company_ = ask_company_();
     choose_links();
     measure_loss();
     for (auto& [peer, link] : links_) {
@@ -196,9 +191,8 @@ void Prober::probe_forever() {
 void Prober::update_outlook() {
   outlook_ = {};
   if (!is_fully_probed()) return;
-  for (const auto& [peer, link] : links_) {
-    if (is_lossy(link) || is_silent(link)) outlook_.troubled.insert(peer);
-  }
+  outlook_.troubled =
+      peers_where([this](NodeId, const Link& link) { return is_lossy(link) || is_silent(link); });
   outlook_.disputed = disputed().size();
 }
 
@@ -217,34 +211,34 @@ void Prober::vouch() {
 // The gap varies, or it could keep step with a machine that pauses at a steady pace.
 void Prober::rest() {
   Env& env = rpc_.env();
-  const size_t nodes = ledger_.state().roster.members.size();
-  const Duration usual = probe_gap(nodes);
+  const Duration usual = company_.silence / kMostUnanswered;
   const Duration gap = usual * 7 / 8 + Duration(env.random() % (usual / 4).count());
   const Time due = env.now() + gap;
   env.sleep(gap);
-  (woke_late_ <<= 1)[0] = env.now() - due > tolerable_lateness(nodes);
+  (woke_late_ <<= 1)[0] = env.now() - due > tolerable_lateness(company_.members.size());
 }
 
 void Prober::choose_links() {
-  for (const NodeId peer : rpc_.detours().missing()) links_[peer].missed = true;
-  const ledger::Roster& roster = ledger_.state().roster;
-  const fragments::NodeSet watched = watched_by(rpc_.self(), roster);
-  for (const NodeId peer : watched.list()) doubt(peer);
+  for (const NodeId peer : rpc_.router().detours().missing()) links_[peer].missed = true;
+  for (const NodeId peer : company_.doubted) links_.try_emplace(peer);
+  for (auto& [peer, link] : links_) link.watched = false;
+  const std::vector<NodeId> watched =
+      is_fully_probed() ? company_.members : sample_of(rpc_.self(), company_.voters);
+  for (const NodeId peer : watched) links_[peer].watched = true;
   std::erase_if(links_, [&](const auto& link) {
-    return link.first == rpc_.self() || !roster.members.contains(link.first);
+    return link.first == rpc_.self() || !has(company_.members, link.first);
   });
-  for (auto& [peer, link] : links_) link.watched = watched.contains(peer);
 }
 
 // At most a minority is faulty, so a node with more lossy links than that is itself at fault. A
 // sample may fall mostly among that minority, so there every link must be lossy, and one that
 // answers must show that they do not all lead to dead machines.
 void Prober::measure_loss() {
-  const fragments::NodeSet voters = ledger_.state().roster.voters();
+  const std::vector<NodeId>& voters = company_.voters;
   std::vector<int> losses;
   bool telling = is_fully_probed();
   for (auto& [peer, link] : links_) {
-    if (!link.watched || !voters.contains(peer)) continue;
+    if (!link.watched || !has(voters, peer)) continue;
     const auto [sent, resent] = rpc_.env().network().take_transmissions(peer);
     // TCP resends at ever longer gaps, so a link stays lossy until it answers.
     const bool lossy =
@@ -263,4 +257,4 @@ void Prober::measure_loss() {
   loss_ = losses.empty() ? 0 : losses[std::min(largest_minority(voters.size()), losses.size() - 1)];
 }
 
-}  // namespace tidecp::leader
+}  // namespace tidecp::health

@@ -2,36 +2,39 @@
 
 #include <bitset>
 
-#include "cluster/leader/report.h"
-#include "cluster/ledger/ledger.h"
+#include "net/rpc.h"
 
-namespace tidecp::leader {
+namespace tidecp::health {
 
-// Up to this size every node probes every other. Above it, each probes a few, and those in doubt.
-inline constexpr size_t kMostFullyProbedNodes = 64;
+// A node's loss and lateness are counts among this many of its latest rounds of probes.
+inline constexpr size_t kProbeWindow = 16;
+inline constexpr int kSomeLoss = 2;
+inline constexpr int kHeavyLoss = 5;
 
-inline Duration probe_gap(size_t nodes) { return silence_limit(nodes) / 4; }
-
-// From the leader of a larger cluster: doubt the links to every peer.
-struct Survey {
-  static constexpr net::MessageKind kKind = 78;
-  static constexpr Lane kLane = Lane::kControl;
+// The cluster as this node knows it. The lists ascend.
+struct Company {
+  std::vector<NodeId> members;
+  std::vector<NodeId> voters;
+  std::vector<NodeId> workers;
+  std::vector<NodeId> doubted;  // To be probed until they answer, whether or not they are sampled.
+  Duration silence{};           // A link that gives no answer for this long is cut.
 };
 
-// Finds this node's cut and lossy links. Use it under the lock. It lives as long as the node.
+// Finds this node's cut and lossy links. It probes every other node, or in a wide cluster a few and
+// those in doubt. Use it under the lock. It lives as long as the node.
 class Prober {
  public:
   // What a node tells its peers about its links.
   struct Outlook {
-    fragments::NodeSet troubled;  // Cut, or far lossier than most.
+    std::vector<NodeId> troubled;  // Cut, or far lossier than most. In ascending order.
     uint32_t disputed = 0;
   };
 
-  Prober(net::Rpc& rpc, const ledger::Ledger& ledger);
+  // It asks for the company before each round of probes.
+  Prober(net::Rpc& rpc, std::function<Company()> company);
   void start();
 
-  // These probe peers until they answer: all of them, or one whose silence ended this node's team.
-  void doubt_all();
+  // Probes a peer whose silence ended this node's team, until it answers.
   void accuse(NodeId peer) { links_[peer].accused = true; }
 
   bool is_unreachable(NodeId peer) const;
@@ -40,7 +43,10 @@ class Prober {
   // and accused ones while either end is no worker, since it then looks for no way.
   std::vector<NodeId> unreachable() const;
 
-  // Those of them whose silence may be this node's own fault.
+  // The peers that it always probes, and that answer.
+  std::vector<NodeId> reached() const;
+
+  // The unreachable ones whose silence may be this node's own fault.
   std::vector<NodeId> disputed() const;
 
   // The peers whose control connection waits for a resend, while another connection shows that the
@@ -50,8 +56,10 @@ class Prober {
   // Whether most of the peers that it reaches have fewer disputed links. A sample cannot tell.
   bool is_worse_linked_than_most() const;
 
-  // See Report.
+  // How often it had to resend, on more links than a faulty minority explains.
   int loss() const { return loss_; }
+
+  // How often it woke late, as a machine does that is starved or keeps pausing.
   int lateness() const { return woke_late_.count(); }
 
  private:
@@ -67,7 +75,6 @@ class Prober {
     Outlook peers_outlook;
   };
 
-  void doubt(NodeId peer) { links_.try_emplace(peer); }
   bool is_fully_probed() const;
   bool is_silent(const Link& link) const;
   bool is_lossy(const Link& link) const;
@@ -85,11 +92,12 @@ class Prober {
   void rest();
 
   net::Rpc& rpc_;
-  const ledger::Ledger& ledger_;
+  const std::function<Company()> ask_company_;
+  Company company_;
   std::map<NodeId, Link> links_;
   Outlook outlook_;
   int loss_ = 0;
   std::bitset<kProbeWindow> woke_late_;
 };
 
-}  // namespace tidecp::leader
+}  // namespace tidecp::health

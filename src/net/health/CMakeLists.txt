@@ -1,0 +1,1 @@
+tidecp_folder(health USES net TEST_USES sim)
