@@ -21,9 +21,9 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
   for (const auto& [node, member] : state.roster.members) {
     const bool wanted = std::ranges::binary_search(choice.workers, node);
     if (wanted == state.is_worker(node) || !roll.is_available(node)) continue;
-    // In a wide cluster a link may only be slow to connect, and a change of workers would
+    // In a sparse cluster a link may only be slow to connect, and a change of workers would
     // have all dial again. So there a bad link counts only once the attempt has failed.
-    if (roll.topology.is_wide(roll.size()) &&
+    if (roll.topology.is_sparse(roll.size()) &&
         std::ranges::binary_search(choice.badly_linked, node)) {
       continue;
     }

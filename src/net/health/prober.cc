@@ -189,7 +189,7 @@ void Prober::probe_forever() {
 }
 
 void Prober::update_outlook() {
-  outlook_ = {};
+  outlook_ = {.mean_loss = outlook_.mean_loss};
   if (!is_fully_probed()) return;
   outlook_.troubled =
       peers_where([this](NodeId, const Link& link) { return is_lossy(link) || is_silent(link); });
@@ -230,31 +230,35 @@ void Prober::choose_links() {
   });
 }
 
-// At most a minority is faulty, so a node with more lossy links than that is itself at fault. A
-// sample may fall mostly among that minority, so there every link must be lossy, and one that
-// answers must show that they do not all lead to dead machines.
 void Prober::measure_loss() {
-  const std::vector<NodeId>& voters = company_.voters;
-  std::vector<int> losses;
-  bool telling = is_fully_probed();
+  std::vector<const Link*> telling;
   for (auto& [peer, link] : links_) {
-    if (!link.watched || !has(voters, peer)) continue;
+    if (!link.watched || !has(company_.voters, peer)) continue;
     const auto [sent, resent] = rpc_.env().network().take_transmissions(peer);
     // TCP resends at ever longer gaps, so a link stays lossy until it answers.
     const bool lossy =
         resent * kTolerableResendOdds > sent || (link.lossy[0] && link.unanswered > 0);
     (link.lossy <<= 1)[0] = lossy;
-    losses.push_back(link.lossy.count());
-    telling |= link.unanswered == 0;
+    // Dead machines may be any part of a sample, and say nothing of this node.
+    is_fully_probed() || !is_silent(link) ? telling.push_back(&link) : void(link.lossy.reset());
   }
-  if (!telling) {
-    losses.clear();
-    for (auto& [peer, link] : links_) {
-      if (is_silent(link)) link.lossy.reset();
+  outlook_.mean_loss = 0;
+  for (const Link* link : telling)
+    outlook_.mean_loss += 1.0F * link->lossy.count() / telling.size();
+
+  // At most a minority is faulty, so a node with more lossy links than that is itself at fault. But
+  // a sample may fall mostly among that minority. There a link is blamed on the end that has more
+  // loss on all its links.
+  std::vector<int> losses;
+  for (const Link* link : telling) {
+    if (is_fully_probed() || link->peers_outlook.mean_loss < outlook_.mean_loss) {
+      losses.push_back(link->lossy.count());
     }
   }
   std::ranges::sort(losses, std::greater());
-  loss_ = losses.empty() ? 0 : losses[std::min(largest_minority(voters.size()), losses.size() - 1)];
+  const size_t excused =
+      is_fully_probed() ? largest_minority(company_.voters.size()) : losses.size() / 2;
+  loss_ = losses.empty() ? 0 : losses[std::min(excused, losses.size() - 1)];
 }
 
 }  // namespace tidecp::health

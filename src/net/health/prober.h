@@ -28,6 +28,7 @@ class Prober {
   struct Outlook {
     std::vector<NodeId> troubled;  // Cut, or far lossier than most. In ascending order.
     uint32_t disputed = 0;
+    float mean_loss = 0;  // Over the links that it always probes.
   };
 
   // It asks for the company before each round of probes.

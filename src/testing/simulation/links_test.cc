@@ -17,8 +17,9 @@ uint64_t setting(const char* name, uint64_t otherwise) {
 // TIDECP_EPISODES runs more episodes, and TIDECP_NODES resizes the large cluster.
 class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
  protected:
-  void found_under_load(NodeId nodes) {
+  void found_under_load(NodeId nodes, const net::Topology& topology = {}) {
     Plan plan = calm_plan(nodes);
+    plan.options.topology = topology;
     plan.seed = GetParam();
     found(plan);
     clients().start();
@@ -139,6 +140,35 @@ TEST_P(Links, AnEighthOfALargeClusterReachesOnlyTheLeader) {
   }
   EXPECT_LT(worst_wait(all_but(few), large_limit()), large_limit());
   EXPECT_LE(attempts_, 2);  // None of them returns while its links are cut.
+}
+
+// The nodes lie on nine machines, of which three are down. Only without the leader's machine is
+// there a sound majority, and only with the one that the leader has lost.
+TEST_P(Links, ALossyLeaderOfAWideClusterThatLacksLinksGivesWay) {
+  found_under_load(setting("TIDECP_NODES", 36), {.most_watched = 16});
+  const NodeId leader = cluster().leader().value();
+  std::vector<std::vector<NodeId>> machines(9);
+  for (const NodeId node : cluster().members())
+    machines[(node + 9 - leader % 9) % 9].push_back(node);
+  const std::vector<NodeId> leaders_machine = machines[0];
+  random_.shuffle(machines);
+  std::iter_swap(machines.begin(), std::ranges::find(machines, leaders_machine));
+  for (const NodeId node : machines | std::views::drop(6) | std::views::join) cluster().stop(node);
+  auto sound = machines | std::views::take(6) | std::views::drop(1) | std::views::join;
+  const std::set<NodeId> healthy(sound.begin(), sound.end());
+  demand_progress(cluster(), clients(), healthy, 300s);
+  for (const NodeId node : machines[0]) {
+    for (const NodeId other : healthy) world().fabric().lose_packets(node, other, 0.1);
+    for (const NodeId other : machines[1]) world().fabric().cut(node, other);
+    for (const NodeId other : machines[1]) world().fabric().cut(other, node);
+  }
+  world().run_for(large_limit());
+  const std::vector<NodeId> workers = *state().workers;
+  const NodeId successor = cluster().leader().value();
+  EXPECT_LT(worst_wait(healthy, 20s), 5s);
+  EXPECT_TRUE(healthy.contains(successor));
+  EXPECT_TRUE(std::ranges::includes(healthy, workers));
+  for (const NodeId node : cluster().members()) cluster().start(node);
 }
 
 TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {
