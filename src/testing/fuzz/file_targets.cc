@@ -100,6 +100,7 @@ std::vector<Bytes> recorded_records() {
   for (const Bytes& message : recording().messages) {
     wire::Reader reader(message);
     if (reader.get<net::MessageKind>() != consensus::Append::kKind) continue;
+    reader.get<ClusterId>();
     for (const consensus::Entry& entry : reader.get<consensus::Append>().entries) {
       if (const auto* record = std::get_if<Bytes>(&entry.payload)) {
         records.push_back(consensus::unpack(*record).substr(wire::encode(ledger::kFormat).size()));

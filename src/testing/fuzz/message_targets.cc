@@ -31,7 +31,8 @@ std::vector<Bytes> sample_messages() {
     samples.push_back(wire::encode(kind) + Bytes(4, '\0'));
   }
   const consensus::Snapshot snapshot{{1 << 30, 1000}, {{0}, {1}}};
-  samples.push_back(net::pack(consensus::Install{1 << 30, snapshot}, wire::encode(ClusterId())));
+  samples.push_back(wire::encode(std::pair(consensus::Install::kKind, ClusterId())) +
+                    wire::encode(consensus::Install{1 << 30, snapshot}));
   return samples;
 }
 
