@@ -2,7 +2,7 @@
 
     PYTHONPATH=tests python3 bench/memory_cap.py --limit-mb 1000 --rate 100000 --scenario spoofed-flood
 
-The feed runs throughout. Once it has been refused for a while, one node is killed and comes back, and then all are.
+The feed runs throughout. Once it has been refused for a while, some nodes are killed and come back, and then all are.
 """
 
 import argparse
@@ -12,7 +12,7 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-from promises.cap import MIB, Cap
+from promises.cap import MIB, Cap, GroupCap
 from promises.nemesis import Cluster, kill, start
 from promises.transport import Transport
 
@@ -53,6 +53,8 @@ def main() -> None:
     parser.add_argument("--scenario", default="spoofed-flood")
     parser.add_argument("--entries", default="200M", help="of the whole stream, which spans eight hours")
     parser.add_argument("--seconds", type=float, default=300, help="the longest that the filling takes")
+    parser.add_argument("--failures", type=int, default=1, help="how many nodes fail together")
+    parser.add_argument("--group", type=Path, help="a control group's folder, below which the kernel caps each node")
     args = parser.parse_args()
 
     flags = ("--memory-limit-mb", args.limit_mb, "--threads", args.threads, "--rank", args.rank)
@@ -63,15 +65,20 @@ def main() -> None:
         cluster.up()
         command = [BUILT, "generate", "--url", ",".join(cluster.urls), "--scenario", args.scenario, "--hours", "8"]
         command += ["--entries", args.entries, "--rate", args.rate]
-        with Cap(cluster, args.limit_mb * MIB) as cap, subprocess.Popen(command, stderr=subprocess.DEVNULL) as feed:
+        limit = args.limit_mb * MIB
+        cap = GroupCap(cluster, limit, args.group) if args.group else Cap(cluster, limit)
+        with cap, subprocess.Popen(command, stderr=subprocess.DEVNULL) as feed:
             try:
                 watch(cluster, cap, "filling", args.seconds, 15)
                 if args.nodes > 2:
-                    kill(cluster.nodes[-1:])
-                    watch(cluster, cap, "one down", 21, 21)
-                    start(cluster.nodes[-1:])
-                    watch(cluster, cap, "it is back", 15, 15)
-                kill(cluster.nodes)
+                    failed = cluster.nodes[-args.failures :]
+                    with cap.paused:
+                        kill(failed)
+                    watch(cluster, cap, f"{len(failed)} down", 21, 21)
+                    start(failed)
+                    watch(cluster, cap, "all up", 15, 15)
+                with cap.paused:
+                    kill(cluster.nodes)
                 start(cluster.nodes)
                 watch(cluster, cap, "all restarted", 30, 30)
             finally:

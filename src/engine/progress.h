@@ -24,6 +24,8 @@ struct Progress {
 
   // Where its rounds have got to, which under a backlog is far ahead of any version.
   ledger::StripeNumber stored_through = 0;
+  uint64_t stored_cells = 0;
+  uint64_t stored_bytes = 0;  // Of its cells, labels and rows.
   size_t stored_labels = 0;
   size_t staged_labels = 0;  // When it last staged a version.
 

@@ -76,6 +76,7 @@ void Rounds::run() {
     if (closed || pieces > 0) set_refresh_priority(tally.arrived);
     if (changed && !closed) stage(step.version);
     tally_store(share_.store, tally);
+    const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
     std::vector<Tally> tallies = team_.gather(tally);
     env_.locked([&] {
       const Duration took = env_.now() - started_at;
@@ -83,6 +84,8 @@ void Rounds::run() {
       progress_.busy_time += took - (team_.waited() - waited_before);
       progress_.gate_closed = closed;
       progress_.stored_through = share_.through;
+      progress_.stored_cells = share_.store.nonzeros();
+      progress_.stored_bytes = stored_bytes;
       progress_.stored_labels = share_.store.label_count();
       if (!closed) progress_.staged_labels = progress_.stored_labels;
       if (!refresh_ || step.finish_refresh) progress_.refreshing_since.reset();

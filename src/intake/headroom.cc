@@ -1,6 +1,7 @@
 #include "intake/headroom.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "intake/policy.h"
 
@@ -8,8 +9,12 @@ namespace tidecp::intake {
 
 using Phase = MemorySample::Phase;
 
-double Headroom::Rise::scaled_to(double other_share_bytes) const {
-  return bytes * std::min(other_share_bytes / share_bytes, kPolicy.most_scaling);
+// No refresh has seen what a load has stored since the latest version, so that counts in full.
+double Headroom::Rise::scaled_to(const MemorySample& sample) const {
+  const double share = sample.share_bytes + sample.owed_row_bytes;
+  const double seen = std::min(share, std::max<double>(sample.published_share_bytes, share_bytes));
+  return bytes * std::min(seen / share_bytes, kPolicy.most_scaling) +
+         (share - seen) * std::min(bytes / share_bytes, kPolicy.most_marginal_rise);
 }
 
 void Headroom::note(const MemorySample& sample) {
@@ -24,35 +29,21 @@ void Headroom::note(const MemorySample& sample) {
     return fixed_ + (bytes - fixed_) * sample.failover;
   };
   if (sample.phase == Phase::kRecovering) {
-    overhead_.clear();
     needed_ = std::max(needed_, peak);
     recovery_peak_ = std::max(recovery_peak_, peak);
-    recovered_at_ = sample.at;
   } else {
-    const double at_rest = sample.share_bytes + resting_overhead(sample);
     const bool refreshed =
         sample.phase == Phase::kRefreshing || (last_ && last_->phase == Phase::kRefreshing);
-    if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
-    learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
-    const double rise =
-        std::max(rises_[0].scaled_to(sample.share_bytes), rises_[1].scaled_to(sample.share_bytes));
-    needed_ = after_failure(std::max(peak, at_rest + kPolicy.rise_margin * rise));
+    const double held = fixed_ + sample.share_bytes;
+    learn_rise(sample, std::max(refreshed ? peak : 0, std::exchange(recovery_peak_, 0)) - held);
+    const double rise = std::max(rises_[0].scaled_to(sample), rises_[1].scaled_to(sample));
+    const double to_hold = held + kPolicy.row_copies * sample.owed_row_bytes;
+    needed_ = after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise));
+    most_growth_ = (usable_ - fixed_) / std::max(to_hold + rise - fixed_, 1.0);
     known_ |= sample.share_bytes > 0;
   }
   full_ = needed_ > usable_ * (1 - (full_ ? kPolicy.free_above_room : kPolicy.full_below_room));
   last_ = sample;
-}
-
-// The least in the last seconds, or in those before the refresh that is running.
-double Headroom::resting_overhead(const MemorySample& sample) {
-  const double overhead = static_cast<double>(sample.resident_bytes) - sample.share_bytes;
-  while (!overhead_.empty() && overhead_.back().second >= overhead) overhead_.pop_back();
-  overhead_.emplace_back(sample.at, overhead);
-  while (sample.phase != Phase::kRefreshing &&
-         overhead_.front().first + kPolicy.rest_window < sample.at) {
-    overhead_.pop_front();
-  }
-  return overhead_.front().second;
 }
 
 // Time forgets nothing, because the next full refresh is as large however long it is in coming.
@@ -63,9 +54,9 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
     rises_ = {Rise(), rises_[0]};
     epoch_began_ = sample.entries_applied;
   }
-  const double share = sample.share_bytes;
+  const double share = sample.share_bytes + sample.owed_row_bytes;
   const double bytes = std::min(rise_bytes, kPolicy.most_rise * share);
-  if (bytes > rises_[0].scaled_to(share)) rises_[0] = {bytes, share};
+  if (bytes > rises_[0].scaled_to(sample)) rises_[0] = {bytes, share};
 }
 
 uint64_t Headroom::entries(uint32_t rank) const {
@@ -80,16 +71,10 @@ uint64_t Headroom::entries(uint32_t rank) const {
   const double unknown = std::max(with_new_label * (last_ ? last_->failover : 1), measured);
   const double entries = room / unknown;
 
-  // Once entries are stored, their labels are known. A load would otherwise have to stop for a
-  // version, and so for a full refresh, after every few million.
-  const double stored = last_ ? last_->stored_entries : 0;
-  const double cheaper = stored * (1 - measured / unknown) - (last_ ? last_->new_labels : 0);
-
   // What a node has seen says little about a share that is much larger, so it grows to that in
   // steps.
   const double near = last_ ? kPolicy.epoch_share * last_->cells : 0;
-  return static_cast<uint64_t>(std::clamp(near, kPolicy.unmeasured_room * entries, entries) +
-                               std::max(cheaper, 0.0));
+  return static_cast<uint64_t>(std::clamp(near, kPolicy.unmeasured_room * entries, entries));
 }
 
 }  // namespace tidecp::intake

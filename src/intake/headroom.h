@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <limits>
 #include <optional>
 
 #include "base/types.h"
@@ -20,14 +20,13 @@ struct MemorySample {
   Phase phase = Phase::kRounds;
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;   // The most that was ever resident.
-  uint64_t share_bytes = 0;  // Its cells, labels and rows in the latest version.
+  uint64_t share_bytes = 0;  // Its cells, labels and rows, as far as its rounds have got.
   uint64_t cells = 0;
   uint64_t entries_applied = 0;  // Since it started.
 
-  // What rounds have stored since the latest version: its part of the entries, and their new
-  // labels.
-  uint64_t stored_entries = 0;
-  uint64_t new_labels = 0;
+  // A load only stores cells, and leaves their new labels' rows to the next refresh.
+  uint64_t owed_row_bytes = 0;
+  uint64_t published_share_bytes = 0;
 
   double failover = 1;  // By what factor its share grows if a peer fails.
 };
@@ -51,34 +50,35 @@ class Headroom {
   // Whether the cluster should refuse batches. Once it does, it waits for some more room.
   bool is_full() const { return full_; }
 
-  // How many entries may be on their way to its tiles, from the queues to the next version.
+  // By what factor its share could grow, with nothing to spare.
+  double most_growth() const { return most_growth_; }
+
+  // How many entries may be on their way to its tiles, from the queues until a round stores them.
   uint64_t entries(uint32_t rank) const;
 
  private:
-  // By how much a refresh raised the resident memory, and the share that it worked on.
+  // The most that the node held beyond its share during a refresh, and that share.
   struct Rise {
     double bytes = 0;
     double share_bytes = 1;
 
-    double scaled_to(double other_share_bytes) const;
+    double scaled_to(const MemorySample& sample) const;
   };
 
-  double resting_overhead(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
 
   const double usable_;
   std::optional<MemorySample> last_;
-  double fixed_ = 0;                              // What it held when it had no share.
-  std::deque<std::pair<Time, double>> overhead_;  // Beyond its share. The least is at the front.
+  double fixed_ = 0;  // What it held when it had no share.
 
   std::array<Rise, 2> rises_;  // The greatest in this epoch, and in the one before.
   uint64_t epoch_began_ = 0;   // In entries applied.
 
-  // A recovery may include a refresh. Its rise shows only once the node has come to rest.
+  // A recovery may include a refresh. Its rise shows only once the node has its share.
   double recovery_peak_ = 0;
-  Time recovered_at_;
 
   double needed_ = 0;
+  double most_growth_ = std::numeric_limits<double>::infinity();
   bool known_ = false;
   bool full_ = false;
 };

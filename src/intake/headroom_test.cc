@@ -23,52 +23,60 @@ class HeadroomTest : public testing::Test {
     sample_.resident_bytes = resident_mb * kMb;
     sample_.peak_bytes = std::max(sample_.peak_bytes, sample_.resident_bytes);
     sample_.share_bytes = share_mb * kMb;
+    if (!loading_) sample_.published_share_bytes = sample_.share_bytes;
     sample_.cells = sample_.share_bytes / 10;
     headroom_.note(sample_);
     return std::round(static_cast<double>(headroom_.needed_bytes()) / kMb);
   }
 
+  bool loading_ = false;
   MemorySample sample_;
   Headroom headroom_{1000 * kMb};
 };
 
 TEST_F(HeadroomTest, ARefreshIsReservedForInProportionToTheShare) {
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
-  EXPECT_EQ(see(Phase::kRefreshing, 400, 200, 60s), 425);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 425);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200, 24h), 425);
-  EXPECT_EQ(see(Phase::kRounds, 420, 320), 620);
-  EXPECT_EQ(see(Phase::kRounds, 900, 800), 1150);
+  EXPECT_EQ(see(Phase::kRefreshing, 410, 200, 60s), 450);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 450);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200, 24h), 450);
+  EXPECT_EQ(see(Phase::kRounds, 420, 320), 690);
+  EXPECT_EQ(see(Phase::kRounds, 900, 800), 1250);
   EXPECT_TRUE(headroom_.is_full());
   EXPECT_EQ(headroom_.entries(32), 0);
 }
 
 TEST_F(HeadroomTest, TheRiseOfANodeThatIsBeingFilledIsNotScaledWithoutBound) {
-  see(Phase::kRounds, 100, 2);
-  see(Phase::kRefreshing, 120, 2);
-  EXPECT_EQ(see(Phase::kRounds, 698, 600), 748);
+  see(Phase::kRounds, 52, 2);
+  see(Phase::kRefreshing, 72, 2);
+  EXPECT_EQ(see(Phase::kRounds, 650, 600), 700);
+}
+
+TEST_F(HeadroomTest, WhatABusyNodeHoldsBetweenRefreshesIsNotCountedTwice) {
+  see(Phase::kRounds, 250, 200);
+  see(Phase::kRefreshing, 410, 200);
+  see(Phase::kRounds, 350, 200);
+  EXPECT_EQ(see(Phase::kRounds, 350, 200, 1h), 450);
 }
 
 TEST_F(HeadroomTest, WhatARecoveryTookIsReservedAfterwards) {
-  see(Phase::kRecovering, 900, 0);
-  EXPECT_EQ(see(Phase::kRounds, 600, 200), 975);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 1050);
+  see(Phase::kRecovering, 890, 0);
+  EXPECT_EQ(see(Phase::kRounds, 600, 200), 1050);
   EXPECT_EQ(see(Phase::kRounds, 300, 200, 1h), 1050);
 }
 
 TEST_F(HeadroomTest, APeakBetweenTwoSamplesCounts) {
   see(Phase::kRefreshing, 300, 200);
-  sample_.peak_bytes = 500 * kMb;
+  sample_.peak_bytes = 490 * kMb;
   see(Phase::kRounds, 300, 200);
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 550);
 }
 
 TEST_F(HeadroomTest, OnlyNewEntriesMakeItForgetARefresh) {
   see(Phase::kRounds, 300, 200);
-  see(Phase::kRefreshing, 400, 200);
+  see(Phase::kRefreshing, 410, 200);
   see(Phase::kRounds, 300, 200);
   sample_.entries_applied += sample_.cells;
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 425);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 450);
   sample_.entries_applied += sample_.cells;
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
 }
@@ -115,20 +123,21 @@ TEST_F(HeadroomTest, ASmallShareGrowsInStepsAndALargeOneMayUseAllItsRoom) {
   EXPECT_NEAR(headroom_.entries(32), 350 * kMb / (1.5 * kWithNewLabel), 1);
 }
 
-TEST_F(HeadroomTest, StoredEntriesCostLittleUnlessTheyBroughtLabels) {
-  see(Phase::kRounds, 300, 200);
-  const uint64_t unknown = headroom_.entries(32);
-  sample_.stored_entries = 10 * unknown;
-  see(Phase::kRounds, 300, 200);
-  EXPECT_GT(headroom_.entries(32), sample_.stored_entries);
+TEST_F(HeadroomTest, ALoadReservesForItsRowsAndForARefreshOfAllThatItHasStored) {
+  see(Phase::kRounds, 100, 50);
+  see(Phase::kRefreshing, 120, 50);
+  EXPECT_EQ(see(Phase::kRounds, 100, 50), 125);
+  loading_ = true;
+  EXPECT_EQ(see(Phase::kRounds, 450, 400), 650);
+  sample_.owed_row_bytes = 100 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 450, 400), 900);
+}
 
-  sample_.stored_entries = 100 * unknown;  // As cells alone they would not fit.
-  see(Phase::kRounds, 300, 200);
-  EXPECT_LT(headroom_.entries(32), sample_.stored_entries);
-
-  sample_.stored_entries = sample_.new_labels = unknown;
-  see(Phase::kRounds, 300, 200);
-  EXPECT_EQ(headroom_.entries(32), unknown);
+TEST_F(HeadroomTest, ItKnowsHowFarItsShareCouldGrowAlsoWhileItRecovers) {
+  see(Phase::kRefreshing, 525, 200);
+  EXPECT_DOUBLE_EQ(headroom_.most_growth(), 2);
+  see(Phase::kRecovering, 900, 200);
+  EXPECT_DOUBLE_EQ(headroom_.most_growth(), 2);
 }
 
 TEST_F(HeadroomTest, ItDoesNotFlutterAtTheLimit) {

@@ -28,9 +28,6 @@ struct Policy {
   double free_above_room = 0.03;
   double blind_room = 0.03;
 
-  // Old versions keep their rows for 10 s, so a node is at rest no sooner after a refresh.
-  Duration rest_window = 12s;
-
   // A refresh's rise is remembered until this share of the cells has arrived, twice over. A rise of
   // more than `most_rise` times the node's share had some other cause, which may never return.
   double epoch_share = 0.25;
@@ -41,6 +38,8 @@ struct Policy {
 
   // Much of a small share's rise is fixed, so it is not scaled further as the node is filled.
   double most_scaling = 2;
+  double most_marginal_rise =
+      6;  // For each byte that a load adds. A flood of labels comes near it.
 
   // An entry on its way takes this much, and a new label a row on its owner and on the backup.
   double least_entry_bytes = 128;
@@ -55,6 +54,8 @@ struct Policy {
 
   // About what a node can allocate between two samples. With less room it keeps no freed pages.
   uint64_t thrifty_within_bytes = uint64_t{256} << 20;
+  Duration thrifty_delay =
+      12s;  // That lasts this long, and so does the idleness that also starts it.
 
   // A batch that does not fit by itself makes the cluster count as full for this long.
   Duration full_after_large_batch = 3s;

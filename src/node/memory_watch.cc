@@ -1,5 +1,7 @@
 #include "node/memory_watch.h"
 
+#include <cmath>
+
 #include "intake/policy.h"
 
 namespace tidecp::node {
@@ -38,23 +40,49 @@ leader::Memory MemoryWatch::look() {
   const intake::MemorySample now = sample();
   headroom_.note(now);
   steer_allocator(now);
+  const bool recovering = now.phase == Phase::kRecovering;
+  if (!recovering) note_fewest_workers();
   const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
-  intake_.set_room(headroom_.entries(rank));
+  intake_.set_room(headroom_.entries(rank) + (recovering ? 0 : stored_entries()));
   if (headroom_.is_full() || intake_.lacks_room_for_a_batch()) return leader::Memory::kFull;
-  const bool blind = now.phase == Phase::kRecovering && !headroom_.is_known();
-  return blind ? leader::Memory::kUnknown : leader::Memory::kFree;
+  return recovering && !headroom_.is_known() ? leader::Memory::kUnknown : leader::Memory::kFree;
 }
 
-// Freed pages that wait to be reused can be a quarter of a refresh's peak. Giving them back costs
-// page faults, so it is done only near the limit.
+// Its part of the entries that are not published, but already counted in its share.
+uint64_t MemoryWatch::stored_entries() const {
+  const ledger::State& state = site_.ledger.state();
+  const ledger::Catalog& catalog = state.catalog;
+  const auto least = std::max(catalog.saved_through, state.published_through());
+  const auto through = std::clamp(worker_.progress().stored_through, least, catalog.last());
+  return (state.pending_entries - catalog.entries(through, catalog.last())) /
+         std::max<size_t>(state.workers->size(), 1);
+}
+
+// A node with a small share cannot tell, since most of what it holds would not grow.
+void MemoryWatch::note_fewest_workers() {
+  const ledger::State& state = site_.ledger.state();
+  const auto share = worker_.published_share();
+  fewest_workers_ = 0;
+  if (!share || share->store.nonzeros() == 0) return;
+  const double parts =
+      static_cast<double>(state.latest()->figures.nonzeros) / share->store.nonzeros();
+  if (parts > 2.0 * state.workers->size()) return;
+  fewest_workers_ = std::min<double>(std::ceil(parts / headroom_.most_growth()), kMaxNodes);
+}
+
+// Freed pages that wait to be reused can be a quarter of a refresh's peak, and the kernel fills the
+// gaps in large pages even while a node is idle. Avoiding both costs page faults, so it is done
+// only near the limit, or with nothing to do.
 void MemoryWatch::steer_allocator(const intake::MemorySample& now) {
-  const bool was_thrifty = thrifty_until_.has_value();
-  if (now.resident_bytes + intake::kPolicy.thrifty_within_bytes > usable_bytes(options_)) {
-    thrifty_until_ = now.at + intake::kPolicy.rest_window;
-  } else if (thrifty_until_ < now.at) {
-    thrifty_until_.reset();
+  if (now.phase != Phase::kRounds || now.entries_applied != worked_.first) {
+    worked_ = {now.entries_applied, now.at};
   }
-  if (thrifty_until_.has_value() != was_thrifty) options_.set_thrifty(!was_thrifty);
+  if (now.resident_bytes + intake::kPolicy.thrifty_within_bytes > usable_bytes(options_)) {
+    near_limit_until_ = now.at + intake::kPolicy.thrifty_delay;
+  }
+  const bool thrifty =
+      now.at < near_limit_until_ || now.at > worked_.second + intake::kPolicy.thrifty_delay;
+  if (std::exchange(thrifty_, thrifty) != thrifty) options_.set_thrifty(thrifty);
 }
 
 intake::MemorySample MemoryWatch::sample() const {
@@ -68,21 +96,21 @@ intake::MemorySample MemoryWatch::sample() const {
       .entries_applied = progress.entries_applied};
   const auto share = worker_.published_share();
   if (share) {
-    sample.share_bytes = share->store.bytes() + share->model.rows.bytes();
+    sample.published_share_bytes = share->store.bytes() + share->model.rows.bytes();
+    sample.share_bytes = sample.published_share_bytes;
     sample.cells = share->store.nonzeros();
   }
   sample.failover = failover(state, sample.cells);
-  if (state.latest() != nullptr && state.is_worker(options_.self) &&
-      (!share || state.latest()->attempt != state.attempt)) {
+  if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
+  if (!share || state.latest()->attempt != state.attempt) {
     sample.phase = Phase::kRecovering;
-  } else if (share && progress.stored_through > state.published_through()) {
-    const ledger::Catalog& catalog = state.catalog;
-    const auto through = std::clamp(progress.stored_through, catalog.saved_through, catalog.last());
-    sample.stored_entries =
-        (state.pending_entries - catalog.entries(through, catalog.last())) / state.workers->size();
-    sample.new_labels =
-        progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
+    return sample;
   }
+  sample.share_bytes = progress.stored_bytes;
+  sample.cells = progress.stored_cells;
+  const size_t new_labels =
+      progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
+  sample.owed_row_bytes = new_labels * state.settings->rank * sizeof(float);
   return sample;
 }
 

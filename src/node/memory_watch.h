@@ -20,8 +20,13 @@ class MemoryWatch {
 
   uint64_t needed_bytes() const { return headroom_.needed_bytes(); }
 
+  // See leader::Report.
+  uint32_t fewest_workers() const { return fewest_workers_; }
+
  private:
   intake::MemorySample sample() const;
+  uint64_t stored_entries() const;
+  void note_fewest_workers();
   void steer_allocator(const intake::MemorySample& now);
 
   const engine::Site& site_;
@@ -29,7 +34,10 @@ class MemoryWatch {
   intake::Intake& intake_;
   const Options& options_;
   intake::Headroom headroom_;
-  std::optional<Time> thrifty_until_;
+  uint32_t fewest_workers_ = 0;
+  bool thrifty_ = false;
+  Time near_limit_until_;
+  std::pair<uint64_t, Time> worked_;  // The entries that it had applied when it last worked.
 };
 
 }  // namespace tidecp::node

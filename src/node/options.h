@@ -32,7 +32,8 @@ struct Options {
   consensus::Options control;
   engine::Options engine;
   fragments::Options log;
-  // Tells the allocator to give freed pages back at once, or to keep them for reuse as usual.
+  // Tells the allocator to give freed pages back at once and to use no large ones, or to work as
+  // usual.
   std::function<void(bool)> set_thrifty = [](bool) {};
   std::function<Usage()> usage = [] { return Usage(); };
 };

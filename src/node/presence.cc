@@ -158,6 +158,7 @@ leader::Report Presence::compose_report() {
           .refreshing = progress.gate_closed || env_.now() < refreshing_until_,
           .disk_full = disk_full,
           .memory = memory_.look(),
+          .fewest_workers = memory_.fewest_workers(),
           .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,
           .rounds = progress.rounds,
           .entries_applied = progress.entries_applied,

@@ -28,6 +28,7 @@ class Cap:
     def __init__(self, cluster: Cluster, limit_bytes: int) -> None:
         self.kills = 0
         self.highest = 0
+        self.paused = threading.Lock()  # Hold it to kill a node on purpose.
         self._cluster = cluster
         self._limit_bytes = limit_bytes
         self._stop = threading.Event()
@@ -43,10 +44,41 @@ class Cap:
 
     def _watch(self) -> None:
         while not self._stop.wait(0.05):
-            for node in self._cluster.running():
-                peak = peak_bytes(node)
-                self.highest = max(self.highest, peak)
-                if peak > self._limit_bytes:
-                    self.kills += 1
-                    kill([node])
-                    node.start()
+            with self.paused:
+                for node in self._cluster.running():
+                    self.highest = max(self.highest, peak_bytes(node))
+                    if self._has_passed(node):
+                        self.kills += 1
+                        kill([node])
+                        node.start()
+
+    def _has_passed(self, node: Node) -> bool:
+        return peak_bytes(node) > self._limit_bytes
+
+
+class GroupCap(Cap):
+    """Leaves the killing to the kernel, which also counts the page cache and its own buffers.
+
+    Each node gets a control group below `parent`, a folder of either version of the memory controller.
+    """
+
+    def __init__(self, cluster: Cluster, limit_bytes: int, parent: Path) -> None:
+        super().__init__(cluster, limit_bytes)
+        self._groups = {node: parent / f"tidecp-{node}" for node in cluster.nodes}
+        limit_file = "memory.limit_in_bytes" if (parent / "memory.limit_in_bytes").exists() else "memory.max"
+        kill(cluster.nodes)
+        for node, group in self._groups.items():
+            group.mkdir()
+            (group / limit_file).write_text(str(limit_bytes))
+            node.argv = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(group / "cgroup.procs"), *node.argv]
+            node.start()
+        cluster.await_repair()
+
+    def __exit__(self, *_: object) -> None:
+        super().__exit__()
+        kill(self._cluster.nodes)
+        for group in self._groups.values():
+            group.rmdir()
+
+    def _has_passed(self, node: Node) -> bool:
+        return not node.is_running()

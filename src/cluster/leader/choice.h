@@ -23,10 +23,12 @@ struct Choice {
   std::vector<NodeId> badly_linked;  // Left out so that the workers all reach each other.
   bool linked_majority = false;      // Whether that could be done, and leave a majority.
   bool needs_unsound = false;
+  bool lacks_memory = false;  // So few workers would be killed by their parts of the tensor.
 };
 
 // Takes the sound nodes that reach each other. Stripes are written to workers, so if those are not
-// a majority of the `voters`, others make it up, however slow. The candidates ascend.
+// a majority of the `voters`, others make it up, however slow. They also do if the sound nodes lack
+// the memory for the tensor. The candidates ascend.
 Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters);
 
 }  // namespace tidecp::leader

@@ -39,6 +39,25 @@ TEST_F(ChoiceTest, ABarredNodeMakesUpAMajorityBeforeALossyOne) {
   EXPECT_TRUE(choose().needs_unsound);
 }
 
+TEST_F(ChoiceTest, ABarredNodeWorksIfTheOthersLackTheMemory) {
+  candidates_.resize(4);
+  candidates_[1].standing = Standing::kBarred;
+  EXPECT_EQ(choose().workers, (Nodes{0, 2, 3}));
+  reports_[2].fewest_workers = 4;
+  EXPECT_EQ(choose().workers, (Nodes{0, 1, 2, 3}));
+  EXPECT_FALSE(choose().lacks_memory);
+}
+
+TEST_F(ChoiceTest, AFullClusterGoesOnWithoutOneNodeButNotWithoutTwo) {
+  reports_[2].fewest_workers = 5;
+  candidates_.resize(4);
+  EXPECT_FALSE(choose().lacks_memory);
+  candidates_.resize(3);
+  EXPECT_TRUE(choose().lacks_memory);
+  reports_[2].fewest_workers = 3;
+  EXPECT_FALSE(choose().lacks_memory);
+}
+
 TEST_F(ChoiceTest, OfTwoBarredEndsOfALinkTheLaterGoes) {
   candidates_.resize(4);
   reports_[1].unreachable = {3};

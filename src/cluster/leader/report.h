@@ -31,7 +31,8 @@ struct Report {
   bool refreshing = false;  // For a while already, or behind a closed gate.
   bool disk_full = false;
   Memory memory = Memory::kFree;
-  uint64_t retain_bins = 0;  // What its operator asked for.
+  uint32_t fewest_workers = 0;  // With fewer, its part of the tensor would not fit. 0 if unknown.
+  uint64_t retain_bins = 0;     // What its operator asked for.
 
   // These count from its boot.
   uint64_t rounds = 0;

@@ -122,7 +122,7 @@ void Supervisor::choose() {
 std::optional<ledger::Attempt> Supervisor::next_attempt() {
   const Time now = env_.now();
   const Cause cause = find_cause(roll_, choice_);
-  if (cause == Cause::kNone) {
+  if (cause == Cause::kNone || choice_.lacks_memory) {
     wanted_since_.reset();
     return std::nullopt;
   }
@@ -214,13 +214,16 @@ std::optional<ledger::Relieve> Supervisor::next_relief() const {
 std::optional<ledger::Record> Supervisor::next_limit() const {
   const std::vector<NodeId>& workers = *state_.workers;
   const auto reported = [this](NodeId worker) { return reports_.contains(worker); };
-  if (workers.empty() || !std::ranges::all_of(workers, reported)) return std::nullopt;
-  if (const std::string cause = refusal(state_, reports_); cause != state_.refusing) {
+  const bool all_reported = !workers.empty() && std::ranges::all_of(workers, reported);
+  if (!all_reported && !choice_.lacks_memory) return std::nullopt;
+  const std::string cause =
+      choice_.lacks_memory ? std::string(kTooFewForTensor) : refusal(state_, reports_);
+  if (cause != state_.refusing) {
     cause.empty() ? spdlog::info("taking batches again")
                   : spdlog::warn("refusing batches: {}", cause);
     return ledger::Refuse{cause};
   }
-  const auto bins = agreed_retention(state_, reports_);
+  const auto bins = all_reported ? agreed_retention(state_, reports_) : std::nullopt;
   if (bins && *bins != state_.retained_bins) return ledger::Retain{*bins};
   return std::nullopt;
 }

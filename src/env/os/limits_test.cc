@@ -25,5 +25,15 @@ TEST(MemoryLimit, IsTheTightestOfTheGroupsAboveTheProcess) {
   EXPECT_EQ(memory_limit_bytes(root / ""), 7000);
 }
 
+TEST(MemoryLimit, IsAlsoReadFromTheFirstVersionOfControlGroups) {
+  const ScratchFolder root;
+  make_folder(root / "proc/self");
+  make_folder(root / "sys/fs/cgroup/memory/docker/one");
+  write_new_file(root / "proc/self/cgroup", "4:memory:/docker/one\n1:cpu:/other\n0::/\n");
+  write_new_file(root / "sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n");
+  write_new_file(root / "sys/fs/cgroup/memory/docker/one/memory.limit_in_bytes", "5000\n");
+  EXPECT_EQ(memory_limit_bytes(root / ""), 5000);
+}
+
 }  // namespace
 }  // namespace tidecp::os

@@ -1,6 +1,7 @@
 #include <jemalloc/jemalloc.h>
 #include <semaphore.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
@@ -123,6 +124,7 @@ void forgo_allocator_cache() {
 }
 
 void set_allocator_thrifty(bool thrifty) {
+  prctl(PR_SET_THP_DISABLE, thrifty ? 1UL : 0UL, 0UL, 0UL, 0UL);
   ssize_t decay_ms = 0;
   size_t size = sizeof decay_ms;
   if (!thrifty) mallctl("opt.dirty_decay_ms", &decay_ms, &size, nullptr, 0);
