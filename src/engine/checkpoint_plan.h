@@ -42,6 +42,7 @@ struct CheckpointPolicy {
   double most_bytes_per_nonzero = 14;
   size_t least_bounded_workers = 9;
   double least_bounded_log_per_worker = 384 << 20;
+  double most_foreseen_growth = 8;
   double admissions_to_come = 3;  // Under a backlog these reach the disks whatever the rounds do.
 
   uint64_t stripe_overhead_bytes = 8 << 10;

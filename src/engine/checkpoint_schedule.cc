@@ -13,16 +13,17 @@ uint64_t log_bytes(const ledger::State& state) {
              (kPolicy.stripe_overhead_bytes + 64 * state.workers->size());
 }
 
-double most_log_bytes(const Attempt& attempt, bool idle) {
+double most_log_bytes(const Attempt& attempt, const SaveOccasion& occasion = {}) {
   // A checkpoint costs a message between every two nodes, so a large cluster lets its log grow
   // more.
   const size_t nodes = attempt.workers->size();
   const double least =
-      idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
+      occasion.idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
   const double saved = attempt.state().catalog.checkpoint_bytes();
   const double quick_to_read = std::max(kPolicy.most_log_bytes_per_worker * nodes, saved / nodes);
   // No recovery in a load is quick, and each save would write much of the open bin again.
-  if (attempt.state().is_saved_ahead()) return std::max(least, kPolicy.log_share * saved);
+  if (occasion.load_growth)
+    return std::max(least, kPolicy.log_share * saved * *occasion.load_growth);
   return std::max(least, std::min(kPolicy.log_share * saved, quick_to_read));
 }
 
@@ -36,7 +37,7 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
 
 }  // namespace
 
-bool checkpoint_is_due(const Attempt& attempt, ledger::StripeNumber through, bool idle) {
+bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
   if (state.needs_repair) return true;
@@ -49,10 +50,22 @@ bool checkpoint_is_due(const Attempt& attempt, ledger::StripeNumber through, boo
     return true;
   }
   if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
-  if (idle && saved_model(catalog).checkpoint.version < state.latest_version()) return true;
-  if (through == catalog.saved_through) return false;
+  if (occasion.idle && saved_model(catalog).checkpoint.version < state.latest_version())
+    return true;
+  if (occasion.through == catalog.saved_through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
-  return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, idle);
+  return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, occasion);
+}
+
+double foreseen_growth(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t retained_bins) {
+  double stored = 0;
+  double largest = 0;
+  for (const auto& [time, nonzeros] : nonzeros_by_time) {
+    stored += nonzeros;
+    largest = std::max<double>(largest, nonzeros);
+  }
+  return std::clamp(retained_bins * largest / std::max(stored, 1.0), 1.0,
+                    kPolicy.most_foreseen_growth);
 }
 
 bool model_is_due(const Attempt& attempt, bool idle) {
@@ -70,7 +83,7 @@ double await_checkpoint_wave(const Attempt& attempt) {
     const bool streaming =
         state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
     return streaming && !attempt.abandoned() && !state.needs_repair && state.refusing.empty() &&
-           log_bytes(state) < kPolicy.log_overrun * most_log_bytes(attempt, false);
+           log_bytes(state) < kPolicy.log_overrun * most_log_bytes(attempt);
   };
   const ledger::StripeNumber last = state.catalog.last();
   attempt.site.ledger.wait_until(attempt.env().now() + kPolicy.longest_wave_gap,

@@ -6,11 +6,20 @@
 
 namespace tidecp::engine {
 
-// Whether the log has grown long, or is damaged, unsafe or wasteful. The share to save has the
-// stripes up to `through`. Needs the lock.
-// An `idle` cluster also saves a short log, and its model. If every node then restarts, none needs
-// a refresh.
-bool checkpoint_is_due(const Attempt& attempt, ledger::StripeNumber through, bool idle);
+struct SaveOccasion {
+  ledger::StripeNumber through = 0;  // Of the share that would be saved.
+  // An idle cluster also saves a short log, and its model. If every node then restarts, none needs
+  // a refresh.
+  bool idle = false;
+  std::optional<double> load_growth;  // In a load, foreseen_growth().
+};
+
+// Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
+bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion);
+
+// By what factor the tensor will grow until its window is full, if the later bins are like its
+// largest. The disks were sized for that, so a load may use their room for a longer log.
+double foreseen_growth(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t retained_bins);
 
 // Whether that save should have the model, which under load is only a warm start. Needs the lock.
 bool model_is_due(const Attempt& attempt, bool idle);
@@ -20,7 +29,8 @@ bool model_is_due(const Attempt& attempt, bool idle);
 // version. There is no wait and no limit without a stream, or if the checkpoint is urgent.
 double await_checkpoint_wave(const Attempt& attempt);
 
-// Whether a backlog has made the log so long that the disks need a checkpoint before more batches.
+// Whether a backlog has made the log so long that disks for so many `nonzeros` need a checkpoint
+// before more batches.
 bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries);
 
 }  // namespace tidecp::engine

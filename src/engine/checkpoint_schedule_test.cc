@@ -38,6 +38,14 @@ TEST(CheckpointSchedule, ABacklogYieldsBeforeTheDisksHoldSixteenBytesANonzero) {
   EXPECT_TRUE(outruns(loaded(9, 20), 10 * kMillion));
 }
 
+TEST(CheckpointSchedule, ALoadForeseesAFullWindowOfItsLargestBin) {
+  const std::map<Key, int64_t> bins{{{0, 0}, 300}, {{0, 3600}, 100}};
+  EXPECT_EQ(foreseen_growth(bins, 8), 6);
+  EXPECT_EQ(foreseen_growth(bins, 0), 1);
+  EXPECT_EQ(foreseen_growth(bins, 1000), 8);
+  EXPECT_EQ(foreseen_growth({}, 8), 1);
+}
+
 TEST(CheckpointSchedule, ALogThatIsShortForAnyDiskIsLeftAlone) {
   EXPECT_FALSE(outruns(loaded(9, 50, 100'000), kMillion));
 }

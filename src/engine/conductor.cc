@@ -49,8 +49,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
 
   refreshes_.note_admissions();
-  refreshes_.note_outgrew_window(state.retained_bins > 0 && refreshes_.is_loading() &&
-                                 now.share.store.nonzeros_by_time().size() > state.retained_bins);
+  note_load(now.share);
   plan_background(now, step);
   const bool held = must_await_checkpoint(now, step);
   refreshes_.note_starved(!now.refreshing && !held && now.share.through == state.catalog.last());
@@ -72,7 +71,8 @@ bool Conductor::must_await_checkpoint(const Situation& now, const Step& step) co
   if (now.gate_closed() && !refreshes_.yields_to_backlog(now.share.model.summary)) return false;
   double nonzeros = 0;
   for (const Tally& tally : tallies_) nonzeros += tally.load.stored;
-  return log_outruns_checkpoints(attempt_.state(), nonzeros, attempt_.version_entries());
+  return log_outruns_checkpoints(attempt_.state(), load_growth_ * nonzeros,
+                                 attempt_.version_entries());
 }
 
 // Most jobs must start from a share that is the latest version. But a load saves its cells ahead of
@@ -80,8 +80,11 @@ bool Conductor::must_await_checkpoint(const Situation& now, const Step& step) co
 void Conductor::plan_background(const Situation& now, Step& step) {
   step.start_survey = take_survey(now.surveys);
   const bool loads = now.gate_closed() && refreshes_.yields_to_backlog(now.share.model.summary);
-  step.start_checkpoint =
-      !now.checkpointing && (!now.unpublished || loads) && wants_checkpoint(now.share);
+  const SaveOccasion occasion{now.share.through, is_idle(),
+                              loads ? std::optional(load_growth_) : std::nullopt};
+  step.start_checkpoint = !now.checkpointing && (!now.unpublished || loads) &&
+                          attempt_.env().now() >= next_checkpoint_ &&
+                          checkpoint_is_due(attempt_, occasion);
   step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
   if (now.unpublished) return;
   const ledger::State& state = attempt_.state();
@@ -156,9 +159,13 @@ void Conductor::ask_for_more(ledger::StripeNumber after) const {
   }
 }
 
-bool Conductor::wants_checkpoint(const Share& share) const {
-  return attempt_.env().now() >= next_checkpoint_ &&
-         checkpoint_is_due(attempt_, share.through, is_idle());
+// The root's own time bins stand for those of all workers.
+void Conductor::note_load(const Share& share) {
+  const uint64_t retained = attempt_.state().retained_bins;
+  std::map<Key, int64_t> bins;
+  if (retained > 0 && refreshes_.is_backlogged()) bins = share.store.nonzeros_by_time();
+  refreshes_.note_outgrew_window(bins.size() > retained);
+  load_growth_ = foreseen_growth(bins, retained);
 }
 
 SurveyStart Conductor::take_survey(SurveyState surveys) {

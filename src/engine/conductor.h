@@ -63,7 +63,7 @@ class Conductor {
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
   void ask_for_more(ledger::StripeNumber after) const;
-  bool wants_checkpoint(const Share& share) const;
+  void note_load(const Share& share);
   bool must_await_checkpoint(const Situation& now, const Step& step) const;
   bool is_idle() const;
   SurveyStart take_survey(SurveyState surveys);
@@ -76,6 +76,7 @@ class Conductor {
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
   FlushSchedule flushes_{last_round_at_};
+  double load_growth_ = 1;
   Time next_checkpoint_;
   Time saved_at_;
   Duration save_took_{};

@@ -19,6 +19,8 @@ class RefreshSchedule {
   // Whether refreshes are put off for now, even behind a closed gate.
   bool yields_to_backlog(const cp::Summary& summary) const;
 
+  bool is_backlogged() const { return backlog_.age(attempt_.env().now()).has_value(); }
+
   // Whether a backlog has lasted so long that rounds may leave the model to the next refresh.
   bool is_loading() const;
 
