@@ -138,3 +138,7 @@ def test_takes_no_server_for_a_scanner() -> None:
     with local_cluster(3, "--rank", 32, "--threads", 1) as url:
         tidecp("ingest", "--url", url, DATA / "formats/nfdump.csv.gz")
         assert not any("147.32.82.62" in it["src"] for it in findings_at(url))
+
+
+def test_the_demo_lists_its_twelve_attacks_and_nothing_else() -> None:
+    assert "has 12 findings." in tidecp("demo")

@@ -54,6 +54,13 @@ Finding beacon(Key destination, Key port, const Flock& flock, bool rare, uint64_
   return finding;
 }
 
+bool is_part_of(const Finding& scan, const Finding& beacon) {
+  const Key host = beacon.dst.front();
+  return scan.kind == Kind::kPortScan ? std::ranges::count(scan.dst, host) > 0
+                                      : std::ranges::count(scan.port, beacon.port.front()) > 0 &&
+                                            std::ranges::count(scan.networks, network_of(host)) > 0;
+}
+
 }  // namespace
 
 std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins,
@@ -132,6 +139,42 @@ std::vector<Finding> find_beacons(Key destination, const TargetCounts& counts,
     found.push_back(beacon(destination, port, flock, rare, bin_seconds));
   }
   return found;
+}
+
+void drop_sweeps(std::vector<Finding>& found, const Book& book) {
+  // A source's beacons are counted by host, by network and port, and by port alone.
+  using Fan = std::tuple<Key, std::optional<Key>, std::optional<Key>>;
+  const auto fans_of = [](Key source, const Finding& it) {
+    const Key port = it.port.front();
+    return std::array<std::pair<Fan, uint64_t>, 3>{
+        {{{source, it.dst.front(), std::nullopt}, kPolicy.steady_targets_of_sweep},
+         {{source, network_of(it.dst.front()), port}, kPolicy.steady_targets_of_sweep},
+         {{source, std::nullopt, port},
+          kPolicy.is_everyday(port) ? UINT64_MAX : kPolicy.scattered_hosts}}};
+  };
+  std::map<Fan, uint64_t> widths;
+  std::map<Key, std::vector<Finding>> scans;
+  for (const Finding& it : found) {
+    if (it.kind != Kind::kBeacon) {
+      scans[it.src.front()].push_back(it);
+      continue;
+    }
+    for (const Key source : it.src) {
+      for (const auto& [fan, bar] : fans_of(source, it)) ++widths[fan];
+    }
+  }
+  for (const Book::Revision& it : book.revisions) {
+    if (it.until == Book::kStill && it.finding->kind != Kind::kBeacon)
+      scans[it.finding->src.front()].push_back(*it.finding);
+  }
+  const auto is_wide = [&](const auto& fan) { return widths.at(fan.first) >= fan.second; };
+  std::erase_if(found, [&](const Finding& it) {
+    return it.kind == Kind::kBeacon && std::ranges::all_of(it.src, [&](Key source) {
+             return std::ranges::any_of(fans_of(source, it), is_wide) ||
+                    std::ranges::any_of(scans[source],
+                                        [&](const Finding& scan) { return is_part_of(scan, it); });
+           });
+  });
 }
 
 }  // namespace tidecp::findings

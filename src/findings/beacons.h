@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "findings/book.h"
 #include "findings/fibres.h"
 #include "findings/finding.h"
 
@@ -48,5 +49,9 @@ bool is_rare(uint64_t strangers, uint64_t steady_callers);
 
 std::vector<Finding> find_beacons(Key destination, const TargetCounts& counts,
                                   uint64_t bin_seconds);
+
+// A monitor, or a scan that is repeated, calls many targets steadily. This takes out the beacons
+// that have only such callers, or that are part of a scan, there or in the book.
+void drop_sweeps(std::vector<Finding>& found, const Book& book);
 
 }  // namespace tidecp::findings

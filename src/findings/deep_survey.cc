@@ -129,6 +129,7 @@ Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& 
     count_callers(store, popular_, callers);
   }
   add_beacons(team, callers, popular_, listed_hosts(book, true), bin_seconds_, surveyed);
+  drop_sweeps(surveyed.findings, book);
   return surveyed;
 }
 

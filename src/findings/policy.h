@@ -26,7 +26,7 @@ struct Policy {
   double scattered_fresh_share = 0.8;  // Of its hosts, that are called in one bin only.
   double scattered_busy_share = 0.5;   // At most, or it is a new client of some service.
   uint8_t cells_of_busy_host = 16;     // On one worker.
-  double most_flows_per_cell = 5;
+  double most_flows_per_cell = 8;
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
 
   // A steady caller.
@@ -41,6 +41,7 @@ struct Policy {
   uint64_t most_strangers = 50;
   uint64_t strangers_of_popular = 6;  // With so many, only full surveys look at it again.
   size_t popular_target_bins = 48;
+  uint64_t steady_targets_of_sweep = 8;  // Of one source, on one host or in one network.
 
   // What a finding lists, and how many findings are kept.
   size_t listed_sources = 1024;

@@ -83,6 +83,21 @@ TEST(Survey, TakesNeitherRepliesNorAMonitorForAScan) {
   EXPECT_THAT(traffic.survey(), IsEmpty());
 }
 
+TEST(Survey, TakesNeitherARepeatedScanNorAMonitorForManyBeacons) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 100; ++i) {
+    traffic.add_calls(kAttacker, ipv4(0x0a010100 + i), {6, 6, 6, 6, 6});
+    traffic.add_calls(kVictim, ipv4(mix(i)), {12, 12, 12, 12, 12});
+    for (uint64_t hour = 0; hour < 5; ++hour) traffic.add(ipv4(1), ipv4(2), i, hour, 6);
+  }
+  for (uint64_t hour = 0; hour < 5; ++hour) traffic.add(kVictim, ipv4(3), 443, hour, 12);
+  std::set<Finding::Subject> subjects;
+  for (const Finding& it : traffic.survey()) subjects.insert(it.subject());
+  EXPECT_THAT(subjects, ElementsAre(Finding::Subject(Kind::kPortScan, ipv4(1), Key()),
+                                    Finding::Subject(Kind::kHostScan, kAttacker, Key()),
+                                    Finding::Subject(Kind::kBeacon, ipv4(3), Key{0, 443})));
+}
+
 TEST(Survey, FindsASweepInsideABusySource) {
   Traffic traffic;
   for (uint32_t i = 0; i < 20'000; ++i) traffic.add(kAttacker, ipv4(mix(i)), 443, 0);
