@@ -110,6 +110,8 @@ TEST(Decisions, HowLongANewAttemptWaits) {
   const std::vector<std::pair<Occasion, Duration>> waits = {
       {{.cause = kLoss, .forbearance = 9s, .is_busy = true}, 0s},
       {{.cause = kLoss, .has_unsure_node = true}, silence},
+      {{.cause = kLoss, .misses_node_after_restart = true}, 3 * silence},
+      {{.cause = kPlanned, .is_busy = true, .rebuilding_time = 3s}, kRefreshPatience + 15s},
       {{.cause = kFounding, .has_unsure_node = true}, 3 * silence},
       {{.cause = kStuck}, 200ms},
       {{.cause = kStuck, .fruitless_attempts = 2}, 800ms},

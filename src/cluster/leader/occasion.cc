@@ -6,6 +6,10 @@ namespace {
 constexpr int kMostDoublings = 4;
 constexpr int kFoundingSilences = 3;
 
+// A recovery of all nodes and the refresh after it take about this many times as long as
+// rebuilding one.
+constexpr int kBusyRebuildings = 5;
+
 }  // namespace
 
 Cause find_cause(const Roll& roll, const Choice& choice) {
@@ -43,7 +47,8 @@ bool is_due(const Occasion& occasion) {
       return false;
     case Cause::kPlanned:
       return has_waited(occasion.forbearance) &&
-             (!occasion.is_busy || has_waited(kRefreshPatience));
+             (!occasion.is_busy ||
+              has_waited(kRefreshPatience + kBusyRebuildings * occasion.rebuilding_time));
     case Cause::kEviction:
       return has_waited(occasion.forbearance);
     case Cause::kStuck:
@@ -51,6 +56,9 @@ bool is_due(const Occasion& occasion) {
       return has_waited(report_period(occasion.nodes) *
                         (1 << std::min(occasion.fruitless_attempts, kMostDoublings)));
     case Cause::kLoss:
+      // Nodes do not start at the same instant. Without one, every tile would be dealt out anew.
+      return !occasion.misses_node_after_restart ||
+             has_waited(kFoundingSilences * silence_limit(occasion.nodes));
     case Cause::kFounding:
       return true;
   }

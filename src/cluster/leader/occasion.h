@@ -29,6 +29,8 @@ struct Occasion {
   Duration forbearance{};
   bool has_unsure_node = false;
   bool is_busy = false;  // The attempt has not published yet, or is in a long refresh.
+  bool misses_node_after_restart = false;  // Every worker is lost, and not all are chosen again.
+  Duration rebuilding_time{};              // Of one worker's tiles.
   int fruitless_attempts = 0;
 };
 

@@ -135,6 +135,11 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
       .forbearance = forbearance(state_),
       .has_unsure_node = roll_.any_member([this](NodeId node) { return roll_.is_unsure(node); }),
       .is_busy = !is_fruitful(state_) || is_refreshing(state_, reports_),
+      .misses_node_after_restart =
+          choice_.workers.size() < state_.workers->size() &&
+          std::ranges::all_of(*state_.workers, [this](NodeId node) { return roll_.is_lost(node); }),
+      .rebuilding_time =
+          state_.workers->empty() ? 0s : rebuilding_time(state_, state_.workers->front()),
       .fruitless_attempts = fruitless_attempts_};
   if (!is_due(occasion)) return std::nullopt;
   if (is_failure(cause)) {
