@@ -14,6 +14,9 @@ class BusyHosts {
   // the store: to count all cells costs about 2 ns each.
   void update(const tensor::CellStore& store, const tensor::Cells& changes);
 
+  // Whether the indexes of these labels are those that contains() takes.
+  bool knows(const tensor::Labels& destinations) const { return destinations.agrees_with(known_); }
+
   bool contains(tensor::Index destination) const;
 
  private:

@@ -7,7 +7,6 @@
 namespace tidecp::findings {
 namespace {
 
-using flows::kDst;
 using flows::kSrc;
 using tensor::Index;
 
@@ -46,7 +45,6 @@ std::vector<Report> QuickSurveyor::count(const tensor::CellStore& store,
   if (sources.empty()) return {};
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();
-  tripwire_.crowds().update(labels[kDst]);
   std::vector<Report> by_tile(store.tiles().size());
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
@@ -59,7 +57,7 @@ std::vector<Report> QuickSurveyor::count(const tensor::CellStore& store,
       }
       if (!counter)
         counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds(),
-                        busy_);
+                        tripwire_.busy());
       by_tile[i].add_source(tile, sources[s], count_quickly(tile.runs(), indexes[s], *counter));
     }
   });
@@ -69,8 +67,7 @@ std::vector<Report> QuickSurveyor::count(const tensor::CellStore& store,
 Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
                                const tensor::Cells& changes, const Book& book,
                                std::optional<Surveyed> deep) {
-  busy_.update(store, changes);
-  enqueue(tripwire_.watch(changes, store.nonzeros()));
+  enqueue(tripwire_.watch(changes, store));
   // All members count each suspect, since any may hold a part of it.
   Turn turn = take_turn(team, waiting_, kPolicy.most_tripped,
                         deep ? listed_hosts(book, false) : std::set<Key>());

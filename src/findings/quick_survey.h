@@ -1,6 +1,5 @@
 #pragma once
 
-#include "findings/busy_hosts.h"
 #include "findings/report.h"
 #include "findings/tripwire.h"
 
@@ -24,7 +23,6 @@ class QuickSurveyor {
   std::vector<Report> count(const tensor::CellStore& store, std::span<const Key> sources);
 
   Tripwire tripwire_;
-  BusyHosts busy_;
   std::vector<Key> waiting_;
   bool has_suspects_left_ = false;
 };

@@ -129,9 +129,8 @@ TEST(Survey, TakesANewClientOfPopularServersForNoScan) {
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   SoloTeam team;
   QuickSurveyor quickly;
-  // Both calls set off the tripwire, and a new cluster's first survey already tells them apart.
+  // A new cluster's first survey already tells them apart.
   const Surveyed quick = quickly.survey(team, store, store.apply(traffic.entries), {});
-  EXPECT_THAT(*quick.scope.sources, testing::IsSupersetOf({kVictim, kAttacker}));
   for (const std::vector<Finding>& found : {quick.findings, traffic.survey()}) {
     ASSERT_EQ(found.size(), 1);
     EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
@@ -297,7 +296,8 @@ TEST(Tripwire, IsSetOffByEachKindOfScanThoughItComesACellAtATime) {
       Traffic round;
       round.add_noise(i, 20, 1);
       scan(round, i);
-      for (const Key source : tripwire.watch(store.apply(round.entries), 0)) tripped.insert(source);
+      for (const Key source : tripwire.watch(store.apply(round.entries), store))
+        tripped.insert(source);
     }
     EXPECT_TRUE(tripped.contains(kAttacker));
     EXPECT_LT(tripped.size(), 10);

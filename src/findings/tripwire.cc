@@ -11,7 +11,7 @@ namespace {
 // The counters take a byte for this many stored cells, and then remember about a bin.
 constexpr size_t kCellsPerCounter = 8;
 
-// A scattered scan is wide, so a sample of its cells shows it.
+// A scattered scan is wide, so a sample of its cells shows it. Those of busy hosts say nothing.
 constexpr uint64_t kSampleOneIn = 8;
 constexpr uint8_t kSampledTrip = 10;
 
@@ -44,6 +44,7 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
                      absl::flat_hash_set<Key>& tripped) {
   using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
   std::array<const tensor::Piece*, tensor::kBlockCells> fresh;
+  const bool knows_busy = busy_.knows(labels[kDst]);
   size_t size = 0;
   for (const tensor::Piece& piece : pieces) {
     fresh[size] = &piece;
@@ -62,18 +63,19 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
       const uint64_t seed = uint64_t{cell[kPort]} << 32 | cell[kSrc];
       trips |= counts_up(hash(network_of(labels[kDst][cell[kDst]]), seed));
     }
-    if ((spots[i] >> 24) % kSampleOneIn == 0) {
+    if ((spots[i] >> 24) % kSampleOneIn == 0 && !(knows_busy && busy_.contains(cell[kDst]))) {
       trips |= is_scattering(mix(~uint64_t{cell[kSrc]}), labels[kPort][cell[kPort]].low);
     }
     if (trips) tripped.insert(labels[kSrc][cell[kSrc]]);
   }
 }
 
-std::vector<Key> Tripwire::watch(const tensor::Cells& changes, size_t stored_cells) {
+std::vector<Key> Tripwire::watch(const tensor::Cells& changes, const tensor::CellStore& store) {
+  const auto stored_cells = static_cast<size_t>(store.nonzeros());
   fans_.reserve(stored_cells / kCellsPerCounter);
   samples_.reserve(stored_cells / kCellsPerCounter / 4);
-  if (changes.empty()) return {};
-  crowds_.update(changes.labels(flows::kDst));
+  busy_.update(store, changes);
+  if (!changes.empty()) crowds_.update(changes.labels(flows::kDst));
   absl::flat_hash_set<Key> tripped;
   tensor::Run::Pieces buffer;
   for (const tensor::RunPointer& run : changes.runs()) {
@@ -81,6 +83,7 @@ std::vector<Key> Tripwire::watch(const tensor::Cells& changes, size_t stored_cel
       watch(run->decode(block, buffer), changes.labels(), tripped);
     }
   }
+  crowds_.update(store.labels()[flows::kDst]);
   std::vector<Key> sources(tripped.begin(), tripped.end());
   std::erase_if(sources, [&](Key source) { return ignored_.contains(source); });
   std::ranges::sort(sources);

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "findings/busy_hosts.h"
 #include "findings/crowds.h"
 #include "findings/sketch.h"
 #include "tensor/cells.h"
@@ -17,13 +18,15 @@ namespace tidecp::findings {
 // and nothing is lost with it but time.
 class Tripwire {
  public:
-  // The sources that these changes make suspect. The worker stores `stored_cells`.
-  std::vector<Key> watch(const tensor::Cells& changes, size_t stored_cells);
+  // The sources that these changes make suspect. They are in `store` already.
+  std::vector<Key> watch(const tensor::Cells& changes, const tensor::CellStore& store);
 
   // These sources are left to full surveys from now on.
   void ignore(std::span<const Key> sources) { ignored_.insert(sources.begin(), sources.end()); }
 
-  Crowds& crowds() { return crowds_; }
+  // Both are of the last store that was watched.
+  const Crowds& crowds() const { return crowds_; }
+  const BusyHosts& busy() const { return busy_; }
 
  private:
   bool counts_up(uint64_t spot);
@@ -34,6 +37,7 @@ class Tripwire {
   Sketch fans_;
   Sketch samples_;  // Every busy source fills one of these, so they would crowd the others.
   Crowds crowds_;
+  BusyHosts busy_;
   absl::flat_hash_set<Key> ignored_;
 };
 
