@@ -1,2 +1,1 @@
-tidecp_folder(partition USES base)
-target_link_libraries(partition_bench PRIVATE generator)
+tidecp_folder(partition USES base TEST_USES tile_study)

@@ -1,4 +1,4 @@
-// Which tiles move. The Ledger decides where to.
+// Which tiles move. The Draft decides where to.
 
 #include "partition/planner.h"
 
@@ -6,7 +6,7 @@
 #include <numeric>
 #include <queue>
 
-#include "partition/ledger.h"
+#include "partition/draft.h"
 
 namespace tidecp::partition {
 namespace {
@@ -39,17 +39,17 @@ bool is_sliver(const TileLoad& load, const Limits& most) {
 // Picks the fewest cells whose leaving brings every node within the aim.
 class Shedding {
  public:
-  Shedding(const Ledger& ledger, std::span<const TileLoad> loads, const Limits& most)
-      : ledger_(ledger), kept_(ledger.seats()), distances_(ledger.seats()) {
-    for (size_t seat = 0; seat < ledger.seats(); ++seat) distances_[seat] = ledger.distance(seat);
+  Shedding(const Draft& draft, std::span<const TileLoad> loads, const Limits& most)
+      : draft_(draft), kept_(draft.seats()), distances_(draft.seats()) {
+    for (size_t seat = 0; seat < draft.seats(); ++seat) distances_[seat] = draft.distance(seat);
     for (size_t tile = 0; tile < loads.size(); ++tile) {
-      const size_t seat = ledger.seat_of(tile);
-      if (seat == Ledger::kNoSeat) {
+      const size_t seat = draft.seat_of(tile);
+      if (seat == Draft::kNoSeat) {
         shed_.push_back(tile);
       } else if (!loads[tile].cuts.empty()) {
         // Its pieces can move in the next step, so no other tile should leave on its account.
-        distances_[seat] -= ledger.size(tile);
-      } else if (tile == 0 || ledger.seat_of(tile - 1) != seat || !is_sliver(loads[tile], most) ||
+        distances_[seat] -= draft.size(tile);
+      } else if (tile == 0 || draft.seat_of(tile - 1) != seat || !is_sliver(loads[tile], most) ||
                  !can_join(loads[tile - 1].load() + loads[tile].load(), most)) {
         kept_[seat].push_back(tile);  // The others have been gathered, and would come back.
       }
@@ -60,7 +60,7 @@ class Shedding {
 
   // Hot tiles go first, since that also sheds some cells.
   void trim_excess() {
-    for (size_t seat = 0; seat < ledger_.seats(); ++seat) {
+    for (size_t seat = 0; seat < draft_.seats(); ++seat) {
       for (const auto load : {&Load::arriving, &Load::stored}) {
         while (distances_[seat].*load > kAim) {
           if (!shed_one(seat, load, distances_[seat].*load - kAim)) break;
@@ -73,17 +73,17 @@ class Shedding {
   void feed_hungry() {
     double lacking = 0;
     std::priority_queue<std::pair<double, size_t>> heaviest;
-    for (size_t seat = 0; seat < ledger_.seats(); ++seat) {
-      const double distance = ledger_.distance(seat).stored;
+    for (size_t seat = 0; seat < draft_.seats(); ++seat) {
+      const double distance = draft_.distance(seat).stored;
       if (distance < -kHungry) lacking += -distance - kAim;
       heaviest.emplace(distances_[seat].stored, seat);
     }
-    for (const size_t tile : shed_) lacking -= ledger_.size(tile).stored;
+    for (const size_t tile : shed_) lacking -= draft_.size(tile).stored;
     while (lacking > 0 && !heaviest.empty() && heaviest.top().first > 0) {
       const auto [distance, seat] = heaviest.top();
       heaviest.pop();
       if (!shed_one(seat, &Load::stored, distance)) continue;
-      lacking -= ledger_.size(shed_.back()).stored;
+      lacking -= draft_.size(shed_.back()).stored;
       heaviest.emplace(distances_[seat].stored, seat);
     }
   }
@@ -93,18 +93,18 @@ class Shedding {
   bool shed_one(size_t seat, double Load::* load, double excess) {
     constexpr double kOverhead = 0.01;  // Of moving a tile at all. It favours a few large ones.
     const auto worth = [&](size_t tile) {
-      const Load size = ledger_.size(tile);
+      const Load size = draft_.size(tile);
       return std::min(size.*load, excess) / (size.stored + kOverhead);
     };
     const auto best = std::ranges::max_element(kept_[seat], {}, worth);
     if (best == kept_[seat].end() || worth(*best) <= 0) return false;
-    distances_[seat] -= ledger_.size(*best);
+    distances_[seat] -= draft_.size(*best);
     shed_.push_back(*best);
     kept_[seat].erase(best);
     return true;
   }
 
-  const Ledger& ledger_;
+  const Draft& draft_;
   std::vector<std::vector<size_t>> kept_;  // By seat.
   std::vector<Load> distances_;            // By seat, without what was shed.
   std::vector<size_t> shed_;
@@ -112,25 +112,25 @@ class Shedding {
 
 // A heavy host that has gone quiet leaves small tiles all over the cluster, and only neighbours
 // with one owner can be joined. No move here upsets the balance.
-void gather_slivers(Ledger& ledger, std::span<const TileLoad> loads, const Limits& most) {
+void gather_slivers(Draft& draft, std::span<const TileLoad> loads, const Limits& most) {
   const size_t slivers =
       std::ranges::count_if(loads, [&](const TileLoad& load) { return is_sliver(load, most); });
-  if (slivers < kMostSlivers * ledger.seats()) return;
+  if (slivers < kMostSlivers * draft.seats()) return;
 
   Load run = loads[0].load();
   for (size_t tile = 1; tile < loads.size(); ++tile) {
-    const size_t from = ledger.seat_of(tile);
-    const size_t to = ledger.seat_of(tile - 1);
+    const size_t from = draft.seat_of(tile);
+    const size_t to = draft.seat_of(tile - 1);
     run += loads[tile].load();
     if (can_join(run, most) && from != to && is_sliver(loads[tile], most)) {
-      const Load after = ledger.distance(to) + ledger.size(tile);
+      const Load after = draft.distance(to) + draft.size(tile);
       if (std::max(after.stored, after.arriving) <= kAim &&
-          (ledger.distance(from) - ledger.size(tile)).stored >= -kHungry &&
-          ledger.can_afford(tile, to)) {
-        ledger.move(tile, to);
+          (draft.distance(from) - draft.size(tile)).stored >= -kHungry &&
+          draft.can_afford(tile, to)) {
+        draft.move(tile, to);
       }
     }
-    if (!can_join(run, most) || ledger.seat_of(tile) != to) run = loads[tile].load();
+    if (!can_join(run, most) || draft.seat_of(tile) != to) run = loads[tile].load();
   }
 }
 
@@ -141,10 +141,10 @@ Edits assign_lost(const Placement& placement, std::span<const TileLoad> loads,
                   Strategy strategy) {
   check(!workers.empty(), "there is a worker");
   // Recovery takes as long as its busiest node, so even an empty one gets little over its share.
-  const Ledger::Budget budget{.tiles_received = lost.size() * 5 / 4 / workers.size() + 1};
-  Ledger ledger(placement, loads_to_plan_by(placement, loads, strategy), lost, workers, budget);
-  ledger.place({lost.begin(), lost.end()}, strategy);
-  return ledger.edits();
+  const Draft::Budget budget{.tiles_received = lost.size() * 5 / 4 / workers.size() + 1};
+  Draft draft(placement, loads_to_plan_by(placement, loads, strategy), lost, workers, budget);
+  draft.place({lost.begin(), lost.end()}, strategy);
+  return draft.edits();
 }
 
 bool is_balanced(std::span<const Load> totals) {
@@ -162,21 +162,21 @@ bool is_crowded(size_t tiles, size_t tiles_then, size_t workers) {
 Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
                 std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells) {
   check(loads.size() == placement.size(), "each tile has a load");
-  Ledger ledger(placement, loads_to_plan_by(placement, loads, strategy), {}, workers,
-                {.cells = static_cast<double>(budget_cells)});
+  Draft draft(placement, loads_to_plan_by(placement, loads, strategy), {}, workers,
+              {.cells = static_cast<double>(budget_cells)});
   Load total;
   for (const TileLoad& load : loads) total += load.load();
   const Limits most = limits(total, workers.size(), strategy);
-  Shedding shedding(ledger, loads, most);
+  Shedding shedding(draft, loads, most);
   if (strategy != Strategy::kNaive) {
     shedding.trim_excess();
     shedding.feed_hungry();
   }
-  ledger.place(std::move(shedding).take(), strategy);
-  if (strategy != Strategy::kNaive && ledger.edits().empty()) {
-    gather_slivers(ledger, loads, most);
+  draft.place(std::move(shedding).take(), strategy);
+  if (strategy != Strategy::kNaive && draft.edits().empty()) {
+    gather_slivers(draft, loads, most);
   }
-  return ledger.edits();
+  return draft.edits();
 }
 
 }  // namespace tidecp::partition

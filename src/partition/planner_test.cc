@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/team.h"
-#include "partition/replay.h"
+#include "tools/study/tiles/replay.h"
 
 namespace tidecp::partition {
 namespace {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/team.h"
-#include "partition/round_replay.h"
+#include "tools/study/tiles/round_replay.h"
 
 namespace tidecp::partition {
 namespace {

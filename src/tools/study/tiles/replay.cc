@@ -1,4 +1,4 @@
-#include "partition/replay.h"
+#include "tools/study/tiles/replay.h"
 
 #include <algorithm>
 #include <numeric>

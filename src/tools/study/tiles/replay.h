@@ -1,6 +1,6 @@
 #pragma once
 
-#include "partition/skewed_stream.h"
+#include "tools/study/tiles/skewed_stream.h"
 
 namespace tidecp::partition {
 

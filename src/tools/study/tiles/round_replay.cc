@@ -1,4 +1,4 @@
-#include "partition/round_replay.h"
+#include "tools/study/tiles/round_replay.h"
 
 #include <algorithm>
 #include <numeric>

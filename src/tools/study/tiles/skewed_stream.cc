@@ -1,4 +1,4 @@
-#include "partition/skewed_stream.h"
+#include "tools/study/tiles/skewed_stream.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "partition/ledger.h"
+#include "partition/draft.h"
 
 #include <algorithm>
 #include <limits>
@@ -30,8 +30,8 @@ Gauge::Gauge(Load total, size_t workers)
       per_unit_{1 / std::max(kTolerance.stored * mean_.stored, kNoiseFloor.stored),
                 1 / std::max(kTolerance.arriving * mean_.arriving, kNoiseFloor.arriving)} {}
 
-Ledger::Ledger(const Placement& placement, std::vector<Load> loads, std::span<const size_t> lost,
-               std::span<const NodeId> workers, Budget budget)
+Draft::Draft(const Placement& placement, std::vector<Load> loads, std::span<const size_t> lost,
+             std::span<const NodeId> workers, Budget budget)
     : placement_(placement),
       loads_(std::move(loads)),
       workers_(workers),
@@ -53,7 +53,7 @@ Ledger::Ledger(const Placement& placement, std::vector<Load> loads, std::span<co
   }
 }
 
-void Ledger::place(std::vector<size_t> tiles, Strategy strategy) {
+void Draft::place(std::vector<size_t> tiles, Strategy strategy) {
   std::ranges::sort(tiles, {}, [&](size_t tile) {
     const double bulk = std::max(size(tile).stored, size(tile).arriving);
     return std::pair(strategy == Strategy::kMaxMinFit ? -bulk : 0, tile);
@@ -68,20 +68,20 @@ void Ledger::place(std::vector<size_t> tiles, Strategy strategy) {
   }
 }
 
-bool Ledger::evens(const std::vector<Load>& distances, size_t tile, size_t to) const {
+bool Draft::evens(const std::vector<Load>& distances, size_t tile, size_t to) const {
   const size_t from = seats_[tile];
   if (to == kNoSeat || to == from) return false;
   return from == kNoSeat || strain(distances[to], size(tile)) + 1e-9 <
                                 strain(distances[from] - size(tile), size(tile));
 }
 
-void Ledger::shift(std::vector<Load>& distances, size_t tile, size_t to) const {
+void Draft::shift(std::vector<Load>& distances, size_t tile, size_t to) const {
   if (seats_[tile] != kNoSeat) distances[seats_[tile]] -= size(tile);
   distances[to] += size(tile);
 }
 
 // With two loads, the lightest node is the one that this tile would strain least.
-size_t Ledger::lightest_for(size_t tile) const {
+size_t Draft::lightest_for(size_t tile) const {
   const Load added = size(tile);
   size_t lightest = kNoSeat;
   double least = std::numeric_limits<double>::infinity();
@@ -96,14 +96,14 @@ size_t Ledger::lightest_for(size_t tile) const {
 }
 
 // Stays with one node for as long as that brings it nearer the mean.
-size_t Ledger::next_below_mean(size_t tile) {
+size_t Draft::next_below_mean(size_t tile) {
   for (size_t tried = 0; tried < seats(); ++tried, walk_ = (walk_ + 1) % seats()) {
     if (strain(planned_[walk_], size(tile)) < 0 && has_slot(walk_)) return walk_;
   }
   return kNoSeat;
 }
 
-void Ledger::move(size_t tile, size_t seat) {
+void Draft::move(size_t tile, size_t seat) {
   shift(distances_, tile, seat);
   seats_[tile] = seat;
   for (Spent* spent : {&sent_[placement_.owner(tile)], &received_[seat]}) {

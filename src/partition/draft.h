@@ -29,7 +29,7 @@ inline constexpr double kStarved = 2;
 
 // The workers' loads while moves are planned. Workers are known by seat, their place in the list,
 // and loads are in the gauge's units. It borrows the placement and the workers.
-class Ledger {
+class Draft {
  public:
   static constexpr size_t kNoSeat = SIZE_MAX;
 
@@ -40,8 +40,8 @@ class Ledger {
   };
 
   // The `lost` tiles have no seat, like those of owners that are not workers.
-  Ledger(const Placement& placement, std::vector<Load> loads, std::span<const size_t> lost,
-         std::span<const NodeId> workers, Budget budget);
+  Draft(const Placement& placement, std::vector<Load> loads, std::span<const size_t> lost,
+        std::span<const NodeId> workers, Budget budget);
 
   size_t seats() const { return workers_.size(); }
   size_t seat_of(size_t tile) const { return seats_[tile]; }

@@ -9,9 +9,9 @@
 #include <fmt/format.h>
 
 #include "base/parallel.h"
-#include "partition/replay.h"
-#include "partition/round_replay.h"
 #include "tools/generator/stream.h"
+#include "tools/study/tiles/replay.h"
+#include "tools/study/tiles/round_replay.h"
 
 namespace tidecp::partition {
 namespace {
