@@ -47,10 +47,11 @@ void Headroom::note(const MemorySample& sample) {
 }
 
 // Time forgets nothing, because the next full refresh is as large however long it is in coming.
-// Only new entries do, once so many have come that they must have caused one.
+// Only new entries do, once so many have come that they must have caused one. A load's need not.
 void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   if (sample.share_bytes == 0) return;
-  if (sample.entries_applied - epoch_began_ > kPolicy.epoch_share * sample.cells) {
+  if (rises_[0].bytes > 0 &&
+      sample.entries_applied - epoch_began_ > kPolicy.epoch_share * sample.cells) {
     rises_ = {Rise(), rises_[0]};
     epoch_began_ = sample.entries_applied;
   }

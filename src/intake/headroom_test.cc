@@ -78,7 +78,9 @@ TEST_F(HeadroomTest, OnlyNewEntriesMakeItForgetARefresh) {
   sample_.entries_applied += sample_.cells;
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 450);
   sample_.entries_applied += sample_.cells;
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 450) << "no other refresh has run";
+  see(Phase::kRefreshing, 290, 200);
+  EXPECT_EQ(see(Phase::kRounds, 290, 200), 300);
 }
 
 TEST_F(HeadroomTest, ABurstOnASmallTensorDoesNotRefuseForEver) {
