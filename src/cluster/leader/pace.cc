@@ -19,11 +19,27 @@ constexpr int kVersionsInReserve = 2;
 // more. A silence of this share of a version's time shows that.
 constexpr int kSilencesPerVersion = 2;
 
+// A steady stream has gaps too. If one were taken for that silence, the version would be small and
+// quick, and so would be the next silence. So it must also be this many of the longest gap.
+constexpr int kGapsPerSilence = 2;
+constexpr int kAdmissionsToForget = 8;
+
 }  // namespace
 
 Duration Pace::usual_freshness(size_t workers) {
   const double seconds = 0.8 + 0.25 * std::log2(std::max<size_t>(workers, 1));
   return from_seconds(std::min(seconds, 2.4));
+}
+
+void Pace::note_offer(Time now) {
+  if (admitted_at_ && offered_at_ > *admitted_at_) {
+    longest_gap_ = std::max(longest_gap_, now - offered_at_);
+  }
+  offered_at_ = now;
+}
+
+void Pace::note_admission(Time now) {
+  if (std::exchange(admitted_at_, now) != now) longest_gap_ -= longest_gap_ / kAdmissionsToForget;
 }
 
 // A wait for the gate or for a recovery says nothing about the next version.
@@ -36,8 +52,10 @@ Time Pace::next_admission(Duration freshness) const {
   if (!admitted_at_) return Time::min();
   const Duration interval =
       std::min(kMostIntervalsPerVersion * took_, freshness - kVersionsInReserve * took_);
+  const Duration silence =
+      std::max(took_ / kSilencesPerVersion, kGapsPerSilence * std::min(longest_gap_, took_));
   return std::max(*admitted_at_ + kLeastInterval,
-                  std::min(*admitted_at_ + interval, offered_at_ + took_ / kSilencesPerVersion));
+                  std::min(*admitted_at_ + interval, offered_at_ + silence));
 }
 
 }  // namespace tidecp::leader

@@ -14,8 +14,8 @@ class Pace {
   // How long after it is sent a batch should be readable, if the operator has not said.
   static Duration usual_freshness(size_t workers);
 
-  void note_offer(Time now) { offered_at_ = now; }
-  void note_admission(Time now) { admitted_at_ = now; }
+  void note_offer(Time now);
+  void note_admission(Time now);
   void note_publication(Time now, Duration freshness);
 
   // The time for an admission that is not full.
@@ -25,6 +25,7 @@ class Pace {
   Time offered_at_;
   std::optional<Time> admitted_at_;  // The last time.
   Time measured_;                    // The admission that `took_` last learnt from.
+  Duration longest_gap_{};           // Lately, between two offers with no admission between them.
   Duration took_{};                  // From an admission to its version, smoothed.
 };
 

@@ -16,11 +16,11 @@ Duration settled_interval(Duration took, std::optional<Duration> gap) {
   for (int version = 0; version < 50; ++version) {
     pace.note_admission(admitted);
     pace.note_offer(admitted + 1ms);
-    Time now = admitted + took;
-    pace.note_publication(now, kTarget);
+    Time now = admitted + 1ms;
     for (;; now += 1ms) {
-      if (gap) pace.note_offer(now - (now - admitted) % *gap);
-      if (now >= pace.next_admission(kTarget)) break;
+      if (now == admitted + took) pace.note_publication(now, kTarget);
+      if (gap && (now - admitted) % *gap == 0s) pace.note_offer(now);
+      if (now >= admitted + took && now >= pace.next_admission(kTarget)) break;
     }
     interval = now - std::exchange(admitted, now);
   }
@@ -33,6 +33,10 @@ TEST(Pace, GathersASteadyStreamForAsLongAsTheTargetAllows) {
 
 TEST(Pace, LetsCheapVersionsComeSooner) {
   EXPECT_NEAR(to_seconds(settled_interval(20ms, 5ms)), 0.16, 0.01);
+}
+
+TEST(Pace, DoesNotTakeTheGapsOfASteadyStreamForItsEnd) {
+  EXPECT_NEAR(to_seconds(settled_interval(60ms, 35ms)), 0.48, 0.01);
 }
 
 TEST(Pace, DoesNotHoldUpASenderThatWaitsForIt) {
