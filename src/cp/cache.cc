@@ -10,6 +10,11 @@ tensor::Matrix Cache::mttkrp(int mode, const tensor::Matrix& previous) const {
   return out;
 }
 
+void Cache::record(int mode, const Move& move) {
+  shared_[mode] += move.previous_by_step;
+  grams_[mode] += move.previous_by_step + move.previous_by_step.transpose() + move.step_by_step;
+}
+
 Eigen::VectorXd Cache::advance(int mode, const Move& move) {
   // With U the untouched rows, (U'U * N) (d - 1) = diag(U'U shortfall). The ridge follows the whole
   // column, so one that has next to no untouched rows keeps its scale.
@@ -22,9 +27,9 @@ Eigen::VectorXd Cache::advance(int mode, const Move& move) {
       (1 + (ridge_inverse(system, kRidge) * pull).array()).max(0.25).min(4);
 
   const Small scaled = untouched * scale.asDiagonal();
-  shared_[mode] += move.previous_by_step + (scaled - untouched);
-  grams_[mode] += move.previous_by_step + move.previous_by_step.transpose() + move.step_by_step +
-                  (scale.asDiagonal() * scaled - untouched);
+  record(mode, move);
+  shared_[mode] += scaled - untouched;
+  grams_[mode] += scale.asDiagonal() * scaled - untouched;
   return scale;
 }
 

@@ -31,6 +31,9 @@ class Cache {
   // first keeps a small batch from drowning in a large model's rounding.
   Small shortfall(int mode) const { return hadamard(shared_, mode) - hadamard(grams_, mode); }
 
+  // Records the move, in which no other row has changed.
+  void record(int mode, const Move& move);
+
   // Records the move. The untouched rows have a shortfall too, as when a time bin grows without
   // them, and the best that can be done without touching them is to scale each column. Records
   // that as well, and returns the factors.

@@ -41,24 +41,22 @@ Model combine(Team& team, const Model& base, const Model& large, Model small) {
   const factors::Rows changed = small.rows.patch_from(base.rows).rows;
   small.rows = large.rows;
 
-  // The columns' scales multiply. A step in stored rows is converted to the new scales.
+  // A step in stored rows is converted to the scales of `large`.
   PerMode added(changed.modes());
   std::vector<Small*> parts;
   for (int mode = 0; mode < changed.modes(); ++mode) {
-    const Eigen::VectorXd back =
+    const Eigen::VectorXd factors =
         as_vector(base.summary.scales[mode]).cwiseQuotient(as_vector(large.summary.scales[mode]));
-    added[mode] = add_steps(mode, changed.all(mode), base.rows, back, small.rows);
+    added[mode] = add_steps(mode, changed.all(mode), base.rows, factors, small.rows);
     parts.push_back(&added[mode]);
   }
   sum_over(team, parts);
 
+  summary.scales = large.summary.scales;
   PerMode grams = unflattened(large.summary.grams, summary.ids.size());
   for (size_t mode = 0; mode < grams.size(); ++mode) {
-    auto scales = as_vector(summary.scales[mode]);
-    const Eigen::VectorXd ratio = scales.cwiseQuotient(as_vector(base.summary.scales[mode]));
-    scales = as_vector(large.summary.scales[mode]).cwiseProduct(ratio);
-    grams[mode] = grams[mode].cwiseProduct(ratio * ratio.transpose()) +
-                  added[mode].cwiseProduct(scales * scales.transpose());
+    const auto scales = as_vector(summary.scales[mode]);
+    grams[mode] += added[mode].cwiseProduct(scales * scales.transpose());
   }
   summary.grams = flattened(grams);
   summary.inner = model_energy(summary) + total_excess;

@@ -10,8 +10,8 @@ namespace tidecp::cp {
 //     A = large + (small - base)
 //
 // This makes that model. Its cost follows the rows that `small` changed, and no row is sent. The
-// summary of `small` must already count all the cells, and all three have their rows on the same
-// members.
+// summary of `small` must already count all the cells, and have the scales of `base`. All three
+// have their rows on the same members.
 Model combine(Team& team, const Model& base, const Model& large, Model small);
 
 }  // namespace tidecp::cp

@@ -78,10 +78,11 @@ struct Model {
   factors::Rows rows;  // Those that this member owns, `rank` wide.
   // What the last refresh left for the next. It is only a shortcut, and need not be stored.
   std::shared_ptr<const Watch> watch;
-  // The changes that the summary counts and the rows do not yet, and the labels whose changes may
-  // wait so. Both may be null. See waiting.h.
+  // The changes that the summary counts and the settled rows do not yet, and the labels whose
+  // changes may wait so. Both may be null. See waiting.h.
   std::shared_ptr<const Waiting> waiting;
   std::shared_ptr<const Settled> settled;
+  double patience = 1;  // Scales how much may wait. It is the same on every member.
 };
 
 Model empty_model(Settings settings);

@@ -323,6 +323,7 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
   if (refreshed.model) {
     model = *refreshed.model;
     model.rows = factors::redeal(context.team, model.rows, context.placement);
+    model.patience = live.patience;
     model = absorb(context, model, changes_since_frozen);
     model.summary.accounts.now.doubts = now.doubts;
     model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);

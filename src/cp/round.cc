@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "base/parallel.h"
-#include "cp/cache.h"
 #include "cp/gate.h"
 #include "cp/layout.h"
 #include "cp/row_ops.h"
@@ -41,16 +40,12 @@ constexpr double kCountsDoubt = 1.5;
 // Totals over the whole team's changes.
 struct Batch {
   double pieces = 0;
-  double nonzeros = 0;
-  double energy = 0;        // What they add to |X|^2.
-  double squares = 0;       // Their own squared norm.
-  double opening = 0;       // The same, with each cell's over the model's energy in its time bin.
-  double undone_inner = 0;  // <the undone changes, the model>
-  double raw = 0;           // How many members hold changes that are raw counts.
+  double opening = 0;  // Their squares, each over the model's energy in its time bin.
+  double raw = 0;      // How many members hold changes that are raw counts.
+  News news;
 };
 
-Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams,
-            const tensor::Cells& undone) {
+Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams) {
   const int time = layout.modes() - 1;
   const Matrix& bins = layout.for_cells(rows, time);
   Matrix weighted;
@@ -68,21 +63,19 @@ Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams,
     for (size_t i = 0; i < block.size; ++i) {
       const double square = double{block.value[i]} * block.value[i];
       const double bin = energies[block.index[time][i]];
-      sum.squares += square;
+      sum.news.squares += square;
       sum.opening += square < bin ? square / bin : 1;
     }
     slots[slot] = sum;
   });
-  std::array<double, 7> sums{double(changes.pieces()),
-                             double(changes.nonzeros() + undone.nonzeros()),
-                             changes.energy() + undone.energy()};
-  sums[6] = !changes.empty() && changes.values() == tensor::Values::kCount;
-  if (!undone.empty())
-    sums[5] = tensor::inner_products(undone, layout.for_cells(rows, undone)).sum();
+  Batch mine{.pieces = static_cast<double>(changes.pieces()),
+             .raw = !changes.empty() && changes.values() == tensor::Values::kCount ? 1.0 : 0.0,
+             .news = {changes.energy(), static_cast<double>(changes.nonzeros())}};
   for (const Batch& slot : slots) {
-    sums[3] += slot.squares;
-    sums[4] += slot.opening;
+    mine.news.squares += slot.news.squares;
+    mine.opening += slot.opening;
   }
+  auto sums = std::bit_cast<std::array<double, sizeof(Batch) / sizeof(double)>>(mine);
   layout.team().sum(sums);
   return std::bit_cast<Batch>(sums);
 }
@@ -95,33 +88,12 @@ double drift(bool exact, double step_energy, double residual_before, double resi
   return std::min(usual, kMostCorrelation * std::sqrt(residual_before * step_energy));
 }
 
-// `inner` is <changes, the new model>, and `usual` is <changes, a usual time bin>.
-void account(Summary& summary, const Cache& cache, const Batch& batch, double inner, double usual) {
-  const double residual_before = residual_energy(summary);
-  const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
-  summary.grams = flattened(cache.grams());
-  summary.energy = std::max(summary.energy + batch.energy, 0.0);
-  summary.nonzeros += static_cast<int64_t>(batch.nonzeros);
-  // <X, A> = <old cells, A> + <changes, A>.
-  summary.inner += cache.inner_with_previous() - previous_energy + inner;
-  const double residual = residual_energy(summary);
-  const double step_energy = std::max(
-      hadamard(cache.grams()).sum() - 2 * cache.inner_with_previous() + previous_energy, 0.0);
-  const double optimism = drift(summary.exact, step_energy, residual_before, residual);
-  // Behind a closed gate the estimate is a poor one, and would only pile up.
-  if (uncertainty(summary) <= kTooUncertain) summary.inner -= optimism;
-  summary.exact = false;
-  book(summary, {batch.energy, batch.squares, usual}, residual_before, residual);
-  summary.accounts.now.drift += optimism * (batch.raw > 0 ? kCountsDoubt : 1);
-}
-
 // A round under way.
 class Round {
  public:
-  enum class Kind : uint8_t { kWhole, kSourcesOnly, kLarge };
-
-  Round(Context context, const Model& model, tensor::Cells changes)
-      : layout_(context, std::move(changes)),
+  Round(Context context, const Model& model, const tensor::Cells& changes)
+      : layout_(context,
+                Layout::pays_to_narrow(context.team, changes) ? changes.narrowed() : changes),
         before_(model.summary),
         next_(model),
         rows_(layout_.read(model)),
@@ -129,18 +101,16 @@ class Round {
     layout_.share(rows_);
   }
 
-  Model run(Kind kind, const tensor::Cells& undone) && {
-    const Batch batch = weigh(layout_, rows_, cache_.grams(), undone);
+  // Given the residual that interim rounds left, it is a large one.
+  Model run(std::optional<double> interim_residual) && {
+    Batch batch = weigh(layout_, rows_, cache_.grams());
     if (batch.pieces == 0) return std::move(next_);
-    const tensor::Cells changes = layout_.cells();
-    tensor::Cells for_sources = changes;
-    if (!undone.empty()) for_sources.append(undone);
-    const std::vector<int> order = order_for(kind, batch);
-    for (const int mode : order) {
-      layout_.replace_cells(mode == 0 ? for_sources : changes);
-      solve_mode(mode, mode == order.back(), kind == Kind::kLarge ? &sweep_ : nullptr);
-    }
-    account(next_.summary, cache_, batch, inner_ + batch.undone_inner, usual_);
+    const bool large = interim_residual.has_value();
+    const std::vector<int> order = order_for(large, batch);
+    for (const int mode : order) solve_mode(mode, mode == order.back(), large ? &sweep_ : nullptr);
+    batch.news.usual = usual_;
+    book(next_.summary, cache_, batch.news, inner_);
+    discount(batch, interim_residual.value_or(residual_energy(before_)));
     return std::move(next_);
   }
 
@@ -148,19 +118,29 @@ class Round {
   // A batch that opens a time bin solves time first, or the other modes would not see it. Otherwise
   // sources come first: time would spread the batch over those that have sent nothing yet, and the
   // cache would take that for data.
-  std::vector<int> order_for(Kind kind, const Batch& batch) const {
-    if (kind == Kind::kSourcesOnly) return {0};
+  std::vector<int> order_for(bool large, const Batch& batch) const {
     std::vector<int> order(layout_.modes());
     std::iota(order.begin(), order.end(), 0);
     const bool opens = batch.opening >= 1;
-    if (kind == Kind::kWhole || order.size() == kMinModes) {
-      return opens ? solving_order(layout_.modes()) : order;
-    }
+    if (!large || order.size() == kMinModes) return opens ? solving_order(layout_.modes()) : order;
     // Time shares a pass with the mode before it. Mode 1 has the most rows to send, and those of
     // the last mode are not sent back.
     std::reverse(order.begin() + 1, order.end());
     if (opens) std::rotate(order.begin(), order.begin() + 1, order.end() - 1);
     return order;
+  }
+
+  // Takes the cache's usual error off the summary. `sure_residual` owes nothing to this step.
+  void discount(const Batch& batch, double sure_residual) {
+    Summary& summary = next_.summary;
+    const double previous_energy = hadamard(unflattened(before_.grams, before_.ids.size())).sum();
+    const double step_energy = std::max(
+        hadamard(cache_.grams()).sum() - 2 * cache_.inner_with_previous() + previous_energy, 0.0);
+    const double optimism =
+        drift(before_.exact, step_energy, sure_residual, residual_energy(summary));
+    // Behind a closed gate the estimate is a poor one, and would only pile up.
+    if (uncertainty(summary) <= kTooUncertain) summary.inner -= optimism;
+    summary.accounts.now.drift += optimism * (batch.raw > 0 ? kCountsDoubt : 1);
   }
 
   void solve_mode(int mode, bool last, tensor::Sweep* sweep) {
@@ -171,7 +151,7 @@ class Round {
       inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
     }
     Matrix& rows = rows_.own[mode];
-    auto [move, inner] = step_rows(rule_for(mode), mttkrp, rows);
+    auto [move, inner] = step_rows(rule_for(before_, cache_, mode), mttkrp, rows);
     if (last) {
       inners(1) = inner;
     } else {
@@ -189,14 +169,6 @@ class Round {
     next_.rows = layout_.written(next_.rows, mode, stored);
   }
 
-  std::optional<Rule> rule_for(int mode) const {
-    // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
-    if (!before_.accounts.trusted()) return std::nullopt;
-    const Small normal = hadamard(cache_.grams(), mode);
-    return Rule{cache_.shortfall(mode), ridge_inverse(normal, kRidge),
-                negligible(normal.diagonal(), unit_energy(before_.energy, before_.nonzeros))};
-  }
-
   Layout layout_;
   const Summary& before_;
   Model next_;
@@ -209,10 +181,19 @@ class Round {
 
 }  // namespace
 
-void book(Summary& summary, News news, double residual_before, double residual_now) {
+void book(Summary& summary, const Cache& cache, News news, double inner) {
+  const double residual_before = residual_energy(summary);
+  const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
+  summary.grams = flattened(cache.grams());
+  summary.energy = std::max(summary.energy + news.energy, 0.0);
+  summary.nonzeros += static_cast<int64_t>(news.nonzeros);
+  // <X, A> = <old cells, A> + <changes, A>.
+  summary.inner += cache.inner_with_previous() - previous_energy + inner;
+  summary.exact = false;
+
   // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
   // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
-  const double unexplained = std::max(residual_now - residual_before, 0.0);
+  const double unexplained = std::max(residual_energy(summary) - residual_before, 0.0);
   double unusual = unexplained;
   if (!summary.usual_bin.empty() && summary.energy > 0) {
     unusual = news.energy * (1 - kUsualNoise * residual_before / summary.energy) - news.usual;
@@ -225,22 +206,12 @@ void book(Summary& summary, News news, double residual_before, double residual_n
 }
 
 Model round(Context context, const Model& model, const tensor::Cells& changes) {
-  const bool narrow = Layout::pays_to_narrow(context.team, changes);
-  return Round(context, model, narrow ? changes.narrowed() : changes).run(Round::Kind::kWhole, {});
+  return Round(context, model, changes).run(std::nullopt);
 }
 
-Model round_of_sources(Context context, const Model& model, const tensor::Cells& changes) {
-  return Round(context, model, changes.narrowed()).run(Round::Kind::kSourcesOnly, {});
-}
-
-Model large_round(Context context, const Model& model, tensor::Cells changes,
-                  tensor::Cells undone) {
-  if (Layout::pays_to_narrow(context.team, changes)) {
-    std::tie(changes, undone) = tensor::Cells::concat(std::array{changes, undone})
-                                    .narrowed()
-                                    .split_at(changes.runs().size());
-  }
-  return Round(context, model, std::move(changes)).run(Round::Kind::kLarge, undone);
+Model large_round(Context context, const Model& model, const tensor::Cells& changes,
+                  double interim_residual) {
+  return Round(context, model, changes).run(interim_residual);
 }
 
 }  // namespace tidecp::cp

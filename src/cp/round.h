@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cp/cache.h"
 #include "cp/model.h"
 #include "tensor/cells.h"
 
@@ -10,21 +11,20 @@ namespace tidecp::cp {
 // The model's rows lie as the context's placement says.
 Model round(Context context, const Model& model, const tensor::Cells& changes);
 
-// A round in two halves, between which other rounds may come. The first solves only mode 0, and
-// counts its changes in the summary. The second takes those among its `changes`, and again in
-// `undone` with their signs reversed. The two have the same labels. It is made for many batches'
-// changes.
-Model round_of_sources(Context context, const Model& model, const tensor::Cells& changes);
-Model large_round(Context context, const Model& model, tensor::Cells changes, tensor::Cells undone);
+// The same, made for many batches' changes. Interim rounds on them had left that residual.
+Model large_round(Context context, const Model& model, const tensor::Cells& changes,
+                  double interim_residual);
 
-// Totals over the team's changes, as the gate sees them.
+// Totals over the team's changes.
 struct News {
-  double energy = 0;   // What they add to |X|^2.
-  double squares = 0;  // Their own squared norm.
-  double usual = 0;    // Their inner product with a usual time bin.
+  double energy = 0;    // What they add to |X|^2,
+  double nonzeros = 0;  // and to the number of nonzeros.
+  double squares = 0;   // Their own squared norm.
+  double usual = 0;     // Their inner product with a usual time bin.
 };
 
-// Local. Adds to the gate's totals, for changes that the rest of the summary already counts.
-void book(Summary& summary, News news, double residual_before, double residual_now);
+// Local. Brings the summary and the gate's totals up to date with a round that has led to `cache`.
+// `inner` is <changes, the new model>.
+void book(Summary& summary, const Cache& cache, News news, double inner);
 
 }  // namespace tidecp::cp

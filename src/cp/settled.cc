@@ -102,6 +102,12 @@ Settled::Pointer Settled::with(const Pointer& earlier, const tensor::Cells& cell
   return std::make_shared<const Settled>(std::move(settled));
 }
 
+Settled::Pointer Settled::with_times(const Settled& earlier, const tensor::Cells& changes) {
+  auto settled = std::make_shared<Settled>(earlier);
+  for (const Index i : changes.named(changes.modes() - 1)) settled->sets_.back().insert(i);
+  return settled;
+}
+
 Settled::Pointer Settled::fitted(const Pointer& settled, std::span<const Labels> labels) {
   bool fits = settled != nullptr;
   for (size_t mode = 0; fits && mode < labels.size(); ++mode) {
@@ -113,12 +119,6 @@ Settled::Pointer Settled::fitted(const Pointer& settled, std::span<const Labels>
 
 tensor::Marks Settled::cells_in(const tensor::Block& block, int mode) const {
   return tensor::cells_in(block, mode, sets_[mode].words.data());
-}
-
-size_t Settled::labels() const {
-  size_t count = 0;
-  for (const Labels& labels : labels_) count += labels.size();
-  return count;
 }
 
 }  // namespace tidecp::cp

@@ -25,6 +25,9 @@ class Settled {
   // the last flush. `earlier` may be null.
   static Pointer with(const Pointer& earlier, const tensor::Cells& cells, bool recent);
 
+  // Once time was solved for these changes, to which `earlier` was fitted.
+  static Pointer with_times(const Settled& earlier, const tensor::Cells& changes);
+
   // The same labels, with a bit for every index in `labels`. That is free while a store only gains
   // labels, and takes a pass over them once it has numbered them anew.
   static Pointer fitted(const Pointer& settled, std::span<const tensor::Labels> labels);
@@ -32,8 +35,6 @@ class Settled {
   // The cells whose label in a mode is settled. It must have been fitted to them.
   tensor::Marks cells_in(const tensor::Block& block, int mode) const;
   bool contains(int mode, tensor::Index index) const { return sets_[mode].contains(index); }
-
-  size_t labels() const;  // Settled or not.
 
  private:
   Settled(const Settled* earlier, std::span<const tensor::Labels> labels);

@@ -1,9 +1,12 @@
 #include "cp/sift.h"
 
+#include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "tensor/loops.h"
 #include "tensor/run_builder.h"
+#include "tensor/stretch.h"
 
 namespace tidecp::cp {
 namespace {
@@ -12,104 +15,125 @@ using tensor::Block;
 using tensor::Marks;
 using tensor::Piece;
 
-tensor::Tuple cell_at(const Block& block, int modes, size_t i) {
-  tensor::Tuple cell{};
-  for (int mode = 0; mode < modes; ++mode) cell[mode] = block.index[mode][i];
-  return cell;
-}
+constexpr size_t kKinds = 1 << (kMaxModes - 1);
+constexpr size_t kPiecesForPart = 32768;
+constexpr double kTiny = std::numeric_limits<double>::min();
 
-Marks without(Marks marks, const Marks& gone) {
-  marks &= {{~gone.words[0], ~gone.words[1]}};
-  return marks;
-}
+// Sifts some of the changes. Cells are drawn at even steps along the sum of their sizes. A size is
+// the mean of the change's square and the mean energy, so a heavy change is never missed, and
+// neither are the many repeats of heavy cells.
+class Part {
+ public:
+  Part(int modes, double step, double mean) : modes_(modes), step_(step), mean_(mean) {}
 
-// Draws cells at even steps along the sum of their sizes. A size is the change's square and the
-// mean energy, so a heavy change is never missed, and neither are the many repeats of heavy cells.
-struct Sampler {
-  double step;
-  double mean;
-  double left;  // Until the next is drawn.
-  double squares = 0;
-  std::vector<Piece> drawn;
+  void add(const tensor::Stretch& stretch, const Settled& settled, uint64_t seed) {
+    double left = step_ * (mix(seed) >> 11) * 0x1p-53;
+    Block block{};
+    for (size_t b = stretch.first; b < stretch.last; ++b) {
+      stretch.run->decode(b, block);
+      add(block, settled, left);
+    }
+  }
 
-  void offer(const Block& block, int modes, const Marks& cells) {
-    cells.for_each([&](size_t i) {
-      const double square = double{block.value[i]} * block.value[i];
-      squares += square;
-      left -= square + mean;
-      if (left >= 0) return;
-      left = step + std::fmod(left, step);
-      const double weight = std::max(step / (square + mean), 1.0);
-      drawn.push_back({cell_at(block, modes, i), 0, weight * block.value[i]});
+  void build() {
+    for (size_t kind = 0; kind < kKinds; ++kind) {
+      if (pieces_[kind].empty()) continue;
+      std::vector<Piece> pieces = std::move(pieces_[kind]);
+      runs_[kind] = build_run({modes_, tensor::Values::kCount}, tensor::sort_and_join(pieces));
+    }
+  }
+
+  void add_to(Sifted& sifted, tensor::Runs& runs) const {
+    for (uint32_t kind = 0; kind < kKinds; ++kind) {
+      if (!runs_[kind]) continue;
+      runs.push_back(runs_[kind]);
+      sifted.unsettled.push_back(kind);
+    }
+    sifted.squares += squares_;
+    sifted.urgent += urgent_;
+    for (int mode = 0; mode < modes_; ++mode) sifted.by_mode[mode] += by_mode_[mode];
+  }
+
+ private:
+  void add(const Block& block, const Settled& settled, double& left) {
+    std::array<Marks, kMaxModes> known;
+    Marks waiting = Marks::first(block.size);
+    for (int mode = 0; mode < modes_; ++mode) {
+      known[mode] = settled.cells_in(block, mode);
+      by_mode_[mode] += block.size - known[mode].count();
+      waiting &= known[mode];
+    }
+    urgent_ += block.size - waiting.count();
+
+    Marks urgent = Marks::first(block.size);
+    urgent &= {{~waiting.words[0], ~waiting.words[1]}};
+    double squares = 0;
+    urgent.for_each([&](size_t i) {
+      uint32_t kind = 0;
+      for (int mode = 0; mode + 1 < modes_; ++mode) {
+        kind |= (~known[mode].words[i / 64] >> i % 64 & 1) << mode;
+      }
+      squares += double{block.value[i]} * block.value[i];
+      // A run keeps no zeros, but even such a change must get its labels their rows.
+      keep(block, i, kind, block.value[i] != 0 ? block.value[i] : kTiny);
     });
+    double ahead = left;
+    waiting.for_each([&](size_t i) {
+      const double square = double{block.value[i]} * block.value[i];
+      const double size = (square + mean_) / 2;
+      squares += square;
+      ahead -= size;
+      if (ahead >= 0) return;
+      ahead = step_ + std::fmod(ahead, step_);
+      keep(block, i, 0, std::max(step_ / size, 1.0) * block.value[i]);
+    });
+    left = ahead;
+    squares_ += squares;
   }
-};
 
-struct Part {
-  Sampler sampler;
-  tensor::RunPointer new_sources;
-  tensor::RunPointer others;
-  size_t opening = 0;
-};
-
-Part sift_run(const tensor::Run& run, tensor::Run::Kind kind, const Settled& settled,
-              Sampler sampler) {
-  tensor::RunBuilder new_sources(kind, 0);
-  tensor::RunBuilder others(kind, 0);
-  size_t opening = 0;
-  Block block{};
-  tensor::Run::Pieces pieces;
-  for (size_t b = 0; b < run.blocks(); ++b) {
-    run.decode(b, block);
-    Marks known = settled.cells_in(block, kind.modes - 1);
-    opening += block.size - known.count();
-    for (int mode = 1; mode + 1 < kind.modes; ++mode) known &= settled.cells_in(block, mode);
-    Marks waiting = settled.cells_in(block, 0);
-    waiting &= known;
-    sampler.offer(block, kind.modes, waiting);
-
-    const Marks all = Marks::first(block.size);
-    run.decode_counts(b, without(all, waiting), pieces);
-    const auto copy = [&](const Marks& cells, tensor::RunBuilder& to) {
-      cells.for_each([&](size_t i) {
-        to.add({cell_at(block, kind.modes, i), pieces[i].before, pieces[i].after});
-      });
-    };
-    copy(without(known, waiting), new_sources);
-    copy(without(all, known), others);
+  void keep(const Block& block, size_t i, uint32_t kind, double value) {
+    Piece& piece = pieces_[kind].emplace_back(Piece{{}, 0, value});
+    for (int mode = 0; mode < modes_; ++mode) piece.cell[mode] = block.index[mode][i];
   }
-  return {std::move(sampler), new_sources.finish(), others.finish(), opening};
-}
+
+  int modes_;
+  double step_;
+  double mean_;
+  std::array<std::vector<Piece>, kKinds> pieces_;  // By which of their modes are not settled.
+  std::array<tensor::RunPointer, kKinds> runs_;
+  double squares_ = 0;
+  size_t urgent_ = 0;
+  std::array<size_t, kMaxModes> by_mode_{};
+};
 
 }  // namespace
 
+tensor::Cells Sifted::unsettled_in(int mode) const {
+  tensor::Runs runs;
+  for (size_t r = 0; r < unsettled.size(); ++r) {
+    if ((unsettled[r] >> mode & 1) != 0) runs.push_back(cells.runs()[r]);
+  }
+  return {cells.values(), cells.labels(), std::move(runs)};
+}
+
 Sifted sift(const tensor::Cells& changes, const Settled& settled, double step, uint64_t seed) {
-  const double mean = std::abs(changes.energy()) / changes.pieces();
-  const tensor::Runs& runs = changes.runs();
-  std::vector<Part> parts(runs.size());
-  tensor::parallel_if_large(changes.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
-    const double start = step * (mix(seed + r) >> 11) * 0x1p-53;
-    parts[r] =
-        sift_run(*runs[r], {changes.modes(), changes.values()}, settled, {step, mean, start});
+  const size_t pieces = changes.pieces();
+  const std::vector<tensor::Stretch> stretches = tensor::stretches_of(changes.runs());
+  const double mean = std::abs(changes.energy()) / std::max<size_t>(pieces, 1);
+  std::vector<Part> parts(tensor::divide_up(pieces, kPiecesForPart),
+                          {changes.modes(), std::max(step, kTiny), mean});
+  tensor::parallel_if_large(pieces, parts.size(), [&](size_t p, int /*slot*/) {
+    const size_t end = (p + 1) * stretches.size() / parts.size();
+    for (size_t s = p * stretches.size() / parts.size(); s < end; ++s) {
+      parts[p].add(stretches[s], settled, seed + s);
+    }
+    parts[p].build();
   });
 
   Sifted sifted;
-  tensor::Runs new_sources;
-  tensor::Runs others;
-  std::vector<Piece> drawn;
-  for (const Part& part : parts) {
-    new_sources.push_back(part.new_sources);
-    others.push_back(part.others);
-    drawn.insert(drawn.end(), part.sampler.drawn.begin(), part.sampler.drawn.end());
-    sifted.squares += part.sampler.squares;
-    sifted.opening += part.opening;
-  }
-  sifted.new_sources = {changes.values(), changes.labels(), std::move(new_sources)};
-  sifted.others = {changes.values(), changes.labels(), std::move(others)};
-  const tensor::Run::Kind as_given{changes.modes(), tensor::Values::kCount};
-  sifted.sample = {as_given.values,
-                   changes.labels(),
-                   {tensor::build_run(as_given, tensor::sort_and_join(drawn))}};
+  tensor::Runs runs;
+  for (const Part& part : parts) part.add_to(sifted, runs);
+  sifted.cells = tensor::Cells(tensor::Values::kCount, changes.labels(), runs).narrowed();
   return sifted;
 }
 

@@ -1,19 +1,27 @@
 #pragma once
 
+#include <vector>
+
 #include "cp/settled.h"
 
 namespace tidecp::cp {
 
-// Changes, by which of their labels are settled. All have the labels of the changes.
+// What a round needs at once of a batch's changes.
 struct Sifted {
-  tensor::Cells new_sources;  // Those of which only the source is not.
-  tensor::Cells others;       // Those with another label that is not.
-  tensor::Cells sample;  // Of those whose labels all are, with weights that make it stand for them.
-  double squares = 0;    // The squared norm of all those.
-  size_t opening = 0;    // How many pieces have a time that is not settled.
+  // Those that have a label which is not settled, and a sample of the others, with weights that
+  // make it stand for them. It has only the labels that it names.
+  tensor::Cells cells;
+  std::vector<uint32_t> unsettled;  // For each run, a bit for each such mode before time.
+
+  double squares = 0;                       // The squared norm of all the changes.
+  double urgent = 0;                        // How many have any label that is not settled,
+  std::array<double, kMaxModes> by_mode{};  // and how many in each mode.
+
+  // The changes whose label in that mode is not settled. It is any but time.
+  tensor::Cells unsettled_in(int mode) const;
 };
 
-// `settled` was fitted to the changes. The sample has about two cells for each `step` of energy.
+// `settled` was fitted to the changes. The sample has about one cell for each `step` of energy.
 Sifted sift(const tensor::Cells& changes, const Settled& settled, double step, uint64_t seed);
 
 }  // namespace tidecp::cp

@@ -28,6 +28,14 @@ void operator+=(Stepped& sum, const Stepped& more) {
 
 }  // namespace
 
+std::optional<Rule> rule_for(const Summary& before, const Cache& cache, int mode) {
+  // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
+  if (!before.accounts.trusted()) return std::nullopt;
+  const Small normal = hadamard(cache.grams(), mode);
+  return Rule{cache.shortfall(mode), ridge_inverse(normal, kRidge),
+              negligible(normal.diagonal(), unit_energy(before.energy, before.nonzeros))};
+}
+
 Stepped step_rows(const std::optional<Rule>& rule, const Matrix& mttkrp, Matrix& rows) {
   const Small zeros = Small::Zero(rows.cols(), rows.cols());
   Stepped total{{zeros, zeros, zeros}};

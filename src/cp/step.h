@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cp/cache.h"
+#include "cp/model.h"
 #include "tensor/kernels.h"
 
 namespace tidecp::cp {
@@ -17,6 +18,9 @@ struct Rule {
   Small inverse;  // Of N, with a ridge.
   tensor::Negligible negligible;
 };
+
+// None if the summary is distrusted.
+std::optional<Rule> rule_for(const Summary& before, const Cache& cache, int mode);
 
 struct Stepped {
   Cache::Move move;

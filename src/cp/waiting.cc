@@ -2,20 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
-#include "cp/algebra.h"
 #include "cp/combine.h"
 #include "cp/gate.h"
-#include "cp/layout.h"
+#include "cp/interim.h"
 #include "cp/probe.h"
-#include "cp/round.h"
-#include "cp/row_ops.h"
-#include "cp/settled.h"
-#include "cp/sift.h"
 #include "factors/redeal.h"
-#include "tensor/loops.h"
-#include "tensor/run_builder.h"
 
 namespace tidecp::cp {
 
@@ -24,210 +16,189 @@ using tensor::Cells;
 namespace {
 
 struct Policy {
-  // The energy that may wait, as a multiple of the gate's allowance. That is 1% at a fit of 0.33.
-  double most_allowances = 1.6;
+  // The energy that may wait is this multiple of the gate's allowance, which is 1% at a fit of
+  // 0.33, times the model's patience.
+  double allowances = 1.6;
+  double least_patience = 0.5;
+  double most_patience = 3;
 
-  // What solving time for the waiting changes may stand to gain, in the same unit. It is usually
-  // under half of this, since it grows with their square.
-  double most_gain = 0.15;
+  // Patience is set so that a flush gains about this share of the allowance over interim rounds.
+  // The gain is taken to grow with the square of the wait, as it does if sources come in turn.
+  double usual_gain = 0.15;
+  double most_rise = 2;
 
-  // While a flush runs, both may grow to this multiple.
-  double overdue = 2;
-
-  // Toward the next sweep, changes that waited on a lost member count this many times more.
-  double lost_weight = 3;
-
-  // Adopted cells call for a flush at this share of all. Until then their labels are urgent.
+  // Adopted cells call for a flush at this share of all. Until then their labels are not settled.
   double most_adopted = 0.02;
 
-  // The changes in new time bins call for a flush at this share of the energy that may wait, since
-  // it settles their bins. So little of a bin is urgent.
-  double most_opening = 0.125;
-
-  // A flush reads the urgent changes' rows again. So if more than this share of a batch is urgent,
-  // all of it is.
+  // Changes start to wait only with a batch that is a smaller share than this of what may wait,
+  double largest_batch = 0.5;
+  // and in which a smaller share than this has a label that is not settled.
   double most_urgent = 0.3;
 
-  // How many cells stand for all the energy that may wait.
-  double samples = 4096;
+  // The sample is the largest that any of these calls for.
+  double cells_for_sample = 64;
+  double least_samples = 256;     // Of a member's batch.
+  double samples_a_flush = 8192;  // Of all the energy that may wait.
 
-  // Nothing waits in a smaller tensor, or of a smaller batch. Both scale with Settings::effort.
+  // These scale with Settings::effort. Nothing waits in a smaller tensor, or starts to with a
+  // smaller batch for each member.
   double least_nonzeros = 1e6;
   double least_pieces = 256;
+  double quick_pieces =
+      250'000;  // For each member, a flush of this many is no longer than a round.
+  double opening_pieces = 65536;  // New time bins are settled once they have had this many.
 };
 constexpr Policy kPolicy;
 
-// Totals over some batches' changes that wait.
-struct Books {
-  double pieces = 0;  // With those that wait only for the modes after the first, unlike the rest.
-  double nonzeros = 0;
-  double energy = 0;   // What they add to |X|^2.
-  double squares = 0;  // Their own squared norm.
-  double inner = 0;    // Their inner product with the model as it was when they came, estimated.
+// One batch's changes, or some adopted cells. All count toward settling their labels.
+struct Held {
+  enum class Kind : uint8_t { kWaiting, kSolved, kAdopted };
 
-  double urgent = 0;         // The energy of the urgent changes that came with them,
-  double opening = 0;        // and about how much of that is in new time bins.
-  double urgent_pieces = 0;  // Those that are urgent in all modes,
-  double source_pieces = 0;  // and in mode 0 only.
-  double adopted = 0;        // Pieces of old cells. See adopt().
-
-  std::vector<double> pull;  // The waiting ones' MTTKRP for time, summed over the bins, estimated.
-
-  static constexpr std::array kScalars{
-      &Books::pieces,        &Books::nonzeros, &Books::energy,  &Books::squares,
-      &Books::inner,         &Books::urgent,   &Books::opening, &Books::urgent_pieces,
-      &Books::source_pieces, &Books::adopted};
-
-  std::vector<double> flat(size_t rank) const {
-    std::vector<double> all = pull;
-    all.resize(rank);
-    for (const auto scalar : kScalars) all.push_back(this->*scalar);
-    return all;
-  }
-
-  static Books of(std::vector<double> all) {
-    Books books;
-    for (const auto scalar : kScalars | std::views::reverse) {
-      books.*scalar = all.back();
-      all.pop_back();
-    }
-    books.pull = std::move(all);
-    return books;
-  }
-
-  Books plus(const Books& other, size_t rank, double times = 1) const {
-    std::vector<double> all = flat(rank);
-    const std::vector<double> more = other.flat(rank);
-    as_vector(all) += times * as_vector(more);
-    return of(all);
-  }
-
-  Books summed(Team& team, size_t rank) const {
-    std::vector<double> all = flat(rank);
-    team.sum(all);
-    return of(all);
-  }
+  Cells cells;
+  Kind kind;
 };
 
-// One batch's changes. Taking out those that have had a round would rewrite all the others, so
-// they are listed again with their signs reversed.
-struct Held {
-  Cells changes;
-  bool waits;                // If not, they only count toward settling their labels.
-  Cells undone;              // Those that were solved for in all modes,
-  Cells undone_for_sources;  // and those that were in mode 0 only.
-  bool recent = true;        // Adopted cells are not.
+// Running totals over the team since the last flush.
+struct Books {
+  double changed = 0;  // Energy, whether it waits or not.
+  double adopted = 0;  // Pieces.
+
+  // The changes that wait, and what their interim rounds have added to the summary.
+  double pieces = 0;
+  double energy = 0;
+  double nonzeros = 0;
+  double inner = 0;
+  Accounts::Totals totals;
+
+  static Books of(const Summary& summary) {
+    return {.energy = summary.energy,
+            .nonzeros = static_cast<double>(summary.nonzeros),
+            .inner = summary.inner,
+            .totals = summary.accounts.now};
+  }
+
+  void add(const Books& other, double times) {
+    for (const auto field : {&Books::changed, &Books::adopted, &Books::pieces, &Books::energy,
+                             &Books::nonzeros, &Books::inner}) {
+      this->*field += times * other.*field;
+    }
+    for (const auto field : kTotals) totals.*field += times * other.totals.*field;
+  }
+
+  using Totals = Accounts::Totals;
+  static constexpr std::array kTotals{&Totals::unexplained, &Totals::unfamiliar,
+                                      &Totals::compounded, &Totals::changed, &Totals::drift};
+};
+
+// A model's factors, without what it says about the cells.
+struct Base {
+  std::vector<std::vector<double>> grams;
+  std::vector<std::vector<double>> scales;
+  factors::Rows rows;  // Tiles may have moved since.
+
+  static std::shared_ptr<const Base> of(const Model& model) {
+    return std::make_shared<const Base>(
+        Base{model.summary.grams, model.summary.scales, model.rows});
+  }
 };
 
 }  // namespace
 
 struct Waiting {
   std::vector<std::shared_ptr<const Held>> held;  // Oldest first.
-  Books mine;
-  Books all;                // The sum over the team.
-  Accounts::Totals booked;  // What they have added to the gate's totals.
+  Books books;
+  std::shared_ptr<const Base> base;  // Before the interim rounds. Null if there were none.
+  double opening = 0;                // Pieces in time bins that are not settled.
 
   // Rounds pass it on, so a model that has the same one holds at least the same changes.
   std::shared_ptr<const void> lineage = std::make_shared<char>();
+
+  void hold(const Cells& cells, Held::Kind kind) {
+    if (!cells.empty()) held.push_back(std::make_shared<const Held>(Held{cells, kind}));
+  }
 };
 
 namespace {
 
-double most_waiting(const Summary& summary) { return kPolicy.most_allowances * allowance(summary); }
-
-// A member decides this by itself. If the changes are a large share of what may wait, they fill a
-// round as they are.
-bool may_wait(Context context, const Model& model, const Cells& changes) {
-  // Changes that are numbered apart from the store have too few labels to carry the settled ones.
-  return changes.pieces() >= kPolicy.least_pieces * context.settings.effort &&
-         2 * context.team.size() * std::abs(changes.energy()) < most_waiting(model.summary) &&
-         (!model.settled || 2 * changes.label_count() >= model.settled->labels());
+double most_waiting(const Model& model) {
+  return model.patience * kPolicy.allowances * allowance(model.summary);
 }
 
-struct Sorted {
-  Cells urgent;
-  Cells urgent_for_sources;  // Only their source is not settled.
-  Cells sample;              // Of the rest, with weights that make it stand for them.
-  Books books;
+// After a flush that led from `before` to `after`.
+double next_patience(const Model& before, const Model& after) {
+  const double gain = residual_energy(before.summary) - residual_energy(after.summary);
+  const double filled = before.waiting->books.changed / most_waiting(before);
+  const double room = std::sqrt(kPolicy.usual_gain * allowance(before.summary) / std::abs(gain));
+  // A flush that came early, and gained little, says nothing against the present patience.
+  const double factor = std::max(filled * std::min(room, kPolicy.most_rise), std::min(room, 1.0));
+  if (!std::isfinite(factor)) return before.patience;
+  return std::clamp(before.patience * factor, kPolicy.least_patience, kPolicy.most_patience);
+}
+
+bool is_large(Context context, const Summary& summary) {
+  return summary.accounts.trusted() &&
+         summary.nonzeros >= kPolicy.least_nonzeros * context.settings.effort;
+}
+
+// Totals over the team's batch.
+struct Batch {
+  double pieces;
+  double urgent;
+  News news;
+  std::array<double, kMaxModes> unsettled;
 };
 
-Sorted sort_out(Context context, const Cells& changes, const Settled& settled,
-                const Summary& summary) {
-  const Sifted sifted = sift(changes, settled, 2 * most_waiting(summary) / kPolicy.samples,
-                             mix(summary.nonzeros) + (context.team.seat() << 32));
-  const Cells none(changes.modes(), changes.values());
-  Cells both = Cells::concat(std::array{sifted.others, sifted.new_sources});
-  Sorted sorted{sifted.others, sifted.new_sources, sifted.sample};
-  if (both.pieces() > kPolicy.most_urgent * changes.pieces()) {
-    both = changes;
-    sorted = {changes, none, none};
-  } else if (sifted.new_sources.pieces() < kPolicy.least_pieces * context.settings.effort) {
-    sorted = {both, none, sifted.sample};
+Batch weigh(Team& team, const Cells& changes, const Sifted& sifted) {
+  const Batch mine{static_cast<double>(changes.pieces()),
+                   sifted.urgent,
+                   {changes.energy(), static_cast<double>(changes.nonzeros()), sifted.squares},
+                   sifted.by_mode};
+  auto sums = std::bit_cast<std::array<double, sizeof(Batch) / sizeof(double)>>(mine);
+  team.sum(sums);
+  return std::bit_cast<Batch>(sums);
+}
+
+double sample_step(const Model& model, const Cells& changes) {
+  const double cells = std::max<double>(changes.pieces(), 1);
+  return std::min(most_waiting(model) / kPolicy.samples_a_flush,
+                  std::abs(changes.energy()) *
+                      std::min(kPolicy.cells_for_sample / cells, 1 / kPolicy.least_samples));
+}
+
+bool is_small(Context context, double pieces, double for_each_member) {
+  return pieces < for_each_member * context.settings.effort * context.team.size();
+}
+
+// Changes that wait are read twice, which pays only if the first time is much the cheaper.
+bool pays_to_wait(const Model& model, const Batch& batch) {
+  return batch.urgent < kPolicy.most_urgent * batch.pieces &&
+         std::abs(batch.news.energy) < kPolicy.largest_batch * most_waiting(model);
+}
+
+// Mode 1 has the most rows to send, and those of the last mode are not sent back.
+std::vector<int> unsettled_modes(const Batch& batch, int modes) {
+  std::vector<int> order;
+  for (int mode = 0; mode + 1 < modes; ++mode) {
+    if (mode != 1 && batch.unsettled[mode] > 0) order.push_back(mode);
   }
-  sorted.books = {.pieces = static_cast<double>(changes.pieces() - sorted.urgent.pieces()),
-                  .nonzeros = static_cast<double>(changes.nonzeros() - both.nonzeros()),
-                  .energy = changes.energy() - both.energy(),
-                  .squares = both.pieces() < changes.pieces() ? sifted.squares : 0,
-                  .urgent = std::abs(both.energy()),
-                  .opening = std::abs(changes.energy()) * sifted.opening / changes.pieces(),
-                  .source_pieces = static_cast<double>(sorted.urgent_for_sources.pieces())};
-  return sorted;
+  if (batch.unsettled[1] > 0) order.push_back(1);
+  return order;
 }
 
-Cells reversed(const Cells& changes) {
-  tensor::Runs runs(changes.runs().size());
-  tensor::parallel_if_large(changes.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
-    tensor::RunBuilder builder({changes.modes(), changes.values()}, changes.runs()[r]->size());
-    changes.runs()[r]->for_each_table([&](tensor::Table& table) {
-      table.before.swap(table.after);
-      builder.add(table);
-    });
-    runs[r] = builder.finish();
-  });
-  return {changes.values(), changes.labels(), std::move(runs)};
-}
-
-// Sets the books' `inner` and `pull` from this member's sample.
-void estimate(Context context, const Model& model, const Cells& sample, Books& books) {
-  const Layout layout(context, sample.narrowed());
-  Spread rows = layout.read(model);
-  layout.share(rows);
-  if (sample.empty()) return;
-  const int time = layout.modes() - 1;
-  const tensor::Factors factors = layout.for_cells(rows);
-  tensor::Matrix mttkrp;
-  tensor::mttkrp(layout.cells(), factors, time, mttkrp);
-  books.inner = dot(mttkrp, factors[time]);
-  books.pull.resize(mttkrp.cols());
-  as_vector(books.pull) = totals(mttkrp);
-}
-
-// Calls change(total of `a`, the same of `b`) for each total that waiting changes add to.
-template <class Change>
-void for_each_total(Accounts::Totals& a, const Accounts::Totals& b, Change change) {
-  using Totals = Accounts::Totals;
-  for (const auto total :
-       {&Totals::unexplained, &Totals::unfamiliar, &Totals::compounded, &Totals::changed}) {
-    change(a.*total, b.*total);
-  }
-}
-
-using HeldList = std::span<const std::shared_ptr<const Held>>;
-
-Settled::Pointer settled_after(HeldList held, Settled::Pointer settled) {
+Settled::Pointer settled_after(const Waiting& waiting, Settled::Pointer settled) {
   // The store may have numbered its labels anew meanwhile.
   std::vector<std::vector<Cells>> by_numbering;
-  for (const auto& batch : held) {
-    if (!batch->recent) {
-      settled = Settled::with(settled, batch->changes, /*recent=*/false);
+  for (const auto& held : waiting.held) {
+    if (held->kind == Held::Kind::kAdopted) {
+      settled = Settled::with(settled, held->cells, /*recent=*/false);
       continue;
     }
     if (by_numbering.empty() ||
-        !std::ranges::equal(by_numbering.back().back().labels(), batch->changes.labels(),
+        !std::ranges::equal(by_numbering.back().back().labels(), held->cells.labels(),
                             &tensor::Labels::agrees_with)) {
       by_numbering.emplace_back();
     }
-    by_numbering.back().push_back(batch->changes);
+    by_numbering.back().push_back(held->cells);
   }
   for (const std::vector<Cells>& alike : by_numbering) {
     settled = Settled::with(settled, Cells::concat(alike), /*recent=*/true);
@@ -235,131 +206,117 @@ Settled::Pointer settled_after(HeldList held, Settled::Pointer settled) {
   return settled;
 }
 
-// The changes that wait, and those undone for sources, with the same labels.
-std::pair<Cells, Cells> released(HeldList held) {
-  std::vector<Cells> parts;
-  for (const auto& batch : held) {
-    if (batch->waits) parts.push_back(batch->changes);
-  }
-  for (const auto& batch : held) parts.push_back(batch->undone);
-  size_t runs = 0;
-  for (const Cells& part : parts) runs += part.runs().size();
-  for (const auto& batch : held) parts.push_back(batch->undone_for_sources);
-  return parts.empty() ? std::pair<Cells, Cells>() : Cells::concat(parts).split_at(runs);
+// The model as it would be without the interim rounds.
+Model taken_back(Context context, Model model, const Waiting& waiting) {
+  Summary& summary = model.summary;
+  Books books = Books::of(summary);
+  books.add(waiting.books, -1);
+  summary.energy = books.energy;
+  summary.nonzeros = static_cast<uint64_t>(books.nonzeros);
+  summary.inner = books.inner;
+  summary.accounts.now = books.totals;
+  summary.grams = waiting.base->grams;
+  summary.scales = waiting.base->scales;
+  model.rows = factors::redeal(context.team, waiting.base->rows, context.placement);
+  return model;
+}
+
+// Of the members' bytes, the first that are not empty.
+Bytes from_any(Team& team, Bytes mine) {
+  const auto first = [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; };
+  return team.broadcast(team.reduce(std::move(mine), first));
 }
 
 // Some survivor's watch, without its rows. That rules out a probe, but a look needs no more.
-// Changes that were `lost` will reach the rows only by a sweep, so they bring it nearer.
+// Changes that were `lost` reach the settled rows only by a sweep, so they count twice toward it.
 std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double lost) {
   struct Figures {
     Summary base;
     std::vector<double> suspects;
     double rival, swept, pace;
   };
-  Bytes bytes;
-  if (mine != nullptr) {
-    bytes = wire::encode(
-        Figures{mine->base.summary, mine->suspects, mine->rival, mine->swept, mine->pace});
-  }
-  bytes = team.broadcast(team.reduce(
-      bytes, [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
+  const Bytes bytes =
+      from_any(team, mine == nullptr ? Bytes()
+                                     : wire::encode(Figures{mine->base.summary, mine->suspects,
+                                                            mine->rival, mine->swept, mine->pace}));
   if (bytes.empty()) return nullptr;
   const auto [base, suspects, rival, swept, pace] = wire::decode<Figures>(bytes);
-  Watch watch{.base = {base}, .rival = rival, .suspects = suspects, .swept = swept, .pace = pace};
-  watch.swept -= kPolicy.lost_weight * lost;
-  return std::make_shared<const Watch>(std::move(watch));
-}
-
-bool is_large(Context context, const Summary& summary) {
-  return summary.nonzeros >= kPolicy.least_nonzeros * context.settings.effort;
-}
-
-// Whether more than `multiple` times what calls for a flush is waiting.
-bool exceeds(const Model& model, double multiple) {
-  if (!is_waiting(model)) return false;
-  const Summary& summary = model.summary;
-  const Books& all = model.waiting->all;
-  const double changed = std::max(model.waiting->booked.changed, all.squares) + all.urgent;
-  if (changed > multiple * most_waiting(summary)) return true;
-  const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  const Small inverse = ridge_inverse(hadamard(grams, grams.size() - 1), kRidge);
-  const double gain = as_vector(all.pull).dot(inverse * as_vector(all.pull));
-  return gain > multiple * kPolicy.most_gain * allowance(summary);
+  return std::make_shared<const Watch>(Watch{
+      .base = {base}, .rival = rival, .suspects = suspects, .swept = swept - lost, .pace = pace});
 }
 
 }  // namespace
 
 Model absorb(Context context, const Model& model, const Cells& changes) {
   const Summary& summary = model.summary;
-  const size_t rank = summary.ids.size();
-  if (!is_large(context, summary)) return round(context, model, changes);
+  if (!is_waiting(model) && !is_large(context, summary)) return round(context, model, changes);
 
   Model next = model;
-  Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  const Cells none(context.settings.modes, changes.values());
-  Sorted sorted{changes, none, none};
-  if (!changes.empty() && may_wait(context, model, changes)) {
-    next.settled = Settled::fitted(model.settled, changes.labels());
-    sorted = sort_out(context, changes, *next.settled, summary);
-    const bool waits = sorted.books.pieces > 0;
-    waiting.held.push_back(std::make_shared<const Held>(changes, waits,
-                                                        waits ? reversed(sorted.urgent) : none,
-                                                        reversed(sorted.urgent_for_sources)));
-  }
-  sorted.books.urgent_pieces = sorted.urgent.pieces();
-  estimate(context, model, sorted.sample, sorted.books);
-  const Books batch = sorted.books.summed(context.team, rank);
-  waiting.mine = waiting.mine.plus(sorted.books, rank);
-  waiting.all = waiting.all.plus(batch, rank);
+  if (!changes.empty()) next.settled = Settled::fitted(model.settled, changes.labels());
+  const Sifted sifted = changes.empty()
+                            ? Sifted{Cells(context.settings.modes, tensor::Values::kCount)}
+                            : sift(changes, *next.settled, sample_step(model, changes),
+                                   mix(summary.nonzeros) + (context.team.seat() << 32));
+  const Batch batch = weigh(context.team, changes, sifted);
+  if (batch.pieces == 0) return model;
 
-  if (batch.pieces > 0) {
-    Summary& now = next.summary;
-    now.energy = std::max(now.energy + batch.energy, 0.0);
-    now.nonzeros += static_cast<int64_t>(batch.nonzeros);
-    now.inner += batch.inner;
-    now.exact = false;
-    const double usual =
-        now.usual_bin.empty() ? 0 : as_vector(batch.pull).dot(as_vector(now.usual_bin));
-    book(now, {batch.energy, batch.squares, usual}, residual_energy(summary), residual_energy(now));
-    for_each_total(waiting.booked, now.accounts.now, [](double& a, double b) { a += b; });
-    for_each_total(waiting.booked, summary.accounts.now, [](double& a, double b) { a -= b; });
+  const bool small = is_small(context, batch.pieces, kPolicy.least_pieces);
+  const bool pays = pays_to_wait(model, batch);
+  // Once some changes wait, all later ones must too. If those are few, this ends it.
+  if (is_waiting(model) && !small && !pays &&
+      is_small(context, model.waiting->books.pieces, kPolicy.quick_pieces)) {
+    return absorb(context, *join(context, flush(context, model), model), changes);
+  }
+
+  Waiting waiting = model.waiting ? *model.waiting : Waiting();
+  waiting.books.changed += std::max(std::abs(batch.news.energy), batch.news.squares);
+  const int modes = context.settings.modes;
+  if (waiting.base || (pays && !small)) {
+    if (!waiting.base) waiting.base = Base::of(model);
+    waiting.hold(changes, Held::Kind::kWaiting);
+    next = interim_round(context, next, sifted, unsettled_modes(batch, modes), batch.news);
+    Books added = Books::of(next.summary);
+    added.add(Books::of(summary), -1);
+    added.pieces = batch.pieces;
+    waiting.books.add(added, 1);
+  } else {
+    waiting.hold(changes, Held::Kind::kSolved);
+    next = round(context, next, changes);
+  }
+
+  waiting.opening += batch.unsettled[modes - 1];
+  if (waiting.opening >= kPolicy.opening_pieces * context.settings.effort) {
+    waiting.opening = 0;
+    if (!changes.empty()) next.settled = Settled::with_times(*next.settled, changes);
   }
   next.waiting = std::make_shared<const Waiting>(std::move(waiting));
-  if (batch.urgent_pieces > 0) next = round(context, next, sorted.urgent);
-  if (batch.source_pieces > 0) next = round_of_sources(context, next, sorted.urgent_for_sources);
   return next;
 }
 
 Model adopt(Context context, Model model, const Cells& cells) {
-  if (!is_large(context, model.summary) || !model.summary.accounts.trusted()) return model;
-  const size_t rank = model.summary.ids.size();
+  if (!is_large(context, model.summary)) return model;
   Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  const Cells none(cells.modes(), cells.values());
-  if (!cells.empty()) {
-    waiting.held.push_back(std::make_shared<const Held>(cells, false, none, none, false));
-  }
-  const Books books{.adopted = static_cast<double>(cells.pieces())};
-  waiting.mine = waiting.mine.plus(books, rank);
-  waiting.all = waiting.all.plus(books.summed(context.team, rank), rank);
+  waiting.hold(cells, Held::Kind::kAdopted);
+  double pieces = cells.pieces();
+  context.team.sum({&pieces, 1});
+  waiting.books.adopted += pieces;
   model.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return model;
 }
 
 Flushed flush(Context context, const Model& frozen) {
   Flushed flushed{frozen, frozen, context.placement};
-  Model& next = flushed.after;
-  const auto waiting = next.waiting ? std::exchange(next.waiting, {}) : std::make_shared<Waiting>();
-  next.settled = settled_after(waiting->held, frozen.settled);
-  if (waiting->all.pieces == 0) return flushed;
-  const auto [changes, undone] = released(waiting->held);
-
-  // The round counts these changes again, and exactly.
-  Summary& summary = next.summary;
-  summary.energy -= waiting->all.energy;
-  summary.nonzeros -= static_cast<int64_t>(waiting->all.nonzeros);
-  summary.inner -= waiting->all.inner;
-  for_each_total(summary.accounts.now, waiting->booked, [](double& a, double b) { a -= b; });
-  next = large_round(context, next, changes, undone);
+  if (!frozen.waiting) return flushed;
+  const Waiting& waiting = *frozen.waiting;
+  if (is_waiting(frozen)) {
+    std::vector parts{Cells(context.settings.modes, tensor::Values::kCount)};
+    for (const auto& held : waiting.held) {
+      if (held->kind == Held::Kind::kWaiting) parts.push_back(held->cells);
+    }
+    flushed.after = large_round(context, taken_back(context, frozen, waiting), Cells::concat(parts),
+                                residual_energy(frozen.summary));
+  }
+  flushed.after.settled = settled_after(waiting, frozen.settled);
   return flushed;
 }
 
@@ -369,65 +326,62 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
     return std::nullopt;
   }
   Model next = live;
+  Waiting left = *live.waiting;
+  left.lineage = Waiting().lineage;
+  left.held.erase(left.held.begin(), left.held.begin() + std::ssize(before.waiting->held));
+  left.books.add(before.waiting->books, -1);
   if (is_waiting(before)) {
     if (placement != context.placement) {
       before.rows = factors::redeal(context.team, before.rows, context.placement);
       after.rows = factors::redeal(context.team, after.rows, context.placement);
     }
     next = combine(context.team, before, after, live);
-    // The totals never fall, so only what the waiting changes had booked too little is added.
-    Accounts::Totals more = after.summary.accounts.now;
-    for_each_total(more, before.summary.accounts.now, [](double& a, double b) { a -= b; });
-    Accounts::Totals& now = next.summary.accounts.now;
-    for_each_total(now, more, [](double& a, double b) { a += std::max(b, 0.0); });
-    now.drift += more.drift - before.summary.accounts.now.drift;
+    next.patience = next_patience(before, after);
+    left.base = left.books.pieces > 0 ? Base::of(after) : nullptr;
+    left.books.inner +=
+        (next.summary.inner - live.summary.inner) - (after.summary.inner - before.summary.inner);
+    // The totals never fall, so only what the interim rounds had booked too little is added.
+    for (const auto total : Books::kTotals) {
+      next.summary.accounts.now.*total +=
+          std::max(after.summary.accounts.now.*total - before.summary.accounts.now.*total, 0.0);
+    }
   }
-
-  const size_t rank = live.summary.ids.size();
-  const Waiting& done = *before.waiting;
-  const Waiting& since = *live.waiting;
-  Waiting left{{since.held.begin() + std::ssize(done.held), since.held.end()},
-               since.mine.plus(done.mine, rank, -1),
-               since.all.plus(done.all, rank, -1),
-               since.booked};
-  for_each_total(left.booked, done.booked, [](double& a, double b) { a -= b; });
-  // The bins that were new are most likely those that this flush has settled.
-  left.mine.opening = left.all.opening = 0;
   next.waiting = std::make_shared<const Waiting>(std::move(left));
   next.settled = after.settled;
   return next;
 }
 
 Model regroup(Team& team, Model model) {
-  Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  // Every member that survived has the same totals, and a new one has none.
-  const auto larger = [](Bytes a, Bytes b) {
-    using Known = std::pair<double, Accounts::Totals>;
-    return wire::decode<Known>(a).first < wire::decode<Known>(b).first ? b : a;
-  };
-  double pieces_before = 0;
-  std::tie(pieces_before, waiting.booked) =
-      wire::decode<std::pair<double, Accounts::Totals>>(team.broadcast(
-          team.reduce(wire::encode(std::pair(waiting.all.pieces, waiting.booked)), larger)));
-  waiting.all = waiting.mine.summed(team, model.summary.ids.size());
-  const double lost =
-      waiting.all.pieces < pieces_before ? 1 - waiting.all.pieces / pieces_before : 0;
+  Waiting waiting;
+  double lost = 0;
+  if (model.waiting) {
+    lost = model.waiting->books.totals.changed;
+    for (const auto& held : model.waiting->held) {
+      waiting.hold(held->cells,
+                   held->kind == Held::Kind::kWaiting ? Held::Kind::kSolved : held->kind);
+    }
+  }
+  // Every member that survived has the same books, and a new one has none.
+  const Bytes bytes =
+      from_any(team, model.waiting ? wire::encode(std::pair(lost, model.patience)) : Bytes());
+  std::tie(lost, model.patience) =
+      bytes.empty() ? std::pair(0.0, 1.0) : wire::decode<std::pair<double, double>>(bytes);
   if (lost > 0) call_for_sweep(model.summary);
-  model.watch = shared_watch(team, model.watch.get(), lost * waiting.booked.changed);
+  model.watch = shared_watch(team, model.watch.get(), lost);
   model.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return model;
 }
 
-bool is_waiting(const Model& model) { return model.waiting && model.waiting->all.pieces > 0; }
+bool is_waiting(const Model& model) { return model.waiting && model.waiting->base; }
 
-bool flush_due(const Model& model) {
-  if (!model.waiting) return false;
-  const Books& all = model.waiting->all;
-  const double most = most_waiting(model.summary);
-  return exceeds(model, 1) || all.urgent > most || all.opening > kPolicy.most_opening * most ||
-         all.adopted > kPolicy.most_adopted * model.summary.nonzeros;
+double flush_urgency(const Model& model) {
+  if (!model.waiting) return 0;
+  const Books& books = model.waiting->books;
+  const auto share = [](double part, double whole) { return part > 0 ? part / whole : 0; };
+  // Settling adopted labels only saves time, so it is never overdue.
+  return std::max(
+      share(books.changed, most_waiting(model)),
+      std::min(share(books.adopted, kPolicy.most_adopted * model.summary.nonzeros), 2.0));
 }
-
-bool flush_overdue(const Model& model) { return exceeds(model, kPolicy.overdue); }
 
 }  // namespace tidecp::cp

@@ -1,13 +1,12 @@
 #pragma once
 
 // A round's cost follows the rows that it solves, and one batch hardly moves an established row.
-// So the changes whose labels are all settled wait, and a *flush* gives many batches of them one
-// round. The others are urgent, and get a round at once: so does every cell of a new host. If only
-// its source is not settled, a change is urgent for that row, and waits for the other modes.
+// So in a large tensor changes wait, and a *flush* gives many batches of them one round. Meanwhile
+// each batch gets an *interim round*. That solves time from a sample, and the rows of the labels
+// that are not settled, such as new hosts. The flush starts again from the rows before all those.
 //
-// A flush works on a frozen model, beside the rounds, and its step is then added to theirs.
-//
-// The summary counts waiting changes from the start, and so do the gate and the reported fit.
+// A flush works on a frozen model, beside the rounds, and their later steps are then added to it.
+// The model is a sound one at every point: if what waits is forgotten, settled rows only lag.
 
 #include <optional>
 
@@ -36,13 +35,15 @@ Flushed flush(Context context, const Model& frozen);
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.
 std::optional<Model> join(Context context, Flushed flushed, const Model& live);
 
-// For a team that may have lost members. What waited on those is left to the next full refresh,
-// and a look becomes due, which tells whether that must come at once.
+// For a team whose members may have changed. What waited is left to the next full refresh, and a
+// look becomes due, which tells whether that must come at once.
 Model regroup(Team& team, Model model);
 
-// Local, and about the whole team.
+// The rest is local, and about the whole team.
 bool is_waiting(const Model& model);
-bool flush_due(const Model& model);
-bool flush_overdue(const Model& model);  // No more may come until a flush has been joined.
+
+// How much there is for a flush to do. From 1 on it is due.
+double flush_urgency(const Model& model);
+inline constexpr double kFlushOverdue = 2.5;  // No more may come until a flush has been joined.
 
 }  // namespace tidecp::cp

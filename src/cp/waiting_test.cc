@@ -1,10 +1,13 @@
 #include "cp/waiting.h"
 
+#include <numeric>
+
 #include "cp/algebra.h"
 #include "cp/fixtures_test.h"
 #include "cp/layout.h"
 #include "cp/round.h"
 #include "cp/row_ops.h"
+#include "cp/sift.h"
 
 namespace tidecp::cp {
 namespace {
@@ -53,18 +56,33 @@ void flush_now(Replay& replay) {
 
 const Model& root_model(Replay& replay) { return replay.members()[0].model; }
 
+bool is_due(Replay& replay) { return flush_urgency(root_model(replay)) >= 1; }
+
+// The rows of all modes but time.
+Bytes host_rows(const Replay& replay) {
+  return wire::encode(replay.rows().without_before(kTime, key(1000)));
+}
+
 class WaitingTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Members, WaitingTest, testing::Values(1, 3));
 
-TEST_P(WaitingTest, SettledRowsWaitWhileTheSummaryCountsTheirChanges) {
+TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
   Replay replay = grown(GetParam());
-  const Bytes rows = wire::encode(replay.rows());
+  const Bytes rows = host_rows(replay);
   const Summary before = replay.summary();
   const double error = fit(before) - replay.exact_fit();
   send_parts(replay, 20);
 
   EXPECT_TRUE(is_waiting(root_model(replay)));
-  EXPECT_EQ(wire::encode(replay.rows()), rows);
+  EXPECT_TRUE(host_rows(replay) == rows);
+  const auto total_in = [&](uint64_t hour) {
+    double sum = 0;
+    for (uint64_t cell = 0; cell < kClients * kServers; cell += 13) {
+      sum += predicted(replay, {key(cell / kServers), key(cell % kServers), key(0), key(hour)});
+    }
+    return sum;
+  };
+  EXPECT_NEAR(total_in(kHours) / total_in(0), 0.5 + 20.0 / kParts, 0.02);
   EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
   EXPECT_GT(std::abs(fit(replay.summary()) - fit(before)), 1e-4);
   EXPECT_NEAR(fit(replay.summary()) - replay.exact_fit(), error, 5e-5);
@@ -79,6 +97,7 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
   Replay replay = grown(GetParam());
   Replay at_once = replay;
   send_parts(replay, 20);
+  const Summary interim = replay.summary();
   flush_now(replay);
 
   tensor::Entries all(4);
@@ -89,7 +108,8 @@ TEST_P(WaitingTest, AFlushIsOneRoundOfAllThatWaitedAndCountsNothingTwice) {
     member.model.summary.exact = false;  // A first step is corrected by less.
     const auto changes =
         tensor::Cells::of(team.is_root() ? all : tensor::Entries(4), tensor::Values::kCount);
-    member.model = large_round({team, placement, {.rank = 2}}, member.model, changes, {});
+    member.model = large_round({team, placement, {.rank = 2}}, member.model, changes,
+                               residual_energy(interim));
   });
 
   EXPECT_FALSE(is_waiting(root_model(replay)));
@@ -198,7 +218,7 @@ TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
 
 TEST_P(WaitingTest, AdoptedCellsSettleTheirLabelsAndChangeNoRow) {
   Replay replay = grown(GetParam());
-  const Bytes rows = wire::encode(replay.rows());
+  const Bytes rows = host_rows(replay);
   const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
   study::run_team(GetParam(), [&](Team& team) {
     Replay::Member& member = replay.members()[team.seat()];
@@ -206,26 +226,65 @@ TEST_P(WaitingTest, AdoptedCellsSettleTheirLabelsAndChangeNoRow) {
     member.model =
         adopt({team, placement, {.rank = 2, .effort = 0.002}}, member.model, member.store.cells());
   });
-  ASSERT_TRUE(flush_due(root_model(replay)));
+  ASSERT_TRUE(is_due(replay));
   flush_now(replay);
-  EXPECT_FALSE(flush_due(root_model(replay)));
+  EXPECT_FALSE(is_due(replay));
   send_parts(replay, 5);
   EXPECT_TRUE(is_waiting(root_model(replay)));
-  EXPECT_EQ(wire::encode(replay.rows()), rows);
+  EXPECT_TRUE(host_rows(replay) == rows);
 }
 
-TEST(Waiting, ANewTimeBinIsUrgentUntilTheFlushThatItCallsFor) {
-  Replay replay = grown(1);
-  uint64_t part = 0;
-  for (; !flush_due(root_model(replay)); ++part) {
-    ASSERT_LT(part, 10);
-    replay.round(service(kHours + 1, part));
-    EXPECT_FALSE(is_waiting(root_model(replay)));
-    EXPECT_TRUE(replay.rows().find(kTime, key(kHours + 1)));
+TEST_P(WaitingTest, AHostThatIsNewInANewTimeBinGetsItsRowAndTheBinSettlesWithNoFlush) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 60);
+  const Bytes rows = host_rows(replay);
+  for (uint64_t part = 0; part < 10; ++part) replay.round(service(kHours + 1, part));
+  EXPECT_TRUE(host_rows(replay) == rows);
+  const Replay::Member& root = replay.members()[0];
+  const std::vector bin{key(kHours + 1)};
+  EXPECT_TRUE(root.model.settled->contains(kTime, root.store.indexes_of(kTime, bin)[0]));
+
+  tensor::Entries batch = service(kHours + 2, 0, 10);
+  for (uint64_t dst = 0; dst < kServers; ++dst) {
+    batch.append({key(99'999), key(dst), key(0), key(kHours + 2)}, 3);
   }
-  flush_now(replay);
-  replay.round(service(kHours + 1, part));
-  EXPECT_TRUE(is_waiting(root_model(replay)));
+  replay.round(batch);
+  // That bin's row is a tenth of a full one's.
+  EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(0)}), 0.3 / 8.55, 0.005);
+}
+
+TEST_P(WaitingTest, ABatchOfMostlyNewHostsEndsAShortWait) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 5);
+  ASSERT_TRUE(is_waiting(root_model(replay)));
+  replay.round(noise(100, 3, 1'000'000, 99));
+  EXPECT_FALSE(is_waiting(root_model(replay)));
+  EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+}
+
+TEST(Sift, KeepsWhatIsNotSettledAndASampleThatStandsForTheRest) {
+  Replay replay = grown(1);
+  Replay::Member& member = replay.members()[0];
+  tensor::Entries batch = service(3, 0, 1);
+  batch.append({key(99'999), key(2), key(0), key(3)}, 5);
+  batch.append({key(99'999), key(88'888), key(0), key(3)}, 7);
+  batch.append({key(1), key(2), key(0), key(77)}, 11);
+  const tensor::Cells changes = member.store.apply(batch);
+  const auto settled = Settled::fitted(member.model.settled, changes.labels());
+  const Sifted sifted = sift(changes, *settled, changes.energy() / 400, 1);
+
+  const auto sum = [](const tensor::Cells& cells) {
+    const tensor::Entries entries = cells.entries();
+    return std::reduce(entries.counts.begin(), entries.counts.end());
+  };
+  EXPECT_EQ(sifted.urgent, 3);
+  EXPECT_EQ(sifted.by_mode, (std::array<double, kMaxModes>{2, 1, 0, 1}));
+  EXPECT_EQ(sum(sifted.unsettled_in(0)), 5 + 7);
+  EXPECT_EQ(sum(sifted.unsettled_in(1)), 7);
+  EXPECT_TRUE(sifted.unsettled_in(2).empty());
+  EXPECT_EQ(sifted.cells.labels(kTime).size(), 2);
+  EXPECT_LT(sifted.cells.pieces(), 400);
+  EXPECT_NEAR(sum(sifted.cells), sum(changes), 0.02 * sum(changes));
 }
 
 TEST(Waiting, AMemberWithNoChangesKeepsTheSameSummary) {
@@ -244,17 +303,39 @@ TEST_P(WaitingTest, AFlushIsDueBeforeMuchEnergyWaits) {
   Replay replay = grown(GetParam());
   const double before = replay.summary().energy;
   uint64_t parts = 0;
-  for (; !flush_due(root_model(replay)); ++parts) {
-    ASSERT_LT(parts, kParts / 2);
-    replay.round(service(kHours, 2 * parts + 1));
+  for (; !is_due(replay); ++parts) {
+    ASSERT_LT(parts, kParts);
+    replay.round(service(kHours, (2 * parts + 1) % kParts));
   }
   EXPECT_GT(parts, 10);
   EXPECT_LT(replay.summary().energy - before, 0.012 * before);
-  for (; !flush_overdue(root_model(replay)); ++parts) {
-    ASSERT_LT(parts, kParts / 2);
-    replay.round(service(kHours, 2 * parts + 1));
+  for (; flush_urgency(root_model(replay)) < kFlushOverdue; ++parts) {
+    ASSERT_LT(parts, kParts);
+    replay.round(service(kHours, (2 * parts + 1) % kParts));
   }
-  EXPECT_LT(replay.summary().energy - before, 0.024 * before);
+  EXPECT_LT(replay.summary().energy - before, 0.03 * before);
+}
+
+TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
+  Replay replay = grown(1);
+  for (uint64_t part = 0; !is_due(replay); ++part) replay.round(service(kHours, 2 * part + 1));
+  flush_now(replay);
+  const double patience = root_model(replay).patience;
+  EXPECT_GT(patience, 1.5);
+
+  // A few clients become far busier, which time alone cannot explain.
+  while (!is_due(replay)) {
+    tensor::Entries batch(4);
+    for (uint64_t cell = 0; cell < 2 * kServers; ++cell) {
+      batch.append({key(cell % 2), key(cell / 2), key(0), key(1)}, 1);
+    }
+    for (uint64_t hour = 0; hour < kHours; ++hour) {
+      std::ranges::fill(batch.keys[kTime], key(hour));
+      replay.round(batch);
+    }
+  }
+  flush_now(replay);
+  EXPECT_LT(root_model(replay).patience, patience);
 }
 
 TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
@@ -278,21 +359,26 @@ TEST(Waiting, AHostWhoseRowWasDroppedIsNewAgain) {
   EXPECT_TRUE(replay.rows().find(1, cell[1]));
 }
 
-TEST(Waiting, WhatALostMemberHeldCallsForASweepAndTheRestStillWaits) {
+TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
   Replay replay = grown(3);
-  send_parts(replay, 5);
-  for (const bool lost : {false, true}) {
-    std::vector<Model> models;
-    for (const Replay::Member& member : replay.members()) models.push_back(member.model);
-    if (lost) models[0].waiting.reset();
-    study::run_team(3,
-                    [&](Team& team) { models[team.seat()] = regroup(team, models[team.seat()]); });
-    for (const Model& model : models) {
-      EXPECT_TRUE(is_waiting(model));
-      EXPECT_EQ(sweep_due(model.summary), lost);
-      EXPECT_NE(need(model.summary), Need::kRefreshNow);
-    }
-  }
+  const double error = fit(replay.summary()) - replay.exact_fit();
+  send_parts(replay, 20);
+  Replay flushed = replay;
+  flush_now(flushed);
+  replay.members()[0].model.waiting.reset();
+  study::run_team(3, [&](Team& team) {
+    Model& model = replay.members()[team.seat()].model;
+    model = regroup(team, model);
+    EXPECT_FALSE(is_waiting(model));
+    EXPECT_TRUE(sweep_due(model.summary));
+    EXPECT_NE(need(model.summary), Need::kRefreshNow);
+  });
+  EXPECT_NEAR(replay.exact_fit(), flushed.exact_fit(), 2e-4);
+
+  for (uint64_t part = 20; part < 25; ++part) replay.round(service(kHours, 2 * part + 1));
+  flush_now(replay);
+  EXPECT_EQ(replay.summary().nonzeros, measure(replay).nonzeros);
+  EXPECT_NEAR(fit(replay.summary()) - replay.exact_fit(), error, 2e-4);
 }
 
 TEST(Settled, FollowsLabelsThatAreNumberedAnew) {

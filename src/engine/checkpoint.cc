@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cp/waiting.h"
 #include "engine/checkpoint_format.h"
 #include "engine/checkpoint_plan.h"
 #include "engine/checkpoint_schedule.h"
@@ -127,8 +126,7 @@ bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version 
                        bool with_model) {
   // The snapshot keeps alive what the rounds have replaced since, so it lets go of all that it can.
   share.recent = share.settling = {};
-  // Changes that wait are not saved, and without them the rows do not match the summary.
-  if (cp::is_waiting(share.model)) share.model = cp::distrust(share.model);
+  share.model.waiting.reset();
   std::vector<Checkpoint> plan = make_plan(attempt, team, share, with_model);
   std::array<uint64_t, 3> bytes{};  // Of the model, of whole periods and of the overlay.
   for (size_t next = 0;; ++next) {

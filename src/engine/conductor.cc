@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kIdle = 1s;
 constexpr int kIdleForSaves = 10;  // Times as long as the last one took.
 
+constexpr double kFlushBesideRefresh = 1.75;  // Of cp::flush_urgency().
+
 // A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
 constexpr size_t kMostIdleSavers = 32;
 
@@ -96,12 +98,14 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
   const cp::Model& model = now.share.model;
   // The model of a refresh is about to replace this one, or is needed to open the gate.
   const bool pointless = now.refresh_has_model || (now.gate_closed() && now.refreshing);
-  step.start_flush =
-      !now.flushing && !pointless &&
-      flushes_.take(attempt_.env().now(), {cp::is_waiting(model), cp::flush_due(model),
-                                           now.share.through == attempt_.state().catalog.last()});
-  step.finish_flush = now.flush_done || ((now.flushing || step.start_flush) && !pointless &&
-                                         cp::flush_overdue(model));
+  const double urgency = pointless ? 0 : cp::flush_urgency(model);
+  // Any refresh may turn out to be a full one, which would make the flush obsolete.
+  if (!now.flushing && (!now.refreshing || urgency > kFlushBesideRefresh)) {
+    step.start_flush =
+        flushes_.take(attempt_.env().now(), {cp::is_waiting(model), urgency >= 1,
+                                             now.share.through == attempt_.state().catalog.last()});
+  }
+  step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
 }
 
 void Conductor::plan_refresh(const Situation& now, bool held, Step& step) {

@@ -8,7 +8,7 @@ namespace {
 
 struct Policy {
   Duration shortest_wait = 1s;
-  Duration longest_wait = 60s;
+  Duration longest_wait = 300s;
   int rest = 100;         // Between those, changes wait this many times as long as a flush takes.
   int missed_rounds = 2;  // The stream has paused once there was time for this many.
 };

@@ -22,7 +22,7 @@ Duration first_flush(Duration flush_took, Duration pace, Duration end) {
 TEST(FlushSchedule, WaitsByWhatAFlushCosts) {
   EXPECT_EQ(first_flush(1ms, 500ms, 1h), 1600ms);
   EXPECT_EQ(first_flush(100ms, 500ms, 1h), 10'600ms);
-  EXPECT_EQ(first_flush(5s, 500ms, 1h), 60'600ms);
+  EXPECT_EQ(first_flush(5s, 500ms, 1h), 300'600ms);
 }
 
 TEST(FlushSchedule, TellsAPauseFromASlowPace) {

@@ -232,8 +232,9 @@ bool Rounds::finish_flush() {
   const bool solved = cp::is_waiting(flushed.before);
   auto joined =
       cp::join(attempt_.context(team_, *share_.placement), std::move(flushed), share_.model);
-  if (joined) share_.model = *std::move(joined);
-  return joined && solved;
+  if (!joined) return false;
+  share_.model = *std::move(joined);
+  return solved;
 }
 
 // Without this, every change to a tile that came from elsewhere would be urgent until a sweep.

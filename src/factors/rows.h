@@ -40,6 +40,7 @@ class Rows {
   // Makes `out` a keys.size() x width() matrix of those keys' rows, with zeros for unknown keys.
   void gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const;
   std::optional<std::vector<float>> find(int mode, Key key) const;
+  bool contains(int mode, Key key) const;
 
   // In order of position.
   Table all(int mode) const;

@@ -95,6 +95,10 @@ std::optional<std::vector<float>> Rows::find(int mode, Key key) const {
   return row;
 }
 
+bool Rows::contains(int mode, Key key) const {
+  return static_cast<bool>(find_newest(stacks_.at(mode), {hash(key, mode), key}));
+}
+
 Table Rows::all(int mode) const {
   const Stack& stack = stacks_.at(mode);
   const std::vector<HashRange> shares = shares_of(stack);

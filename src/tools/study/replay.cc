@@ -51,8 +51,9 @@ Replay::Replay(const Setup& setup) : setup_(setup) {
 
 void Replay::ingest(const tensor::Entries& batch) {
   const Member& root = members_[0];
-  if (!root.flushed && cp::flush_due(root.model)) start_flush();
-  if (root.flushed && (costs_.rounds.calls >= flush_round_ || cp::flush_overdue(root.model))) {
+  const double urgency = cp::flush_urgency(root.model);
+  if (!root.flushed && urgency >= 1) start_flush();
+  if (root.flushed && (costs_.rounds.calls >= flush_round_ || urgency > cp::kFlushOverdue)) {
     finish_flush();
   }
   round(batch);
@@ -142,8 +143,10 @@ void Replay::start_refresh() {
   });
   (members_[0].refreshed.model ? costs_.sweeps : measured ? costs_.looks : costs_.probes) += cost;
   if (heap) {
-    spdlog::debug("it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} collectives",
-                  cost.cpu_seconds, heap->rise() / 1e6, cost.traffic.bytes / 1e6, cost.traffic.collectives);
+    spdlog::debug(
+        "it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} "
+        "collectives",
+        cost.cpu_seconds, heap->rise() / 1e6, cost.traffic.bytes / 1e6, cost.traffic.collectives);
   }
   refreshing_ = true;
   due_round_ = costs_.rounds.calls + setup_.lag_rounds;
