@@ -20,12 +20,16 @@ struct Policy {
   // 0.33, times the model's patience.
   double allowances = 1.6;
   double least_patience = 0.5;
-  double most_patience = 3;
+  double most_patience = 2;
 
   // Patience is set so that a flush gains about this share of the allowance over interim rounds.
   // The gain is taken to grow with the square of the wait, as it does if sources come in turn.
   double usual_gain = 0.15;
-  double most_rise = 2;
+  double most_rise = 1.5;
+
+  // Patience learns too late of a burst, so the least applies once the interim rounds have left
+  // this share of the allowance unexplained and unfamiliar.
+  double most_unfamiliar = 0.45;
 
   // Adopted cells call for a flush at this share of all. Until then their labels are not settled.
   double most_adopted = 0.02;
@@ -378,10 +382,13 @@ double flush_urgency(const Model& model) {
   if (!model.waiting) return 0;
   const Books& books = model.waiting->books;
   const auto share = [](double part, double whole) { return part > 0 ? part / whole : 0; };
+  const double filled = share(books.changed, most_waiting(model));
+  const double burst =
+      std::min(filled * model.patience / kPolicy.least_patience,
+               share(books.totals.unfamiliar, kPolicy.most_unfamiliar * allowance(model.summary)));
   // Settling adopted labels only saves time, so it is never overdue.
-  return std::max(
-      share(books.changed, most_waiting(model)),
-      std::min(share(books.adopted, kPolicy.most_adopted * model.summary.nonzeros), 2.0));
+  const double adopted = share(books.adopted, kPolicy.most_adopted * model.summary.nonzeros);
+  return std::max({filled, burst, std::min(adopted, 2.0)});
 }
 
 }  // namespace tidecp::cp

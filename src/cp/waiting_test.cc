@@ -321,7 +321,7 @@ TEST(Waiting, LastsLongerWhileFlushesGainLittleAndShorterOnceTheyGainMuch) {
   for (uint64_t part = 0; !is_due(replay); ++part) replay.round(service(kHours, 2 * part + 1));
   flush_now(replay);
   const double patience = root_model(replay).patience;
-  EXPECT_GT(patience, 1.5);
+  EXPECT_GT(patience, 1.4);
 
   // A few clients become far busier, which time alone cannot explain.
   while (!is_due(replay)) {
