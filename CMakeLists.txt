@@ -8,6 +8,10 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-sign-compare
                     -Wno-deprecated-declarations -g1 -fno-omit-frame-pointer)
+# Sets of labels and packed rows count bits everywhere. Every x86 processor since 2010 can.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  add_compile_options(-mpopcnt)
+endif()
 add_link_options(-Wl,--as-needed)
 
 find_package(PkgConfig REQUIRED)

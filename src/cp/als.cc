@@ -26,7 +26,11 @@ constexpr double kFaintShare = 2e-4;
 constexpr double kLeastCellsForFaint = 2e6;
 
 constexpr double kTrimmedShare = 1e-3;
-constexpr double kMostTrimmed = 1e-4;  // Of a cell's energy.
+
+// In shares of a cell's energy. Analysts read the rows that have 0.01 or more, and the members'
+// parts of a row add up in amplitude. But a lower floor than the second would let all noise in.
+constexpr double kMostTrimmedRow = 4e-3;
+constexpr double kLowestFloor = 1e-4;
 
 // For each component, the part of its energy that the others cancel.
 Eigen::ArrayXd cancelled(const Small& overlap) {
@@ -164,8 +168,8 @@ bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_
 Floor Als::floor(const PerMode& grams, int mode) const {
   const double members = layout_.team().size();
   const double rows = layout_.cells().labels(mode).size() + 1;
-  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows),
-                                 kMostTrimmed * unit())};
+  const double most = std::max(kMostTrimmedRow / (members * members), kLowestFloor) * unit();
+  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows), most)};
   std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
   return floor;
 }

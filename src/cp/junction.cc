@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "factors/packing.h"
 #include "tensor/entries.h"
+#include "tensor/loops.h"
 
 namespace tidecp::cp {
 namespace {
@@ -14,6 +15,8 @@ using tensor::Index;
 using tensor::LabelSet;
 using tensor::Matrix;
 using tensor::Subset;
+
+constexpr size_t kChunkKeys = 8192;
 
 void fetch_ahead(const Matrix& matrix, std::span<const Index> rows, size_t k) {
   constexpr size_t kAhead = 8;
@@ -88,6 +91,39 @@ std::vector<Bytes> write_each(size_t parts, absl::FunctionRef<void(wire::Writer&
   return written;
 }
 
+// The rows that are in use, by link.
+template <class LinkOf>
+std::vector<Indexes> deal(const Junction::Wanted& wanted, size_t links, LinkOf link_of) {
+  const auto& [keys, used] = wanted;
+  const auto row_at = [&](size_t place) -> Index { return used ? (*used)[place] : place; };
+  std::vector<uint16_t> chosen(used ? used->size() : keys.size());
+  parallel_for(tensor::divide_up(chosen.size(), kChunkKeys), [&](size_t chunk, int /*slot*/) {
+    size_t place = chunk * kChunkKeys;
+    for (uint16_t& link : tensor::slice(chosen, place, kChunkKeys)) {
+      link = std::min<size_t>(link_of(keys[row_at(place++)]), links);
+    }
+  });
+  std::vector<size_t> counts(links + 1);
+  for (const uint16_t link : chosen) ++counts[link];
+  if (counts[links] > 0) throw Error(Code::kCorrupt, "a key came to the wrong relay");
+  std::vector<Indexes> rows(links);
+  for (size_t link = 0; link < links; ++link) rows[link].reserve(counts[link]);
+  for (size_t place = 0; place < chosen.size(); ++place)
+    rows[chosen[place]].push_back(row_at(place));
+  return rows;
+}
+
+// The same as Dictionary::add(). Known keys are found on all threads.
+Indexes number(tensor::Dictionary& numbers, std::span<const Key> keys) {
+  Indexes indexes(keys.size());
+  parallel_for(tensor::divide_up(keys.size(), kChunkKeys), [&](size_t chunk, int /*slot*/) {
+    numbers.find(tensor::slice(keys, chunk * kChunkKeys, kChunkKeys),
+                 tensor::slice(indexes, chunk * kChunkKeys, kChunkKeys));
+  });
+  numbers.add_absent([&](size_t i) { return keys[i]; }, indexes);
+  return indexes;
+}
+
 }  // namespace
 
 Junction::Busy::Busy(const std::vector<Link>& all, int first_mode, int end_mode) {
@@ -105,16 +141,14 @@ Junction::Junction(Team& team, const Hop& hop, const partition::Placement& place
   const std::vector<Indexes> none(by_mode.size());
   for (const size_t seat : hop.receivers) asked_.push_back({seat, none});
   for (const size_t seat : hop.senders) askers_.push_back({seat, none});
-  parallel_for(by_mode.size(), [&](size_t mode, int /*slot*/) {
-    const auto& [keys, used] = by_mode[mode];
-    near_rows_[mode] = keys.size();
-    for (size_t place = 0; place < (used ? used->size() : keys.size()); ++place) {
-      const Index i = used ? (*used)[place] : place;
-      const size_t next = hop.toward[team.seat_of(placement.owner_at(row_position(mode, keys[i])))];
-      if (next >= asked_.size()) throw Error(Code::kCorrupt, "a key came to the wrong relay");
-      asked_[next].rows[mode].push_back(i);
-    }
-  });
+  for (size_t mode = 0; mode < by_mode.size(); ++mode) {
+    near_rows_[mode] = by_mode[mode].keys.size();
+    std::vector<Indexes> rows = deal(by_mode[mode], asked_.size(), [&](Key key) {
+      return hop.toward[team.seat_of(placement.owner_at(row_position(mode, key)))];
+    });
+    for (size_t link = 0; link < rows.size(); ++link)
+      asked_[link].rows[mode] = std::move(rows[link]);
+  }
 
   std::vector<Bytes> requests = write_each(asked_.size(), [&](wire::Writer& writer, size_t link) {
     for (size_t mode = 0; mode < by_mode.size(); ++mode) {
@@ -136,11 +170,15 @@ void Junction::take_requests(std::span<const Bytes> requests) {
       const size_t mode = reader.varint();
       if (mode >= keys_.size()) throw Error(Code::kCorrupt, "there is no mode {}", mode);
       const std::vector<Key> keys = tensor::read_keys(reader);
-      // Growing step by step would number each key thrice. In a round, links have few in common.
+      // Growing step by step would number each key thrice. In a round, links have few in common,
+      // but where they name many keys they name much the same.
       constexpr size_t kMostLinksApart = 8;
-      if (link == 0)
-        numbers[mode].reserve(keys.size() * std::min(requests.size(), kMostLinksApart));
-      askers_[link].rows[mode] = numbers[mode].add(keys);
+      constexpr size_t kMostKeysApart = 1 << 20;
+      if (link == 0) {
+        const size_t apart = keys.size() * std::min(requests.size(), kMostLinksApart);
+        numbers[mode].reserve(std::min(apart, keys.size() * 3 / 2 + kMostKeysApart));
+      }
+      askers_[link].rows[mode] = number(numbers[mode], keys);
     }
   }
   std::ranges::transform(numbers, keys_.begin(), &tensor::Dictionary::labels);

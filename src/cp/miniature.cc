@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "cp/row_ops.h"
+#include "tensor/loops.h"
 #include "tensor/run.h"
 
 namespace tidecp::cp {
@@ -137,16 +138,25 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimps
 // Which labels are kept. It is the same on every member.
 class Miniature::Choice {
  public:
-  Choice(const Heavy& heavy, int one_in, uint64_t seed) : one_in_(one_in), seed_(mix(seed)) {
-    for (const auto& keys : heavy) heavy_.emplace_back(keys.begin(), keys.end());
+  Choice(const Heavy& heavy, int one_in, uint64_t seed)
+      : one_in_(one_in), seed_(mix(seed)), maybe_heavy_(kFilterBits) {
+    for (size_t mode = 0; mode < heavy.size(); ++mode) {
+      heavy_.emplace_back(heavy[mode].begin(), heavy[mode].end());
+      for (const auto& [key, each] : heavy[mode])
+        maybe_heavy_.insert(hash(key, seed_ + mode) % kFilterBits);
+    }
   }
 
   // Zero for a label that is left out. Every time bin is kept.
   int weight(size_t mode, Key key) const {
     if (mode == heavy_.size()) return 1;
-    const auto found = heavy_[mode].find(key);
-    const int one_in = found == heavy_[mode].end() ? one_in_ : std::max(found->second, 1);
-    return (hash(key, seed_ + mode) >> 32) * one_in >> 32 == 0 ? one_in : 0;
+    const uint64_t hashed = hash(key, seed_ + mode);
+    int one_in = one_in_;
+    if (maybe_heavy_.contains(hashed % kFilterBits)) {
+      const auto found = heavy_[mode].find(key);
+      if (found != heavy_[mode].end()) one_in = std::max(found->second, 1);
+    }
+    return (hashed >> 32) * one_in >> 32 == 0 ? one_in : 0;
   }
 
   bool keeps(const tensor::Cells& cells, const tensor::Piece& piece) const {
@@ -156,25 +166,22 @@ class Miniature::Choice {
     return true;
   }
 
-  std::vector<Index> kept(int mode, const auto& keys) const {
-    std::vector<Index> indexes;
-    for (size_t i = 0; i < keys.size(); ++i) {
-      if (weight(mode, keys[i]) > 0) indexes.push_back(i);
-    }
-    return indexes;
-  }
-
   tensor::Cells kept(const tensor::Cells& cells) const {
-    std::vector<std::vector<Index>> indexes(cells.modes());
-    parallel_for(indexes.size(), [&](size_t mode, int /*slot*/) {
-      indexes[mode] = kept(mode, cells.labels(mode));
-    });
+    std::vector<Indexes> indexes;
+    for (int mode = 0; mode < cells.modes(); ++mode) {
+      const tensor::Labels& keys = cells.labels(mode);
+      const auto is_kept = [&](size_t i) { return weight(mode, keys[i]) > 0; };
+      indexes.push_back(tensor::LabelSet::where(keys.size(), is_kept).indexes());
+    }
     return cells.among(indexes);
   }
 
  private:
+  static constexpr size_t kFilterBits = 1 << 20;
+
   int one_in_;
   uint64_t seed_;
+  tensor::LabelSet maybe_heavy_;  // By hash. It spares most labels a search.
   std::vector<absl::flat_hash_map<Key, int>> heavy_;
 };
 
@@ -217,17 +224,21 @@ Miniature::Miniature(Context context, tensor::Cells kept, const Choice& choice)
 void Miniature::place_in(const Layout& whole) {
   places_.resize(whole.modes());
   whole_rows_.resize(whole.modes());
-  parallel_for(whole.modes(), [&](size_t mode, int /*slot*/) {
+  for (int mode = 0; mode < whole.modes(); ++mode) {
     const std::span<const Key> keys = whole.keys(mode);
-    absl::flat_hash_map<Key, Index> own(layout_.keys(mode).size());
-    for (const Key key : layout_.keys(mode)) own.emplace(key, own.size());
-    places_[mode].resize(own.size(), kNowhere);
-    for (size_t i = 0; i < keys.size(); ++i) {
-      if (const auto found = own.find(keys[i]); found != own.end())
-        places_[mode][found->second] = i;
-    }
+    tensor::Dictionary own;
+    places_[mode].assign(own.add(layout_.keys(mode)).size(), kNowhere);
     whole_rows_[mode] = keys.size();
-  });
+    constexpr size_t kChunk = 2048;
+    parallel_for(tensor::divide_up(keys.size(), kChunk), [&](size_t chunk, int /*slot*/) {
+      const auto some = tensor::slice(keys, chunk * kChunk, kChunk);
+      Indexes found(some.size());
+      own.find(some, found);
+      for (size_t i = 0; i < some.size(); ++i) {
+        if (found[i] != tensor::Dictionary::kAbsent) places_[mode][found[i]] = chunk * kChunk + i;
+      }
+    });
+  }
 }
 
 Matrix Miniature::shrunk(const Spread& whole, int mode) const {

@@ -31,8 +31,9 @@ std::vector<uint32_t> pieces_by_source(const tensor::Cells& cells) {
   tensor::parallel_if_large(cells.pieces(), runs.size(), [&](size_t r, int /*slot*/) {
     std::array<Index, tensor::kBlockCells> sources;
     for (size_t block = 0; block < runs[r]->blocks(); ++block) {
-      runs[r]->decode(block, 0, sources);
       const size_t size = runs[r]->block_size(block);
+      runs[r]->read_ahead(block);
+      runs[r]->decode(block, 0, sources);
       for (size_t first = 0, end = 0; first < size; first = end) {
         while (end < size && sources[end] == sources[first]) ++end;
         std::atomic_ref(counts[sources[first]]).fetch_add(end - first, std::memory_order_relaxed);

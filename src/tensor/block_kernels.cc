@@ -4,6 +4,8 @@
 #define HWY_TARGET_INCLUDE "tensor/block_kernels.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
+// This must follow those two.
+#include <hwy/contrib/math/math-inl.h>
 
 HWY_BEFORE_NAMESPACE();
 namespace tidecp::tensor::HWY_NAMESPACE {
@@ -103,39 +105,84 @@ void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Ind
   }
 }
 
-void renumber_column(Block& block, int mode, const Subset& subset) {
+Marks renumber_column(Block& block, int mode, const Subset& subset) {
   const hn::CappedTag<Index, 16> d;
-  const hn::RebindToSigned<decltype(d)> di;
+  Index* index = block.index[mode].data();
   const auto one = hn::Set(d, 1);
-  for (size_t i = 0; i < block.size; i += hn::Lanes(d)) {
-    const auto index = indexes(d, block, mode, i);
-    const auto at = hn::BitCast(di, hn::ShiftRight<5>(index));
-    const auto word = hn::GatherIndex(d, subset.labels().words.data(), at);
-    const auto bit = one << hn::And(index, hn::Set(d, 31));
-    const auto number = hn::Add(hn::GatherIndex(d, subset.earlier(), at),
-                                hn::PopulationCount(hn::And(word, hn::Sub(bit, one))));
-    hn::Store(hn::IfThenElse(hn::TestBit(word, bit), number, hn::Set(d, subset.size())), d,
-              &block.index[mode][i]);
+  // words_at(i, bits, earlier) gives the words of a vector of cells.
+  const auto renumber = [&](auto words_at) HWY_ATTR {
+    return mark(block.size, [&](size_t i) HWY_ATTR {
+      auto bits = one;
+      auto earlier = one;
+      words_at(i, bits, earlier);
+      const auto bit = one << hn::And(hn::Load(d, index + i), hn::Set(d, 31));
+      const auto number = hn::Add(earlier, hn::PopulationCount(hn::And(bits, hn::Sub(bit, one))));
+      const auto inside = hn::TestBit(bits, bit);
+      hn::Store(hn::IfThenElse(inside, number, hn::Set(d, subset.size())), d, index + i);
+      return inside;
+    });
+  };
+  // Mode 0 is sorted, so its few words usually fit in a vector.
+  const Index first = index[0] / 32;
+  if (mode == 0 && index[block.size - 1] / 32 - first < hn::Lanes(d)) {
+    auto all_bits = one;
+    auto all_earlier = one;
+    hn::LoadInterleaved2(d, &subset.words()[first].bits, all_bits, all_earlier);
+    return renumber([&](size_t i, auto& bits, auto& earlier) HWY_ATTR {
+      const auto word = hn::Sub(hn::ShiftRight<5>(hn::Load(d, index + i)), hn::Set(d, first));
+      const auto lane = hn::IndicesFromVec(d, hn::And(word, hn::Set(d, hn::Lanes(d) - 1)));
+      bits = hn::TableLookupLanes(all_bits, lane);
+      earlier = hn::TableLookupLanes(all_earlier, lane);
+    });
   }
+  // Plain loads beat a vector's gather.
+  alignas(64) std::array<Subset::Word, kBlockCells> words;
+  const Subset::Word* table = subset.words();
+#pragma clang loop vectorize(disable) unroll_count(8)
+  for (size_t i = 0; i < block.size; ++i) words[i] = table[index[i] / 32];
+  std::fill(words.begin() + block.size, words.end(), Subset::Word{});
+  return renumber([&](size_t i, auto& bits, auto& earlier)
+                      HWY_ATTR { hn::LoadInterleaved2(d, &words[i].bits, bits, earlier); });
 }
 
 // Most counts are small, and two shuffles serve those.
-void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table) {
+void add_values(Block& block, std::span<const uint32_t, kBlockCells> counts, float sign,
+                const ValueTable& values) {
   const hn::CappedTag<uint32_t, 16> d;
   const hn::RebindToFloat<decltype(d)> df;
   const uint32_t lanes = hn::Lanes(d);
-  const auto low = hn::LoadU(df, table);
-  const auto high = hn::LoadU(df, table + lanes);
+  const auto low = hn::Mul(hn::LoadU(df, values.floats()), hn::Set(df, sign));
+  const auto high = hn::Mul(hn::LoadU(df, values.floats() + lanes), hn::Set(df, sign));
   const Marks large = mark(block.size, [&](size_t i) HWY_ATTR {
     const auto count = hn::LoadU(d, &counts[i]);
     const auto lane = hn::IndicesFromVec(df, hn::And(count, hn::Set(d, lanes - 1)));
     const auto value =
         hn::IfThenElse(hn::RebindMask(df, hn::Lt(count, hn::Set(d, lanes))),
                        hn::TableLookupLanes(low, lane), hn::TableLookupLanes(high, lane));
-    hn::Store(value, df, &block.value[i]);
-    return hn::Gt(count, hn::Set(d, 2 * lanes - 1));
+    const auto beyond = hn::Lt(hn::Set(d, 2 * lanes - 1), count);
+    hn::Store(hn::Add(hn::Load(df, &block.value[i]),
+                      hn::IfThenZeroElse(hn::RebindMask(df, beyond), value)),
+              df, &block.value[i]);
+    return beyond;
   });
-  large.for_each([&](size_t i) HWY_ATTR { block.value[i] = table[counts[i]]; });
+  large.for_each([&](size_t i) HWY_ATTR { block.value[i] += sign * values.as_float(counts[i]); });
+}
+
+void add_log1p(Block& block, std::span<const double, kBlockCells> counts, float sign) {
+  const hn::CappedTag<float, 16> d;
+  alignas(64) std::array<float, kBlockCells> narrow{};
+  std::copy_n(counts.begin(), block.size, narrow.begin());
+  const Marks huge = mark(block.size, [&](size_t i) HWY_ATTR {
+    const auto count = hn::Load(d, &narrow[i]);
+    const auto beyond = hn::Gt(hn::Abs(count), hn::Set(d, kLargestValue));
+    const auto value =
+        hn::CopySignToAbs(hn::Log1p(d, hn::IfThenZeroElse(beyond, hn::Abs(count))), count);
+    hn::Store(hn::MulAdd(value, hn::Set(d, sign), hn::Load(d, &block.value[i])), d,
+              &block.value[i]);
+    return hn::RebindMask(hn::RebindToUnsigned<decltype(d)>(), beyond);
+  });
+  huge.for_each([&](size_t i)
+                    HWY_ATTR { block.value[i] += sign * value_of(Values::kLog1p, counts[i]); });
 }
 
 void pair_indexes(Block& block, int mode, const Index* shifts) {
@@ -206,7 +253,8 @@ HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
 HWY_EXPORT(rank_among_marks);
 HWY_EXPORT(renumber_column);
-HWY_EXPORT(set_values);
+HWY_EXPORT(add_values);
+HWY_EXPORT(add_log1p);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
 HWY_EXPORT(draw_cells);
@@ -248,15 +296,22 @@ void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Ind
   HWY_DYNAMIC_DISPATCH(rank_among_marks)(words, earlier, indexes);
 }
 
-void renumber_block(Block& block, const Subsets& subsets) {
-  for (int mode = 0; mode < kMaxModes; ++mode) {
+Marks renumber_block(Block& block, const Subsets& subsets) {
+  Marks inside = Marks::first(block.size);
+  for (int mode = 0; mode < kMaxModes && block.size > 0; ++mode) {
     if (subsets[mode] != nullptr)
-      HWY_DYNAMIC_DISPATCH(renumber_column)(block, mode, *subsets[mode]);
+      inside &= HWY_DYNAMIC_DISPATCH(renumber_column)(block, mode, *subsets[mode]);
   }
+  return inside;
 }
 
-void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table) {
-  HWY_DYNAMIC_DISPATCH(set_values)(block, counts, table);
+void add_values(Block& block, std::span<const uint32_t, kBlockCells> counts, float sign,
+                const ValueTable& values) {
+  HWY_DYNAMIC_DISPATCH(add_values)(block, counts, sign, values);
+}
+
+void add_log1p(Block& block, std::span<const double, kBlockCells> counts, float sign) {
+  HWY_DYNAMIC_DISPATCH(add_log1p)(block, counts, sign);
 }
 
 void pair_indexes(Block& block, int mode, const Index* shifts) {

@@ -4,6 +4,7 @@
 
 #include "tensor/block.h"
 #include "tensor/kernels.h"
+#include "tensor/value_table.h"
 
 namespace tidecp::tensor {
 
@@ -34,14 +35,18 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end);
 // Keeps the marked cells.
 void sift_block(Block& block, int modes, const Marks& cells);
 
-// Replaces each index by its number in its mode's subset.
-void renumber_block(Block& block, const Subsets& subsets);
+// Replaces each index by its number in its mode's subset. Returns the cells that are in them all.
+Marks renumber_block(Block& block, const Subsets& subsets);
 
 // Replaces each index by the number of bits that are set before it. earlier[i] are before word i.
 void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes);
 
-// Sets each cell's value to its count's entry in `table`, which has at least 32 entries.
-void set_values(Block& block, std::span<const uint32_t, kBlockCells> counts, const float* table);
+// Adds to each cell's value `sign` times that of its count.
+void add_values(Block& block, std::span<const uint32_t, kBlockCells> counts, float sign,
+                const ValueTable& values);
+
+// The same for any counts, if the values are kLog1p.
+void add_log1p(Block& block, std::span<const double, kBlockCells> counts, float sign);
 
 // Makes each index in the mode after `mode` stand for a pair, by adding shifts[index in `mode`].
 void pair_indexes(Block& block, int mode, const Index* shifts);

@@ -9,19 +9,34 @@ namespace {
 // A block that spans more labels than this is quicker to read than to rule out.
 constexpr Index kMostSpan = 1024;
 
-}  // namespace
-
-LabelSet LabelSet::nonzero(const float* rows, size_t stride, size_t count) {
+// word_of(first, count) gives the bits of up to 32 labels.
+LabelSet by_words(size_t labels, auto word_of) {
   constexpr size_t kChunkWords = 256;
-  LabelSet set(count);
+  LabelSet set(labels);
   parallel_for(divide_up(set.words.size(), kChunkWords), [&](size_t chunk, int /*slot*/) {
     size_t first = chunk * kChunkWords * 32;
     for (uint32_t& word : slice(set.words, chunk * kChunkWords, kChunkWords)) {
-      word = nonzero_rows(rows + first * stride, stride, std::min<size_t>(32, count - first));
+      word = word_of(first, std::min<size_t>(32, labels - first));
       first += 32;
     }
   });
   return set;
+}
+
+}  // namespace
+
+LabelSet LabelSet::where(size_t labels, absl::FunctionRef<bool(size_t)> is_in) {
+  return by_words(labels, [&](size_t first, size_t count) {
+    uint32_t word = 0;
+    for (size_t bit = 0; bit < count; ++bit) word |= uint32_t{is_in(first + bit)} << bit;
+    return word;
+  });
+}
+
+LabelSet LabelSet::nonzero(const float* rows, size_t stride, size_t count) {
+  return by_words(count, [&](size_t first, size_t some) {
+    return nonzero_rows(rows + first * stride, stride, some);
+  });
 }
 
 LabelSet LabelSet::all(size_t labels) {
@@ -29,10 +44,6 @@ LabelSet LabelSet::all(size_t labels) {
   std::ranges::fill(set.words, ~0U);
   if (labels % 32 != 0) set.words.back() = ~(~0U << labels % 32);
   return set;
-}
-
-void LabelSet::operator|=(const LabelSet& other) {
-  std::ranges::transform(words, other.words, words.begin(), std::bit_or());
 }
 
 LabelSet LabelSet::of(size_t labels, std::span<const Index> indexes) {
@@ -67,18 +78,18 @@ std::vector<LabelSet> LabelSet::split(size_t most) const {
 }
 
 Subset::Subset(LabelSet labels) : labels_(std::move(labels)) {
-  earlier_.reserve(labels_.words.size());
-  for (const uint32_t word : labels_.words) {
-    earlier_.push_back(std::exchange(size_, size_ + std::popcount(word)));
-    if (size_ == 0) first_ = 32 * earlier_.size();
-    if (word != 0) end_ = 32 * earlier_.size();
+  words_.reserve(labels_.words.size() + kSpareWords);
+  for (const uint32_t bits : labels_.words) {
+    words_.push_back({bits, std::exchange(size_, size_ + std::popcount(bits))});
+    if (size_ == 0) first_ = 32 * words_.size();
+    if (bits != 0) end_ = 32 * words_.size();
   }
+  words_.resize(words_.size() + kSpareWords, {0, size_});
 }
 
-bool Subset::may_meet(const Run& run, size_t block, int mode) const {
-  if (mode != 0) return run.may_name(block, mode, first_, end_);
+bool Subset::may_meet(const Run& run, size_t block) const {
   const auto [first, last] = run.span_of(block);
-  return first < end_ && last >= first_ && labels_.next_block(run, block, block + 1) == block;
+  return before(first) < before(last + 1);
 }
 
 size_t LabelSet::next_block(const Run& run, size_t block, size_t end) const {

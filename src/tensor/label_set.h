@@ -19,6 +19,9 @@ struct LabelSet {
   static LabelSet of(size_t labels, std::span<const Index> indexes);
   static LabelSet all(size_t labels);
 
+  // Calls come from all threads.
+  static LabelSet where(size_t labels, absl::FunctionRef<bool(size_t index)> is_in);
+
   // The rows that are not all zeros.
   static LabelSet nonzero(const float* rows, size_t stride, size_t count);
   static LabelSet nonzero(const Matrix& matrix) {
@@ -32,7 +35,6 @@ struct LabelSet {
   // There is at least one.
   std::vector<LabelSet> split(size_t most) const;
 
-  void operator|=(const LabelSet& other);  // Both are of the same labels.
   void insert(Index index) { words[index / 32] |= 1U << index % 32; }
   void erase(Index index) { words[index / 32] &= ~(1U << index % 32); }
   bool contains(Index index) const { return (words[index / 32] >> index % 32 & 1) != 0; }
@@ -45,6 +47,13 @@ struct LabelSet {
 // A set whose labels are numbered from zero, in their order.
 class Subset {
  public:
+  // For 32 labels, so that one load tells whether one is in the set and gives its number.
+  struct Word {
+    uint32_t bits;
+    Index earlier;  // How many bits are set before it.
+  };
+  static constexpr size_t kSpareWords = 16;  // These follow the last, and have no bit set.
+
   explicit Subset(LabelSet labels);
 
   const LabelSet& labels() const { return labels_; }
@@ -55,21 +64,21 @@ class Subset {
 
   // How many of the set's labels are below `index`.
   Index before(Index index) const {
-    if (index / 32 >= earlier_.size()) return size_;
-    return earlier_[index / 32] + std::popcount(labels_.words[index / 32] & ~(~0U << index % 32));
+    const Word word = words_[std::min<size_t>(index / 32, words_.size() - 1)];
+    return word.earlier + std::popcount(word.bits & ~(~0U << index % 32));
   }
 
   // Bounds on the labels: the first, and one past the last.
   std::pair<size_t, size_t> span() const { return {first_, end_}; }
 
-  // Whether a block's indexes in a mode may be in the set. It reads no cells.
-  bool may_meet(const Run& run, size_t block, int mode) const;
+  // For a set in mode 0: whether a block may name one of its labels. It reads no cells.
+  bool may_meet(const Run& run, size_t block) const;
 
-  const Index* earlier() const { return earlier_.data(); }
+  const Word* words() const { return words_.data(); }
 
  private:
   LabelSet labels_;
-  std::vector<Index> earlier_;  // How many bits are set before each word.
+  std::vector<Word> words_;
   Index size_ = 0;
   size_t first_ = 0;
   size_t end_ = 0;

@@ -13,7 +13,7 @@ TEST(LabelSet, ItsPartsShareItsLabelsAndMeetOnlyNearbyBlocks) {
   std::vector<Piece> pieces;
   for (Index label = 70; label < kLabels; label += 3) {
     set.insert(label);
-    pieces.push_back({{0, label}, 0, 1});
+    pieces.push_back({{label}, 0, 1});
   }
   const RunPointer run = build_run({4, Values::kCount}, pieces);
   const std::vector<LabelSet> parts = set.split(500);
@@ -23,10 +23,10 @@ TEST(LabelSet, ItsPartsShareItsLabelsAndMeetOnlyNearbyBlocks) {
     EXPECT_NEAR(part.size(), set.size() / 5.0, 32);
     const Subset subset(part);
     size_t met = 0;
-    for (size_t block = 0; block < run->blocks(); ++block) met += subset.may_meet(*run, block, 1);
+    for (size_t block = 0; block < run->blocks(); ++block) met += subset.may_meet(*run, block);
     EXPECT_LT(met, run->blocks() / 2);
     for (size_t i = 0; i < pieces.size(); ++i) {
-      holders[i] += part.contains(pieces[i].cell[1]) && subset.may_meet(*run, i / kBlockCells, 1);
+      holders[i] += part.contains(pieces[i].cell[0]) && subset.may_meet(*run, i / kBlockCells);
     }
   }
   EXPECT_EQ(holders, std::vector(pieces.size(), 1));

@@ -57,10 +57,7 @@ LabelSet reached(const Cells& cells, Factors factors, int mode, const Sizes& siz
                             add_scores(block, cells.modes(), mode, sizes, scale, scores.data());
                           });
                     });
-  LabelSet set(scores.size());
-  for (size_t i = 0; i < scores.size(); ++i)
-    set.words[i / 32] |= uint32_t{scores[i] == kBar} << i % 32;
-  return set;
+  return LabelSet::where(scores.size(), [&](size_t i) { return scores[i] == kBar; });
 }
 
 }  // namespace tidecp::tensor

@@ -9,11 +9,33 @@
 namespace tidecp::tensor {
 namespace {
 
-// With more marked cells than this, it is quicker to unpack a whole column.
-constexpr size_t kFewCells = 16;
-
-bool is_tabulated(const Column& counts) {
-  return counts.coding.style != Style::kDoubles && counts.coding.most() < ValueTable::kSize;
+// A difference of raw counts is taken in doubles, since both may be far larger than it.
+void set_values(const Column& before, const Column& after, const ValueTable& value, Block& out) {
+  const auto fits_floats = [&](const Column& counts) {
+    return value.values() == Values::kLog1p ||
+           (counts.coding.style != Style::kDoubles && counts.coding.most() < ValueTable::kSize);
+  };
+  alignas(64) std::array<double, kBlockCells> counts;
+  if (!fits_floats(before) || !fits_floats(after)) {
+    std::array<double, kBlockCells> befores;
+    before.counts(befores.data());
+    after.counts(counts.data());
+    for (size_t i = 0; i < out.size; ++i)
+      out.value[i] = static_cast<float>(value(counts[i]) - value(befores[i]));
+    return;
+  }
+  const auto add = [&](const Column& column, float sign) {
+    if (column.coding.style == Style::kDoubles) {
+      column.counts(counts.data());
+      return add_log1p(out, counts, sign);
+    }
+    alignas(64) std::array<uint32_t, kBlockCells> numbers;
+    column.numbers(numbers.data());
+    add_values(out, numbers, sign, value);
+  };
+  out.value.fill(0);
+  add(after, 1);
+  if (before.coding.style == Style::kDoubles || before.coding.most() > 0) add(before, -1);
 }
 
 }  // namespace
@@ -108,48 +130,15 @@ void Run::decode_indexes(size_t block, Block& out) const {
 
 void Run::decode(size_t block, Block& out) const {
   const Columns column = columns(block);
-  const auto& [index, after, before] = column;
-  const size_t size = out.size = block_size(block);
+  out.size = block_size(block);
   for (int mode = 0; mode < kind_.modes; ++mode)
     unpack_indexes(column, mode, out.index[mode].data());
-  if (!is_tabulated(before) || !is_tabulated(after)) {
-    std::array<double, kBlockCells> befores;
-    std::array<double, kBlockCells> afters;
-    before.counts(befores.data());
-    after.counts(afters.data());
-    const ValueTable& value = ValueTable::of(kind_.values);
-    for (size_t i = 0; i < size; ++i)
-      out.value[i] = static_cast<float>(value(afters[i]) - value(befores[i]));
-    return;
-  }
-  const float* value = ValueTable::of(kind_.values).floats();
-  alignas(64) std::array<uint32_t, kBlockCells> counts;
-  after.numbers(counts.data());
-  set_values(out, counts, value);
-  if (!starts_[block].has_before) return;
-  before.numbers(counts.data());
-  for (size_t i = 0; i < size; ++i) out.value[i] -= value[counts[i]];
+  set_values(column.before, column.after, ValueTable::of(kind_.values), out);
 }
 
 void Run::decode(size_t block, const Marks& marks, Block& out) const {
-  if (marks == Marks::first(block_size(block))) return decode(block, out);
-  if (marks.count() > kFewCells) {
-    decode(block, out);
-    return sift_block(out, kind_.modes, marks);
-  }
-  decode_indexes(block, out);
-  const Columns column = columns(block);
-  const ValueTable& value = ValueTable::of(kind_.values);
-  const float* table =
-      is_tabulated(column.before) && is_tabulated(column.after) ? value.floats() : nullptr;
-  out.size = 0;
-  marks.for_each([&](size_t i) {
-    for (int mode = 0; mode < kind_.modes; ++mode) out.index[mode][out.size] = out.index[mode][i];
-    out.value[out.size++] =
-        table != nullptr
-            ? table[column.after.number(i)] - table[column.before.number(i)]
-            : static_cast<float>(value(column.after.count(i)) - value(column.before.count(i)));
-  });
+  decode(block, out);
+  if (marks != Marks::first(out.size)) sift_block(out, kind_.modes, marks);
 }
 
 void Run::decode(size_t block, int mode, std::array<Index, kBlockCells>& out) const {

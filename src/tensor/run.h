@@ -72,12 +72,6 @@ class Run {
             block + 1 < blocks() ? starts_[block + 1].head >> 32 : last_cell_[0]};
   }
 
-  // Whether a block may have an index in `mode` from `first` to before `end`.
-  bool may_name(size_t block, int mode, size_t first, size_t end) const {
-    const Coding found = coding(block, mode);
-    return is_renumbered() || (found.base < end && found.most() >= first);
-  }
-
   // Whether it may have a cell from `from` to before `end`.
   bool overlaps(const Tuple& from, const Tuple& end) const {
     return !precedes(last_cell_, from) && precedes(first_cell_, end);
@@ -138,12 +132,6 @@ class Run {
     Column after;
     Column before;
   };
-
-  Coding coding(size_t block, int column) const {
-    Coding found;
-    std::memcpy(&found, &packed_[starts_[block].offset + column * sizeof found], sizeof found);
-    return found;
-  }
 
   void find_columns(size_t block, Columns& found) const;
   Columns columns(size_t block) const {

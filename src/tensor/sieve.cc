@@ -58,19 +58,13 @@ Sieve::Sieve(const Cells& cells, const Operands& factors, int end_mode, int unre
 }
 
 bool Sieve::is_worth_reading(const Run& run, size_t block) const {
-  for (const int mode : {0, 1}) {
-    if (subsets_[mode] != nullptr && !subsets_[mode]->may_meet(run, block, mode)) return false;
-  }
+  if (subsets_[0] != nullptr) return subsets_[0]->may_meet(run, block);
   return sources_.words.empty() || sources_.next_block(run, block, block + 1) == block;
 }
 
-Marks Sieve::sift(const Block& block) const {
-  Marks cells = Marks::first(block.size);
+Marks Sieve::sift(Block& block) const {
+  Marks cells = renumber_block(block, subsets_);
   if (!nonzero_.words.empty()) cells &= cells_in(block, mode_, nonzero_.words.data());
-  for (int mode = 0; mode < kMaxModes; ++mode) {
-    if (subsets_[mode] != nullptr)
-      cells &= cells_in(block, mode, subsets_[mode]->labels().words.data());
-  }
   return cells;
 }
 
@@ -91,7 +85,6 @@ std::vector<Piece> Sieve::sample(const Cells& cells) const {
 void keep_cells(const Marks& cells, const Operands& factors, Block& block) {
   if (cells.empty()) block.size = 0;
   if (cells != Marks::first(block.size)) sift_block(block, factors.modes, cells);
-  renumber_block(block, factors.subsets);
 }
 
 }  // namespace tidecp::tensor

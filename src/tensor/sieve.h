@@ -20,8 +20,8 @@ class Sieve {
     return Marks::first(is_worth_reading(run, block) ? run.block_size(block) : 0);
   }
 
-  // The cells that pass.
-  Marks sift(const Block& block) const;
+  // Gives the block the indexes of the factors' rows, and returns the cells that pass.
+  Marks sift(Block& block) const;
 
  private:
   bool is_worth_reading(const Run& run, size_t block) const;
@@ -33,7 +33,7 @@ class Sieve {
   LabelSet nonzero_;  // and of that mode. Either may be left empty.
 };
 
-// Keeps the marked cells, with the indexes of the factors' rows.
+// Keeps the marked cells.
 void keep_cells(const Marks& cells, const Operands& factors, Block& block);
 
 }  // namespace tidecp::tensor

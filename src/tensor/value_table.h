@@ -26,6 +26,11 @@ class ValueTable {
     return whole == count ? (*this)(whole) : value_of(values_, count);
   }
 
+  float as_float(uint32_t count) const {
+    return count < kSize ? floats_[count] : static_cast<float>(value_of(values_, count));
+  }
+
+  Values values() const { return values_; }
   const double* squares() const { return squares_.data(); }
   const float* floats() const { return floats_.data(); }
 
