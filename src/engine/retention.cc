@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/parallel.h"
-#include "tensor/run.h"
 
 namespace tidecp::engine {
 namespace {
@@ -69,21 +68,19 @@ void Expiry::apply(Share& share) {
   share.settling = {};
 }
 
-// Recent changes seldom name an expired bin, so few of their runs need be read.
+// Recent changes seldom name an expired bin, so few of their runs need be rewritten.
 tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
   const int time = changes.modes() - 1;
   const tensor::Labels& bins = changes.labels(time);
-  size_t end = bins.size();  // Of the expired bins' indexes.
-  while (end > 0 && bins[end - 1] >= start_) --end;
   const auto is_kept = [&](const tensor::Block& block, size_t i) {
     return bins[block.index[time][i]] >= start_;
   };
   tensor::Runs runs = changes.runs();
   parallel_for(runs.size(), [&](size_t r, int /*slot*/) {
-    const auto may_expire = [&](size_t block) { return runs[r]->may_name(block, time, 0, end); };
-    if (std::ranges::none_of(std::views::iota(size_t{0}, runs[r]->blocks()), may_expire)) return;
-    const tensor::Cells left =
-        tensor::Cells(changes.values(), changes.labels(), {runs[r]}).filter(is_kept);
+    const auto has_expired = [&](tensor::Index bin) { return bins[bin] < start_; };
+    const tensor::Cells one(changes.values(), changes.labels(), {runs[r]});
+    if (std::ranges::none_of(one.named(time), has_expired)) return;
+    const tensor::Cells left = one.filter(is_kept);
     runs[r] = left.empty() ? nullptr : left.runs()[0];
   });
   return {changes.values(), changes.labels(), std::move(runs)};
