@@ -71,7 +71,12 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
   }
   std::optional<findings::Surveyed> deep;
   if (state().deep == SurveyState::Deep::kDone) {
+    const Duration took = deep_->took();
     Deep done = std::exchange(deep_, {})->take(attempt);
+    if (took > 1s && attempt.self() == attempt.workers->front()) {
+      spdlog::info("a survey of {} took {:.0f} s",
+                   done.surveyed.scope.is_full() ? "all cells" : "beacons", to_seconds(took));
+    }
     deep = std::move(done.surveyed);
     batches = std::max(done.batches, book->surveyed_batches(attempt.state().next_version()));
   }
