@@ -48,8 +48,33 @@ no evidence of recall. The first score ranked it 110th. Scoring by the amount of
 At a billion nonzeros, services grew to over 64 servers, and four clients' first rounds were listed as scans of scattered hosts. Such a scan must now go mostly to
 destinations that are not popular.
 
-That took one run's false host scans from 4 and another's from 67 to one each, on new seeds. But 26 of 292 timed scans were then never listed, while the others took 6 s at most.
-A quick survey took the first 4,096 suspects by address and forgot the rest, and the timed scans have IPv6 addresses, which sort last. We infer that from the code. The rest now wait their turn.
+That took one run's false host scans from 4 and another's from 67 to one each, on new seeds. Two runs still had 107 that were later withdrawn, all in a cluster's first
+two hours. Popularity was the wrong test. It counts fibres that have *proved* unsteady, which takes bins, and only a deep survey learns it. A scan needs a simpler
+fact: whether anyone else calls these hosts. So each worker now keeps a byte for each destination, which counts its cells up to 16 as they arrive (3880e22). The next run at a billion had no
+false finding at any time.
+
+The same byte made quick surveys three times cheaper, which we had not expected (2988de6). Most suspects had been ordinary clients of a service on an unusual port, and recounting them
+was 59% of the time. The tripwire now passes over cells of busy hosts: 63 ns an entry fell to 20, in `survey_bench 140000000`.
+
+Those suspects had also lost us 26 of 292 timed scans. A quick survey took the first 4,096 by address and forgot the rest, and the timed scans have IPv6 addresses, which sort last. The rest now wait their turn.
+
+**One source with many beacons.** The demo listed 2,104 beacons where four were planted. Its scans repeat each hour, so each fibre to a quiet host was steady, and had a rare destination.
+The standard stream has no such scan, and its monitors call busy servers, so no test of accuracy had shown it. Beacons are now dropped if all their callers are steady toward a whole
+network or many ports, or if they lie inside a scan (416d92a). Asking only the book for scans left 6 false ones of 18: a scan that was listed from half of its first bin lacked its last network.
+We did not drop a source with many steady targets on port 443, since that is any proxy, and a real beacon may be behind it.
+
+## Quick surveys beside deep ones
+
+One survey ran at a time, in spare processor time. A full one takes 40 s of a core for a billion cells, so on a small or busy machine a scan was listed after 66 s, and the changes
+that the tripwire had yet to see piled up in memory.
+
+| Option | Outcome |
+|---|---|
+| Cut a deep survey into slices, with a quick one between them | Not built. Tiles move between slices, so it would hold its snapshot for even longer. |
+| Two jobs that each record their findings | Not built. The deep one's cells are older, so it would end a scan that a quick one had just listed. |
+| **Two jobs, and only the quick one records** | Kept. It takes up a finished deep result, and counts the listed scans again first. It runs at normal priority. |
+
+A quick survey waits up to 10 s for a deep one. So a small tensor has only deep surveys, and its `surveyed_batches` still means that beacons were looked for.
 
 The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The manual's figures](../docs/findings.md#accuracy) are from other seeds.
 
