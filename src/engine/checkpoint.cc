@@ -21,28 +21,6 @@ auto reader(const Attempt& attempt) {
   };
 }
 
-// Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
-void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body) {
-  env.locked([&] {
-    const std::unique_ptr<Signal> ended = env.make_signal();
-    std::optional<Error> failure;
-    size_t running = count;
-    for (size_t i = 0; i < count; ++i) {
-      env.spawn([&, i] {
-        try {
-          env.unlocked([&] { body(i); });
-        } catch (const Error& error) {
-          failure = error;
-        }
-        --running;
-        ended->notify();
-      });
-    }
-    ended->wait_until(kNever, [&] { return running == 0; });
-    if (failure) throw Error(*failure);
-  });
-}
-
 // Collective. Only the root gets the plan.
 std::vector<Checkpoint> make_plan(const Attempt& attempt, Team& team, const Share& share,
                                   bool with_model) {
@@ -150,19 +128,9 @@ bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version 
   return true;
 }
 
-// Reading, and parts of adopting, leave threads idle. So a few copies of the store each take some
-// of the ranges, and fill each other's gaps.
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
-                   std::span<const Range> ranges, tensor::CellStore& store) {
-  std::vector copies(std::min(kCheckpointPolicy.restoring_tasks, ranges.size()), store);
-  const auto ranges_of_copy = [&](size_t i) {
-    return ranges.first((i + 1) * ranges.size() / copies.size())
-        .subspan(i * ranges.size() / copies.size());
-  };
-  run_together(attempt.env(), copies.size(), [&](size_t i) {
-    adopt_cells(locate_cells(checkpoints, ranges_of_copy(i)), reader(attempt), copies[i]);
-  });
-  for (size_t i = 0; i < copies.size(); ++i) store.graft(copies[i], ranges_of_copy(i));
+                   const ledger::Region& region, tensor::CellStore& store) {
+  adopt_cells(locate_cells(checkpoints, region), reader(attempt), store);
 }
 
 cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,

@@ -12,10 +12,10 @@ namespace tidecp::engine {
 bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
                        bool with_model);
 
-// These read whatever lies in `ranges`, which ascend and are tiles of the store. A checkpoint may
-// be one with no writers.
+// These read whatever lies in the region, or in `ranges`, which ascend. Those are tiles of the
+// store. A checkpoint may be one with no writers.
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
-                   std::span<const Range> ranges, tensor::CellStore& store);
+                   const ledger::Region& region, tensor::CellStore& store);
 cp::Model restore_model(const Attempt& attempt, const ledger::Checkpoint& checkpoint,
                         std::span<const Range> ranges);
 

@@ -189,11 +189,17 @@ std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,
 }
 
 std::vector<Extract> locate_cells(std::span<const ledger::Saved> checkpoints,
-                                  std::span<const Range> ranges) {
+                                  const Region& region) {
   std::vector<Extract> extracts;
   for (const ledger::Saved& saved : checkpoints) {
-    std::vector<Region> wanted = saved.current;
-    for (Region& region : wanted) region.ranges = ledger::intersection(ranges, region.ranges);
+    std::vector<Region> wanted;
+    for (const auto& [times, ranges] : saved.current) {
+      if (!times.meets(region.times)) continue;
+      wanted.push_back(
+          {{std::max(times.first, region.times.first), std::min(times.last, region.times.last)},
+           ledger::intersection(region.ranges, ranges)});
+    }
+    if (wanted.empty()) continue;
     std::ranges::move(locate(saved.checkpoint, Segment::Kind::kCells, wanted),
                       std::back_inserter(extracts));
   }

@@ -54,9 +54,9 @@ struct Extract {
 std::vector<Extract> locate(const ledger::Checkpoint& checkpoint, Segment::Kind kind,
                             std::span<const ledger::Region> wanted);
 
-// The segments that hold the current cells of `ranges`, in the order in which to adopt them.
+// The segments that hold the current cells of `region`, in the order in which to adopt them.
 std::vector<Extract> locate_cells(std::span<const ledger::Saved> checkpoints,
-                                  std::span<const Range> ranges);
+                                  const ledger::Region& region);
 
 // Returns the bytes of each of these segments.
 using ReadSegments = absl::FunctionRef<std::vector<Bytes>(std::span<const fragments::SegmentRef>)>;

@@ -107,7 +107,7 @@ class Disks {
       }
       return bytes;
     };
-    adopt_cells(locate_cells(state.catalog.checkpoints, ranges()), read, store);
+    adopt_cells(locate_cells(state.catalog.checkpoints, {.ranges = ranges()}), read, store);
     for (const Stretch& stretch : stretches_to_replay(state.catalog, share.through)) {
       for (ledger::StripeNumber stripe = stretch.after; stripe < stretch.through; ++stripe) {
         tensor::Entries entries = log_[stripe];

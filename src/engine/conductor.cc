@@ -29,18 +29,19 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
     figures.columns.push_back({place, component.id, component.weight, component.scales});
   }
   for (const Tally& tally : tallies) {
-    figures.nonzeros += static_cast<uint64_t>(tally.load.stored);
-    figures.cell_digest += tally.digest;
-    figures.energy += tally.energy;
+    figures.nonzeros += tally.cells.nonzeros;
+    figures.cell_digest += tally.cells.digest;
+    figures.energy += tally.cells.energy;
   }
   return figures;
 }
 
 bool does_work(const Step& step, const Share& share) {
-  return step.start_checkpoint || step.start_verify || step.start_survey.any() ||
-         step.show_findings || step.start_flush || step.finish_flush || step.reading ||
-         step.replay_refresh || step.finish_refresh || step.window_check || step.start_refresh ||
-         step.through > share.through || step.finish_rebalance || step.start_rebalance;
+  return step.finish_arrears || step.start_arrears || step.start_checkpoint || step.start_verify ||
+         step.start_survey.any() || step.show_findings || step.start_flush || step.finish_flush ||
+         step.reading || step.replay_refresh || step.finish_refresh || step.window_check ||
+         step.start_refresh || step.through > share.through || step.finish_rebalance ||
+         step.start_rebalance;
 }
 
 }  // namespace
@@ -52,15 +53,17 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 
   refreshes_.note_admissions();
   note_load(now.share);
-  plan_background(now, step);
+  now.share.arrears ? plan_arrears(now, step) : plan_background(now, step);
   const bool held = must_await_checkpoint(now, step);
   refreshes_.note_starved(!now.refreshing && !held && now.share.through == state.catalog.last());
   plan_flush(now, step);
   plan_refresh(now, held, step);
   plan_round(now, held, step);
-  step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
-  step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
-  step.start_rebalance = rebalances_.take_start(tallies_);
+  if (!now.share.arrears) {
+    step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
+    step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
+    step.start_rebalance = rebalances_.take_start(tallies_);
+  }
 
   const bool publishes = now.unpublished && !now.gate_closed() && !held;
   return publishes || does_work(step, now.share) ? std::optional(step) : std::nullopt;
@@ -75,6 +78,14 @@ bool Conductor::must_await_checkpoint(const Situation& now, const Step& step) co
   for (const Tally& tally : tallies_) nonzeros += tally.load.stored;
   return log_outruns_checkpoints(attempt_.state(), load_growth_ * nonzeros,
                                  attempt_.version_entries());
+}
+
+// The first version comes first, unless it needs a refresh, and so all the cells.
+void Conductor::plan_arrears(const Situation& now, Step& step) const {
+  const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
+  step.finish_arrears = now.arrears_done;
+  step.start_arrears =
+      now.arrears_done || (!now.reading_arrears && (has_published || now.gate_closed()));
 }
 
 // Most jobs must start from a share that is the latest version. But a load saves its cells ahead of
@@ -114,6 +125,7 @@ void Conductor::plan_refresh(const Situation& now, bool held, Step& step) {
   const bool closed = now.gate_closed();
   step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
   step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  if (now.share.arrears) return;  // A refresh reads all cells, and so does a check of the window.
   if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, closed);
   if (!now.refreshing || step.finish_refresh) {
     refreshes_.note_none_running();
@@ -199,7 +211,7 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies) {
     if (tallies[seat].arrived > 0)
       surveys_.note_round(tallies[seat].arrived, tallies[seat].newest_time);
     window_.note_time(tallies[seat].newest_time);
-    if (tallies_.empty() || tallies[seat].digest != tallies_[seat].digest)
+    if (tallies_.empty() || tallies[seat].cells.digest != tallies_[seat].cells.digest)
       rebalances_.note_change();
   }
   tallies_ = std::move(tallies);

@@ -22,6 +22,8 @@ struct Situation {
   bool flush_done = false;
   bool rebalance_done = false;
   bool checkpointing = false;
+  bool reading_arrears = false;
+  bool arrears_done = false;
   SurveyState surveys;
   std::optional<uint64_t> verify_seed;  // Set if a verification waits to start.
 
@@ -55,6 +57,7 @@ class Conductor {
 
  private:
   // Each fills in its part of the step, and reads the parts before it.
+  void plan_arrears(const Situation& now, Step& step) const;
   void plan_background(const Situation& now, Step& step);
   void plan_flush(const Situation& now, Step& step);
   void plan_refresh(const Situation& now, bool held, Step& step);

@@ -14,37 +14,6 @@ using tensor::Entries;
 // Each stripe costs its reader a few dozen messages, however small it is.
 constexpr uint64_t kStripeOverheadEntries = 500;
 
-struct Fetched {
-  ledger::Stripe stripe;
-  std::shared_ptr<const Bytes> bytes;
-};
-
-// The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
-std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
-                                       StripeNumber through) {
-  attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
-  const ledger::State& state = attempt.state();
-  std::vector<Fetched> own;
-  for (StripeNumber number = after + 1; number <= through; ++number) {
-    const ledger::Stripe& stripe = state.catalog.stripe(number);
-    const bool at_writer = number > state.published_through() && state.is_worker(stripe.writer);
-    if ((at_writer ? stripe.writer : team.members()[number % team.size()]) == attempt.self()) {
-      own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id)});
-    }
-  }
-  std::vector<fragments::SegmentRef> uncached;
-  for (const Fetched& fetched : own) {
-    if (!fetched.bytes) uncached.push_back({&fetched.stripe.receipt, 0});
-  }
-  if (uncached.empty()) return own;
-  std::vector<Bytes> decoded = attempt.site.log.read(uncached);
-  auto next = decoded.begin();
-  for (Fetched& fetched : own) {
-    if (!fetched.bytes) fetched.bytes = std::make_shared<const Bytes>(std::move(*next++));
-  }
-  return own;
-}
-
 // Small batches go together, so that each seat's part of them is worth encoding.
 std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batches, size_t seats) {
   const size_t enough_bytes = std::max<size_t>(128 << 10, seats * (8 << 10));
@@ -72,6 +41,32 @@ std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
 
 }  // namespace
 
+// The writer of a stripe not yet published still has it in memory. Others are dealt out in turn.
+std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team, StripeNumber after,
+                                       StripeNumber through) {
+  attempt.wait_until(kNever, [&] { return attempt.state().catalog.last() >= through; });
+  const ledger::State& state = attempt.state();
+  std::vector<Fetched> own;
+  for (StripeNumber number = after + 1; number <= through; ++number) {
+    const ledger::Stripe& stripe = state.catalog.stripe(number);
+    const bool at_writer = number > state.published_through() && state.is_worker(stripe.writer);
+    if ((at_writer ? stripe.writer : team.members()[number % team.size()]) == attempt.self()) {
+      own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id)});
+    }
+  }
+  std::vector<fragments::SegmentRef> uncached;
+  for (const Fetched& fetched : own) {
+    if (!fetched.bytes) uncached.push_back({&fetched.stripe.receipt, 0});
+  }
+  if (uncached.empty()) return own;
+  std::vector<Bytes> decoded = attempt.site.log.read(uncached);
+  auto next = decoded.begin();
+  for (Fetched& fetched : own) {
+    if (!fetched.bytes) fetched.bytes = std::make_shared<const Bytes>(std::move(*next++));
+  }
+  return own;
+}
+
 StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
   // The slack keeps the end of a full admission from becoming a round of its own.
   const uint64_t most = attempt.version_entries() * 9 / 8;
@@ -89,10 +84,8 @@ void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber th
   });
 }
 
-Delivery deliver(const Attempt& attempt, Team& team, StripeNumber after, StripeNumber through,
-                 std::optional<Key> window_start, std::optional<SeatAt> seat_at) {
-  const std::vector<Fetched> own =
-      locked(attempt.env(), [&] { return fetch_own_stripes(attempt, team, after, through); });
+Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
+                 std::optional<SeatAt> seat_at) {
   std::vector<BytesView> batches;
   uint64_t routed = 0;
   for (const Fetched& fetched : own) {

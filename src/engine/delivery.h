@@ -26,11 +26,18 @@ struct Delivery {
   uint64_t routed = 0;  // The entries of the stripes that this member read.
 };
 
-// Collective. Reads the admitted stripes after `after` up to `through`, each on one member, and
-// returns the entries that `seat_at` sends here, less those before `window_start`. A team of one
-// that wants them all needs no `seat_at`.
-Delivery deliver(const Attempt& attempt, Team& team, ledger::StripeNumber after,
-                 ledger::StripeNumber through, std::optional<Key> window_start,
+struct Fetched {
+  ledger::Stripe stripe;
+  std::shared_ptr<const Bytes> bytes;
+};
+
+// This member's part of the admitted stripes after `after` up to `through`. Needs the lock.
+std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
+                                       ledger::StripeNumber after, ledger::StripeNumber through);
+
+// Collective. Returns the entries of all members' stripes that `seat_at` sends here, less those
+// before `window_start`. A team of one that wants them all needs no `seat_at`.
+Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
                  std::optional<SeatAt> seat_at);
 
 // Frees the writer's copies of stripes that were delivered. In a load their version is minutes

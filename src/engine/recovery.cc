@@ -4,9 +4,11 @@
 
 #include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
+#include "cp/gate.h"
 #include "cp/waiting.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
+#include "engine/job.h"
 #include "engine/rebalance.h"
 #include "engine/stretch.h"
 
@@ -18,8 +20,6 @@ using partition::Placement;
 // Each step of a replay waits for the slowest reader, and few of its entries are kept. So it may
 // read as much as this many rounds.
 constexpr size_t kMostRoundsAtOnce = 8;
-
-constexpr double kEnergyTolerance = 1e-5;  // Values are rounded to floats, by up to 6e-8.
 
 struct Plan {
   fragments::NodeSet survivors;
@@ -64,45 +64,57 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
   return team.agree(plan);
 }
 
+void store_replayed(const Attempt& attempt, const Stretch& stretch,
+                    std::vector<tensor::Entries> entries, Share& share) {
+  parallel_for(entries.size(), [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i]); });
+  share.arrears->pay_for(attempt, entries, share.store);
+  // Some of the restored cells have that stamp already, and stamps must not fall.
+  share.store.compact(10 * share.store.apply(entries, share.through).pieces());
+}
+
 // Applies what the stripes of `stretch` have in `ranges`. Every member decodes a part of them,
-// whether it needs any.
+// whether it needs any. One step's stripes are fetched, the last one's are dealt out, and the
+// entries of the one before are stored, all at the same time.
 void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
             std::span<const Range> ranges, size_t rounds_at_once, Share& share) {
-  const auto seat_at = owners_within(ranges, *share.placement, team);
-  for (ledger::StripeNumber after = stretch.after; after < stretch.through;) {
-    const auto through = team.agree(locked(attempt.env(), [&] {
-      attempt.insist_on_current();
-      ledger::StripeNumber end = after;
+  Env& env = attempt.env();
+  const std::vector<ledger::StripeNumber> ends = team.agree(locked(env, [&] {
+    attempt.insist_on_current();
+    std::vector<ledger::StripeNumber> all{stretch.after};
+    while (all.back() < stretch.through) {
+      ledger::StripeNumber& end = all.emplace_back(all.back());
       for (size_t i = 0; i < rounds_at_once; ++i) end = round_end(attempt, end, stretch.through);
-      return end;
-    }));
-    auto entries = deliver(attempt, team, after, through, share.window_start, seat_at).entries;
-    parallel_for(entries.size(), [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i]); });
-    // Some of the restored cells have that stamp already, and stamps must not fall.
-    share.store.compact(10 * share.store.apply(entries, share.through).pieces());
-    after = through;
-  }
+    }
+    return all;
+  }));
+  const size_t steps = ends.size() - 1;
+  std::vector<std::vector<Fetched>> stripes(steps);
+  std::vector<std::vector<tensor::Entries>> entries(steps);
+  const auto seat_at = owners_within(ranges, *share.placement, team);
+  const std::array<std::function<void(size_t)>, 3> stages{
+      [&](size_t i) {
+        stripes[i] =
+            locked(env, [&] { return fetch_own_stripes(attempt, team, ends[i], ends[i + 1]); });
+      },
+      [&](size_t i) {
+        entries[i] =
+            deliver(team, std::exchange(stripes[i], {}), share.window_start, seat_at).entries;
+      },
+      [&](size_t i) { store_replayed(attempt, stretch, std::move(entries[i]), share); }};
+  run_pipeline(env, steps, stages);
 }
 
 void rebuild_cells(const Attempt& attempt, Team& team, const ledger::Catalog& catalog,
-                   std::span<const Range> lost, std::span<const Range> adopted, Share& share) {
-  const Time started_at = attempt.env().now();
-  restore_cells(attempt, catalog.checkpoints, adopted, share.store);
-  if (share.window_start != catalog.saved_window_start)
-    share.store.drop_before(*share.window_start);
-
-  const Time restored_at = attempt.env().now();
+                   std::span<const Range> lost, Share& share) {
   const size_t rounds_at_once =
       std::clamp<size_t>(share.placement->size() / lost.size(), 1, kMostRoundsAtOnce);
   for (const Stretch& stretch : stretches_to_replay(catalog, share.through)) {
     replay(attempt, team, stretch, lost, rounds_at_once, share);
   }
-  if (!team.is_root()) return;
-  spdlog::info("rebuilt them: {:.1f} s for the checkpoints, and {:.1f} s for the log",
-               to_seconds(restored_at - started_at), to_seconds(attempt.env().now() - restored_at));
 }
 
-// Adds the lost tiles' rows from their second copies. Returns how many tiles' rows were not there.
+// Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not
+// there.
 size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
                   std::span<const Range> adopted, factors::Rows& rows) {
   std::map<NodeId, std::vector<Range>> by_owner;
@@ -114,7 +126,10 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
   for (const auto& [owner, ranges] : by_owner) {
     const std::optional<NodeId> backup = location.backup_of(owner);
     try {
-      if (!backup || !std::ranges::binary_search(*attempt.workers, *backup)) {
+      const auto works = [&](NodeId node) {
+        return std::ranges::binary_search(*attempt.workers, node);
+      };
+      if (!works(owner) && !works(backup.value_or(owner))) {
         throw Error(Code::kGone, "its backup is away too");
       }
       rows = rows.with(locked(attempt.env(),
@@ -138,13 +153,15 @@ void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
 
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
                    const ledger::Checkpoint& checkpoint, std::span<const Range> adopted,
-                   bool survived, Share& share) {
+                   const std::optional<Remembered>& known, Share& share) {
   const Bytes summary = team.broadcast(
-      team.reduce(survived ? wire::encode(share.model.summary) : Bytes(),
+      team.reduce(known ? wire::encode(*known) : Bytes(),
                   [](Bytes earlier, Bytes later) { return earlier.empty() ? later : earlier; }));
   double missing_tiles = 0;
   if (!summary.empty()) {
-    share.model.summary = wire::decode<cp::Summary>(summary);
+    auto remembered = wire::decode<Remembered>(summary);
+    share.model.summary = std::move(remembered.summary);
+    if (remembered.had_waiting_changes) cp::call_for_sweep(share.model.summary);
     missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
   }
   team.sum({&missing_tiles, 1});
@@ -164,45 +181,23 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
   renew_retired_ids(latest.figures, share.model.summary);
 }
 
-// The last line of defence: never build on cells that differ from those of the published version.
-void check_cells(const Attempt& attempt, Team& team, const ledger::Figures& published,
-                 const tensor::CellStore& store) {
-  ledger::Figures found;
-  for (const ledger::Figures& part :
-       team.gather(ledger::Figures{.nonzeros = static_cast<uint64_t>(store.nonzeros()),
-                                   .cell_digest = store.digest(),
-                                   .energy = store.energy()})) {
-    found.nonzeros += part.nonzeros;
-    found.cell_digest += part.cell_digest;
-    found.energy += part.energy;
+// Leaves cells in arrears only if rounds can go on without them.
+void settle_cells(const Attempt& attempt, Team& team, const ledger::Figures& published, bool ahead,
+                  Share& share) {
+  if (cp::need(share.model.summary) == cp::Need::kRefreshNow ||
+      published.nonzeros < attempt.site.options.least_cells_in_arrears * team.size()) {
+    share.arrears->pay_all(attempt, share.store);
   }
-  const ledger::CountKinds counts = locked(attempt.env(), [&] { return attempt.state().counts; });
-  if (!team.agree(have_same_cells(published, found, attempt.settings, counts))) {
-    throw Error(Code::kCorrupt, "the recovered cells differ from those of the latest version");
-  }
+  share.arrears->open_account(
+      {static_cast<int64_t>(published.nonzeros), published.cell_digest, published.energy},
+      share.store);
+  if (ahead || share.arrears->audit(attempt, team)) share.arrears.reset();
 }
 
 }  // namespace
 
-bool have_same_cells(const ledger::Figures& published, const ledger::Figures& found,
-                     const ledger::Settings& settings, ledger::CountKinds counts) {
-  const bool same_number = found.nonzeros == published.nonzeros;
-  const bool flows = settings.schema.is_flows();
-  if (!counts.inexact && (flows || !counts.unknown)) {
-    return same_number && found.cell_digest == published.cell_digest;
-  }
-  // Rounded sums depend on their order, which changes the digest. With both signs, the order also
-  // decides whether a cell cancels exactly, and the rounding is relative to what cancelled.
-  const bool may_cancel = !flows && settings.values == tensor::Values::kCount &&
-                          (counts.unknown || counts.negative_squares > 0);
-  if (!same_number && !may_cancel) return false;
-  if (counts.unknown && published.energy == 0) return true;  // That release published none.
-  const double slack = kEnergyTolerance * (std::abs(published.energy) + counts.negative_squares);
-  return std::abs(found.energy - published.energy) <= slack;
-}
-
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
-              std::optional<Share> kept) {
+              std::optional<Share> kept, const std::optional<Remembered>& remembered) {
   if (!latest) {
     Share share(attempt.settings);
     share.placement =
@@ -236,13 +231,22 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const bool ahead = locked(attempt.env(), [&] { return attempt.state().is_saved_ahead(); });
   share.through = std::max(latest->through, saved.newest().through);
   share.window_start = std::max(latest->figures.window_start, saved.newest().window_start);
-  if (!lost.empty()) rebuild_cells(attempt, team, saved, lost, adopted, share);
+  if (!share.arrears) share.arrears.emplace();
+  share.arrears->incur(Shared(saved.checkpoints), adopted, share.window_start);
+  const Time started_at = attempt.env().now();
+  if (!lost.empty()) rebuild_cells(attempt, team, saved, lost, share);
+  const Time replayed_at = attempt.env().now();
   recover_model(attempt, team, *latest, saved.checkpoints[saved.model_place()].checkpoint, adopted,
-                survived, share);
-  if (ahead) {
-    share.model = cp::distrust(share.model);
-  } else {
-    check_cells(attempt, team, latest->figures, share.store);
+                survived ? std::optional(Remembered{share.model.summary}) : remembered, share);
+  if (ahead) share.model = cp::distrust(share.model);
+  const Time modelled_at = attempt.env().now();
+  settle_cells(attempt, team, latest->figures, ahead, share);
+  if (team.is_root() && !lost.empty()) {
+    spdlog::info("rebuilt them: {:.1f} s for the log and its bins, {:.1f} s for rows, and {}",
+                 to_seconds(replayed_at - started_at), to_seconds(modelled_at - replayed_at),
+                 share.arrears ? "other bins follow"
+                               : fmt::format("{:.1f} s for other bins",
+                                             to_seconds(attempt.env().now() - modelled_at)));
   }
   return share;
 }

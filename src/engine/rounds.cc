@@ -13,12 +13,12 @@ namespace {
 // Merging runs may rewrite this many cells for each that a round changed.
 constexpr size_t kCompactionRatio = 10;
 
-void tally_store(const tensor::CellStore& store, Tally& tally) {
-  const TileLoads loads = tile_loads(store);
+void tally_store(const Share& share, bool is_root, Tally& tally) {
+  const TileLoads loads = tile_loads(share.store);
   tally.load = total_load(loads);
   tally.tiles = loads.size();
-  tally.digest = store.digest();
-  tally.energy = store.energy();
+  tally.cells = CellTotals::of(share.store);
+  if (share.arrears) tally.cells = tally.cells + share.arrears->correction(is_root);
   for (const partition::TileLoad& load : loads) {
     tally.largest_tile.stored = std::max<double>(tally.largest_tile.stored, load.stored);
     tally.largest_tile.arriving = std::max(tally.largest_tile.arriving, load.arriving);
@@ -48,7 +48,7 @@ void Rounds::run() {
         team_.agree(team_.is_root() ? locked(env_, [&] { return await_step(); }) : Step());
     if (((step.replay_refresh || step.finish_refresh) && !refresh_) ||
         (step.finish_flush && !flush_ && !step.start_flush) ||
-        (step.finish_rebalance && !rebalance_)) {
+        (step.finish_rebalance && !rebalance_) || (step.finish_arrears && !arrears_)) {
       throw Error(Code::kCorrupt, "the root would finish a job that was not started");
     }
     const Time started_at = env_.now();
@@ -60,6 +60,8 @@ void Rounds::run() {
     bool changed = first || step.show_findings || step.reading || step.finish_refresh ||
                    step.through > share_.through;
     Tally tally;
+    if (step.finish_arrears) changed |= finish_arrears();
+    if (step.start_arrears && share_.arrears) start_arrears();
     if (step.start_flush) start_flush();
     if (step.finish_flush) changed |= finish_flush();
     if (step.reading) cp::correct(share_.model.summary, *step.reading);
@@ -75,7 +77,7 @@ void Rounds::run() {
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
     if (closed || pieces > 0) set_refresh_priority(tally.arrived);
     if (changed && !closed) stage(step.version);
-    tally_store(share_.store, tally);
+    tally_store(share_, team_.is_root(), tally);
     const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
     std::vector<Tally> tallies = team_.gather(tally);
     env_.locked([&] {
@@ -116,6 +118,8 @@ Step Rounds::await_step() {
         .flush_done = flush_ && flush_->done(),
         .rebalance_done = rebalance_ && rebalance_->done(),
         .checkpointing = checkpoint_.has_value(),
+        .reading_arrears = arrears_.has_value(),
+        .arrears_done = arrears_ && arrears_->done(),
         .surveys = surveys_.state(),
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
@@ -166,6 +170,26 @@ void Rounds::start_jobs(const Step& step) {
   }
 }
 
+void Rounds::start_arrears() {
+  auto read = [arrears = *share_.arrears, store = share_.store.blank()](const Attempt& attempt,
+                                                                        Team& team) {
+    std::vector<Arrears::Payment> payments = arrears.read_some(attempt, store);
+    team.gather(true);  // So that the root is the last to be done.
+    return payments;
+  };
+  env_.locked([&] { arrears_.emplace(attempt_, ++jobs_started_, std::move(read)); });
+}
+
+// Returns whether all are paid. That takes a new version, whose cells can be read.
+bool Rounds::finish_arrears() {
+  const auto payments = locked(env_, [&] { return std::exchange(arrears_, {})->take(attempt_); });
+  share_.arrears->accept(payments, share_.store);
+  if (!share_.arrears->audit(attempt_, team_)) return false;
+  share_.arrears.reset();
+  if (team_.is_root()) spdlog::info("all bins of the lost tiles are back");
+  return true;
+}
+
 void Rounds::spread_heavy_sources(const partition::Edits& edits) {
   const Time started_at = env_.now();
   if (team_.is_root()) spdlog::debug("spreading heavy sources by {} edits", edits.size());
@@ -181,13 +205,17 @@ void Rounds::spread_heavy_sources(const partition::Edits& edits) {
 size_t Rounds::absorb(const Step& step, Tally& tally) {
   const partition::Placement& placement = *share_.placement;
   const auto owner = [&](Position position) { return team_.seat_of(placement.owner_at(position)); };
-  Delivery delivery = deliver(attempt_, team_, share_.through, step.through, share_.window_start,
+  const auto fetch = [&] {
+    return fetch_own_stripes(attempt_, team_, share_.through, step.through);
+  };
+  Delivery delivery = deliver(team_, locked(env_, fetch), share_.window_start,
                               team_.size() == 1 ? std::nullopt : std::optional<SeatAt>(owner));
 
   for (const tensor::Entries& part : delivery.entries) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
   }
+  if (share_.arrears) share_.arrears->pay_for(attempt_, delivery.entries, share_.store);
   tensor::Cells changes = share_.store.apply(delivery.entries, step.through);
   if (hand_over_) hand_over_->note_round(std::move(delivery.entries));
   delivery.entries = {};
@@ -281,6 +309,11 @@ bool Rounds::finish_rebalance() {
 void Rounds::stage(Version version) {
   keep(version);
   env_.locked([&] {
+    const cp::Summary& summary = share_.model.summary;
+    ModelLog::Entry entry{{version, attempt_.number, share_.through, cp::describe(summary).fit}};
+    entry.rows = share_.model.rows;
+    if (team_.is_root()) entry.rest = {summary, cp::is_waiting(share_.model)};
+    attempt_.site.model_log.add(std::move(entry));
     const versions::Location location{.workers = attempt_.workers.pointer()};
     attempt_.site.holder.stage(version, attempt_.number, share_.model.rows,
                                location.backup_of(attempt_.self()),

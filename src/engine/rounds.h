@@ -23,6 +23,8 @@ class Rounds {
   Step await_step();
   void collect_jobs();
   void start_jobs(const Step& step);
+  void start_arrears();
+  bool finish_arrears();
   void spread_heavy_sources(const partition::Edits& edits);
   size_t absorb(const Step& step, Tally& tally);
   void start_flush();
@@ -61,6 +63,7 @@ class Rounds {
   std::optional<Job<Rebalanced>> rebalance_;
   std::optional<HandOver> hand_over_;  // Of that job.
   std::optional<Job<bool>> checkpoint_;
+  std::optional<Job<std::vector<Arrears::Payment>>> arrears_;
   Surveys surveys_;
   std::optional<Job<cp::Verification>> verify_;
 };

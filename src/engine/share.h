@@ -4,6 +4,7 @@
 
 #include "cluster/ledger/version.h"
 #include "cp/model.h"
+#include "engine/arrears.h"
 #include "tensor/cell_store.h"
 
 namespace tidecp::engine {
@@ -26,6 +27,8 @@ struct Share {
 
   Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.
+  std::optional<Arrears>
+      arrears;  // Set on all workers while any has yet to read some of its cells.
   cp::Model model;
   std::vector<Range> adopted;  // The model knows the labels of the cells here. See cp::adopt().
   ledger::StripeNumber through = 0;  // The store holds the batches of all stripes up to this one,

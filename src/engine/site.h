@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cp/model.h"
+#include "engine/model_log.h"
 #include "engine/options.h"
 #include "intake/stripe_writer.h"
 #include "net/teams.h"
@@ -19,6 +20,7 @@ struct Site {
   intake::StripeWriter& writer;
   versions::Holder& holder;
   versions::Reader& reader;
+  ModelLog& model_log;
   Options options;
 };
 

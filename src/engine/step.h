@@ -21,6 +21,8 @@ struct Step {
   bool save_model = false;               // With that checkpoint.
   std::optional<uint64_t> start_verify;  // With this seed.
   SurveyStart start_survey;
+  bool finish_arrears = false;         // Take in the cells that were read behind the rounds,
+  bool start_arrears = false;          // and read more.
   bool show_findings = false;          // Publish a version, even if only the findings are new.
   bool start_flush = false;            // Solve the rows for the changes that wait, in a job.
   bool finish_flush = false;           // Wait for that job, and add its step to the model.
@@ -41,8 +43,7 @@ struct Tally {
   partition::Load load;
   partition::Load largest_tile;
   uint64_t tiles = 0;
-  uint64_t digest = 0;
-  double energy = 0;
+  CellTotals cells;      // They add up to the tensor's, also with arrears.
   uint64_t arrived = 0;  // The entries of this step,
   Key newest_time;       // and the latest time among them.
 };

@@ -30,8 +30,23 @@ std::shared_ptr<const Share> Worker::published_share() const {
   return staged == progress_.staged.end() ? nullptr : staged->second;
 }
 
+// The rows that this node staged before it restarted can be read again, if they are the latest.
+void Worker::recall_latest() {
+  const ledger::Published* latest = site_.ledger.state().latest();
+  if (latest == nullptr) return;
+  const ModelLog::Name name{latest->version, latest->attempt, latest->through, latest->figures.fit};
+  std::optional<ModelLog::Entry> entry = site_.model_log.find(name);
+  if (!entry) return;
+  spdlog::info("found its rows of version {} on the disk", name.version);
+  site_.holder.recall(name.version, name.attempt, std::exchange(entry->rows, {}));
+  recalled_ = std::move(entry);
+}
+
 void Worker::work_forever() {
   const ledger::State& state = site_.ledger.state();
+  site_.ledger.wait_until(kNever,
+                          [&] { return site_.ledger.consensus().caught_up() || is_named(); });
+  recall_latest();
   for (ledger::AttemptNumber last = 0;;) {
     site_.ledger.wait_until(kNever, [&] { return state.attempt != last && is_named(); });
     const Attempt attempt{site_, state.attempt, *state.settings, state.workers};
@@ -65,7 +80,10 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   });
 
   progress_.recovering = true;
-  Share share = unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept)); });
+  if (recalled_ && recalled_->name.version != attempt.state().latest_version()) recalled_.reset();
+  const std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
+  Share share =
+      unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept), remembered); });
   progress_.recovering = false;
   attempt.wake();
   env.unlocked([&] { Rounds(attempt, team, progress_, std::move(share)).run(); });

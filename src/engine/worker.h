@@ -29,6 +29,7 @@ class Worker {
 
  private:
   bool is_named() const;
+  void recall_latest();
   void work_forever();
   void work(const Attempt& attempt, net::PeerTeam& team);
   void tidy_forever();
@@ -37,6 +38,7 @@ class Worker {
   const Site site_;
   const BootId boot_;
   Progress progress_;
+  std::optional<ModelLog::Entry> recalled_;  // Without its rows, which the holder has.
   std::optional<Stuck> stuck_;
 };
 

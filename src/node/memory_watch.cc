@@ -102,7 +102,7 @@ intake::MemorySample MemoryWatch::sample() const {
   }
   sample.failover = failover(state, sample.cells);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
-  if (!share || state.latest()->attempt != state.attempt) {
+  if (!share || share->arrears || state.latest()->attempt != state.attempt) {
     sample.phase = Phase::kRecovering;
     return sample;
   }

@@ -37,7 +37,8 @@ Node::Node(Env& env, Options options)
       intake_(rpc_, ledger_, writer_, options_.queue_entries),
       holder_(rpc_, archiving(options_)),
       reader_(rpc_, holder_),
-      site_{rpc_, teams_, ledger_, log_, writer_, holder_, reader_, options_.engine},
+      model_log_(env, [this] { return log_.has_room(); }),
+      site_{rpc_, teams_, ledger_, log_, writer_, holder_, reader_, model_log_, options_.engine},
       worker_(site_, boot_),
       supervisor_(rpc_, ledger_),
       admitter_(rpc_, ledger_, supervisor_.reports(), options_.engine.round_entries,
@@ -60,6 +61,7 @@ void Node::start() {
   log_.start();
   ledger_.consensus().start();
   writer_.start();
+  model_log_.start();
   worker_.start();
   supervisor_.start();
   admitter_.start();

@@ -64,6 +64,7 @@ class Node final : public serve::Service {
   intake::Intake intake_;
   versions::Holder holder_;
   versions::Reader reader_;
+  engine::ModelLog model_log_;
   const engine::Site site_;
   engine::Worker worker_;
 

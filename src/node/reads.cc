@@ -59,6 +59,14 @@ Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intak
       throw Error(Code::kUnavailable, "node {} has not heard of version {} yet", site_.rpc.self(),
                   ask.version);
     }
+    const auto has_all = [&] {
+      const auto share = worker_.published_share();
+      const auto is_absent = [&](Range range) { return share->arrears->meets(range); };
+      return !share || !share->arrears || std::ranges::none_of(ask.ranges, is_absent);
+    };
+    if (!site_.ledger.wait_until(site_.rpc.env().now() + kPeerPatience, has_all)) {
+      throw Error(Code::kUnavailable, "node {} is still rebuilding these cells", site_.rpc.self());
+    }
     const auto share = worker_.published_share();
     if (!share) throw Error(Code::kUnavailable, "node {} has no cells now", site_.rpc.self());
     for (const Range range : ask.ranges) {
@@ -171,6 +179,8 @@ void Reads::borrow_staleness(ledger::StripeNumber through) {
 serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_at,
                                   bool confirmed) const {
   Env& env = site_.rpc.env();
+  const auto share = worker_.published_share();
+  const bool recovering = worker_.progress().recovering || (share && share->arrears);
   // When no node's clock spans a restart, there is no bound.
   const std::optional<Duration> bound = site_.ledger.staleness(version.through);
   return {.seconds = bound ? 1.001 * to_seconds(*bound) : serve::Staleness::kUnknown,
@@ -178,8 +188,7 @@ serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_
           .age_seconds = to_seconds(env.now() - learnt_at),
           .confirmed = confirmed,
           .refreshing = worker_.progress().gate_closed,
-          .recovering =
-              worker_.progress().recovering && site_.ledger.state().is_worker(site_.rpc.self()),
+          .recovering = recovering && site_.ledger.state().is_worker(site_.rpc.self()),
           .refusing = intake_.refusing()};
 }
 

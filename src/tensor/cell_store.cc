@@ -128,6 +128,19 @@ void CellStore::graft(const CellStore& other, std::span<const Range> ranges) {
   shed_dead_labels(std::max(pieces, sum(&Slab::pieces)));
 }
 
+CellStore CellStore::blank() const {
+  CellStore copy = *this;
+  for (Tile& tile : copy.tiles_) tile = {.range = tile.range};
+  return copy;
+}
+
+void CellStore::join(const CellStore& other) {
+  check(dictionaries_ == other.dictionaries_ &&
+            std::ranges::equal(tiles_, other.tiles_, {}, &Tile::range, &Tile::range),
+        "joined stores have the same labels and tiles");
+  for (size_t i = 0; i < tiles_.size(); ++i) tiles_[i].join(other.tiles_[i]);
+}
+
 void CellStore::drop_before(Key first_kept) {
   const size_t pieces = sum(&Slab::pieces);
   const std::vector<Labels> labels = this->labels();

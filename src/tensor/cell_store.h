@@ -73,6 +73,12 @@ class CellStore {
   // tile of either. It copies no cells if one store is a copy of the other, with the same labels.
   void graft(const CellStore& other, std::span<const Range> ranges);
 
+  // A store with the same tiles and labels, and no cells. Once it has adopted some, join() adds
+  // them to this one without a copy. This one has none of them yet, and has been neither recut nor
+  // grafted, nor has it dropped cells.
+  CellStore blank() const;
+  void join(const CellStore& other);
+
   // In the order of their ranges.
   const std::vector<Tile>& tiles() const { return tiles_; }
 

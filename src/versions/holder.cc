@@ -35,6 +35,11 @@ void Holder::stage(Version version, uint64_t attempt, factors::Rows rows,
   held_[stage.share] = {std::move(rows), stage.serial, backup};
 }
 
+// Their serial is the lowest, so that the backup's copy may still replace them.
+void Holder::recall(Version version, uint64_t attempt, factors::Rows rows) {
+  held_.try_emplace({version, attempt, rpc_.self()}, Held{std::move(rows)});
+}
+
 void Holder::copy_again(const Share& share, NodeId to, Sent& last) {
   const Stage stage{share, held(share).serial};
   const factors::Rows rows = rows_of(share);

@@ -24,6 +24,9 @@ class Holder {
   void stage(Version version, uint64_t attempt, factors::Rows rows, std::optional<NodeId> backup,
              absl::FunctionRef<bool()> abandoned);
 
+  // Keeps rows that this node staged before it restarted, unless it has them back already.
+  void recall(Version version, uint64_t attempt, factors::Rows rows);
+
   // The last rows of some owner that went to a node, for the next to be a patch on.
   struct Sent {
     std::optional<Stage> stage;

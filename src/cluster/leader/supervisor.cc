@@ -14,6 +14,12 @@ constexpr Duration kLeastTick = 50ms;
 // The nodes notice a silent peer at slightly different times.
 constexpr Duration kLinkPatience = 2s;
 
+// Nodes that are killed together are all found dead within this time.
+constexpr Duration kRefusalPatience = 250ms;
+
+// At least this much passes between a leader's last word and the election of the next.
+constexpr Duration kLeastInterregnum = 900ms;
+
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
   return state.catalog.last() == 0 ||
@@ -27,11 +33,11 @@ bool is_up_to_date(const ledger::State& state) {
 }  // namespace
 
 Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
-    : env_(rpc.env()),
+    : rpc_(rpc),
+      env_(rpc.env()),
       ledger_(ledger),
       state_(ledger.state()),
-      roll_{rpc.self(), state_, reports_,
-            [&ledger](NodeId node) { return ledger.consensus().silence(node); }, rpc.topology()},
+      roll_{rpc.self(), state_, reports_, [this](NodeId node) { return silence(node); }, rpc.topology()},
       suspicion_([this](NodeId node) { return rebuilding_time(state_, node); }) {
   rpc.on<Report>([this](NodeId from, const Report& report) { reports_[from] = report; });
 }
@@ -46,7 +52,12 @@ void Supervisor::supervise_forever() {
     if (!consensus.is_leader()) {
       reports_.clear();
       wanted_since_.reset();
-      ledger_.wait_until(kNever, [&] { return consensus.is_leader(); });
+      for (predecessor_.reset(); !consensus.is_leader();) {
+        const std::optional<NodeId> known = consensus.leader();
+        if (known) predecessor_ = known;
+        ledger_.wait_until(kNever,
+                           [&] { return consensus.is_leader() || consensus.leader() != known; });
+      }
       unhindered_at_ = env_.now();
     }
     try {
@@ -55,6 +66,22 @@ void Supervisor::supervise_forever() {
       spdlog::debug("could not record a decision: {}", error.what());
     }
   }
+}
+
+// A node that is known to have died need not be waited for. One that this boot has never heard may
+// be starting, as after a restart of all.
+Duration Supervisor::silence(NodeId node) const {
+  const Time heard_at = rpc_.last_heard(node);
+  const Duration unheard = env_.now() - heard_at;
+  const Duration silence = ledger_.consensus().silence(node);
+  if (heard_at == Time()) return silence;
+  const Duration quiet = std::min(silence, unheard);
+  if (quiet > kRefusalPatience && env_.network().refused_at(node) > env_.now() - quiet) {
+    return Duration::max();
+  }
+  // The log counts from the election, but the last leader's silence began before that.
+  if (node != predecessor_ || reports_.contains(node)) return silence;
+  return std::clamp(unheard, silence, silence + kLeastInterregnum);
 }
 
 std::optional<ledger::Record> Supervisor::decide() {

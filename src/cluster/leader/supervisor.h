@@ -18,6 +18,7 @@ class Supervisor {
 
  private:
   void supervise_forever();
+  Duration silence(NodeId node) const;
   std::optional<ledger::Record> decide();
 
   void watch_workers();
@@ -33,12 +34,14 @@ class Supervisor {
   std::optional<ledger::Relieve> next_relief() const;
   std::optional<ledger::Record> next_limit() const;
 
+  const net::Rpc& rpc_;
   Env& env_;
   ledger::Ledger& ledger_;
   const ledger::State& state_;
   Reports reports_;
   const Roll roll_;
   Suspicion suspicion_;
+  std::optional<NodeId> predecessor_;  // The last other node that this one saw lead.
   fragments::NodeSet starved_;
   fragments::NodeSet lossy_;
   Choice choice_;

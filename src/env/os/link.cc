@@ -10,6 +10,7 @@
 #include <boost/asio/write.hpp>
 
 #include "base/wire.h"
+#include "env/os/node_lock.h"
 
 namespace tidecp::os {
 namespace {
@@ -186,6 +187,7 @@ awaitable<void> Link::connect(Connection& connection) {
   co_await asio::async_connect(connection.socket(), endpoints,
                                asio::redirect_error(use_awaitable, error));
   if (error) {
+    if (error == asio::error::connection_refused) refused_at_ = boot_time();
     connection.close();
     throw Error(Code::kUnavailable, "{}", error.message());
   }

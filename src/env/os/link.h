@@ -22,6 +22,7 @@ class Link {
   bool push(Bytes message);
   void flush();
   size_t queued_bytes() const { return queued_bytes_; }
+  Time refused_at() const { return refused_at_; }
 
   // Dials once, if there is no connection, even with nothing to send.
   void open();
@@ -64,6 +65,7 @@ class Link {
   const Lane lane_;
   const Duration grace_;
   std::atomic<bool> vouched_ = false;
+  std::atomic<Time> refused_at_ = Time();
 
   std::mutex mutex_;  // Guards this group.
   std::string address_;

@@ -156,6 +156,17 @@ void TcpNetwork::vouch_for(const std::vector<NodeId>& ascending) {
   }
 }
 
+Time TcpNetwork::refused_at(NodeId peer) const {
+  const std::lock_guard lock(mutex_);
+  Time last;
+  if (const auto found = peers_.find(peer); found != peers_.end()) {
+    for (const auto& link : found->second.links) {
+      if (link) last = std::max(last, link->refused_at());
+    }
+  }
+  return last;
+}
+
 size_t TcpNetwork::queued_bytes(NodeId to, Lane lane) const {
   if (to == identity_.self) return queued_to_self_[size_t(lane)];
   const std::lock_guard lock(mutex_);

@@ -283,6 +283,20 @@ TEST_F(TcpNetworkTest, AConnectionsLimitFollowsTheVoucherForItsPeer) {
   EXPECT_TRUE(becomes(14s));
 }
 
+TEST_F(TcpNetworkTest, APortThatNobodyListensAtIsNoted) {
+  tcp::socket unlistened(context_, {asio::ip::address_v4::loopback(), 0});
+  Peer sender(options(0));
+  Network& network = sender.env.network();
+  network.set_address(1, to_address(unlistened.local_endpoint()));
+  EXPECT_EQ(network.refused_at(1), Time());
+  const Time began = sender.env.now();
+  network.dial(1, Lane::kControl);
+  while (network.refused_at(1) == Time() && sender.env.now() < began + kPatience) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GE(network.refused_at(1), began);
+}
+
 TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {
   Peer receiver(options(1, "keys"));
   const auto attempt = [&](const Options& options, NodeId to, const Bytes& message) {

@@ -21,6 +21,11 @@ void Port::send(NodeId to, Lane lane, Bytes message) {
   fabric_.send(*this, to, lane, std::move(message));
 }
 
+Time Port::refused_at(NodeId peer) const {
+  const auto found = refused_at_.find(peer);
+  return found == refused_at_.end() ? Time() : found->second;
+}
+
 size_t Port::queued_bytes(NodeId to, Lane lane) const {
   const auto link = fabric_.links_.find(Fabric::link_key(self_, to, lane));
   return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
@@ -87,6 +92,7 @@ void Fabric::reset(NodeId node) {
   Port& port = this->port(node);
   port.receiver_ = nullptr;
   port.vouched_.clear();
+  port.refused_at_.clear();
   port.sent_ = port.received_ = {};
   port.reset_at_ = scheduler_.now();
   ++port.resets_;
@@ -226,11 +232,14 @@ void Fabric::deliver(size_t slot) {
   Link& link = links_[link_key(packet.from, packet.to, packet.lane)];
   link.queued_bytes -= packet.message.size();
 
-  const Port& sender = ports_[packet.from];
+  Port& sender = ports_[packet.from];
   Port& receiver = ports_[packet.to];
   const bool never_left =
       sender.resets_ != packet.sender_resets && sender.reset_at_ < packet.departure;
   if (never_left || sender.cut_to_[packet.to] || link.timeouts != packet.timeouts) return;
+  if (conditions_.refusals && !receiver.receiver_ && !receiver.cut_to_[packet.from]) {
+    sender.refused_at_[packet.to] = scheduler_.now();
+  }
   if (receiver.resets_ != packet.receiver_resets || !receiver.receiver_) return;
   receiver.received_[size_t(packet.lane)] += packet.message.size();
   try {

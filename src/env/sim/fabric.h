@@ -22,6 +22,7 @@ class Port final : public Network {
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
   void send(NodeId to, Lane lane, Bytes message) override;
   void vouch_for(const std::vector<NodeId>& ascending) override { vouched_ = ascending; }
+  Time refused_at(NodeId peer) const override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }
@@ -40,6 +41,7 @@ class Port final : public Network {
   std::array<Time, kLanes> busy_until_{};
   std::bitset<kMaxNodes> cut_to_;
   std::vector<NodeId> vouched_;
+  absl::flat_hash_map<NodeId, Time> refused_at_;
   std::deque<size_t> held_;  // Packets that arrived during a pause.
   bool paused_ = false;
   uint64_t resets_ = 0;
@@ -54,6 +56,7 @@ class Fabric {
     double bytes_per_second = 1e9;  // For each lane of each sender.
     double break_chance = 0;        // That a message breaks its connection, and is lost.
     Duration redial = 20ms;         // How long a broken connection typically goes on losing.
+    bool refusals = false;          // A stopped node's machine says so, and is not just silent.
   };
 
   // Sees each message as it is sent, and returns false to lose it.

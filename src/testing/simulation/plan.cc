@@ -57,6 +57,8 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   options.engine.refresh_rest = one_of(random, {2, 10'000});
   if (random.chance(0.2)) options.freshness = 100ms;
   if (random.chance(nodes >= 4 ? 0.5 : 0.2)) options.topology = shrunken_topology(random, nodes);
+  if (random.chance(0.7)) options.engine.least_cells_in_arrears = 0;
+  network.refusals = random.chance(0.5);
 }
 
 }  // namespace tidecp::simulation

@@ -60,6 +60,8 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a version had expired",
            "a version's rows were gone",
            "a window was set",
+           "all bins of the lost tiles are back",
+           "found its rows of version on the disk",
            "tiles were split",
            "tiles were moved",
            "spreading heavy sources by edits",

@@ -51,6 +51,23 @@ TEST_F(Restarts, APinOutlastsOneCrashAfterAnother) {
   }
 }
 
+TEST_F(Restarts, AKilledProcessIsNotWaitedForAndASilentLeaderNoLongerThanAnother) {
+  found(5);
+  const auto time_to_leave_out = [&](NodeId node, bool refusals) {
+    world().fabric().conditions().refusals = refusals;
+    const Time began = cluster().now();
+    cluster().stop(node);
+    EXPECT_TRUE(world().run_until([&] { return !state().is_worker(node); }, 10s));
+    const Duration took = cluster().now() - began;
+    cluster().start(node);
+    demand_convergence(cluster(), clients());
+    return took;
+  };
+  EXPECT_LT(time_to_leave_out((cluster().leader().value() + 1) % 5, true), 500ms);
+  EXPECT_LT(time_to_leave_out(cluster().leader().value(), true), 1900ms);
+  EXPECT_LT(time_to_leave_out(cluster().leader().value(), false), 2700ms);
+}
+
 TEST_F(Restarts, NodesThatAllStopTogetherDoNotWaitForEachOther) {
   found(5);
   for (NodeId node = 0; node < 5; ++node) cluster().terminate(node);

@@ -17,6 +17,7 @@ class Saving : public Scenario, public testing::WithParamInterface<int> {
     plan.options.engine.least_log_bytes = 30'000;
     plan.options.engine.least_checkpoint_bytes = 20;
     plan.options.engine.rebalance_cells = 100;
+    plan.options.engine.least_cells_in_arrears = 0;
     found(plan);
     clients().start();
     world().run_for(25s);
@@ -77,6 +78,43 @@ TEST_P(Saving, AnIdleClusterComesBackWithTheSameModel) {
   const ledger::Published& after = *state().versions.at(before.version + 1).published;
   EXPECT_EQ(wire::encode(after.figures.columns), wire::encode(before.figures.columns));
   EXPECT_EQ(wire::encode(after.placement), wire::encode(before.placement));
+}
+
+// A second node fails before all bins are back, or two more of five.
+TEST_P(Saving, VersionsResumeBeforeALostNodesOldBinsAreBack) {
+  stream();
+  world().run_for(30s);
+  const std::vector<NodeId> lost =
+      cluster().members().size() == 3 ? std::vector<NodeId>{2} : std::vector<NodeId>{4, 2};
+  for (const NodeId node : lost) {
+    cluster().stop(node);
+    const auto has_resumed = [&] {
+      return !state().is_worker(node) && state().latest()->attempt == state().attempt;
+    };
+    ASSERT_TRUE(world().run_until(has_resumed, 10s, 100us));
+    EXPECT_EQ(cluster().marks()["all bins of the lost tiles are back"], 0);
+  }
+  demand_progress(cluster(), clients(), all_but(lost));
+  world().run_for(2s);
+  EXPECT_EQ(cluster().marks()["all bins of the lost tiles are back"], 1);
+  for (const NodeId node : lost) cluster().start(node);
+}
+
+TEST_P(Saving, TheLatestVersionOutlivesARestartOfAllUnderLoad) {
+  stream();
+  const auto is_unsaved = [&] {
+    const ledger::Catalog& catalog = state().catalog;
+    return catalog.checkpoints[catalog.model_place()].checkpoint.version <
+               state().latest_version() &&
+           state().published_through() == catalog.last();
+  };
+  ASSERT_TRUE(world().run_until(is_unsaved, 60s));
+  const Version version = state().latest_version();
+  ASSERT_TRUE(clients().read_factors(0, version));
+  for (const NodeId node : cluster().members()) cluster().stop(node);
+  for (const NodeId node : cluster().members()) cluster().start(node);
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() > version; }, 60s));
+  EXPECT_TRUE(clients().read_factors(1, version));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Saving, testing::Range(1, 7));

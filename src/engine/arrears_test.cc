@@ -1,4 +1,4 @@
-#include "engine/recovery.h"
+#include "engine/arrears.h"
 
 #include <gtest/gtest.h>
 
@@ -29,17 +29,15 @@ class Replay {
   // Whether the check passes for a replay of these batches in reverse.
   bool passes(std::vector<tensor::Entries> replayed) const {
     std::ranges::reverse(replayed);
-    return have_same_cells(figures_of(batches_), figures_of(replayed), settings_, kinds_);
+    return have_same_cells(totals_of(batches_), totals_of(replayed), settings_, kinds_);
   }
   const std::vector<tensor::Entries>& batches() const { return batches_; }
 
  private:
-  ledger::Figures figures_of(const std::vector<tensor::Entries>& batches) const {
+  CellTotals totals_of(const std::vector<tensor::Entries>& batches) const {
     tensor::CellStore store(4, settings_.values);
     for (const tensor::Entries& batch : batches) store.apply(batch);
-    return {.nonzeros = static_cast<uint64_t>(store.nonzeros()),
-            .cell_digest = store.digest(),
-            .energy = store.energy()};
+    return CellTotals::of(store);
   }
 
   ledger::Settings settings_;

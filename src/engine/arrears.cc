@@ -1,0 +1,162 @@
+#include "engine/arrears.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "cluster/ledger/ranges.h"
+#include "engine/checkpoint.h"
+#include "engine/checkpoint_plan.h"
+#include "engine/job.h"
+
+namespace tidecp::engine {
+namespace {
+
+using ledger::Region;
+
+constexpr double kEnergyTolerance = 1e-5;  // Values are rounded to floats, by up to 6e-8.
+
+// A step behind the rounds reads this part of the absent regions. A round may need one of them
+// meanwhile, and then reads it too.
+constexpr size_t kOneIn = 4;
+
+// The times that a batch names. Neighbouring entries mostly have the same.
+void note_times(const tensor::Entries& entries, std::set<Key>& times) {
+  if (entries.empty()) return;
+  const auto& keys = entries.keys.back();
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (i == 0 || keys[i] != keys[i - 1]) times.insert(keys[i]);
+  }
+}
+
+}  // namespace
+
+CellTotals CellTotals::of(const tensor::CellStore& store) {
+  return {store.nonzeros(), store.digest(), store.energy()};
+}
+
+CellTotals CellTotals::operator+(const CellTotals& other) const {
+  return {nonzeros + other.nonzeros, digest + other.digest, energy + other.energy};
+}
+
+CellTotals CellTotals::operator-(const CellTotals& other) const {
+  return {nonzeros - other.nonzeros, digest - other.digest, energy - other.energy};
+}
+
+bool have_same_cells(const CellTotals& published, const CellTotals& found,
+                     const ledger::Settings& settings, ledger::CountKinds counts) {
+  const bool same_number = found.nonzeros == published.nonzeros;
+  const bool flows = settings.schema.is_flows();
+  if (!counts.inexact && (flows || !counts.unknown)) {
+    return same_number && found.digest == published.digest;
+  }
+  // Rounded sums depend on their order, which changes the digest. With both signs, the order also
+  // decides whether a cell cancels exactly, and the rounding is relative to what cancelled.
+  const bool may_cancel = !flows && settings.values == tensor::Values::kCount &&
+                          (counts.unknown || counts.negative_squares > 0);
+  if (!same_number && !may_cancel) return false;
+  if (counts.unknown && published.energy == 0) return true;  // That release published none.
+  const double slack = kEnergyTolerance * (std::abs(published.energy) + counts.negative_squares);
+  return std::abs(found.energy - published.energy) <= slack;
+}
+
+void Arrears::incur(Shared<std::vector<ledger::Saved>> checkpoints, std::span<const Range> ranges,
+                    std::optional<Key> window_start) {
+  checkpoints_ = std::move(checkpoints);
+  if (ranges.empty()) return;
+  std::set<Key> starts{window_start.value_or(Key())};
+  for (const ledger::Saved& saved : *checkpoints_) {
+    if (saved.checkpoint.times.first > *starts.begin()) starts.insert(saved.checkpoint.times.first);
+  }
+  for (auto start = starts.begin(); start != starts.end();) {
+    Region& period = absent_.emplace_back(Region{{*start}, {ranges.begin(), ranges.end()}});
+    if (++start != starts.end()) period.times.last = ledger::key_before(*start);
+  }
+}
+
+void Arrears::open_account(const CellTotals& published, const tensor::CellStore& store) {
+  published_ = published;
+  found_ = CellTotals::of(store);
+}
+
+bool Arrears::meets(Range range) const {
+  return std::ranges::any_of(absent_, [&](const Region& region) {
+    return !ledger::intersection(region.ranges, {&range, 1}).empty();
+  });
+}
+
+void Arrears::pay_for(const Attempt& attempt, std::span<const tensor::Entries> entries,
+                      tensor::CellStore& store) {
+  if (absent_.empty()) return;
+  std::set<Key> times;
+  for (const tensor::Entries& batch : entries) note_times(batch, times);
+  std::vector<Region> named;
+  std::ranges::copy_if(absent_, std::back_inserter(named), [&](const Region& region) {
+    const auto time = times.lower_bound(region.times.first);
+    return time != times.end() && *time <= region.times.last;
+  });
+  accept(read(attempt, named, store, kCheckpointPolicy.restoring_tasks), store);
+}
+
+void Arrears::pay_all(const Attempt& attempt, tensor::CellStore& store) {
+  accept(read(attempt, absent_, store, kCheckpointPolicy.restoring_tasks), store);
+}
+
+// The newest go first, since late rows are likeliest to name those.
+std::vector<Arrears::Payment> Arrears::read_some(const Attempt& attempt,
+                                                 const tensor::CellStore& store) const {
+  return read(attempt, std::span(absent_).last((absent_.size() + kOneIn - 1) / kOneIn), store, 1);
+}
+
+// Reading, and parts of adopting, leave threads idle. So a few tasks fill each other's gaps.
+std::vector<Arrears::Payment> Arrears::read(const Attempt& attempt, std::span<const Region> regions,
+                                            const tensor::CellStore& store, size_t tasks) const {
+  std::vector<Payment> payments;
+  if (regions.empty()) return payments;
+  const Time started_at = attempt.env().now();
+  for (const Region& region : regions) payments.push_back({region, store.blank()});
+  std::atomic<size_t> next = 0;
+  const auto read_all = [&](size_t /*task*/) {
+    for (size_t i = next++; i < payments.size(); i = next++) {
+      restore_cells(attempt, *checkpoints_, payments[i].region, payments[i].cells);
+    }
+  };
+  tasks = std::min(tasks, regions.size());
+  tasks == 1 ? read_all(0) : run_together(attempt.env(), tasks, read_all);
+  int64_t cells = 0;
+  for (const Payment& payment : payments) cells += payment.cells.nonzeros();
+  spdlog::debug("read {} saved cells of {} periods in {:.3f} s", cells, regions.size(),
+                to_seconds(attempt.env().now() - started_at));
+  return payments;
+}
+
+void Arrears::accept(std::span<const Payment> payments, tensor::CellStore& store) {
+  for (const auto& [region, cells] : payments) {
+    if (std::erase(absent_, region) == 0) continue;
+    store.join(cells);
+    found_ = found_ + CellTotals::of(cells);
+  }
+}
+
+CellTotals Arrears::correction(bool is_root) const {
+  return (is_root ? published_ : CellTotals()) - found_;
+}
+
+// The last line of defence: never build on cells that differ from those of the published version.
+bool Arrears::audit(const Attempt& attempt, Team& team) const {
+  CellTotals found;
+  bool whole = true;
+  for (const auto& [part, is_whole] : team.gather(std::pair(found_, absent_.empty()))) {
+    found = found + part;
+    whole &= is_whole;
+  }
+  const ledger::CountKinds counts = locked(attempt.env(), [&] { return attempt.state().counts; });
+  const auto [all_whole, same] =
+      team.agree(std::pair(whole, have_same_cells(published_, found, attempt.settings, counts)));
+  if (all_whole && !same) {
+    throw Error(Code::kCorrupt, "the recovered cells differ from those of the latest version");
+  }
+  return all_whole;
+}
+
+}  // namespace tidecp::engine

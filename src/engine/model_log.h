@@ -1,0 +1,67 @@
+#pragma once
+
+#include "cluster/ledger/version.h"
+#include "cp/model.h"
+#include "env/env.h"
+
+namespace tidecp::engine {
+
+// What a restarted team needs of a version's model, beside its rows.
+struct Remembered {
+  cp::Summary summary;
+  bool had_waiting_changes = false;  // The summary counts them, and they are not kept.
+};
+
+// Writes the rows that this worker stages to its own disk, each time as a patch on the last. If all
+// nodes restart, the latest version is then readable at once, and rounds go on with no refresh.
+// Nothing waits for these files and they are never synced, so they may lack any version.
+// Use it under the node's lock. It lives as long as the node.
+class ModelLog {
+ public:
+  // Tells apart the stagings of one version, of which only the last can have been published.
+  struct Name {
+    Version version = 0;
+    ledger::AttemptNumber attempt = 0;
+    ledger::StripeNumber through = 0;
+    double fit = 0;
+
+    bool operator==(const Name&) const = default;
+  };
+
+  struct Entry {
+    Name name;
+    std::optional<Remembered> rest;  // Only the root keeps it.
+    factors::Rows rows;
+  };
+
+  // While the disk has no room, the files are removed.
+  ModelLog(Env& env, std::function<bool()> disk_has_room);
+
+  // The files of the last boot stay until a version of this one is published.
+  void start();
+
+  // Never waits. It replaces an entry that is not being written yet.
+  void add(Entry entry);
+
+  // The entry with that name, unless it or one before it is missing or damaged.
+  std::optional<Entry> find(const Name& name);
+
+ private:
+  void write(const Entry& entry);
+  std::vector<uint64_t> list_files();
+  void remove_before(uint64_t file);
+
+  Env& env_;
+  const std::function<bool()> disk_has_room_;
+  const std::unique_ptr<Signal> added_;
+  std::optional<Entry> next_;
+
+  uint64_t number_ = 0;         // Of the newest file.
+  std::shared_ptr<File> file_;  // Null if the next entry must begin another.
+  uint64_t bytes_ = 0;
+  uint64_t first_bytes_ = 0;              // Of its first entry, which has all the rows.
+  std::optional<Version> first_version_;  // Of that entry, while older files remain.
+  factors::Rows written_;
+};
+
+}  // namespace tidecp::engine
