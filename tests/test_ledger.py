@@ -71,6 +71,21 @@ def test_an_acknowledgement_counts_the_rows_outside_the_window(start_cluster: St
         last = put(cluster, f"p/{last['seq'] + 1}", "").json()
 
 
+def test_rows_of_the_far_future_expire_once_retention_is_set(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, rank=2)
+    now = FIRST_HOUR + 100 * 3600
+    ack = put(cluster, "p/0", rows(50, now) + rows(70, YEAR_2100)).json()
+    assert latest(cluster, ack["version"])["nonzeros"] == 120
+    for node in cluster.nodes:
+        node.set_flag("--retain-hours", 2)
+    for seq in (1, 2):
+        kill(cluster.nodes)
+        start(cluster.nodes)
+        eventually("the expiry", lambda: bool(latest(cluster)["nonzeros"] < 120))
+        ack = put(cluster, f"p/{seq}", rows(1, now, seed=seq)).json()
+        assert latest(cluster, ack["version"])["nonzeros"] == 50 + seq
+
+
 def surge(cluster: Cluster) -> Iterator[Reply]:
     """Spoofed sources in the first hour, from a collector that sends each batch until it is taken."""
     for seq in itertools.count():

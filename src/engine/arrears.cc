@@ -16,10 +16,6 @@ using ledger::Region;
 
 constexpr double kEnergyTolerance = 1e-5;  // Values are rounded to floats, by up to 6e-8.
 
-// A step behind the rounds reads this part of the absent regions. A round may need one of them
-// meanwhile, and then reads it too.
-constexpr size_t kOneIn = 4;
-
 // The times that a batch names. Neighbouring entries mostly have the same.
 void note_times(const tensor::Entries& entries, std::set<Key>& times) {
   if (entries.empty()) return;
@@ -95,22 +91,25 @@ void Arrears::pay_for(const Attempt& attempt, std::span<const tensor::Entries> e
     const auto time = times.lower_bound(region.times.first);
     return time != times.end() && *time <= region.times.last;
   });
-  accept(read(attempt, named, store, kCheckpointPolicy.restoring_tasks), store);
+  accept(read(attempt, named, store, Priority::kNormal), store);
 }
 
 void Arrears::pay_all(const Attempt& attempt, tensor::CellStore& store) {
-  accept(read(attempt, absent_, store, kCheckpointPolicy.restoring_tasks), store);
+  accept(read(attempt, absent_, store, Priority::kNormal), store);
 }
 
-// The newest go first, since late rows are likeliest to name those.
+// The newest go first, since late rows are likeliest to name those. A round that needs one of them
+// meanwhile reads it too, so they are few.
 std::vector<Arrears::Payment> Arrears::read_some(const Attempt& attempt,
                                                  const tensor::CellStore& store) const {
-  return read(attempt, std::span(absent_).last((absent_.size() + kOneIn - 1) / kOneIn), store, 1);
+  const size_t count = std::min(absent_.size(), kCheckpointPolicy.restoring_tasks);
+  return read(attempt, std::span(absent_).last(count), store, Priority::kBackground);
 }
 
 // Reading, and parts of adopting, leave threads idle. So a few tasks fill each other's gaps.
 std::vector<Arrears::Payment> Arrears::read(const Attempt& attempt, std::span<const Region> regions,
-                                            const tensor::CellStore& store, size_t tasks) const {
+                                            const tensor::CellStore& store,
+                                            Priority priority) const {
   std::vector<Payment> payments;
   if (regions.empty()) return payments;
   const Time started_at = attempt.env().now();
@@ -121,8 +120,8 @@ std::vector<Arrears::Payment> Arrears::read(const Attempt& attempt, std::span<co
       restore_cells(attempt, *checkpoints_, payments[i].region, payments[i].cells);
     }
   };
-  tasks = std::min(tasks, regions.size());
-  tasks == 1 ? read_all(0) : run_together(attempt.env(), tasks, read_all);
+  const size_t tasks = std::min(kCheckpointPolicy.restoring_tasks, regions.size());
+  run_together(attempt.env(), tasks, read_all, priority);
   int64_t cells = 0;
   for (const Payment& payment : payments) cells += payment.cells.nonzeros();
   spdlog::debug("read {} saved cells of {} periods in {:.3f} s", cells, regions.size(),

@@ -67,7 +67,7 @@ class Arrears {
 
  private:
   std::vector<Payment> read(const Attempt& attempt, std::span<const ledger::Region> regions,
-                            const tensor::CellStore& store, size_t tasks) const;
+                            const tensor::CellStore& store, Priority priority) const;
 
   Shared<std::vector<ledger::Saved>> checkpoints_;
   std::vector<ledger::Region> absent_;

@@ -98,7 +98,26 @@ bool record(const Attempt& attempt, const Checkpoint& checkpoint) {
   return recorded();
 }
 
+// Collective. Fills in what the plan left open.
+bool write_and_record(const Attempt& attempt, Team& team, const Share& share, Version version,
+                      Checkpoint& checkpoint) {
+  checkpoint.attempt = attempt.number;
+  checkpoint.version = version;
+  checkpoint.through = share.through;
+  checkpoint.window_start = share.window_start;
+  if (!checkpoint.tiles.empty()) write_objects(attempt, team, share, checkpoint);
+  return team.agree(team.is_root() &&
+                    locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
+}
+
 }  // namespace
+
+bool save_times(const Attempt& attempt, Team& team, const Share& share, Version version,
+                tensor::Times times) {
+  Checkpoint checkpoint{
+      .tiles = all_tiles(*share.placement, true), .has_model = false, .times = times};
+  return write_and_record(attempt, team, share, version, checkpoint);
+}
 
 bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
                        bool with_model) {
@@ -109,15 +128,8 @@ bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version 
   std::array<uint64_t, 3> bytes{};  // Of the model, of whole periods and of the overlay.
   for (size_t next = 0;; ++next) {
     Checkpoint checkpoint = team.agree(team.is_root() ? std::move(plan.at(next)) : Checkpoint());
-    checkpoint.attempt = attempt.number;
-    checkpoint.version = version;
-    checkpoint.through = share.through;
-    checkpoint.window_start = share.window_start;
     if (!checkpoint.has_model) share.model = {};
-    if (!checkpoint.tiles.empty()) write_objects(attempt, team, share, checkpoint);
-    const bool recorded = team.agree(
-        team.is_root() && locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
-    if (!recorded) return false;
+    if (!write_and_record(attempt, team, share, version, checkpoint)) return false;
     bytes[checkpoint.has_model ? 0 : 1 + checkpoint.overlay.has_value()] += checkpoint.bytes();
     if (checkpoint.overlay) break;
   }

@@ -12,6 +12,11 @@ namespace tidecp::engine {
 bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
                        bool with_model);
 
+// Collective. The same for one checkpoint of these times alone, ahead of `version`, which is to
+// come.
+bool save_times(const Attempt& attempt, Team& team, const Share& share, Version version,
+                tensor::Times times);
+
 // These read whatever lies in the region, or in `ranges`, which ascend. Those are tiles of the
 // store. A checkpoint may be one with no writers.
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,

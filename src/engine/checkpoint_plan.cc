@@ -94,14 +94,6 @@ std::vector<Turn> order_tiles(const ledger::Catalog& catalog, const Placement& p
   return turns;
 }
 
-std::vector<Checkpoint::Tile> all_tiles(const Placement& placement, bool has_cells) {
-  std::vector<Checkpoint::Tile> tiles(placement.size());
-  for (size_t tile = 0; tile < tiles.size(); ++tile) {
-    tiles[tile] = {placement.range(tile), placement.owner(tile), has_cells};
-  }
-  return tiles;
-}
-
 // A period that is much of the tensor goes in parts, by tile, each of which frees an older one.
 void plan_whole(const SaveRequest& request, const Period& period, uint64_t least_cells,
                 std::vector<Checkpoint>& plan) {
@@ -133,6 +125,14 @@ void plan_whole(const SaveRequest& request, const Period& period, uint64_t least
 }
 
 }  // namespace
+
+std::vector<Checkpoint::Tile> all_tiles(const Placement& placement, bool has_cells) {
+  std::vector<Checkpoint::Tile> tiles(placement.size());
+  for (size_t tile = 0; tile < tiles.size(); ++tile) {
+    tiles[tile] = {placement.range(tile), placement.owner(tile), has_cells};
+  }
+  return tiles;
+}
 
 bool is_weak(const ledger::State& state, const Saved& saved) {
   const std::vector<fragments::NodeSet> configurations = state.roster.configurations();

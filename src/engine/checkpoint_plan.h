@@ -15,7 +15,7 @@ struct CheckpointPolicy {
   uint64_t most_periods = 64;  // Of equal size. Smaller neighbours are joined.
   uint64_t most_parts = 16;    // About this share of the tensor is on the disks twice at a time.
   uint64_t bytes_per_cell = 4;
-  size_t restoring_tasks = 3;
+  size_t restoring_tasks = 4;
 
   // Tiles with about this many cells share a list of keys. Whoever needs one tile reads all of it.
   uint64_t cells_sharing_keys = 16'000'000;
@@ -65,6 +65,9 @@ std::vector<Period> periods_of(const ledger::State& state);
 
 // Whether a checkpoint is damaged or unsafe, or would now be coded less wastefully.
 bool is_weak(const ledger::State& state, const ledger::Saved& saved);
+
+std::vector<ledger::Checkpoint::Tile> all_tiles(const partition::Placement& placement,
+                                                bool has_cells);
 
 // What one store holds, or the sum over all.
 struct Inventory {

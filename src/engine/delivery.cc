@@ -67,13 +67,17 @@ std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
   return own;
 }
 
-StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
-  // The slack keeps the end of a full admission from becoming a round of its own.
-  const uint64_t most = attempt.version_entries() * 9 / 8;
-  for (uint64_t entries = 0; after < limit && entries < most;) {
-    entries += attempt.state().catalog.stripe(++after).entries + kStripeOverheadEntries;
+StripeNumber stripes_holding(uint64_t entries, const ledger::Catalog& catalog, StripeNumber after,
+                             StripeNumber limit) {
+  for (uint64_t held = 0; after < limit && held < entries;) {
+    held += catalog.stripe(++after).entries + kStripeOverheadEntries;
   }
   return after;
+}
+
+StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
+  // The slack keeps the end of a full admission from becoming a round of its own.
+  return stripes_holding(attempt.version_entries() * 9 / 8, attempt.state().catalog, after, limit);
 }
 
 void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through) {

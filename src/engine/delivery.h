@@ -17,6 +17,10 @@ inline auto owners_within(std::span<const Range> ranges, const partition::Placem
   };
 }
 
+// The stripe, up to `limit`, at which those after `after` come to so many entries.
+ledger::StripeNumber stripes_holding(uint64_t entries, const ledger::Catalog& catalog,
+                                     ledger::StripeNumber after, ledger::StripeNumber limit);
+
 // The last stripe, up to `limit`, that fits into one round after `after`. Needs the lock.
 ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
                                ledger::StripeNumber limit);

@@ -14,7 +14,8 @@ void HandOver::note_spread(const partition::Edits& edits) {
 }
 
 void HandOver::finish(Team& team, Share planned, Share& live) const {
-  if (planned.window_start != live.window_start) return;  // It may hold cells that have expired.
+  // It may hold cells that have expired.
+  if (is_void_ || planned.window_start != live.window_start) return;
   const std::vector<Range> ranges = changed_ranges(*planned.placement);
   planned.through = live.through;
   catch_up(team, ranges, planned);

@@ -17,6 +17,7 @@ class HandOver {
 
   void note_round(std::vector<tensor::Entries> entries) { missed_.push_back(std::move(entries)); }
   void note_spread(const partition::Edits& edits);
+  void note_dropped_cells() { is_void_ = true; }
 
   // Collective. Makes to `live` the changes that made `planned` of the snapshot, except where a
   // spread has made others.
@@ -29,6 +30,7 @@ class HandOver {
   Shared<partition::Placement> before_;
   std::vector<std::vector<tensor::Entries>> missed_;  // By round.
   std::set<Position> spread_at_;
+  bool is_void_ = false;
 };
 
 }  // namespace tidecp::engine

@@ -4,21 +4,23 @@
 
 namespace tidecp::engine {
 
-void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body) {
+void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, Priority priority) {
   env.locked([&] {
     const std::unique_ptr<Signal> ended = env.make_signal();
     std::optional<Error> failure;
     size_t running = count;
     for (size_t i = 0; i < count; ++i) {
-      env.spawn([&, i] {
-        try {
-          env.unlocked([&] { body(i); });
-        } catch (const Error& error) {
-          failure = error;
-        }
-        --running;
-        ended->notify();
-      });
+      env.spawn(
+          [&, i] {
+            try {
+              env.unlocked([&] { body(i); });
+            } catch (const Error& error) {
+              failure = error;
+            }
+            --running;
+            ended->notify();
+          },
+          priority);
     }
     ended->wait_until(kNever, [&] { return running == 0; });
     if (failure) throw Error(*failure);

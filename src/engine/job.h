@@ -8,7 +8,8 @@
 namespace tidecp::engine {
 
 // Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
-void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body);
+void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body,
+                  Priority priority = Priority::kNormal);
 
 // Takes each item through the stages, which run together. A stage takes the items in order, and is
 // never more than a few ahead of the next.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bitset>
+
 #include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
@@ -17,9 +19,10 @@ namespace {
 
 using partition::Placement;
 
-// Each step of a replay waits for the slowest reader, and few of its entries are kept. So it may
-// read as much as this many rounds.
-constexpr size_t kMostRoundsAtOnce = 8;
+// A step of a replay reads about this many entries on each member, or a round's if that is less.
+constexpr uint64_t kReplayStepEntries = 500'000;
+
+constexpr int kSieveBits = 14;
 
 struct Plan {
   fragments::NodeSet survivors;
@@ -76,21 +79,32 @@ void store_replayed(const Attempt& attempt, const Stretch& stretch,
 // whether it needs any. One step's stripes are fetched, the last one's are dealt out, and the
 // entries of the one before are stored, all at the same time.
 void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
-            std::span<const Range> ranges, size_t rounds_at_once, Share& share) {
+            std::span<const Range> ranges, Share& share) {
   Env& env = attempt.env();
   const std::vector<ledger::StripeNumber> ends = team.agree(locked(env, [&] {
     attempt.insist_on_current();
+    const uint64_t most =
+        std::min(kReplayStepEntries * team.size(), attempt.version_entries());
     std::vector<ledger::StripeNumber> all{stretch.after};
     while (all.back() < stretch.through) {
-      ledger::StripeNumber& end = all.emplace_back(all.back());
-      for (size_t i = 0; i < rounds_at_once; ++i) end = round_end(attempt, end, stretch.through);
+      all.push_back(stripes_holding(most, attempt.state().catalog, all.back(), stretch.through));
     }
     return all;
   }));
   const size_t steps = ends.size() - 1;
   std::vector<std::vector<Fetched>> stripes(steps);
   std::vector<std::vector<tensor::Entries>> entries(steps);
-  const auto seat_at = owners_within(ranges, *share.placement, team);
+  const auto owner = owners_within(ranges, *share.placement, team);
+  // Most entries lie in no lost tile, and their first bits tell that without a search.
+  std::bitset<1 << kSieveBits> may_be_lost;
+  for (const auto [first, last] : ranges) {
+    for (size_t i = first >> (64 - kSieveBits); i <= last >> (64 - kSieveBits); ++i) {
+      may_be_lost.set(i);
+    }
+  }
+  const auto seat_at = [&](Position at) {
+    return may_be_lost[at >> (64 - kSieveBits)] ? owner(at) : team.size();
+  };
   const std::array<std::function<void(size_t)>, 3> stages{
       [&](size_t i) {
         stripes[i] =
@@ -102,15 +116,6 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
       },
       [&](size_t i) { store_replayed(attempt, stretch, std::move(entries[i]), share); }};
   run_pipeline(env, steps, stages);
-}
-
-void rebuild_cells(const Attempt& attempt, Team& team, const ledger::Catalog& catalog,
-                   std::span<const Range> lost, Share& share) {
-  const size_t rounds_at_once =
-      std::clamp<size_t>(share.placement->size() / lost.size(), 1, kMostRoundsAtOnce);
-  for (const Stretch& stretch : stretches_to_replay(catalog, share.through)) {
-    replay(attempt, team, stretch, lost, rounds_at_once, share);
-  }
 }
 
 // Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not
@@ -234,7 +239,9 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   if (!share.arrears) share.arrears.emplace();
   share.arrears->incur(Shared(saved.checkpoints), adopted, share.window_start);
   const Time started_at = attempt.env().now();
-  if (!lost.empty()) rebuild_cells(attempt, team, saved, lost, share);
+  for (const Stretch& stretch : stretches_to_replay(saved, share.through)) {
+    if (!lost.empty()) replay(attempt, team, stretch, lost, share);
+  }
   const Time replayed_at = attempt.env().now();
   recover_model(attempt, team, *latest, saved.checkpoints[saved.model_place()].checkpoint, adopted,
                 survived ? std::optional(Remembered{share.model.summary}) : remembered, share);

@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kLeastCells = 10;
 constexpr double kLeastShareOfMeanBin = 0.01;
 constexpr double kLeastShareWhileFull = 0.0001;  // The mean may be that of a surge.
+constexpr uint64_t kFarFutureSeconds = uint64_t{30} * 24 * 3600;
 
 std::optional<Key> window_ending_at(uint64_t time, uint64_t bins, uint64_t width) {
   if (time / width < bins) return std::nullopt;
@@ -47,19 +48,36 @@ std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
   return least;
 }
 
-std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team,
-                                                 const WindowCheck& check, const Share& share) {
-  std::map<Key, int64_t> by_time;
-  for (const auto& part : team.gather(share.store.nonzeros_by_time())) {
-    for (const auto& [time, nonzeros] : part) by_time[time] += nonzeros;
-  }
+std::optional<Key> find_far_future(const std::map<Key, int64_t>& nonzeros_by_time,
+                                   std::optional<Key> window_end, int64_t wall_seconds) {
+  // With no traffic before the clock's time, it is rather the clock that is wrong.
+  if (!window_end) return std::nullopt;
+  const uint64_t now = std::max<int64_t>(wall_seconds, 0);
+  const Key first{0, std::max(now, window_end->low) + kFarFutureSeconds};
+  return nonzeros_by_time.lower_bound(first) == nonzeros_by_time.end() ? std::nullopt
+                                                                       : std::optional(first);
+}
+
+WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& check,
+                       const Share& share) {
   const int64_t wall_seconds = locked(attempt.env(), [&] { return attempt.env().wall_seconds(); });
+  int64_t latest_clock = wall_seconds;
+  std::map<Key, int64_t> by_time;
+  for (const auto& [part, clock] :
+       team.gather(std::pair(share.store.nonzeros_by_time(), wall_seconds))) {
+    for (const auto& [time, nonzeros] : part) by_time[time] += nonzeros;
+    latest_clock = std::max(latest_clock, clock);
+  }
   const auto chosen =
       choose_window(by_time, check, share.window_start, attempt.settings.schema, wall_seconds);
-  const auto [start, drops] =
-      team.agree(std::pair(chosen, !by_time.empty() && by_time.begin()->first < chosen));
-  if (start <= share.window_start) return std::nullopt;
-  return std::pair(*start, drops);
+  std::optional<Key> end = std::max(chosen, share.window_start);
+  if (end) end->low += check.bins * attempt.settings.schema.bin_seconds();
+  WindowMove move{.far_future = find_far_future(by_time, end, latest_clock)};
+  if (chosen > share.window_start) {
+    move.start = chosen;
+    move.drops = !by_time.empty() && by_time.begin()->first < chosen;
+  }
+  return team.agree(move);
 }
 
 void Expiry::apply(Share& share) {

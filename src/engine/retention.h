@@ -14,10 +14,20 @@ std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
                                  const WindowCheck& check, std::optional<Key> current,
                                  const flows::Schema& schema, int64_t wall_seconds);
 
-// The start of a later window, if the data has moved on. The flag says whether cells lie before it.
+// The first time of the cells that lie so far ahead of the clock and of the window that no wrong
+// clock explains it, if there are any. They were stored before retention was set.
+std::optional<Key> find_far_future(const std::map<Key, int64_t>& nonzeros_by_time,
+                                   std::optional<Key> window_end, int64_t wall_seconds);
+
+struct WindowMove {
+  std::optional<Key> start;  // Of a later window, if the data has moved on.
+  bool drops = false;        // Cells lie before it.
+  std::optional<Key> far_future;
+};
+
 // Collective.
-std::optional<std::pair<Key, bool>> later_window(const Attempt& attempt, Team& team,
-                                                 const WindowCheck& check, const Share& share);
+WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& check,
+                       const Share& share);
 
 // The dropping of the cells before a time. A refresh does it to its frozen share, while versions go
 // on with the old window. When that refresh is finished, the live share follows, at little cost.
@@ -39,7 +49,7 @@ class WindowSchedule {
  public:
   explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // If it returns a check, later_window() must be called with it.
+  // If it returns a check, plan_window() must be called with it.
   std::optional<WindowCheck> take_check();
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }

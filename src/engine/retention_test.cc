@@ -51,6 +51,17 @@ TEST(Retention, AClusterThatStaysFullLosesABinAtATimeUpToTheClock) {
   EXPECT_EQ(window({{99, 500}}, kOverdue, 98), 98);
 }
 
+TEST(Retention, OnlyTheFarFutureIsDroppedAndOnlyIfTheClockFitsSomeTraffic) {
+  const std::map<Key, int64_t> near{{{0, 99 * kHour}, 500}, {{0, 500 * kHour}, 5}};
+  std::map<Key, int64_t> far = near;
+  far[{0, 5000 * kHour}] = 5;
+  const Key end{0, 100 * kHour};
+  EXPECT_EQ(find_far_future(near, end, 100 * kHour), std::nullopt);
+  EXPECT_EQ(find_far_future(far, end, 100 * kHour), (Key{0, 820 * kHour}));
+  EXPECT_EQ(find_far_future(far, std::nullopt, 100 * kHour), std::nullopt);
+  EXPECT_EQ(find_far_future(far, Key{0, 4998 * kHour}, 100 * kHour), std::nullopt);
+}
+
 TEST(Retention, TooLittleDataHasNoWindow) {
   EXPECT_EQ(window({}), std::nullopt);
   EXPECT_EQ(window({{50, 2}}), std::nullopt);

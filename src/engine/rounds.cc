@@ -67,7 +67,7 @@ void Rounds::run() {
     if (step.reading) cp::correct(share_.model.summary, *step.reading);
     if (step.replay_refresh) replay_refresh();
     if (step.finish_refresh) finish_refresh();
-    if (step.window_check) changed |= move_window(*step.window_check, mix(step.version));
+    if (step.window_check) changed |= move_window(*step.window_check, step.version);
     if (step.start_refresh) start_refresh(*step.start_refresh);
     if (!step.spread.empty()) spread_heavy_sources(step.spread);
     const size_t pieces = step.through > share_.through ? absorb(step, tally) : 0;

@@ -36,7 +36,8 @@ class Rounds {
   void keep(Version version);
 
   // In rounds_refresh.cc.
-  bool move_window(const WindowCheck& check, uint64_t seed);
+  bool move_window(const WindowCheck& check, Version version);
+  void drop_far_future(Key first, Version version);
   void start_refresh(uint64_t seed);
   void set_refresh_priority(uint64_t round_entries) const;
   void replay_refresh();

@@ -101,8 +101,9 @@ class Network {
   // The links to these peers, and no others, are known to be sound. See unacknowledged_limit().
   virtual void vouch_for(const std::vector<NodeId>& ascending) = 0;
 
-  // When that peer's machine last answered that nothing listens at its address, if it ever has.
-  virtual Time refused_at(NodeId peer) const = 0;
+  // Whether that peer's machine has answered, within this long, that nothing listens at its
+  // address.
+  virtual bool has_refused(NodeId peer, Duration within) const = 0;
 
   // Bytes that were handed to send() and have not left yet. Bulk senders pace themselves by it.
   virtual size_t queued_bytes(NodeId to, Lane lane) const = 0;

@@ -141,11 +141,11 @@ void CellStore::join(const CellStore& other) {
   for (size_t i = 0; i < tiles_.size(); ++i) tiles_[i].join(other.tiles_[i]);
 }
 
-void CellStore::drop_before(Key first_kept) {
+void CellStore::keep_times(Times kept) {
   const size_t pieces = sum(&Slab::pieces);
   const std::vector<Labels> labels = this->labels();
   parallel_if_large(pieces, tiles_.size(),
-                    [&](size_t i, int /*slot*/) { tiles_[i].drop_before(first_kept, labels); });
+                    [&](size_t i, int /*slot*/) { tiles_[i].keep_times(kept, labels); });
   shed_dead_labels(pieces);
 }
 

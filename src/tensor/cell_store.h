@@ -50,9 +50,9 @@ class CellStore {
   // ascending and do not overlap. A tile whose range stays the same costs nothing.
   void recut(std::span<const Range> ranges);
 
-  // Forgets the cells whose key in the last mode is below `first_kept`, and frees their memory.
-  // Large bins cost nothing to drop.
-  void drop_before(Key first_kept);
+  // Forgets the cells of other times, and frees their memory. Large bins cost nothing to drop.
+  void keep_times(Times kept);
+  void drop_before(Key first_kept) { keep_times({.first = first_kept}); }
 
   // About how many cells encode() would write. Zero only if none changed after `since`.
   size_t changed(size_t tile, Times times, Stamp since) const;

@@ -47,8 +47,8 @@ struct Tile {
   // Puts these, which lie within its times, in the place of a slab.
   void replace(size_t slab, std::vector<Slab> others);
 
-  // See CellStore::drop_before.
-  void drop_before(Key first_kept, std::span<const Labels> labels);
+  // See CellStore::keep_times.
+  void keep_times(Times kept, std::span<const Labels> labels);
 
   // Adds to `arriving`. draw(n) gives the position of one of the entries, for a random number n.
   void note_arrivals(double entries, absl::FunctionRef<Position(uint64_t)> draw);

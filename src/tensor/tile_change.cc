@@ -106,17 +106,21 @@ void Tile::set(Slab slab, std::span<const Labels> labels) {
   }
 }
 
-void Tile::drop_before(Key first_kept, std::span<const Labels> labels) {
-  slabs.erase(slabs.begin(), slabs.begin() + slab_from(slabs, first_kept));
-  if (slabs.empty() || slabs[0]->times.first >= first_kept) return;
-  const Slab& slab = *slabs[0];
-  const std::map<Key, int64_t> by_time = slab.nonzeros_by_time(labels.back());
-  const auto first = by_time.lower_bound(first_kept);
-  if (first == by_time.end()) return replace(0, {});
-  const Times kept{first->first, by_time.rbegin()->first};
-  std::vector<Slab> left = slabs_by_time(slab.runs(), {&kept, 1}, labels);
-  left.at(0).busy_at = slab.busy_at;
-  replace(0, std::move(left));
+void Tile::keep_times(Times kept, std::span<const Labels> labels) {
+  std::erase_if(slabs, [&](const SlabPointer& slab) { return !kept.meets(slab->times); });
+  for (size_t i = slabs.size(); i-- > 0;) {
+    const Slab& slab = *slabs[i];
+    if (kept.contains(slab.times)) continue;
+    std::map<Key, int64_t> by_time = slab.nonzeros_by_time(labels.back());
+    std::erase_if(by_time, [&](const auto& bin) { return !kept.contains(bin.first); });
+    std::vector<Slab> left;
+    if (!by_time.empty()) {
+      const Times times{by_time.begin()->first, by_time.rbegin()->first};
+      left = slabs_by_time(slab.runs(), {&times, 1}, labels);
+      left.at(0).busy_at = slab.busy_at;
+    }
+    replace(i, std::move(left));
+  }
 }
 
 }  // namespace tidecp::tensor

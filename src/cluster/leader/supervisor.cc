@@ -37,7 +37,8 @@ Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
       env_(rpc.env()),
       ledger_(ledger),
       state_(ledger.state()),
-      roll_{rpc.self(), state_, reports_, [this](NodeId node) { return silence(node); }, rpc.topology()},
+      roll_{rpc.self(), state_, reports_, [this](NodeId node) { return silence(node); },
+            rpc.topology()},
       suspicion_([this](NodeId node) { return rebuilding_time(state_, node); }) {
   rpc.on<Report>([this](NodeId from, const Report& report) { reports_[from] = report; });
 }
@@ -58,7 +59,7 @@ void Supervisor::supervise_forever() {
         ledger_.wait_until(kNever,
                            [&] { return consensus.is_leader() || consensus.leader() != known; });
       }
-      unhindered_at_ = env_.now();
+      elected_at_ = unhindered_at_ = env_.now();
     }
     try {
       if (const auto record = decide()) ledger_.propose_as_leader(consensus.term(), *record);
@@ -76,7 +77,7 @@ Duration Supervisor::silence(NodeId node) const {
   const Duration silence = ledger_.consensus().silence(node);
   if (heard_at == Time()) return silence;
   const Duration quiet = std::min(silence, unheard);
-  if (quiet > kRefusalPatience && env_.network().refused_at(node) > env_.now() - quiet) {
+  if (quiet > kRefusalPatience && env_.network().has_refused(node, quiet)) {
     return Duration::max();
   }
   // The log counts from the election, but the last leader's silence began before that.
@@ -186,7 +187,9 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   return ledger::Attempt{choice_.workers};
 }
 
+// An attempt that a new leader finds broken says nothing of who is at fault now.
 void Supervisor::weigh_accusations() {
+  if (wanted_since_ < elected_at_ + silence_limit(roll_.size())) return;
   std::vector<std::pair<NodeId, NodeId>> accusations;
   for (const auto& [node, report] : reports_) {
     if (report.stuck_in == state_.attempt && report.suspect && !roll_.is_lost(*report.suspect) &&

@@ -44,8 +44,12 @@ std::optional<uint64_t> State::window_end() const {
 
 bool State::is_saved_ahead() const {
   const Checkpoint& newest = catalog.newest();
+  const auto is_of_later_version = [this](const Saved& saved) {
+    return saved.checkpoint.version > latest_version();
+  };
   return latest() != nullptr && (newest.through > latest()->through ||
-                                 newest.window_start > latest()->figures.window_start);
+                                 newest.window_start > latest()->figures.window_start ||
+                                 std::ranges::any_of(catalog.checkpoints, is_of_later_version));
 }
 
 bool State::has_room_for_pin(const std::string& name) const {

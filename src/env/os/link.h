@@ -65,7 +65,7 @@ class Link {
   const Lane lane_;
   const Duration grace_;
   std::atomic<bool> vouched_ = false;
-  std::atomic<Time> refused_at_ = Time();
+  std::atomic<Time> refused_at_ = Time::min();
 
   std::mutex mutex_;  // Guards this group.
   std::string address_;

@@ -156,15 +156,13 @@ void TcpNetwork::vouch_for(const std::vector<NodeId>& ascending) {
   }
 }
 
-Time TcpNetwork::refused_at(NodeId peer) const {
+bool TcpNetwork::has_refused(NodeId peer, Duration within) const {
   const std::lock_guard lock(mutex_);
-  Time last;
-  if (const auto found = peers_.find(peer); found != peers_.end()) {
-    for (const auto& link : found->second.links) {
-      if (link) last = std::max(last, link->refused_at());
-    }
-  }
-  return last;
+  const auto found = peers_.find(peer);
+  const auto refused = [since = env_.now() - within](const std::unique_ptr<Link>& link) {
+    return link && link->refused_at() > since;
+  };
+  return found != peers_.end() && std::ranges::any_of(found->second.links, refused);
 }
 
 size_t TcpNetwork::queued_bytes(NodeId to, Lane lane) const {

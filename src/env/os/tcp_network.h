@@ -31,7 +31,7 @@ class TcpNetwork final : public Network {
   void send(NodeId to, Lane lane, Bytes message) override;
   void dial(NodeId to, Lane lane) override;
   void vouch_for(const std::vector<NodeId>& ascending) override;
-  Time refused_at(NodeId peer) const override;
+  bool has_refused(NodeId peer, Duration within) const override;
   size_t queued_bytes(NodeId to, Lane lane) const override;
   Transmissions take_transmissions(NodeId to) override;
   uint64_t sent_bytes(Lane lane) const override { return sent_[size_t(lane)]; }

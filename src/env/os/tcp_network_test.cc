@@ -288,13 +288,14 @@ TEST_F(TcpNetworkTest, APortThatNobodyListensAtIsNoted) {
   Peer sender(options(0));
   Network& network = sender.env.network();
   network.set_address(1, to_address(unlistened.local_endpoint()));
-  EXPECT_EQ(network.refused_at(1), Time());
+  EXPECT_FALSE(network.has_refused(1, 1h));
   const Time began = sender.env.now();
   network.dial(1, Lane::kControl);
-  while (network.refused_at(1) == Time() && sender.env.now() < began + kPatience) {
+  while (!network.has_refused(1, 1h) && sender.env.now() < began + kPatience) {
     std::this_thread::sleep_for(1ms);
   }
-  EXPECT_GE(network.refused_at(1), began);
+  EXPECT_TRUE(network.has_refused(1, 1h));
+  EXPECT_FALSE(network.has_refused(1, 0s));
 }
 
 TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {

@@ -21,9 +21,9 @@ void Port::send(NodeId to, Lane lane, Bytes message) {
   fabric_.send(*this, to, lane, std::move(message));
 }
 
-Time Port::refused_at(NodeId peer) const {
+bool Port::has_refused(NodeId peer, Duration within) const {
   const auto found = refused_at_.find(peer);
-  return found == refused_at_.end() ? Time() : found->second;
+  return found != refused_at_.end() && found->second > fabric_.scheduler_.now() - within;
 }
 
 size_t Port::queued_bytes(NodeId to, Lane lane) const {

@@ -80,10 +80,11 @@ TEST_P(Saving, AnIdleClusterComesBackWithTheSameModel) {
   EXPECT_EQ(wire::encode(after.placement), wire::encode(before.placement));
 }
 
-// A second node fails before all bins are back, or two more of five.
+// Of five nodes, a second fails before all bins are back.
 TEST_P(Saving, VersionsResumeBeforeALostNodesOldBinsAreBack) {
   stream();
-  world().run_for(30s);
+  ASSERT_TRUE(clients().finish(120s));
+  world().run_for(10s);
   const std::vector<NodeId> lost =
       cluster().members().size() == 3 ? std::vector<NodeId>{2} : std::vector<NodeId>{4, 2};
   for (const NodeId node : lost) {
