@@ -26,6 +26,10 @@ struct CheckpointPolicy {
   double log_share = 0.25;
   double most_log_bytes_per_worker = 192 << 20;
 
+  // A save writes only the newest periods, so a long history calls for no longer log than these.
+  double periods_that_count = 8;
+  double least_counted_bytes_per_worker = 256 << 20;
+
   // The model is saved again once the log since has come to this many times its size.
   double log_bytes_per_model_byte = 8;
 

@@ -1,5 +1,8 @@
 #include "engine/checkpoint_schedule.h"
 
+#include <ranges>
+#include <set>
+
 #include "engine/checkpoint_plan.h"
 
 namespace tidecp::engine {
@@ -20,11 +23,10 @@ double most_log_bytes(const Attempt& attempt, const SaveOccasion& occasion = {})
   const double least =
       occasion.idle ? 0 : attempt.site.options.least_log_bytes * std::max<size_t>(1, nodes / 8);
   const double saved = attempt.state().catalog.checkpoint_bytes();
-  const double quick_to_read = std::max(kPolicy.most_log_bytes_per_worker * nodes, saved / nodes);
   // No recovery in a load is quick, and each save would write much of the open bin again.
   if (occasion.load_growth)
     return std::max(least, kPolicy.log_share * saved * *occasion.load_growth);
-  return std::max(least, std::min(kPolicy.log_share * saved, quick_to_read));
+  return std::max(least, usual_log_bytes(attempt.state().catalog, nodes));
 }
 
 bool is_wasteful(const ledger::Catalog& catalog) {
@@ -36,6 +38,24 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
 }
 
 }  // namespace
+
+double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
+  const double saved = catalog.checkpoint_bytes();
+  double cells = 0;
+  double largest_period = 0;
+  std::set<Key> periods;
+  for (const ledger::Saved& one : catalog.checkpoints | std::views::reverse) {
+    const double its = one.checkpoint.cells.value_or(0);
+    if (its > 0 && periods.insert(one.checkpoint.times.first).second) cells += its;
+    largest_period = std::max(largest_period, its);
+  }
+  const double share = cells == 0 ? 1 : kPolicy.periods_that_count * largest_period / cells;
+  const double counted =
+      std::min(saved, std::max(share * saved, kPolicy.least_counted_bytes_per_worker * workers));
+  const double quick_to_read =
+      std::max(kPolicy.most_log_bytes_per_worker * workers, counted / workers);
+  return std::min(kPolicy.log_share * counted, quick_to_read);
+}
 
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();

@@ -14,6 +14,9 @@ struct SaveOccasion {
   std::optional<double> load_growth;  // In a load, foreseen_growth().
 };
 
+// How long the log of a stream may grow.
+double usual_log_bytes(const ledger::Catalog& catalog, size_t workers);
+
 // Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion);
 

@@ -46,6 +46,21 @@ TEST(CheckpointSchedule, ALoadForeseesAFullWindowOfItsLargestBin) {
   EXPECT_EQ(foreseen_growth({}, 8), 1);
 }
 
+TEST(CheckpointSchedule, TheLogDoesNotGrowWithTheHistory) {
+  const auto after_hours = [](uint64_t hours) {
+    ledger::Catalog catalog;
+    for (uint64_t hour = 0; hour < hours; ++hour) {
+      catalog.checkpoints.push_back({{.receipts = {{.bytes = 500 * kMillion}},
+                                      .times = {{0, hour}, {0, hour}},
+                                      .cells = 125 * kMillion}});
+    }
+    return usual_log_bytes(catalog, 9);
+  };
+  EXPECT_DOUBLE_EQ(after_hours(4), 500e6);
+  EXPECT_DOUBLE_EQ(after_hours(8), 1000e6);
+  EXPECT_DOUBLE_EQ(after_hours(64), 1000e6);
+}
+
 TEST(CheckpointSchedule, ALogThatIsShortForAnyDiskIsLeftAlone) {
   EXPECT_FALSE(outruns(loaded(9, 50, 100'000), kMillion));
 }

@@ -79,6 +79,9 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
     return !latest || staged.first != std::pair(latest->version, latest->attempt);
   });
 
+  for (const auto& [node, member] : attempt.state().roster.members) {
+    if (!attempt.state().is_worker(node)) site_.log.doubt(node);
+  }
   progress_.recovering = true;
   if (recalled_ && recalled_->name.version != attempt.state().latest_version()) recalled_.reset();
   const std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;

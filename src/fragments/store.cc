@@ -95,6 +95,8 @@ std::vector<ObjectId> Store::audit(std::span<const Receipt> receipts) const {
   return lacking;
 }
 
+void Store::doubt(NodeId node) { parts_->slow_to_read.add(node); }
+
 void Store::on_damage(std::function<void(ObjectId)> callback) {
   parts_->shelf.on_damage(std::move(callback));
 }

@@ -36,6 +36,9 @@ class Store {
   // The same for many segments, with one request to each holder. All are in memory at once.
   std::vector<Bytes> read(std::span<const SegmentRef> segments);
 
+  // Has reads ask that node last, for a while and until it is heard from.
+  void doubt(NodeId node);
+
   // The objects of which this node is a holder, but whose fragments it lacks or has found damaged.
   // It does not touch the disk.
   std::vector<ObjectId> audit(std::span<const Receipt> receipts) const;
