@@ -55,7 +55,7 @@ void Supervisor::supervise_forever() {
       wanted_since_.reset();
       for (predecessor_.reset(); !consensus.is_leader();) {
         const std::optional<NodeId> known = consensus.leader();
-        if (known) predecessor_ = known;
+        if (known && known != roll_.self) predecessor_ = known;
         ledger_.wait_until(kNever,
                            [&] { return consensus.is_leader() || consensus.leader() != known; });
       }
