@@ -52,6 +52,11 @@ struct Policy {
   // Entries that would enlarge a share by more than `epoch_share` get only this part of the room.
   double unmeasured_room = 0.4;
 
+  // How long freed pages are kept while a node needs less than this share of its memory, and more.
+  double roomy_below = 0.85;
+  Duration roomy_page_life = 60s;
+  Duration crowded_page_life = 1s;
+
   // About what a node can allocate between two samples. With less room it keeps no freed pages.
   uint64_t thrifty_within_bytes = uint64_t{256} << 20;
   Duration thrifty_delay =

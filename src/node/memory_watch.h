@@ -35,7 +35,8 @@ class MemoryWatch {
   const Options& options_;
   intake::Headroom headroom_;
   uint32_t fewest_workers_ = 0;
-  bool thrifty_ = false;
+  std::optional<Duration> page_life_;
+  Time crowded_until_;
   Time near_limit_until_;
   std::pair<uint64_t, Time> worked_;  // The entries that it had applied when it last worked.
 };

@@ -32,9 +32,8 @@ struct Options {
   consensus::Options control;
   engine::Options engine;
   fragments::Options log;
-  // Tells the allocator to give freed pages back at once and to use no large ones, or to work as
-  // usual.
-  std::function<void(bool)> set_thrifty = [](bool) {};
+  // Tells the allocator how long to keep freed pages. At zero it also uses no large ones.
+  std::function<void(Duration)> keep_freed_pages = [](Duration) {};
   std::function<Usage()> usage = [] { return Usage(); };
 };
 

@@ -123,18 +123,10 @@ void forgo_allocator_cache() {
   mallctl("thread.tcache.enabled", nullptr, nullptr, &enabled, sizeof enabled);
 }
 
-void set_allocator_thrifty(bool thrifty) {
-  prctl(PR_SET_THP_DISABLE, thrifty ? 1UL : 0UL, 0UL, 0UL, 0UL);
-  ssize_t decay_ms = 0;
-  size_t size = sizeof decay_ms;
-  if (!thrifty) mallctl("opt.dirty_decay_ms", &decay_ms, &size, nullptr, 0);
-  unsigned arenas = 0;
-  size = sizeof arenas;
-  mallctl("arenas.narenas", &arenas, &size, nullptr, 0);
-  for (unsigned arena = 0; arena < arenas; ++arena) {
-    const std::string name = fmt::format("arena.{}.dirty_decay_ms", arena);
-    mallctl(name.c_str(), nullptr, nullptr, &decay_ms, sizeof decay_ms);
-  }
+void keep_freed_pages(Duration duration) {
+  prctl(PR_SET_THP_DISABLE, duration == 0s ? 1UL : 0UL, 0UL, 0UL, 0UL);
+  ssize_t decay_ms = duration / 1ms;
+  mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
 }
 
 // Everything that was acknowledged is already on disk, so a node may end at any moment. Only the
@@ -173,7 +165,7 @@ void await_sigterm() {
   const std::string address = endpoint(name, peer_port);
 
   node::Options options = flags.node.options();
-  options.set_thrifty = set_allocator_thrifty;
+  options.keep_freed_pages = keep_freed_pages;
   options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
   options.control.founders = founders(flags, address);
   options.self = identify(flags, address, credentials);
