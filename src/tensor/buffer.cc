@@ -3,10 +3,15 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
+#include <bit>
 #include <cstdlib>
 #include <memory>
+#include <mutex>
 #include <new>
+
+#include "base/parallel.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -37,8 +42,6 @@ std::byte* map(size_t bytes) {
   return static_cast<std::byte*>(aligned);
 }
 
-}  // namespace
-
 void* allocate_aligned(size_t bytes) {
   constexpr size_t kCacheLine = 64;
   void* memory = nullptr;
@@ -51,7 +54,49 @@ void* allocate_aligned(size_t bytes) {
   return memory;
 }
 
-void free_aligned(void* memory) { std::free(memory); }
+// Freed buffers of one size. Those from 16 KiB to 512 KiB are mostly scratch columns, which come
+// and go many times in a loop. The allocator takes a shared lock and about a microsecond for each,
+// and gives back memory that has left the processor's cache.
+struct alignas(64) Spares {
+  static constexpr int kLeastBits = 15;
+  static constexpr int kMostBits = 19;
+  static constexpr size_t kBytesPerThread = size_t{1} << 20;
+
+  // Null if buffers of that size are not kept.
+  static Spares* of(size_t bytes) {
+    // They are never destroyed, since threads may outlive main().
+    static auto& all = *new std::array<Spares, kMostBits - kLeastBits + 1>;
+    const size_t place = std::bit_width(bytes - 1) - kLeastBits;
+    return place < all.size() ? &all[place] : nullptr;
+  }
+
+  std::mutex mutex;
+  std::vector<void*> buffers;
+};
+
+}  // namespace
+
+// Nobody waits for the lock, since a thread of the lowest priority may hold it.
+void* allocate_buffer(size_t bytes) {
+  Spares* const spares = Spares::of(bytes);
+  if (spares == nullptr) return allocate_aligned(bytes);
+  if (const std::unique_lock lock(spares->mutex, std::try_to_lock);
+      lock && !spares->buffers.empty()) {
+    void* const memory = spares->buffers.back();
+    spares->buffers.pop_back();
+    return memory;
+  }
+  return allocate_aligned(std::bit_ceil(bytes));
+}
+
+void free_buffer(void* memory, size_t bytes) {
+  if (Spares* const spares = Spares::of(bytes)) {
+    const size_t most = Spares::kBytesPerThread * thread_count() / std::bit_ceil(bytes);
+    const std::unique_lock lock(spares->mutex, std::try_to_lock);
+    if (lock && spares->buffers.size() < most) return spares->buffers.push_back(memory);
+  }
+  std::free(memory);
+}
 
 Pages::Pages(size_t bytes, bool lives_long) : size_(bytes) {
   if (lives_long && bytes >= kLeastMappedBytes && mappings < kMostMappings) data_ = map(bytes);
@@ -68,7 +113,7 @@ Pages::~Pages() {
     munmap(data_, size_);
     --mappings;
   } else {
-    free_aligned(data_);
+    std::free(data_);
   }
 }
 

@@ -7,8 +7,8 @@
 namespace tidecp::tensor {
 
 // Aligned to a cache line. Large blocks ask for huge pages, because they are read at random.
-void* allocate_aligned(size_t bytes);
-void free_aligned(void* memory);
+void* allocate_buffer(size_t bytes);
+void free_buffer(void* memory, size_t bytes);
 
 template <class T>
 struct BufferAllocator {
@@ -18,8 +18,8 @@ struct BufferAllocator {
   template <class U>
   explicit BufferAllocator(const BufferAllocator<U>& /*other*/) {}
 
-  T* allocate(size_t items) { return static_cast<T*>(allocate_aligned(items * sizeof(T))); }
-  void deallocate(T* items, size_t /*size*/) { free_aligned(items); }
+  T* allocate(size_t items) { return static_cast<T*>(allocate_buffer(items * sizeof(T))); }
+  void deallocate(T* items, size_t size) { free_buffer(items, size * sizeof(T)); }
 
   template <class U>
   void construct(U* item) {
