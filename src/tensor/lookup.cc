@@ -17,6 +17,7 @@ class Lookup {
         bits_(table.size()),
         found_(table.size()),
         likely_(table.size() + 16),
+        heads_(table.size()),
         blocks_(table.size()) {
     std::array<const Index*, kMaxModes> columns{};
     for (int mode = 0; mode < table.modes; ++mode) columns[mode] = table.index[mode].data();
@@ -74,17 +75,24 @@ class Lookup {
     return count;
   }
 
-  // Finds the block of each likely row. They ascend, so each lies about a stride after the last.
+  // Finds the block of each likely row, by binary searches that all take each step together.
   void place(const Run& run, size_t count) {
-    const size_t stride = 2 * run.blocks() / (count + 1) + 1;
-    size_t first = 0;
+    const Run::Start* const starts = run.starts_.data();
+    uint32_t* const blocks = blocks_.data();
+    uint64_t* const heads = heads_.data();
     for (size_t i = 0; i < count; ++i) {
-      const Tuple cell = table_.cell(likely_[i]);
-      const auto start = [&](size_t block) { return run.starts_[block].head; };
-      while (first + stride < run.blocks() && start(first + stride) < head(cell)) first += stride;
-      size_t end = std::min(first + stride, run.blocks());
-      if (end < run.blocks() && start(end) == head(cell)) end = run.blocks();
-      blocks_[i] = run.block_of(cell, first, end);
+      heads[i] = head({table_.index[0][likely_[i]], table_.index[1][likely_[i]]});
+      blocks[i] = 0;
+    }
+    for (size_t left = run.blocks(); left > 1; left -= left / 2) {
+      const uint32_t half = left / 2;
+      for (size_t i = 0; i < count; ++i) {
+        blocks[i] += __builtin_unpredictable(starts[blocks[i] + half].head <= heads[i]) ? half : 0;
+      }
+    }
+    for (size_t i = 0; i < count; ++i) {
+      if (blocks[i] == 0 || starts[blocks[i]].head != heads[i]) continue;
+      blocks[i] = run.block_of(table_.cell(likely_[i]), 0, blocks[i] + 1);
     }
   }
 
@@ -126,7 +134,8 @@ class Lookup {
   Buffer<uint64_t> bits_;
   Buffer<uint8_t> found_;
   Buffer<uint32_t> likely_;
-  Buffer<uint32_t> blocks_;  // Of each likely row.
+  Buffer<uint64_t> heads_;  // These two go by likely row.
+  Buffer<uint32_t> blocks_;
   std::array<Run::Columns, kGroup> columns_;
   std::array<Marks, kGroup> marks_;
 };
