@@ -45,10 +45,10 @@ struct Location {
 
   Share share_of(NodeId owner) const { return {version, attempt, owner}; }
 
-  // On a large cluster, the worker that reads for all nodes what needs every share. It is always
-  // the same one, so that connections stay few. On a small one, each node saves that hop.
+  // The worker that reads for all nodes what needs every share. It is always the same one, so that
+  // connections stay few. In the smallest clusters each node saves that hop.
   std::optional<NodeId> merger() const {
-    constexpr size_t kDirectWorkers = 16;
+    constexpr size_t kDirectWorkers = 3;
     if (workers->size() <= kDirectWorkers) return std::nullopt;
     return (*workers)[workers->size() / 2];
   }

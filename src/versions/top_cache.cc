@@ -64,6 +64,10 @@ size_t bytes_of(const std::vector<Top>& tops) {
   return bytes;
 }
 
+std::span<const Top> only(std::span<const Top> all, size_t component) {
+  return component < all.size() ? all.subspan(component, 1) : all.first(0);
+}
+
 size_t group_count(const Location& location) { return std::sqrt(location.workers->size()); }
 
 std::span<const NodeId> group_of(const Location& location, size_t group) {
@@ -96,6 +100,13 @@ TopCache::TopCache(net::Rpc& rpc, Asker& asker) : asker_(asker), flights_(rpc.en
 TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
   query.depth = rounded_depth(query.depth);
   const bool direct = !location.merger();
+  // A node whose readers want several components fetches them all at once.
+  if (first_asked_.first != location.version) first_asked_ = {location.version, query};
+  if (!direct && query.component && query.depth == kShallow && query != first_asked_.second) {
+    const Tops all = get(location, {std::nullopt, kShallow});
+    const std::span one = only(*all, *query.component);
+    return std::make_shared<const std::vector<Top>>(one.begin(), one.end());
+  }
   return flights_.get({location.version, location.attempt, query, direct ? kAll : kAllByMerger},
                       [&] {
                         return direct ? merge_shares(location, *location.workers, query)
@@ -114,10 +125,8 @@ Bytes TopCache::serve(const Location& location, TopQuery query) {
   if (query.depth <= kShallow) wider.component.reset();
   const Tops tops = flights_.get({location.version, location.attempt, wider, kAll},
                                  [&] { return merge_groups(location, wider); });
-  std::span<const Top> asked = *tops;
-  if (wider != query) {
-    asked = *query.component < asked.size() ? asked.subspan(*query.component, 1) : asked.first(0);
-  }
+  const std::span<const Top> asked =
+      wider == query ? std::span(*tops) : only(*tops, *query.component);
   return unlocked(asker_.env(), [&] { return wire::encode(asked); });
 }
 

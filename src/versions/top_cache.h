@@ -7,7 +7,7 @@
 namespace tidecp::versions {
 
 // Merges the strongest labels of all shares, once for each version and query however many readers
-// ask. On a large cluster one worker merges for all nodes, from groups of about sqrt(N). Under the
+// ask. Beyond three nodes one worker merges for all nodes, from groups of about sqrt(N). Under the
 // node's lock.
 class TopCache {
  public:
@@ -36,6 +36,7 @@ class TopCache {
   std::vector<Top> merge(size_t parts, TopQuery query, Read read);
 
   Asker& asker_;
+  std::pair<Version, TopQuery> first_asked_;  // Of the version that was read last.
   Flights<Name, std::vector<Top>> flights_;
 };
 

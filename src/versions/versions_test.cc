@@ -355,6 +355,19 @@ TEST(Versions, TopIsExactWhenOneWorkerHasAllTheStrongest) {
   cluster.expect_readable();
 }
 
+TEST(Versions, ReadingEveryComponentOnEveryNodeTakesFewMessages) {
+  constexpr size_t kWorkers = 9;
+  Cluster cluster(kWorkers);
+  cluster.fill(2000);
+  const uint64_t before = cluster.world.fabric().sent_messages();
+  for (size_t i = 0; i < kWorkers * kWidth; ++i) {
+    const size_t component = i / kWorkers;
+    const auto top = [&](Reader& reader) { return reader.top(cluster.location, component, 10); };
+    EXPECT_EQ(cluster.read(top, i % kWorkers), cluster.expected_top(component, 10));
+  }
+  EXPECT_LT(cluster.world.fabric().sent_messages() - before, 12 * kWorkers);
+}
+
 TEST(Versions, ReadersOnAllNodesShareOneMerge) {
   constexpr size_t kWorkers = 200;
   Cluster cluster(kWorkers);
