@@ -1,6 +1,7 @@
 #include "env/os/connection.h"
 
 #include <netinet/tcp.h>
+#include <openssl/err.h>
 
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
@@ -17,6 +18,7 @@ constexpr size_t kHeaderBytes = sizeof(FrameHeader);
 constexpr size_t kGreetingBytes = 1024;
 constexpr size_t kLeastBufferBytes = 2048;
 constexpr size_t kMostBufferBytes = 32 << 10;
+constexpr size_t kReadAheadBytes = 128 << 10;  // Held only while they are unread.
 constexpr size_t kTrustedBytes = 2 << 20;
 
 // Tunnels, firewalls and neighbour caches may forget a peer after half a minute, and are slow to
@@ -139,9 +141,38 @@ awaitable<void> Connection::write(const std::vector<Bytes>& sealed) {
   co_await asio::async_write(socket_, buffers, all, use_awaitable);
 }
 
+// Asio's stream would make a system call and a copy for each record.
+void Connection::start_receiving() {
+  if (!tls_) return;
+  SSL* const ssl = tls_->native_handle();
+  socket_.native_non_blocking(true);
+  SSL_set0_rbio(ssl, BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE));
+  SSL_set_read_ahead(ssl, 1);
+  SSL_set_default_read_buffer_len(ssl, kReadAheadBytes);
+  receiving_ = true;
+}
+
 awaitable<size_t> Connection::read_some(asio::mutable_buffer into) {
+  if (receiving_) return read_records(into);
   return tls_ ? tls_->async_read_some(into, use_awaitable)
               : socket_.async_read_some(into, use_awaitable);
+}
+
+// Having used up what it read ahead, it waits before it reads again.
+awaitable<size_t> Connection::read_records(asio::mutable_buffer into) {
+  SSL* const ssl = tls_->native_handle();
+  for (bool waits = SSL_has_pending(ssl) == 0;; waits = true) {
+    if (waits) co_await socket_.async_wait(tcp::socket::wait_read, use_awaitable);
+    // Another connection may have the number of a closed descriptor.
+    if (!socket_.is_open()) throw Error(Code::kUnavailable, "the connection is closed");
+    ERR_clear_error();
+    size_t bytes = 0;
+    const int succeeded = SSL_read_ex(ssl, into.data(), into.size(), &bytes);
+    if (succeeded == 1) co_return bytes;
+    if (SSL_get_error(ssl, succeeded) != SSL_ERROR_WANT_READ) {
+      throw Error(Code::kUnavailable, "the connection has ended");
+    }
+  }
 }
 
 // The buffer starts small, since a node may have thousands, and grows only if reads fill it.

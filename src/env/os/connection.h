@@ -96,6 +96,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void try_write(std::vector<Bytes>& sealed);  // Leaves what the socket does not take at once.
   awaitable<void> write(const std::vector<Bytes>& sealed);
 
+  // After the handshake the other end only receives.
+  void start_receiving();
+
   // One message, or more if they have arrived. Throws kCorrupt if one is over the limit.
   awaitable<std::vector<Bytes>> read_frames(size_t limit_bytes);
 
@@ -105,12 +108,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void set(int level, int option, int value);
   awaitable<size_t> read_some(asio::mutable_buffer into);
+  awaitable<size_t> read_records(asio::mutable_buffer into);
   awaitable<Bytes> read_large(BytesView start, size_t size);
 
   std::mutex closing_;  // Keeps the descriptor open during try_write().
   tcp::socket socket_;
   asio::steady_timer deadline_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  bool receiving_ = false;
   Bytes buffer_;
   size_t filled_ = 0;
 };

@@ -111,6 +111,7 @@ awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lan
   }
   co_await connection->write_frame("");
   connection->keep_open();
+  connection->start_receiving();
   for (;;) {
     std::vector<Bytes> messages = co_await connection->read_frames(kMaxMessageBytes);
     if (!connection->socket().is_open() || !handlers_.objection(hello).empty()) co_return;
