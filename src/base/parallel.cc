@@ -93,17 +93,19 @@ void enter_idle_class() {
   sched_setscheduler(0, SCHED_IDLE, &none);
 }
 
-// A thread cannot take back its priority, so each kind has a pool of its own.
+// A thread cannot take back its priority, so each kind has a pool of its own. Waking a thread costs
+// tens of microseconds, so each helper calls the next two only if it finds items left.
 template <Helpers kKind>
-void add_helpers(const std::shared_ptr<Loop>& loop, int slots) {
+void add_helper(const std::shared_ptr<Loop>& loop, int slots, int slot = 1) {
   static auto* pool = new boost::asio::thread_pool(threads - 1);
-  for (int slot = 1; slot < slots; ++slot) {
-    boost::asio::post(*pool, [loop, slot] {
-      if (kKind == Helpers::kBackground) enter_background();
-      if (kKind == Helpers::kIdle) enter_idle_class();
-      loop->work(slot);
-    });
-  }
+  boost::asio::post(*pool, [loop, slots, slot] {
+    if (kKind == Helpers::kBackground) enter_background();
+    if (kKind == Helpers::kIdle) enter_idle_class();
+    for (int next = 2 * slot; next < std::min(2 * slot + 2, slots); ++next) {
+      if (loop->next + 1 < loop->items) add_helper<kKind>(loop, slots, next);
+    }
+    loop->work(slot);
+  });
 }
 
 void run_loop(size_t items, bool hurry, absl::FunctionRef<void(size_t, int)> body) {
@@ -114,11 +116,11 @@ void run_loop(size_t items, bool hurry, absl::FunctionRef<void(size_t, int)> bod
   }
   const auto loop = std::make_shared<Loop>(items, body);
   if (!in_background) {
-    add_helpers<Helpers::kForeground>(loop, slots);
+    add_helper<Helpers::kForeground>(loop, slots);
   } else if (hurry) {
-    add_helpers<Helpers::kBackground>(loop, slots);
+    add_helper<Helpers::kBackground>(loop, slots);
   } else {
-    add_helpers<Helpers::kIdle>(loop, slots);
+    add_helper<Helpers::kIdle>(loop, slots);
   }
   loop->work(0);
   for (size_t done = loop->done; done < items; done = loop->done) loop->done.wait(done);
