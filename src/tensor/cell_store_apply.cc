@@ -7,7 +7,7 @@
 namespace tidecp::tensor {
 namespace {
 
-constexpr size_t kChunkEntries = 8192;
+constexpr size_t kChunkEntries = 16384;
 
 // Adjacent entries of one batch, and what is learned about them.
 struct Chunk {

@@ -20,9 +20,10 @@ SharedKeys::SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> lab
 // A subset is how many keys are passed over before each of its own.
 void SharedKeys::write_subset(wire::Writer& writer, int mode, std::span<const Index> named) const {
   const Renumbering& places = places_.at(mode);
-  std::vector<uint32_t> gaps(named.size());
+  std::vector<uint32_t> gaps(named.begin(), named.end());
+  places.apply(gaps);
   for (Index i = 0, next = 0; i < named.size(); ++i) {
-    const Index place = places(named[i]);
+    const Index place = gaps[i];
     check(place < places.named().size() && places.named()[place] == named[i],
           "a tile names only shared keys");
     gaps[i] = place - std::exchange(next, place + 1);
