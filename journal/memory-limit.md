@@ -72,10 +72,49 @@ rise is scaled too. A restart measures afresh, and so may admit more.
 Synced files already left the page cache, but what a recovery or the scrub read stayed there. Reads now drop it too. Under load, `fincore`
 found 1 MB cached of a node's 112 MB of files.
 
+## Under a real control group
+
+`bench/memory_cap.py --group` leaves the killing to the kernel, which counts the page cache too. No node was killed in any of the runs below. The machine had the
+first version of control groups, whose limit a node did not read, so it now reads both.
+
+### The creep was the kernel's
+
+Idle and refusing nodes grew by 0.3 to 0.6 MB/s. We had feared a leak. But jemalloc asks for large pages, and gives back small ones. `khugepaged` then finds a 2 MB
+range with one page in use, and fills in the other 511. It looks at 16 MB every 10 s, which is the rate that we saw. The allocator never learns of those pages, so it cannot give them back.
+
+| One node after 50M entries, idle | Resident after 60 s | After 225 s | Of that in large pages |
+|---|---|---|---|
+| Before | 463 MB | 579 MB | 156, then 330 MB |
+| With `PR_SET_THP_DISABLE` while it is idle or near its limit | 439 MB | 438 MB | 88 MB throughout |
+
+### Why it refused early
+
+| Fault | How it showed | Change |
+|---|---|---|
+| In a load, a rise was learnt against the share of the last version, and then doubled when the new one was published | Five nodes of 700 MB needed 809 after a peak of 360 | The share is that of the rounds. Rows that a load has put off count too |
+| A rise was measured from the memory at rest, and added to the memory now | A refresh after a pause includes the rounds' buffers, so a busy node counted them twice, and flipped between refusing and accepting | A rise is all that a node held beyond its share. The window of past samples is gone |
+| A load forgot the rise, since enough entries had come | The 30G load ran with no room kept at all | Only another refresh replaces it |
+
+Scaling a small tensor's rise by all of a load's growth made a node with 200 MB ask for 1,200. So each byte that no refresh has seen counts at most six times.
+
+| One run each, on a machine that ran two at a time | Cells when full: before | With the first change | Highest then |
+|---|---|---|---|
+| The flood, five nodes of 700 MB | 2.2M | 3.6M | 409 MB |
+| The standard stream, five nodes of 600 MB | 20M | 44M, and still growing | 403 MB |
+
+The peak stays far under the limit, and mostly by design. Five nodes plan with 90% of it, a fifth of that is the failed peer's, and a fifth of the rise is the margin.
+
+### Two failed peers
+
+Survivors took all lost tiles, however many. Each node now reports the fewest workers with which its part would fit, from the same estimate without its margins. With fewer, the leader
+starts no attempt, calls back barred nodes, and refuses batches with that cause. One failure is always allowed, since room was kept for it.
+
+This trades the promise to go on through any minority for the survivors' lives, in a cluster that was refusing anyway. Keeping room for a minority would leave half of all memory unused. In both runs above three
+of five waited, and went on when the others returned. The old build survived those two runs too, with half as many cells and no refresh while they were down, so we have not seen the kill that this prevents.
+
 ## What is left
 
 - The limit is kept by an estimate with 5% to spare, and not by a proof. A first refresh that is far larger than any before it can pass it.
 - Every entry on its way is priced as one with a new label: 384 bytes at rank 32. With two million on their way to one node that is
   770 MB, which a calm stream does not need. Looking up a sample of each batch's labels would tell the two apart.
-- If two nodes of a full cluster fail, the survivors try to take all their tiles, and may be killed.
-- The cap in these runs was a watcher of the peak resident size. No real control group was used.
+- A node that has restarted does not know what a cell costs. If all restart and two stay away, the others may still be killed.
