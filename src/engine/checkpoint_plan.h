@@ -26,6 +26,9 @@ struct CheckpointPolicy {
   double log_share = 0.25;
   double most_log_bytes_per_worker = 192 << 20;
 
+  // A load's log may reach this many times Options::least_log_bytes, so a small one is saved once.
+  double least_logs_in_load = 12;
+
   // A save writes only the newest periods, so a long history calls for no longer log than these.
   double periods_that_count = 8;
   double least_counted_bytes_per_worker = 256 << 20;

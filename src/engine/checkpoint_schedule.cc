@@ -25,7 +25,8 @@ double most_log_bytes(const Attempt& attempt, const SaveOccasion& occasion = {})
   const double saved = attempt.state().catalog.checkpoint_bytes();
   // No recovery in a load is quick, and each save would write much of the open bin again.
   if (occasion.load_growth)
-    return std::max(least, kPolicy.log_share * saved * *occasion.load_growth);
+    return std::max(kPolicy.least_logs_in_load * least,
+                    kPolicy.log_share * saved * *occasion.load_growth);
   return std::max(least, usual_log_bytes(attempt.state().catalog, nodes));
 }
 

@@ -91,7 +91,7 @@ void Conductor::plan_arrears(const Situation& now, Step& step) const {
 // Most jobs must start from a share that is the latest version. But a load saves its cells ahead of
 // that, or it would need a refresh each time that it frees the log.
 void Conductor::plan_background(const Situation& now, Step& step) {
-  step.start_survey = take_survey(now.surveys);
+  step.start_survey = take_survey(now);
   const bool loads = now.gate_closed() && refreshes_.yields_to_backlog(now.share.model.summary);
   const SaveOccasion occasion{now.share.through, is_idle(),
                               loads ? std::optional(load_growth_) : std::nullopt};
@@ -184,17 +184,17 @@ void Conductor::note_load(const Share& share) {
   load_growth_ = foreseen_growth(bins, retained);
 }
 
-SurveyStart Conductor::take_survey(SurveyState surveys) {
+SurveyStart Conductor::take_survey(const Situation& situation) {
   const ledger::State& state = attempt_.state();
   if (!attempt_.settings.schema.is_flows() || state.latest() == nullptr) return {};
   const ledger::Figures& figures = state.latest()->figures;
   const Time now = attempt_.env().now();
   return surveys_.take_start({.now = now,
-                              .surveys = surveys,
+                              .surveys = situation.surveys,
                               .nonzeros = figures.nonzeros,
                               .workers = attempt_.workers->size(),
                               .quiet = state.pending_entries == 0 ? now - last_round_at_ : 0s,
-                              .loading = refreshes_.is_loading(),
+                              .loading = refreshes_.is_loading() || situation.gate_closed(),
                               .stamp = hash(figures.window_start.value_or(Key()),
                                             state.latest()->batches + state.known_good_changes)});
 }

@@ -69,7 +69,7 @@ class Conductor {
   void note_load(const Share& share);
   bool must_await_checkpoint(const Situation& now, const Step& step) const;
   bool is_idle() const;
-  SurveyStart take_survey(SurveyState surveys);
+  SurveyStart take_survey(const Situation& situation);
 
   const Attempt& attempt_;
   RefreshSchedule refreshes_{attempt_};

@@ -24,6 +24,11 @@ constexpr Duration kLongRefresh = 2s;
 // A backlog goes on without a refresh for at most this share of its age.
 constexpr double kMostRestShare = 0.75;
 
+// A backlog may bring this many entries for each published nonzero before it is old enough for the
+// rules above. Nothing of the model would last, so it is then a load at once, for up to this long.
+constexpr double kDwarfing = 8;
+constexpr Duration kFirstRest = 30s;
+
 }  // namespace
 
 bool RefreshSchedule::is_due(const cp::Summary& summary) const {
@@ -47,6 +52,8 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Duration age = backlog_.age(now).value_or(0s);
   const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
   if (longest_rest < kLeastBacklog) return false;  // Such refreshes cost too little to put off.
+  if (attempt_.state().latest_version() <= finished_in_) return false;
+  if (dwarfs_the_tensor()) return true;
   // The next refresh will take longer than the last by as much as the tensor has grown.
   const double growth = entries_ / std::max<double>(summary.nonzeros, 1);
   const double rest =
@@ -54,15 +61,22 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const bool may_grow = growth < kMostGrowth || (took_ > kLongRefresh && !outgrew_window_);
   const bool lasts = backlog_.entries() > kLeastBacklogShare * summary.nonzeros ||
                      backlog_.stalls() >= kLeastStalls || age > std::max(kLongBacklog, 2 * took_);
-  return age >= kLeastBacklog && lasts && to_seconds(now - finished_at_) < rest && may_grow &&
-         attempt_.state().latest_version() > finished_in_;
+  return age >= kLeastBacklog && lasts && to_seconds(now - finished_at_) < rest && may_grow;
+}
+
+bool RefreshSchedule::dwarfs_the_tensor() const {
+  const ledger::Published* latest = attempt_.state().latest();
+  return latest != nullptr && !outgrew_window_ &&
+         backlog_.age(attempt_.env().now()).value_or(kFirstRest) < kFirstRest &&
+         backlog_.entries() >=
+             std::max<double>(kDwarfing * latest->figures.nonzeros, attempt_.version_entries());
 }
 
 // Skipping the model costs one full refresh. That is surely worth it only once the backlog has
 // lasted longer than refreshes take, so a short one never stops the versions of a large tensor.
 bool RefreshSchedule::is_loading() const {
-  return backlog_.age(attempt_.env().now()).value_or(0s) >
-         std::max(2 * longest_, 3 * kLeastBacklog);
+  return dwarfs_the_tensor() || backlog_.age(attempt_.env().now()).value_or(0s) >
+                                    std::max(2 * longest_, 3 * kLeastBacklog);
 }
 
 void RefreshSchedule::note_admissions() {

@@ -39,6 +39,8 @@ class RefreshSchedule {
   void note_none_running();  // Though this step may start one.
 
  private:
+  bool dwarfs_the_tensor() const;
+
   const Attempt& attempt_;
   uint64_t entries_ = 0;      // Since the last refresh was started.
   uint64_t missed_ = 0;       // By the refresh in the background,
