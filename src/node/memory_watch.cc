@@ -70,9 +70,9 @@ void MemoryWatch::note_fewest_workers() {
   fewest_workers_ = std::min<double>(std::ceil(parts / headroom_.most_growth()), kMaxNodes);
 }
 
-// Freed pages that wait to be reused save most page faults, and add a little to the peak. The
-// kernel also fills the gaps in large pages, even while a node is idle. So a node keeps fewer as it
-// fills, and none near the limit or with nothing to do.
+// Freed pages that wait to be reused save most page faults. But they must not raise the peak, and
+// the kernel fills the gaps in large pages even while a node is idle. So a node gives them back
+// when it sets a record or is nearly full, and keeps none at the limit or with nothing to do.
 void MemoryWatch::steer_allocator(const intake::MemorySample& now) {
   if (now.phase != Phase::kRounds || now.entries_applied != worked_.first) {
     worked_ = {now.entries_applied, now.at};
@@ -83,10 +83,11 @@ void MemoryWatch::steer_allocator(const intake::MemorySample& now) {
   const bool thrifty =
       now.at < near_limit_until_ || now.at > worked_.second + intake::kPolicy.thrifty_delay;
   const double filled = static_cast<double>(headroom_.needed_bytes()) / usable_bytes(options_);
-  if (filled > intake::kPolicy.roomy_below) crowded_until_ = now.at + intake::kPolicy.thrifty_delay;
-  const Duration keep = thrifty                   ? 0s
-                        : now.at < crowded_until_ ? intake::kPolicy.crowded_page_life
-                                                  : intake::kPolicy.roomy_page_life;
+  const bool has_record = std::exchange(peak_bytes_, now.peak_bytes) < now.peak_bytes;
+  const bool crowded = has_record || filled > intake::kPolicy.roomy_below;
+  const Duration keep = thrifty   ? 0s
+                        : crowded ? intake::kPolicy.crowded_page_life
+                                  : intake::kPolicy.roomy_page_life;
   if (std::exchange(page_life_, keep) != keep) options_.keep_freed_pages(keep);
 }
 

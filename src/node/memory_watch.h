@@ -36,7 +36,7 @@ class MemoryWatch {
   intake::Headroom headroom_;
   uint32_t fewest_workers_ = 0;
   std::optional<Duration> page_life_;
-  Time crowded_until_;
+  uint64_t peak_bytes_ = 0;
   Time near_limit_until_;
   std::pair<uint64_t, Time> worked_;  // The entries that it had applied when it last worked.
 };
