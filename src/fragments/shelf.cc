@@ -25,6 +25,7 @@ void Shelf::start() {
   for (const std::string& name : env_.disk().list()) {
     if (name.starts_with(kFilePrefix)) load(name);
   }
+  env_.disk().sync_names();
   env_.spawn([this] {
     for (;;) {
       delete_unused_volumes();
@@ -43,6 +44,7 @@ void Shelf::start() {
 // Nothing is ever appended to a file of an earlier boot, so a torn tail can stay where it is.
 void Shelf::load(const std::string& name) {
   const auto volume = std::make_shared<Volume>(Volume{name, env_.disk().open(name)});
+  volume->file->sync();  // It may be a fresh copy, or the last boot may have died before its sync.
   volume->bytes = volume->file->size();
   used_bytes_ += volume->bytes;
   volumes_.push_back(volume);

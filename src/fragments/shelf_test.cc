@@ -34,6 +34,25 @@ TEST(Shelf, AnyFlippedByteIsFoundAndReadAround) {
   }
 }
 
+TEST(Shelf, FilesThatWereCopiedInOutlastAPowerLossAfterTheStart) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    TestCluster cluster(seed, 1);
+    const TestObject object = cluster.write(0, {100'000});
+    cluster.world().call(0, [&] {
+      Disk& disk = cluster.machine(0).disk();
+      const std::string name = disk.list().at(0);
+      const Bytes bytes = disk.open(name)->read(0, 1 << 20);
+      disk.remove(name);
+      disk.sync_names();
+      disk.open(name)->write(0, bytes);
+    });
+    cluster.restart(0);
+    cluster.machine(0).lose_power();
+    cluster.restart(0);
+    EXPECT_TRUE(cluster.reads_back(0, {object})) << seed;
+  }
+}
+
 TEST(Shelf, TheScrubFindsDamageThatNobodyReads) {
   std::vector<ObjectId> damaged;
   TestCluster cluster(1, 1);
