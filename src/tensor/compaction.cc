@@ -12,13 +12,14 @@ namespace {
 
 using Role = Run::Role;
 
-// The merge of a slab's runs from `first` on.
+// The merge of a slab's runs from `first` on, less the `spared` newest.
 struct Merge {
   Tile* tile;
   size_t slab;
   size_t first;
   Role role;
   double need;  // 1 when it has just become due.
+  size_t spared = 0;
 
   std::vector<Times> groups;  // If there are several, it divides the slab into these.
   std::vector<Tuple> bounds;  // Otherwise, where each segment starts, and where the last ends.
@@ -26,8 +27,23 @@ struct Merge {
   Runs segments;
 
   const Slab& from() const { return *tile->slabs[slab]; }
-  std::span<const RunPointer> runs() const { return std::span(from().runs()).subspan(first); }
+  std::span<const RunPointer> runs() const {
+    return slice(from().runs(), first, from().runs().size() - spared - first);
+  }
 };
+
+// A merged run has the stamp of its newest change. If sealing took in the late rows that came after
+// a bin was saved, all of its cells would count as changed, and be saved again.
+size_t count_late_runs(const Slab& slab) {
+  const std::span young = slab.young();
+  double room = kStorePolicy.spared_share * slab.pieces();
+  size_t late = 0;
+  for (; late < young.size(); ++late) {
+    room -= std::max(young[young.size() - 1 - late]->size(), kStorePolicy.least_run_pieces);
+    if (room < 0) break;
+  }
+  return late;
+}
 
 std::optional<Merge> due_in(Tile& tile, size_t number) {
   const StorePolicy& policy = kStorePolicy;
@@ -46,7 +62,8 @@ std::optional<Merge> due_in(Tile& tile, size_t number) {
       return run->kind().has_filter() || run->is_renumbered();
     });
     const double need = std::max<double>(is_unsealed, share / policy.quiet_young_share);
-    return need >= 1 ? Merge{&tile, number, 0, Role::kSealed, std::min(need, 1 + share)} : tier;
+    if (need < 1) return tier;
+    return Merge{&tile, number, 0, Role::kSealed, std::min(need, 1 + share), count_late_runs(slab)};
   }
   const double draw = static_cast<double>(mix(tile.range.first + 1) >> 11) * 0x1p-52 - 1;
   const double need = share / (policy.busy_young_share * (1 + policy.stagger * draw));
@@ -74,6 +91,7 @@ void plan(Merge& merge, const Labels& times) {
     const size_t least = least_divided_cells(merge.tile->sum(&Slab::pieces));
     if (slab.pieces() >= 2 * least) merge.groups = group_times(slab.nonzeros_by_time(times), least);
   }
+  if (merge.groups.size() > 1) merge.spared = 0;
   const bool is_cut = merge.role != Role::kYoung && merge.groups.size() < 2;
   merge.bounds = is_cut ? segment_bounds(merge.runs()) : std::vector{Tuple{}, kAfterAllCells};
   merge.segments.resize(merge.bounds.size() - 1);
@@ -95,6 +113,7 @@ void finish(Merge& merge) {
     Slab& slab = merge.divided.emplace_back(merge.from());
     slab.truncate(merge.first);
     for (RunPointer& segment : merge.segments) slab.add(std::move(segment));
+    for (const RunPointer& run : std::span(merge.from().runs()).last(merge.spared)) slab.add(run);
   }
   for (Slab& slab : merge.divided) slab.busy_at = merge.from().busy_at;
   merge.tile->replace(merge.slab, std::move(merge.divided));

@@ -60,6 +60,19 @@ TEST(Slab, ASealedBinIsNotRewrittenByLateRowsOrExpiry) {
   expect_same(stream.store, stream.counts);
 }
 
+TEST(Slab, ABinThatWasSavedBeforeItsSealingNeedsNoSecondSave) {
+  Stream stream;
+  for (int i = 0; i < 4; ++i) stream.fill(0);
+  const Stamp saved_at = stream.stamp;
+  ASSERT_EQ(base_of(stream.store, 0).at(0)->kind().role, Run::Role::kOpen);
+  stream.fill(1);
+  ASSERT_EQ(base_of(stream.store, 0).at(0)->kind().role, Run::Role::kSealed);
+  const size_t changed = stream.store.changed(0, bin(0), saved_at);
+  EXPECT_GT(changed, 0);
+  EXPECT_LT(changed, 1000);
+  expect_same(stream.store, stream.counts);
+}
+
 TEST(Slab, AnOverlayStaysSmallAndCompleteThroughSplitsMovesAndJoins) {
   Stream stream;
   CellStore& store = stream.store;

@@ -25,6 +25,9 @@ struct StorePolicy {
   double quiet_young_share = 1.0 / 8;
   double stagger = 0.3;
 
+  // Sealing leaves the newest runs as they are, up to this share of the slab.
+  double spared_share = 1.0 / 128;
+
   // A young run is merged with the later ones when they are this many times its size.
   double tier_ratio = 7;
 
