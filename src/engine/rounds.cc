@@ -292,10 +292,19 @@ void Rounds::start_rebalance(const partition::Limits& limits) {
 // Returns whether the share may have changed.
 bool Rounds::finish_rebalance() {
   const Time started_at = env_.now();
-  Rebalanced planned = locked(env_, [&] { return std::exchange(rebalance_, {})->take(attempt_); });
+  Duration in_background{};
+  Rebalanced planned = locked(env_, [&] {
+    Rebalanced result = rebalance_->take(attempt_);
+    in_background = std::exchange(rebalance_, {})->took();
+    return result;
+  });
   if (planned.changed) {
     hand_over_->finish(team_, std::move(planned.share), share_);
     adopt_new_tiles();
+    if (team_.is_root()) {
+      spdlog::debug("moving tiles took {:.3f} s, and handing them over {:.3f} s",
+                    to_seconds(in_background), to_seconds(env_.now() - started_at));
+    }
   }
   hand_over_.reset();
   env_.locked([&] {
