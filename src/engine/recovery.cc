@@ -11,7 +11,6 @@
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 #include "engine/job.h"
-#include "engine/rebalance.h"
 #include "engine/stretch.h"
 
 namespace tidecp::engine {
@@ -29,28 +28,6 @@ struct Plan {
   partition::Edits edits;
 };
 
-partition::Edits deal_lost(const Attempt& attempt, const Team& team, const Placement& before,
-                           const std::map<NodeId, TileLoads>& survivors) {
-  std::vector<size_t> lost;
-  fragments::NodeSet owners;
-  for (size_t tile = 0; tile < before.size(); ++tile) {
-    if (!survivors.contains(before.owner(tile))) lost.push_back(tile);
-    owners.insert(before.owner(tile));
-  }
-  // After a restart of every node each takes its own tiles, which were balanced by their loads.
-  // But a node that had none must take its part, since the others may be near their memory limit.
-  if (survivors.empty() && std::ranges::equal(owners.list(), team.members())) return {};
-
-  // A lost tile's load is unknown, so it is taken to be the mean of the others.
-  TileLoads loads = in_tile_order(before, survivors);
-  const partition::Load total = total_load(loads);
-  const size_t known = std::max<size_t>(before.size() - lost.size(), 1);
-  for (const size_t tile : lost) {
-    loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
-  }
-  return partition::assign_lost(before, loads, lost, team.members(), attempt.site.options.strategy);
-}
-
 Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
                    const std::optional<Share>& kept) {
   std::optional<TileLoads> mine;
@@ -63,7 +40,8 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
     plan.survivors.insert(team.members()[seat]);
     by_owner[team.members()[seat]] = *all[seat];
   }
-  if (team.is_root()) plan.edits = deal_lost(attempt, team, before, by_owner);
+  if (team.is_root())
+    plan.edits = deal_lost(before, by_owner, team.members(), attempt.site.options.strategy);
   return team.agree(plan);
 }
 
@@ -83,8 +61,7 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
   Env& env = attempt.env();
   const std::vector<ledger::StripeNumber> ends = team.agree(locked(env, [&] {
     attempt.insist_on_current();
-    const uint64_t most =
-        std::min(kReplayStepEntries * team.size(), attempt.version_entries());
+    const uint64_t most = std::min(kReplayStepEntries * team.size(), attempt.version_entries());
     std::vector<ledger::StripeNumber> all{stretch.after};
     while (all.back() < stretch.through) {
       all.push_back(stripes_holding(most, attempt.state().catalog, all.back(), stretch.through));
@@ -200,6 +177,44 @@ void settle_cells(const Attempt& attempt, Team& team, const ledger::Figures& pub
 }
 
 }  // namespace
+
+partition::Edits deal_lost(const Placement& before, const std::map<NodeId, TileLoads>& survivors,
+                           std::span<const NodeId> workers, partition::Strategy strategy) {
+  fragments::NodeSet owners;
+  for (size_t tile = 0; tile < before.size(); ++tile) owners.insert(before.owner(tile));
+  // After a restart of every node each takes its own tiles, which were balanced by their loads.
+  // But a node that had none must take its part, since the others may be near their memory limit.
+  const bool resume = survivors.empty() && std::ranges::includes(owners.list(), workers);
+  std::vector<size_t> lost;
+  for (size_t tile = 0; tile < before.size(); ++tile) {
+    const NodeId owner = before.owner(tile);
+    if (resume ? !std::ranges::binary_search(workers, owner) : !survivors.contains(owner)) {
+      lost.push_back(tile);
+    }
+  }
+  if (lost.empty()) return {};
+
+  // A lost tile's load is unknown, so it is taken to be the mean of the others.
+  TileLoads loads = in_tile_order(before, survivors);
+  const partition::Load total = total_load(loads);
+  const size_t known = std::max<size_t>(before.size() - lost.size(), 1);
+  for (size_t tile = 0; tile < loads.size(); ++tile) {
+    if (survivors.contains(before.owner(tile))) continue;
+    loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
+  }
+  const Placement dealt =
+      before.edited(partition::assign_lost(before, loads, lost, workers, strategy));
+
+  // An owner's neighbouring tiles share a list of keys in the checkpoints, which whoever adopts one
+  // must read whole. The tiles count alike, so each heir takes its number of them in a row.
+  std::vector<NodeId> heirs(lost.size());
+  std::ranges::transform(lost, heirs.begin(), [&](size_t tile) { return dealt.owner(tile); });
+  std::ranges::sort(heirs);
+  std::ranges::stable_sort(lost, {}, [&](size_t tile) { return before.owner(tile); });
+  partition::Edits edits(lost.size());
+  for (size_t i = 0; i < lost.size(); ++i) edits[i] = {before.range(lost[i]).first, heirs[i]};
+  return edits;
+}
 
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept, const std::optional<Remembered>& remembered) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/rebalance.h"
 #include "engine/share.h"
 #include "engine/site.h"
 
@@ -16,5 +17,10 @@ namespace tidecp::engine {
 // solved it again.
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept, const std::optional<Remembered>& remembered);
+
+// Gives the tiles of all but the `survivors` to the workers, which ascend.
+partition::Edits deal_lost(const partition::Placement& before,
+                           const std::map<NodeId, TileLoads>& survivors,
+                           std::span<const NodeId> workers, partition::Strategy strategy);
 
 }  // namespace tidecp::engine
