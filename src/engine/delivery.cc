@@ -49,7 +49,7 @@ std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
   std::vector<Fetched> own;
   for (StripeNumber number = after + 1; number <= through; ++number) {
     const ledger::Stripe& stripe = state.catalog.stripe(number);
-    const bool at_writer = state.is_worker(stripe.writer);
+    const bool at_writer = number > state.published_through() && state.is_worker(stripe.writer);
     if ((at_writer ? stripe.writer : team.members()[number % team.size()]) == attempt.self()) {
       own.push_back({stripe, attempt.site.writer.cached(stripe.receipt.id)});
     }

@@ -140,11 +140,7 @@ void StripeWriter::carry(const Tickets& tickets) {
     ledger_.wait_until(env_.now() + kMostCached, [&] {
       return ledger_.state().published_through() >= last || !cache_.contains(receipt.id);
     });
-    if (cache_.contains(receipt.id)) published_.emplace_back(last, receipt.id);
-    for (; !published_.empty() && published_.front().first <= ledger_.state().catalog.saved_through;
-         published_.pop_front()) {
-      cache_.erase(published_.front().second);
-    }
+    cache_.erase(receipt.id);
   }
 }
 

@@ -65,7 +65,6 @@ class StripeWriter {
   int writes_under_way_ = 0;
   double surcharge_ = 1;
   std::map<fragments::ObjectId, std::shared_ptr<const Bytes>> cache_;
-  std::deque<std::pair<ledger::StripeNumber, fragments::ObjectId>> published_;  // Still cached.
 };
 
 }  // namespace tidecp::intake
