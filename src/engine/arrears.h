@@ -2,7 +2,7 @@
 
 // A round needs only the cells of the time bins that its entries name. So a worker that adopts lost
 // tiles reads each period from the checkpoints when an entry first names it, and the others behind
-// the rounds. Until then they are its *arrears*. See journal/lost-tiles.md.
+// the rounds. Until then they are its *arrears*. See journal/arrears.md.
 
 #include "base/shared.h"
 #include "base/team.h"
