@@ -32,14 +32,14 @@ std::vector<Load> loads_to_plan_by(const Placement& placement, std::span<const T
 }
 
 bool is_sliver(const TileLoad& load, const Limits& most) {
-  return !is_tiny(most) && load.stored <= kSliverFill.stored * most.stored &&
+  return load.stored <= kSliverFill.stored * most.stored &&
          load.arriving <= kSliverFill.arriving * most.arriving;
 }
 
 // Picks the fewest cells whose leaving brings every node within the aim.
 class Shedding {
  public:
-  Shedding(const Draft& draft, std::span<const TileLoad> loads, const Limits& most)
+  Shedding(const Draft& draft, std::span<const TileLoad> loads, const Limits& most, bool gathers)
       : draft_(draft), kept_(draft.seats()), distances_(draft.seats()) {
     for (size_t seat = 0; seat < draft.seats(); ++seat) distances_[seat] = draft.distance(seat);
     for (size_t tile = 0; tile < loads.size(); ++tile) {
@@ -49,7 +49,8 @@ class Shedding {
       } else if (!loads[tile].cuts.empty()) {
         // Its pieces can move in the next step, so no other tile should leave on its account.
         distances_[seat] -= draft.size(tile);
-      } else if (tile == 0 || draft.seat_of(tile - 1) != seat || !is_sliver(loads[tile], most) ||
+      } else if (!gathers || tile == 0 || draft.seat_of(tile - 1) != seat ||
+                 !is_sliver(loads[tile], most) ||
                  !can_join(loads[tile - 1].load() + loads[tile].load(), most)) {
         kept_[seat].push_back(tile);  // The others have been gathered, and would come back.
       }
@@ -167,13 +168,14 @@ Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
   Load total;
   for (const TileLoad& load : loads) total += load.load();
   const Limits most = limits(total, workers.size(), strategy);
-  Shedding shedding(draft, loads, most);
+  const bool gathers = !keeps_its_tiles(placement, most);
+  Shedding shedding(draft, loads, most, gathers);
   if (strategy != Strategy::kNaive) {
     shedding.trim_excess();
     shedding.feed_hungry();
   }
   draft.place(std::move(shedding).take(), strategy);
-  if (strategy != Strategy::kNaive && draft.edits().empty()) {
+  if (gathers && strategy != Strategy::kNaive && draft.edits().empty()) {
     gather_slivers(draft, loads, most);
   }
   return draft.edits();

@@ -51,8 +51,9 @@ using Edits = std::vector<Placement::Edit>;
 using Limits = Load;
 Limits limits(Load total, size_t workers, Strategy strategy);
 
-// While the tensor is tiny, its first tiles are all that spreads it, and none are joined.
-bool is_tiny(const Limits& limits);
+// While the tensor is tiny, its first tiles are all that spreads it, and none are joined until
+// passing hot spots have left many more.
+bool keeps_its_tiles(const Placement& placement, const Limits& limits);
 
 struct Split {
   size_t pieces = 1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "partition/planner.h"
 
@@ -23,6 +24,7 @@ constexpr double kPieceFill = 0.75;
 constexpr double kJoinedFill = 0.5;
 constexpr double kSlack = 1.2;
 constexpr double kMostPieces = 2048;
+constexpr size_t kMostKeptTiles = 64;  // For each node.
 
 }  // namespace
 
@@ -35,7 +37,12 @@ Limits limits(Load total, size_t workers, Strategy strategy) {
           std::max(total.arriving / nodes * kTileShare.arriving, kLeastLimits.arriving)};
 }
 
-bool is_tiny(const Limits& limits) { return limits.stored <= kLeastLimits.stored; }
+bool keeps_its_tiles(const Placement& placement, const Limits& limits) {
+  if (limits.stored > kLeastLimits.stored) return false;
+  std::set<NodeId> owners;
+  for (size_t tile = 0; tile < placement.size(); ++tile) owners.insert(placement.owner(tile));
+  return placement.size() <= kMostKeptTiles * owners.size();
+}
 
 Split wants_split(const TileLoad& load, const Limits& limits) {
   const double stored = load.stored / limits.stored;
@@ -78,12 +85,12 @@ Edits reshape(const Placement& placement, std::span<const TileLoad> loads, const
   check(loads.size() == placement.size(), "each tile has a load");
   Edits edits;
   if (std::isinf(limits.stored)) return edits;
-  const bool tiny = is_tiny(limits);
+  const bool joins = !keeps_its_tiles(placement, limits);
   Load run;
   for (size_t tile = 0; tile < placement.size(); ++tile) {
     const Range range = placement.range(tile);
     const NodeId owner = placement.owner(tile);
-    if (!tiny && tile > 0 && owner == placement.owner(tile - 1) && loads[tile].cuts.empty() &&
+    if (joins && tile > 0 && owner == placement.owner(tile - 1) && loads[tile].cuts.empty() &&
         loads[tile - 1].cuts.empty() && can_join(run + loads[tile].load(), limits)) {
       edits.push_back({range.first, std::nullopt});
       run += loads[tile].load();

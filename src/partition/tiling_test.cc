@@ -53,5 +53,23 @@ TEST(Tiling, ReshapingCutsAndJoinsButChangesNoOwner) {
             std::vector({first(0), first(2), first(4), first(5), first(6), inside, first(7)}));
 }
 
+TEST(Tiling, ATinyTensorKeepsItsFirstTilesButNotEveryLaterOne) {
+  const std::vector<NodeId> nodes{0, 1, 2};
+  const Limits tiny = limits({5000, 0}, nodes.size(), Strategy::kMaxMinFit);
+  Placement placement = Placement::even(nodes, 32);
+  const auto idle = [&] { return std::vector<TileLoad>(placement.size(), TileLoad{3}); };
+  EXPECT_TRUE(reshape(placement, idle(), tiny).empty());
+
+  for (uint64_t hot = 0; hot < 500; ++hot) {
+    Edits cuts;
+    for (NodeId piece = 0; piece < 6; ++piece)
+      cuts.push_back({(mix(hot) & kSliceMask) + piece, piece % 3});
+    placement = placement.edited(cuts);
+    placement = placement.edited(rebalance(placement, idle(), nodes, Strategy::kMaxMinFit, 1000));
+    placement = placement.edited(reshape(placement, idle(), tiny));
+    ASSERT_LE(placement.size(), 100 * nodes.size()) << hot;
+  }
+}
+
 }  // namespace
 }  // namespace tidecp::partition
