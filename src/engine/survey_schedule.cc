@@ -18,8 +18,7 @@ std::optional<Depth> SurveySchedule::choose_deep(const Situation& now) const {
   if (now.loading || now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
   Duration rest = std::max<Duration>(kPolicy.least_full_rest,
                                      kPolicy.full_rest_per_cell * (now.nonzeros / now.workers));
-  const bool idle =
-      now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / kPolicy.idle_haste, 1s);
+  const bool idle = now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / 2, 1s);
   if (idle) rest /= kPolicy.idle_haste;
   if (full_.is_due(now.now, rest)) return Depth::kFull;
   const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
