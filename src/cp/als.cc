@@ -25,12 +25,12 @@ constexpr double kMostCharge = 0.25;
 constexpr double kFaintShare = 2e-4;
 constexpr double kLeastCellsForFaint = 2e6;
 
-constexpr double kTrimmedShare = 1e-3;
+// Faint rows of the modes after the first may stay as rounds left them, which can be half their
+// size. Analysts read rows from 0.01 of a cell's energy on, so none that might be one is faint.
+constexpr double kMostFaintLater = 2.5e-3;
 
-// In shares of a cell's energy. Analysts read the rows that have 0.01 or more, and the members'
-// parts of a row add up in amplitude. But a lower floor than the second would let all noise in.
-constexpr double kMostTrimmedRow = 4e-3;
-constexpr double kLowestFloor = 1e-4;
+constexpr double kTrimmedShare = 1e-3;
+constexpr double kMostTrimmed = 1e-4;  // Of a cell's energy.
 
 // For each component, the part of its energy that the others cancel.
 Eigen::ArrayXd cancelled(const Small& overlap) {
@@ -51,6 +51,40 @@ void make_core(const PackedRows& strong, int mode, Spread& rows) {
   rows.own[mode] = {};
   strong.unpack(rows.core[mode].get(), rows.own[mode]);
 }
+
+// Divides the rows of one mode, a slab at a time, into the core's and the faint ones.
+struct Sorter {
+  Sorter(size_t labels, Eigen::VectorXd weights, double least)
+      : weights(std::move(weights)),
+        least(least),
+        strong(labels, this->weights.size()),
+        faint{strong, Small::Zero(strong.cols(), strong.cols())} {}
+
+  tensor::LabelSet add_strong(const tensor::Matrix& rows, const tensor::Subset* slab) {
+    tensor::LabelSet kept = strong_rows(rows, weights, least);
+    strong.add(rows, slab, [&](size_t i) { return kept.contains(i); });
+    return kept;
+  }
+
+  void add(const tensor::Matrix& rows, const tensor::Subset* slab, const Small& gram) {
+    const tensor::LabelSet kept = add_strong(rows, slab);
+    faint.rows.add(rows, slab, [&](size_t i) { return !kept.contains(i); });
+    faint.gram += gram;
+  }
+
+  // Returns this member's part of the core's Gram matrix.
+  Small finish(int mode, Spread& rows) {
+    make_core(strong, mode, rows);
+    Small gram = tensor::gram(rows.own[mode]);
+    faint.gram -= gram;
+    return gram;
+  }
+
+  Eigen::VectorXd weights;
+  double least;
+  PackedRows strong;
+  Faint faint;
+};
 
 }  // namespace
 
@@ -109,18 +143,25 @@ Factors Als::factors(Spread rows) const {
 
 Factors Als::warm_start(const Model& model) const {
   const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
+  const bool trusted = layout_.team().agree(model.summary.accounts.trusted());
   Spread rows;
+  decltype(Factors::faint) faint;
+  std::vector<Small*> sums;
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     rows.own.push_back(may_be_faint(mode) ? tensor::Matrix() : layout_.read(model, mode));
     if (!may_be_faint(mode)) continue;
-    PackedRows strong(layout_.keys(mode).size(), model.rows.width());
+    Sorter sorter(layout_.keys(mode).size(), hadamard(grams, mode).diagonal(), faint_below(mode));
+    const bool keeps = trusted && mode > 0;
     layout_.read(model, mode, [&](tensor::Matrix& some, const tensor::Subset* slab) {
-      const auto kept = strong_rows(some, hadamard(grams, mode).diagonal(), faint_);
-      strong.add(some, slab, [&](size_t i) { return kept.contains(i); });
+      keeps ? sorter.add(some, slab, tensor::gram(some)) : void(sorter.add_strong(some, slab));
     });
-    make_core(strong, mode, rows);
+    sorter.finish(mode, rows);
+    if (keeps) sums.push_back(&faint[mode].emplace(std::move(sorter.faint)).gram);
   }
-  return factors(std::move(rows));
+  if (!sums.empty()) sum_over(layout_.team(), sums);
+  Factors start = factors(std::move(rows));
+  start.faint = std::move(faint);
+  return start;
 }
 
 PackedRows Als::packed(const Spread& rows, int mode) const {
@@ -156,9 +197,13 @@ Spread Als::mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode
 
 void Als::drop_faint(Spread& rows, const PerMode& grams) const {
   for (int mode = 0; may_be_faint(mode); ++mode) {
-    cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_);
+    cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_below(mode));
     make_core(packed(rows, mode), mode, rows);
   }
+}
+
+double Als::faint_below(int mode) const {
+  return mode == 0 ? faint_ : std::min(faint_, kMostFaintLater * unit());
 }
 
 bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_.modes(); }
@@ -168,8 +213,8 @@ bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_
 Floor Als::floor(const PerMode& grams, int mode) const {
   const double members = layout_.team().size();
   const double rows = layout_.cells().labels(mode).size() + 1;
-  const double most = std::max(kMostTrimmedRow / (members * members), kLowestFloor) * unit();
-  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows), most)};
+  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows),
+                                 kMostTrimmed * unit())};
   std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
   return floor;
 }
@@ -241,22 +286,16 @@ tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) co
   const tensor::Negligible slight = negligible(weights, unit());
   const Small solver = inverse(factors.grams, mode, Restraint::kReadable);
   const Floor least = floor(factors.grams, mode);
-  PackedRows strong(layout_.keys(mode).size(), factors.width());
-  Faint faint{strong, Small::Zero(factors.width(), factors.width())};
+  Sorter sorter(layout_.keys(mode).size(), weights, faint_below(mode));
   tensor::Solved solved;
   layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least,
                  [&](tensor::Matrix& sums, const tensor::Subset* slab) {
                    if (first)
                      solved.inner_before += dot(sums, slab, rows.own[mode], rows.core[mode].get());
-                   faint.gram += tensor::solve(sums, solver, &slight, sums).gram;
-                   const tensor::LabelSet kept = strong_rows(sums, weights, faint_);
-                   strong.add(sums, slab, [&](size_t i) { return kept.contains(i); });
-                   faint.rows.add(sums, slab, [&](size_t i) { return !kept.contains(i); });
+                   sorter.add(sums, slab, tensor::solve(sums, solver, &slight, sums).gram);
                  });
-  make_core(strong, mode, rows);
-  solved.gram = tensor::gram(rows.own[mode]);
-  faint.gram -= solved.gram;
-  factors.faint[mode] = std::move(faint);
+  solved.gram = sorter.finish(mode, rows);
+  factors.faint[mode] = std::move(sorter.faint);
   return solved;
 }
 
@@ -269,16 +308,17 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
     const bool first = mode == order.front();
     std::optional<Faint>& faint = factors.faint[mode];
-    faint.reset();
+    // Rounds keep the faint rows of later modes well enough to tell when one has become strong.
+    const bool widens = every_label && may_be_faint(mode) && (mode == 0 || !faint);
+    if (widens || !every_label) faint.reset();
     tensor::Solved solved =
-        every_label && may_be_faint(mode)
-            ? solve_every_label(factors, mode, first)
-            : solve_core(factors, mode, first, restraint, order.size() > 1 ? &passes : nullptr);
+        widens ? solve_every_label(factors, mode, first)
+               : solve_core(factors, mode, first, restraint, order.size() > 1 ? &passes : nullptr);
     if (first) inners(0) = solved.inner_before;
 
     factors.grams[mode] = std::move(solved.gram);
     std::vector<Small*> sums{&factors.grams[mode]};
-    if (faint) sums.push_back(&faint->gram);
+    if (widens) sums.push_back(&faint->gram);
     if (mode == order.back()) {
       inners(1) = solved.inner;
       sums.push_back(&inners);

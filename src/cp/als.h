@@ -8,7 +8,7 @@
 
 namespace tidecp::cp {
 
-// The rows of one mode that a sweep found too faint for the core.
+// The rows of one mode that are too faint for the core.
 struct Faint {
   PackedRows rows;
   Small gram;
@@ -22,7 +22,7 @@ struct Factors {
   Spread rows;
   PerMode grams;
   double inner = 0;  // <X, M>, once swept or measured.
-  // Kept only to be published, for the modes in which the last sweep solved every label.
+  // They are kept only to be published, and sweep() drops them.
   std::array<std::optional<Faint>, kMaxModes> faint;
 
   Eigen::Index width() const { return grams[0].cols(); }
@@ -58,7 +58,7 @@ class Als {
 
   // Completes factors from their owners' rows.
   Factors factors(Spread rows) const;
-  // The model's core.
+  // The model's core. A trusted one also brings its faint rows of the modes after the first.
   Factors warm_start(const Model& model) const;
   // Local: a * mix_a + b * mix_b in each mode, for the labels of both cores. It has no copies.
   Spread mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode& mix_b) const;
@@ -85,6 +85,7 @@ class Als {
 
   // A sweep that starts with mode 0, for factors whose time mode is good already. It solves the row
   // of every label against the core, a slab at a time, and those that are strong are the new core.
+  // A later mode that has its faint rows already keeps them, and its core.
   double quick_sweep(Factors& factors);
 
   // Makes that sweep unless the factors have their faint rows already.
@@ -107,13 +108,14 @@ class Als {
                             tensor::Sweep* passes) const;
   tensor::Solved solve_every_label(Factors& factors, int mode, bool first) const;
   bool may_be_faint(int mode) const;
+  double faint_below(int mode) const;
   Floor floor(const PerMode& grams, int mode) const;
   double most_charge(const Small& overlap) const;
   Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
 
   Layout layout_;
   double energy_ = 0;
-  double faint_ = 0;  // The energy below which a row is faint.
+  double faint_ = 0;  // The energy below which a row of mode 0 is faint.
   uint64_t nonzeros_ = 0;
   int sweeps_ = 0;
 };

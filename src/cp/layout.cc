@@ -13,6 +13,8 @@ using tensor::Subset;
 
 namespace {
 
+constexpr size_t kCellsForSlabByte = 2;
+
 void run_kernel(const tensor::Cells& cells, tensor::Factors factors, int mode, Matrix& out,
                 tensor::Sweep* sweep) {
   if (sweep != nullptr) return sweep->mttkrp(cells, factors, mode, out);
@@ -158,7 +160,8 @@ void Layout::share(Spread& rows, int first_mode, int end_mode) const {
 }
 
 size_t Layout::slab_rows(int mode, size_t cols) const {
-  const size_t bytes = mode == 0 ? slab_bytes_ : std::max(slab_bytes_, cells_.pieces());
+  const size_t bytes =
+      mode == 0 ? slab_bytes_ : std::max(slab_bytes_, cells_.pieces() / kCellsForSlabByte);
   return bytes / (sizeof(float) * std::max(cols, Matrix::kPadding));
 }
 
@@ -244,9 +247,9 @@ void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep) c
 
 void Layout::mttkrp(Spread& rows, int mode, const Floor* floor, SlabVisitor visitor) const {
   if (!alone()) rows.copies.forget(mode);
-  // A pass to find the labels that are reached pays only if there are many.
+  // A pass to find the labels that are reached pays only if they need several slabs.
   const size_t all = cells_.labels(mode).size();
-  const bool many = floor != nullptr && all > slab_rows(0, rows.own[0].cols());
+  const bool many = floor != nullptr && all > slab_rows(mode, rows.own[0].cols());
   const LabelSet labels = many ? reached(rows, mode, *floor) : LabelSet::all(all);
   Eigen::VectorXd weights = Eigen::VectorXd::Ones(rows.own[0].cols());
   for (int other = 0; floor != nullptr && other < modes(); ++other) {

@@ -33,7 +33,7 @@ struct Floor {
 class Layout {
  public:
   // A mode with many labels is worked on in *slabs* of them, whose rows may take `slab_bytes`. Each
-  // slab of a mode after the first costs a pass over the cells, so it may also take one byte a
+  // slab of a mode after the first costs a pass over the cells, so it may also take half a byte a
   // cell.
   Layout(Context context, tensor::Cells cells, size_t slab_bytes = size_t{64} << 20);
 

@@ -57,6 +57,47 @@ TEST(Layout, SlabsGiveTheSameSumsInOneHopAndInTwo) {
   for (const size_t members : {3, 17}) study::run_team(members, compare_slabs_with_whole);
 }
 
+void compare_core_with_whole(Team& team) {
+  const auto placement = partition::Placement::even(team.members(), 2);
+  const Context context{team, placement, {}};
+  const auto cells = tensor::Cells::of(noise(6000, 0, 4000, team.seat()), {});
+  const Als als(context, cells);
+  const Layout slabs(context, cells, 5000);
+  Spread rows = als.random(5, 1).rows;
+  Spread core{rows.own};
+  for (const int mode : {0, 1}) {
+    for (size_t i = 0; i < rows.own[mode].rows(); i += 3)
+      std::ranges::fill(rows.own[mode].row(i), 0);
+    core.core.set(mode, tensor::LabelSet::nonzero(rows.own[mode]));
+    core.own[mode] = als.packed(rows, mode).unpacked(core.core[mode].get());
+  }
+  const Floor none{std::vector<Eigen::VectorXd>(4, Eigen::VectorXd::Ones(5))};
+  for (int mode = 0; mode < slabs.modes(); ++mode) {
+    als.layout().share(rows);
+    slabs.share(core);
+    Matrix expected;
+    Matrix found;
+    als.layout().mttkrp(rows, mode, expected);
+    slabs.mttkrp(core, mode, found);
+    PackedRows all(expected.rows(), expected.cols());
+    all.add(expected, nullptr);
+    expect_near(found, all.unpacked(core.core[mode].get()));
+    if (!core.core[mode]) continue;
+
+    PackedRows every(expected.rows(), expected.cols());
+    slabs.mttkrp(core, mode, mode == 1 ? &none : nullptr,
+                 [&](Matrix& sums, const tensor::Subset* slab) {
+                   EXPECT_LT(sums.rows(), 150);
+                   every.add(sums, slab);
+                 });
+    expect_near(every.unpacked(nullptr), expected);
+  }
+}
+
+TEST(Layout, ACoreGivesItsOwnSumsAndThoseOfEveryLabel) {
+  for (const size_t members : {1, 3, 17}) study::run_team(members, compare_core_with_whole);
+}
+
 // A round unpacks them all to weigh its batch.
 TEST(Layout, RowsThatAreAllUnpackedCountOnceAndNotOnceForEachSlab) {
   study::run_team(3, [](Team& team) {

@@ -167,13 +167,13 @@ class Miniature::Choice {
   }
 
   tensor::Cells kept(const tensor::Cells& cells) const {
-    std::vector<Indexes> indexes;
-    for (int mode = 0; mode < cells.modes(); ++mode) {
+    Core chosen;
+    for (int mode = 0; mode + 1 < cells.modes(); ++mode) {
       const tensor::Labels& keys = cells.labels(mode);
       const auto is_kept = [&](size_t i) { return weight(mode, keys[i]) > 0; };
-      indexes.push_back(tensor::LabelSet::where(keys.size(), is_kept).indexes());
+      chosen.set(mode, tensor::LabelSet::where(keys.size(), is_kept));
     }
-    return cells.among(indexes);
+    return cells.among(chosen.subsets());
   }
 
  private:

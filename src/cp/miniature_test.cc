@@ -81,6 +81,41 @@ TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
   }
 }
 
+// The clients and the scan's targets are all the strong hosts, with one server and one scanner.
+TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
+  study::Replay replay = large_tensor(1);
+  refresh_now(replay);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  tensor::CellStore store = replay.members()[0].store;
+  tensor::Entries joined(4);
+  for (uint64_t hour = 0; hour < kHours; ++hour) {
+    joined.append({key(3'000'000), key(1'000'000), key(443), key(hour)}, 1);
+  }
+  joined.append({key(3'000'001), key(3'000'002), key(7), key(0)}, 1);
+  store.apply(joined);
+
+  Als als(context, store.cells());
+  Factors model = als.warm_start(replay.members()[0].model);
+  const size_t sources = model.rows.core[0]->size();
+  EXPECT_NEAR(sources, kClients, 0.05 * kClients);
+  EXPECT_LT(model.rows.own[1].rows(), als.layout().keys(1).size() / 2);
+  als.sweep(model);
+  EXPECT_EQ(model.rows.core[0]->size(), sources);
+  als.complete(model);
+  const auto is_strong = [&](uint64_t source) {
+    const std::span<const Key> keys = als.layout().keys(0);
+    return model.rows.core[0]->labels().contains(std::ranges::find(keys, key(source)) -
+                                                 keys.begin());
+  };
+  EXPECT_TRUE(is_strong(3'000'000));
+  EXPECT_FALSE(is_strong(3'000'001));
+  const double inner = model.inner;
+  als.measure(model);
+  EXPECT_NEAR(inner / model.inner, 1, 1e-5);
+}
+
 // The estimate is off by its doubt or more, so only a measurement shows the challenger's lead.
 TEST(Miniature, AChallengerWhoseLeadIsInDoubtIsJudgedExactly) {
   study::Replay replay = large_tensor(1);
@@ -121,13 +156,13 @@ TEST(Look, ClearsNoiseWithNoSweepUntilMuchHasChanged) {
     refresh_now(replay);
     replay.forget_costs();
     for (uint64_t part = 0; replay.costs().sweeps.calls == 0; ++part) {
-      ASSERT_LT(part, 3);
+      ASSERT_LT(part, 4);
       replay.round(noise(110'000, kHours - 1, 400'000, 100 + part));
       refresh_now(replay);
       EXPECT_EQ(need(replay.summary()), Need::kNothing);
       EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 5e-4);
     }
-    EXPECT_EQ(replay.costs().looks.calls, 1);
+    EXPECT_EQ(replay.costs().looks.calls, 3);
   }
 }
 

@@ -26,9 +26,9 @@ struct Policy {
   double most_growth = 0.06;
   double most_growth_for_looks = 0.045;
 
-  // Rounds leave the row of a host that has gone quiet as it is, so it is off by about the share
-  // that has changed since the last sweep. The next comes at about this share,
-  double most_unswept = 0.085;
+  // Rows stray from their least-squares values by a part of what has changed since the last sweep.
+  // The next comes at about this share, which is more than an hour of an 8-hour window,
+  double most_unswept = 0.17;
   // or once it would gain this share of the gate's allowance, at the pace of earlier sweeps.
   double worth_sweeping = 0.25;
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
@@ -224,7 +224,7 @@ void Refresher::appraise(const Als& als, Search& search, Report report) {
   search.estimate_incumbent(incumbent.inner, 0);
   if (!summary_.accounts.trusted()) {
     effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
-    effort_.calm = effort_.growth < 2 * kPolicy.most_unswept;
+    effort_.calm = effort_.growth < kPolicy.most_unswept;
   } else if (!expired_) {
     // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
     // energy.

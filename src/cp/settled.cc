@@ -21,6 +21,9 @@ constexpr uint32_t kFewMore = 8;
 
 constexpr uint32_t kMostAbsorbed = std::numeric_limits<uint16_t>::max();
 
+// A source is young if its share of new pieces exceeds the usual one by this much.
+constexpr double kYouth = 0.15;
+
 // A set has room for this share more labels than there are, so that it is seldom copied.
 constexpr size_t kSpareOneIn = 16;
 
@@ -76,12 +79,12 @@ void Settled::translate(const Settled& earlier, size_t mode) {
 void Settled::add(const tensor::Cells& cells, std::span<const Indexes> named, bool recent) {
   const std::vector<uint32_t> pieces = pieces_by_source(cells);
   for (const Index i : named[0]) {
-    absorbed_[i] = std::min(absorbed_[i] + pieces[i], kMostAbsorbed);
+    auto& [all, since_sweep] = absorbed_[i];
+    all = std::min(all + pieces[i], kMostAbsorbed);
+    if (recent) since_sweep = std::min(since_sweep + pieces[i], kMostAbsorbed);
     const uint64_t awaited = uint64_t{recent ? pieces[i] : 0} + kFewMore;
     sets_[0].erase(i);
-    if (absorbed_[i] == kMostAbsorbed || absorbed_[i] >= kLeastMultiple * awaited) {
-      sets_[0].insert(i);
-    }
+    if (all == kMostAbsorbed || all >= kLeastMultiple * awaited) sets_[0].insert(i);
   }
   for (size_t mode = 1; mode < sets_.size(); ++mode) {
     for (const Index i : named[mode]) sets_[mode].insert(i);
@@ -116,6 +119,23 @@ Settled::Pointer Settled::fitted(const Pointer& settled, std::span<const Labels>
            labels[mode].size() <= 32 * settled->sets_[mode].words.size();
   }
   return fits ? settled : std::make_shared<const Settled>(Settled(settled.get(), labels));
+}
+
+Indexes Settled::young() const {
+  double all = 1;
+  double since_sweep = 0;
+  for (const Pieces pieces : absorbed_) {
+    if (pieces.all == kMostAbsorbed) continue;
+    all += pieces.all;
+    since_sweep += pieces.since_sweep;
+  }
+  const double least = since_sweep / all + kYouth;
+  Indexes sources;
+  for (Index i = 0; i < absorbed_.size(); ++i) {
+    const Pieces pieces = absorbed_[i];
+    if (pieces.all < kMostAbsorbed && pieces.since_sweep > least * pieces.all) sources.push_back(i);
+  }
+  return sources;
 }
 
 tensor::Marks Settled::cells_in(const tensor::Block& block, int mode) const {

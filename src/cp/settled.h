@@ -36,7 +36,17 @@ class Settled {
   tensor::Marks cells_in(const tensor::Block& block, int mode) const;
   bool contains(int mode, tensor::Index index) const { return sets_[mode].contains(index); }
 
+  // The sources that have got a far larger share of their pieces since the last sweep than most.
+  Indexes young() const;
+  size_t pieces_of(tensor::Index source) const { return absorbed_[source].all; }
+
  private:
+  // Up to the most that fit.
+  struct Pieces {
+    uint16_t all = 0;
+    uint16_t since_sweep = 0;
+  };
+
   Settled(const Settled* earlier, std::span<const tensor::Labels> labels);
 
   void translate(const Settled& earlier, size_t mode);
@@ -44,7 +54,7 @@ class Settled {
 
   std::vector<tensor::Labels> labels_;
   std::vector<tensor::LabelSet> sets_;
-  std::vector<uint16_t> absorbed_;  // By source: its pieces, up to the most that fit.
+  std::vector<Pieces> absorbed_;  // By source.
 };
 
 }  // namespace tidecp::cp

@@ -7,6 +7,7 @@
 #include "cp/gate.h"
 #include "cp/interim.h"
 #include "cp/probe.h"
+#include "cp/young.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
@@ -308,7 +309,7 @@ Model adopt(Context context, Model model, const Cells& cells) {
   return model;
 }
 
-Flushed flush(Context context, const Model& frozen) {
+Flushed flush(Context context, const Model& frozen, const Cells* all) {
   Flushed flushed{frozen, frozen, context.placement};
   if (!frozen.waiting) return flushed;
   const Waiting& waiting = *frozen.waiting;
@@ -321,11 +322,13 @@ Flushed flush(Context context, const Model& frozen) {
                                 residual_energy(frozen.summary));
   }
   flushed.after.settled = settled_after(waiting, frozen.settled);
+  flushed.solved = is_waiting(frozen);
+  if (all != nullptr) flushed.solved |= solve_young(context, flushed.after, *all);
   return flushed;
 }
 
 std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
-  auto& [before, after, placement] = flushed;
+  auto& [before, after, placement, solved] = flushed;
   if (!live.waiting || !before.waiting || live.waiting->lineage != before.waiting->lineage) {
     return std::nullopt;
   }
@@ -334,11 +337,18 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   left.lineage = Waiting().lineage;
   left.held.erase(left.held.begin(), left.held.begin() + std::ssize(before.waiting->held));
   left.books.add(before.waiting->books, -1);
-  if (is_waiting(before)) {
-    if (placement != context.placement) {
-      before.rows = factors::redeal(context.team, before.rows, context.placement);
-      after.rows = factors::redeal(context.team, after.rows, context.placement);
-    }
+  if (solved && placement != context.placement) {
+    before.rows = factors::redeal(context.team, before.rows, context.placement);
+    after.rows = factors::redeal(context.team, after.rows, context.placement);
+  }
+  if (solved && !is_waiting(before) && !is_waiting(live)) {
+    // Only young sources were solved, so here the later rounds are the large step.
+    const Model both = combine(context.team, before, live, after);
+    next.rows = both.rows;
+    next.summary.grams = both.summary.grams;
+    next.summary.inner = both.summary.inner;
+    next.summary.exact = false;
+  } else if (is_waiting(before)) {
     next = combine(context.team, before, after, live);
     next.patience = next_patience(before, after);
     left.base = left.books.pieces > 0 ? Base::of(after) : nullptr;

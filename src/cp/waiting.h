@@ -26,10 +26,12 @@ struct Flushed {
   Model before;
   Model after;
   partition::Placement placement;  // Of their rows.
+  bool solved = false;             // Whether those differ, on any member.
 };
 
-// Solves the rows for all changes that wait.
-Flushed flush(Context context, const Model& frozen);
+// Solves the rows for all changes that wait. Given `all` of this member's cells as of that model,
+// it then solves the rows of young sources from those. Every member gives them, or none does.
+Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = nullptr);
 
 // Adds a flush to the model that rounds have made of the frozen one meanwhile. What they have left
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.

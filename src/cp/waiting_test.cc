@@ -66,6 +66,22 @@ Bytes host_rows(const Replay& replay) {
 class WaitingTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Members, WaitingTest, testing::Values(1, 3));
 
+TEST_P(WaitingTest, AFlushGivesYoungSourcesTheirLeastSquaresRows) {
+  Replay replay = grown(GetParam());
+  constexpr uint64_t kNewClients = 10;
+  for (uint64_t server = 0; server < kServers; ++server) {
+    tensor::Entries part = service(kHours + 1, server, kServers);
+    for (uint64_t client = 0; client < kNewClients; ++client)
+      part.append({key(5000 + client), key(server), key(0), key(kHours + 1)}, 3);
+    replay.round(part);
+    if (server % 5 == 4) flush_now(replay);
+  }
+  const study::RowAccuracy rows = replay.row_accuracy(0);
+  EXPECT_GE(rows.strong, kClients + kNewClients);
+  EXPECT_EQ(rows.right, rows.strong);
+  EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 2e-3);
+}
+
 TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
   Replay replay = grown(GetParam());
   const Bytes rows = host_rows(replay);

@@ -241,9 +241,10 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
 }
 
 void Rounds::start_flush() {
-  auto flush = [model = share_.model, placement = share_.placement](const Attempt& attempt,
-                                                                    Team& team) {
-    return cp::flush(attempt.context(team, *placement), model);
+  // Young sources are solved from all of their cells, so not while some have yet to be read.
+  auto flush = [model = share_.model, cells = share_.store.cells(), whole = !share_.arrears,
+                placement = share_.placement](const Attempt& attempt, Team& team) {
+    return cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
   };
   env_.locked([&] { flush_.emplace(attempt_, ++jobs_started_, std::move(flush)); });
 }
@@ -257,7 +258,7 @@ bool Rounds::finish_flush() {
     if (cp::is_waiting(result.before)) conductor_.note_flush(took);
     return result;
   });
-  const bool solved = cp::is_waiting(flushed.before);
+  const bool solved = flushed.solved;
   auto joined =
       cp::join(attempt_.context(team_, *share_.placement), std::move(flushed), share_.model);
   if (!joined) return false;

@@ -296,11 +296,14 @@ void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Ind
   HWY_DYNAMIC_DISPATCH(rank_among_marks)(words, earlier, indexes);
 }
 
+Marks renumber_column(Block& block, int mode, const Subset& subset) {
+  return HWY_DYNAMIC_DISPATCH(renumber_column)(block, mode, subset);
+}
+
 Marks renumber_block(Block& block, const Subsets& subsets) {
   Marks inside = Marks::first(block.size);
   for (int mode = 0; mode < kMaxModes && block.size > 0; ++mode) {
-    if (subsets[mode] != nullptr)
-      inside &= HWY_DYNAMIC_DISPATCH(renumber_column)(block, mode, *subsets[mode]);
+    if (subsets[mode] != nullptr) inside &= renumber_column(block, mode, *subsets[mode]);
   }
   return inside;
 }

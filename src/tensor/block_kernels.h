@@ -35,7 +35,11 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end);
 // Keeps the marked cells.
 void sift_block(Block& block, int modes, const Marks& cells);
 
-// Replaces each index by its number in its mode's subset. Returns the cells that are in them all.
+// Replaces each index in a mode by its number in the subset, and returns the cells that are in it.
+// The block is not empty.
+Marks renumber_column(Block& block, int mode, const Subset& subset);
+
+// The same for each mode that has a subset, and any block.
 Marks renumber_block(Block& block, const Subsets& subsets);
 
 // Replaces each index by the number of bits that are set before it. earlier[i] are before word i.

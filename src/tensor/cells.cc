@@ -159,40 +159,32 @@ std::pair<Cells, Cells> Cells::split_at(size_t runs) const {
   return parts;
 }
 
-Cells Cells::among(std::span<const std::vector<Index>> kept) const {
-  std::vector<Subset> sets;
-  std::vector<Labels> left;
+Cells Cells::among(const Subsets& kept) const {
+  std::vector<Labels> left = labels_;
   for (int mode = 0; mode < modes(); ++mode) {
-    LabelSet set(labels(mode).size());
-    std::vector<Key> keys;
-    for (const Index i : kept[mode]) {
-      set.insert(i);
-      keys.push_back(labels(mode)[i]);
-    }
-    sets.emplace_back(std::move(set));
-    left.emplace_back(std::move(keys));
+    if (kept[mode] == nullptr) continue;
+    const std::vector<Index> indexes = kept[mode]->labels().indexes();
+    std::vector<Key> keys(indexes.size());
+    labels(mode).gather(indexes, keys.data());
+    left[mode] = Labels(keys);
   }
   const auto restrict = [&](const Run& run) {
     RunBuilder builder(kind_of(*this), 0);
     Block block{};
     Run::Pieces pieces;
-    for (size_t b = 0; (b = sets[0].labels().next_block(run, b, run.blocks())) < run.blocks();
-         ++b) {
+    for (size_t b = 0; b < run.blocks(); ++b) {
+      if (kept[0] != nullptr && !kept[0]->may_meet(run, b)) continue;
       run.read_ahead(b);
       block.size = run.block_size(b);
       Marks marks = Marks::first(block.size);
       for (int mode = 0; mode < modes() && !marks.empty(); ++mode) {
         run.decode(b, mode, block.index[mode]);
-        if (kept[mode].size() == labels(mode).size()) continue;
-        marks &= cells_in(block, mode, sets[mode].labels().words.data());
+        if (kept[mode] != nullptr) marks &= renumber_column(block, mode, *kept[mode]);
       }
       run.decode_counts(b, marks, pieces);
       marks.for_each([&](size_t i) {
         Piece& piece = pieces[i];
-        piece.cell = {};
-        for (int mode = 0; mode < modes(); ++mode) {
-          piece.cell[mode] = sets[mode][block.index[mode][i]];
-        }
+        for (int mode = 0; mode < kMaxModes; ++mode) piece.cell[mode] = block.index[mode][i];
         builder.add(piece);
       });
     }

@@ -15,6 +15,8 @@
 namespace tidecp::tensor {
 
 class SharedKeys;
+class Subset;
+using Subsets = std::array<const Subset*, kMaxModes>;  // By mode. Null stands for all labels.
 
 class Run;
 using Runs = std::vector<std::shared_ptr<const Run>>;
@@ -69,9 +71,9 @@ class Cells {
   // The first `runs` runs, and the others, with the same labels.
   std::pair<Cells, Cells> split_at(size_t runs) const;
 
-  // The cells whose labels are all listed, with only those: index i of a mode was kept[mode][i],
-  // which ascends.
-  Cells among(std::span<const std::vector<Index>> kept) const;
+  // The cells whose labels are all in the subsets. A mode that has a subset is left with only those
+  // labels, numbered as it says.
+  Cells among(const Subsets& kept) const;
 
   // The same cells, with every label counted as named.
   Cells naming_all() const;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "tensor/cell_store.h"
+#include "tensor/label_set.h"
 #include "tensor/test_data.h"
 
 namespace tidecp::tensor {
@@ -82,7 +83,12 @@ TEST_F(CellsTest, AmongKeepsTheCellsOfListedLabels) {
                                [&](int mode) { return !keys[mode].contains(cell.first[mode]); });
   });
   ASSERT_FALSE(counts_.empty());
-  const Cells some = all.among(kept);
+  std::vector<Subset> subsets;
+  for (size_t mode = 0; mode < kept.size(); ++mode)
+    subsets.emplace_back(LabelSet::of(all.labels(mode).size(), kept[mode]));
+  Subsets borrowed{};
+  std::ranges::transform(subsets, borrowed.begin(), [](const Subset& it) { return &it; });
+  const Cells some = all.among(borrowed);
   EXPECT_EQ(counts_of(some.entries()), counts_);
   EXPECT_EQ(some.labels(0).size(), kept[0].size());
 }

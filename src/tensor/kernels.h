@@ -49,7 +49,7 @@ class Sweep {
 
 // The labels of `mode` at which the sum over the cells of |value| times the other modes' sizes may
 // be above `least`. sizes[k] has a number for each row of factors[k]. If they bound the rows, no
-// other label has an MTTKRP above `least`. It takes one byte a label, and a row takes 128.
+// other label has an MTTKRP above `least`. It takes one byte for each label and thread.
 using Sizes = std::array<std::vector<float>, kMaxModes>;
 LabelSet reached(const Cells& cells, Factors factors, int mode, const Sizes& sizes, double least);
 

@@ -84,6 +84,4 @@ class Subset {
   size_t end_ = 0;
 };
 
-using Subsets = std::array<const Subset*, kMaxModes>;  // By mode. Null stands for all labels.
-
 }  // namespace tidecp::tensor

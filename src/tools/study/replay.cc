@@ -104,7 +104,8 @@ void Replay::round(const tensor::Entries& batch) {
 
 void Replay::start_flush() {
   costs_.flushes += run([](cp::Context context, Member& member) {
-    member.flushed = cp::flush(context, member.model);
+    const tensor::Cells cells = member.store.cells();
+    member.flushed = cp::flush(context, member.model, &cells);
   });
   flush_round_ = costs_.rounds.calls + setup_.lag_rounds;
 }
