@@ -11,11 +11,13 @@ tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
 }
 
 const char* count_fault(const Schema& schema, tensor::Values values, double count) {
-  if (count > 0 && count <= kMaxCount) [[likely]]
+  if (count >= kMinCount && count <= kMaxCount) [[likely]]
     return nullptr;
   if (std::isnan(count)) return "is not a number";
   if (std::abs(count) > kMaxCount) return "is beyond 1e15";
-  if (schema.is_flows()) return "is not positive";
+  if (count <= 0 && schema.is_flows()) return "is not positive";
+  if (count != 0 && std::abs(count) < kMinCount && values != tensor::Values::kBinary)
+    return "is below 1e-18: scale the counts up, or leave such entries out";
   if (count < 0 && values != tensor::Values::kCount)
     return "is negative, which needs --values count";
   return nullptr;

@@ -16,6 +16,8 @@ inline constexpr std::string_view kBinaryType = "application/x-tidecp-batch";
 inline constexpr std::string_view kBinaryMagic = "\x89TCB";
 
 inline constexpr size_t kMaxBatchEntries = 1'000'000;
+// Rows are floats, so a tensor of counts outside this range could not be fitted.
+inline constexpr double kMinCount = 1e-18;
 inline constexpr double kMaxCount = 1e15;
 
 // Decodes a body of either form, which its first bytes tell apart unless `content_type` names the

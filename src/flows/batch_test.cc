@@ -102,6 +102,7 @@ TEST(CsvBody, NamesTheLineAndTheCause) {
       {"::1,::1,1,1,-2", "count '-2' is not positive"},
       {"::1,::1,1,1,NaN", "count 'NaN' is not a number"},
       {"::1,::1,1,1,inf", "count 'inf' is beyond 1e15"},
+      {"::1,::1,1,1,9e-19", "count '9e-19' is below 1e-18"},
       {"::1,::1,1,1,2x", "count '2x' is not a number"},
       {"\"::1,::1,1,1,1", "a quote is not closed"},
       {"\"::1\"x,::1,1,1,1", "src '\\\"::1\\\"x' is not"}};
