@@ -57,6 +57,26 @@ TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
   EXPECT_NEAR(scouts.finds[1].energy / (kClients * kHours), 1, 0.08);
 }
 
+// Each of its labels stands for several that were left out, but none of those has such a cell.
+TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
+  study::Replay replay = large_tensor(1);
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2}};
+  const auto miniature = Miniature::of(context, replay.members()[0].store.cells(), 5);
+  ASSERT_TRUE(miniature);
+  const Layout& layout = miniature->layout();
+  const tensor::Entries kept = layout.cells().entries();
+  const auto lone = std::ranges::find_if(
+      kept.keys[0], [](Key source) { return source.low > kClients && source.low < 400'000; });
+  Seed seed;
+  for (int mode = 0; mode < 4; ++mode) seed[mode] = kept.keys[mode][lone - kept.keys[0].begin()];
+  const Spread nothing = layout.read(empty_model(context.settings));
+  const Scouts scouts = send_scouts(layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
+  ASSERT_EQ(scouts.finds.size(), 1);
+  EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);
+}
+
 TEST(Miniature, IsNotMadeIfMostLabelsAreHeavy) {
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);

@@ -26,6 +26,32 @@ Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mo
   return rows;
 }
 
+// A scout is found only where a label was kept, so that label says nothing about those left out.
+// Else one host's beacon would count for as many as its labels' weights, and displace real
+// components. Each column loses its variance over its mean: the extra weight of a typical label.
+void discount_luck(Team& team, const Weights& weights, Scouts& scouts) {
+  const Eigen::Index count = scouts.grams[0].cols();
+  Small variances = Small::Zero(count, weights.size());
+  for (size_t mode = 0; mode < weights.size(); ++mode) {
+    const Matrix& weighted = scouts.rows.own[mode];
+    for (size_t i = 0; i < weighted.rows(); ++i) {
+      const double weight = weights[mode][i];
+      if (weight <= 1) continue;
+      const auto row = Eigen::ArrayXf::Map(weighted.row(i).data(), count).cast<double>();
+      variances.col(mode).array() += (1 - 1 / weight) * (row.square() / weight).square();
+    }
+  }
+  sum_over(team, {&variances});
+  for (size_t mode = 0; mode < weights.size(); ++mode) {
+    Small& gram = scouts.grams[mode];
+    const Eigen::ArrayXd luck = variances.col(mode).array() * inverse_norms(gram).array().pow(4);
+    const Eigen::VectorXd scale = (1 - luck).max(0).sqrt();
+    gram = scale.asDiagonal() * gram * scale.asDiagonal();
+    scouts.shared[mode] *= scale.asDiagonal();
+    scale_columns(scouts.rows.own[mode], scale);
+  }
+}
+
 std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy) {
   const Small overlap = hadamard(grams);
   const Eigen::VectorXd scale = inverse_norms(overlap);
@@ -92,6 +118,7 @@ Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<cons
     shared[mode] = tensor::cross(explained.own[mode], own);
     sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
   }
+  if (!weights.empty()) discount_luck(layout.team(), weights, scouts);
   scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit));
   for (const Scouts::Find& find : scouts.finds) {
     if (find.column >= seeds.size()) throw Error(Code::kCorrupt, "there is no such scout");
