@@ -195,6 +195,38 @@ Spread Als::mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode
   return sum;
 }
 
+Spread Als::joined(const Spread& a, const Spread& b) const {
+  Spread wide;
+  for (int mode = 0; mode < layout_.modes(); ++mode) {
+    if (a.core[mode] && b.core[mode]) {
+      tensor::LabelSet labels = a.core[mode]->labels();
+      for (const tensor::Index label : b.core[mode]->labels().indexes()) labels.insert(label);
+      wide.core.set(mode, std::move(labels));
+    }
+    const tensor::Subset* core = wide.core[mode].get();
+    wide.own.push_back(
+        side_by_side(packed(a, mode).unpacked(core), packed(b, mode).unpacked(core)));
+  }
+  return wide;
+}
+
+Spread Als::with_added_row(const Spread& rows, int mode, Key label,
+                           std::span<const double> row) const {
+  Spread sum{rows.own, rows.core};
+  const std::span<const Key> keys = layout_.keys(mode);
+  size_t place = std::ranges::find(keys, label) - keys.begin();
+  if (place == keys.size()) return sum;
+  if (rows.core[mode]) {
+    tensor::LabelSet labels = rows.core[mode]->labels();
+    labels.insert(place);
+    sum.core.set(mode, std::move(labels));
+    sum.own[mode] = packed(rows, mode).unpacked(sum.core[mode].get());
+    place = (*sum.core[mode])[place];
+  }
+  for (size_t r = 0; r < row.size(); ++r) sum.own[mode](place, r) += row[r];
+  return sum;
+}
+
 void Als::drop_faint(Spread& rows, const PerMode& grams) const {
   for (int mode = 0; may_be_faint(mode); ++mode) {
     cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_below(mode));
@@ -223,14 +255,18 @@ Factors Als::zeros(int width) const {
   return factors(layout_.read(empty_model({layout_.modes(), width})));
 }
 
-Factors Als::random(int width, uint64_t seed) const {
-  Spread rows;
+Factors Als::random(int width, uint64_t seed, const Core& core) const {
+  Spread rows{.core = core};
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     const std::span<const Key> keys = layout_.keys(mode);
-    tensor::Matrix& own = rows.own.emplace_back(keys.size(), width);
+    const tensor::Subset* some = core[mode].get();
+    tensor::Matrix& own =
+        rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
     for_each_row(keys.size(), [&](size_t i) {
+      if (some != nullptr && !some->labels().contains(i)) return;
+      const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
       const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
-      for (int r = 0; r < width; ++r) own(i, r) = (mix(row_seed + r) >> 40) * 0x1p-24F;
+      for (int r = 0; r < width; ++r) row[r] = (mix(row_seed + r) >> 40) * 0x1p-24F;
     });
   }
   Factors start = factors(std::move(rows));

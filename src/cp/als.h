@@ -62,6 +62,10 @@ class Als {
   Factors warm_start(const Model& model) const;
   // Local: a * mix_a + b * mix_b in each mode, for the labels of both cores. It has no copies.
   Spread mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode& mix_b) const;
+  // Local: the columns of a and then those of b, for the labels of both cores. It has no copies.
+  Spread joined(const Spread& a, const Spread& b) const;
+  // Local: the owners' rows, with `row` added to that of one label, which joins the core.
+  Spread with_added_row(const Spread& rows, int mode, Key label, std::span<const double> row) const;
   // Local: cuts the owners' rows down to their core, or gives every label a row.
   void drop_faint(Spread& rows, const PerMode& grams) const;
   Spread whole(const Spread& rows) const;
@@ -69,8 +73,8 @@ class Als {
   PackedRows packed(const Spread& rows, int mode) const;
   Factors zeros(int width) const;
   // Uniform from zero up, with about the tensor's energy, and by key: the same model however the
-  // rows are spread.
-  Factors random(int width, uint64_t seed) const;
+  // rows are spread. Labels outside a given core get zeros.
+  Factors random(int width, uint64_t seed, const Core& core = {}) const;
 
   // Sets `inner`, in one pass over the cells.
   void measure(Factors& factors) const;

@@ -1,9 +1,11 @@
 #include "cp/effort.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cp/gate.h"
 #include "cp/prune.h"
+#include "cp/tangle.h"
 
 namespace tidecp::cp {
 namespace {
@@ -23,30 +25,38 @@ struct Policy {
   uint64_t few_cells = 10'000;
   double new_tensor_bonus = 25;
 
-  // A model is tangled if its components have this many times its own energy, so that they cancel.
-  // ALS then creeps upward for hundreds of sweeps, and random starts may win.
+  // Free work buys escapes for any model. If no refresh can afford one, one refresh in several
+  // takes the work that the others saved, unless that is next to nothing.
+  double escape_sweeps = 50;
+  double least_saved_sweeps = 8;
+  int most_free_escapes = 10;
+  int most_idle_escapes = 2;  // In a row, unless the model is crowded.
+
+  // Only crowded models have been seen to lose by more than contests can find. Their optima shift
+  // as cells come. So at any size they get this many escapes, evenly spaced, while the tensor
+  // doubles.
+  double paid_escapes = 6;
+  int most_paid_escapes = 3;  // In one refresh.
+  double escapes_for_a_crossing = 4;
+  int random_sweeps = 4;
+  int settling_sweeps = 12;
+
+  // A model is tangled if it is inflated this much. ALS then creeps upward for long, so it gets
+  // more sweeps while they gain. A crowded one gets still more, for each time that its tensor is
+  // all new.
   double tangled = 1.1;
-  double tangled_sweeps = 500;  // For each time that the tensor is all new.
-  double most_tangled_bonus = 50;
+  int paid_sweeps = 8;
+  double crowded_sweeps = 60;
+  double long_run = 100;
 
-  // A model is crowded if its components' columns in one mode of hosts have this mean squared
-  // cosine, as in the logs of one site. Only such models have been seen to lose to a random start,
-  // and they are not tangled until one has won.
-  double crowded = 0.1;
-  double crowded_starts = 5;  // For each time that the tensor is all new.
-  // A tensor that has less than doubled keeps what earlier starts found. Else the backlog that
-  // builds up during one start would call for the next.
-  double least_crowded_growth = 0.5;
-  double most_crowded_bonus = 500;
-  // They have also lost to a model built from nothing, which takes many sweeps to show its worth.
-  double crowded_rebuilds = 7;  // For each time that the tensor is all new.
-  double least_sweeps_to_rebuild = 1;
-
-  double settled = 1e-5;  // ALS stops once a sweep moves the fit by under this share of itself.
+  // ALS stops once a sweep moves the fit by under this share of itself. The second is about
+  // a gain of `unsettled`.
+  double settled = 1e-5;
+  double settled_if_paid = 1.4e-4;
 
   // Gains, in shares of the gate's allowance.
-  double some_gain = 0.02;
   double unsettled = 0.01;
+  double some_gain = 0.02;
   double promising = 0.1;
   double large_gain = 0.5;
   double upheaval = 5;
@@ -54,18 +64,7 @@ struct Policy {
   int most_contests = 60;
   double most_idle_contests = 4;
   double growth_for_a_contest = 0.1;  // Each such share of new energy allows another idle one.
-  int most_paid_sweeps = 8;
-
-  // About what a move of each kind takes, in sweeps.
-  double contest_sweeps = 6;
-  double fresh_sweeps = 30;
-  double random_sweeps = 60;
-  double long_run = 100;
-
-  // On most tensors random starts are hopeless, and two that end below this share of the fit show
-  // it.
-  int most_random_starts = 10;
-  double hopeless = 0.97;
+  double contest_sweeps = 6;          // About what one takes.
 };
 constexpr Policy kPolicy;
 
@@ -78,13 +77,8 @@ class Improver {
   double run() {
     const double gain = hold_contests();
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * effort_.growth;
-    // Services that share a port and their hours are tangled too, with nothing to gain by it.
-    const bool creeps = agree(tangled() && (!effort_.calm || crowded()));
-    if (creeps) sweeps_ = std::max(sweeps_, tangled_sweeps());
-    settle(sweeps_ / (creeps ? 2 : 3), creeps);
-    if (affords(kPolicy.fresh_sweeps) && effort_.small()) search_.fresh_contest();
-    if (agree(rugged() && crowded() && rebuild_is_due())) rebuild();
-    try_random_starts();
+    const double freely = make_free_escapes();
+    settle(gain + freely + make_paid_escapes(gain));
     return gain;
   }
 
@@ -93,7 +87,6 @@ class Improver {
   bool exceeds(double gain, double share) const {
     return agree(gain > share * search_.allowance());
   }
-  bool affords(double sweeps) const { return search_.work() + sweeps <= sweeps_; }
 
   bool rugged() const {
     const Factors& model = search_.incumbent();
@@ -101,46 +94,9 @@ class Improver {
            (model.width() > kPolicy.high_rank && als_.nonzeros() < kPolicy.few_cells);
   }
 
-  bool tangled() const {
-    const Small overlap = hadamard(search_.incumbent().grams);
-    return overlap.trace() > kPolicy.tangled * overlap.sum();
-  }
-
-  bool crowded() const {
-    const auto shared = [](const Small& gram) {
-      const Eigen::VectorXd scale = inverse_norms(gram);
-      const Small cosines = scale.asDiagonal() * gram * scale.asDiagonal();
-      return cosines.squaredNorm() - cosines.trace() > kPolicy.crowded * cosines.size();
-    };
-    const PerMode& grams = search_.incumbent().grams;
-    return shared(grams[0]) || shared(grams[1]);
-  }
-
-  double crowded_sweeps() const {
-    if (effort_.growth < kPolicy.least_crowded_growth) return 0;
-    return std::min(std::floor(kPolicy.crowded_starts * effort_.growth) * kPolicy.long_run,
-                    kPolicy.most_crowded_bonus * effort_.sweeps);
-  }
-
-  bool rebuild_is_due() const {
-    return !search_.has_miniature() && effort_.sweeps >= kPolicy.least_sweeps_to_rebuild &&
-           effort_.luck < kPolicy.crowded_rebuilds * effort_.growth;
-  }
-
-  // Its work is on top of the rest. Whichever model wins may still gain 2% by ALS alone.
-  void rebuild() {
-    const double before = search_.work();
-    search_.fresh_contest(kPolicy.long_run);
-    settle(kPolicy.long_run, true);
-    sweeps_ += search_.work() - before;
-  }
+  bool crowded() const { return rugged() && is_crowded(search_.incumbent().grams); }
 
   double clear_lead() const { return (kClearLead - 1) * losses(search_.incumbent().grams).front(); }
-
-  double tangled_sweeps() const {
-    return std::min(kPolicy.tangled_sweeps * effort_.growth,
-                    kPolicy.most_tangled_bonus * effort_.sweeps);
-  }
 
   // One contest can miss a pattern, and the next tries other hosts. Earlier refreshes have searched
   // the old cells, so the more is new, the more contests must come up idle and the less each must
@@ -167,40 +123,59 @@ class Improver {
     return total;
   }
 
-  void settle(double sweeps, bool creeps) {
-    if (sweeps >= 2)
-      return als_.accelerate(search_.incumbent(), std::min(sweeps, kPolicy.long_run),
-                             kPolicy.settled);
-    // On raw counts too ALS converges slowly, and one sweep leaves most of 2% for a refit to gain.
-    if (!creeps && als_.layout().cells().values() != tensor::Values::kCount) return;
-    for (int done = 0; done < kPolicy.most_paid_sweeps; ++done) {
-      if (!exceeds(als_.sweep(search_.incumbent()), kPolicy.unsettled)) return;
+  double make_free_escapes() {
+    if (sweeps_ < kPolicy.least_saved_sweeps) return 0;
+    const int count =
+        std::min<double>(sweeps_ / kPolicy.escape_sweeps + effort_.luck, kPolicy.most_free_escapes);
+    const int most_idle = agree(crowded()) ? count : kPolicy.most_idle_escapes;
+    double gain = 0;
+    for (int made = 0, idle = 0; made < count && idle < most_idle; ++made) {
+      const int length = std::min(sweeps_ / count / 2, kPolicy.long_run);
+      const double won = search_.escape({.from_nothing = made == 0 && effort_.small(),
+                                         .random_sweeps = std::max(length, kPolicy.random_sweeps),
+                                         .most_sweeps = std::max(length, kPolicy.settling_sweeps)});
+      idle = agree(won > 0) ? 0 : idle + 1;
+      gain += won;
     }
+    return gain;
   }
 
-  void try_random_starts() {
-    // If no refresh can afford a random start, one in several takes the work that the others saved.
-    const bool saves = sweeps_ >= 2 * kPolicy.small_sweeps && (effort_.small() || agree(tangled()));
-    if (saves && effort_.luck * kPolicy.long_run < sweeps_ / 2) {
-      sweeps_ = std::max(sweeps_, search_.work() + kPolicy.long_run);
+  double unsearched() const { return std::max(effort_.growth * als_.energy(), effort_.unsearched); }
+
+  // They fall at marks on the running total of changes. Marks are a power of two apart, so that
+  // they stay where they are as the tensor grows. Where the new cells are just like the old, so
+  // that refreshes have stopped gaining, only the escapes that cross are made.
+  double make_paid_escapes(double gained) {
+    if (!agree(crowded())) return 0;
+    const auto marks = [&](double apart) {
+      return std::floor(effort_.changed / apart) -
+             std::floor((effort_.changed - unsearched()) / apart);
+    };
+    const double gap = std::exp2(std::floor(std::log2(als_.energy() / kPolicy.paid_escapes)));
+    const bool crosses = agree(marks(gap * kPolicy.escapes_for_a_crossing) > 0);
+    const bool shifts = exceeds(std::max(gained, effort_.pace * unsearched()), kPolicy.unsettled);
+    const int count = shifts ? std::min<double>(marks(gap), kPolicy.most_paid_escapes) : crosses;
+    double gain = 0;
+    for (int made = 0; agree(made < count); ++made) {
+      gain += search_.escape({.random_sweeps = made == 0 && crosses ? kPolicy.random_sweeps : 0,
+                              .most_sweeps = kPolicy.settling_sweeps});
     }
-    if (agree(rugged() && crowded()))
-      sweeps_ = std::max(sweeps_, search_.work() + crowded_sweeps());
-    bool won = false;
-    for (int starts = 0, hopeless = 0;
-         starts < kPolicy.most_random_starts && hopeless < 2 && affords(kPolicy.random_sweeps);
-         ++starts) {
-      const double before = als_.fit(search_.incumbent());
-      const double reached =
-          search_.random_contest(std::min(sweeps_ - search_.work(), kPolicy.long_run));
-      hopeless += agree(reached < kPolicy.hopeless * before);
-      if (!agree(reached > before)) continue;
-      search_.hopeful_contest(0);
-      won = true;
+    return gain;
+  }
+
+  void settle(double gained) {
+    Factors& model = search_.incumbent();
+    if (const double free = std::min(sweeps_ / 3, kPolicy.long_run); free >= 2) {
+      als_.accelerate(model, free, kPolicy.settled);
     }
-    if (!won) return;
-    hold_contests();
-    settle(sweeps_ / 3, true);
+    // Services that share a port and their hours are tangled too, with nothing to gain by it. On
+    // raw counts ALS always converges slowly, and one sweep leaves most of 2% for a refit to gain.
+    const bool creeps = als_.layout().cells().values() == tensor::Values::kCount ||
+                        (inflation(model.grams) > kPolicy.tangled && (!effort_.calm || crowded()));
+    if (!agree(creeps) || !exceeds(gained, kPolicy.unsettled)) return;
+    const double more = crowded() ? kPolicy.crowded_sweeps * unsearched() / als_.energy() : 0;
+    als_.accelerate(model, als_.layout().team().agree<int>(kPolicy.paid_sweeps + more),
+                    kPolicy.settled_if_paid);
   }
 
   Als& als_;
@@ -220,7 +195,10 @@ Effort effort_for(Settings settings, const Summary& summary, double pieces, uint
   const double one_sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;
   double sweeps = kPolicy.free_work / one_sweep;
   if (pieces < kPolicy.tiny_pieces) sweeps = std::max(sweeps, 2 * kPolicy.small_sweeps);
-  return {growth, sweeps * settings.effort, (mix(seed) >> 11) * 0x1p-53};
+  return {.growth = growth,
+          .changed = summary.accounts.now.changed,
+          .sweeps = sweeps * settings.effort,
+          .luck = (mix(seed) >> 11) * 0x1p-53};
 }
 
 double improve(Als& als, Search& search, Effort effort) {

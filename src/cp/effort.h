@@ -7,7 +7,10 @@
 namespace tidecp::cp {
 
 struct Effort {
-  double growth = 0;  // The share of the tensor's energy that is new since the last search.
+  double growth = 0;  // The share of the tensor's energy that is new since the last look or search.
+  double changed = 0;     // The gate's running total of changed energy,
+  double unsearched = 0;  // and its rise since the last full refresh, if known.
+  double pace = 0;        // What full refreshes have lately gained for each unit of that.
   // What may be spent without regard to gain, in sweeps. That is a fixed amount of work, so for a
   // large tensor it is a small fraction of one sweep.
   double sweeps = 0;
@@ -21,8 +24,8 @@ struct Effort {
 // `pieces` are those of the whole team's cells.
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed);
 
-// Runs contests until another is not worth its work, spends the free work on slower moves, and
-// leaves the incumbent swept. Returns what the contests gained. Collective.
+// Runs contests until another is not worth its work, makes the escapes that are due, and leaves
+// the incumbent swept. Returns what the contests gained. Collective.
 double improve(Als& als, Search& search, Effort effort);
 
 }  // namespace tidecp::cp

@@ -185,9 +185,9 @@ class Narrow {
   }
 
   // An ALS sweep with the wide model as the tensor.
-  void polish() {
+  void polish(double ridge = kRidge) {
     for (const int mode : solving_order(mix_.size())) {
-      set(mode, hadamard(shared_, mode) * ridge_inverse(hadamard(grams_, mode), kRidge));
+      set(mode, hadamard(shared_, mode) * ridge_inverse(hadamard(grams_, mode), ridge));
     }
   }
 
@@ -233,6 +233,18 @@ PerMode prune(const PerMode& grams, int rank, double least_energy) {
   }
   narrow.polish();
   return narrow.padded(rank);
+}
+
+PerMode untangle(const PerMode& grams) {
+  // A ridge charges each component for its own energy. A heavy one also shrinks the model, and the
+  // last sweep makes up for that.
+  constexpr int kSweeps = 20;
+  constexpr double kHeavyRidge = 0.15;
+  constexpr double kLightRidge = 3e-3;
+  Narrow narrow(grams);
+  for (int done = 0; done < kSweeps; ++done) narrow.polish(kHeavyRidge);
+  narrow.polish(kLightRidge);
+  return narrow.padded(grams[0].cols());
 }
 
 }  // namespace tidecp::cp

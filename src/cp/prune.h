@@ -15,4 +15,7 @@ std::vector<double> losses(const PerMode& grams);
 // dropped even if there is room, which leaves columns of zeros.
 PerMode prune(const PerMode& grams, int rank, double least_energy);
 
+// The same for the nearest model of equal width whose components do not cancel. See tangle.h.
+PerMode untangle(const PerMode& grams);
+
 }  // namespace tidecp::cp

@@ -273,6 +273,10 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
 Refreshed Refresher::sweep(Report report) {
   const Watch* last = census_.watching ? frozen_.watch.get() : nullptr;
   effort_.calm = excess_ && last != nullptr && is_calm(summary_, last->pace);
+  if (last != nullptr) {
+    effort_.unsearched = changed_since_sweep(*last);
+    effort_.pace = last->pace;
+  }
   Swept swept{empty_model(context_.settings)};
   if (worth_gathering(team_, census_.pieces)) {
     on_root(context_, frozen_, all_, [&](Context solo, const Model& model, const auto& cells) {

@@ -110,6 +110,26 @@ TEST_P(RefreshTest, ASlowScanDoesNotHideStrongerCommunities) {
   }
 }
 
+// Each hour a scanner tries new ports on many hosts. Those blocks are the best components, but
+// their fibers are short, and lone beacons have longer ones.
+TEST_P(RefreshTest, BeaconsDoNotHideAScanOfManyPortsOnManyHosts) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Replay replay({.settings = {.rank = 4, .effort = 0}, .members = GetParam(), .seed = seed});
+    tensor::Entries flows = noise(20'000, 1, 1'000'000, seed);
+    for (uint64_t hour = 0; hour < 40; ++hour) {
+      for (uint64_t i = 100; i < 120; ++i) flows.append({key(i), key(i), key(80), key(hour)}, 3);
+      for (uint64_t i = 0; hour % 10 == 0 && i < 256; ++i) {
+        flows.append({key(1), key(i % 16), key(1000 + 16 * hour + i / 16), key(hour)}, 1);
+      }
+    }
+    replay.ingest(flows);
+    for (uint64_t hour = 0; hour < 40; hour += 10) {
+      EXPECT_NEAR(predicted(replay, {key(1), key(0), key(1000 + 16 * hour), key(hour)}),
+                  std::log(2), 0.01);
+    }
+  }
+}
+
 // One server has new clients each hour, and a scanner tries new ports on it. Components that cancel
 // can fit all of the scan for the price of one, but only a random start finds them.
 TEST_P(RefreshTest, ALargeTensorOfOneSiteIsNotBeatenByARandomStart) {

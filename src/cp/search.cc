@@ -6,6 +6,7 @@
 #include "cp/prune.h"
 #include "cp/row_ops.h"
 #include "cp/sums.h"
+#include "cp/tangle.h"
 
 namespace tidecp::cp {
 namespace {
@@ -26,6 +27,13 @@ constexpr double kSampleCells = 200'000;
 
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
+
+// A model that is inflated this much holds a ride. Less comes of patterns that overlap.
+constexpr double kDeeplyTangled = 3;
+
+// An escape's ALS stops once a sweep moves the fit by under this share of itself.
+constexpr double kEscapeTolerance = 3e-4;
+constexpr int kFirstSweeps = 4;  // Of a random start, which are too wild for momentum.
 
 // An estimate's doubt is calibrated and no bound, so a lead must exceed it this many times over.
 constexpr double kDoubtMargin = 2;
@@ -70,13 +78,7 @@ double Search::contest() {
   }
   Factors wide = als_.factors(std::move(scouts.rows));
   als_.sweep(wide);
-
-  const PerMode mix = agreed_pruning(wide.grams);
-  for (size_t mode = 0; mode < mix.size(); ++mode) {
-    tensor::multiply(wide.rows.own[mode], mix[mode], wide.rows.own[mode]);
-  }
-  Factors challenger = completed(std::move(wide.rows), wide.grams, mix);
-  als_.layout().share(challenger.rows);
+  Factors challenger = narrowed(std::move(wide));
   als_.sweep(challenger);
   return judge(std::move(challenger));
 }
@@ -145,22 +147,71 @@ std::optional<Factors> Search::quick_challenger(double least_promise) {
   return challenger;
 }
 
-double Search::random_contest(int most_sweeps) {
-  Factors challenger = als_.random(incumbent_.width(), ++seed_);
-  als_.sweep(challenger, Restraint::kReadable, kOrders[seed_ % kOrders.size()]);
-  als_.accelerate(challenger, most_sweeps, 2e-5);
-  const double reached = als_.fit(challenger);
-  judge(std::move(challenger), kClearWin * allowance());
-  return reached;
-}
-
-double Search::fresh_contest(int most_sweeps) {
-  Factors held = std::exchange(incumbent_, als_.zeros(incumbent_.width()));
-  while (als_.layout().team().agree(contest() > kClearWin * allowance())) {
+double Search::escape(Escape plan) {
+  const auto settle = [&](Factors challenger) {
+    als_.accelerate(challenger, plan.most_sweeps, kEscapeTolerance);
+    judge(std::move(challenger), kClearWin * allowance());
+  };
+  Factors held = incumbent_;
+  if (plan.from_nothing) {
+    regrow(als_.zeros(held.width()));
+  } else if (als_.layout().team().agree(inflation(held.grams) > kDeeplyTangled)) {
+    regrow(untangled());
   }
-  if (most_sweeps > 0) als_.accelerate(incumbent_, most_sweeps, 2e-5);
+  if (plan.random_sweeps > 0) settle(crossed(plan.random_sweeps));
+  if (std::optional<Factors> challenger = ridden()) settle(*std::move(challenger));
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());
+}
+
+void Search::regrow(Factors start) {
+  incumbent_ = std::move(start);
+  als_.quick_sweep(incumbent_);
+  tried_.clear();
+  for (bool gains = true; gains;) {
+    const double gain = hopeful_contest(0);
+    gains = als_.layout().team().agree(gain > kClearWin * allowance());
+  }
+}
+
+Factors Search::untangled() const {
+  const PerMode mix = agreed(incumbent_.grams, untangle);
+  Spread rows{.own = std::vector<tensor::Matrix>(mix.size()), .core = incumbent_.rows.core};
+  for (size_t mode = 0; mode < mix.size(); ++mode) {
+    tensor::multiply(incumbent_.rows.own[mode], mix[mode], rows.own[mode]);
+  }
+  return als_.factors(std::move(rows));
+}
+
+// A few sweeps from a random start find the broad patterns, wherever they are. Pruning keeps those
+// that the incumbent lacks, so the start need not be good as a whole.
+Factors Search::crossed(int random_sweeps) {
+  Factors other = als_.random(incumbent_.width(), ++seed_, incumbent_.rows.core);
+  for (int done = 0; done < std::min(random_sweeps, kFirstSweeps); ++done) als_.quick_sweep(other);
+  als_.accelerate(other, random_sweeps - kFirstSweeps, kEscapeTolerance / 10);
+  if (als_.layout().team().agree(als_.cost(other) < als_.cost(incumbent_))) return other;
+
+  Factors wide = als_.factors(als_.joined(incumbent_.rows, std::exchange(other, {}).rows));
+  als_.quick_sweep(wide);
+  Factors challenger = narrowed(std::move(wide));
+  als_.sweep(challenger);
+  return challenger;
+}
+
+// The first sweep ties the family, and the second brings the rider's other labels into the core.
+std::optional<Factors> Search::ridden() {
+  const Layout& layout = als_.layout();
+  const std::optional<Ride> ride = layout.team().agree(ride_on(incumbent_.grams, ++seed_));
+  if (!ride) return std::nullopt;
+  if (ride->mode < 0 || ride->mode >= layout.modes())
+    throw Error(Code::kCorrupt, "there is no such mode");
+  expect_shape({&ride->row, 1}, 1, incumbent_.width());
+  const Key rider = draw_label(layout, incumbent_.rows, ride->mode, seed_);
+  Factors challenger =
+      als_.factors(als_.with_added_row(incumbent_.rows, ride->mode, rider, ride->row));
+  als_.sweep(challenger);
+  als_.quick_sweep(challenger);
+  return challenger;
 }
 
 double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
@@ -202,18 +253,31 @@ Scouts Search::scout(const Spread& explained, int passes) {
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(),
                               miniature_ ? miniature_->weights() : Weights());
-  other_work_ += 3;
   rival_ = scouts.finds.empty() ? 0 : scouts.finds[0].energy;
   return scouts;
 }
 
+Factors Search::narrowed(Factors wide) {
+  const PerMode mix = agreed_pruning(wide.grams);
+  for (size_t mode = 0; mode < mix.size(); ++mode) {
+    tensor::multiply(wide.rows.own[mode], mix[mode], wide.rows.own[mode]);
+  }
+  Factors narrow = completed(std::move(wide.rows), wide.grams, mix);
+  als_.layout().share(narrow.rows);
+  return narrow;
+}
+
 PerMode Search::agreed_pruning(const PerMode& wide) const {
+  return agreed(wide, [&](const PerMode& grams) {
+    return prune(grams, incumbent_.width(), kNegligible * als_.energy());
+  });
+}
+
+PerMode Search::agreed(const PerMode& grams, Remix remix) const {
   Team& team = als_.layout().team();
-  PerMode mix;
-  if (team.is_root()) mix = prune(wide, incumbent_.width(), kNegligible * als_.energy());
-  const auto agreed = team.agree(flattened(mix));
-  expect_shape(agreed, wide.size(), wide[0].cols() * incumbent_.width());
-  return unflattened(agreed, wide[0].cols());
+  const auto mix = team.agree(flattened(team.is_root() ? remix(grams) : PerMode()));
+  expect_shape(mix, grams.size(), grams[0].cols() * incumbent_.width());
+  return unflattened(mix, grams[0].cols());
 }
 
 Factors Search::completed(Spread mixed, const PerMode& wide, const PerMode& mix) {

@@ -42,23 +42,24 @@ class Search {
   // The same after one of those, but with no sweep unless the scouts promise to gain `least`.
   double hopeful_contest(double least);
 
-  // The challenger is ALS from a random start. It must win clearly: where the best model is not
-  // unique, its components are arbitrary blends of patterns that scouts keep apart. Returns its
-  // fit.
-  double random_contest(int most_sweeps);
-
-  // The challenger is built from nothing by contests, so it shares none of the incumbent's habits.
-  // It then gets up to `most_sweeps` of ALS. Not for a search that has a miniature.
-  double fresh_contest(int most_sweeps = 0);
-  bool has_miniature() const { return miniature_.has_value(); }
+  // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win
+  // clearly: where the best model is not unique, its components are arbitrary blends of patterns
+  // that scouts keep apart.
+  struct Escape {
+    // It starts from nothing, or else from the incumbent without what cancels. Contests regrow it.
+    bool from_nothing = false;
+    // It is crossed with a random start that has had this many sweeps, if any.
+    int random_sweeps = 0;
+    // A label then rides on its largest family, as in tangle.h. The last two steps each end with up
+    // to this many sweeps, and each is undone unless it gains.
+    int most_sweeps = 0;
+  };
+  double escape(Escape plan);
 
   double allowance() const;  // The gate's, for the incumbent.
 
   // The energy of the best that the last scouts found.
   double rival() const { return rival_; }
-
-  // The work so far, in sweeps of the incumbent.
-  double work() const { return als_.sweeps() + other_work_; }
 
  private:
   Scouts scout(const Spread& explained, int passes);
@@ -66,7 +67,16 @@ class Search {
   Scouts scout_miniature(PerMode& grams);
   std::optional<Factors> quick_challenger(double least_promise);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
+  void regrow(Factors start);
+  Factors untangled() const;
+  Factors crossed(int random_sweeps);
+  std::optional<Factors> ridden();
+  Factors narrowed(Factors wide);
   PerMode agreed_pruning(const PerMode& wide) const;
+  // The root's matrices that turn a model with these Gram matrices into one of the incumbent's
+  // width.
+  using Remix = absl::FunctionRef<PerMode(const PerMode& grams)>;
+  PerMode agreed(const PerMode& grams, Remix remix) const;
   // Completes the owners' rows of a wide model times `mix`, but for their copies.
   Factors completed(Spread mixed, const PerMode& wide, const PerMode& mix);
   double judge(Factors challenger, double least_gain = 0);
@@ -79,7 +89,6 @@ class Search {
   std::vector<Seed> tried_;
   std::optional<double> doubt_;  // Of the incumbent's `inner`, once it has one.
   double rival_ = 0;
-  double other_work_ = 0;
 };
 
 }  // namespace tidecp::cp

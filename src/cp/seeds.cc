@@ -1,5 +1,6 @@
 #include "cp/seeds.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -68,7 +69,7 @@ std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors ex
 
 // For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
 // Groups whose hashes collide are summed together.
-Odds sums_along(const std::vector<Missed>& cells, std::initializer_list<int> free,
+Odds sums_along(const std::vector<Missed>& cells, const std::vector<int>& free,
                 const Odds& amounts) {
   std::vector<double> groups(std::bit_ceil(4 * cells.size()));
   std::vector<uint32_t> places(cells.size());
@@ -83,14 +84,26 @@ Odds sums_along(const std::vector<Missed>& cells, std::initializer_list<int> fre
   return sums;
 }
 
-// Finds scans and beacons, whose single cells look like noise: by the worst fiber through a cell.
+// Finds scans and beacons, whose single cells look like noise: by the worst fiber through a cell. A
+// source that tries many ports on many hosts fills a block, which counts whole. If the block has
+// rank 1, two of its fibers give its energy. That is at most what the source did in that time bin.
 Odds by_fiber(const std::vector<Missed>& cells, const Odds& energies, int modes) {
-  Odds odds(cells.size());
+  Odds worst(cells.size());
+  Odds second(cells.size());
   for (int mode = 0; mode < modes; ++mode) {
     const Odds fibers = sums_along(cells, {mode}, energies);
     for (size_t i = 0; i < cells.size(); ++i) {
-      odds[i] = std::max(odds[i], energies[i] * fibers[i] * fibers[i]);
+      second[i] = std::max(second[i], std::min(worst[i], fibers[i]));
+      worst[i] = std::max(worst[i], fibers[i]);
     }
+  }
+  std::vector<int> between(modes - 2);
+  std::iota(between.begin(), between.end(), 1);
+  Odds odds = sums_along(cells, between, energies);
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const double pattern =
+        std::max(worst[i], std::min(odds[i], worst[i] * second[i] / energies[i]));
+    odds[i] = energies[i] * pattern * pattern;
   }
   return odds;
 }
@@ -261,6 +274,23 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
   std::vector<Seed> seeds;
   for (const Candidate& candidate : drawn) seeds.push_back(candidate.cell);
   return seeds;
+}
+
+Key draw_label(const Layout& layout, const Spread& explained, int mode, uint64_t seed) {
+  constexpr double kCells = 20'000;
+  const tensor::Cells sample = seed_sample(layout, kCells, seed);
+  absl::flat_hash_map<tensor::Index, double> slices;
+  for (const Missed& cell : missed_cells(sample, layout.for_cells(explained, sample))) {
+    slices[cell.index[mode]] += cell.energy;
+  }
+  // A label with over a third of the worst one's energy has a chance.
+  std::pair<double, Key> best{};
+  for (const auto& [index, energy] : slices) {
+    const Key key = sample.labels(mode)[index];
+    best = std::max(best, {energy * (0.5 + (hash(key, seed) >> 11) * 0x1p-53), key});
+  }
+  for (const auto& theirs : layout.team().gather(best)) best = std::max(best, theirs);
+  return layout.team().agree(best.second);
 }
 
 }  // namespace tidecp::cp

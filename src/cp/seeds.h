@@ -21,4 +21,8 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
                              const Spread& explained, size_t count, uint64_t seed,
                              std::span<const Seed> tried = {});
 
+// Draws one of the labels of `mode` at which `explained` misses most, the same on every member.
+// Collective.
+Key draw_label(const Layout& layout, const Spread& explained, int mode, uint64_t seed);
+
 }  // namespace tidecp::cp

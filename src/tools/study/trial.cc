@@ -7,7 +7,7 @@
 #include <fstream>
 #include <set>
 
-#include "cp/algebra.h"
+#include "cp/tangle.h"
 #include "flows/batch.h"
 
 namespace tidecp::study {
@@ -53,9 +53,8 @@ void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
   const cp::Verification found = replay.verify(effort);
   outcome.fits.push_back(found.fit);
   outcome.ratios.push_back(found.ratio());
-  const cp::Small overlap =
-      cp::hadamard(cp::unflattened(replay.summary().grams, replay.summary().ids.size()));
-  outcome.inflations.push_back(overlap.trace() / overlap.sum());
+  outcome.inflations.push_back(
+      cp::inflation(cp::unflattened(replay.summary().grams, replay.summary().ids.size())));
   spdlog::debug(
       "{} cells: reported {:.4f} exact {:.4f} continued {:.4f} random {:.4f} seeded {:.4f}",
       found.nonzeros, cp::fit(replay.summary()), found.fit, found.continued, found.random,
