@@ -53,34 +53,37 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 
   refreshes_.note_admissions();
   note_load(now.share);
-  now.share.arrears ? plan_arrears(now, step) : plan_background(now, step);
-  const bool held = must_await_checkpoint(now, step);
-  refreshes_.note_starved(!now.refreshing && !held && now.share.through == state.catalog.last());
+  Precedence rules{.gate_closed = now.gate_closed(),
+                   .unpublished = now.unpublished,
+                   .behind = now.share.through < state.catalog.last(),
+                   .in_arrears = now.share.arrears.has_value(),
+                   .refreshing = now.refreshing,
+                   .backlog = refreshes_.yields_to_backlog(now.share.model.summary),
+                   .checkpointing = now.checkpointing};
+  rules.in_arrears ? plan_arrears(now, step) : plan_background(now, rules, step);
+  rules.checkpointing |= step.start_checkpoint;
+  rules.log_too_long = rules.checkpointing && is_log_too_long();
+  refreshes_.note_starved(!now.refreshing && !rules.is_held() && !rules.behind);
   plan_flush(now, step);
-  plan_refresh(now, held, step);
-  plan_round(now, held, step);
-  if (!now.share.arrears) {
+  plan_refresh(now, rules, step);
+  plan_round(now, rules, step);
+  if (!rules.in_arrears) {
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
     step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
     step.start_rebalance = rebalances_.take_start(tallies_);
   }
 
-  const bool publishes = now.unpublished && !now.gate_closed() && !held;
-  return publishes || does_work(step, now.share) ? std::optional(step) : std::nullopt;
+  return rules.may_publish() || does_work(step, now.share) ? std::optional(step) : std::nullopt;
 }
 
-// A log that is too long waits for the checkpoint that will free it. But a refresh that is needed
-// for the next version does not.
-bool Conductor::must_await_checkpoint(const Situation& now, const Step& step) const {
-  if (!now.checkpointing && !step.start_checkpoint) return false;
-  if (now.gate_closed() && !refreshes_.yields_to_backlog(now.share.model.summary)) return false;
+bool Conductor::is_log_too_long() const {
   double nonzeros = 0;
   for (const Tally& tally : tallies_) nonzeros += tally.load.stored;
   return log_outruns_checkpoints(attempt_.state(), load_growth_ * nonzeros,
                                  attempt_.version_entries());
 }
 
-// The first version comes first, unless it needs a refresh, and so all the cells.
+// The first version comes rules, unless it needs a refresh, and so all the cells.
 void Conductor::plan_arrears(const Situation& now, Step& step) const {
   const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
   step.finish_arrears = now.arrears_done;
@@ -88,15 +91,12 @@ void Conductor::plan_arrears(const Situation& now, Step& step) const {
       now.arrears_done || (!now.reading_arrears && (has_published || now.gate_closed()));
 }
 
-// Most jobs must start from a share that is the latest version. But a load saves its cells ahead of
-// that, or it would need a refresh each time that it frees the log.
-void Conductor::plan_background(const Situation& now, Step& step) {
+// Most jobs must start from a share that is the latest version.
+void Conductor::plan_background(const Situation& now, const Precedence& rules, Step& step) {
   step.start_survey = take_survey(now);
-  const bool loads = now.gate_closed() && refreshes_.yields_to_backlog(now.share.model.summary);
   const SaveOccasion occasion{now.share.through, is_idle(),
-                              loads ? std::optional(load_growth_) : std::nullopt};
-  step.start_checkpoint = !now.checkpointing && (!now.unpublished || loads) &&
-                          attempt_.env().now() >= next_checkpoint_ &&
+                              rules.is_load() ? std::optional(load_growth_) : std::nullopt};
+  step.start_checkpoint = rules.may_checkpoint() && attempt_.env().now() >= next_checkpoint_ &&
                           checkpoint_is_due(attempt_, occasion);
   step.save_model = step.start_checkpoint && model_is_due(attempt_, is_idle());
   if (now.unpublished) return;
@@ -119,37 +119,26 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
   step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
 }
 
-void Conductor::plan_refresh(const Situation& now, bool held, Step& step) {
-  const ledger::State& state = attempt_.state();
+void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step) {
   const cp::Summary& summary = now.share.model.summary;
-  const bool closed = now.gate_closed();
-  step.replay_refresh = now.refresh_has_model && !closed && refreshes_.take_replay();
-  step.finish_refresh = now.refresh_done && !step.replay_refresh;
-  if (now.share.arrears) return;  // A refresh reads all cells, and so does a check of the window.
-  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, closed);
-  if (!now.refreshing || step.finish_refresh) {
-    refreshes_.note_none_running();
-    // Expiry takes a long refresh of its own. A short one that is due first makes room at the gate.
-    const bool due = !now.refreshing && refreshes_.is_due(summary);
-    if (!closed && !due) step.window_check = window_.take_check();
-  }
-  // A refresh that has to open the gate starts from all that is admitted, and rounds wait for it.
-  const bool behind = closed && now.share.through < state.catalog.last();
-  if (!now.refreshing && !step.window_check && !behind && !held) {
-    step.start_refresh = refreshes_.take_start(summary);
-  }
+  step.replay_refresh = now.refresh_has_model && !rules.gate_closed && refreshes_.take_replay();
+  rules.finishes_refresh = step.finish_refresh = now.refresh_done && !step.replay_refresh;
+  if (rules.in_arrears) return;
+  if (step.finish_refresh) refreshes_.note_finish(now.refresh_has_model, rules.gate_closed);
+  if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
+  if (rules.may_check_window(refreshes_.is_due(summary))) step.window_check = window_.take_check();
+  rules.starts_refresh = step.window_check.has_value();
+  if (rules.may_refresh()) step.start_refresh = refreshes_.take_start(summary);
+  rules.starts_refresh |= step.start_refresh.has_value();
 }
 
-// Rounds are `held` while the log outruns the checkpoints.
-void Conductor::plan_round(const Situation& now, bool held, Step& step) {
+void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& step) {
+  if (!rules.may_round()) return;
   const cp::Summary& summary = now.share.model.summary;
-  const bool closed = now.gate_closed();
-  const bool between = !now.refreshing && !step.start_refresh && !step.window_check;
   const bool loading = refreshes_.is_loading();
-  if (!held && (!closed || step.finish_refresh || between)) {
-    step.through = take_round(now.share.through);
-  }
-  if (between && !held && (closed || loading) && refreshes_.yields_to_backlog(summary)) {
+  step.through = take_round(now.share.through);
+  if (rules.is_between_refreshes() && (rules.gate_closed || loading) &&
+      refreshes_.yields_to_backlog(summary)) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
   }

@@ -3,6 +3,7 @@
 #include "cp/verify.h"
 #include "engine/flush_schedule.h"
 #include "engine/job.h"
+#include "engine/precedence.h"
 #include "engine/rebalance_schedule.h"
 #include "engine/refresh_schedule.h"
 #include "engine/retention.h"
@@ -58,16 +59,16 @@ class Conductor {
  private:
   // Each fills in its part of the step, and reads the parts before it.
   void plan_arrears(const Situation& now, Step& step) const;
-  void plan_background(const Situation& now, Step& step);
+  void plan_background(const Situation& now, const Precedence& rules, Step& step);
   void plan_flush(const Situation& now, Step& step);
-  void plan_refresh(const Situation& now, bool held, Step& step);
-  void plan_round(const Situation& now, bool held, Step& step);
+  void plan_refresh(const Situation& now, Precedence& rules, Step& step);
+  void plan_round(const Situation& now, const Precedence& rules, Step& step);
 
   // The last stripe of the next round.
   ledger::StripeNumber take_round(ledger::StripeNumber after);
   void ask_for_more(ledger::StripeNumber after) const;
   void note_load(const Share& share);
-  bool must_await_checkpoint(const Situation& now, const Step& step) const;
+  bool is_log_too_long() const;
   bool is_idle() const;
   SurveyStart take_survey(const Situation& situation);
 
