@@ -58,3 +58,11 @@ ends with a pause.
 
 The queue's length cannot tell a load from a fast stream, since rounds that only store cells empty it in both cases. The workers' idleness can.
 A backlog now ends once they have waited longer than they worked, by 1 to 10 s. We first watched single seconds, but [on 32 machines](rehearsal.md) one round takes that long.
+
+## A trap of small versions
+
+A trace of nine nodes at 1.5M entries/s showed ten seconds with ten versions a second, between minutes with one. Nine writers that each linger leave gaps of 30 ms. Once a
+version took 60 ms, such a gap passed for the senders' silence, so the next version was as small and as quick. Faster rounds had made the trap easier to enter.
+
+A silence must now also be twice the longest recent gap between two offers of the same admission (f8d6000). A lone sender that waits for its answer has no such gaps, so it loses nothing.
+An hour of the stream then took 185 versions in place of 261, and 87 bytes an entry in place of 92.

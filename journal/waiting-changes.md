@@ -1,5 +1,7 @@
 # Changes that wait
 
+This is the first design. The flush has since moved [beside the rounds](flush-beside-rounds.md), and no longer undoes anything.
+
 ## The problem
 
 In 0.3.0 the round and its rows cost 720 ns an entry on one node and 1,930 on nine, and were half of the traffic between nodes. The cost
