@@ -22,6 +22,16 @@ constexpr double kOverdue = 2;
 // The uncertainty of the reported fit that calls for a sweep.
 constexpr double kUncertain = 0.002;
 
+// The part of the unfamiliar energy that was counted only so that probes come regularly. A campaign
+// is on top of it. No probe runs beside a full refresh, so it would close the gate on a long one.
+double padding(const Summary& summary) {
+  const Accounts::Totals& now = summary.accounts.now;
+  const Accounts::Totals& checked = summary.accounts.checked;
+  const double noise = (now.changed - checked.changed) * residual_energy(summary) / summary.energy;
+  return std::min((1 - kUsualNoise) * noise,
+                  kLeastUnfamiliar / 2 * (now.unexplained - checked.unexplained));
+}
+
 }  // namespace
 
 double unswept(const Accounts& accounts) { return accounts.now.changed - accounts.swept.changed; }
@@ -61,13 +71,13 @@ Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double room = std::max(allowance(summary) - accounts.owed, 0.0);
   const double unfamiliar = accounts.now.unfamiliar - accounts.checked.unfamiliar;
-  if (!accounts.trusted() || unfamiliar > room ||
+  const double unexplained = accounts.now.unexplained - accounts.checked.unexplained;
+  const bool mature = summary.nonzeros >= kLargeNonzeros && !summary.usual_bin.empty();
+  if (!accounts.trusted() || unfamiliar - (mature ? padding(summary) : 0) > room ||
       unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }
-  const bool soon = summary.nonzeros >= kLargeNonzeros && !summary.usual_bin.empty()
-                        ? unfamiliar > kSoonIfUnfamiliar * room
-                        : accounts.now.unexplained - accounts.checked.unexplained > kSoon * room;
+  const bool soon = mature ? unfamiliar > kSoonIfUnfamiliar * room : unexplained > kSoon * room;
   return soon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
 }
 

@@ -19,6 +19,12 @@ Need need(const Summary& summary);
 double allowance(double fit, double energy);
 double allowance(const Summary& summary);
 
+// However well a usual bin predicts the changes, this share of what is unexplained still counts.
+inline constexpr double kLeastUnfamiliar = 0.2;
+
+// How much of the tensor's share of noise is taken for granted in new cells.
+inline constexpr double kUsualNoise = 0.8;
+
 // The energy that has changed since all cells were last read.
 double unswept(const Accounts& accounts);
 

@@ -51,6 +51,18 @@ TEST(Gate, InALargeMatureTensorOnlyUnfamiliarEnergyAsksForARefresh) {
   EXPECT_EQ(need(summary), Need::kRefreshSoon);
 }
 
+TEST(Gate, UsualTrafficLeavesTimeForALongRefreshButACampaignOnTopOfItDoesNot) {
+  Summary summary = just_swept();
+  summary.nonzeros = 10'000'000;
+  summary.usual_bin = {1};
+  summary.accounts.sweep_after = 60;
+  summary.accounts.now = {.unexplained = 50, .unfamiliar = 10, .changed = 80};
+  EXPECT_EQ(need(summary), Need::kRefreshSoon);
+  // The usual traffic's noise is 20, of which a fifth counts. The campaign is just over the room.
+  summary.accounts.now = {.unexplained = 50 + 7.6, .unfamiliar = 4 + 7.6, .changed = 80 + 7.6};
+  EXPECT_EQ(need(summary), Need::kRefreshNow);
+}
+
 TEST(Gate, WhatIsOwedTakesUpRoom) {
   EXPECT_EQ(after({.unexplained = 5, .unfamiliar = 5}, 2.5), Need::kRefreshNow);
   EXPECT_EQ(after({.unexplained = 8, .unfamiliar = 8}, -2.5), Need::kRefreshSoon);

@@ -18,12 +18,6 @@ namespace {
 
 using tensor::Matrix;
 
-// However well a usual bin predicts the changes, this share of what is unexplained still counts.
-constexpr double kLeastUnfamiliar = 0.2;
-
-// How much of the tensor's share of noise is taken for granted in new cells.
-constexpr double kUsualNoise = 0.8;
-
 // A round overstates <X, M> by up to twice these shares of its step's energy and of what it seems
 // to take off the residual. A step from an exact model counts less, since no stale rows mislead it.
 constexpr double kStepDrift = 0.07;
