@@ -22,21 +22,26 @@ constexpr Index kNowhere = ~Index{0};
 
 struct Grain {
   // A community's hosts grow with the square root of the cells, and too few of them in the
-  // miniature would misjudge its energy.
+  // miniature would misjudge its energy. So a large tensor's grain follows that root in mode 0.
+  // Servers are too few for that.
   Grain(double pieces, Miniature::Of what) {
     const bool recent = what == Miniature::Of::kRecentChanges;
     const double scale = pieces / (recent ? 25'000 : 400'000);
     pays = scale >= 5;
     const int coarseness = std::clamp(std::sqrt(scale), 3.0, 32.0);
-    one_in = recent ? coarseness : std::min(coarseness, 16);
-    most_heavy = recent ? 250 * coarseness : std::max(5000, 1500 * coarseness);
+    one_in.fill(recent ? coarseness : std::min(coarseness, 16));
+    most_heavy.fill(recent ? 250 * coarseness : std::max(5000, 1500 * coarseness));
+    if (recent) return;
+    const double beyond = std::clamp(std::sqrt(scale) / 32, 1.0, 8.0);
+    one_in[0] = static_cast<int>(one_in[0] * beyond);
+    most_heavy[0] = static_cast<size_t>(most_heavy[0] * beyond);
   }
 
   bool pays;
-  int one_in;  // One light label in this many is kept.
+  std::array<int, kMaxModes> one_in;  // By mode: one light label in this many is kept.
   // A label is heavy if its slice has one part in this many of the energy. A pattern that matters
   // is then in heavy labels, or in so many light ones that several of them are kept.
-  size_t most_heavy;
+  std::array<size_t, kMaxModes> most_heavy;
 };
 
 // The cells from which a team judges that: enough for eight in each heavy slice.
@@ -70,12 +75,12 @@ void keep_heaviest(Slices::value_type& slices, size_t most) {
   std::ranges::sort(slices);
 }
 
-Bytes merge_slices(BytesView earlier, BytesView later, size_t most) {
+Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
   auto slices = wire::decode<Slices>(earlier);
   const auto others = wire::decode<Slices>(later);
   for (size_t mode = 0; mode < slices.size(); ++mode) {
     slices[mode].insert(slices[mode].end(), others.at(mode).begin(), others.at(mode).end());
-    keep_heaviest(slices[mode], most);
+    keep_heaviest(slices[mode], grain.most_heavy[mode]);
   }
   return wire::encode(slices);
 }
@@ -106,7 +111,7 @@ struct Glimpse {
 };
 
 Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimpse, double energy,
-                   size_t most) {
+                   const Grain& grain) {
   const auto& value = tensor::ValueTable::of(cells.values());
   Slices slices(cells.modes() - 1);
   parallel_for(slices.size(), [&](size_t mode, int /*slot*/) {
@@ -114,16 +119,17 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimps
       const double added = std::pow(value(piece.after), 2) - std::pow(value(piece.before), 2);
       slices[mode].emplace_back(cells.labels(mode)[piece.cell[mode]], added * glimpse.step);
     }
-    keep_heaviest(slices[mode], most);
+    keep_heaviest(slices[mode], grain.most_heavy[mode]);
   });
 
   const Bytes merged = team.reduce(wire::encode(slices), [&](BytesView earlier, BytesView later) {
-    return merge_slices(earlier, later, most);
+    return merge_slices(earlier, later, grain);
   });
   Heavy heavy(slices.size());
   if (team.is_root()) {
     slices = wire::decode<Slices>(merged);
     for (size_t mode = 0; mode < slices.size(); ++mode) {
+      const size_t most = grain.most_heavy[mode];
       for (const auto& [key, slice] : slices[mode]) {
         if (slice * most * (mode == 0 ? 1 : kNearlyHeavy) < energy) continue;
         heavy[mode].emplace_back(key, energy / (slice * (mode == 0 ? kFinestSources : most)));
@@ -138,8 +144,8 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimps
 // Which labels are kept. It is the same on every member.
 class Miniature::Choice {
  public:
-  Choice(const Heavy& heavy, int one_in, uint64_t seed)
-      : one_in_(one_in), seed_(mix(seed)), maybe_heavy_(kFilterBits) {
+  Choice(const Heavy& heavy, const Grain& grain, uint64_t seed)
+      : one_in_(grain.one_in), seed_(mix(seed)), maybe_heavy_(kFilterBits) {
     for (size_t mode = 0; mode < heavy.size(); ++mode) {
       heavy_.emplace_back(heavy[mode].begin(), heavy[mode].end());
       for (const auto& [key, each] : heavy[mode])
@@ -151,7 +157,7 @@ class Miniature::Choice {
   int weight(size_t mode, Key key) const {
     if (mode == heavy_.size()) return 1;
     const uint64_t hashed = hash(key, seed_ + mode);
-    int one_in = one_in_;
+    int one_in = one_in_[mode];
     if (maybe_heavy_.contains(hashed % kFilterBits)) {
       const auto found = heavy_[mode].find(key);
       if (found != heavy_[mode].end()) one_in = std::max(found->second, 1);
@@ -179,7 +185,7 @@ class Miniature::Choice {
  private:
   static constexpr size_t kFilterBits = 1 << 20;
 
-  int one_in_;
+  std::array<int, kMaxModes> one_in_;
   uint64_t seed_;
   tensor::LabelSet maybe_heavy_;  // By hash. It spares most labels a search.
   std::vector<absl::flat_hash_map<Key, int>> heavy_;
@@ -198,9 +204,8 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   // Much of the energy of raw counts is in a few cells, which a glimpse would miss.
   if (!grain.pays || cells.values() == tensor::Values::kCount) return std::nullopt;
 
-  const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy / team.size());
-  const Choice choice(heavy_labels(team, cells, glimpse, energy, grain.most_heavy), grain.one_in,
-                      seed);
+  const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size());
+  const Choice choice(heavy_labels(team, cells, glimpse, energy, grain), grain, seed);
   double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
                   return choice.keeps(cells, piece);
                 });

@@ -187,6 +187,7 @@ json::object server_figures(const json::value& before, const json::value& after,
           {"round_seconds", ratio(growth({"round_seconds"}).most(), growth({"rounds"}).most())},
           {"stored_balance", balance(gauge("nonzeros"))},
           {"arriving_balance", balance(growth({"entries_applied"}, false))},
+          {"background_balance", balance(growth({"background_cpu_seconds"}, false))},
           {"round_balance", round_balance(before, after)},
           {"tiles", gauge("tiles").sum()},
           {"bytes_per_round", ratio(growth({"round_bytes_sent"}).sum(), growth({"rounds"}).most())},
@@ -237,10 +238,13 @@ std::string as_text(const json::object& report) {
   }
   line("traffic", "{} bytes an entry between nodes; {} MB of tiles moved",
        at("/server/peer_bytes_per_entry"), at("/server/moved_bytes", 1, 1e-6));
-  line("balance", "max/mean {} stored, {} arriving; in a round {} (p99 {}, by chance {}); {} tiles",
+  line("balance",
+       "max/mean {} stored, {} arriving, {} in the background; in a round {} (p99 {}, by chance "
+       "{}); {} tiles",
        at("/server/stored_balance", 3), at("/server/arriving_balance", 3),
-       at("/server/round_balance/mean", 2), at("/server/round_balance/p99", 2),
-       at("/server/round_balance/mean_by_chance", 2), at("/server/tiles"));
+       at("/server/background_balance", 2), at("/server/round_balance/mean", 2),
+       at("/server/round_balance/p99", 2), at("/server/round_balance/mean_by_chance", 2),
+       at("/server/tiles"));
   line("a nonzero", "{} bytes of cells, {} of rows, {} of memory (peak {}), {} of disk",
        at("/server/cell_bytes_per_nonzero", 1), at("/server/row_bytes_per_nonzero", 1),
        at("/server/memory_bytes_per_nonzero", 1), at("/server/peak_memory_bytes_per_nonzero", 1),
