@@ -46,46 +46,6 @@ std::vector<int> time_near_last(int modes) {
   return order;
 }
 
-void make_core(const PackedRows& strong, int mode, Spread& rows) {
-  rows.core.set(mode, strong.named());
-  rows.own[mode] = {};
-  strong.unpack(rows.core[mode].get(), rows.own[mode]);
-}
-
-// Divides the rows of one mode, a slab at a time, into the core's and the faint ones.
-struct Sorter {
-  Sorter(size_t labels, Eigen::VectorXd weights, double least)
-      : weights(std::move(weights)),
-        least(least),
-        strong(labels, this->weights.size()),
-        faint{strong, Small::Zero(strong.cols(), strong.cols())} {}
-
-  tensor::LabelSet add_strong(const tensor::Matrix& rows, const tensor::Subset* slab) {
-    tensor::LabelSet kept = strong_rows(rows, weights, least);
-    strong.add(rows, slab, [&](size_t i) { return kept.contains(i); });
-    return kept;
-  }
-
-  void add(const tensor::Matrix& rows, const tensor::Subset* slab, const Small& gram) {
-    const tensor::LabelSet kept = add_strong(rows, slab);
-    faint.rows.add(rows, slab, [&](size_t i) { return !kept.contains(i); });
-    faint.gram += gram;
-  }
-
-  // Returns this member's part of the core's Gram matrix.
-  Small finish(int mode, Spread& rows) {
-    make_core(strong, mode, rows);
-    Small gram = tensor::gram(rows.own[mode]);
-    faint.gram -= gram;
-    return gram;
-  }
-
-  Eigen::VectorXd weights;
-  double least;
-  PackedRows strong;
-  Faint faint;
-};
-
 }  // namespace
 
 Als::Als(Context context, const tensor::Cells& all) : layout_(context, all) {
@@ -153,10 +113,11 @@ Factors Als::warm_start(const Model& model) const {
     Sorter sorter(layout_.keys(mode).size(), hadamard(grams, mode).diagonal(), faint_below(mode));
     const bool keeps = trusted && mode > 0;
     layout_.read(model, mode, [&](tensor::Matrix& some, const tensor::Subset* slab) {
-      keeps ? sorter.add(some, slab, tensor::gram(some)) : void(sorter.add_strong(some, slab));
+      if (keeps) return sorter.add(some, slab, tensor::gram(some));
+      sorter.add_strong(some, slab);
     });
     sorter.finish(mode, rows);
-    if (keeps) sums.push_back(&faint[mode].emplace(std::move(sorter.faint)).gram);
+    if (keeps) sums.push_back(&faint[mode].emplace(std::move(sorter).faint()).gram);
   }
   if (!sums.empty()) sum_over(layout_.team(), sums);
   Factors start = factors(std::move(rows));
@@ -164,73 +125,10 @@ Factors Als::warm_start(const Model& model) const {
   return start;
 }
 
-PackedRows Als::packed(const Spread& rows, int mode) const {
-  PackedRows own(layout_.keys(mode).size(), rows.own[mode].cols());
-  own.add(rows.own[mode], rows.core[mode].get());
-  return own;
-}
-
-Spread Als::whole(const Spread& rows) const {
-  Spread all;
-  for (int mode = 0; mode < layout_.modes(); ++mode)
-    all.own.push_back(packed(rows, mode).unpacked(nullptr));
-  return all;
-}
-
-Spread Als::mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode& mix_b) const {
-  Spread sum;
-  for (int mode = 0; mode < layout_.modes(); ++mode) {
-    tensor::multiply(b.own[mode], mix_b[mode], b.own[mode]);
-    if (!a.core[mode] && !b.core[mode]) {
-      tensor::multiply_add(a.own[mode], mix_a[mode], sum.own.emplace_back(std::move(b.own[mode])));
-      continue;
-    }
-    PackedRows terms = packed(a, mode);
-    terms.multiply(mix_a[mode]);
-    terms.sum_with(packed(b, mode));
-    b.own[mode] = {};
-    sum.own.emplace_back();
-    make_core(terms, mode, sum);
-  }
-  return sum;
-}
-
-Spread Als::joined(const Spread& a, const Spread& b) const {
-  Spread wide;
-  for (int mode = 0; mode < layout_.modes(); ++mode) {
-    if (a.core[mode] && b.core[mode]) {
-      tensor::LabelSet labels = a.core[mode]->labels();
-      for (const tensor::Index label : b.core[mode]->labels().indexes()) labels.insert(label);
-      wide.core.set(mode, std::move(labels));
-    }
-    const tensor::Subset* core = wide.core[mode].get();
-    wide.own.push_back(
-        side_by_side(packed(a, mode).unpacked(core), packed(b, mode).unpacked(core)));
-  }
-  return wide;
-}
-
-Spread Als::with_added_row(const Spread& rows, int mode, Key label,
-                           std::span<const double> row) const {
-  Spread sum{rows.own, rows.core};
-  const std::span<const Key> keys = layout_.keys(mode);
-  size_t place = std::ranges::find(keys, label) - keys.begin();
-  if (place == keys.size()) return sum;
-  if (rows.core[mode]) {
-    tensor::LabelSet labels = rows.core[mode]->labels();
-    labels.insert(place);
-    sum.core.set(mode, std::move(labels));
-    sum.own[mode] = packed(rows, mode).unpacked(sum.core[mode].get());
-    place = (*sum.core[mode])[place];
-  }
-  for (size_t r = 0; r < row.size(); ++r) sum.own[mode](place, r) += row[r];
-  return sum;
-}
-
 void Als::drop_faint(Spread& rows, const PerMode& grams) const {
   for (int mode = 0; may_be_faint(mode); ++mode) {
     cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_below(mode));
-    make_core(packed(rows, mode), mode, rows);
+    make_core(packed(layout_, rows, mode), mode, rows);
   }
 }
 
@@ -300,8 +198,16 @@ double Als::quick_sweep(Factors& factors) {
                /*every_label=*/true);
 }
 
+// Faint rows that were kept are no longer so if their component has grown manyfold.
 void Als::complete(Factors& factors) {
-  if (factors.rows.core[0] && !factors.faint[0]) quick_sweep(factors);
+  bool lacking = false;
+  for (int mode = 0; factors.rows.core[mode]; ++mode) {
+    std::optional<Faint>& faint = factors.faint[mode];
+    const double held = faint ? faint->gram.cwiseProduct(hadamard(factors.grams, mode)).sum() : 0;
+    if (layout_.team().agree(held > 2 * kFaintShare * energy_)) faint.reset();
+    lacking |= !faint;
+  }
+  if (lacking) quick_sweep(factors);
 }
 
 tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint restraint,
@@ -331,7 +237,7 @@ tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) co
                    sorter.add(sums, slab, tensor::solve(sums, solver, &slight, sums).gram);
                  });
   solved.gram = sorter.finish(mode, rows);
-  factors.faint[mode] = std::move(sorter.faint);
+  factors.faint[mode] = std::move(sorter).faint();
   return solved;
 }
 

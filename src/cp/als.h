@@ -4,25 +4,17 @@
 #include <array>
 
 #include "cp/algebra.h"
-#include "cp/layout.h"
+#include "cp/core.h"
 
 namespace tidecp::cp {
 
-// The rows of one mode that are too faint for the core.
-struct Faint {
-  PackedRows rows;
-  Small gram;
-};
-
-// A model in the open, of any width. All but the rows is the same on every member.
-//
-// In a large tensor most rows are noise. There a model is its *core*, the rows that are strong, and
-// the other labels take no memory and no arithmetic. `grams` and `inner` are exactly the core's.
+// A model in the open, of any width. All but the rows is the same on every member. If the rows are
+// those of a core, `grams` and `inner` are exactly the core's.
 struct Factors {
   Spread rows;
   PerMode grams;
   double inner = 0;  // <X, M>, once swept or measured.
-  // They are kept only to be published, and sweep() drops them.
+  // The rows outside the core. They are kept only to be published, and sweep() drops them.
   std::array<std::optional<Faint>, kMaxModes> faint;
 
   Eigen::Index width() const { return grams[0].cols(); }
@@ -60,17 +52,8 @@ class Als {
   Factors factors(Spread rows) const;
   // The model's core. A trusted one also brings its faint rows of the modes after the first.
   Factors warm_start(const Model& model) const;
-  // Local: a * mix_a + b * mix_b in each mode, for the labels of both cores. It has no copies.
-  Spread mixed(const Spread& a, const PerMode& mix_a, Spread b, const PerMode& mix_b) const;
-  // Local: the columns of a and then those of b, for the labels of both cores. It has no copies.
-  Spread joined(const Spread& a, const Spread& b) const;
-  // Local: the owners' rows, with `row` added to that of one label, which joins the core.
-  Spread with_added_row(const Spread& rows, int mode, Key label, std::span<const double> row) const;
-  // Local: cuts the owners' rows down to their core, or gives every label a row.
+  // Local: cuts the owners' rows down to their core.
   void drop_faint(Spread& rows, const PerMode& grams) const;
-  Spread whole(const Spread& rows) const;
-  // Local: one mode of the owners' rows.
-  PackedRows packed(const Spread& rows, int mode) const;
   Factors zeros(int width) const;
   // Uniform from zero up, with about the tensor's energy, and by key: the same model however the
   // rows are spread. Labels outside a given core get zeros.

@@ -69,7 +69,7 @@ void compare_core_with_whole(Team& team) {
     for (size_t i = 0; i < rows.own[mode].rows(); i += 3)
       std::ranges::fill(rows.own[mode].row(i), 0);
     core.core.set(mode, tensor::LabelSet::nonzero(rows.own[mode]));
-    core.own[mode] = als.packed(rows, mode).unpacked(core.core[mode].get());
+    core.own[mode] = packed(slabs, rows, mode).unpacked(core.core[mode].get());
   }
   const Floor none{std::vector<Eigen::VectorXd>(4, Eigen::VectorXd::Ones(5))};
   for (int mode = 0; mode < slabs.modes(); ++mode) {

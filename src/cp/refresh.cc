@@ -240,7 +240,8 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
   Factors& incumbent = search.incumbent();
   std::vector<PackedRows> start(context.settings.modes);
-  for (size_t mode = 0; mode < start.size(); ++mode) start[mode] = als.packed(incumbent.rows, mode);
+  for (size_t mode = 0; mode < start.size(); ++mode)
+    start[mode] = packed(als.layout(), incumbent.rows, mode);
   if (miniature_) appraise(als, search, report);
   const double gain = improve(als, search, effort_);
   als.complete(incumbent);

@@ -141,7 +141,8 @@ std::optional<Factors> Search::quick_challenger(double least_promise) {
   }
   if (miniature_) scouts.rows = miniature_->enlarged(scouts.rows, incumbent_.rows.core);
   Factors challenger = completed(
-      als_.mixed(incumbent_.rows, of_incumbent, std::move(scouts.rows), of_scouts), wide, mix);
+      mixed(als_.layout(), incumbent_.rows, of_incumbent, std::move(scouts.rows), of_scouts), wide,
+      mix);
   als_.drop_faint(challenger.rows, challenger.grams);
   als_.layout().share(challenger.rows);
   return challenger;
@@ -191,7 +192,8 @@ Factors Search::crossed(int random_sweeps) {
   als_.accelerate(other, random_sweeps - kFirstSweeps, kEscapeTolerance / 10);
   if (als_.layout().team().agree(als_.cost(other) < als_.cost(incumbent_))) return other;
 
-  Factors wide = als_.factors(als_.joined(incumbent_.rows, std::exchange(other, {}).rows));
+  Factors wide =
+      als_.factors(joined(als_.layout(), incumbent_.rows, std::exchange(other, {}).rows));
   als_.quick_sweep(wide);
   Factors challenger = narrowed(std::move(wide));
   als_.sweep(challenger);
@@ -208,7 +210,7 @@ std::optional<Factors> Search::ridden() {
   expect_shape({&ride->row, 1}, 1, incumbent_.width());
   const Key rider = draw_label(layout, incumbent_.rows, ride->mode, seed_);
   Factors challenger =
-      als_.factors(als_.with_added_row(incumbent_.rows, ride->mode, rider, ride->row));
+      als_.factors(with_added_row(als_.layout(), incumbent_.rows, ride->mode, rider, ride->row));
   als_.sweep(challenger);
   als_.quick_sweep(challenger);
   return challenger;
@@ -219,7 +221,7 @@ double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), al
 Scouts Search::scout_all_cells() {
   const int passes = quick_passes(als_.layout().modes());
   if (!incumbent_.rows.core[0]) return scout(incumbent_.rows, passes);
-  Spread explained = als_.whole(incumbent_.rows);
+  Spread explained = whole(als_.layout(), incumbent_.rows);
   als_.layout().share(explained);
   return scout(explained, passes);
 }
@@ -280,8 +282,8 @@ PerMode Search::agreed(const PerMode& grams, Remix remix) const {
   return unflattened(mix, grams[0].cols());
 }
 
-Factors Search::completed(Spread mixed, const PerMode& wide, const PerMode& mix) {
-  Factors factors{std::move(mixed)};
+Factors Search::completed(Spread rows, const PerMode& wide, const PerMode& mix) {
+  Factors factors{std::move(rows)};
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     factors.grams.push_back(mix[mode].transpose() * wide[mode] * mix[mode]);
   }

@@ -78,7 +78,7 @@ class Search {
   using Remix = absl::FunctionRef<PerMode(const PerMode& grams)>;
   PerMode agreed(const PerMode& grams, Remix remix) const;
   // Completes the owners' rows of a wide model times `mix`, but for their copies.
-  Factors completed(Spread mixed, const PerMode& wide, const PerMode& mix);
+  Factors completed(Spread rows, const PerMode& wide, const PerMode& mix);
   double judge(Factors challenger, double least_gain = 0);
 
   Als& als_;

@@ -133,7 +133,7 @@ Model succeed(const Summary& previous, std::span<const PackedRows> start, const 
     tensor::multiply(own, mix[mode], own);
     if (mode == layout.modes() - 1)
       usual_bin = usual_row(layout, own, hadamard(factors.grams, mode));
-    PackedRows all = als.packed(factors.rows, mode);
+    PackedRows all = packed(layout, factors.rows, mode);
     own = {};
     if (std::optional<Faint>& faint = factors.faint[mode]) {
       faint->rows.multiply(mix[mode]);
