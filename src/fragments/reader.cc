@@ -117,7 +117,9 @@ class Fetch {
         if (request.bytes >= kRequestBytes) send(std::move(by_holder.extract(holder).mapped()));
       }
     }
-    for (auto& [holder, request] : by_holder) send(std::move(request));
+    rpc_.router().together([&] {
+      for (auto& [holder, request] : by_holder) send(std::move(request));
+    });
   }
 
   void send(Request request) {

@@ -16,7 +16,8 @@ constexpr struct {
   Duration gathering = 20ms;
   size_t full_load_bytes = 256 << 10;
 
-  // A receiver that has this much waiting for it is not reading, and nobody paces what is carried.
+  // A receiver that has this much waiting for it is not reading. A node that spreads a message sees
+  // only its own queue, so its carrier must stop.
   size_t most_queued_bytes = 64 << 20;
 } kPolicy;
 
@@ -83,7 +84,9 @@ Path Router::path_to(NodeId peer, Lane lane, Route route) const {
   };
   if (route == Route::kByHub) return {lane, relays_[grid_.hub(seat(peer))], Manner::kPooled};
   const NodeId relay = relays_[grid_.relay(seat(self_), seat(peer))];
-  return relay == self_ || relay == peer ? Path{lane} : Path{lane, relay};
+  if (relay == self_ || relay == peer) return {lane};
+  // In a checkpoint or a recovery, the relay's whole row has requests for the same peers at once.
+  return {lane, relay, lane == Lane::kBulk ? Manner::kPooled : Manner::kRelayed};
 }
 
 size_t Router::queued_bytes(NodeId to, Lane lane) const {
@@ -162,11 +165,12 @@ void Router::unload(NodeId neighbour, const Path& back, BytesView freight) {
 }
 
 void Router::pass_on(NodeId to, Lane lane, const Item& item) {
-  if (queued_bytes(to, lane) > kPolicy.most_queued_bytes) return;
   const Item single{item.manner, item.from, {to}, item.bytes};
   switch (item.manner) {
-    case Manner::kRelayed:
     case Manner::kSpread:
+      if (queued_bytes(to, lane) > kPolicy.most_queued_bytes) return;
+      [[fallthrough]];
+    case Manner::kRelayed:
       return hold({to, lane}, single, 0s);
     case Manner::kPooled:
       return hold({to, lane}, single, kPolicy.pooling);

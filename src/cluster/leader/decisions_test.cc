@@ -130,6 +130,13 @@ TEST(Decisions, HowLongANewAttemptWaits) {
   }
 }
 
+TEST(Decisions, ANewLeaderWaitsOnlyWhileNodesKeepTurningUp) {
+  EXPECT_FALSE(has_heard_all(1000, 2s, 0s));
+  EXPECT_TRUE(has_heard_all(1000, 3s, 200ms));
+  EXPECT_FALSE(has_heard_all(1000, 9s, 4s));
+  EXPECT_FALSE(has_heard_all(3, silence_limit(0), 0s));
+}
+
 TEST(Decisions, WhenALeaderIsHeldBackByItsOwnLinks) {
   const auto dispute = [](Scene& s) { s.reports[0].disputed = s.reports[1].reached = {4}; };
   const auto short_of_nodes = [&](Scene& s) { dispute(s), s.choice.needs_unsound = true; };

@@ -46,4 +46,8 @@ bool Roll::any_member(absl::FunctionRef<bool(NodeId)> holds) const {
                              [&](const auto& member) { return holds(member.first); });
 }
 
+bool has_heard_all(size_t nodes, Duration led_for, Duration last_arrival) {
+  return led_for > 2 * last_arrival + std::max(silence_limit(0), silence_limit(nodes) / 4);
+}
+
 }  // namespace tidecp::leader

@@ -36,4 +36,8 @@ struct Roll {
   bool any_member(absl::FunctionRef<bool(NodeId)> holds) const;
 };
 
+// Whether a new leader can expect no more nodes to turn up. The last one did `last_arrival` into
+// its term. The slower they came, the longer it waits.
+bool has_heard_all(size_t nodes, Duration led_for, Duration last_arrival);
+
 }  // namespace tidecp::leader

@@ -40,7 +40,9 @@ Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
       roll_{rpc.self(), state_, reports_, [this](NodeId node) { return silence(node); },
             rpc.topology()},
       suspicion_([this](NodeId node) { return rebuilding_time(state_, node); }) {
-  rpc.on<Report>([this](NodeId from, const Report& report) { reports_[from] = report; });
+  rpc.on<Report>([this](NodeId from, const Report& report) {
+    if (reports_.insert_or_assign(from, report).second) newest_arrival_ = env_.now();
+  });
 }
 
 void Supervisor::start() {
@@ -59,7 +61,7 @@ void Supervisor::supervise_forever() {
         ledger_.wait_until(kNever,
                            [&] { return consensus.is_leader() || consensus.leader() != known; });
       }
-      elected_at_ = unhindered_at_ = env_.now();
+      elected_at_ = newest_arrival_ = unhindered_at_ = env_.now();
     }
     try {
       if (const auto record = decide()) ledger_.propose_as_leader(consensus.term(), *record);
@@ -69,12 +71,17 @@ void Supervisor::supervise_forever() {
   }
 }
 
-// A node that is known to have died need not be waited for. One that this boot has never heard may
-// be starting, as after a restart of all.
+// A node need not be waited for if it is known to have died, or has not turned up in this term when
+// all others have. Until then, one that this boot has never heard may be starting.
 Duration Supervisor::silence(NodeId node) const {
   const Time heard_at = rpc_.last_heard(node);
   const Duration unheard = env_.now() - heard_at;
   const Duration silence = ledger_.consensus().silence(node);
+  const Duration led_for = env_.now() - elected_at_;
+  if (state_.attempt != 0 && silence >= led_for &&
+      has_heard_all(roll_.size(), led_for, newest_arrival_ - elected_at_)) {
+    return silence + silence_limit(roll_.size());
+  }
   if (heard_at == Time()) return silence;
   const Duration quiet = std::min(silence, unheard);
   if (quiet > kRefusalPatience && env_.network().has_refused(node, quiet)) {

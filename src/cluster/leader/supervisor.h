@@ -48,8 +48,9 @@ class Supervisor {
   std::optional<Time> wanted_since_;  // When a new attempt became due.
   std::pair<ledger::AttemptNumber, Version> awaited_;
   Time elected_at_;
-  Time flowed_at_;      // When a version last appeared, or none was awaited.
-  Time unhindered_at_;  // When its own links last did not hold this leader back.
+  Time newest_arrival_;  // When a node last made its first report to this leader.
+  Time flowed_at_;       // When a version last appeared, or none was awaited.
+  Time unhindered_at_;   // When its own links last did not hold this leader back.
   int fruitless_attempts_ = 0;
 };
 
