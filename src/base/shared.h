@@ -17,6 +17,12 @@ class Shared {
   const T* operator->() const { return value_.get(); }
   const std::shared_ptr<const T>& pointer() const { return value_; }
 
+  friend bool operator==(const Shared& one, const Shared& other)
+    requires std::equality_comparable<T>
+  {
+    return one.value_ == other.value_ || *one == *other;
+  }
+
   void write(wire::Writer& writer) const { writer.put(*value_); }
   static Shared read(wire::Reader& reader) { return Shared(reader.get<T>()); }
 

@@ -25,7 +25,7 @@ void Feed::receive(const Ack& ack, const Log& log) {
   next_ = shared.value_or(log.base()).index + 1;
 }
 
-std::optional<Append> Feed::next(const Replica& leader, bool heartbeat) {
+std::optional<Append> Feed::next(const Replica& leader, bool heartbeat, Copies& copies) {
   const Log& log = leader.log;
   if (next_ <= log.base().index) {
     next_ = log.base().index + 1;
@@ -35,20 +35,25 @@ std::optional<Append> Feed::next(const Replica& leader, bool heartbeat) {
   const bool wants_ack = heartbeat || state_ == State::kProbeDue;
   if (state_ == State::kProbeDue) state_ = State::kProbing;
 
-  std::vector<Entry> entries;
   bool has_news = false;
   if (state_ == State::kStreaming) {
     while (next_ <= log.last().index && log.bytes_between(received_, next_ - 1) < kWindowBytes) {
-      entries.push_back(log.at(next_++));
+      ++next_;
     }
     const Index commit = std::min(leader.commit, next_ - 1);
-    has_news = !entries.empty() || commit > sent_commit_;
+    has_news = next_ - 1 > previous || commit > sent_commit_;
     sent_commit_ = commit;
   }
   if (!wants_ack && !has_news) return std::nullopt;
+  auto copy = copies.find({previous, next_ - 1});
+  if (copy == copies.end()) {
+    std::vector<Entry> entries;
+    for (Index index = previous + 1; index < next_; ++index) entries.push_back(log.at(index));
+    copy = copies.emplace(std::pair(previous, next_ - 1), std::move(entries)).first;
+  }
   return Append{.term = leader.term,
                 .previous = log.id_at(previous),
-                .entries = std::move(entries),
+                .entries = copy->second,
                 .commit = leader.commit,
                 .wants_ack = wants_ack};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "consensus/replica.h"
 
 namespace tidecp::consensus {
@@ -9,6 +11,9 @@ namespace tidecp::consensus {
 // snapshot. Nothing here decides what is committed.
 class Feed {
  public:
+  // The entries after one index up to another, as copied for other feeds from the same log.
+  using Copies = std::map<std::pair<Index, Index>, Shared<std::vector<Entry>>>;
+
   // Begins by assuming that the follower has everything up to `last`.
   explicit Feed(Index last = 0) : next_(last + 1), received_(last) {}
 
@@ -16,7 +21,7 @@ class Feed {
 
   // The next message that is due, if any, lacking its beat and welcome. A `heartbeat` is always
   // due.
-  std::optional<Append> next(const Replica& leader, bool heartbeat);
+  std::optional<Append> next(const Replica& leader, bool heartbeat, Copies& copies);
 
   bool needs_snapshot() const { return state_ == State::kNeedsSnapshot; }
 

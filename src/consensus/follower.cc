@@ -9,13 +9,13 @@ void Follower::receive(Append append) {
     const EntryId hint = log.last_within(append.previous).value_or(EntryId{});
     return acknowledge(Mismatch{append.previous.index, hint});
   }
-  if (replica_.disk_lags()) append.entries.clear();
+  if (replica_.disk_lags()) append.entries = {};
 
   Index index = append.previous.index;
-  for (Entry& entry : append.entries) {
+  for (const Entry& entry : *append.entries) {
     if (agrees_with({entry.term, ++index})) continue;
     if (index <= matched_) throw Error(Code::kConflict, "leader {} changed its log", leader_);
-    log.replace_from(index, std::move(entry));
+    log.replace_from(index, entry);
   }
   matched_ = std::max(matched_, index);
   replica_.commit = std::max(replica_.commit, std::min(append.commit, matched_));

@@ -293,9 +293,10 @@ void Leader::advance() {
 }
 
 void Leader::replicate(bool heartbeat) {
+  Feed::Copies copies;
   for (auto& [id, peer] : peers_) {
     if (id == replica_.self || !(heartbeat || is_responsive(peer))) continue;
-    std::optional<Append> append = peer.feed.next(replica_, heartbeat);
+    std::optional<Append> append = peer.feed.next(replica_, heartbeat, copies);
     if (!append) continue;
     append->beat = beat_;
     append->welcome = welcome_for(id, peer);

@@ -2,6 +2,7 @@
 
 // What replicas tell each other. Any of it may be lost, late or repeated.
 
+#include "base/shared.h"
 #include "consensus/quorum.h"
 #include "net/rpc.h"
 
@@ -61,7 +62,7 @@ struct Append {
 
   Term term = 0;
   EntryId previous;
-  std::vector<Entry> entries;
+  Shared<std::vector<Entry>> entries;  // One copy serves all followers that are level.
   Index commit = 0;
   uint64_t beat = 0;  // The leader's latest heartbeat. An echo proves that it still led then.
   bool wants_ack = false;

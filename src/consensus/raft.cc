@@ -154,7 +154,7 @@ void Raft::handle(NodeId from, const Vote& vote) {
 }
 
 void Raft::handle(NodeId from, Append append) {
-  if (!is_well_formed(append.entries)) return;
+  if (!is_well_formed(*append.entries)) return;
   if (Follower* follower = follow(from, append.term)) follower->receive(std::move(append));
 }
 

@@ -18,8 +18,9 @@ TEST_F(RaftTest, Figure8CopiesOfAnOlderTermCommitNothing) {
   elect(0, {0, 1, 2});
   filter_ = [](NodeId, Envelope& envelope) {
     if (auto* append = std::get_if<Append>(&envelope.message)) {
-      std::erase_if(append->entries,
-                    [&](const Entry& entry) { return entry.term == append->term; });
+      std::vector<Entry> entries = *append->entries;
+      std::erase_if(entries, [&](const Entry& entry) { return entry.term == append->term; });
+      append->entries = Shared(std::move(entries));
     }
     return true;
   };
@@ -97,7 +98,7 @@ TEST_F(RaftTest, ALeaderForgetsWhatAnEarlierBootStored) {
   cluster_->run(50ms);
   filter_ = [](NodeId, Envelope& envelope) {
     const auto* append = std::get_if<Append>(&envelope.message);
-    return envelope.to != 1 || append == nullptr || append->entries.empty();
+    return envelope.to != 1 || append == nullptr || append->entries->empty();
   };
   cluster_->replace_disk(1, {});
   cluster_->start(1);

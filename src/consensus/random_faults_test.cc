@@ -74,7 +74,9 @@ class Scenario {
     // Like a smaller batch and the loss of the next, so that old entries travel without a no-op.
     auto* append = std::get_if<Append>(&envelope.message);
     if (append != nullptr && cluster_.chance(2 * cluster_.conditions.loss)) {
-      append->entries.resize(cluster_.draw(append->entries.size() + 1));
+      std::vector<Entry> entries = *append->entries;
+      entries.resize(cluster_.draw(entries.size() + 1));
+      append->entries = Shared(std::move(entries));
     }
     return !cuts_.contains({from, envelope.to});
   }

@@ -46,6 +46,22 @@ std::vector<Checkpoint> make_plan(const Attempt& attempt, Team& team, const Shar
                     attempt.site.options.least_checkpoint_bytes * team.size(), with_model});
 }
 
+// Collective. Gives each member the root's checkpoint, but only the root keeps the tiles of others,
+// since a list of all is a megabyte in a large cluster.
+Checkpoint deal_out(Team& team, Checkpoint whole) {
+  std::vector<std::vector<Checkpoint::Tile>> by_seat(team.size());
+  std::vector<Checkpoint::Tile> all = std::exchange(whole.tiles, {});
+  std::vector<Bytes> parts(team.size());
+  if (team.is_root()) {
+    for (const Checkpoint::Tile& tile : all) by_seat[team.seat_of(tile.writer)].push_back(tile);
+    std::ranges::transform(by_seat, parts.begin(), wire::encode<std::vector<Checkpoint::Tile>>);
+  }
+  Checkpoint checkpoint = team.agree(whole);
+  const Bytes own = std::move(team.exchange(std::move(parts)).front());
+  checkpoint.tiles = team.is_root() ? std::move(all) : wire::decode<decltype(all)>(own);
+  return checkpoint;
+}
+
 // Collective. Sets the writers, and on the root the receipts of those that succeeded.
 void write_objects(const Attempt& attempt, Team& team, const Share& share, Checkpoint& checkpoint) {
   Env& env = attempt.env();
@@ -105,7 +121,7 @@ bool write_and_record(const Attempt& attempt, Team& team, const Share& share, Ve
   checkpoint.version = version;
   checkpoint.through = share.through;
   checkpoint.window_start = share.window_start;
-  if (!checkpoint.tiles.empty()) write_objects(attempt, team, share, checkpoint);
+  if (team.agree(!checkpoint.tiles.empty())) write_objects(attempt, team, share, checkpoint);
   return team.agree(team.is_root() &&
                     locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
 }
@@ -127,7 +143,8 @@ bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version 
   std::vector<Checkpoint> plan = make_plan(attempt, team, share, with_model);
   std::array<uint64_t, 3> bytes{};  // Of the model, of whole periods and of the overlay.
   for (size_t next = 0;; ++next) {
-    Checkpoint checkpoint = team.agree(team.is_root() ? std::move(plan.at(next)) : Checkpoint());
+    Checkpoint checkpoint =
+        deal_out(team, team.is_root() ? std::move(plan.at(next)) : Checkpoint());
     if (!checkpoint.has_model) share.model = {};
     if (!write_and_record(attempt, team, share, version, checkpoint)) return false;
     bytes[checkpoint.has_model ? 0 : 1 + checkpoint.overlay.has_value()] += checkpoint.bytes();

@@ -101,7 +101,8 @@ std::vector<Bytes> recorded_records() {
     wire::Reader reader(message);
     if (reader.get<net::MessageKind>() != consensus::Append::kKind) continue;
     reader.get<ClusterId>();
-    for (const consensus::Entry& entry : reader.get<consensus::Append>().entries) {
+    const auto append = reader.get<consensus::Append>();
+    for (const consensus::Entry& entry : *append.entries) {
       if (const auto* record = std::get_if<Bytes>(&entry.payload)) {
         records.push_back(consensus::unpack(*record).substr(wire::encode(ledger::kFormat).size()));
       }
