@@ -87,6 +87,7 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
       mine = attempt.site.log.write(targets, object.segments(), produce,
                                     fragments::Patience::kThorough);
     } catch (const Error& error) {
+      attempt.insist_on_current();
       spdlog::warn("could not write a checkpoint: {}", error.what());
     }
   });

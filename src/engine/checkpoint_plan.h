@@ -38,7 +38,7 @@ struct CheckpointPolicy {
 
   // A paced checkpoint sends this much for each entry admitted, from all workers together. It
   // hurries once the log is this many times as long as it may grow.
-  double wave_bytes_per_entry = 200;
+  double wave_bytes_per_entry = 60;
   double log_overrun = 1.8;
   double least_wave_bytes = 128 << 10;
   Duration longest_wave_gap = 3s;

@@ -103,12 +103,14 @@ double await_checkpoint_wave(const Attempt& attempt) {
   const auto can_wait = [&] {
     const bool streaming =
         state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
-    return streaming && !attempt.abandoned() && !state.needs_repair && state.refusing.empty() &&
+    return streaming && !state.needs_repair && state.refusing.empty() &&
            log_bytes(state) < kPolicy.log_overrun * most_log_bytes(attempt);
   };
   const ledger::StripeNumber last = state.catalog.last();
-  attempt.site.ledger.wait_until(attempt.env().now() + kPolicy.longest_wave_gap,
-                                 [&] { return !can_wait() || state.catalog.last() > last; });
+  // This throws once the attempt is over. Its relays are gone then, so the rest of the fragments
+  // would have every node dial every other.
+  attempt.wait_until(attempt.env().now() + kPolicy.longest_wave_gap,
+                     [&] { return !can_wait() || state.catalog.last() > last; });
   if (!can_wait()) return std::numeric_limits<double>::infinity();
   return std::max(kPolicy.least_wave_bytes,
                   kPolicy.wave_bytes_per_entry * state.pending_entries / attempt.workers->size());

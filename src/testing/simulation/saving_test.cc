@@ -1,5 +1,6 @@
 // Checkpoints of many time bins, with faults between and during the saves.
 
+#include "fragments/messages.h"
 #include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
@@ -116,6 +117,42 @@ TEST_P(Saving, TheLatestVersionOutlivesARestartOfAllUnderLoad) {
   for (const NodeId node : cluster().members()) cluster().start(node);
   ASSERT_TRUE(world().run_until([&] { return state().latest_version() > version; }, 60s));
   EXPECT_TRUE(clients().read_factors(1, version));
+}
+
+using SparseSaving = Scenario;
+
+// They are gone with its attempt, and it would then connect every two nodes.
+TEST_F(SparseSaving, AnAbandonedSaveDoesNotBypassItsRelays) {
+  Plan plan = calm_plan(5);
+  plan.pause = 300ms;
+  plan.compute = 2ms;
+  plan.options.topology = {.most_direct = 1, .most_watched = 1, .most_connected = 1};
+  plan.options.engine.least_log_bytes = 30'000;
+  found(plan);
+  clients().start();
+  int late_puts = 0;
+  world().fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
+    const size_t relay = net::Lattice(5).relay(from, to);
+    if (relay == from || relay == to) return true;
+    using Put = fragments::Put<fragments::Patience::kThorough>;
+    wire::Reader reader(message);
+    if (reader.get<net::MessageKind>() != Put::kKind) return true;
+    const auto [call, put] = reader.get<std::pair<uint64_t, Put>>();
+    late_puts += put.records.at(0).era < cluster().ledger(from)->state().attempt;
+    return true;
+  });
+  const auto saves = [this] { return cluster().marks()["saving the tensor, after MB of log"]; };
+  for (Duration delay = 0s; delay < 300ms; delay += 10ms) {
+    const uint64_t before = saves();
+    ASSERT_TRUE(world().run_until([&] { return saves() > before; }, 120s, 1ms));
+    world().run_for(delay);
+    const NodeId follower = (cluster().leader().value() + 1) % 5;
+    cluster().stop(follower);
+    cluster().start(follower);
+    demand_progress(cluster(), clients(), cluster().members());
+  }
+  world().fabric().set_filter(nullptr);
+  EXPECT_EQ(late_puts, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Saving, testing::Range(1, 7));
