@@ -231,7 +231,8 @@ TEST_F(RaftTest, AThousandVotersSurviveLosingTheLeaderAndALargestMinority) {
   }
   cluster.run(1s);
   EXPECT_EQ(cluster.counts.barriers, kNodes);
-  EXPECT_LT(cluster.counts.messages - messages, 20 * kNodes);
+  // The barriers share ten beats. With the heartbeats around them, each node answers thirteen.
+  EXPECT_LE(cluster.counts.messages - messages, 2 * (1 + 13) * kNodes);
 
   const NodeId leader = *cluster.leader();
   for (NodeId i = 0; i < largest_minority(kNodes); ++i) cluster.crash((leader + i) % kNodes);
