@@ -111,11 +111,15 @@ TEST_P(Saving, TheLatestVersionOutlivesARestartOfAllUnderLoad) {
            state().published_through() == catalog.last();
   };
   ASSERT_TRUE(world().run_until(is_unsaved, 60s));
-  const Version version = state().latest_version();
+  const ledger::AttemptNumber attempt = state().attempt;
+  Version version = state().latest_version();
   ASSERT_TRUE(clients().read_factors(0, version));
   for (const NodeId node : cluster().members()) cluster().stop(node);
   for (const NodeId node : cluster().members()) cluster().start(node);
-  ASSERT_TRUE(world().run_until([&] { return state().latest_version() > version; }, 60s));
+  ASSERT_TRUE(world().run_until(
+      [&] { return state().latest() != nullptr && state().latest()->attempt > attempt; }, 60s));
+  // One more may have been in the control log already.
+  if (state().versions.at(version + 1).published->attempt == attempt) ++version;
   EXPECT_TRUE(clients().read_factors(1, version));
 }
 
