@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxUncommittedBytes = 16 << 20;
 constexpr size_t kMaxReads = 8 * kMaxNodes;
-constexpr Duration kSharedReadGap = 15ms;
+constexpr Duration kSharedReadGap = 7ms;
 constexpr int kPatiencesToSeat = 4;
 constexpr size_t kMaxSnapshotsInFlight = 4;
 constexpr double kSlowestSnapshotBytesPerSecond = 1e6;
@@ -20,7 +20,8 @@ Leader::Leader(Replica& replica)
       elected_at_(replica.now),
       mandate_(std::exchange(replica.mandate, std::nullopt)),
       first_index_(replica.log.last().index + 1),
-      beat_at_(replica.now - timing_.heartbeat) {
+      beat_at_(replica.now - timing_.heartbeat),
+      heartbeat_at_(beat_at_) {
   replica_.shortfall.reset();
   add_peers();
   if (const auto own = peers_.find(replica_.self); own != peers_.end()) {
@@ -79,10 +80,13 @@ bool Leader::step() {
   const Log& log = replica_.log;
   const Time now = replica_.now;
   advance();
-  const bool heartbeat = now >= wake_at();
-  if (heartbeat) {
+  const bool beats = now >= wake_at();
+  const bool heartbeat =
+      beats && (now >= heartbeat_at_ + timing_.heartbeat || confirmed_beat_ < beat_);
+  if (beats) {
     ++beat_;
     beat_at_ = now;
+    if (heartbeat) std::tie(heartbeat_, heartbeat_at_) = std::pair(beat_, now);
     advance();  // This node may be a quorum by itself.
   }
   if (seats_due_ && (heartbeat || replica_.commit >= log.members_index())) grant_seats();
@@ -90,7 +94,7 @@ bool Leader::step() {
   if (newest_welcome_ > log.last().index && (heartbeat || replica_.commit == log.last().index)) {
     append(Noop{});
   }
-  replicate(heartbeat);
+  replicate(beats, heartbeat);
   send_snapshots();
   if (done_) return false;
 
@@ -118,11 +122,13 @@ bool Leader::keeps_its_quorum() const {
 }
 
 Time Leader::wake_at() const {
-  if (!read_needs_beat()) return beat_at_ + timing_.heartbeat;
-  // A beat is a message to and from every node. So while several nodes have readers, they share
+  const Time due = heartbeat_at_ + timing_.heartbeat;
+  const bool awaits_prompt = confirmed_beat_ < beat_ && beat_ != heartbeat_;
+  if (!awaits_prompt && !read_needs_beat()) return due;
+  // A beat is a message to and from a quorum. So while several nodes have readers, they share
   // beats.
-  const bool shared = readers_alternated_at_ + kSharedReadGap >= beat_at_;
-  return beat_at_ + std::max(timing_.read_gap, shared ? kSharedReadGap : 0s);
+  const bool rests = awaits_prompt || readers_alternated_at_ + kSharedReadGap >= beat_at_;
+  return std::min(due, beat_at_ + std::max(timing_.read_gap, rests ? kSharedReadGap : 0s));
 }
 
 bool Leader::read_needs_beat() const {
@@ -286,17 +292,21 @@ void Leader::advance() {
   if (mandate_ && agreed(durable, kOnlySound) >= first_index_) mandate_.reset();
 
   confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; }, fresh_beat_);
+  if (confirmed_beat_ >= heartbeat_ && std::exchange(prompt_as_of_, heartbeat_) != heartbeat_) {
+    for (auto& [id, peer] : peers_) peer.is_prompt = peer.beat >= heartbeat_;
+  }
   for (; !reads_.empty() && reads_.front().beat <= confirmed_beat_; reads_.pop_front()) {
     if (reads_.front().reply.index > replica_.commit) break;
     replica_.send(reads_.front().from, reads_.front().reply);
   }
 }
 
-void Leader::replicate(bool heartbeat) {
+void Leader::replicate(bool beats, bool heartbeat) {
   Feed::Copies copies;
   for (auto& [id, peer] : peers_) {
     if (id == replica_.self || !(heartbeat || is_responsive(peer))) continue;
-    std::optional<Append> append = peer.feed.next(replica_, heartbeat, copies);
+    const bool wants_echo = heartbeat || (beats && peer.is_prompt);
+    std::optional<Append> append = peer.feed.next(replica_, wants_echo, copies);
     if (!append) continue;
     append->beat = beat_;
     append->welcome = welcome_for(id, peer);

@@ -44,13 +44,14 @@ class Leader {
     std::optional<Incarnation> granted;  // To this boot, by this leader.
     Index durable = 0;
     uint64_t beat = 0;
+    bool is_prompt = false;  // It was of the first quorum to echo a heartbeat.
     Time snapshot_deadline;  // A snapshot is on its way until then.
   };
 
   struct Read {
     NodeId from;
     ReadReply reply;
-    uint64_t beat;  // The first heartbeat after the request.
+    uint64_t beat;  // The first beat after the request.
   };
 
   using Measure = absl::FunctionRef<uint64_t(const Peer&)>;
@@ -68,7 +69,7 @@ class Leader {
   void advance();
   void hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up);
   void grant_seats(const std::vector<NodeId>& retired = {});
-  void replicate(bool heartbeat);
+  void replicate(bool beats, bool heartbeat);
   void send_snapshots();
 
   Replica& replica_;
@@ -87,9 +88,14 @@ class Leader {
   Index newest_seats_ = 0;
   uint64_t fresh_beat_ = 0;
 
+  // A heartbeat goes to every node. A beat for readers goes only to the prompt ones, and a
+  // heartbeat follows if those are slow to echo it.
   uint64_t beat_ = 0;
   uint64_t confirmed_beat_ = 0;
+  uint64_t heartbeat_ = 0;     // The last beat that was one.
+  uint64_t prompt_as_of_ = 0;  // The heartbeat that chose the prompt peers.
   Time beat_at_;
+  Time heartbeat_at_;
   std::deque<Read> reads_;
   NodeId last_reader_ = replica_.self;
   Time readers_alternated_at_ = Time::min();

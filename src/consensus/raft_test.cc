@@ -189,6 +189,34 @@ TEST_F(RaftTest, AFollowerThatHearsNobodyDisturbsNobody) {
   EXPECT_EQ(raft(4).term(), term);
 }
 
+TEST(Barriers, AskOnlyAQuorumUntilOneOfItIsSilent) {
+  FakeCluster cluster(1, 9, 9);
+  ASSERT_TRUE(cluster.settle());
+  const NodeId leader = cluster.leader().value();
+  std::vector<NodeId> asked;
+  cluster.filter = [&](NodeId /*from*/, Envelope& envelope) {
+    if (std::holds_alternative<Append>(envelope.message)) asked.push_back(envelope.to);
+    return true;
+  };
+  const auto after_a_heartbeat = [&] {
+    asked.clear();
+    cluster.run_until(1s, [&] { return asked.size() == 8; });
+    cluster.run(20ms);
+    asked.clear();
+  };
+  const auto passes_within = [&](Duration limit) {
+    const size_t before = cluster.counts.barriers;
+    cluster.barrier(leader);
+    return cluster.run_until(limit, [&] { return cluster.counts.barriers > before; });
+  };
+  after_a_heartbeat();
+  ASSERT_TRUE(passes_within(30ms));
+  ASSERT_EQ(asked.size(), 4);
+  cluster.crash(asked[0]);
+  EXPECT_TRUE(passes_within(30ms));
+  EXPECT_EQ(cluster.violation(), "");
+}
+
 TEST_F(RaftTest, ADeposedLeaderPassesNoBarrier) {
   found(3);
   side_ = {0};

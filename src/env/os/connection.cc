@@ -121,6 +121,7 @@ void Connection::seal(std::vector<Bytes>& segments) {
 // A failure shows when the rest is written.
 void Connection::try_write(std::vector<Bytes>& sealed) {
   std::vector<iovec> parts;
+  parts.reserve(sealed.size());
   for (Bytes& segment : sealed) parts.push_back({segment.data(), segment.size()});
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const std::lock_guard lock(closing_);
