@@ -1,5 +1,7 @@
 #include "tensor/renumbering.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include "tensor/block_kernels.h"
 #include "tensor/merge.h"
 #include "tensor/run_builder.h"
@@ -74,7 +76,8 @@ void Renumbering::list(std::span<const RunPointer> runs, int mode) {
       named_.insert(named_.end(), column.begin(), column.begin() + run->block_size(block));
     }
   }
-  std::ranges::sort(named_);
+  thread_local const hwy::Sorter sorter;
+  sorter(named_.data(), named_.size(), hwy::SortAscending());
   named_.erase(std::unique(named_.begin(), named_.end()), named_.end());
 }
 
