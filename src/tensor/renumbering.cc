@@ -15,8 +15,11 @@ constexpr size_t kMostWordsPerPiece = 2;
 
 constexpr size_t kLeastPartPieces = 32768;
 
-// By mode, a bit for each label. Some modes have none.
-using Seen = std::array<std::vector<uint64_t>, kMaxModes>;
+// Multiplying by this puts the low bit of each of eight bytes in the top byte.
+constexpr uint64_t kGatherLowBits = 0x0102040810204080;
+
+// By mode, a byte for each label, which takes no branch and no lock to set. Some modes have none.
+using Seen = std::array<std::vector<uint8_t>, kMaxModes>;
 
 void see(Stretch stretch, Seen& seen) {
   const auto [run, first, last] = stretch;
@@ -25,14 +28,13 @@ void see(Stretch stretch, Seen& seen) {
     run->read_ahead(block);
     for (int mode = 0; mode < kMaxModes; ++mode) {
       if (seen[mode].empty()) continue;
-      uint64_t* const words = seen[mode].data();
-      run->decode(block, mode, column);
-      const std::span indexes = slice(column, 0, run->block_size(block));
-      Index differing = 0;
-      for (const Index index : indexes) differing |= index ^ indexes[0];
-      for (const Index index : indexes.first(differing == 0 ? 1 : indexes.size())) {
-        words[index / 64] |= uint64_t{1} << index % 64;
+      uint8_t* const bytes = seen[mode].data();
+      if (const auto [least, most] = run->span_of(block); mode == 0 && least == most) {
+        bytes[least] = 1;
+        continue;
       }
+      run->decode(block, mode, column);
+      for (const Index index : slice(column, 0, run->block_size(block))) bytes[index] = 1;
     }
   }
 }
@@ -50,7 +52,7 @@ std::vector<Renumbering> Renumbering::of(std::span<const RunPointer> runs,
       all[mode].list(runs, static_cast<int>(mode));
     } else {
       all[mode].marks_.resize(words);
-      marked += 8 * words;
+      marked += 64 * words;
     }
   }
   const std::vector<Stretch> stretches = stretches_of(runs);
@@ -58,7 +60,7 @@ std::vector<Renumbering> Renumbering::of(std::span<const RunPointer> runs,
       std::clamp<size_t>(all.size() * pieces / (marked + kLeastPartPieces), 1, thread_count()));
   parallel_for(parts.size(), [&](size_t part, int /*slot*/) {
     for (size_t mode = 0; mode < all.size(); ++mode)
-      parts[part][mode].resize(all[mode].marks_.size());
+      parts[part][mode].resize(64 * all[mode].marks_.size());
     for (size_t i = part; i < stretches.size(); i += parts.size()) see(stretches[i], parts[part]);
   });
   parallel_if_large(pieces, all.size(), [&](size_t mode, int /*slot*/) {
@@ -81,32 +83,22 @@ void Renumbering::list(std::span<const RunPointer> runs, int mode) {
   named_.erase(std::unique(named_.begin(), named_.end()), named_.end());
 }
 
-void Renumbering::mark(std::span<const uint64_t> seen) {
-  for (size_t i = 0; i < seen.size(); ++i) marks_[i] |= seen[i];
+void Renumbering::mark(std::span<const uint8_t> seen) {
+  for (size_t i = 0; i < seen.size(); i += 8) {
+    uint64_t eight = 0;
+    std::memcpy(&eight, &seen[i], sizeof eight);
+    marks_[i / 64] |= (eight * kGatherLowBits >> 56) << i % 64;
+  }
 }
 
 void Renumbering::list_marks() {
-  earlier_.resize(marks_.size());
-  size_t count = 0;
+  earlier_.reserve(marks_.size());
   for (size_t word = 0; word < marks_.size(); ++word) {
-    earlier_[word] = count;
-    count += std::popcount(marks_[word]);
+    earlier_.push_back(named_.size());
+    for (uint64_t bits = marks_[word]; bits != 0; bits &= bits - 1) {
+      named_.push_back(word * 64 + std::countr_zero(bits));
+    }
   }
-  if (count == 0) return;
-  // A word's first few are written whether it has them or not, which saves mispredicted branches.
-  constexpr size_t kAlways = 4;
-  named_.resize(count + kAlways);
-  for (size_t word = 0; word < marks_.size(); ++word) {
-    Index* next = &named_[earlier_[word]];
-    uint64_t bits = marks_[word];
-    const auto take = [&] {
-      *next++ = word * 64 + std::countr_zero(bits);
-      bits &= bits - 1;
-    };
-    for (size_t i = 0; i < kAlways; ++i) take();
-    while (bits != 0) take();
-  }
-  named_.resize(count);
 }
 
 void Renumbering::apply(std::span<Index> indexes) const {

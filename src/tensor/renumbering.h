@@ -34,7 +34,7 @@ class Renumbering {
 
  private:
   void list(std::span<const RunPointer> runs, int mode);
-  void mark(std::span<const uint64_t> seen);
+  void mark(std::span<const uint8_t> seen);
   void list_marks();
 
   std::vector<Index> named_;
