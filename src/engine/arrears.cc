@@ -7,7 +7,7 @@
 #include "cluster/ledger/ranges.h"
 #include "engine/checkpoint.h"
 #include "engine/checkpoint_plan.h"
-#include "engine/job.h"
+#include "engine/tasks.h"
 
 namespace tidecp::engine {
 namespace {

@@ -7,14 +7,6 @@
 
 namespace tidecp::engine {
 
-// Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
-void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body,
-                  Priority priority = Priority::kNormal);
-
-// Takes each item through the stages, which run together. A stage takes the items in order, and is
-// never more than a few ahead of the next.
-void run_pipeline(Env& env, size_t items, std::span<const std::function<void(size_t)>> stages);
-
 // A collective computation that runs in the background, on a team of its own, while rounds go on.
 // Use it under the node's lock. If it is dropped, it runs on until its team is abandoned.
 template <class Result>

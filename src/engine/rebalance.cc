@@ -1,6 +1,9 @@
 #include "engine/rebalance.h"
 
+#include <deque>
+
 #include "base/parallel.h"
+#include "tensor/shared_keys.h"
 
 namespace tidecp::engine {
 namespace {
@@ -30,40 +33,73 @@ TileLoads loads_with_cuts(const tensor::CellStore& store, const partition::Limit
   return loads;
 }
 
+// A step that empties or fills a node goes in up to this many shipments.
+constexpr uint64_t kMostShipments = 16;
+
+// A tile's time bins name much the same keys, so they share a list.
 struct Parcel {
   Range range;
+  Bytes keys;
   Bytes cells;
 };
 
-// Each tile of the store lies within one of `target`. Returns the bytes sent.
-uint64_t move_tiles(Team& team, NodeId self, const Placement& target, tensor::CellStore& store) {
-  std::vector<size_t> leaving;
-  for (size_t tile = 0; tile < store.tiles().size(); ++tile) {
-    if (target.owner_at(store.tiles()[tile].range.first) != self) leaving.push_back(tile);
-  }
-  std::vector<Bytes> packed(leaving.size());
-  parallel_for(leaving.size(), [&](size_t i, int) {
-    const tensor::Tile& tile = store.tiles()[leaving[i]];
-    packed[i] = wire::encode(Parcel{tile.range, store.encode(leaving[i])});
+// Returns what goes to each seat.
+std::vector<Bytes> pack(const Team& team, const Placement& target, const tensor::CellStore& store,
+                        std::span<const size_t> tiles) {
+  std::vector<Bytes> packed(tiles.size());
+  parallel_for(tiles.size(), [&](size_t i, int) {
+    const tensor::Tile& tile = store.tiles()[tiles[i]];
+    const tensor::SharedKeys keys(tile.runs(), store.labels());
+    packed[i] =
+        wire::encode(Parcel{tile.range, wire::encode(keys), store.encode(tiles[i], {}, {}, &keys)});
   });
-  uint64_t sent_bytes = 0;
   std::vector<Bytes> outgoing(team.size());
-  for (size_t i = 0; i < leaving.size(); ++i) {
-    sent_bytes += packed[i].size();
-    const NodeId owner = target.owner_at(store.tiles()[leaving[i]].range.first);
+  for (size_t i = 0; i < tiles.size(); ++i) {
+    const NodeId owner = target.owner_at(store.tiles()[tiles[i]].range.first);
     outgoing[team.seat_of(owner)] += std::exchange(packed[i], {});
   }
+  return outgoing;
+}
 
+void unpack(std::vector<Bytes> incoming, tensor::CellStore& store) {
   std::vector<Parcel> parcels;
-  for (const Bytes& bytes : team.exchange(std::move(outgoing))) {
-    for (wire::Reader reader(bytes); !reader.rest().empty();)
+  std::deque<tensor::SharedKeys> keys;
+  for (Bytes& each : incoming) {
+    const Bytes bytes = std::move(each);
+    for (wire::Reader reader(bytes); !reader.rest().empty();) {
       parcels.push_back(reader.get<Parcel>());
+      keys.push_back(wire::decode<tensor::SharedKeys>(parcels.back().keys));
+    }
   }
-  std::vector<tensor::CellStore::Part> parts;
-  parts.reserve(parcels.size());
-  for (const Parcel& parcel : parcels) parts.push_back({parcel.range, parcel.cells});
-  store.recut(ranges_of(target, self));
+  std::vector<tensor::CellStore::Part> parts(parcels.size());
+  for (size_t i = 0; i < parts.size(); ++i)
+    parts[i] = {parcels[i].range, parcels[i].cells, {}, &keys[i]};
   store.adopt(parts);
+}
+
+// Each tile of the store lies within one of `target`. One shipment is packed while another is sent
+// and a third is unpacked. Returns the bytes sent.
+uint64_t move_tiles(Team& team, const Placement& target, size_t shipments, Pipeline pipeline,
+                    tensor::CellStore& store) {
+  const NodeId self = team.members()[team.seat()];
+  const tensor::CellStore before = store;
+  std::vector<std::vector<size_t>> leaving(shipments);
+  for (size_t tile = 0, count = 0; tile < store.tiles().size(); ++tile) {
+    if (target.owner_at(store.tiles()[tile].range.first) != self) {
+      leaving[count++ % shipments].push_back(tile);
+    }
+  }
+  store.recut(ranges_of(target, self));
+  uint64_t sent_bytes = 0;
+  std::vector<std::vector<Bytes>> by_seat(shipments);
+  const std::array<Stage, 3> stages{
+      [&](size_t i) { by_seat[i] = pack(team, target, before, leaving[i]); },
+      [&](size_t i) {
+        for (const Bytes& bytes : by_seat[i]) sent_bytes += bytes.size();
+        by_seat[i] = team.exchange(std::move(by_seat[i]));
+      },
+      [&](size_t i) { unpack(std::move(by_seat[i]), store); }};
+  shipments == 1 ? run_in_turn(1, stages) : pipeline(shipments, stages);
   return sent_bytes;
 }
 
@@ -98,7 +134,6 @@ TileLoads in_tile_order(const Placement& placement, const std::map<NodeId, TileL
 }
 
 uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
-  const NodeId self = team.members()[team.seat()];
   const Placement target = share.placement->edited(edits);
   std::vector<Range> pieces;
   for (const tensor::Tile& held : share.store.tiles()) {
@@ -108,11 +143,11 @@ uint64_t spread(Team& team, const partition::Edits& edits, Share& share) {
   }
   share.store.recut(pieces);
   share.placement = Shared(target);
-  return move_tiles(team, self, target, share.store);
+  return move_tiles(team, target, 1, run_in_turn, share.store);
 }
 
 Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
-                     const Aim& aim, Share share) {
+                     const Aim& aim, Pipeline pipeline, Share share) {
   const NodeId self = team.members()[team.seat()];
   const uint64_t budget = options.rebalance_cells;
   const auto survey = [&](const TileLoads& mine) {
@@ -139,7 +174,9 @@ Rebalanced rebalance(Team& team, const Options& options, const partition::Limits
                                 : partition::Edits());
   if (moves.empty()) return {std::move(share), !reshapes.empty()};
   share.placement = Shared(share.placement->edited(moves));
-  const uint64_t sent_bytes = move_tiles(team, self, *share.placement, share.store);
+  const size_t count =
+      team.agree(std::clamp<uint64_t>(aim.move_cells / budget / 2, 1, kMostShipments));
+  const uint64_t sent_bytes = move_tiles(team, *share.placement, count, pipeline, share.store);
   team.gather(true);  // So that the root is the last to be done.
   return {std::move(share), true, sent_bytes};
 }

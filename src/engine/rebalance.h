@@ -4,6 +4,7 @@
 
 #include "engine/share.h"
 #include "engine/site.h"
+#include "engine/tasks.h"
 
 namespace tidecp::engine {
 
@@ -35,6 +36,6 @@ struct Rebalanced {
 // Collective. One bounded step towards balance: it splits the tiles that are over `limits`, and
 // moves some, but leaves their rows to HandOver. Only the root's `aim` matters.
 Rebalanced rebalance(Team& team, const Options& options, const partition::Limits& limits,
-                     const Aim& aim, Share share);
+                     const Aim& aim, Pipeline pipeline, Share share);
 
 }  // namespace tidecp::engine

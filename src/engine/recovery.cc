@@ -10,8 +10,8 @@
 #include "cp/waiting.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
-#include "engine/job.h"
 #include "engine/stretch.h"
+#include "engine/tasks.h"
 
 namespace tidecp::engine {
 namespace {
@@ -82,7 +82,7 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
   const auto seat_at = [&](Position at) {
     return may_be_lost[at >> (64 - kSieveBits)] ? owner(at) : team.size();
   };
-  const std::array<std::function<void(size_t)>, 3> stages{
+  const std::array<Stage, 3> stages{
       [&](size_t i) {
         stripes[i] =
             locked(env, [&] { return fetch_own_stripes(attempt, team, ends[i], ends[i + 1]); });
@@ -92,7 +92,7 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
             deliver(team, std::exchange(stripes[i], {}), share.window_start, seat_at).entries;
       },
       [&](size_t i) { store_replayed(attempt, stretch, std::move(entries[i]), share); }};
-  run_pipeline(env, steps, stages);
+  run_pipeline(env, steps, stages, Priority::kNormal);
 }
 
 // Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not

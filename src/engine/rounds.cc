@@ -284,7 +284,10 @@ void Rounds::start_rebalance(const partition::Limits& limits) {
   env_.locked([&] {
     auto job = [limits, aim = conductor_.aim(), share = share_](const Attempt& attempt,
                                                                 Team& team) mutable {
-      return rebalance(team, attempt.site.options, limits, aim, std::move(share));
+      const auto pipeline = [&](size_t items, std::span<const Stage> stages) {
+        run_pipeline(attempt.env(), items, stages, Priority::kBackground);
+      };
+      return rebalance(team, attempt.site.options, limits, aim, pipeline, std::move(share));
     };
     rebalance_.emplace(attempt_, ++jobs_started_, std::move(job));
   });

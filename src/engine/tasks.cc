@@ -1,6 +1,8 @@
-#include "engine/job.h"
+#include "engine/tasks.h"
 
 #include <spdlog/spdlog.h>
+
+#include "base/error.h"
 
 namespace tidecp::engine {
 
@@ -27,7 +29,13 @@ void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, 
   });
 }
 
-void run_pipeline(Env& env, size_t items, std::span<const std::function<void(size_t)>> stages) {
+void run_in_turn(size_t items, std::span<const Stage> stages) {
+  for (size_t item = 0; item < items; ++item) {
+    for (const Stage& stage : stages) stage(item);
+  }
+}
+
+void run_pipeline(Env& env, size_t items, std::span<const Stage> stages, Priority priority) {
   constexpr size_t kMostAhead = 3;
   const std::unique_ptr<Signal> moved = locked(env, [&] { return env.make_signal(); });
   std::vector<size_t> done(stages.size());
@@ -36,7 +44,7 @@ void run_pipeline(Env& env, size_t items, std::span<const std::function<void(siz
     return failed || ((stage == 0 || item < done[stage - 1]) &&
                       (stage + 1 == stages.size() || item < done[stage + 1] + kMostAhead));
   };
-  run_together(env, stages.size(), [&](size_t stage) {
+  const auto run_stage = [&](size_t stage) {
     Duration busy{};
     env.locked([&] {
       for (size_t item = 0; item < items; done[stage] = ++item, moved->notify()) {
@@ -54,7 +62,8 @@ void run_pipeline(Env& env, size_t items, std::span<const std::function<void(siz
       }
     });
     spdlog::debug("stage {} of a pipeline took {:.3f} s", stage, to_seconds(busy));
-  });
+  };
+  run_together(env, stages.size(), run_stage, priority);
 }
 
 }  // namespace tidecp::engine

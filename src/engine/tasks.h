@@ -1,0 +1,23 @@
+#pragma once
+
+// Work that one task shares out among others, so that waiting overlaps with computing.
+
+#include <span>
+
+#include "env/env.h"
+
+namespace tidecp::engine {
+
+// Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
+void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, Priority priority);
+
+// A pipeline takes each item through the stages. A stage takes the items in order.
+using Stage = std::function<void(size_t item)>;
+using Pipeline = absl::FunctionRef<void(size_t items, std::span<const Stage> stages)>;
+
+void run_in_turn(size_t items, std::span<const Stage> stages);
+
+// The stages run together, and none is more than a few items ahead of the next.
+void run_pipeline(Env& env, size_t items, std::span<const Stage> stages, Priority priority);
+
+}  // namespace tidecp::engine
