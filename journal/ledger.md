@@ -67,6 +67,13 @@ Only stored cells moved the window, and a full cluster stored none.
 The first test found a second cause. A bin ends the window only with 1% of the mean bin's cells, and after a surge of 1.8 million cells, hours of
 2,000 are below that. So a full cluster asks for 0.01%. One that is not full keeps the stricter rule, since a late expiry harms nothing there.
 
+### Future rows that were stored before retention
+
+Intake leaves out rows of the future only once retention is on, so earlier ones stayed for ever. A version records only where its window starts, so a recovery would bring dropped ones back.
+We thought of inferring the drop from the version's count, but a later row in the same bin would then stop the cluster for good. A checkpoint of those times with no cells says exactly the right thing in the
+present format. It is recorded before any version lacks them, and a recovery in between treats it like a load's save that is ahead. Since this deletes confirmed data on the word of a clock, it takes 30 days
+beyond the latest of all workers' clocks, and some traffic that lies before them.
+
 It also showed a limit of another kind: with `--memory-limit-mb 80`, a node held 93 MB after its cells had expired to 0.15 MB, 55 MB of it in huge
 pages, and went on refusing. Admission goes by resident memory, so a limit that small is below what the process keeps anyway.
 

@@ -67,3 +67,14 @@ team's members change. So each leave and each return costs a full sweep, wheneve
 - A planned attempt also discards a running checkpoint, and one node must then copy all its rows to a new backup.
 - Two neighbours that are away at once still lose the pins of their time.
 - Nothing here was measured on separate machines, or on large shares.
+
+## On separate machines, with large shares
+
+At a billion nonzeros on nine machines a hand-over took 36 to 76 s, much of it waiting for the sweep that the last change of workers had caused. Since a new attempt costs only a look, a node of 150 million
+cells left in 24 s, and one of 190 million in 16 s. But when its heir was the one node that had just come back empty, each eighth took 3.4 to 5.3 s, and handing it over only 0.1 s.
+
+A step packed, sent and unpacked its tiles in turn, and each time bin of a tile carried its own keys. Now a step goes in up to 16 shipments that overlap, and a tile has one list. On loopback, with three nodes of two threads and
+a tensor of about 150 million cells, that moved 16% fewer bytes, and the three hand-overs took 25.6 s against 26.9 s, which is no gain. The overlap is for links that are slow beside the processor.
+
+**A node that returns still reuses no cells.** Its disk has only coded fragments, and what costs time is numbering and sorting, at about 200 ns a cell on the one node that is being filled. Avoiding that needs its runs and
+dictionaries on its disk as they are in memory, and from its heirs only what has changed. That is a format which an upgrade must read, and it was not built.

@@ -14,3 +14,6 @@ the node's tiles, at 100 ns a cell. All three rules for slowness now wait that l
 
 We rejected two others on paper. Never barring a recovering node lets one sick machine hold a restart up for good. Longer fixed times would be wrong for one size
 of tensor or the other. The new rule was tested in `suspicion_test.cc`, on the reports of the case above.
+
+A soak then showed a sound root barred for its links after every partition, for twice as long each time. With no majority anywhere the attempt breaks, and everyone accuses the root, which they all wait for.
+A new leader now weighs no accusations about an attempt that it finds broken.

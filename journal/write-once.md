@@ -82,10 +82,10 @@ One of three nodes of two threads was killed by `bench/lost_node.py`, with 200 m
 on another machine. The worst freshness was 10.9 s, in a run that also held an expiry. **Both miss the target of 5 s** on those four threads. Extrapolated, and
 not measured: eight survivors of eight cores would adopt a ninth of 3 billion cells in about a second.
 
+[Rounds now resume before the sealed bins are back](arrears.md), and a restart needs no refresh.
+
 ## Not built
 
-- **Rounds before the sealed bins are back.** A lost node's time still grows with its history, divided by the survivors' cores. Late rows, refreshes,
-  surveys and the check of the digest all read sealed bins, and each would need a way to wait for them.
 - **Replaying the log through the rounds,** to keep the saved model trusted. The gate would most likely close on 6% of growth that no refresh had seen.
 - **Saving the dictionaries,** so that a node which restarts maps its own bins with no sort. That is the way to a restart at the speed of the disk.
 

@@ -21,6 +21,10 @@ using partition::Placement;
 // A step of a replay reads about this many entries on each member, or a round's if that is less.
 constexpr uint64_t kReplayStepEntries = 500'000;
 
+// The steps that may be under way between two of its stages.
+constexpr size_t kLeastAhead = 3;
+constexpr size_t kMostAhead = 9;
+
 constexpr int kSieveBits = 14;
 
 struct Plan {
@@ -92,7 +96,9 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
             deliver(team, std::exchange(stripes[i], {}), share.window_start, seat_at).entries;
       },
       [&](size_t i) { store_replayed(attempt, stretch, std::move(entries[i]), share); }};
-  run_pipeline(env, steps, stages, Priority::kNormal);
+  // Storing pauses while it reads a period. If few entries are kept, the others can go on for long.
+  const size_t ahead = std::clamp(share.placement->size() / ranges.size(), kLeastAhead, kMostAhead);
+  run_pipeline(env, steps, stages, Priority::kNormal, ahead);
 }
 
 // Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not

@@ -35,14 +35,14 @@ void run_in_turn(size_t items, std::span<const Stage> stages) {
   }
 }
 
-void run_pipeline(Env& env, size_t items, std::span<const Stage> stages, Priority priority) {
-  constexpr size_t kMostAhead = 3;
+void run_pipeline(Env& env, size_t items, std::span<const Stage> stages, Priority priority,
+                  size_t most_ahead) {
   const std::unique_ptr<Signal> moved = locked(env, [&] { return env.make_signal(); });
   std::vector<size_t> done(stages.size());
   bool failed = false;
   const auto may_take = [&](size_t stage, size_t item) {
     return failed || ((stage == 0 || item < done[stage - 1]) &&
-                      (stage + 1 == stages.size() || item < done[stage + 1] + kMostAhead));
+                      (stage + 1 == stages.size() || item < done[stage + 1] + most_ahead));
   };
   const auto run_stage = [&](size_t stage) {
     Duration busy{};

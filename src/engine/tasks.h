@@ -17,7 +17,8 @@ using Pipeline = absl::FunctionRef<void(size_t items, std::span<const Stage> sta
 
 void run_in_turn(size_t items, std::span<const Stage> stages);
 
-// The stages run together, and none is more than a few items ahead of the next.
-void run_pipeline(Env& env, size_t items, std::span<const Stage> stages, Priority priority);
+// The stages run together, and none gets further ahead of the next than `most_ahead` items.
+void run_pipeline(Env& env, size_t items, std::span<const Stage> stages, Priority priority,
+                  size_t most_ahead = 3);
 
 }  // namespace tidecp::engine

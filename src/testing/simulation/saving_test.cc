@@ -159,6 +159,43 @@ TEST_F(SparseSaving, AnAbandonedSaveDoesNotBypassItsRelays) {
   EXPECT_EQ(late_puts, 0);
 }
 
+class FarFuture : public Scenario, public testing::WithParamInterface<NodeId> {};
+
+// The batch gets in through a node whose clock is wrong, as it would before retention was set. Then
+// so many nodes crash between the record of the drop and the first version without those rows.
+TEST_P(FarFuture, RowsThatWereDroppedStayAwayThroughACrash) {
+  constexpr int64_t kCentury = 100LL * 365 * 24 * 3600;
+  const Key source{0, 777};
+  Plan plan = calm_plan(3);
+  plan.options.retain_seconds = 2 * 3600;
+  found(plan);
+  clients().start();
+  const auto cells_of_source = [&] {
+    demand_progress(cluster(), clients(), all_but({}));
+    std::vector<serve::Cell> cells;
+    const auto read = [&](node::Node& node) { cells = node.view({})->cells({{source}}, 9, {}); };
+    EXPECT_EQ(cluster().ask(0, read), std::nullopt);
+    return cells.size();
+  };
+  cluster().machine(2).conditions().wall_skew_seconds = kCentury;
+  tensor::Entries entries(flows::kFlowModes);
+  entries.append({source, {0, 1}, {0, 1}, {0, kCentury}}, 1);
+  cluster().ask(
+      2, [&](node::Node& node) { cluster().put(node, cluster().machine(2), {"x", 0}, entries); });
+  ASSERT_EQ(cells_of_source(), 1);
+
+  cluster().machine(2).conditions().wall_skew_seconds = 0;
+  ASSERT_TRUE(world().run_until([&] { return state().is_saved_ahead(); }, 60s, 100us));
+  for (NodeId node = 0; node < GetParam(); ++node) cluster().stop(node);
+  for (NodeId node = 0; node < GetParam(); ++node) cluster().start(node);
+  EXPECT_EQ(cells_of_source(), 0);
+  for (const NodeId node : cluster().members()) cluster().stop(node);
+  for (const NodeId node : cluster().members()) cluster().start(node);
+  EXPECT_EQ(cells_of_source(), 0);
+  trial_.reset();  // The clients' record lacks that batch.
+}
+
+INSTANTIATE_TEST_SUITE_P(Crashes, FarFuture, testing::Values(0, 1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Saving, testing::Range(1, 7));
 
 }  // namespace
