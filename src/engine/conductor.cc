@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kIdle = 1s;
 constexpr int kIdleForSaves = 10;  // Times as long as the last one took.
 
+constexpr double kNearlyFull = 0.75;          // Of an admission.
 constexpr double kFlushBesideRefresh = 1.75;  // Of cp::flush_urgency().
 
 // A checkpoint connects every two nodes, which a larger cluster should not do for a short log.
@@ -137,8 +138,8 @@ void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& 
   const cp::Summary& summary = now.share.model.summary;
   const bool loading = refreshes_.is_loading();
   step.through = take_round(now.share.through);
-  if (rules.is_between_refreshes() && (rules.gate_closed || loading) &&
-      refreshes_.yields_to_backlog(summary)) {
+  const uint64_t entries = attempt_.state().catalog.entries(now.share.through, step.through);
+  if (rules.may_run_ahead(loading, entries >= kNearlyFull * attempt_.version_entries())) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
   }

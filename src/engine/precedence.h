@@ -41,6 +41,11 @@ struct Precedence {
   }
   bool is_between_refreshes() const { return !refreshing && !starts_refresh; }
 
+  // A backlog outlives a few pauses, so a calm stream may follow it. That must not close the gate.
+  bool may_run_ahead(bool loading, bool full_admission) const {
+    return is_between_refreshes() && backlog && (gate_closed || (loading && full_admission));
+  }
+
   bool may_publish() const { return unpublished && !gate_closed && !is_held(); }
 };
 

@@ -60,6 +60,14 @@ TEST(Precedence, ALongLogHoldsUpALoadButNoRefreshThatAVersionNeeds) {
   EXPECT_FALSE(now.may_round() || now.may_publish());
 }
 
+TEST(Precedence, ACalmStreamAfterALoadIsPublishedAsUsual) {
+  Precedence now{.backlog = true};
+  EXPECT_FALSE(now.may_run_ahead(/*loading=*/true, /*full_admission=*/false));
+  EXPECT_TRUE(now.may_run_ahead(true, true));
+  now.gate_closed = true;
+  EXPECT_TRUE(now.may_run_ahead(true, false));
+}
+
 TEST(Precedence, TheWindowMovesOnlyWhenNoOtherRefreshRunsOrIsDue) {
   EXPECT_TRUE(Precedence().may_check_window(false));
   EXPECT_FALSE(Precedence().may_check_window(true));
