@@ -8,6 +8,7 @@ namespace tidecp::tensor {
 namespace {
 
 constexpr size_t kChunkEntries = 16384;
+constexpr size_t kChunksAhead = 2;
 
 // Adjacent entries of one batch, and what is learned about them.
 struct Chunk {
@@ -30,18 +31,35 @@ struct Chunk {
               std::span<const std::shared_ptr<Dictionary>> dictionaries);
 
   void add_absent(int mode, Dictionary& dictionary);
+
+  void prefetch(size_t tile, int modes) const {
+    const auto fetch = [&]<class T>(const Buffer<T>& column) {
+      for (size_t i = order->start(tile); i < order->start(tile + 1); i += 64 / sizeof(T)) {
+        __builtin_prefetch(&column[i]);
+      }
+    };
+    for (int mode = 0; mode < modes; ++mode) fetch(indexes[mode]);
+    fetch(names);
+    fetch(counts);
+  }
 };
 
 void Chunk::group(std::span<const Range> ranges) {
   Buffer<Position> positions(size);
   hash_positions(batch->keys, first, positions);
   Buffer<uint32_t> numbers(size);
-  for (size_t i = 0; i < size; ++i) {
-    const Position at = positions[i];
-    numbers[i] = first_failing(0, ranges.size() - 1, [&](size_t k) { return ranges[k].last < at; });
-    if (!ranges[numbers[i]].contains(at)) {
-      throw Error(Code::kInvalid, "no tile here holds position {:#x}", at);
+  std::ranges::fill(numbers, 0);
+  // The binary searches all take each step together, so that none waits for its last.
+  for (size_t left = ranges.size(); left > 1; left -= left / 2) {
+    const uint32_t half = left / 2;
+    for (size_t i = 0; i < size; ++i) {
+      numbers[i] +=
+          __builtin_unpredictable(ranges[numbers[i] + half].first <= positions[i]) ? half : 0;
     }
+  }
+  for (size_t i = 0; i < size; ++i) {
+    if (ranges[numbers[i]].contains(positions[i])) continue;
+    throw Error(Code::kInvalid, "no tile here holds position {:#x}", positions[i]);
   }
   order.emplace(numbers, ranges.size());
 }
@@ -91,6 +109,7 @@ Buffer<uint64_t> collect(std::span<const Chunk> chunks, size_t tile, Table& tabl
   Buffer<uint64_t> names(rows);
   size_t row = 0;
   for (const Chunk& chunk : chunks) {
+    if (&chunk + kChunksAhead <= &chunks.back()) (&chunk)[kChunksAhead].prefetch(tile, table.modes);
     const size_t size = (*chunk.order)[tile].size();
     const auto copy = [&](const auto& from, auto& to) {
       std::copy_n(from.begin() + chunk.order->start(tile), size, to.begin() + row);

@@ -51,7 +51,7 @@ namespace {
 constexpr uint64_t kSeed = kMaxModes;
 
 // Each step of a lookup misses the cache, so this many take each step together.
-constexpr size_t kGroup = 128;
+constexpr size_t kGroup = 512;
 
 }  // namespace
 
@@ -76,7 +76,7 @@ void Dictionary::find(std::span<const Key> keys, std::span<Index> indexes) const
   if (labels_.size() == 0) return void(std::ranges::fill(indexes, kAbsent));
   const auto last = static_cast<Index>(labels_.size() - 1);
   std::array<uint64_t, kGroup> hashes;
-  std::array<uint8_t, kGroup> unsure;
+  std::array<uint16_t, kGroup> unsure;
   for (size_t first = 0; first < keys.size(); first += kGroup) {
     const auto group = slice(keys, first, kGroup);
     const auto found = slice(indexes, first, group.size());

@@ -35,6 +35,7 @@ class Lookup {
 
  private:
   static constexpr size_t kGroup = 16;
+  static constexpr size_t kWordsAhead = 128;
 
   // Lists in `likely_` the rows that the run may have, and returns how many.
   size_t sift(const Run& run) {
@@ -68,8 +69,11 @@ class Lookup {
     for (; first < end; first += words.size()) {
       const size_t size = std::min(words.size(), end - first);
       const uint32_t* const hashes = &hashes_[first];
-      for (size_t i = 0; i < size; ++i)
+      const size_t ahead = std::min(kWordsAhead, hashes_.size() - first - size);
+      for (size_t i = 0; i < size; ++i) {
+        __builtin_prefetch(&filter[Run::filter_word(hashes[i + ahead], filter.size())], 0, 2);
         words[i] = filter[Run::filter_word(hashes[i], filter.size())];
+      }
       count += list_covered({words.data(), size}, &bits_[first], first, &likely_[count]);
     }
     return count;
@@ -88,6 +92,7 @@ class Lookup {
       const uint32_t half = left / 2;
       for (size_t i = 0; i < count; ++i) {
         blocks[i] += __builtin_unpredictable(starts[blocks[i] + half].head <= heads[i]) ? half : 0;
+        __builtin_prefetch(&starts[blocks[i] + (left - half) / 2]);
       }
     }
     for (size_t i = 0; i < count; ++i) {
