@@ -84,6 +84,7 @@ TEST_F(CellsTest, AmongKeepsTheCellsOfListedLabels) {
   });
   ASSERT_FALSE(counts_.empty());
   std::vector<Subset> subsets;
+  subsets.reserve(kept.size());
   for (size_t mode = 0; mode < kept.size(); ++mode)
     subsets.emplace_back(LabelSet::of(all.labels(mode).size(), kept[mode]));
   Subsets borrowed{};
