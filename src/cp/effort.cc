@@ -19,7 +19,8 @@ struct Policy {
 
   // Local optima differ most where a model fits poorly, or has a high rank and few cells. If such a
   // tensor is all new, and so inherits nothing from earlier searches, it gets this many times the
-  // work.
+  // work. The bonus falls with the share that is new, or with its square unless the model is
+  // crowded.
   double poor_fit = 0.45;
   int high_rank = 64;
   uint64_t few_cells = 10'000;
@@ -28,6 +29,7 @@ struct Policy {
   // Free work buys escapes for any model. If no refresh can afford one, one refresh in several
   // takes the work that the others saved, unless that is next to nothing.
   double escape_sweeps = 50;
+  double sweeps_from_nothing = 100;
   double least_saved_sweeps = 8;
   int most_free_escapes = 10;
   int most_idle_escapes = 2;  // In a row, unless the model is crowded.
@@ -36,7 +38,8 @@ struct Policy {
   // as cells come. So at any size they get this many escapes, evenly spaced, while the tensor
   // doubles.
   double paid_escapes = 6;
-  int most_paid_escapes = 3;  // In one refresh.
+  double growth_for_an_escape =
+      0.4;  // Each such share of new energy allows another in one refresh.
   double escapes_for_a_crossing = 4;
   int random_sweeps = 4;
   int settling_sweeps = 12;
@@ -76,10 +79,14 @@ class Improver {
 
   double run() {
     const double gain = hold_contests();
-    if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * effort_.growth;
+    const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
+    if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * novelty;
+    const double residual = als_.residual_energy(search_.incumbent());
     const double freely = make_free_escapes();
-    settle(gain + freely + make_paid_escapes(gain));
-    return gain;
+    if (!agree(make_paid_escapes(gain) > 0)) settle(gain + freely);
+    // A crowded model gains most by the later moves, and looks cannot see that coming.
+    return crowded() ? gain + std::max(residual - als_.residual_energy(search_.incumbent()), 0.0)
+                     : gain;
   }
 
  private:
@@ -131,9 +138,10 @@ class Improver {
     double gain = 0;
     for (int made = 0, idle = 0; made < count && idle < most_idle; ++made) {
       const int length = std::min(sweeps_ / count / 2, kPolicy.long_run);
-      const double won = search_.escape({.from_nothing = made == 0 && effort_.small(),
-                                         .random_sweeps = std::max(length, kPolicy.random_sweeps),
-                                         .most_sweeps = std::max(length, kPolicy.settling_sweeps)});
+      const double won = search_.escape(
+          {.from_nothing = made == 0 && effort_.small() && sweeps_ >= kPolicy.sweeps_from_nothing,
+           .random_sweeps = std::max(length, kPolicy.random_sweeps),
+           .most_sweeps = std::max(length, kPolicy.settling_sweeps)});
       idle = agree(won > 0) ? 0 : idle + 1;
       gain += won;
     }
@@ -143,18 +151,21 @@ class Improver {
   double unsearched() const { return std::max(effort_.growth * als_.energy(), effort_.unsearched); }
 
   // They fall at marks on the running total of changes. Marks are a power of two apart, so that
-  // they stay where they are as the tensor grows. Where the new cells are just like the old, so
-  // that refreshes have stopped gaining, only the escapes that cross are made.
+  // they stay where they are as the tensor grows. None is due while refreshes gain next to nothing:
+  // the new cells are then just like the old, and the optima stay where they are.
   double make_paid_escapes(double gained) {
-    if (!agree(crowded())) return 0;
+    if (!agree(crowded()) ||
+        !exceeds(std::max(gained, effort_.pace * unsearched()), kPolicy.some_gain))
+      return 0;
     const auto marks = [&](double apart) {
       return std::floor(effort_.changed / apart) -
              std::floor((effort_.changed - unsearched()) / apart);
     };
     const double gap = std::exp2(std::floor(std::log2(als_.energy() / kPolicy.paid_escapes)));
     const bool crosses = agree(marks(gap * kPolicy.escapes_for_a_crossing) > 0);
-    const bool shifts = exceeds(std::max(gained, effort_.pace * unsearched()), kPolicy.unsettled);
-    const int count = shifts ? std::min<double>(marks(gap), kPolicy.most_paid_escapes) : crosses;
+    const double most =
+        1 + std::min(unsearched() / als_.energy(), 1.0) / kPolicy.growth_for_an_escape;
+    const int count = std::min(marks(gap), most);
     double gain = 0;
     for (int made = 0; agree(made < count); ++made) {
       gain += search_.escape({.random_sweeps = made == 0 && crosses ? kPolicy.random_sweeps : 0,

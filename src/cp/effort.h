@@ -25,7 +25,7 @@ struct Effort {
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed);
 
 // Runs contests until another is not worth its work, makes the escapes that are due, and leaves
-// the incumbent swept. Returns what the contests gained. Collective.
+// the incumbent swept. Returns the gain that the next refresh should go by. Collective.
 double improve(Als& als, Search& search, Effort effort);
 
 }  // namespace tidecp::cp

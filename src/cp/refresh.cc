@@ -41,6 +41,10 @@ struct Policy {
   // Once scouts find this share of the gate's allowance owed, a sweep collects it.
   double most_owed = 0.4;
 
+  // A miniature's finds are off by a few of its sources, which is about this share of the energy.
+  // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.
+  double least_lead = 5e-4;
+
   // A measurement is good enough if it leaves the fit no more uncertain than this.
   double nearly_sure = 0.0007;
 };
@@ -188,7 +192,9 @@ class Refresher {
     const double best = watch.suspects.empty() ? 0 : watch.suspects[0];
     if (team_.is_root())
       spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
-    if (team_.agree(best > kClearLead * weakest)) return std::nullopt;
+    const double bar =
+        std::max(kClearLead * weakest, weakest + kPolicy.least_lead * summary_.energy);
+    if (team_.agree(best > bar)) return std::nullopt;
     Accounts accounts = summary_.accounts;
     accounts.swept.changed = accounts.now.changed;
     return clear(accounts, std::move(watch));

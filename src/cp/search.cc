@@ -149,18 +149,22 @@ std::optional<Factors> Search::quick_challenger(double least_promise) {
 }
 
 double Search::escape(Escape plan) {
-  const auto settle = [&](Factors challenger) {
+  const auto wins = [&](Factors challenger) {
     als_.accelerate(challenger, plan.most_sweeps, kEscapeTolerance);
-    judge(std::move(challenger), kClearWin * allowance());
+    return judge(std::move(challenger), kClearWin * allowance()) > 0;
+  };
+  const auto deeply_tangled = [&] {
+    return als_.layout().team().agree(inflation(incumbent_.grams) > kDeeplyTangled);
   };
   Factors held = incumbent_;
   if (plan.from_nothing) {
     regrow(als_.zeros(held.width()));
-  } else if (als_.layout().team().agree(inflation(held.grams) > kDeeplyTangled)) {
+  } else if (deeply_tangled()) {
     regrow(untangled());
   }
-  if (plan.random_sweeps > 0) settle(crossed(plan.random_sweeps));
-  if (std::optional<Factors> challenger = ridden()) settle(*std::move(challenger));
+  const bool rides =
+      plan.random_sweeps > 0 && wins(crossed(plan.random_sweeps)) && deeply_tangled();
+  if (auto challenger = rides ? std::nullopt : ridden()) wins(*std::move(challenger));
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());
 }
@@ -170,7 +174,7 @@ void Search::regrow(Factors start) {
   als_.quick_sweep(incumbent_);
   tried_.clear();
   for (bool gains = true; gains;) {
-    const double gain = hopeful_contest(0);
+    const double gain = hopeful_contest(kClearWin * allowance());
     gains = als_.layout().team().agree(gain > kClearWin * allowance());
   }
 }

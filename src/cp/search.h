@@ -50,8 +50,8 @@ class Search {
     bool from_nothing = false;
     // It is crossed with a random start that has had this many sweeps, if any.
     int random_sweeps = 0;
-    // A label then rides on its largest family, as in tangle.h. The last two steps each end with up
-    // to this many sweeps, and each is undone unless it gains.
+    // Unless that brought a ride, a label then rides on its largest family, as in tangle.h. The
+    // last two steps each end with up to this many sweeps, and each is undone unless it gains.
     int most_sweeps = 0;
   };
   double escape(Escape plan);
