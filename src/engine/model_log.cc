@@ -24,13 +24,14 @@ struct Body {
 
 std::string file_name(uint64_t number) { return fmt::format("{}{}", kPrefix, number); }
 
-Bytes encode_frame(const ModelLog::Entry& entry, const factors::Rows& base) {
+// The two parts of a frame are not joined, since the second may be large.
+std::array<Bytes, 2> encode_frame(const ModelLog::Entry& entry, const factors::Rows& base) {
   wire::Writer writer;
   writer.put(kFormat);
   writer.put(entry.name);
   writer.put(Body{entry.rest, entry.rows.patch_from(base)});
-  const Bytes content = writer.take();
-  return wire::encode(checksum(content)) + wire::encode(content);
+  Bytes content = writer.take();
+  return {wire::encode(checksum(content)) + wire::encode(content.size()), std::move(content)};
 }
 
 // Throws kCorrupt if a frame up to the wanted one is damaged, or of another release's format.
@@ -93,10 +94,12 @@ void ModelLog::write(const Entry& entry) {
     bytes_ = 0;
     written_ = {};
   }
-  const Bytes frame = unlocked(env_, [&] { return encode_frame(entry, written_); });
-  file_->write(bytes_, frame);
-  if (bytes_ == 0) first_bytes_ = frame.size();
-  bytes_ += frame.size();
+  const bool is_first = bytes_ == 0;
+  for (const Bytes& part : unlocked(env_, [&] { return encode_frame(entry, written_); })) {
+    file_->write(bytes_, part);
+    bytes_ += part.size();
+  }
+  if (is_first) first_bytes_ = bytes_;
   written_ = entry.rows;
 }
 
