@@ -33,6 +33,17 @@ void note_evenness(std::span<const Tally> tallies, partition::Evenness& evenness
 
 }  // namespace
 
+void send_ahead(const Attempt& attempt, Team& team, const factors::Rows& rows) {
+  const versions::Location location{.workers = attempt.workers.pointer()};
+  const std::optional<NodeId> backup = location.backup_of(attempt.self());
+  if (!backup) return;
+  attempt.env().locked([&] {
+    attempt.site.holder.send_ahead(attempt.number, rows, *backup,
+                                   [&] { return attempt.abandoned(); });
+  });
+  team.gather(true);  // The root's job ends last.
+}
+
 Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, Share share)
     : attempt_(attempt),
       env_(attempt.env()),
@@ -244,7 +255,10 @@ void Rounds::start_flush() {
   // Young sources are solved from all of their cells, so not while some have yet to be read.
   auto flush = [model = share_.model, cells = share_.store.cells(), whole = !share_.arrears,
                 placement = share_.placement](const Attempt& attempt, Team& team) {
-    return cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
+    cp::Flushed flushed =
+        cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
+    if (flushed.solved) send_ahead(attempt, team, flushed.after.rows);
+    return flushed;
   };
   env_.locked([&] { flush_.emplace(attempt_, ++jobs_started_, std::move(flush)); });
 }

@@ -10,6 +10,10 @@
 
 namespace tidecp::engine {
 
+// For a job that has changed most rows. Their backup gets them now, so that the version which takes
+// them up need not wait for that. Collective.
+void send_ahead(const Attempt& attempt, Team& team, const factors::Rows& rows);
+
 // One worker's life within an attempt. All workers take the same steps, which the root chooses.
 class Rounds {
  public:

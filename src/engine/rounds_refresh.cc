@@ -47,19 +47,20 @@ void Rounds::start_refresh(uint64_t seed) {
   auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, seed](
                      const Attempt& attempt, Team& team) mutable {
     const cp::Context context = attempt.context(team, *frozen.placement);
-    if (expiry) {
-      expiry->apply(frozen);
-      return cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
-                                      *frozen.window_start, seed);
-    }
+    if (expiry) expiry->apply(frozen);
     const auto report = [&](cp::Reading measured) {
       attempt.env().locked([&] {
         *reading = measured;
         attempt.wake();
       });
     };
-    return cp::refresh(context, frozen.model, frozen.store.cells(),
-                       frozen.settling.sum(attempt.settings), seed, report);
+    const cp::Refreshed refreshed =
+        expiry ? cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
+                                          *frozen.window_start, seed)
+               : cp::refresh(context, frozen.model, frozen.store.cells(),
+                             frozen.settling.sum(attempt.settings), seed, report);
+    if (refreshed.model) send_ahead(attempt, team, refreshed.model->rows);
+    return refreshed;
   };
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(refresh)); });
 }
@@ -83,6 +84,7 @@ void Rounds::replay_refresh() {
     cp::Refreshed replayed = refreshed;
     replayed.model = cp::catch_up(attempt.context(team, *placement), refreshed, live,
                                   expiry ? expiry->kept(changes) : changes);
+    send_ahead(attempt, team, replayed.model->rows);
     return replayed;
   };
   env_.locked([&] { refresh_.emplace(attempt_, ++jobs_started_, std::move(replay)); });

@@ -197,6 +197,17 @@ Rows::Patch Rows::patch_from(const Rows& base) const {
   return patch;
 }
 
+size_t Rows::records_beyond(const Rows& base) const {
+  size_t records = 0;
+  for (int mode = 0; mode < modes(); ++mode) {
+    for (const auto& layer : stacks_[mode]) {
+      const bool shared = same_shape(base) && std::ranges::count(base.stacks_[mode], layer) > 0;
+      if (!shared) records += layer->size();
+    }
+  }
+  return records;
+}
+
 Rows Rows::patched(const Patch& patch) const {
   if (!same_shape(patch.rows)) return patch.rows;
   Rows kept = *this;

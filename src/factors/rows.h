@@ -79,6 +79,9 @@ class Rows {
   Patch patch_from(const Rows& base) const;
   [[nodiscard]] Rows patched(const Patch& patch) const;
 
+  // How many records lie in layers that `base` lacks, which bounds the size of that patch.
+  size_t records_beyond(const Rows& base) const;
+
   // Deals the rows out by position: part `part_at(position)` gets each.
   std::vector<Rows> split(size_t parts, absl::FunctionRef<size_t(Position)> part_at) const;
 

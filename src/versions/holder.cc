@@ -11,6 +11,12 @@ constexpr Duration kPoll = 20ms;
 constexpr Duration kResend = 300ms;
 constexpr Duration kSilence = 5s;
 
+// Rows that are sent ahead are staged as a version from this one on, which is never published.
+constexpr Version kFirstAhead = Version{1} << 62;
+constexpr Duration kAheadKept = 30s;
+
+bool is_ahead(const Share& share) { return share.version >= kFirstAhead; }
+
 }  // namespace
 
 // Serials start at random, so that a copy from an earlier boot is never taken for a base.
@@ -26,13 +32,28 @@ Holder::Holder(net::Rpc& rpc, Archive::Policy archiving)
 void Holder::stage(Version version, uint64_t attempt, factors::Rows rows,
                    std::optional<NodeId> backup, absl::FunctionRef<bool()> abandoned) {
   Stage stage{{version, attempt, rpc_.self()}, next_serial_++};
-  if (backup && !copy(stage, rows, last_copied_to(*backup), *backup, abandoned)) {
+  const Sent base = backup ? best_base(rows, *backup) : Sent();
+  if (backup && !copy(stage, rows, base, *backup, abandoned)) {
     stage.serial = next_serial_++;
     if (!copy(stage, rows, {}, *backup, abandoned)) {
       throw Error(Code::kUnavailable, "node {} refused a copy of version {}", *backup, version);
     }
   }
   held_[stage.share] = {std::move(rows), stage.serial, backup};
+  note_copy(stage.share, base.stage);
+}
+
+void Holder::send_ahead(uint64_t attempt, factors::Rows rows, NodeId backup,
+                        absl::FunctionRef<bool()> abandoned) {
+  stage(kFirstAhead + next_serial_++, attempt, std::move(rows), backup, abandoned);
+}
+
+// Rows that were sent ahead serve as a base once.
+void Holder::note_copy(const Share& share, const std::optional<Stage>& base) {
+  if (base && is_ahead(base->share)) held_.erase(base->share);
+  if (!is_ahead(share)) return;
+  held(share).exported_until = env_.now() + kAheadKept;
+  arriving_.erase(share);
 }
 
 // Their serial is the lowest, so that the backup's copy may still replace them.
@@ -61,7 +82,7 @@ void Holder::keep_only(absl::FunctionRef<bool(Version, uint64_t)> wanted) {
   const Time now = env_.now();
   std::erase_if(held_, [&](const auto& entry) {
     const auto& [share, held] = entry;
-    return held.exported_until <= now && !wanted(share.version, share.attempt);
+    return held.exported_until <= now && (is_ahead(share) || !wanted(share.version, share.attempt));
   });
   std::erase_if(arriving_, [&](const auto& entry) {
     return !wanted(entry.first.version, entry.first.attempt);
@@ -73,7 +94,8 @@ void Holder::archive(absl::FunctionRef<bool(Version)> is_only_pinned,
   archive_.tidy(disk_has_room());
   std::vector<Stage> due;
   for (const auto& [share, held] : held_) {
-    if (!held.archived && is_only_pinned(share.version)) due.push_back({share, held.serial});
+    if (!held.archived && !is_ahead(share) && is_only_pinned(share.version))
+      due.push_back({share, held.serial});
   }
   for (const Stage& stage : due) {
     if (held(stage) == nullptr) continue;
@@ -93,14 +115,17 @@ std::optional<factors::Rows> Holder::find(Version version, uint64_t attempt, Nod
                                                         : std::optional(found->second.rows);
 }
 
-Holder::Sent Holder::last_copied_to(NodeId backup) const {
-  Sent last;
-  for (const auto& [share, held] : held_) {
-    if (held.backup == backup && (!last.stage || held.serial > last.stage->serial)) {
-      last = {Stage{share, held.serial}, held.rows};
+// The last version that went to the backup, unless some rows that were sent ahead are nearer.
+Holder::Sent Holder::best_base(const factors::Rows& rows, NodeId backup) const {
+  Sent best;
+  for (const auto& [share, held] : held_) {  // Those sent ahead come last.
+    if (held.backup != backup) continue;
+    if (is_ahead(share) ? rows.records_beyond(held.rows) < rows.records_beyond(best.rows)
+                        : !best.stage || held.serial > best.stage->serial) {
+      best = {Stage{share, held.serial}, held.rows};
     }
   }
-  return last;
+  return best;
 }
 
 // Returns false if the backup lacks `base`.
@@ -161,6 +186,7 @@ void Holder::apply(const StagePiece& piece, Bytes patch) {
   Held& held = held_[piece.stage.share];
   if (held.serial > piece.stage.serial) throw Error(Code::kConflict, "a later copy is held");
   held = {std::move(rows), piece.stage.serial};
+  note_copy(piece.stage.share, piece.base);
 }
 
 Holder::Held* Holder::held(const Stage& stage) {

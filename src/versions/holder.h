@@ -24,6 +24,11 @@ class Holder {
   void stage(Version version, uint64_t attempt, factors::Rows rows, std::optional<NodeId> backup,
              absl::FunctionRef<bool()> abandoned);
 
+  // Sends rows of which a later stage will keep most, so that it has little left to send. They are
+  // dropped once it has, or after a while. Other stages may come between. Throws as stage() does.
+  void send_ahead(uint64_t attempt, factors::Rows rows, NodeId backup,
+                  absl::FunctionRef<bool()> abandoned);
+
   // Keeps rows that this node staged before it restarted, unless it has them back already.
   void recall(Version version, uint64_t attempt, factors::Rows rows);
 
@@ -76,7 +81,8 @@ class Holder {
     bool applying = false;
   };
 
-  Sent last_copied_to(NodeId backup) const;
+  Sent best_base(const factors::Rows& rows, NodeId backup) const;
+  void note_copy(const Share& share, const std::optional<Stage>& base);
   bool copy(const Stage& stage, const factors::Rows& rows, const Sent& base, NodeId backup,
             absl::FunctionRef<bool()> abandoned);
   bool deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<bool()> abandoned);

@@ -66,6 +66,24 @@ class Cluster {
     });
   }
 
+  // Rows are changed all over, and sent ahead, while a version goes on from the old ones.
+  void change_ahead(size_t count, uint64_t labels) {
+    auto other = std::pair(whole, own_);
+    change(0, count, labels);
+    for (const NodeId id : *location.workers) {
+      world.call(id, [&] {
+        holder(id).send_ahead(location.attempt, own_[id], *location.backup_of(id),
+                              [] { return false; });
+      });
+    }
+    std::swap(other.first, whole);
+    std::swap(other.second, own_);
+    change(0, 10, labels);
+    EXPECT_LT(publish(), count);
+    expect_readable();
+    std::tie(whole, own_) = other;
+  }
+
   // Returns the bytes that staging sent.
   uint64_t publish() {
     const uint64_t before = sent_bytes();
@@ -204,6 +222,23 @@ TEST(Versions, StagingSendsTheBatchEvenAcrossMerges) {
   cluster.world.run_for(1s);
   EXPECT_GT(cluster.publish(), 30000 * 10);
   cluster.world.machine(0).crash();
+  cluster.expect_readable();
+}
+
+TEST(Versions, RowsThatWereSentAheadAreNotSentAgainAndAreNotKept) {
+  Cluster cluster(3);
+  cluster.fill(20'000);
+  cluster.change_ahead(10'000, 200'000);
+  cluster.change(0, 10, 200'000);
+  EXPECT_LT(cluster.publish(), 10'000);
+  EXPECT_EQ(cluster.holder(0).size(), 2 * 3);
+
+  cluster.change_ahead(10'000, 200'000);
+  cluster.world.run_for(31s);
+  cluster.keep_from(0);
+  EXPECT_EQ(cluster.holder(0).size(), 2 * 4);
+  EXPECT_GT(cluster.publish(), 100'000);
+  cluster.world.machine(1).crash();
   cluster.expect_readable();
 }
 
