@@ -197,6 +197,7 @@ bool Rounds::finish_arrears() {
   share_.arrears->accept(payments, share_.store);
   if (!share_.arrears->audit(attempt_, team_)) return false;
   share_.arrears.reset();
+  adopt_new_tiles();
   if (team_.is_root()) spdlog::info("all bins of the lost tiles are back");
   return true;
 }
@@ -290,7 +291,8 @@ void Rounds::adopt_new_tiles() {
   }
   share_.model = cp::adopt(attempt_.context(team_, *share_.placement), share_.model,
                            {share_.store.values(), share_.store.labels(), std::move(runs)});
-  share_.adopted = ranges_of(*share_.placement, attempt_.self());
+  // Tiles that lack their old bins are counted again once they are whole.
+  if (!share_.arrears) share_.adopted = ranges_of(*share_.placement, attempt_.self());
 }
 
 void Rounds::start_rebalance(const partition::Limits& limits) {
