@@ -31,13 +31,14 @@ SIZES = {"250k": (250_000, 1_500_000), "2M": (2_000_000, 5_500_000)}
 def stream_flags(options: argparse.Namespace, stream: str, entries: int, seed: int, scratch: Path) -> list[object]:
     if stream == "standard":
         return ["--entries", entries, "--hours", 8, "--seed", seed]
-    real = None
+    # A process of its own, since threads would take turns at this work.
+    command: list[object] = [sys.executable, fit_streams.__file__, stream, entries, seed]
     if stream.endswith("-logs"):
         real = scratch / "real.csv"
         real.write_text(tidecp("ingest", "--dry-run", options.logs[seed % len(options.logs)]))
+        command.append(real)
     with (scratch / "flows.csv").open("w") as file:
-        file.write(fit_streams.HEADER)
-        file.writelines(fit_streams.csv_lines(stream, entries, seed, real))
+        subprocess.run(list(map(str, command)), stdout=file, check=True)
     return ["--csv", file.name]
 
 

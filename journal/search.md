@@ -1,6 +1,6 @@
 # The search, where there is no gap in rank
 
-[The first search](refresh.md) was tuned on streams of a few dozen campaigns that share no cell. This entry is about what broke
+Its random starts and rebuilds have since given way to [escapes](escapes.md). [The first search](refresh.md) was tuned on streams of a few dozen campaigns that share no cell. This entry is about what broke
 it, and what replaced it. Figures are from a 32-core AMD EPYC virtual machine that was two times oversubscribed, so costs are rough.
 
 ## The problem
@@ -141,7 +141,7 @@ diverged, and the random starts reported 0. It now takes a real ridge once a swe
 
 A scout started as a cell of value 1, and energies below 1e-30 counted as zero. So counts near 1e-18 got no component, and `verify` passed, because a refit that also found nothing was "matched".
 Scouts and random starts now begin at the tensor's scale, spread evenly over the modes, and `verify` fails if no refit explains anything. An MTTKRP in floats is then about
-the 7/4 power of a value, which ends the range near 1e-20. Going further would take a scale in the kernels.
+the 7/4 power of a value, which ends the range near 1e-20. Going further would take a scale in the kernels, so a batch with a count below 1e-18 is refused.
 
 ## What it costs
 
