@@ -97,3 +97,10 @@ all of them must vote and store. The leader serves only once a sound majority ex
 
 `--trust-rebooted-disks` takes a disk that was sound, and shows no damage, for sound with no witness. It gains the last row of the table above, and makes a reboot as quick
 as a restart. It is off because one restored snapshot can then lose batches, as in plain Raft.
+
+## The time of listening had too little slack
+
+A node that is not sound listens before it counts on every voter, in case the cluster has outgrown its disk. That lasted two timeouts, or 1.8 s, and a sound node stands within 1.4 s of its start.
+A change elsewhere shifted the simulation's timing, and one seed then had two reverted founders elect each other. Of the three newer nodes only one knew that it voted. It was first heard 2.0 s
+after the founders had started, and 0.15 s too late. Neither history overwrote the other, as designed, but a node had to stop. No other seed of 1,200 failed. A node now listens for three timeouts,
+which adds 0.9 s to a start after a power loss. It is still a timer: the case cannot be seen by counting.
