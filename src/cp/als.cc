@@ -203,7 +203,7 @@ void Als::complete(Factors& factors) {
   bool lacking = false;
   for (int mode = 0; factors.rows.core[mode]; ++mode) {
     std::optional<Faint>& faint = factors.faint[mode];
-    const double held = faint ? faint->gram.cwiseProduct(hadamard(factors.grams, mode)).sum() : 0;
+    const double held = faint ? faint->energy(factors.grams, mode) : 0;
     if (layout_.team().agree(held > 2 * kFaintShare * energy_)) faint.reset();
     lacking |= !faint;
   }
@@ -221,7 +221,8 @@ tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint
                        restraint == Restraint::kExact ? nullptr : &slight, own);
 }
 
-// A source with one cell may be a new client of a large service, so mode 0 has no floor.
+// A source with one cell may be a new client of a large service, so mode 0 has no floor. Such a
+// mode is never the last of a sweep, so this gives no `inner`.
 tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) const {
   Spread& rows = factors.rows;
   const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
@@ -230,12 +231,11 @@ tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) co
   const Floor least = floor(factors.grams, mode);
   Sorter sorter(layout_.keys(mode).size(), weights, faint_below(mode));
   tensor::Solved solved;
-  layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least,
-                 [&](tensor::Matrix& sums, const tensor::Subset* slab) {
-                   if (first)
-                     solved.inner_before += dot(sums, slab, rows.own[mode], rows.core[mode].get());
-                   sorter.add(sums, slab, tensor::solve(sums, solver, &slight, sums).gram);
-                 });
+  const auto solve_slab = [&](tensor::Matrix& sums, const tensor::Subset* slab) {
+    if (first) solved.inner_before += dot(sums, slab, rows.own[mode], rows.core[mode].get());
+    sorter.add(sums, slab, tensor::solve(sums, solver, &slight, sums).gram);
+  };
+  layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least, solve_slab);
   solved.gram = sorter.finish(mode, rows);
   factors.faint[mode] = std::move(sorter).faint();
   return solved;

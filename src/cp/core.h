@@ -15,6 +15,11 @@ namespace tidecp::cp {
 struct Faint {
   PackedRows rows;
   Small gram;
+
+  // What they add to |M|^2. As least-squares rows they add as much to <X, M>.
+  double energy(const PerMode& grams, int mode) const {
+    return gram.cwiseProduct(hadamard(grams, mode)).sum();
+  }
 };
 
 // Divides the rows of one mode, a slab at a time, into the core's and the faint ones. A row's

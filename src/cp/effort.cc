@@ -63,6 +63,11 @@ struct Policy {
   double promising = 0.1;
   double large_gain = 0.5;
   double upheaval = 5;
+  double worth_following_up = 0.3;
+  double worth_going_on = 0.05;
+
+  int most_follow_ups = 3;
+  double most_growth_to_follow_up = 0.25;
 
   int most_contests = 60;
   double most_idle_contests = 4;
@@ -174,6 +179,19 @@ class Improver {
     return gain;
   }
 
+  // One sweep leaves a much changed model unsettled: its hosts' rows were solved for ports and
+  // times that have since moved. Under a backlog the next refresh comes too soon for that to
+  // matter.
+  void follow_up(double gained) {
+    if (sweeps_ >= kPolicy.least_saved_sweeps || effort_.growth > kPolicy.most_growth_to_follow_up)
+      return;
+    double least = kPolicy.worth_following_up;
+    for (int done = 0; done < kPolicy.most_follow_ups && exceeds(gained, least); ++done) {
+      gained = als_.quick_sweep(search_.incumbent());
+      least = kPolicy.worth_going_on;
+    }
+  }
+
   void settle(double gained) {
     Factors& model = search_.incumbent();
     if (const double free = std::min(sweeps_ / 3, kPolicy.long_run); free >= 2) {
@@ -183,7 +201,8 @@ class Improver {
     // raw counts ALS always converges slowly, and one sweep leaves most of 2% for a refit to gain.
     const bool creeps = als_.layout().cells().values() == tensor::Values::kCount ||
                         (inflation(model.grams) > kPolicy.tangled && (!effort_.calm || crowded()));
-    if (!agree(creeps) || !exceeds(gained, kPolicy.unsettled)) return;
+    if (!agree(creeps)) return follow_up(gained);
+    if (!exceeds(gained, kPolicy.unsettled)) return;
     const double more = crowded() ? kPolicy.crowded_sweeps * unsearched() / als_.energy() : 0;
     als_.accelerate(model, als_.layout().team().agree<int>(kPolicy.paid_sweeps + more),
                     kPolicy.settled_if_paid);

@@ -32,7 +32,7 @@ struct Grain {
     one_in.fill(recent ? coarseness : std::min(coarseness, 16));
     most_heavy.fill(recent ? 250 * coarseness : std::max(5000, 1500 * coarseness));
     if (recent) return;
-    const double beyond = std::clamp(std::sqrt(scale) / 32, 1.0, 8.0);
+    const double beyond = std::clamp(std::sqrt(scale) / 48, 1.0, 6.0);
     one_in[0] = static_cast<int>(one_in[0] * beyond);
     most_heavy[0] = static_cast<size_t>(most_heavy[0] * beyond);
   }

@@ -118,12 +118,11 @@ Model succeed(const Summary& previous, std::span<const PackedRows> start, const 
   expect_shape(plan.mix, layout.modes(), factors.width() * factors.width());
   const PerMode mix = unflattened(plan.mix, factors.width());
 
-  // A least-squares row adds to <X, M> what it adds to |M|^2.
   for (int mode = 0; mode < layout.modes(); ++mode) {
     const std::optional<Faint>& faint = factors.faint[mode];
     if (!faint) continue;
     factors.grams[mode] += faint->gram;
-    factors.inner += faint->gram.cwiseProduct(hadamard(factors.grams, mode)).sum();
+    factors.inner += faint->energy(factors.grams, mode);
   }
 
   std::vector<double> usual_bin;
