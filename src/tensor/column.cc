@@ -100,23 +100,31 @@ Coding encode_numbers(std::span<const uint32_t> numbers, Style style, uint8_t* p
   return coding;
 }
 
-HWY_INLINE void add_patches(const Column& column, uint32_t* out) {
+HWY_INLINE void add_patches(const Column& column, uint32_t* __restrict out) {
   const Coding coding = column.coding;
-  alignas(64) std::array<uint32_t, kBlockCells + 16> patches;
-  HWY_NAMESPACE::unpack(column.patches(), {0, coding.high}, coding.patches, patches.data());
   const Marks marks = column.patched();
-  const uint32_t* next = patches.data();
+  const uint8_t* const patches = column.patches();
+  size_t next = 0;
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  // This release of Highway has no operation that expands a vector.
+  // Each vector unpacks its own patches. Loading them from a list that was just stored would stall.
   const Tag d;
+  const auto places = hn::Iota(d, 0) * hn::Set(d, coding.high);
+  const auto mask = hn::Set(d, Frame{0, coding.high}.mask());
+#pragma clang loop unroll(full)
   for (size_t i = 0; i < kBlockCells; i += 16) {
-    const auto bits = static_cast<uint16_t>(marks.words[i / 64] >> i % 64);
-    const hn::Vec<Tag> high{_mm512_maskz_expand_epi32(bits, hn::LoadU(d, next).raw)};
-    hn::StoreU(hn::LoadU(d, out + i) + hn::ShiftLeftSame(high, coding.low), d, out + i);
-    next += std::popcount(bits);
+    const auto wide = static_cast<uint16_t>(marks.words[i / 64] >> i % 64);
+    const auto listed = bits_at(d, patches + next / 8, places + hn::Set(d, next % 8)) & mask;
+    // This release of Highway has no operation that expands a vector. The form that zeroes the
+    // other lanes would, on AMD's processors, wait for the last value of its register.
+    const __m512i high = hn::ShiftLeftSame(listed, coding.low).raw;
+    const __m512i low = hn::LoadU(d, out + i).raw;
+    const __m512i spread = _mm512_mask_expand_epi32(high, wide, high);
+    _mm512_storeu_si512(out + i, _mm512_mask_add_epi32(low, wide, low, spread));
+    next += std::popcount(wide) * coding.high;
   }
 #else
-  marks.for_each([&](size_t i) { out[i] += *next++ << coding.low; });
+  marks.for_each(
+      [&](size_t i) { out[i] += unpack_one(patches, {0, coding.high}, next++) << coding.low; });
 #endif
 }
 

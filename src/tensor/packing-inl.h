@@ -28,23 +28,29 @@ HWY_INLINE Frame frame_of(std::span<const uint32_t> numbers) {
   return {least, static_cast<uint8_t>(std::bit_width(most - least))};
 }
 
+#if HWY_MAX_BYTES >= 32 && !HWY_HAVE_SCALABLE
+// For each lane, the 32 bits that start at its `bit` of the vector at `packed`.
+template <class D>
+HWY_INLINE hn::Vec<D> bits_at(D d, const uint8_t* packed, hn::Vec<D> bit) {
+  const auto words = hn::BitCast(d, hn::LoadU(hn::Repartition<uint8_t, D>(), packed));
+  const auto word = hn::ShiftRight<5>(bit);
+  const auto low = hn::IndicesFromVec(d, word);
+  const auto high = hn::IndicesFromVec(d, (word + hn::Set(d, 1)) & hn::Set(d, hn::Lanes(d) - 1));
+  const auto down = bit & hn::Set(d, 31);
+  return (hn::TableLookupLanes(words, low) >> down) |
+         (hn::ShiftLeft<1>(hn::TableLookupLanes(words, high)) << (hn::Set(d, 31) - down));
+}
+#endif
+
 HWY_INLINE void unpack_any(const uint8_t* packed, Frame frame, size_t size, uint32_t* numbers) {
 #if HWY_MAX_BYTES >= 32 && !HWY_HAVE_SCALABLE
   // Eight numbers fill whole bytes, so the same two shuffles serve every vector of a column.
   const hn::CappedTag<uint32_t, 16> d;
   const uint32_t lanes = hn::Lanes(d);
   const auto bit = hn::Iota(d, 0) * hn::Set(d, frame.width);
-  const auto word = hn::ShiftRight<5>(bit);
-  const auto low = hn::IndicesFromVec(d, word);
-  const auto high = hn::IndicesFromVec(d, (word + hn::Set(d, 1)) & hn::Set(d, lanes - 1));
-  const auto down = bit & hn::Set(d, 31);
-  const auto up = hn::Set(d, 31) - down;
   const auto mask = hn::Set(d, frame.mask());
   for (size_t i = 0; i < size; i += lanes, packed += lanes / 8 * frame.width) {
-    const auto words = hn::BitCast(d, hn::LoadU(hn::Repartition<uint8_t, decltype(d)>(), packed));
-    const auto joined = (hn::TableLookupLanes(words, low) >> down) |
-                        (hn::ShiftLeft<1>(hn::TableLookupLanes(words, high)) << up);
-    hn::StoreU((joined & mask) + hn::Set(d, frame.base), d, numbers + i);
+    hn::StoreU((bits_at(d, packed, bit) & mask) + hn::Set(d, frame.base), d, numbers + i);
   }
 #else
   for (size_t i = 0; i < size; ++i) numbers[i] = unpack_one(packed, frame, i);
