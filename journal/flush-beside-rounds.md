@@ -50,7 +50,9 @@ The runs marked * followed a restart of all nodes, and so held one more full ref
 |---|---|---|
 | Before | 1.60 | Ten flushes of 0.9 to 1.5 s |
 | The flush in the background | **4.3** | The gate closed for 3 s in the expiry's sweep, and ending that sweep took 1.6 s |
-ONE_NODE
+| Interim rounds | **6.4** | The sweep took 28 s, and [the gate closed](gate.md#a-long-sweep-closed-it-again) after 23 |
+| With that mended | **38** | The preload's backlog [outlived it](pacing.md#a-load-that-outlived-its-backlog) |
+| With that mended too | 0.70 | The pace. The worst was 0.84 s, and no step took over 0.45 s |
 
 The 1.6 s was no part of the model. The expiry rewrote every recent change in order to drop the few in the expired hour (85603d5).
 
@@ -84,8 +86,12 @@ every stored cell. So a node now counts the cells of tiles that are new to it in
 A new attempt had also dropped the watch, so its next refresh was a sweep. Only a probe needs the watch's rows. The survivors now share its few numbers, and a look follows.
 After a restart of all nodes there is still no watch, and the first refresh is a full one.
 
+## The second copy
+
+A flush or a sweep changes most rows, and a version is published only once its rows are on two nodes. That copy took 0.2 to 0.45 s on nine nodes, and had become the longest step. The job now sends
+its rows to the backup before it ends, and the next stage is a patch on whichever copy is nearer (7dfe9cf).
+
 ## What is left
 
-- A flush still changes most rows, and their second copy is sent before the next version. That took 0.2 to 0.45 s on nine nodes, and is now the longest step.
 - The cells of young sources, about a tenth of the stream, fetch their destinations' rows in every round.
 - A tensor whose sources have under a hundred cells each never waits, and its rounds cost about 1 us an entry, as before.

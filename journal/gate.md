@@ -69,3 +69,15 @@ published with up to 0.005 of corrections since its last sweep, of which the fir
 
 A catch-up across the turn of an hour counts about twice the unfamiliar energy that the same rounds did, up to 0.91 of the
 room. That is the next limit in line, but a probe clears it in a second.
+
+## A long sweep closed it again
+
+With [interim rounds](flush-beside-rounds.md) the uncertainty stopped mattering, and the next limit showed. Usual traffic counts a fifth of what it leaves unexplained, which at a billion nonzeros
+is 2.4% of the room a second. The expiry's sweep may start with 45% used, and took 17 to 28 s on a busy node.
+
+| Option | Result |
+|---|---|
+| Probe beside the sweep | Not built. It is the general answer, but needs a second list of recent changes, and what it clears would have to carry over to the sweep's model |
+| Probe just before the sweep | Not built. It gives 42 s, for one more probe an hour |
+| Halve the fifth | It would halve the probes too, and so double the time that a thin campaign waits |
+| **Halve it only toward closing** | Kept. The part taken off is never more than the padding that the usual noise was given, so a campaign on top of the usual traffic counts at least nine tenths. That leaves about 55 s |

@@ -66,3 +66,23 @@ version took 60 ms, such a gap passed for the senders' silence, so the next vers
 
 A silence must now also be twice the longest recent gap between two offers of the same admission (f8d6000). A lone sender that waits for its answer has no such gaps, so it loses nothing.
 An hour of the stream then took 185 versions in place of 261, and 87 bytes an entry in place of 92.
+
+## A load that outlived its backlog
+
+A backlog survives four pauses after a long refresh. In one benchmark run the preload's last refresh came by the clock, just before its end would have been noticed. The first timed round, of 10,000 entries,
+then only stored its cells, which closes the gate. It took 24 s of idleness to end the backlog, and 16 s for the refresh. Now a round leaves an open gate for a load only if its admission is nearly full (a735c11).
+
+## A load that dwarfs the tensor
+
+[The peer](../docs/peers.md) is compared on 20M entries into an empty node. On one core, of 40 s: 14 went to storing, 11 to a refresh in the middle, 7 to the last, 3 to a survey that competed with it, and 2 to a first
+version of 50,000 entries. The storing included five saves. Rounds were 1%.
+
+The rule that a backlog may rest only three times as long as it has lasted protects a short burst on a large tensor. It buys nothing when the published version is a small part of what is arriving.
+So a backlog of eight times the tensor is a load at once, for up to 30 s. A load also lets its log reach 384 MB before it saves, and no deep survey starts behind a closed gate.
+
+| Seconds, one run each | Before | After |
+|---|---|---|
+| One core | 39.7, for 8 hours | 23.8, for 24 hours |
+| Eight cores, 24 hours | 10.0 | 8.0 |
+
+The three went in together, with faster sweeps and a faster store, so we cannot say what each gains alone.
