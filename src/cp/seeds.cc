@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <functional>
 #include <numeric>
 
 #include "base/parallel.h"
@@ -222,13 +223,16 @@ Races run_races(const tensor::Cells& sample, const std::vector<Missed>& cells, s
     energies.push_back(cell.energy);
     unknown.push_back(cell.unknown);
   }
-  const std::array odds{
-      untried(sample, cells, tried, by_host(cells, unknown, modes)),
-      untried(sample, cells, tried, by_host(cells, newest(sample, cells, unknown), modes)),
-      by_fiber(cells, energies, modes), by_bin(sample, cells, energies), energies};
+  const std::array<std::function<Odds()>, kDraws.size()> odds{
+      [&] { return untried(sample, cells, tried, by_host(cells, unknown, modes)); },
+      [&] {
+        return untried(sample, cells, tried, by_host(cells, newest(sample, cells, unknown), modes));
+      },
+      [&] { return by_fiber(cells, energies, modes); },
+      [&] { return by_bin(sample, cells, energies); }, [&] { return energies; }};
   Races races;
   parallel_for(races.size(), [&](size_t i, int /*slot*/) {
-    races[i] = run_race(sample, cells, odds[i], count, kDraws[i].one_per_host, seed + i);
+    races[i] = run_race(sample, cells, odds[i](), count, kDraws[i].one_per_host, seed + i);
   });
   return races;
 }
