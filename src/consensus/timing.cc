@@ -18,7 +18,7 @@ Timing::Timing(size_t nodes) : nodes(nodes) {
   // A candidate must first connect to every voter, which among hundreds can take seconds.
   spread = seconds(0.5, 2) + from_seconds(8 * std::pow(std::min(1.0, extra / 250.0), 2));
   patience = seconds(8, 20);
-  read_gap = 100us * static_cast<int64_t>(extra);
+  read_gap = std::min<Duration>(250us * static_cast<int64_t>(extra), 100ms);
   step_gap = 4us * static_cast<int64_t>(extra);
 }
 

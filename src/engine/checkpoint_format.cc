@@ -59,6 +59,19 @@ std::vector<Range> join_adjacent(std::span<const Range> ranges) {
 
 size_t segments_at_once() { return std::max(8, 2 * thread_count()); }
 
+// Removes the extracts to read next. A read asks k holders however little it wants, and in a large
+// cluster k is hundreds and segments are small. So those go many at a time.
+std::span<const Extract> take_some(std::span<const Extract>& extracts) {
+  constexpr uint64_t kEnoughBytes = 4 << 20;
+  size_t count = 0;
+  for (uint64_t bytes = 0;
+       count < extracts.size() && (count < segments_at_once() || bytes < kEnoughBytes); ++count) {
+    const fragments::Receipt& object = *extracts[count].segment.receipt;
+    bytes += object.bytes / std::max<uint32_t>(object.segments, 1);
+  }
+  return std::exchange(extracts, extracts.subspan(count)).first(count);
+}
+
 std::vector<fragments::SegmentRef> segments_of(std::span<const Extract> extracts) {
   std::vector<fragments::SegmentRef> segments(extracts.size());
   std::ranges::transform(extracts, segments.begin(), &Extract::segment);
@@ -208,8 +221,8 @@ std::vector<Extract> locate_cells(std::span<const ledger::Saved> checkpoints,
 
 void adopt_cells(std::span<const Extract> extracts, ReadSegments read, tensor::CellStore& store) {
   KeyLists lists;
-  for (size_t first = 0; first < extracts.size(); first += segments_at_once()) {
-    const auto some = tensor::slice(extracts, first, segments_at_once());
+  while (!extracts.empty()) {
+    const auto some = take_some(extracts);
     lists = read_key_lists(some, read, std::move(lists));
     const std::vector<Bytes> segments = read(segments_of(some));
     std::vector<tensor::CellStore::Part> parts;
@@ -219,8 +232,8 @@ void adopt_cells(std::span<const Extract> extracts, ReadSegments read, tensor::C
 }
 
 void adopt_rows(std::span<const Extract> extracts, ReadSegments read, factors::Rows& rows) {
-  for (size_t first = 0; first < extracts.size(); first += segments_at_once()) {
-    const auto some = tensor::slice(extracts, first, segments_at_once());
+  while (!extracts.empty()) {
+    const auto some = take_some(extracts);
     const std::vector<Bytes> segments = read(segments_of(some));
     for (size_t i = 0; i < some.size(); ++i) {
       rows = rows.with(unstamped<factors::Rows>(segments[i]).within(some[i].wanted.front().ranges));
