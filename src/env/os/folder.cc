@@ -6,6 +6,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "env/os/durable.h"
@@ -18,6 +19,11 @@ constexpr const char* kSeal = "seal";
 namespace fs = std::filesystem;
 
 constexpr uint64_t kCachedTailBytes = uint64_t{256} << 10;
+
+// A large cluster's fragments are so small that dozens share a page. A recovery asks for them one
+// by one, so such pages stay cached until this much has been read.
+constexpr size_t kPageBytes = 4096;
+constexpr uint64_t kMostSmallReadBytes = uint64_t{4} << 20;
 
 }  // namespace
 
@@ -49,7 +55,7 @@ class Folder::PosixFile final : public File {
         done += checked(got, "read", name_);
       }
       // The caller keeps what it needs, and a memory limit counts the page cache too.
-      drop_cache(end);
+      if (size >= kPageBytes || (small_reads_ += size) >= kMostSmallReadBytes) drop_cache(end);
       return bytes;
     });
   }
@@ -89,7 +95,8 @@ class Folder::PosixFile final : public File {
   }
 
  private:
-  void drop_cache(uint64_t size) const {
+  void drop_cache(uint64_t size) {
+    small_reads_ = 0;
     const uint64_t head = size / kCachedTailBytes * kCachedTailBytes;
     if (head > 0) posix_fadvise(fd_.get(), 0, head, POSIX_FADV_DONTNEED);
   }
@@ -99,6 +106,7 @@ class Folder::PosixFile final : public File {
   const std::string name_;
   const Descriptor fd_;
   const std::shared_ptr<Charge> charge_;
+  std::atomic<uint64_t> small_reads_ = 0;  // Bytes, since the cache was last dropped.
 };
 
 Folder::Folder(Env& env, const fs::path& path, uint64_t quota_bytes)
