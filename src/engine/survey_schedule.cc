@@ -7,6 +7,14 @@ namespace tidecp::engine {
 using findings::Depth;
 using findings::kPolicy;
 
+namespace {
+
+Duration quick_interval(size_t workers) {
+  return std::max<Duration>(kPolicy.quick_interval, kPolicy.quick_interval_per_worker * workers);
+}
+
+}  // namespace
+
 void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
   entries_ += entries;
   has_new_bin_ |= newest_time > newest_time_;
@@ -16,14 +24,15 @@ void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
 
 std::optional<Depth> SurveySchedule::choose_deep(const Situation& now) const {
   if (now.loading || now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
-  Duration rest = std::max<Duration>(kPolicy.least_full_rest,
-                                     kPolicy.full_rest_per_cell * (now.nonzeros / now.workers));
+  Duration rest =
+      std::max<Duration>({kPolicy.least_full_rest, kPolicy.full_rest_per_worker * now.workers,
+                          kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)});
   const bool idle = now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / 2, 1s);
   if (idle) rest /= kPolicy.idle_haste;
   if (full_.is_due(now.now, rest)) return Depth::kFull;
   const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
-  rest =
-      std::max<Duration>(paid || idle ? 0s : rest / kPolicy.beacon_haste, kPolicy.quick_interval);
+  rest = std::max<Duration>(paid || idle ? 0s : rest / kPolicy.beacon_haste,
+                            quick_interval(now.workers));
   return beacons_.is_due(now.now, rest) ? std::optional(Depth::kBeacons) : std::nullopt;
 }
 
@@ -45,7 +54,7 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
   // name.
   const bool waits = now.surveys.deep == SurveyState::Deep::kRunning &&
                      now.now < beacons_.at + kPolicy.quick_patience;
-  if (waits || !quick_.is_due(now.now, kPolicy.quick_interval)) return {};
+  if (waits || !quick_.is_due(now.now, quick_interval(now.workers))) return {};
   quick_ = {now.now, false};
   return {.quick = true};
 }

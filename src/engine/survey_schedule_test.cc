@@ -23,6 +23,21 @@ TEST(SurveySchedule, LooksForBeaconsOnceABinAndReadsALargeTensorSeldom) {
   EXPECT_NEAR(quick, 1030, 10);
 }
 
+TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.nonzeros = 1'000'000'000, .workers = 1000};
+  int full = 0;
+  int all = 0;
+  for (int second = 0; second <= 1000; ++second, now.now += 1s) {
+    schedule.note_round(1'500'000, {});
+    const SurveyStart start = schedule.take_start(now);
+    full += start.deep == Depth::kFull;
+    all += start.any();
+  }
+  EXPECT_EQ(full, 10);
+  EXPECT_LE(all, 120);
+}
+
 TEST(SurveySchedule, SurveysAgainOnlyAfterAChangeOrANewRule) {
   SurveySchedule schedule;
   SurveySchedule::Situation now{.nonzeros = 1000};

@@ -72,6 +72,11 @@ struct Policy {
   // core.
   Duration full_rest_per_cell = 2us;
   Duration least_full_rest = 2s;
+
+  // Among hundreds of workers a survey's cost is its messages, which slow the rounds. One took 10 s
+  // on 261, however few the cells. So the rests are also at least this long for each worker.
+  Duration full_rest_per_worker = 100ms;
+  Duration quick_interval_per_worker = 10ms;
   int idle_haste = 10;  // It rests this many times less once no entries come.
 
   // A survey of beacons costs a tenth of that. It also comes as a bin begins, once there have been
