@@ -1,7 +1,5 @@
 #include "cp/als.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -30,11 +28,6 @@ constexpr double kLeastCellsForFaint = 2e6;
 // Faint rows of the modes after the first may stay as rounds left them, which can be half their
 // size. Analysts read rows from 0.01 of a cell's energy on, so none that might be one is faint.
 constexpr double kMostFaintLater = 2.5e-3;
-
-// A series of this many sweeps has its own copy of the core's cells, and its bar for a strong row
-// is this much higher. The sweep that completes the factors takes the other rows in again.
-constexpr int kLeastSweepsToCopy = 4;
-constexpr double kCoarser = 10;
 
 constexpr double kTrimmedShare = 1e-3;
 constexpr double kMostTrimmed = 1e-4;  // Of a cell's energy.
@@ -133,12 +126,10 @@ Factors Als::warm_start(const Model& model) const {
 }
 
 void Als::drop_faint(Spread& rows, const PerMode& grams) const {
-  for (int mode = 0; may_be_faint(mode); ++mode) cut_core(rows, grams, mode, faint_below(mode));
-}
-
-void Als::cut_core(Spread& rows, const PerMode& grams, int mode, double least) const {
-  cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), least);
-  make_core(packed(layout_, rows, mode), mode, rows);
+  for (int mode = 0; may_be_faint(mode); ++mode) {
+    cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_below(mode));
+    make_core(packed(layout_, rows, mode), mode, rows);
+  }
 }
 
 double Als::faint_below(int mode) const {
@@ -297,16 +288,6 @@ void Als::converge(Factors& factors, int most, double tolerance, Order order) {
 }
 
 void Als::accelerate(Factors& factors, int most, double tolerance) {
-  const absl::Cleanup restore = [this, all = layout_.cells()] { layout_.replace_cells(all); };
-  if (factors.rows.core[0] && most >= kLeastSweepsToCopy) {
-    Spread& rows = factors.rows;
-    for (int mode = 0; rows.core[mode]; ++mode)
-      cut_core(rows, factors.grams, mode, kCoarser * faint_);
-    const double inner = factors.inner;
-    factors = this->factors(std::move(rows));
-    factors.inner = inner;
-    layout_.replace_cells(core_cells(layout_, factors.rows));
-  }
   Spread before = factors.rows;
   for (int done = 0, streak = 0; done < most; ++done) {
     for (int mode = 0; mode < layout_.modes(); ++mode) {

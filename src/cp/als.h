@@ -82,7 +82,7 @@ class Als {
   void converge(Factors& factors, int most, double tolerance, Order order = Order::kTimeFirst);
 
   // The same for swept factors, with momentum, which crosses the long flats of ALS several times
-  // faster. It holds two more copies of the rows, and may leave a smaller core.
+  // faster. It holds two more copies of the rows.
   void accelerate(Factors& factors, int most, double tolerance);
 
   // How many sweeps there have been.
@@ -94,7 +94,6 @@ class Als {
   tensor::Solved solve_core(Factors& factors, int mode, bool first, Restraint restraint,
                             tensor::Sweep* passes) const;
   tensor::Solved solve_every_label(Factors& factors, int mode, bool first) const;
-  void cut_core(Spread& rows, const PerMode& grams, int mode, double least) const;
   bool may_be_faint(int mode) const;
   double faint_below(int mode) const;
   Floor floor(const PerMode& grams, int mode) const;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cp/row_ops.h"
-#include "tensor/merge.h"
 
 namespace tidecp::cp {
 
@@ -36,23 +35,6 @@ PackedRows packed(const Layout& layout, const Spread& rows, int mode) {
   PackedRows own(layout.keys(mode).size(), rows.own[mode].cols());
   own.add(rows.own[mode], rows.core[mode].get());
   return own;
-}
-
-tensor::Cells core_cells(const Layout& layout, const Spread& rows) {
-  // A copy takes about 7 bytes a cell, so this is 60 MB, or half a byte for each cell of a large
-  // tensor.
-  constexpr double kAlwaysCopied = 8e6;
-  constexpr double kMostCopiedShare = 0.07;
-  constexpr size_t kSamples = 1024;
-  const tensor::Cells& all = layout.cells();
-  const tensor::Subsets core = layout.for_cells(rows).subsets;
-  const size_t step = all.pieces() / kSamples + 1;
-  const double copied = step * std::ranges::count_if(tensor::sample_evenly(all.runs(), step),
-                                                     [&](const tensor::Piece& piece) {
-                                                       return is_among(core, piece);
-                                                     });
-  const bool fits = copied < std::max(kAlwaysCopied, kMostCopiedShare * all.pieces());
-  return fits && 2 * copied < all.pieces() ? all.within(core) : all;
 }
 
 Spread whole(const Layout& layout, const Spread& rows) {

@@ -1,8 +1,8 @@
 #pragma once
 
 // In a large tensor most rows are noise. There a refresh works on a model's *core*, the rows that
-// are strong, and the other labels take no room in its matrices and no arithmetic. Kernels pass
-// over the cells that have a label outside the core.
+// are strong, and the other labels take no room in its matrices and no arithmetic. The cells are
+// not copied: kernels pass over those that have a label outside the core.
 //
 // These functions are local, and work on the owners' rows. What they return has no copies.
 
@@ -51,10 +51,6 @@ class Sorter {
 // One mode's rows, and back: the labels that have a packed row become that mode's core.
 PackedRows packed(const Layout& layout, const Spread& rows, int mode);
 void make_core(const PackedRows& strong, int mode, Spread& rows);
-
-// A copy of the cells that the core's rows reach, with all the labels, if it is small enough to
-// hold. Otherwise all cells. `rows` have their copies.
-tensor::Cells core_cells(const Layout& layout, const Spread& rows);
 
 // The same rows, in matrices that have one for every label.
 Spread whole(const Layout& layout, const Spread& rows);

@@ -22,33 +22,6 @@ Runs map_runs(const Cells& cells, absl::FunctionRef<RunPointer(const Run&)> make
   return made;
 }
 
-Runs runs_among(const Cells& cells, const Subsets& kept, bool renumber) {
-  return map_runs(cells, [&](const Run& run) {
-    RunBuilder builder(kind_of(cells), 0);
-    Block block{};
-    Run::Pieces pieces;
-    for (size_t b = 0; b < run.blocks(); ++b) {
-      if (kept[0] != nullptr && !kept[0]->may_meet(run, b)) continue;
-      run.read_ahead(b);
-      block.size = run.block_size(b);
-      Marks marks = Marks::first(block.size);
-      for (int mode = 0; mode < cells.modes() && !marks.empty(); ++mode) {
-        run.decode(b, mode, block.index[mode]);
-        if (kept[mode] == nullptr) continue;
-        marks &= renumber ? renumber_column(block, mode, *kept[mode])
-                          : cells_in(block, mode, kept[mode]->labels().words.data());
-      }
-      run.decode_counts(b, marks, pieces);
-      marks.for_each([&](size_t i) {
-        Piece& piece = pieces[i];
-        for (int mode = 0; mode < kMaxModes; ++mode) piece.cell[mode] = block.index[mode][i];
-        builder.add(piece);
-      });
-    }
-    return builder.finish();
-  });
-}
-
 Cells concat_unrelated(std::span<const Cells> parts, Run::Kind kind) {
   std::vector<Dictionary> dictionaries(kind.modes);
   Runs runs;
@@ -195,11 +168,29 @@ Cells Cells::among(const Subsets& kept) const {
     labels(mode).gather(indexes, keys.data());
     left[mode] = Labels(keys);
   }
-  return {values_, std::move(left), runs_among(*this, kept, /*renumber=*/true)};
-}
-
-Cells Cells::within(const Subsets& kept) const {
-  return {values_, labels_, runs_among(*this, kept, /*renumber=*/false)};
+  const auto restrict = [&](const Run& run) {
+    RunBuilder builder(kind_of(*this), 0);
+    Block block{};
+    Run::Pieces pieces;
+    for (size_t b = 0; b < run.blocks(); ++b) {
+      if (kept[0] != nullptr && !kept[0]->may_meet(run, b)) continue;
+      run.read_ahead(b);
+      block.size = run.block_size(b);
+      Marks marks = Marks::first(block.size);
+      for (int mode = 0; mode < modes() && !marks.empty(); ++mode) {
+        run.decode(b, mode, block.index[mode]);
+        if (kept[mode] != nullptr) marks &= renumber_column(block, mode, *kept[mode]);
+      }
+      run.decode_counts(b, marks, pieces);
+      marks.for_each([&](size_t i) {
+        Piece& piece = pieces[i];
+        for (int mode = 0; mode < kMaxModes; ++mode) piece.cell[mode] = block.index[mode][i];
+        builder.add(piece);
+      });
+    }
+    return builder.finish();
+  };
+  return {values_, std::move(left), map_runs(*this, restrict)};
 }
 
 Cells Cells::naming_all() const {

@@ -74,7 +74,6 @@ class Cells {
   // The cells whose labels are all in the subsets. A mode that has a subset is left with only those
   // labels, numbered as it says.
   Cells among(const Subsets& kept) const;
-  Cells within(const Subsets& kept) const;  // The same cells, with all the labels.
 
   // The same cells, with every label counted as named.
   Cells naming_all() const;

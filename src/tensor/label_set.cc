@@ -106,12 +106,4 @@ size_t LabelSet::next_block(const Run& run, size_t block, size_t end) const {
   return end;
 }
 
-bool is_among(const Subsets& subsets, const Piece& piece) {
-  for (int mode = 0; mode < kMaxModes; ++mode) {
-    if (subsets[mode] != nullptr && !subsets[mode]->labels().contains(piece.cell[mode]))
-      return false;
-  }
-  return true;
-}
-
 }  // namespace tidecp::tensor

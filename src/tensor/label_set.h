@@ -84,6 +84,4 @@ class Subset {
   size_t end_ = 0;
 };
 
-bool is_among(const Subsets& subsets, const Piece& piece);
-
 }  // namespace tidecp::tensor

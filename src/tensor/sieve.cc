@@ -16,6 +16,14 @@ bool is_zero(const Operands& factors, int mode, Index row) {
   return nonzero_rows(factors.rows[mode] + row * factors.stride, factors.stride, 1) == 0;
 }
 
+bool is_among(const Subsets& subsets, const Piece& piece) {
+  for (int mode = 0; mode < kMaxModes; ++mode) {
+    if (subsets[mode] != nullptr && !subsets[mode]->labels().contains(piece.cell[mode]))
+      return false;
+  }
+  return true;
+}
+
 LabelSet nonzero_labels(const Operands& factors, int mode) {
   return LabelSet::nonzero(factors.rows[mode], factors.stride, factors.sizes[mode]);
 }
