@@ -63,6 +63,9 @@ The saved model cannot be served: it is an older version, and versions never go 
 latest version's rows themselves must outlive the processes. They are small, 70 MB in all at a billion nonzeros. Each worker now appends each version's patch to a file
 of its own (`engine/model_log.h`). Nothing waits for it and it is never synced, since its loss costs only the old way's time.
 
+It is not free. Its first form took 4.3% of one node's samples at 200 million nonzeros, mostly for fresh pages, and wrote all rows twice after a sweep: as a patch, and to begin the next file.
+With that mended it takes 1.6% at a billion. Writing over two fixed files would reuse their pages, but needs a guard against old frames, and was not built.
+
 A version may be staged several times, and only the last staging is published. A file that ends early must not pass an earlier one off as that. So an entry is named by its last stripe and its
 fit too, which the ledger has. Rows were found 1.2 to 1.6 s after the process started. With the summary from the root's file the model is trusted, and rounds resume with arrears as after any failure.
 
@@ -70,5 +73,7 @@ fit too, which the ledger has. Rows were found 1.2 to 1.6 s after the process st
 
 - One run with the final pipeline took 9.0 s, and the next 4.6 s. In the slow one the log spanned an hour's end, so a fifth period was read, and each read held the whole pipeline up. Its stages may now be nine steps apart, where they were three.
 - A refresh of the abandoned attempt computes on until its next message, and in one profile took a good part of the processor from the recovery.
+- At 30 billion nonzeros on 32 machines of 2 cores, rounds were back about 9.5 s after a machine was destroyed: 3 s to notice, and 6 s for 3.3 GB of log and 13 million saved cells a node. All bins were back after 16 s.
+  Halving the log would gain two seconds at most, for twice as many saves of the open bin, so we left it.
 - Adopting a cell still takes about 200 ns of one core, with the network, because a store numbers its labels in its own order. The first new version after a restart of all waits for four periods of every tile.
 - Pins do not outlive a restart of all nodes. Only the latest version does.

@@ -13,8 +13,9 @@ namespace {
 constexpr std::string_view kPrefix = "model-";
 constexpr uint32_t kFormat = 1;
 
-// A file ends once its patches outweigh its first entry, or this.
-constexpr uint64_t kLeastPatchBytes = 256 << 10;
+// A file ends once its patches come to so many times its first entry, unless it is tiny.
+constexpr uint64_t kPatchesPerFirst = 2;
+constexpr uint64_t kLeastFileBytes = 256 << 10;
 
 // A file is a series of frames: a checksum, and a string with the format, a name and a Body.
 struct Body {
@@ -25,11 +26,11 @@ struct Body {
 std::string file_name(uint64_t number) { return fmt::format("{}{}", kPrefix, number); }
 
 // The two parts of a frame are not joined, since the second may be large.
-std::array<Bytes, 2> encode_frame(const ModelLog::Entry& entry, const factors::Rows& base) {
+std::array<Bytes, 2> encode_frame(const ModelLog::Entry& entry, factors::Rows::Patch patch) {
   wire::Writer writer;
   writer.put(kFormat);
   writer.put(entry.name);
-  writer.put(Body{entry.rest, entry.rows.patch_from(base)});
+  writer.put(Body{entry.rest, std::move(patch)});
   Bytes content = writer.take();
   return {wire::encode(checksum(content)) + wire::encode(content.size()), std::move(content)};
 }
@@ -87,15 +88,19 @@ void ModelLog::write(const Entry& entry) {
     first_version_.reset();
     remove_before(number_);
   }
-  const bool is_long = bytes_ - first_bytes_ > std::max(first_bytes_, kLeastPatchBytes);
-  if (!file_ || (is_long && !first_version_)) {
+  auto patch = unlocked(env_, [&] { return entry.rows.patch_from(written_); });
+  // After a sweep the patch has nearly all rows, and they should not be written twice.
+  const uint64_t patch_bytes = patch.rows.bytes();
+  const bool is_long = bytes_ - first_bytes_ > kPatchesPerFirst * first_bytes_ ||
+                       2 * patch_bytes > entry.rows.bytes();
+  if (!file_ || (is_long && !first_version_ && bytes_ > kLeastFileBytes)) {
     file_ = env_.disk().open(file_name(++number_));
     first_version_ = entry.name.version;
     bytes_ = 0;
-    written_ = {};
+    patch = entry.rows.patch_from({});
   }
   const bool is_first = bytes_ == 0;
-  for (const Bytes& part : unlocked(env_, [&] { return encode_frame(entry, written_); })) {
+  for (const Bytes& part : unlocked(env_, [&] { return encode_frame(entry, std::move(patch)); })) {
     file_->write(bytes_, part);
     bytes_ += part.size();
   }
