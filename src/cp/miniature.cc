@@ -48,7 +48,9 @@ struct Grain {
 constexpr size_t kGlimpsedForEachHeavy = 8;
 constexpr size_t kLeastGlimpsedCells = 512;  // On each member.
 
+// Of the work of scouting. A source's row takes about as much of that as this many cells.
 constexpr double kMostKeptShare = 0.4;
+constexpr double kCellsForARow = 16;
 
 // A miniature is mostly the cells of its sources, so heavy ones are thinned too: each that is kept
 // stands for one part in this many of the energy at most. A pattern that matters keeps twenty.
@@ -206,11 +208,14 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
 
   const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size());
   const Choice choice(heavy_labels(team, cells, glimpse, energy, grain), grain, seed);
-  double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
-                  return choice.keeps(cells, piece);
-                });
-  team.sum({&kept, 1});
-  if (kept > kMostKeptShare * pieces) return std::nullopt;
+  const double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
+                        return choice.keeps(cells, piece);
+                      });
+  std::array work{kept, what == Of::kAllCells ? kCellsForARow * cells.labels(0).size() : 0};
+  team.sum(work);
+  const auto [in_cells, in_rows] = work;
+  if (in_cells + in_rows / grain.one_in[0] > kMostKeptShare * (pieces + in_rows))
+    return std::nullopt;
   // Recent changes name few of their store's labels. Otherwise a kept label needs its row even if
   // none of its cells is kept, since the model is wrong wherever it expects one.
   if (what == Of::kRecentChanges && cells.label_count() > cells.pieces()) cells = cells.narrowed();

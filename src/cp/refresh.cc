@@ -12,6 +12,7 @@
 #include "cp/probe.h"
 #include "cp/prune.h"
 #include "cp/succession.h"
+#include "cp/tangle.h"
 #include "cp/waiting.h"
 #include "factors/redeal.h"
 
@@ -32,6 +33,11 @@ struct Policy {
   // or once it would gain this share of the gate's allowance, at the pace of earlier sweeps.
   double worth_sweeping = 0.25;
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
+
+  // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
+  // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
+  // swept unless it has stopped changing, and then for any find that leads the weakest at all.
+  double worth_sweeping_a_ride = 0.02;
 
   // With few time bins a refit may gain by fitting the open one, and the gate is strict. It does
   // not where flows come in no order, and then the sweeps are calm.
@@ -149,10 +155,13 @@ class Refresher {
     return summary_.accounts.now.changed - watch.swept;
   }
 
+  bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
+
   bool sweep_pays(const Watch& watch) const {
+    const double worth = has_ride() ? kPolicy.worth_sweeping_a_ride : kPolicy.worth_sweeping;
     const double changed = changed_since_sweep(watch);
     return changed + summary_.accounts.sweep_after / 2 > kPolicy.most_unswept * summary_.energy ||
-           watch.pace * changed > kPolicy.worth_sweeping * allowance(summary_);
+           watch.pace * changed > worth * allowance(summary_);
   }
 
   // Ends the refresh with the model as it is, unless the watch has too much owed.
@@ -194,7 +203,7 @@ class Refresher {
       spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
     const double bar =
         std::max(kClearLead * weakest, weakest + kPolicy.least_lead * summary_.energy);
-    if (team_.agree(best > bar)) return std::nullopt;
+    if (team_.agree(best > (has_ride() ? weakest : bar))) return std::nullopt;
     Accounts accounts = summary_.accounts;
     accounts.swept.changed = accounts.now.changed;
     return clear(accounts, std::move(watch));

@@ -287,6 +287,26 @@ TEST_P(ProbeTest, ACampaignThatCreepsInStillGetsAComponent) {
   EXPECT_NEAR(predicted(replay, {key(700), key(700), key(1), key(30)}), 2, 0.2);
 }
 
+// The model fits poorly, so most of what arrives is expected to stay unexplained.
+TEST_P(ProbeTest, ABurstOfRepeatsIsNotTakenForTheUsualNoise) {
+  Replay replay({.settings = {.rank = 3, .effort = 0},
+                 .values = tensor::Values::kCount,
+                 .members = GetParam()});
+  for (int hour = 0; hour < 30; ++hour) {
+    replay.round(noise(3000, hour, 100'000, hour));
+    for (int pattern = 0; pattern < 3; ++pattern) replay.round(block(pattern, hour, 0.25));
+  }
+  refresh_now(replay);
+  ASSERT_FALSE(replay.summary().usual_bin.empty());
+  // The burst's energy grows with the square of the rounds, and a refit could have all of it.
+  const tensor::Entries step = block(7, 30, 0.05);
+  const double energy = tensor::Cells::of(step, tensor::Values::kCount).energy();
+  int rounds = 0;
+  for (; need(replay.summary()) != Need::kRefreshNow; ++rounds) replay.round(step);
+  const double room = allowance(replay.summary()) - replay.summary().accounts.owed;
+  EXPECT_LT((rounds - 1) * (rounds - 1) * energy, 1.05 * room);
+}
+
 TEST_P(ProbeTest, ReadsAllCellsIfRecentOnesAreMissing) {
   Replay replay = mature(tensor::Values::kLog1p);
   replay.round(noise(700, 30, 100'000, 1));

@@ -186,16 +186,19 @@ void book(Summary& summary, const Cache& cache, News news, double inner) {
   summary.exact = false;
 
   // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
-  // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
+  // bin, and the tensor's usual share of noise. A new campaign comes on top of both, and so does
+  // what builds up in repeated cells, even if those are all that arrives.
   const double unexplained = std::max(residual_energy(summary) - residual_before, 0.0);
+  const double compounded = std::max(unexplained - news.squares, 0.0);
   double unusual = unexplained;
   if (!summary.usual_bin.empty() && summary.energy > 0) {
     unusual = news.energy * (1 - kUsualNoise * residual_before / summary.energy) - news.usual;
   }
   Accounts::Totals& totals = summary.accounts.now;
   totals.unexplained += unexplained;
-  totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
-  totals.compounded += std::max(unexplained - news.squares, 0.0);
+  totals.unfamiliar +=
+      std::clamp(unusual + compounded, kLeastUnfamiliar * unexplained, unexplained);
+  totals.compounded += compounded;
   totals.changed += std::abs(news.energy);
 }
 

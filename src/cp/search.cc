@@ -28,9 +28,6 @@ constexpr double kSampleCells = 200'000;
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
 
-// A model that is inflated this much holds a ride. Less comes of patterns that overlap.
-constexpr double kDeeplyTangled = 3;
-
 // An escape's ALS stops once a sweep moves the fit by under this share of itself.
 constexpr double kEscapeTolerance = 3e-4;
 constexpr int kFirstSweeps = 4;  // Of a random start, which are too wild for momentum.
@@ -153,17 +150,14 @@ double Search::escape(Escape plan) {
     als_.accelerate(challenger, plan.most_sweeps, kEscapeTolerance);
     return judge(std::move(challenger), kClearWin * allowance()) > 0;
   };
-  const auto deeply_tangled = [&] {
-    return als_.layout().team().agree(inflation(incumbent_.grams) > kDeeplyTangled);
-  };
+  const auto has_ride = [&] { return als_.layout().team().agree(holds_a_ride(incumbent_.grams)); };
   Factors held = incumbent_;
   if (plan.from_nothing) {
     regrow(als_.zeros(held.width()));
-  } else if (deeply_tangled()) {
+  } else if (has_ride()) {
     regrow(untangled());
   }
-  const bool rides =
-      plan.random_sweeps > 0 && wins(crossed(plan.random_sweeps)) && deeply_tangled();
+  const bool rides = plan.random_sweeps > 0 && wins(crossed(plan.random_sweeps)) && has_ride();
   if (auto challenger = rides ? std::nullopt : ridden()) wins(*std::move(challenger));
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());

@@ -5,6 +5,8 @@
 namespace tidecp::cp {
 namespace {
 
+constexpr double kRideInflation = 3;
+
 // The mean squared cosine of the columns in one mode of hosts. It is under 0.01 on the standard
 // stream, and up to 0.9 on real logs.
 constexpr double kCrowded = 0.1;
@@ -27,6 +29,8 @@ double inflation(const PerMode& grams) {
   const Small overlap = hadamard(grams);
   return overlap.sum() > 0 ? overlap.trace() / overlap.sum() : 1;
 }
+
+bool holds_a_ride(const PerMode& grams) { return inflation(grams) > kRideInflation; }
 
 bool is_crowded(const PerMode& grams) {
   const auto shared = [](const Small& gram) {

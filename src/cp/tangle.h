@@ -19,6 +19,9 @@ namespace tidecp::cp {
 // The components' own energies over that of their sum. Above 1, they cancel.
 double inflation(const PerMode& grams);
 
+// Whether they cancel as much as a ride makes them. Less comes of patterns that overlap.
+bool holds_a_ride(const PerMode& grams);
+
 // Whether most components share a host, as in the logs of one site. Only such models have been seen
 // to gain by cancelling.
 bool is_crowded(const PerMode& grams);
