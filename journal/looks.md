@@ -85,6 +85,8 @@ The runs before also had an earlier round and store. No reported fit was off by 
 
 ## What is left
 
+[The core](core.md) came later. It found another cause for the wrong rows, and went back to one sweep an hour.
+
 The budget is not met. One hour at 280 million nonzeros took 0.58 and 0.66 us an entry on two seeds: 0.01 for three probes, 0.10 for two looks, and the rest for two full refreshes of one sweep each.
 
     fit_study --entries 450000000 --hours 9 --retain-bins 8 --batch-entries 500000 --preload 399000000 --lag-rounds 2 --threads 4 --checks 0 --seed 921

@@ -1,0 +1,118 @@
+# The core
+
+Costs are from `fit_study --verbose`, which prints each refresh's processor time, the rise of the heap and its traffic. They were taken on an 8-core AMD EPYC
+virtual machine, unless they say "shared". Those come from a busy one of 32 cores, where the same run varied by half. [Looks](looks.md) says why the core was put off before.
+
+## The problem
+
+A full refresh held up to four dense rows for every label, at 128 bytes each. At 200 million cells that was 2.4 bytes a nonzero. On the young stream of the full
+load it was 120, and in a flood of spoofed sources 230. A node of 8 GB refused at 667 million cells, because it kept 3.6 GB free for the next refresh. A calm hour held two full
+refreshes, and the second was there only for the hosts' rows, which still missed their aim.
+
+Rows fall into two groups with almost nothing between them. At 51 million cells of the standard stream:
+
+| Energy of the row | Sources | Their share of the cells | Destinations | Their share of the cells |
+|---|---|---|---|---|
+| Under 0.0001 | 361,000 | 23% | 700,000 | 31% |
+| To 0.01 | 11,700 | 1% | 103,000 | 24% |
+| To 1 | 48 | 7% | 667 | 4% |
+| More | 111,000 | 69% | 1,067 | 40% |
+
+The young stream has no such gap among its 4.3 million sources, but only 17,000 of its 6.8 million destinations have 0.001 or more.
+
+## The choice: compact rows, and no copy of the cells
+
+The design was to extract the core's cells, fold them by fibre, and sweep that copy. We kept its compact numbers and left out the copy.
+
+| Option | Verdict |
+|---|---|
+| Extract the core's cells for each refresh | 38% of the cells at about 7 bytes is 2.7 bytes a nonzero, more than the matrices that it would replace. By the profile, extracting costs about what three passes save, and a calm refresh has three |
+| Extract and fold them | Not built. About 0.6 bytes a nonzero by the prototype, but a merge across the hours first, and the weak rows still need their own passes |
+| Extract them only for a series of sweeps, with a tenfold bar | Built in 44341fd, removed in 1adf3c2. Only real logs have long series. There the core has over half of the cells, so only the higher bar applied. It took 11% off those sweeps, which were a fifth of the refresh |
+| A core that is fixed for a refresh | Not built. A scan's targets are weak until it has a component, so each contest would need two more passes to promote them |
+| **Each model has its own core, and kernels sift the cells as they unpack them** | No memory for cells. The sweep that solves a challenger also promotes its labels |
+
+A core is a bit for each label, beside a count of the bits before each 32. So one load tells whether a cell is in it, and gives its row. The labels outside it are solved in slabs,
+packed at once, and never sent back. Scouts still read the miniature, which knows nothing of the core.
+
+**It costs no fit.** On the classic stream (`--seed 913`), whose scans lie wholly in weak labels, the builds before and after the core reported the same fit to within 0.00001 in 33 versions across nine full refreshes.
+
+## What each change gains
+
+One calm full refresh at 210 million cells, and all refreshes of an hour:
+
+    fit_study --entries 343000000 --hours 9 --retain-bins 8 --batch-entries 500000 --preload 304000000 --lag-rounds 2 --threads 2 --checks 0 --seed 921 --verbose
+
+| Step, each on top of the last | Seconds | MB | An hour, us an entry |
+|---|---|---|---|
+| Before (7783118) | 11.6 | 490 | 0.70 |
+| The core (e00473e), at 51 million cells on a crowded machine | 1.3 to 1.5 times as long | 0.44 times | |
+| Faster reading (966ad33) | 11.8 | 235 | 0.72 |
+| Faint destinations are kept, and one sweep an hour (bc8eee8) | 11.1 | 197 | 0.43 |
+
+**The core alone made a sweep slower.** The old kernels had already skipped zero rows, so there was little arithmetic to save, and sifting by two sets was added. The profile of that step, as shares of a refresh:
+
+| Found | Share | Remedy |
+|---|---|---|
+| One count above 16,383 sent its whole block down a scalar path in doubles. Fractional counts always took it, with a logarithm each | 8% | Only the large counts leave the vector path, and logarithms are taken by vectors |
+| Asking whether a block may name a slab's destinations missed the cache, and hardly ever said no | 7% | Removed |
+| Testing membership, and then two gathers for the number | 11% | One load for both, and for the sorted sources a shuffle. It is still 5-9% |
+
+The first of those is most of what the generic tensors gained: with 3 modes they went from 0.7 to 1.9 times release 0.3.0.
+
+**A score picks the destinations that are worth a row**, where all would not fit in one slab. It is a bound, from the cell's value and the sizes of its other rows, added up in a byte. At hundreds of cells a label
+it proved nearly useless: it cost 9-13% of a refresh, and most cells' labels passed, since it cannot see that a source's community and a port do not match. So a sweep with no challenger now leaves
+faint destinations as the rounds keep them, and takes in those that have grown. The bound still serves a challenger's sweep on a cluster, where a node names tens of millions of destinations with a few cells each.
+
+**The miniature thins its sources further** from a billion cells on, by the root of the size, to one in 96. A first slope, with one in 25 at a billion, gave 4.1% of the cells. But one look's doubt was 0.0005, against a limit of 0.0007, so the slope was eased.
+
+**These gained nothing that could be told from noise** (shared): packing rows with vectors, since that waits for memory, and slabs of sources small enough for the cache.
+
+## Rows: the wrong guess was quiet hosts
+
+The sweep in the middle of an hour was meant for hosts that go quiet. Sorting the wrong rows by energy and by sign showed that nearly all were **too small, by 48%**, and belonged to hosts that had just appeared.
+
+The cache takes a row's old cells to be spread over time as the model is. A new host's cells all lie in the open bin. Each was weighed by that bin's row when it came, which on average was half of its size now. A sweep mends that, and
+four batches later, when the bin has grown by a ninth, the same rows are wrong again. So no schedule of sweeps would have done.
+
+Such sources are few, and their cells lie with their rows. Each flush now picks those with a far larger share of new cells than most, drops those that belong to no pattern, and solves the rest from their own cells.
+
+| Standard stream at 8 million cells, seed 911, checked every fourth batch | Rows within 10%, worst / median | Full refreshes in 200 batches |
+|---|---|---|
+| Two sweeps an hour | 98.4% / 99.3% | 6 |
+| One | 97.9% / 98.9% | 3 |
+| One, and young sources at each flush | 99.2% / 99.6% | 3 |
+
+**After a contest that gains much, one sweep is too few.** The hosts' rows are solved for ports and times that then move. On the classic stream that left 57,000 targets of scans wrong for half an hour. Seed 913:
+
+| Further sweeps, after a gain of 0.3 of the allowance | Rows, worst / median | Full refreshes, us an entry (shared) |
+|---|---|---|
+| None | 59% / 91.4% | 3.5 |
+| One | 64% / 99.2% | 3.7 |
+| **Up to three, while each gains 0.05** | 80% / 99.8% | 4.0 |
+
+They also add about 0.001 of fit, and took the hot destination's stream from 94.8% to 98.9%. A last pass for the sources alone showed no gain beside them, and was not kept.
+
+What remains on the standard stream is the young sources between two flushes, up to 0.8% of the hosts, and on some seeds a group of some hundreds that is 10-14% too large. On the classic stream it is the targets of a
+scan that has not yet reached them in this hour. Under drift it is probably hosts that change community, which get no more cells than before.
+
+## Balance
+
+The planner still counts stored cells and arriving entries, and not the core. We measured before adding a third load. With 60 million cells on nine nodes of one machine, max/mean:
+
+| Stream | The core's share of the cells | Stored | Core cells, in each full refresh | Processor time in the background |
+|---|---|---|---|---|
+| Standard | 28-51% | 1.04 | 1.05-1.06 | 1.13 |
+| Hot destination | 24-79% | 1.03 | 1.02-1.05 | 1.19 |
+| Classic | 41% | 1.03 | 1.13-1.19 | 1.15 |
+
+All are under the limit of 1.25, since light sources hash evenly and heavy ones are cut and dealt out as they arrive. A cell outside the core is also unpacked, so work is more even than the core is. `tidecp bench` prints the last column.
+
+## Where it ends
+
+
+The limit in the design is 170 ns an entry for all refreshes, and 6.8 ns a cell for a sweep of a folded core. A calm full refresh takes about 53 ns a cell here. Its three passes are 58% of that. Finding the labels that cells name is 12%, the miniature and its
+scouts 16%, and most of the rest is writing the rows. No function has more than a sixth, and that one unpacks columns. The next step would be a folded core that lasts from one hour to the next, so that sealed bins are not unpacked at all.
+
+**A refresh no longer sets a node's memory.** At a billion cells on one node it adds 0.9 GB to 6.8. The cells are 3.6 of those, and in a load 1.2 are the cells of the version that was published last. Where labels outnumber the cells, the
+miniature's dense rows are now the larger part: a look in the flood takes as much as a full refresh.
