@@ -110,14 +110,14 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
     by_owner[latest.placement->owner_at(range.first)].push_back(range);
   versions::Location location = latest.location();
   location.is_unwanted = [&] { return attempt.abandoned(); };  // The next waits for this node.
+  location.is_away = [&](NodeId node) {
+    return !std::ranges::binary_search(*attempt.workers, node);
+  };
   size_t missing = 0;
   for (const auto& [owner, ranges] : by_owner) {
     const std::optional<NodeId> backup = location.backup_of(owner);
     try {
-      const auto works = [&](NodeId node) {
-        return std::ranges::binary_search(*attempt.workers, node);
-      };
-      if (!works(owner) && !works(backup.value_or(owner))) {
+      if (location.is_away(owner) && location.is_away(backup.value_or(owner))) {
         throw Error(Code::kGone, "its backup is away too");
       }
       rows = rows.with(locked(attempt.env(),
