@@ -63,6 +63,7 @@ def main(logs: Path, out: Path) -> None:
         "zeek.json": list(map(compact, rows)),
         "suricata.json": [compact(as_suricata(row)) for row in rows],
     }
+    out.mkdir(parents=True, exist_ok=True)
     for name, content in files.items():
         (out / name).write_text("\n".join([*content, ""]))
 
