@@ -69,6 +69,22 @@ The 1.6 s was no part of the model. The expiry rewrote every recent change in or
 | `classic`, the same | Background flush at 1% | 0.995 / 0.998 | 0.0020 | 0.921 / 0.981 | 960 + 50 |
 | | With patience, and a way out | 0.995 / 0.998 | 0.0014 | 0.922 / 0.980 | 1,050 + 20 |
 
+The finished design on other streams, with 10M entries after 56M, in batches of 100,000, four checks and seed 21. Flushes here also solve young sources from all of their cells.
+
+| Stream | To continued ALS | Worst error of the fit | Rows within 10% | Rounds + flushes, ns an entry |
+|---|---|---|---|---|
+| Standard, on three members | 0.999 / 1.000 | 0.0005 | 0.985 / 0.994 | 420 + 420 |
+| `drift` | 0.992 / 0.997 | 0.0008 | 0.975 / 0.994 | 250 + 330 |
+| `hot-destination` | 1.000 / 1.000 | 0.0008 | 0.993 / 0.996 | 160 + 210 |
+| `deep-backfill` | 0.999 / 0.999 | 0.0003 | 0.981 / 0.995 | 250 + 460 |
+| `five-minute-bins` | 1.000 / 1.000 | 0.0011 | 0.996 / 0.998 | 230 + 150 |
+| Raw counts | 0.992 / 0.999 | 0.0013 | 0.951 / 0.983 | 220 + 280 |
+| Binary, rank 16 | 1.000 / 1.000 | 0.0002 | 0.989 / 0.993 | 230 + 380 |
+| `classic` | 0.991 / 0.999 | 0.0018 | **0.687** / 1.000 | 620 + 30 |
+
+So the promises on fit hold. The aim of 99% of the rows holds in the median version but for raw counts, and seldom in the worst. At 50M nonzeros we also let batches twice as large start to wait. That gave 390,000
+to 413,000 entries/s a core in three runs, against 356,000 and 369,000. We left it out, since we had not studied such batches where sources come in turn.
+
 ## What went wrong
 
 - **A fixed limit of 2% was too long where sources come in turn.** Time alone then spreads a service's new cells over hosts that have sent nothing. So the limit follows what
@@ -92,6 +108,9 @@ A flush or a sweep changes most rows, and a version is published only once its r
 its rows to the backup before it ends, and the next stage is a patch on whichever copy is nearer (7dfe9cf).
 
 ## What is left
+
+At a billion nonzeros on one node, rounds and flushes take roughly 250 ns an entry, by the shares of a profile in which the kernels' threads cannot be told apart. They took about 300. A prototype's limit was 63 to 91.
+So the stall is gone, and the work is not much less: a flush still makes three passes over every change.
 
 - The cells of young sources, about a tenth of the stream, fetch their destinations' rows in every round.
 - A tensor whose sources have under a hundred cells each never waits, and its rounds cost about 1 us an entry, as before.
