@@ -5,8 +5,8 @@ virtual machine, unless they say "shared". Those come from a busy one of 32 core
 
 ## The problem
 
-A full refresh held up to four dense rows for every label, at 128 bytes each. At 200 million cells that was 2.4 bytes a nonzero. On the young stream of the full
-load it was 120, and in a flood of spoofed sources 230. A node of 8 GB refused at 667 million cells, because it kept 3.6 GB free for the next refresh. A calm hour held two full
+A full refresh held up to four dense rows for every label, at 128 bytes each. At 200 million cells that was 2.3 bytes a nonzero. On the young stream of the full
+load it was 120, and in a flood of spoofed sources about 200. A node of 8 GB refused at 667 million cells, because it kept 3.6 GB free for the next refresh. A calm hour held two full
 refreshes, and the second was there only for the hosts' rows, which still missed their aim.
 
 Rows fall into two groups with almost nothing between them. At 51 million cells of the standard stream:
@@ -58,7 +58,7 @@ One calm full refresh at 210 million cells, and all refreshes of an hour:
 | Asking whether a block may name a slab's destinations missed the cache, and hardly ever said no | 7% | Removed |
 | Testing membership, and then two gathers for the number | 11% | One load for both, and for the sorted sources a shuffle. It is still 5-9% |
 
-The first of those is most of what the generic tensors gained: with 3 modes they went from 0.7 to 1.9 times release 0.3.0.
+On the generic tensor of 3 modes, logarithms fell from 21% of the time to 3.5%. With all other changes of that afternoon it went from 0.7 to 1.9 times release 0.3.0.
 
 **A score picks the destinations that are worth a row**, where all would not fit in one slab. It is a bound, from the cell's value and the sizes of its other rows, added up in a byte. At hundreds of cells a label
 it proved nearly useless: it cost 9-13% of a refresh, and most cells' labels passed, since it cannot see that a source's community and a port do not match. So a sweep with no challenger now leaves
