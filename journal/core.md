@@ -114,5 +114,7 @@ All are under the limit of 1.25, since light sources hash evenly and heavy ones 
 The limit in the design is 170 ns an entry for all refreshes, and 6.8 ns a cell for a sweep of a folded core. A calm full refresh takes about 53 ns a cell here. Its three passes are 58% of that. Finding the labels that cells name is 12%, the miniature and its
 scouts 16%, and most of the rest is writing the rows. No function has more than a sixth, and that one unpacks columns. The next step would be a folded core that lasts from one hour to the next, so that sealed bins are not unpacked at all.
 
-**A refresh no longer sets a node's memory.** At a billion cells on one node it adds 0.9 GB to 6.8. The cells are 3.6 of those, and in a load 1.2 are the cells of the version that was published last. Where labels outnumber the cells, the
+**A refresh is now the smaller part of a node's excess memory.** At a billion cells on one node, traced every 2 s, it adds about 0.9 GB. The peak is still 7.7 bytes a nonzero, against a target of 7, and it is reached twice.
+In the load's last refresh the node has 6.8 GB before it starts: 3.6 of cells, 1.2 for the cells of the version that was published last, and 2 that we did not trace. At the hour's end it has 6.2 GB with 4.0 of cells, and the
+sealing adds about 0.5 to the refresh's rise. Where labels outnumber the cells, the
 miniature's dense rows are now the larger part: a look in the flood takes as much as a full refresh.
