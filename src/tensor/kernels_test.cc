@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "tensor/cell_store.h"
+#include "tensor/run_builder.h"
 #include "tensor/test_data.h"
 
 namespace tidecp::tensor {
@@ -269,6 +270,27 @@ TEST_P(Kernels, NoLabelThatIsNotReachedHasALargeSum) {
       ASSERT_TRUE(found.contains(i) || largest[i] <= least) << i;
     }
     EXPECT_LT(found.size(), std::exchange(before, found.size()));
+  }
+}
+
+TEST_P(Kernels, CountsOfAnySizeBecomeTheirValues) {
+  const std::vector<double> whole{1, 2, 31, 32, 33, 16'383, 16'384, 1e9};
+  const std::vector<double> any{1e-18, 1e-7, 0.3, -2.5, 7, -1e15, 1e19, 1e300};
+  for (const Values values : {Values::kLog1p, Values::kCount, Values::kBinary}) {
+    for (const auto& [counts, part] :
+         {std::pair(whole, 0.0), {any, 0.0}, {whole, -0.5}, {any, -1.0}}) {
+      std::vector<Piece> pieces;
+      for (Index i = 0; i < 100; ++i) {
+        const double count = counts[i % counts.size()];
+        pieces.push_back({{i}, part * count + 0.0, count});
+      }
+      Block block;
+      build_run({3, values}, pieces)->decode(0, block);
+      for (size_t i = 0; i < pieces.size(); ++i) {
+        const double value = value_of(values, pieces[i].after) - value_of(values, pieces[i].before);
+        ASSERT_NEAR(block.value[i], value, 1e-6 * std::abs(value)) << pieces[i].after;
+      }
+    }
   }
 }
 
