@@ -19,7 +19,7 @@ std::vector<Copies::Debt> Copies::debts() const {
   const ledger::State& state = site_.ledger.state();
   const NodeId self = site_.rpc.self();
   std::vector<Debt> debts;
-  for (const versions::Share& share : site_.holder.shares()) {
+  for (const versions::Holding& share : site_.holder.shares()) {
     const auto version = state.versions.find(share.version);
     if (version == state.versions.end()) continue;
     const ledger::Published& published = *version->second.published;

@@ -17,7 +17,7 @@ class Copies {
 
  private:
   struct Debt {
-    versions::Share share;
+    versions::Holding share;
     NodeId to;
     BootId boot;
   };
@@ -26,7 +26,7 @@ class Copies {
   void repay();
 
   const engine::Site& site_;
-  std::map<versions::Share, BootId> repaid_;  // The boot of the other holder that has each.
+  std::map<versions::Holding, BootId> repaid_;  // The boot of the other holder that has each.
 };
 
 }  // namespace tidecp::node

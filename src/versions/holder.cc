@@ -15,7 +15,7 @@ constexpr Duration kSilence = 5s;
 constexpr Version kFirstAhead = Version{1} << 62;
 constexpr Duration kAheadKept = 30s;
 
-bool is_ahead(const Share& share) { return share.version >= kFirstAhead; }
+bool is_ahead(const Holding& share) { return share.version >= kFirstAhead; }
 
 }  // namespace
 
@@ -49,7 +49,7 @@ void Holder::send_ahead(uint64_t attempt, factors::Rows rows, NodeId backup,
 }
 
 // Rows that were sent ahead serve as a base once.
-void Holder::note_copy(const Share& share, const std::optional<Stage>& base) {
+void Holder::note_copy(const Holding& share, const std::optional<Stage>& base) {
   if (base && is_ahead(base->share)) held_.erase(base->share);
   if (!is_ahead(share)) return;
   held(share).exported_until = env_.now() + kAheadKept;
@@ -61,7 +61,7 @@ void Holder::recall(Version version, uint64_t attempt, factors::Rows rows) {
   held_.try_emplace({version, attempt, rpc_.self()}, Held{std::move(rows)});
 }
 
-void Holder::copy_again(const Share& share, NodeId to, Sent& last) {
+void Holder::copy_again(const Holding& share, NodeId to, Sent& last) {
   const Stage stage{share, held(share).serial};
   const factors::Rows rows = rows_of(share);
   const auto expired = [&] { return !holds(share); };
@@ -71,8 +71,8 @@ void Holder::copy_again(const Share& share, NodeId to, Sent& last) {
   last = {stage, rows};
 }
 
-std::vector<Share> Holder::shares() const {
-  std::vector<Share> shares;
+std::vector<Holding> Holder::shares() const {
+  std::vector<Holding> shares;
   shares.reserve(held_.size());
   for (const auto& [share, held] : held_) shares.push_back(share);
   return shares;

@@ -40,7 +40,7 @@ class Holder {
 
   // Sends a share to its other holder, which has lost it, and updates `last`. Throws kGone if it is
   // not held here either, and otherwise as stage() does.
-  void copy_again(const Share& share, NodeId to, Sent& last);
+  void copy_again(const Holding& share, NodeId to, Sent& last);
 
   // Drops every other version, except that one being exported stays while its pages are read.
   // Keep versions that may yet be published: a neighbour can stage one before this node does.
@@ -60,8 +60,8 @@ class Holder {
   template <class Request>
   typename Request::Reply read(const Request& request);
 
-  bool holds(const Share& share) const { return held_.contains(share); }
-  std::vector<Share> shares() const;  // Ascending.
+  bool holds(const Holding& share) const { return held_.contains(share); }
+  std::vector<Holding> shares() const;  // Ascending.
 
   // Versions held, counting own rows and copies apart.
   size_t size() const { return held_.size(); }
@@ -82,7 +82,7 @@ class Holder {
   };
 
   Sent best_base(const factors::Rows& rows, NodeId backup) const;
-  void note_copy(const Share& share, const std::optional<Stage>& base);
+  void note_copy(const Holding& share, const std::optional<Stage>& base);
   bool copy(const Stage& stage, const factors::Rows& rows, const Sent& base, NodeId backup,
             absl::FunctionRef<bool()> abandoned);
   bool deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<bool()> abandoned);
@@ -91,15 +91,15 @@ class Holder {
   Held* held(const Stage& stage);
 
   void serve_reads();
-  Held& held(const Share& share);
-  factors::Rows rows_of(const Share& share);
+  Held& held(const Holding& share);
+  factors::Rows rows_of(const Holding& share);
 
   net::Rpc& rpc_;
   Env& env_;
   uint64_t next_serial_;
   Archive archive_;
-  std::map<Share, Held> held_;
-  std::map<Share, Arriving> arriving_;
+  std::map<Holding, Held> held_;
+  std::map<Holding, Arriving> arriving_;
 };
 
 }  // namespace tidecp::versions

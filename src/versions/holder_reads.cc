@@ -58,8 +58,8 @@ template <class Request>
 typename Request::Reply Holder::read(const Request& request) {
   if (std::is_same_v<Request, ReadPage>) {
     // The copy of the neighbour's rows stays too, since that node may end before the export does.
-    const Share first{request.share.version, request.share.attempt, 0};
-    const Share past{first.version, first.attempt + 1, 0};
+    const Holding first{request.share.version, request.share.attempt, 0};
+    const Holding past{first.version, first.attempt + 1, 0};
     for (auto it = held_.lower_bound(first); it != held_.end() && it->first < past; ++it) {
       it->second.exported_until = env_.now() + kExportLease;
     }
@@ -81,13 +81,13 @@ void Holder::serve_reads() {
   rpc_.serve<ReadTop>(handler);
 }
 
-factors::Rows Holder::rows_of(const Share& share) {
+factors::Rows Holder::rows_of(const Holding& share) {
   const Held& found = held(share);
   const std::shared_ptr<Archive::Entry> archived = found.archived;
   return archived ? archive_.load(archived) : found.rows;
 }
 
-Holder::Held& Holder::held(const Share& share) {
+Holder::Held& Holder::held(const Holding& share) {
   const auto found = held_.find(share);
   if (found == held_.end()) {
     throw Error(Code::kGone, "node {}'s rows of version {} are gone", share.owner, share.version);

@@ -13,12 +13,12 @@
 namespace tidecp::versions {
 
 // Names one worker's rows in one version, wherever they are held.
-struct Share {
+struct Holding {
   Version version = 0;
   uint64_t attempt = 0;
   NodeId owner = 0;
 
-  friend auto operator<=>(const Share&, const Share&) = default;
+  friend auto operator<=>(const Holding&, const Holding&) = default;
 };
 
 // Where a version's rows are: each with the owner of its position, and with that owner's backup.
@@ -34,7 +34,7 @@ struct Location {
 
   // For a request that names a share and its version's workers. Throws kCorrupt if they are
   // malformed. It has no placement.
-  static Location named(const Share& share, std::vector<NodeId> workers) {
+  static Location named(const Holding& share, std::vector<NodeId> workers) {
     if (workers.empty() || !std::ranges::is_sorted(workers) || workers.size() > kMaxNodes ||
         workers.back() >= kMaxNodes) {
       throw Error(Code::kCorrupt, "the list of workers is malformed");
@@ -43,7 +43,7 @@ struct Location {
             std::make_shared<std::vector<NodeId>>(std::move(workers))};
   }
 
-  Share share_of(NodeId owner) const { return {version, attempt, owner}; }
+  Holding share_of(NodeId owner) const { return {version, attempt, owner}; }
 
   // The worker that reads for all nodes what needs every share. It is always the same one, so that
   // connections stay few. In the smallest clusters each node saves that hop.

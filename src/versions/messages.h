@@ -14,7 +14,7 @@ namespace tidecp::versions {
 
 // One call of Holder::stage().
 struct Stage {
-  Share share;
+  Holding share;
   uint64_t serial = 0;  // Rises with each stage of one boot.
 
   friend bool operator==(const Stage&, const Stage&) = default;
@@ -41,7 +41,7 @@ struct ReadRows {
   static constexpr bool kRelayed = true;
   using Reply = std::vector<std::optional<std::vector<float>>>;
 
-  Share share;
+  Holding share;
   uint32_t mode = 0;
   std::vector<Key> keys;
 };
@@ -55,7 +55,7 @@ struct ReadPage {
     Bytes table;
   };
 
-  Share share;
+  Holding share;
   uint32_t mode = 0;
   std::optional<Key> after;
   uint32_t limit = 0;
@@ -70,7 +70,7 @@ struct ReadRange {
     Position last = 0;  // The rows cover the ranges up to here.
   };
 
-  Share share;
+  Holding share;
   std::vector<Range> ranges;
   Position first = 0;
 };
@@ -89,7 +89,7 @@ struct ReadTop {
   static constexpr bool kRelayed = true;
   using Reply = Bytes;
 
-  Share share;
+  Holding share;
   TopQuery query;
 };
 
@@ -102,7 +102,7 @@ struct MergeTop {
   static constexpr bool kRelayed = true;
   using Reply = Bytes;
 
-  Share share;
+  Holding share;
   TopQuery query;
   std::vector<NodeId> workers;
 };
@@ -114,7 +114,7 @@ struct MergeGroupTop {
   static constexpr bool kRelayed = true;
   using Reply = Bytes;
 
-  Share share;
+  Holding share;
   TopQuery query;
   std::vector<NodeId> workers;
   uint32_t group = 0;
@@ -126,7 +126,7 @@ struct MergePage {
   static constexpr Lane kLane = Lane::kBulk;
   using Reply = ReadPage::Reply;
 
-  Share share;
+  Holding share;
   uint32_t mode = 0;
   std::vector<NodeId> workers;
 };
