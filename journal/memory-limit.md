@@ -92,7 +92,6 @@ range with one page in use, and fills in the other 511. It looks at 16 MB every 
 | Fault | How it showed | Change |
 |---|---|---|
 | In a load, a rise was learnt against the share of the last version, and then doubled when the new one was published | Five nodes of 700 MB needed 809 after a peak of 360 | The share is that of the rounds. Rows that a load has put off count too |
-| A rise was measured from the memory at rest, and added to the memory now | A refresh after a pause includes the rounds' buffers, so a busy node counted them twice, and flipped between refusing and accepting | A rise is all that a node held beyond its share. The window of past samples is gone |
 | A load forgot the rise, since enough entries had come | The 30G load ran with no room kept at all | Only another refresh replaces it |
 
 Scaling a small tensor's rise by all of a load's growth made a node with 200 MB ask for 1,200. So each byte that no refresh has seen counts at most six times.
@@ -103,6 +102,10 @@ Scaling a small tensor's rise by all of a load's growth made a node with 200 MB 
 | The standard stream, five nodes of 600 MB | 20M | 44M, and still growing | 403 MB |
 
 The peak stays far under the limit, and mostly by design. Five nodes plan with 90% of it, a fifth of that is the failed peer's, and a fifth of the rise is the margin.
+
+A refresh after a pause includes the rounds' buffers in its rise, so a busy node counts them twice, and flips between refusing and accepting. We tried calling all that a node
+held beyond its share the rise (3c11605), which is simpler. But a load's buffers then became part of it, and no entries came to make it forget. One node with a limit of 9.0 GB refused for
+good at 680M cells, with 3.6 GB resident. Measuring from the memory at rest again, it loaded a billion, and peaked at 7.1 GB. Counting twice for a few seconds is the better fault.
 
 ### Two failed peers
 

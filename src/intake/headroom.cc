@@ -1,7 +1,6 @@
 #include "intake/headroom.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "intake/policy.h"
 
@@ -29,21 +28,36 @@ void Headroom::note(const MemorySample& sample) {
     return fixed_ + (bytes - fixed_) * sample.failover;
   };
   if (sample.phase == Phase::kRecovering) {
+    overhead_.clear();
     needed_ = std::max(needed_, peak);
     recovery_peak_ = std::max(recovery_peak_, peak);
+    recovered_at_ = sample.at;
   } else {
     const bool refreshed =
         sample.phase == Phase::kRefreshing || (last_ && last_->phase == Phase::kRefreshing);
-    const double held = fixed_ + sample.share_bytes;
-    learn_rise(sample, std::max(refreshed ? peak : 0, std::exchange(recovery_peak_, 0)) - held);
+    const double at_rest = sample.share_bytes + resting_overhead(sample);
+    if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
+    learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
     const double rise = std::max(rises_[0].scaled_to(sample), rises_[1].scaled_to(sample));
-    const double to_hold = held + kPolicy.row_copies * sample.owed_row_bytes;
+    const double to_hold = at_rest + kPolicy.row_copies * sample.owed_row_bytes;
     needed_ = after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise));
     most_growth_ = (usable_ - fixed_) / std::max(to_hold + rise - fixed_, 1.0);
     known_ |= sample.share_bytes > 0;
   }
   full_ = needed_ > usable_ * (1 - (full_ ? kPolicy.free_above_room : kPolicy.full_below_room));
   last_ = sample;
+}
+
+// The least in the last seconds, or in those before the refresh that is running.
+double Headroom::resting_overhead(const MemorySample& sample) {
+  const double overhead = static_cast<double>(sample.resident_bytes) - sample.share_bytes;
+  while (!overhead_.empty() && overhead_.back().second >= overhead) overhead_.pop_back();
+  overhead_.emplace_back(sample.at, overhead);
+  while (sample.phase != Phase::kRefreshing &&
+         overhead_.front().first + kPolicy.rest_window < sample.at) {
+    overhead_.pop_front();
+  }
+  return overhead_.front().second;
 }
 
 // Time forgets nothing, because the next full refresh is as large however long it is in coming.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <limits>
 #include <optional>
 
@@ -57,7 +58,7 @@ class Headroom {
   uint64_t entries(uint32_t rank) const;
 
  private:
-  // The most that the node held beyond its share during a refresh, and that share.
+  // By how much a refresh raised the resident memory, and the share that it worked on.
   struct Rise {
     double bytes = 0;
     double share_bytes = 1;
@@ -65,17 +66,20 @@ class Headroom {
     double scaled_to(const MemorySample& sample) const;
   };
 
+  double resting_overhead(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
 
   const double usable_;
   std::optional<MemorySample> last_;
-  double fixed_ = 0;  // What it held when it had no share.
+  double fixed_ = 0;                              // What it held when it had no share.
+  std::deque<std::pair<Time, double>> overhead_;  // Beyond its share. The least is at the front.
 
   std::array<Rise, 2> rises_;  // The greatest in this epoch, and in the one before.
   uint64_t epoch_began_ = 0;   // In entries applied.
 
-  // A recovery may include a refresh. Its rise shows only once the node has its share.
+  // A recovery may include a refresh. Its rise shows only once the node has come to rest.
   double recovery_peak_ = 0;
+  Time recovered_at_;
 
   double needed_ = 0;
   double most_growth_ = std::numeric_limits<double>::infinity();

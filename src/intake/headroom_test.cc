@@ -36,51 +36,57 @@ class HeadroomTest : public testing::Test {
 
 TEST_F(HeadroomTest, ARefreshIsReservedForInProportionToTheShare) {
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
-  EXPECT_EQ(see(Phase::kRefreshing, 410, 200, 60s), 450);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 450);
-  EXPECT_EQ(see(Phase::kRounds, 300, 200, 24h), 450);
-  EXPECT_EQ(see(Phase::kRounds, 420, 320), 690);
-  EXPECT_EQ(see(Phase::kRounds, 900, 800), 1250);
+  EXPECT_EQ(see(Phase::kRefreshing, 400, 200, 60s), 425);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 425);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200, 24h), 425);
+  EXPECT_EQ(see(Phase::kRounds, 420, 320), 620);
+  EXPECT_EQ(see(Phase::kRounds, 900, 800), 1150);
   EXPECT_TRUE(headroom_.is_full());
   EXPECT_EQ(headroom_.entries(32), 0);
 }
 
 TEST_F(HeadroomTest, TheRiseOfANodeThatIsBeingFilledIsNotScaledWithoutBound) {
-  see(Phase::kRounds, 52, 2);
-  see(Phase::kRefreshing, 72, 2);
-  EXPECT_EQ(see(Phase::kRounds, 650, 600), 700);
+  see(Phase::kRounds, 100, 2);
+  see(Phase::kRefreshing, 120, 2);
+  EXPECT_EQ(see(Phase::kRounds, 698, 600), 748);
 }
 
-TEST_F(HeadroomTest, WhatABusyNodeHoldsBetweenRefreshesIsNotCountedTwice) {
+TEST_F(HeadroomTest, TheBuffersOfALoadAreNotReservedAfterIt) {
   see(Phase::kRounds, 250, 200);
-  see(Phase::kRefreshing, 410, 200);
-  see(Phase::kRounds, 350, 200);
-  EXPECT_EQ(see(Phase::kRounds, 350, 200, 1h), 450);
+  loading_ = true;
+  see(Phase::kRounds, 900, 500, 60s);
+  see(Phase::kRefreshing, 980, 500);
+  EXPECT_TRUE(headroom_.is_full());
+  loading_ = false;
+  see(Phase::kRounds, 900, 500);
+  EXPECT_EQ(see(Phase::kRounds, 550, 500), 650);
+  EXPECT_FALSE(headroom_.is_full());
 }
 
 TEST_F(HeadroomTest, WhatARecoveryTookIsReservedAfterwards) {
-  see(Phase::kRecovering, 890, 0);
-  EXPECT_EQ(see(Phase::kRounds, 600, 200), 1050);
+  see(Phase::kRecovering, 900, 0);
+  EXPECT_EQ(see(Phase::kRounds, 600, 200), 975);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 1050);
   EXPECT_EQ(see(Phase::kRounds, 300, 200, 1h), 1050);
 }
 
 TEST_F(HeadroomTest, APeakBetweenTwoSamplesCounts) {
   see(Phase::kRefreshing, 300, 200);
-  sample_.peak_bytes = 490 * kMb;
+  sample_.peak_bytes = 500 * kMb;
   see(Phase::kRounds, 300, 200);
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 550);
 }
 
 TEST_F(HeadroomTest, OnlyNewEntriesMakeItForgetARefresh) {
   see(Phase::kRounds, 300, 200);
-  see(Phase::kRefreshing, 410, 200);
+  see(Phase::kRefreshing, 400, 200);
   see(Phase::kRounds, 300, 200);
   sample_.entries_applied += sample_.cells;
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 450);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 425);
   sample_.entries_applied += sample_.cells;
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 450) << "no other refresh has run";
-  see(Phase::kRefreshing, 290, 200);
-  EXPECT_EQ(see(Phase::kRounds, 290, 200), 300);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 425) << "no other refresh has run";
+  see(Phase::kRefreshing, 308, 200);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 310);
 }
 
 TEST_F(HeadroomTest, ABurstOnASmallTensorDoesNotRefuseForEver) {
@@ -136,6 +142,7 @@ TEST_F(HeadroomTest, ALoadReservesForItsRowsAndForARefreshOfAllThatItHasStored) 
 }
 
 TEST_F(HeadroomTest, ItKnowsHowFarItsShareCouldGrowAlsoWhileItRecovers) {
+  see(Phase::kRounds, 300, 200);
   see(Phase::kRefreshing, 525, 200);
   EXPECT_DOUBLE_EQ(headroom_.most_growth(), 2);
   see(Phase::kRecovering, 900, 200);

@@ -28,6 +28,9 @@ struct Policy {
   double free_above_room = 0.03;
   double blind_room = 0.03;
 
+  // Old versions keep their rows for 10 s, so a node is at rest no sooner after a refresh.
+  Duration rest_window = 12s;
+
   // A refresh's rise is remembered until this share of the cells has arrived, twice over. A rise of
   // more than `most_rise` times the node's share had some other cause, which may never return.
   double epoch_share = 0.25;
