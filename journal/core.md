@@ -93,7 +93,7 @@ Such sources are few, and their cells lie with their rows. Each flush now picks 
 
 They also add about 0.001 of fit, and took the hot destination's stream from 94.8% to 98.9%. A last pass for the sources alone showed no gain beside them, and was not kept.
 
-What remains on the standard stream is the young sources between two flushes, up to 0.8% of the hosts, and on some seeds a group of some hundreds that is 10-14% too large. On the classic stream it is the targets of a
+What remains on the standard stream is the young sources between two flushes, up to 0.8% of the hosts, and on some seeds a group of some hundreds that is 10-14% too large. Those are partly quiet hosts after all. Solving quiet ones at each flush too took seed 915 from 98.6% to 98.8%, for 2.5 times the cost of a flush, and was not kept. On the classic stream it is the targets of a
 scan that has not yet reached them in this hour. Under drift it is probably hosts that change community, which get no more cells than before.
 
 ## Balance
