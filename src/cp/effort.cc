@@ -37,12 +37,19 @@ struct Policy {
   // Only crowded models have been seen to lose by more than contests can find. Their optima shift
   // as cells come. So at any size they get this many escapes, evenly spaced, while the tensor
   // doubles.
-  double paid_escapes = 6;
+  double marks = 6;
   double growth_for_an_escape =
       0.4;  // Each such share of new energy allows another in one refresh.
   double escapes_for_a_crossing = 4;
   int random_sweeps = 4;
   int settling_sweeps = 12;
+
+  // Below this fit, one component that is missed can be 2% of it. So a model that is not crowded
+  // gets a wide contest at each of those marks, if its refreshes gain this share of the allowance.
+  // After a load it gets none, since many contests have just been held.
+  double very_poor_fit = 0.25;
+  double drifting = 0.2;
+  double growth_of_a_load = 0.3;
 
   // A model is tangled if it is inflated this much. ALS then creeps upward for long, so it gets
   // more sweeps while they gain. A crowded one gets still more, for each time that its tensor is
@@ -83,7 +90,8 @@ class Improver {
       : als_(als), search_(search), effort_(effort), sweeps_(effort.sweeps) {}
 
   double run() {
-    const double gain = hold_contests();
+    double gain = hold_contests();
+    if (wide_contest_is_due(gain)) gain += search_.wide_contest();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * novelty;
     const double residual = als_.residual_energy(search_.incumbent());
@@ -155,22 +163,33 @@ class Improver {
 
   double unsearched() const { return std::max(effort_.growth * als_.energy(), effort_.unsearched); }
 
-  // They fall at marks on the running total of changes. Marks are a power of two apart, so that
-  // they stay where they are as the tensor grows. None is due while refreshes gain next to nothing:
-  // the new cells are then just like the old, and the optima stay where they are.
+  // Whether refreshes gain this share of the allowance. If not, the new cells are much like the
+  // old, and the optima stay where they are.
+  bool moves(double gained, double share) const {
+    return exceeds(std::max(gained, effort_.pace * unsearched()), share);
+  }
+
+  // Slow moves fall at marks on the running total of changes. These are a power of two apart, so
+  // that they stay where they are as the tensor grows. Counts those since the last search, or one
+  // in `every`.
+  double marks(double every) const {
+    const double apart = every * std::exp2(std::floor(std::log2(als_.energy() / kPolicy.marks)));
+    return std::floor(effort_.changed / apart) -
+           std::floor((effort_.changed - unsearched()) / apart);
+  }
+
+  bool wide_contest_is_due(double gained) const {
+    return agree(als_.fit(search_.incumbent()) < kPolicy.very_poor_fit && !crowded() &&
+                 marks(1) > 0 && unsearched() < kPolicy.growth_of_a_load * als_.energy()) &&
+           moves(gained, kPolicy.drifting);
+  }
+
   double make_paid_escapes(double gained) {
-    if (!agree(crowded()) ||
-        !exceeds(std::max(gained, effort_.pace * unsearched()), kPolicy.some_gain))
-      return 0;
-    const auto marks = [&](double apart) {
-      return std::floor(effort_.changed / apart) -
-             std::floor((effort_.changed - unsearched()) / apart);
-    };
-    const double gap = std::exp2(std::floor(std::log2(als_.energy() / kPolicy.paid_escapes)));
-    const bool crosses = agree(marks(gap * kPolicy.escapes_for_a_crossing) > 0);
+    if (!agree(crowded()) || !moves(gained, kPolicy.some_gain)) return 0;
+    const bool crosses = agree(marks(kPolicy.escapes_for_a_crossing) > 0);
     const double most =
         1 + std::min(unsearched() / als_.energy(), 1.0) / kPolicy.growth_for_an_escape;
-    const int count = std::min(marks(gap), most);
+    const int count = std::min(marks(1), most);
     double gain = 0;
     for (int made = 0; agree(made < count); ++made) {
       gain += search_.escape({.random_sweeps = made == 0 && crosses ? kPolicy.random_sweeps : 0,

@@ -130,6 +130,22 @@ TEST_P(RefreshTest, BeaconsDoNotHideAScanOfManyPortsOnManyHosts) {
   }
 }
 
+// Its cells are few and its fibers short, beside those of the old hours.
+TEST_P(RefreshTest, ABurstInTheNewestHourIsFoundAmongManyOldOnes) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Replay replay({.settings = {.rank = 4, .effort = 0}, .members = GetParam(), .seed = seed});
+    tensor::Entries flows(4);
+    for (uint64_t hour = 0; hour < 200; ++hour) {
+      for (uint64_t i = 100; i < 300; ++i) flows.append({key(i), key(i), key(80), key(hour)}, 2);
+    }
+    for (uint64_t i = 0; i < 900; ++i) {
+      flows.append({key(1000 + i / 30), key(1000 + i % 30), key(80), key(200)}, 1);
+    }
+    replay.ingest(flows);
+    EXPECT_NEAR(predicted(replay, {key(1000), key(1000), key(80), key(200)}), std::log(2), 0.01);
+  }
+}
+
 // One server has new clients each hour, and a scanner tries new ports on it. Components that cancel
 // can fit all of the scan for the price of one, but only a random start finds them.
 TEST_P(RefreshTest, ALargeTensorOfOneSiteIsNotBeatenByARandomStart) {

@@ -25,6 +25,8 @@ constexpr size_t kMoreScouts = 2;
 // sample for each of its hosts, which tells it from the hundreds that do not.
 constexpr double kSampleCells = 200'000;
 
+constexpr size_t kMostWidening = 16;  // Of the finds, in a wide contest.
+
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
 
@@ -145,6 +147,27 @@ std::optional<Factors> Search::quick_challenger(double least_promise) {
   return challenger;
 }
 
+double Search::wide_contest() {
+  PerMode grams = incumbent_.grams;
+  Scouts scouts = miniature_ ? scout_miniature(grams) : scout_all_cells();
+  if (scouts.finds.empty()) return 0;
+  const PerMode choice = scouts.choice(std::min(scouts.finds.size(), kMostWidening));
+  for (size_t mode = 0; mode < choice.size(); ++mode) {
+    tensor::multiply(scouts.rows.own[mode], choice[mode], scouts.rows.own[mode]);
+  }
+  if (miniature_) scouts.rows = miniature_->enlarged(scouts.rows, incumbent_.rows.core);
+  Factors challenger = joined_and_pruned(std::move(scouts.rows));
+  als_.quick_sweep(challenger);
+  return judge(std::move(challenger));
+}
+
+Factors Search::joined_and_pruned(Spread other) {
+  Factors wide = als_.factors(joined(als_.layout(), incumbent_.rows, other));
+  other = {};
+  als_.quick_sweep(wide);
+  return narrowed(std::move(wide));
+}
+
 double Search::escape(Escape plan) {
   const auto wins = [&](Factors challenger) {
     als_.accelerate(challenger, plan.most_sweeps, kEscapeTolerance);
@@ -190,10 +213,7 @@ Factors Search::crossed(int random_sweeps) {
   als_.accelerate(other, random_sweeps - kFirstSweeps, kEscapeTolerance / 10);
   if (als_.layout().team().agree(als_.cost(other) < als_.cost(incumbent_))) return other;
 
-  Factors wide =
-      als_.factors(joined(als_.layout(), incumbent_.rows, std::exchange(other, {}).rows));
-  als_.quick_sweep(wide);
-  Factors challenger = narrowed(std::move(wide));
+  Factors challenger = joined_and_pruned(std::exchange(other, {}).rows);
   als_.sweep(challenger);
   return challenger;
 }

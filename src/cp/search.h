@@ -42,6 +42,10 @@ class Search {
   // The same after one of those, but with no sweep unless the scouts promise to gain `least`.
   double hopeful_contest(double least);
 
+  // A contest after those, for which the wide model is swept too. That shows what a scout is worth
+  // once the incumbent makes way for it, as when a community that drifts needs a second component.
+  double wide_contest();
+
   // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win
   // clearly: where the best model is not unique, its components are arbitrary blends of patterns
   // that scouts keep apart.
@@ -71,6 +75,7 @@ class Search {
   Factors untangled() const;
   Factors crossed(int random_sweeps);
   std::optional<Factors> ridden();
+  Factors joined_and_pruned(Spread other);
   Factors narrowed(Factors wide);
   PerMode agreed_pruning(const PerMode& wide) const;
   // The root's matrices that turn a model with these Gram matrices into one of the incumbent's

@@ -40,10 +40,10 @@ struct Draw {
   bool one_per_host;
 };
 
-// By host, by host among the newest cells, by fiber, by time bin, and by the cell alone. A draw
-// that has too few cells leaves its seeds to the next.
-constexpr std::array<Draw, 5> kDraws{
-    {{0.375, true}, {0.25, true}, {0.1875, false}, {0.125, false}, {1, false}}};
+// By host, by host among the newest cells, by fiber, in the newest time bin, by time bin, and by
+// the cell alone. A draw that has too few cells leaves its seeds to the next.
+constexpr std::array<Draw, 6> kDraws{
+    {{0.375, true}, {0.25, true}, {0.15625, false}, {0.09375, false}, {0.0625, false}, {1, false}}};
 using Races = std::array<Race, kDraws.size()>;
 
 uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
@@ -137,15 +137,17 @@ Odds by_bin(const tensor::Cells& sample, const std::vector<Missed>& cells, Odds 
   return energies;
 }
 
-// Leaves little of the amounts in all but the newest fifth of the time bins. Earlier searches have
+// Leaves little of the amounts in all but about the newest `count` time bins. Earlier searches have
 // seen the rest, so a pattern that is on the rise is the likeliest to have been missed.
-Odds newest(const tensor::Cells& sample, const std::vector<Missed>& cells, Odds amounts) {
+Odds newest(const tensor::Cells& sample, const std::vector<Missed>& cells, double count,
+            Odds amounts) {
   const tensor::Labels& bins = sample.labels(sample.modes() - 1);
   std::vector<tensor::Index> order(bins.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](tensor::Index i) { return bins[i]; });
   std::vector<double> kept(bins.size());
-  for (size_t i = 0; i < order.size(); ++i) kept[order[i]] = std::pow((i + 1.0) / order.size(), 6);
+  for (size_t i = 0; i < order.size(); ++i)
+    kept[order[i]] = std::max(std::pow((i + 1.0) / order.size(), order.size() / count), 1e-30);
   for (size_t i = 0; i < cells.size(); ++i) amounts[i] *= kept[cells[i].index[sample.modes() - 1]];
   return amounts;
 }
@@ -223,13 +225,17 @@ Races run_races(const tensor::Cells& sample, const std::vector<Missed>& cells, s
     energies.push_back(cell.energy);
     unknown.push_back(cell.unknown);
   }
+  const double bins = sample.labels(modes - 1).size();
   const std::array<std::function<Odds()>, kDraws.size()> odds{
       [&] { return untried(sample, cells, tried, by_host(cells, unknown, modes)); },
       [&] {
-        return untried(sample, cells, tried, by_host(cells, newest(sample, cells, unknown), modes));
+        return untried(sample, cells, tried,
+                       by_host(cells, newest(sample, cells, bins / 6, unknown), modes));
       },
       [&] { return by_fiber(cells, energies, modes); },
-      [&] { return by_bin(sample, cells, energies); }, [&] { return energies; }};
+      [&] { return newest(sample, cells, 0.5, energies); },
+      [&] { return by_bin(sample, cells, energies); },
+      [&] { return energies; }};
   Races races;
   parallel_for(races.size(), [&](size_t i, int /*slot*/) {
     races[i] = run_race(sample, cells, odds[i](), count, kDraws[i].one_per_host, seed + i);
