@@ -21,6 +21,7 @@ by its share of a profile, by a count, or by programs that ran at the same time.
 | A sender writes its own message, and the control log steps on the thread that received one (b18844f, 575d426) | The control lane's thread wakes 330 times a second | 150 | Context switches on one of nine machines |
 | One node merges top labels (826042b) | About 2,000 messages a second on nine nodes | At most two fetches for each node and version | A count of messages by kind, and a test |
 | A reader's beat goes to a quorum (5e42e85) | 16 messages each 15 ms; p50 10.8 ms | 8 each 7 ms; 7.8 ms | Nine local nodes, on a busy machine |
+| Patches are unpacked in registers | 220 ns to decode a sealed block | 196 | The best of 200 passes, side by side |
 | Lookups fetch further ahead (84e9a6a) | 275 ns to apply an entry | 254 | `store_bench`, side by side |
 
 Reading TLS records ahead (e6a7708) and waking a loop's helpers by a tree (8260acc) were not measured alone.
@@ -95,9 +96,21 @@ It was not tried again, because the peak is still above its target.
 
 ## Where each stage ends
 
-Nanoseconds an entry, on one node at a billion nonzeros and 1.5M entries/s. The limits are the design's.
+Nanoseconds an entry, from profiles of one node at a billion nonzeros and 1.5M entries/s. The first profile (675d1bf) already had the larger tiles, the vectors
+and kept pages. The second (73e56fb) lacks the last two changes to lookups and decoding. The limits are the design's.
 
-STAGES
+| Stage | First | Second | Limit |
+|---|---|---|---|
+| HTTP and 400 readers, without their rows | 100 | 85 | 35 for these two |
+| Batches, stripes and delivery | 110 | 90 | |
+| Applying entries | 260 | 235 | 55 |
+| Merging runs | 95 | 80 | 21 to 30 |
+| Checkpoints | 145 | 90 | 26 |
+| The allocator, page faults, wake-ups and copies | 285 | 150 | 50 |
+| **These stages** | **995** | **730** | **about 190** |
+| Refreshes, rounds, rows and surveys | 970 | 1,010 | |
 
-The stages that this entry covers add up to the whole target by themselves. Most of what is left in them is the price of keeping a cell in
-under 4 bytes, and of saving the open bin three times an hour so that a restart replays little.
+The second run had one full refresh too many, from a fault that was mended since. **These stages alone take the whole target of 700.** Most of what is
+left in them is the price of keeping a cell in under 4 bytes, and of saving the open bin three times an hour so that a restart replays little.
+
+On one of nine machines the kernel had 26% of the samples, TLS 9%, the C library 8% and the allocator 5%, before the changes to top labels and scratch buffers.
