@@ -185,7 +185,7 @@ class Improver {
   }
 
   double make_paid_escapes(double gained) {
-    if (!agree(crowded()) || !moves(gained, kPolicy.some_gain)) return 0;
+    if (!agree(crowded()) || !moves(gained, kStillShare)) return 0;
     const bool crosses = agree(marks(kPolicy.escapes_for_a_crossing) > 0);
     const double most =
         1 + std::min(unsearched() / als_.energy(), 1.0) / kPolicy.growth_for_an_escape;

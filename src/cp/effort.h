@@ -6,6 +6,10 @@
 
 namespace tidecp::cp {
 
+// A model has stopped changing once its full refreshes gain under this share of the gate's
+// allowance.
+inline constexpr double kStillShare = 0.05;
+
 struct Effort {
   double growth = 0;  // The share of the tensor's energy that is new since the last look or search.
   double changed = 0;     // The gate's running total of changed energy,

@@ -37,7 +37,7 @@ struct Policy {
   // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
   // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
   // swept unless it has stopped changing, and then for any find that leads the weakest at all.
-  double worth_sweeping_a_ride = 0.02;
+  double worth_sweeping_a_ride = kStillShare;
 
   // With few time bins a refit may gain by fitting the open one, and the gate is strict. It does
   // not where flows come in no order, and then the sweeps are calm.
