@@ -51,6 +51,11 @@ struct Policy {
   double drifting = 0.2;
   double growth_of_a_load = 0.3;
 
+  // An escape holds about ten models at once. A flood of sources that are each seen once makes that
+  // a kilobyte a cell, which no node has kept room for.
+  double flood_labels = 100'000;
+  double flood_labels_per_cell = 0.9;
+
   // A model is tangled if it is inflated this much. ALS then creeps upward for long, so it gets
   // more sweeps while they gain. A crowded one gets still more, for each time that its tensor is
   // all new.
@@ -116,6 +121,11 @@ class Improver {
 
   bool crowded() const { return rugged() && is_crowded(search_.incumbent().grams); }
 
+  bool flooded() const {
+    return als_.dense_labels() >
+           std::max(kPolicy.flood_labels, kPolicy.flood_labels_per_cell * als_.nonzeros());
+  }
+
   double clear_lead() const { return (kClearLead - 1) * losses(search_.incumbent().grams).front(); }
 
   // One contest can miss a pattern, and the next tries other hosts. Earlier refreshes have searched
@@ -144,7 +154,7 @@ class Improver {
   }
 
   double make_free_escapes() {
-    if (sweeps_ < kPolicy.least_saved_sweeps) return 0;
+    if (agree(flooded()) || sweeps_ < kPolicy.least_saved_sweeps) return 0;
     const int count =
         std::min<double>(sweeps_ / kPolicy.escape_sweeps + effort_.luck, kPolicy.most_free_escapes);
     const int most_idle = agree(crowded()) ? count : kPolicy.most_idle_escapes;
@@ -185,7 +195,7 @@ class Improver {
   }
 
   double make_paid_escapes(double gained) {
-    if (!agree(crowded()) || !moves(gained, kStillShare)) return 0;
+    if (!agree(crowded() && !flooded()) || !moves(gained, kStillShare)) return 0;
     const bool crosses = agree(marks(kPolicy.escapes_for_a_crossing) > 0);
     const double most =
         1 + std::min(unsearched() / als_.energy(), 1.0) / kPolicy.growth_for_an_escape;
