@@ -12,7 +12,7 @@ using Phase = MemorySample::Phase;
 double Headroom::Rise::scaled_to(const MemorySample& sample) const {
   const double share = sample.share_bytes + sample.owed_row_bytes;
   const double seen = std::min(share, std::max<double>(sample.published_share_bytes, share_bytes));
-  return bytes * std::min(seen / share_bytes, kPolicy.most_scaling) +
+  return bytes * std::min(seen / share_bytes, most_scaling) +
          (share - seen) * std::min(bytes / share_bytes, kPolicy.most_marginal_rise);
 }
 
@@ -71,7 +71,10 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   }
   const double share = sample.share_bytes + sample.owed_row_bytes;
   const double bytes = std::min(rise_bytes, kPolicy.most_rise * share);
-  if (bytes > rises_[0].scaled_to(sample)) rises_[0] = {bytes, share};
+  // Much of the rise of a node that is being refilled is fixed, and its peers know the true one.
+  const double most_scaling =
+      std::clamp(kPolicy.most_scaling * sample.filled, 1.0, kPolicy.most_scaling);
+  if (bytes > rises_[0].scaled_to(sample)) rises_[0] = {bytes, share, most_scaling};
 }
 
 uint64_t Headroom::entries(uint32_t rank) const {

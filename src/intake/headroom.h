@@ -29,6 +29,7 @@ struct MemorySample {
   uint64_t owed_row_bytes = 0;
   uint64_t published_share_bytes = 0;
 
+  double filled = 1;    // Its cells, over an even part of the tensor.
   double failover = 1;  // By what factor its share grows if a peer fails.
 };
 
@@ -62,6 +63,7 @@ class Headroom {
   struct Rise {
     double bytes = 0;
     double share_bytes = 1;
+    double most_scaling = 1;
 
     double scaled_to(const MemorySample& sample) const;
   };

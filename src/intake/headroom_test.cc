@@ -51,6 +51,15 @@ TEST_F(HeadroomTest, TheRiseOfANodeThatIsBeingFilledIsNotScaledWithoutBound) {
   EXPECT_EQ(see(Phase::kRounds, 698, 600), 748);
 }
 
+TEST_F(HeadroomTest, ANodeThatIsRefilledLeavesTheRiseOfAFullShareToItsPeers) {
+  sample_.filled = 0.25;
+  see(Phase::kRounds, 200, 150);
+  see(Phase::kRefreshing, 400, 150);
+  sample_.filled = 1;
+  see(Phase::kRounds, 200, 150);
+  EXPECT_EQ(see(Phase::kRounds, 650, 600), 900);
+}
+
 TEST_F(HeadroomTest, TheBuffersOfALoadAreNotReservedAfterIt) {
   see(Phase::kRounds, 250, 200);
   loading_ = true;

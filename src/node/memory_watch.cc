@@ -112,6 +112,8 @@ intake::MemorySample MemoryWatch::sample() const {
     sample.phase = Phase::kRecovering;
     return sample;
   }
+  sample.filled =
+      (sample.cells + 1.0) * state.workers->size() / (state.latest()->figures.nonzeros + 1);
   sample.share_bytes = progress.stored_bytes;
   sample.cells = progress.stored_cells;
   const size_t new_labels =

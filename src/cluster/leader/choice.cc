@@ -42,7 +42,7 @@ Choice take(std::vector<Candidate> candidates, size_t majority, size_t fewest) {
     voters += one.votes ? 1 : 0;
   }
   std::ranges::sort(choice.workers);
-  choice.lacks_memory = choice.workers.size() < fewest;
+  choice.lacks_memory = voters >= majority && choice.workers.size() < fewest;
   return choice;
 }
 
