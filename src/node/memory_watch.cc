@@ -116,6 +116,8 @@ intake::MemorySample MemoryWatch::sample() const {
       (sample.cells + 1.0) * state.workers->size() / (state.latest()->figures.nonzeros + 1);
   sample.share_bytes = progress.stored_bytes;
   sample.cells = progress.stored_cells;
+  // With the gate open it is about to be published. Tiles that have just arrived are no load.
+  if (!progress.gate_closed) sample.published_share_bytes = sample.share_bytes;
   const size_t new_labels =
       progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
   sample.owed_row_bytes = new_labels * state.settings->rank * sizeof(float);
