@@ -52,11 +52,7 @@ Als::Als(Context context, const tensor::Cells& all) : layout_(context, all) {
   std::array<double, 3> totals{all.energy(), static_cast<double>(all.nonzeros())};
   for (int mode = 0; mode < layout_.modes(); ++mode) totals[2] += layout_.keys(mode).size();
   context.team.sum(totals);
-  if (totals[1] >= kLeastCellsForFaint) {
-    faint_ = kFaintShare * totals[0] / totals[2];
-  } else {
-    dense_labels_ = totals[2];
-  }
+  if (totals[1] >= kLeastCellsForFaint) faint_ = kFaintShare * totals[0] / totals[2];
   nonzeros_ = static_cast<uint64_t>(totals[1]);
   energy_ = nonzeros_ > 0 ? totals[0] : 0;
 }

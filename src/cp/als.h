@@ -42,8 +42,6 @@ class Als {
   const Layout& layout() const { return layout_; }
   double energy() const { return energy_; }
   uint64_t nonzeros() const { return nonzeros_; }
-  // Labels that each have a row in every model, as they do where none counts as faint.
-  double dense_labels() const { return dense_labels_; }
   double unit() const;
   double mean_energy() const { return energy_ / std::max<double>(nonzeros_, 1); }
   double residual_energy(const Factors& factors) const;
@@ -105,7 +103,6 @@ class Als {
   Layout layout_;
   double energy_ = 0;
   double faint_ = 0;  // The energy below which a row of mode 0 is faint.
-  double dense_labels_ = 0;
   uint64_t nonzeros_ = 0;
   int sweeps_ = 0;
 };

@@ -51,10 +51,10 @@ struct Policy {
   double drifting = 0.2;
   double growth_of_a_load = 0.3;
 
-  // An escape holds about ten models at once. A flood of sources that are each seen once makes that
-  // a kilobyte a cell, which no node has kept room for.
-  double flood_labels = 100'000;
-  double flood_labels_per_cell = 0.9;
+  // Escapes and wide contests hold five or six copies of the core's rows. In a flood of spoofed
+  // sources nearly every cell has a row, and those would take many times the memory of all else.
+  double most_rows_a_cell = 0.4;
+  double few_rows = 150'000;
 
   // A model is tangled if it is inflated this much. ALS then creeps upward for long, so it gets
   // more sweeps while they gain. A crowded one gets still more, for each time that its tensor is
@@ -96,12 +96,13 @@ class Improver {
 
   double run() {
     double gain = hold_contests();
-    if (wide_contest_is_due(gain)) gain += search_.wide_contest();
+    const bool roomy = has_room();
+    if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * novelty;
     const double residual = als_.residual_energy(search_.incumbent());
-    const double freely = make_free_escapes();
-    if (!agree(make_paid_escapes(gain) > 0)) settle(gain + freely);
+    const double freely = roomy ? make_free_escapes() : 0;
+    if (!roomy || !agree(make_paid_escapes(gain) > 0)) settle(gain + freely);
     // A crowded model gains most by the later moves, and looks cannot see that coming.
     return crowded() ? gain + std::max(residual - als_.residual_energy(search_.incumbent()), 0.0)
                      : gain;
@@ -121,9 +122,11 @@ class Improver {
 
   bool crowded() const { return rugged() && is_crowded(search_.incumbent().grams); }
 
-  bool flooded() const {
-    return als_.dense_labels() >
-           std::max(kPolicy.flood_labels, kPolicy.flood_labels_per_cell * als_.nonzeros());
+  bool has_room() const {
+    double rows = 0;
+    for (const tensor::Matrix& own : search_.incumbent().rows.own) rows += own.rows();
+    als_.layout().team().sum({&rows, 1});
+    return agree(rows < std::max(kPolicy.few_rows, kPolicy.most_rows_a_cell * als_.nonzeros()));
   }
 
   double clear_lead() const { return (kClearLead - 1) * losses(search_.incumbent().grams).front(); }
@@ -154,7 +157,7 @@ class Improver {
   }
 
   double make_free_escapes() {
-    if (agree(flooded()) || sweeps_ < kPolicy.least_saved_sweeps) return 0;
+    if (sweeps_ < kPolicy.least_saved_sweeps) return 0;
     const int count =
         std::min<double>(sweeps_ / kPolicy.escape_sweeps + effort_.luck, kPolicy.most_free_escapes);
     const int most_idle = agree(crowded()) ? count : kPolicy.most_idle_escapes;
@@ -195,7 +198,7 @@ class Improver {
   }
 
   double make_paid_escapes(double gained) {
-    if (!agree(crowded() && !flooded()) || !moves(gained, kStillShare)) return 0;
+    if (!agree(crowded()) || !moves(gained, kStillShare)) return 0;
     const bool crosses = agree(marks(kPolicy.escapes_for_a_crossing) > 0);
     const double most =
         1 + std::min(unsearched() / als_.energy(), 1.0) / kPolicy.growth_for_an_escape;
