@@ -57,6 +57,17 @@ I took the first run that kept pages for ever to mean that the peak does not ris
 Sealed bins are mappings of their own and cannot use the kept pages, which is the likely cause. A record can still creep up by what a node allocates between two looks.
 So a node that needs 85% of its limit goes back to 1 s.
 
+A soak then showed small nodes' memory creeping up for ten minutes, with no leak. The kernel makes a large page whole again if any of it is in use, so resident
+memory tends to all such pages together. We counted those from `/proc/PID/pagemap`, for three nodes with 3M nonzeros after 75 s:
+
+| MB | Resident | If every large page were whole | Peak |
+|---|---|---|---|
+| Before (4a47001) | 654 | 1,166 | 984 |
+| Pages kept | 1,094 | 1,186 | 1,176 |
+| The same, with `lg_extent_max_active_fit:64` | 1,058 | 1,214 | 1,203 |
+
+So the bound is the same, but a node now goes to it, and these small ones peak a fifth higher than they did. Other changes lie between those builds too. The last setting was taken out again.
+
 One arena has one lock for large blocks. It cost the store 8% on twelve threads, and most of the allocator's time was for scratch columns of 32 to 512 KiB.
 Raising `tcache_max` gained nothing, probably because those are asked for with an alignment. Such buffers now have four short lists of spares.
 

@@ -5,10 +5,9 @@
 #include <jemalloc/jemalloc.h>
 
 // A page fault costs more than filling the page, so large pages speed up every bulk path. With one
-// arena, and free space that may be cut to any size, each job reuses the pages of the one before.
+// arena, each job reuses the pages of the one before.
 const char* malloc_conf =  // NOLINT(misc-definitions-in-headers)
-    "thp:always,narenas:1,lg_extent_max_active_fit:64,oversize_threshold:0,"
-    "max_background_threads:1,dirty_decay_ms:1000";
+    "thp:always,narenas:1,oversize_threshold:0,max_background_threads:1,dirty_decay_ms:1000";
 
 // A thread gives freed memory back even while the node is idle. jemalloc's manual warns that asking
 // for it in the settings may deadlock the first allocation.
