@@ -89,7 +89,7 @@ Small Als::inverse(const PerMode& grams, int mode, Restraint restraint) const {
 
 double Als::fit(const Factors& factors) const { return cp::fit(residual_energy(factors), energy_); }
 
-Factors Als::factors(Spread rows) const {
+Factors Als::factors(Shards rows) const {
   Factors factors{std::move(rows), PerMode(layout_.modes())};
   layout_.share(factors.rows);
   std::vector<Small*> grams;
@@ -104,7 +104,7 @@ Factors Als::factors(Spread rows) const {
 Factors Als::warm_start(const Model& model) const {
   const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
   const bool trusted = layout_.team().agree(model.summary.accounts.trusted());
-  Spread rows;
+  Shards rows;
   decltype(Factors::faint) faint;
   std::vector<Small*> sums;
   for (int mode = 0; mode < layout_.modes(); ++mode) {
@@ -125,7 +125,7 @@ Factors Als::warm_start(const Model& model) const {
   return start;
 }
 
-void Als::drop_faint(Spread& rows, const PerMode& grams) const {
+void Als::drop_faint(Shards& rows, const PerMode& grams) const {
   for (int mode = 0; may_be_faint(mode); ++mode) {
     cp::drop_faint(rows.own[mode], hadamard(grams, mode).diagonal(), faint_below(mode));
     make_core(packed(layout_, rows, mode), mode, rows);
@@ -154,7 +154,7 @@ Factors Als::zeros(int width) const {
 }
 
 Factors Als::random(int width, uint64_t seed, const Core& core) const {
-  Spread rows{.core = core};
+  Shards rows{.core = core};
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     const std::span<const Key> keys = layout_.keys(mode);
     const tensor::Subset* some = core[mode].get();
@@ -224,7 +224,7 @@ tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint
 // A source with one cell may be a new client of a large service, so mode 0 has no floor. Such a
 // mode is never the last of a sweep, so this gives no `inner`.
 tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) const {
-  Spread& rows = factors.rows;
+  Shards& rows = factors.rows;
   const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
   const tensor::Negligible slight = negligible(weights, unit());
   const Small solver = inverse(factors.grams, mode, Restraint::kReadable);
@@ -288,7 +288,7 @@ void Als::converge(Factors& factors, int most, double tolerance, Order order) {
 }
 
 void Als::accelerate(Factors& factors, int most, double tolerance) {
-  Spread before = factors.rows;
+  Shards before = factors.rows;
   for (int done = 0, streak = 0; done < most; ++done) {
     for (int mode = 0; mode < layout_.modes(); ++mode) {
       extrapolate(before.own[mode], factors.rows.own[mode], streak / (streak + 2.0F));

@@ -11,7 +11,7 @@ namespace tidecp::cp {
 // A model in the open, of any width. All but the rows is the same on every member. If the rows are
 // those of a core, `grams` and `inner` are exactly the core's.
 struct Factors {
-  Spread rows;
+  Shards rows;
   PerMode grams;
   double inner = 0;  // <X, M>, once swept or measured.
   // The rows outside the core. They are kept only to be published, and sweep() drops them.
@@ -49,11 +49,11 @@ class Als {
   double fit(const Factors& factors) const;
 
   // Completes factors from their owners' rows.
-  Factors factors(Spread rows) const;
+  Factors factors(Shards rows) const;
   // The model's core. A trusted one also brings its faint rows of the modes after the first.
   Factors warm_start(const Model& model) const;
   // Local: cuts the owners' rows down to their core.
-  void drop_faint(Spread& rows, const PerMode& grams) const;
+  void drop_faint(Shards& rows, const PerMode& grams) const;
   Factors zeros(int width) const;
   // Uniform from zero up, with about the tensor's energy, and by key: the same model however the
   // rows are spread. Labels outside a given core get zeros.

@@ -18,35 +18,35 @@ void Sorter::add(const tensor::Matrix& rows, const tensor::Subset* slab, const S
   faint_.gram += gram;
 }
 
-Small Sorter::finish(int mode, Spread& rows) {
+Small Sorter::finish(int mode, Shards& rows) {
   make_core(strong_, mode, rows);
   Small gram = tensor::gram(rows.own[mode]);
   faint_.gram -= gram;
   return gram;
 }
 
-void make_core(const PackedRows& strong, int mode, Spread& rows) {
+void make_core(const PackedRows& strong, int mode, Shards& rows) {
   rows.core.set(mode, strong.named());
   rows.own[mode] = {};
   strong.unpack(rows.core[mode].get(), rows.own[mode]);
 }
 
-PackedRows packed(const Layout& layout, const Spread& rows, int mode) {
+PackedRows packed(const Layout& layout, const Shards& rows, int mode) {
   PackedRows own(layout.keys(mode).size(), rows.own[mode].cols());
   own.add(rows.own[mode], rows.core[mode].get());
   return own;
 }
 
-Spread whole(const Layout& layout, const Spread& rows) {
-  Spread all;
+Shards whole(const Layout& layout, const Shards& rows) {
+  Shards all;
   for (int mode = 0; mode < layout.modes(); ++mode)
     all.own.push_back(packed(layout, rows, mode).unpacked(nullptr));
   return all;
 }
 
-Spread mixed(const Layout& layout, const Spread& a, const PerMode& mix_a, Spread b,
+Shards mixed(const Layout& layout, const Shards& a, const PerMode& mix_a, Shards b,
              const PerMode& mix_b) {
-  Spread sum;
+  Shards sum;
   for (int mode = 0; mode < layout.modes(); ++mode) {
     tensor::multiply(b.own[mode], mix_b[mode], b.own[mode]);
     if (!a.core[mode] && !b.core[mode]) {
@@ -63,8 +63,8 @@ Spread mixed(const Layout& layout, const Spread& a, const PerMode& mix_a, Spread
   return sum;
 }
 
-Spread joined(const Layout& layout, const Spread& a, const Spread& b) {
-  Spread wide;
+Shards joined(const Layout& layout, const Shards& a, const Shards& b) {
+  Shards wide;
   for (int mode = 0; mode < layout.modes(); ++mode) {
     if (a.core[mode] && b.core[mode]) {
       tensor::LabelSet labels = a.core[mode]->labels();
@@ -78,9 +78,9 @@ Spread joined(const Layout& layout, const Spread& a, const Spread& b) {
   return wide;
 }
 
-Spread with_added_row(const Layout& layout, const Spread& rows, int mode, Key label,
+Shards with_added_row(const Layout& layout, const Shards& rows, int mode, Key label,
                       std::span<const double> row) {
-  Spread sum{rows.own, rows.core};
+  Shards sum{rows.own, rows.core};
   const std::span<const Key> keys = layout.keys(mode);
   size_t place = std::ranges::find(keys, label) - keys.begin();
   if (place == keys.size()) return sum;

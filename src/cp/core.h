@@ -38,7 +38,7 @@ class Sorter {
   tensor::LabelSet add_strong(const tensor::Matrix& rows, const tensor::Subset* slab);
 
   // Makes the strong rows that mode of `rows`, and returns their Gram matrix.
-  Small finish(int mode, Spread& rows);
+  Small finish(int mode, Shards& rows);
   Faint faint() && { return std::move(faint_); }  // After that.
 
  private:
@@ -49,21 +49,21 @@ class Sorter {
 };
 
 // One mode's rows, and back: the labels that have a packed row become that mode's core.
-PackedRows packed(const Layout& layout, const Spread& rows, int mode);
-void make_core(const PackedRows& strong, int mode, Spread& rows);
+PackedRows packed(const Layout& layout, const Shards& rows, int mode);
+void make_core(const PackedRows& strong, int mode, Shards& rows);
 
 // The same rows, in matrices that have one for every label.
-Spread whole(const Layout& layout, const Spread& rows);
+Shards whole(const Layout& layout, const Shards& rows);
 
 // a * mix_a + b * mix_b in each mode, for the labels of both cores.
-Spread mixed(const Layout& layout, const Spread& a, const PerMode& mix_a, Spread b,
+Shards mixed(const Layout& layout, const Shards& a, const PerMode& mix_a, Shards b,
              const PerMode& mix_b);
 
 // The columns of a and then those of b, for the labels of both cores.
-Spread joined(const Layout& layout, const Spread& a, const Spread& b);
+Shards joined(const Layout& layout, const Shards& a, const Shards& b);
 
 // The rows with `row` added to that of one label, which joins the core.
-Spread with_added_row(const Layout& layout, const Spread& rows, int mode, Key label,
+Shards with_added_row(const Layout& layout, const Shards& rows, int mode, Key label,
                       std::span<const double> row);
 
 }  // namespace tidecp::cp

@@ -86,7 +86,7 @@ class Interim {
 
   Layout layout_;
   Model next_;
-  Spread rows_;
+  Shards rows_;
   Cache cache_;
   News news_;
   double inner_ = 0;  // <changes, the new model>

@@ -67,7 +67,7 @@ bool Layout::pays_to_narrow(const Team& team, const tensor::Cells& cells) {
 
 Settled::Pointer Layout::settled() const { return Settled::after_sweep(cells_, named_); }
 
-tensor::Factors Layout::for_cells(const Spread& rows, const tensor::Cells& some) const {
+tensor::Factors Layout::for_cells(const Shards& rows, const tensor::Cells& some) const {
   if (rows.copies.packed() == nullptr) return for_cells(rows);
   LabelSet labels(cells_.labels(1).size());
   for (const tensor::Index label : some.named(1)) labels.insert(label);
@@ -109,8 +109,8 @@ Matrix Layout::read(const Model& model, int mode) const {
   return own;
 }
 
-Spread Layout::read(const Model& model) const {
-  Spread rows;
+Shards Layout::read(const Model& model) const {
+  Shards rows;
   for (int mode = 0; mode < modes(); ++mode) rows.own.push_back(read(model, mode));
   return rows;
 }
@@ -141,11 +141,11 @@ bool Layout::wants_subset() const {
          cells_.pieces() <= kMostPiecesPerLabel * labels;
 }
 
-void Layout::share(Spread& rows, int mode) const { share(rows, mode, mode + 1); }
+void Layout::share(Shards& rows, int mode) const { share(rows, mode, mode + 1); }
 
-void Layout::share(Spread& rows) const { share(rows, 0, modes()); }
+void Layout::share(Shards& rows) const { share(rows, 0, modes()); }
 
-void Layout::share(Spread& rows, int first_mode, int end_mode) const {
+void Layout::share(Shards& rows, int first_mode, int end_mode) const {
   if (alone()) return;
   rows.copies.dense().resize(modes());
   Copies relayed;
@@ -174,7 +174,7 @@ void Layout::for_each_slab(const PackedRows& rows, SlabVisitor visitor) const {
   }
 }
 
-LabelSet Layout::reached(const Spread& rows, int mode, const Floor& floor) const {
+LabelSet Layout::reached(const Shards& rows, int mode, const Floor& floor) const {
   const tensor::Factors factors = for_cells(rows);
   tensor::Sizes sizes;
   for (int other = 0; other < modes(); ++other) {
@@ -184,7 +184,7 @@ LabelSet Layout::reached(const Spread& rows, int mode, const Floor& floor) const
 }
 
 // A cell whose row is in another slab of mode 1 counts as zero, so their MTTKRPs add up.
-void Layout::local_mttkrp(const Spread& rows, int mode, const Subset* slab, Matrix& out,
+void Layout::local_mttkrp(const Shards& rows, int mode, const Subset* slab, Matrix& out,
                           tensor::Sweep* sweep) const {
   const auto for_slab = [&](tensor::Factors factors) {
     factors.subsets[mode] = slab;
@@ -203,7 +203,7 @@ void Layout::local_mttkrp(const Spread& rows, int mode, const Subset* slab, Matr
   out = std::move(sum);
 }
 
-void Layout::local_slabs(const Spread& rows, int mode, const LabelSet& labels,
+void Layout::local_slabs(const Shards& rows, int mode, const LabelSet& labels,
                          SlabVisitor visitor) const {
   Matrix sums;
   for (LabelSet& some : labels.split(slab_rows(mode, rows.own[0].cols()))) {
@@ -224,7 +224,7 @@ PackedRows Layout::sum(Junction::Terms terms, int mode) const {
   return junctions_.back().sum(std::move(terms), mode);
 }
 
-void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep) const {
+void Layout::mttkrp(Shards& rows, int mode, Matrix& out, tensor::Sweep* sweep) const {
   if (alone()) return run_kernel(cells_, rows.owned(), mode, out, sweep);
   Junction::Terms terms;
   const auto pack = [&](Matrix& sums, const Subset* slab) {
@@ -245,7 +245,7 @@ void Layout::mttkrp(Spread& rows, int mode, Matrix& out, tensor::Sweep* sweep) c
   sum(std::move(terms), mode).unpack(rows.core[mode].get(), out);
 }
 
-void Layout::mttkrp(Spread& rows, int mode, const Floor* floor, SlabVisitor visitor) const {
+void Layout::mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const {
   if (!alone()) rows.copies.forget(mode);
   // A pass to find the labels that are reached pays only if they need several slabs.
   const size_t all = cells_.labels(mode).size();

@@ -11,7 +11,7 @@
 namespace tidecp::cp {
 
 // One member's part of a matrix for each mode, over the labels that the team's cells name.
-struct Spread {
+struct Shards {
   std::vector<tensor::Matrix> own;  // A row for each of Layout::keys(mode),
   Core core;                        // or only for these of them. The other rows are zeros.
   Copies copies;
@@ -48,11 +48,11 @@ class Layout {
   Settled::Pointer settled() const;  // Once all rows were solved from cells().
 
   // Local: the rows for kernels on cells(), or on only `some` of them, which may take less memory.
-  tensor::Factors for_cells(const Spread& rows) const {
+  tensor::Factors for_cells(const Shards& rows) const {
     return alone() ? rows.owned() : rows.copies.factors();
   }
-  tensor::Factors for_cells(const Spread& rows, const tensor::Cells& some) const;
-  const tensor::Matrix& for_cells(const Spread& rows, int mode) const {  // Of the last two.
+  tensor::Factors for_cells(const Shards& rows, const tensor::Cells& some) const;
+  const tensor::Matrix& for_cells(const Shards& rows, int mode) const {  // Of the last two.
     return alone() ? rows.own[mode] : rows.copies.dense()[mode];
   }
 
@@ -66,36 +66,36 @@ class Layout {
 
   // Local: a model's rows with their scales applied, for one mode or, with no copies yet, for all.
   tensor::Matrix read(const Model& model, int mode) const;
-  Spread read(const Model& model) const;
+  Shards read(const Model& model) const;
 
   // The same for one slab after another. The visitor may change the rows.
   using SlabVisitor = absl::FunctionRef<void(tensor::Matrix& rows, const tensor::Subset* slab)>;
   void read(const Model& model, int mode, SlabVisitor visitor) const;
 
   // Updates the copies of one mode, or of all, from their owners.
-  void share(Spread& rows, int mode) const;
-  void share(Spread& rows) const;
+  void share(Shards& rows, int mode) const;
+  void share(Shards& rows) const;
 
   // The MTTKRP of all the team's cells, for this member's own rows. It reads the other modes'
   // copies, and spoils those of `mode`. Calls that share a `sweep` follow its rules, and may share
   // work.
-  void mttkrp(Spread& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr) const;
+  void mttkrp(Shards& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr) const;
 
   // The same for all of this member's own labels, in the core or not, of a mode before the last
   // two. The sums of those in no slab are zeros. With a floor, so are those that would be faint.
-  void mttkrp(Spread& rows, int mode, const Floor* floor, SlabVisitor visitor) const;
+  void mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const;
 
  private:
   bool alone() const { return team_.size() == 1; }
   bool wants_subset() const;
-  void share(Spread& rows, int first_mode, int end_mode) const;
+  void share(Shards& rows, int first_mode, int end_mode) const;
   void keep_named(int mode, size_t first, tensor::Matrix& own) const;
   size_t slab_rows(int mode, size_t cols) const;
   void for_each_slab(const PackedRows& rows, SlabVisitor visitor) const;
-  tensor::LabelSet reached(const Spread& rows, int mode, const Floor& floor) const;
-  void local_mttkrp(const Spread& rows, int mode, const tensor::Subset* slab, tensor::Matrix& out,
+  tensor::LabelSet reached(const Shards& rows, int mode, const Floor& floor) const;
+  void local_mttkrp(const Shards& rows, int mode, const tensor::Subset* slab, tensor::Matrix& out,
                     tensor::Sweep* sweep) const;
-  void local_slabs(const Spread& rows, int mode, const tensor::LabelSet& labels,
+  void local_slabs(const Shards& rows, int mode, const tensor::LabelSet& labels,
                    SlabVisitor visitor) const;
   PackedRows sum(Junction::Terms terms, int mode) const;
 

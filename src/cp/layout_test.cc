@@ -31,9 +31,9 @@ void compare_slabs_with_whole(Team& team) {
   const Als als(context, cells);
   const Layout& whole = als.layout();
   const Layout slabs(context, cells, 20'000);
-  Spread rows = als.random(5, 1).rows;
+  Shards rows = als.random(5, 1).rows;
   for (size_t i = 0; i < rows.own[1].rows(); i += 3) std::ranges::fill(rows.own[1].row(i), 0);
-  Spread in_slabs{rows.own};
+  Shards in_slabs{rows.own};
   whole.share(rows);
   slabs.share(in_slabs);
 
@@ -63,8 +63,8 @@ void compare_core_with_whole(Team& team) {
   const auto cells = tensor::Cells::of(noise(6000, 0, 4000, team.seat()), {});
   const Als als(context, cells);
   const Layout slabs(context, cells, 5000);
-  Spread rows = als.random(5, 1).rows;
-  Spread core{rows.own};
+  Shards rows = als.random(5, 1).rows;
+  Shards core{rows.own};
   for (const int mode : {0, 1}) {
     for (size_t i = 0; i < rows.own[mode].rows(); i += 3)
       std::ranges::fill(rows.own[mode].row(i), 0);
@@ -105,7 +105,7 @@ TEST(Layout, RowsThatAreAllUnpackedCountOnceAndNotOnceForEachSlab) {
     const Context context{team, placement, {}};
     const auto cells = tensor::Cells::of(noise(6000, 0, 4000, team.seat()), {});
     const Layout slabs(context, cells, 20'000);
-    Spread rows{Als(context, cells).random(5, 1).rows.own};
+    Shards rows{Als(context, cells).random(5, 1).rows.own};
     slabs.share(rows);
     Matrix expected;
     Matrix found;

@@ -15,8 +15,8 @@ constexpr double kRounding = 5e-5;
 
 Excess estimate_excess(const Miniature& miniature, const Model& model) {
   const Layout& layout = miniature.layout();
-  const Spread plain = layout.read(model);
-  Spread weighted = plain;
+  const Shards plain = layout.read(model);
+  Shards weighted = plain;
   PerMode grams(layout.modes());
   std::vector<Small*> sums;
   for (int mode = 0; mode < layout.modes(); ++mode) {
@@ -51,7 +51,7 @@ Excess estimate_excess(const Miniature& miniature, const Model& model) {
 std::vector<double> rivals(const Miniature& miniature, const Model& model, uint64_t seed) {
   const Layout& layout = miniature.layout();
   const Summary& summary = model.summary;
-  Spread explained = layout.read(model);
+  Shards explained = layout.read(model);
   layout.share(explained);
   const std::vector<Seed> seeds =
       draw_seeds(layout, search_sample(layout, seed), explained,

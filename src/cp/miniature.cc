@@ -251,7 +251,7 @@ void Miniature::place_in(const Layout& whole) {
   }
 }
 
-Matrix Miniature::shrunk(const Spread& whole, int mode) const {
+Matrix Miniature::shrunk(const Shards& whole, int mode) const {
   const tensor::Subset* core = whole.core[mode].get();
   Matrix own(places_[mode].size(), whole.own[mode].cols());
   for_each_row(own.rows(), [&](size_t i) {
@@ -263,8 +263,8 @@ Matrix Miniature::shrunk(const Spread& whole, int mode) const {
   return own;
 }
 
-Spread Miniature::enlarged(const Spread& rows, const Core& like) const {
-  Spread whole;
+Shards Miniature::enlarged(const Shards& rows, const Core& like) const {
+  Shards whole;
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     const Matrix& own = rows.own[mode];
     Indexes kept = tensor::LabelSet::nonzero(own).indexes();

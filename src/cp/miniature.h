@@ -29,8 +29,8 @@ class Miniature {
 
   // After that: those rows from the whole tensor's, and back. Rows left out become zeros, and have
   // no place in a mode that `like` has a subset for.
-  tensor::Matrix shrunk(const Spread& whole, int mode) const;
-  Spread enlarged(const Spread& rows, const Core& like) const;
+  tensor::Matrix shrunk(const Shards& whole, int mode) const;
+  Shards enlarged(const Shards& rows, const Core& like) const;
 
  private:
   class Choice;

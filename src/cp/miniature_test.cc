@@ -47,7 +47,7 @@ TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
   const Layout& layout = miniature->layout();
   EXPECT_LT(layout.cells().pieces(), als.nonzeros() / 5);
 
-  const Spread nothing = layout.read(empty_model(context.settings));
+  const Shards nothing = layout.read(empty_model(context.settings));
   const Key target = *std::ranges::find_if(layout.keys(1), [](Key k) { return k.low < kClients; });
   const std::array seeds{Seed{Key(), key(1'000'000), key(443), key(0)},
                          Seed{key(2'000'000), target, key(22), key(0)}};
@@ -71,7 +71,7 @@ TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
       kept.keys[0], [](Key source) { return source.low > kClients && source.low < 400'000; });
   Seed seed;
   for (int mode = 0; mode < 4; ++mode) seed[mode] = kept.keys[mode][lone - kept.keys[0].begin()];
-  const Spread nothing = layout.read(empty_model(context.settings));
+  const Shards nothing = layout.read(empty_model(context.settings));
   const Scouts scouts = send_scouts(layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
   ASSERT_EQ(scouts.finds.size(), 1);
   EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);

@@ -25,9 +25,9 @@ constexpr double kSampleCells = 50'000;
 
 // What the rounds made of the recent changes: the model now less the model before, side by side.
 // Scouts are zero outside the rows that those changes name, so no other rows matter.
-Spread difference(const Layout& layout, const Model& now, Model before) {
+Shards difference(const Layout& layout, const Model& now, Model before) {
   as_vector(before.summary.scales.back()) *= -1;
-  Spread rows;
+  Shards rows;
   for (int mode = 0; mode < layout.modes(); ++mode) {
     rows.own.push_back(side_by_side(layout.read(now, mode), layout.read(before, mode)));
   }
@@ -75,7 +75,7 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   const Layout& layout =
       miniature ? miniature->layout() : whole.emplace(context, recent.narrowed());
   watch.base.rows = factors::redeal(context.team, watch.base.rows, context.placement);
-  const Spread explained = difference(layout, frozen, watch.base);
+  const Shards explained = difference(layout, frozen, watch.base);
   const Accounts::Totals& before = frozen.watch->base.summary.accounts.now;
   const double weight =
       summary.usual_bin.empty() ? 1 : familiar_weight(before, summary.accounts.now);

@@ -39,7 +39,7 @@ struct Batch {
   News news;
 };
 
-Batch weigh(const Layout& layout, const Spread& rows, const PerMode& grams) {
+Batch weigh(const Layout& layout, const Shards& rows, const PerMode& grams) {
   const int time = layout.modes() - 1;
   const Matrix& bins = layout.for_cells(rows, time);
   Matrix weighted;
@@ -166,7 +166,7 @@ class Round {
   Layout layout_;
   const Summary& before_;
   Model next_;
-  Spread rows_;
+  Shards rows_;
   Cache cache_;
   tensor::Sweep sweep_;
   double inner_ = 0;  // <changes, the new model>

@@ -82,7 +82,7 @@ PerMode Scouts::choice(size_t count) const {
   return picks;
 }
 
-Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
+Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
                    int passes, double mean_energy, const Weights& weights) {
   if (seeds.empty()) return {};
   const int modes = layout.modes();

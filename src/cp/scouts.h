@@ -13,7 +13,7 @@ struct Scouts {
     double energy;  // What it would take off the residual.
   };
 
-  Spread rows;
+  Shards rows;
   PerMode grams;            // S'S
   PerMode shared;           // M'S, with M what is explained.
   std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
@@ -29,7 +29,7 @@ inline int quick_passes(int modes) { return modes + modes / 2; }
 // layout's cells less `explained`, of which only the owners' rows are read. `mean_energy` is that
 // of the tensor's cells. With `weights`, all products are weighted, and so are the rows returned.
 // Collective.
-Scouts send_scouts(const Layout& layout, const Spread& explained, std::span<const Seed> seeds,
+Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
                    int passes, double mean_energy, const Weights& weights = {});
 
 }  // namespace tidecp::cp

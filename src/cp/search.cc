@@ -161,7 +161,7 @@ double Search::wide_contest() {
   return judge(std::move(challenger));
 }
 
-Factors Search::joined_and_pruned(Spread other) {
+Factors Search::joined_and_pruned(Shards other) {
   Factors wide = als_.factors(joined(als_.layout(), incumbent_.rows, other));
   other = {};
   als_.quick_sweep(wide);
@@ -198,7 +198,7 @@ void Search::regrow(Factors start) {
 
 Factors Search::untangled() const {
   const PerMode mix = agreed(incumbent_.grams, untangle);
-  Spread rows{.own = std::vector<tensor::Matrix>(mix.size()), .core = incumbent_.rows.core};
+  Shards rows{.own = std::vector<tensor::Matrix>(mix.size()), .core = incumbent_.rows.core};
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     tensor::multiply(incumbent_.rows.own[mode], mix[mode], rows.own[mode]);
   }
@@ -239,13 +239,13 @@ double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), al
 Scouts Search::scout_all_cells() {
   const int passes = quick_passes(als_.layout().modes());
   if (!incumbent_.rows.core[0]) return scout(incumbent_.rows, passes);
-  Spread explained = whole(als_.layout(), incumbent_.rows);
+  Shards explained = whole(als_.layout(), incumbent_.rows);
   als_.layout().share(explained);
   return scout(explained, passes);
 }
 
 Scouts Search::scout_miniature(PerMode& grams) {
-  Spread explained;
+  Shards explained;
   std::vector<Small*> sums;
   for (size_t mode = 0; mode < grams.size(); ++mode) {
     tensor::Matrix own = miniature_->shrunk(incumbent_.rows, mode);
@@ -267,7 +267,7 @@ Scouts Search::scout_miniature(PerMode& grams) {
   return scouts;
 }
 
-Scouts Search::scout(const Spread& explained, int passes) {
+Scouts Search::scout(const Shards& explained, int passes) {
   const size_t count = search_scouts(incumbent_.width(), sample_.values());
   const std::vector<Seed> seeds = draw_seeds(scouted(), sample_, explained, count, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
@@ -300,7 +300,7 @@ PerMode Search::agreed(const PerMode& grams, Remix remix) const {
   return unflattened(mix, grams[0].cols());
 }
 
-Factors Search::completed(Spread rows, const PerMode& wide, const PerMode& mix) {
+Factors Search::completed(Shards rows, const PerMode& wide, const PerMode& mix) {
   Factors factors{std::move(rows)};
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     factors.grams.push_back(mix[mode].transpose() * wide[mode] * mix[mode]);

@@ -66,7 +66,7 @@ class Search {
   double rival() const { return rival_; }
 
  private:
-  Scouts scout(const Spread& explained, int passes);
+  Scouts scout(const Shards& explained, int passes);
   Scouts scout_all_cells();
   Scouts scout_miniature(PerMode& grams);
   std::optional<Factors> quick_challenger(double least_promise);
@@ -75,7 +75,7 @@ class Search {
   Factors untangled() const;
   Factors crossed(int random_sweeps);
   std::optional<Factors> ridden();
-  Factors joined_and_pruned(Spread other);
+  Factors joined_and_pruned(Shards other);
   Factors narrowed(Factors wide);
   PerMode agreed_pruning(const PerMode& wide) const;
   // The root's matrices that turn a model with these Gram matrices into one of the incumbent's
@@ -83,7 +83,7 @@ class Search {
   using Remix = absl::FunctionRef<PerMode(const PerMode& grams)>;
   PerMode agreed(const PerMode& grams, Remix remix) const;
   // Completes the owners' rows of a wide model times `mix`, but for their copies.
-  Factors completed(Spread rows, const PerMode& wide, const PerMode& mix);
+  Factors completed(Shards rows, const PerMode& wide, const PerMode& mix);
   double judge(Factors challenger, double least_gain = 0);
 
   Als& als_;

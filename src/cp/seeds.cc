@@ -265,7 +265,7 @@ tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
 }
 
 std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
-                             const Spread& explained, size_t count, uint64_t seed,
+                             const Shards& explained, size_t count, uint64_t seed,
                              std::span<const Seed> tried) {
   const int modes = layout.modes();
   Team& team = layout.team();
@@ -286,7 +286,7 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
   return seeds;
 }
 
-Key draw_label(const Layout& layout, const Spread& explained, int mode, uint64_t seed) {
+Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed) {
   constexpr double kCells = 20'000;
   const tensor::Cells sample = seed_sample(layout, kCells, seed);
   absl::flat_hash_map<tensor::Index, double> slices;

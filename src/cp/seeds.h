@@ -18,11 +18,11 @@ tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed);
 // come from several draws, each for one shape of pattern, so that no shape can take all the seeds.
 // The draws that go by hosts avoid those of the seeds already `tried`. Collective.
 std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
-                             const Spread& explained, size_t count, uint64_t seed,
+                             const Shards& explained, size_t count, uint64_t seed,
                              std::span<const Seed> tried = {});
 
 // Draws one of the labels of `mode` at which `explained` misses most, the same on every member.
 // Collective.
-Key draw_label(const Layout& layout, const Spread& explained, int mode, uint64_t seed);
+Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed);
 
 }  // namespace tidecp::cp

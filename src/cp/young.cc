@@ -66,7 +66,7 @@ bool solve_young(Context context, Model& model, const tensor::Cells& all) {
   if (sources == 0) return false;
 
   const Layout layout(context, all.among({&chosen}).narrowed());
-  Spread rows = layout.read(model);
+  Shards rows = layout.read(model);
   layout.share(rows);
   Matrix sums;
   layout.mttkrp(rows, 0, sums);

@@ -28,7 +28,7 @@ std::vector<double> energies(const tensor::Matrix& rows, const cp::Small& normal
 RowAccuracy measure_rows(cp::Context context, const cp::Model& model, const tensor::Cells& all,
                          int mode) {
   const cp::Layout layout(context, all);
-  cp::Spread rows = layout.read(model);
+  cp::Shards rows = layout.read(model);
   layout.share(rows);
   const cp::Small normal =
       cp::hadamard(cp::unflattened(model.summary.grams, model.summary.ids.size()), mode);

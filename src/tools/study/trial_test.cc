@@ -46,7 +46,7 @@ INSTANTIATE_TEST_SUITE_P(Streams, Promise,
                                          Case{Scenario::kOneOffFlood, 16, Values::kLog1p, 1, 0}));
 
 // Too many cells to gather on the root, so every step of a refresh and of verify is spread out.
-TEST(Spread, HoldsThePromiseOnATensorThatStaysSpread) {
+TEST(Shards, HoldsThePromiseOnATensorThatStaysSpread) {
   const Input input = Input::generated(
       {.entries = 1'600'000, .batch_entries = 800'000, .scenario = Scenario::kClassic});
   expect_the_promise(input, {.settings = {.rank = 8}, .members = 3},
