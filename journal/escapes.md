@@ -84,10 +84,39 @@ A sample of bounded size for the search was the first plan, and was dropped on p
 
 A smaller ridge is not the answer to the rest. The refits cancel ten to a hundred times more deeply than the product allows, and gain 0.2% by it.
 
+## What a dense check then found
+
+A study that pins a dozen versions a run can step over a fault that lasts for five batches. One tuning point always had 0.99 of continued ALS, whatever the variant, so every batch around it was checked. There a burst of
+579 sources arrives within an hour, and versions fell to 0.970. On a cluster one had 0.963. Escapes had nothing to do with it.
+
+| Step, each on top of the last | Worst ratio to continued ALS around the burst |
+|---|---|
+| A look may not vouch for a model that holds a ride. A spare member of the family takes the burst for nothing, so the weakest component is the wrong yardstick | 0.970, in one run of four |
+| Energy that builds up in repeated cells counts in full toward the gate. The burst was nearly all that arrived, so it had passed for the usual noise. On the standard stream that energy is zero | 0.972, and under 0.98 in two runs of eight |
+| **Three seeds of 32 are drawn in the newest time bin.** Half of all looks had missed the burst, at three times the weakest component. Now 24 of 24 find it | 0.995, in eight runs |
+
+My first two guesses were each a real fault, and neither was the main one. Looks at every 1.5% or 0.75% of growth were tried too, on three hosts' logs, and changed nothing.
+
+The drifting stream then had three versions at 0.976 to 0.980 of the seeded refit. What they lacked was no new pattern, but a third component for a large community that had two. A scout cannot show that, because it is fitted
+to what the model leaves, and the model has compromised. The seeded refit sweeps its wide model before it prunes. Such a *wide* contest gained up to 0.94 of the allowance where the plain one before it had gained little.
+On the standard stream it gained 0 to 0.13, and tripled the hourly refresh. There a component is a smaller share of the fit, so wide contests are only for fits below 0.25.
+
+| `drift` above 2 million cells, pinned on a cluster | Versions | Worst |
+|---|---|---|
+| No wide contests, four seeds | 48 | 0.976 |
+| **One at each mark**, six seeds, among them the two worst of those | 48 | 0.983 |
+| One in every full refresh that gains a tenth of the allowance | 30 | 0.985 |
+
+The last is within noise of the second. This stream keeps the thinnest margin of all.
+
+Lowering the gain at which contests stop did not help (worst 0.988 for 0.989, against the best of four variants). One more idle contest gave 0.991 for a third more time, and was not kept.
+
+**A fault of mine:** an escape holds five or six copies of the core's rows. In a flood of spoofed sources that is a row for each cell, and nodes were killed under a memory cap. Such a tensor now gets none.
+
 ## What it costs
 
 An escape is 10 to 25 sweeps, where a random start was 100. One in each refresh of a young tensor that is not crowded still made it fall behind, and gained nothing. So there the bonus for new cells is squared. And a crowded
-model whose refreshes gain under 2% of the allowance gets none: on logs of many months they never won after the load.
+model whose refreshes gain under 5% of the allowance gets none: on logs of many months they never won after the load.
 
 | `bench/workloads.py`, one host's logs: thousand entries a second a core, and p99 in seconds | Many sites | Many months |
 |---|---|---|
