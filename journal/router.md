@@ -1,0 +1,86 @@
+# One router, over a topology that the simulation shrinks
+
+## The problem
+
+Four pieces of code passed other nodes' messages on, each with its own envelope: relays for requests, hubs, detours, and the
+relays of the leader's records. They began at 65 or 257 nodes. Random seeds stop at 40, so none of them had ever met a random fault. Cut links
+were also handled in three ways: all links probed up to 64 nodes, a survey up to 256, and detours above.
+
+## The design
+
+The four differ only in what the middle node does. It passes a message on at once or holds it, for one receiver or several, and it may gather
+the answers. So there is now one envelope, a list of items that each name a sender, some receivers and a *manner*. One function unloads it.
+An answer retraces its request's path, and the leader's Acks are simply answers.
+
+| | Before | After |
+|---|---|---|
+| Kinds of message that carry others | 9 | 1 |
+| Ways to treat cut links | 3 | 2 |
+| Sizes at which routes change | 16, 65, 257, 586 | 16, 65, 257, in one struct |
+
+**The code is no shorter.** `rpc`, `pool`, `detours` and `consensus/relay` lost about as many lines as the router and the topology have.
+
+Sharing the code gave three things that no single copy had:
+
+- The leader's relays released a row's Acks as soon as all had come. Hubs always waited 100 ms for receipts, and now release them likewise.
+- Only hubs pooled. Now a relay pools bulk requests too. A part of a checkpoint was 4 messages for every two nodes, or 4,000 a node at 1,000.
+  A wave's fragments now reach each relay as one message, and each holder gets those of a whole row as one. That is counted from the routes, and was not measured alone.
+- An answer goes back by the helper that brought the request, even if the answering node never looked for a way.
+
+### What stayed apart
+
+- **A team's hops.** `net/exchange` bundles parts, and `cp/junction` sums rows. Both wait at each hop for all their senders, which is how a member
+  knows that a step is over. A router holds messages for a time instead, so it would need a barrier for each exchange. Rejected on paper. They take their hops
+  from the same `Lattice`, and their single links go through the router, and so by its detours.
+- **Choosing the leader's relays** needs to know which followers answer, so that is still in `consensus/relay`.
+
+### The survey went
+
+Detours now begin at 65 nodes, where probes become a sample. Below 257 a team uses every link, so it knocks on all of them. The worst waits
+of two simulated episodes each, on 70 nodes:
+
+| Cut | With detours |
+|---|---|
+| 3 links each at 8 nodes | 5.5, 5.4 s |
+| 3 links each at 34 nodes | 5.3, 5.3 s |
+| An eighth reaches only the leader | 3.4, 4.1 s |
+
+The survey took 9 to 10 s on 128 nodes. The last row was 21 s at first, since we had kept the rule that a missing link counts only once its attempt has failed. That rule is
+for clusters whose dials take a minute, so it begins at 257 again.
+
+The price is a slower start. On 131 real nodes an attempt waited 7.7 s for all its connections, where its first refresh used to.
+
+### Hops and fan-out
+
+One run on 261 nodes and 39 machines changed the lattice and the tree with every version. These are the medians of four or five rounds each, in ms. They
+vary by more than they differ, so four hops stayed, and the tree has a fan-out of 10 at every size.
+
+| Hops | Three levels | Two levels |
+|---|---|---|
+| 2 | 699 | 867 |
+| 3 | 608 | 1,018 |
+| 4 | 779 | 723 |
+
+## What the small seeds found
+
+Half of the seeds with four nodes or more now draw the three limits from within the cluster's size, so a fault takes a team across them. We expected
+failures, and **the first 11,000 seeds had none**. The faults below all came from real machines, or from a scripted episode. They are about cost and time, which a
+small simulated cluster does not feel. The sample of eight probes is not shrunk, since its odds would not survive that.
+
+## The lossy leader at 261 nodes
+
+[On real machines](promises.md) a leader lost a tenth of its packets and some links, while a third of the nodes were down. It stayed, and versions came 15 s apart.
+A scripted episode had waits of 29 to 180 s on 70 nodes, and 108 s on 261. There were two causes.
+
+- **A sample was lossy only if all eight links were.** A link to a dead process has no resends, so with a third of the nodes down almost nobody could be found lossy.
+- **A leader asked whether others reach a node that it does not** only during a survey, and there were none above 256 nodes. It now probes every node that it does not hear, and
+  each report lists the sampled peers that answer.
+
+| The gauge of a sample | Worst wait on 70 nodes, from 30 s into the fault |
+|---|---|
+| The best of all links | 180, 95, 29 s |
+| The median of those that answer, unless one is clean | 28, 13, 24, 21 s |
+| The median of those whose other end has less loss on all its links | 0.4 to 0.5 s in eight episodes |
+
+The second made the leader go, but left lossy workers in place. Their samples held a peer on the same machine, whose link was clean. On 261 nodes the third gave 1.4 and 7.2 s.
+The second of those had two attempts in its 20 s, probably as bars ran out, and is over the 5 s that the test allows.
