@@ -24,9 +24,9 @@ void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
 
 std::optional<Depth> SurveySchedule::choose_deep(const Situation& now) const {
   if (now.loading || now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
-  Duration rest =
-      std::max<Duration>({kPolicy.least_full_rest, kPolicy.full_rest_per_worker * now.workers,
-                          kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)});
+  Duration rest = std::max<Duration>(
+      {kPolicy.least_full_rest, kPolicy.full_rest_per_worker_squared * now.workers * now.workers,
+       kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)});
   const bool idle = now.quiet >= std::max<Duration>(rest / kPolicy.idle_haste / 2, 1s);
   if (idle) rest /= kPolicy.idle_haste;
   if (full_.is_due(now.now, rest)) return Depth::kFull;

@@ -34,7 +34,7 @@ TEST(SurveySchedule, RestsLongerAmongAThousandWorkers) {
     full += start.deep == Depth::kFull;
     all += start.any();
   }
-  EXPECT_EQ(full, 10);
+  EXPECT_EQ(full, 1);
   EXPECT_LE(all, 120);
 }
 

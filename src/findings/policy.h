@@ -73,9 +73,9 @@ struct Policy {
   Duration full_rest_per_cell = 2us;
   Duration least_full_rest = 2s;
 
-  // Among hundreds of workers a survey's cost is its messages, which slow the rounds. One took 10 s
-  // on 261, however few the cells. So the rests are also at least this long for each worker.
-  Duration full_rest_per_worker = 100ms;
+  // Among hundreds of workers a survey's cost is its messages, which slow the rounds. A full one
+  // took 10 s on 261 and 83 s on 1,000, however few their cells. So the rests grow with the team.
+  Duration full_rest_per_worker_squared = 1ms;
   Duration quick_interval_per_worker = 10ms;
   int idle_haste = 10;  // It rests this many times less once no entries come.
 
