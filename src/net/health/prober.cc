@@ -230,6 +230,12 @@ void Prober::choose_links() {
   });
 }
 
+// After a partition most of a sample may be cut. So there, resends count only once the link has
+// answered again.
+int Prober::lossy_rounds(const Link& link) const {
+  return (link.lossy >> (is_fully_probed() ? 0 : link.unanswered)).count();
+}
+
 void Prober::measure_loss() {
   std::vector<const Link*> telling;
   for (auto& [peer, link] : links_) {
@@ -244,7 +250,7 @@ void Prober::measure_loss() {
   }
   outlook_.mean_loss = 0;
   for (const Link* link : telling)
-    outlook_.mean_loss += 1.0F * link->lossy.count() / telling.size();
+    outlook_.mean_loss += 1.0F * lossy_rounds(*link) / telling.size();
 
   // At most a minority is faulty, so a node with more lossy links than that is itself at fault. But
   // a sample may fall mostly among that minority. There a link is blamed on the end that has more
@@ -252,7 +258,7 @@ void Prober::measure_loss() {
   std::vector<int> losses;
   for (const Link* link : telling) {
     if (is_fully_probed() || link->peers_outlook.mean_loss < outlook_.mean_loss) {
-      losses.push_back(link->lossy.count());
+      losses.push_back(lossy_rounds(*link));
     }
   }
   std::ranges::sort(losses, std::greater());

@@ -87,6 +87,7 @@ class Prober {
 
   void probe_forever();
   void choose_links();
+  int lossy_rounds(const Link& link) const;
   void measure_loss();
   void update_outlook();
   void vouch();

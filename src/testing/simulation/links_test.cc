@@ -171,6 +171,26 @@ TEST_P(Links, ALossyLeaderOfAWideClusterThatLacksLinksGivesWay) {
   for (const NodeId node : cluster().members()) cluster().start(node);
 }
 
+// Until they count as silent, links to the other side only resend, and may be most of a sample.
+TEST_P(Links, APartitionOfASparseClusterMakesNobodySeemLossy) {
+  found_under_load(setting("TIDECP_NODES", 25), {.most_watched = 16, .most_connected = 16});
+  const std::vector<NodeId> few = pick(largest_minority(cluster().members().size()));
+  const std::set<NodeId> rest = all_but(few);
+  int most_loss = 0;
+  world().fabric().set_filter([&](NodeId from, NodeId, Lane, BytesView message) {
+    wire::Reader reader(message);
+    if (rest.contains(from) && reader.get<net::MessageKind>() == leader::Report::kKind) {
+      most_loss = std::max(most_loss, reader.get<leader::Report>().loss);
+    }
+    return true;
+  });
+  world().fabric().partition(few);
+  EXPECT_LT(worst_wait(rest, 10s), 15s);
+  world().fabric().set_filter(nullptr);
+  EXPECT_LT(most_loss, health::kSomeLoss);
+  EXPECT_EQ(cluster().marks()[kSteppedDown], 0);
+}
+
 TEST_P(Links, ALargeClusterOfStallingMachinesKeepsItsAttempt) {
   found_under_load(large());
   const Time end = world().now() + 30s;
