@@ -30,7 +30,8 @@ void Headroom::note(const MemorySample& sample) {
   if (sample.phase == Phase::kRecovering) {
     overhead_.clear();
     needed_ = std::max(needed_, peak);
-    recovery_peak_ = std::max(recovery_peak_, peak);
+    // Reading checkpoints takes buffers too, but never while a refresh runs.
+    if (sample.refreshes_to_recover) recovery_peak_ = std::max(recovery_peak_, peak);
     recovered_at_ = sample.at;
   } else {
     const bool refreshed =

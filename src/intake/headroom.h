@@ -19,6 +19,7 @@ struct MemorySample {
 
   Time at;
   Phase phase = Phase::kRounds;
+  bool refreshes_to_recover = false;  // Its recovery has got as far as a refresh.
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;   // The most that was ever resident.
   uint64_t share_bytes = 0;  // Its cells, labels and rows, as far as its rounds have got.

@@ -72,7 +72,13 @@ TEST_F(HeadroomTest, TheBuffersOfALoadAreNotReservedAfterIt) {
   EXPECT_FALSE(headroom_.is_full());
 }
 
-TEST_F(HeadroomTest, WhatARecoveryTookIsReservedAfterwards) {
+TEST_F(HeadroomTest, WhatReadingCheckpointsTookIsNotReserved) {
+  see(Phase::kRecovering, 900, 0);
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 300);
+}
+
+TEST_F(HeadroomTest, WhatARecoverysRefreshTookIsReservedAfterwards) {
+  sample_.refreshes_to_recover = true;
   see(Phase::kRecovering, 900, 0);
   EXPECT_EQ(see(Phase::kRounds, 600, 200), 975);
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 1050);

@@ -109,6 +109,7 @@ intake::MemorySample MemoryWatch::sample() const {
   sample.failover = failover(state, sample.cells);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
   if (!share || share->arrears || state.latest()->attempt != state.attempt) {
+    sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
     sample.phase = Phase::kRecovering;
     return sample;
   }
