@@ -295,7 +295,7 @@ helpers only copy bytes. The lattice led from every seat to every other at each 
 At 501291e, 12 episodes on 1,001 nodes and 20 on 300 ran to their end, and kept every promise. One on 1,001 nodes takes up to
 14 minutes and 4.5 GB.
 
-Clusters of 65 to 256 nodes keep the survey. They use every link directly, and it takes them under 10 s.
+Clusters of 65 to 256 nodes kept the survey, which took them under 10 s, until [the router](router.md#the-survey-went) gave them detours too.
 
 ## A machine that keeps pausing
 

@@ -61,7 +61,7 @@ shares; it was not tuned. Five would save four more messages of 19, and were not
 
 ## Sums
 
-Sums and broadcasts use a tree of fan-out 8, or 10 where that saves a level. Its subtrees are runs of seats, so values merge in seat
+Sums and broadcasts use a tree of fan-out 10, which was 8 up to 585 members when these were measured. Its subtrees are runs of seats, so values merge in seat
 order. A sum of 8 KiB among 1,000 processes took 27 ms, and 0.16 ms of CPU a node.
 
 ## Telling slow from dead

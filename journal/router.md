@@ -41,12 +41,12 @@ of two simulated episodes each, on 70 nodes:
 
 | Cut | With detours |
 |---|---|
-| 3 links each at 8 nodes | 5.5, 5.4 s |
-| 3 links each at 34 nodes | 5.3, 5.3 s |
-| An eighth reaches only the leader | 3.4, 4.1 s |
+| 3 links each at 8 nodes | 5.4, 5.4 s |
+| 3 links each at 34 nodes | 5.5, 5.3 s |
+| An eighth reaches only the leader | 5.3, 20.6 s |
 
-The survey took 9 to 10 s on 128 nodes. The last row was 21 s at first, since we had kept the rule that a missing link counts only once its attempt has failed. That rule is
-for clusters whose dials take a minute, so it begins at 257 again.
+The survey took 9 to 10 s on 128 nodes. The last row took 3 to 4 s in five earlier episodes. Its 20.6 s is not traced, but is just how long a batch waits for a writer
+behind a cut link. Below 257 nodes a link that no detour finds counts at once, as it did with the survey.
 
 The price is a slower start. On 131 real nodes an attempt waited 7.7 s for all its connections, where its first refresh used to.
 
@@ -64,7 +64,7 @@ vary by more than they differ, so four hops stayed, and the tree has a fan-out o
 ## What the small seeds found
 
 Half of the seeds with four nodes or more now draw the three limits from within the cluster's size, so a fault takes a team across them. We expected
-failures, and **the first 11,000 seeds had none**. The faults below all came from real machines, or from a scripted episode. They are about cost and time, which a
+failures, and **15,000 seeds had none**. One in forty of the last 4,000 took a detour. The faults below all came from real machines, or from a scripted episode. They are about cost and time, which a
 small simulated cluster does not feel. The sample of eight probes is not shrunk, since its odds would not survive that.
 
 ## The lossy leader at 261 nodes
@@ -82,5 +82,8 @@ A scripted episode had waits of 29 to 180 s on 70 nodes, and 108 s on 261. There
 | The median of those that answer, unless one is clean | 28, 13, 24, 21 s |
 | The median of those whose other end has less loss on all its links | 0.4 to 0.5 s in eight episodes |
 
-The second made the leader go, but left lossy workers in place. Their samples held a peer on the same machine, whose link was clean. On 261 nodes the third gave 1.4 and 7.2 s.
-The second of those had two attempts in its 20 s, probably as bars ran out, and is over the 5 s that the test allows.
+The second made the leader go, but left lossy workers in place. Their samples held a peer on the same machine, whose link was clean. On 261 nodes the third gave 7.2 and 1.4 s,
+and after the mend below 2.4 and 1.7 s.
+
+**That gauge had a fault of its own**, which 1,000 real nodes found. Links to the far side of a partition resend for 20 s before they count as silent, and after a cut of half they are most of
+many samples. So sound nodes seemed lossy, and the new leader stepped down. In a sample, resends now count only once their link has answered again. The random seeds had passed with the fault, since it only costs time.

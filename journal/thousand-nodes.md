@@ -233,10 +233,74 @@ The cut of 499 took as long as before, when publishing resumed after about 60 s 
 | 25 to 48 | They rebuild 30,673 tiles: 12 s from checkpoints, and 11 s from 2.8 GB of log |
 | 65 | The first version, after a refresh |
 
+## Release 0.4.0
+
+Three runs used patches that log each step on the root, and are not in the product. [The router](router.md) was new in all of them.
+**The last missed all three targets, and two of its figures are worse than 0.3.0's.** Its stream is harder, it has an expiry, and a machine had six nodes in place of five. So we cannot say how much is the release's.
+
+### The stall in a checkpoint
+
+The guess above was right about the record. With 1,000 nodes on 41 machines of three cores, a part's record was 0.9 to 1.1 MB, or 260 to 400 KB packed. It took 4.4 to 6.3 s to commit and be announced,
+against 1.05 s for a part with no tiles. Every later admission and version waits behind it. Reading the code then showed two costs that we had not counted:
+
+- The leader copied the record once for each follower, under the lock, and compared the copies to find that they were the same. That is 260 MB. Followers that are level now share one copy.
+- The root sent every worker the list of all tiles, unpacked, which is 900 MB. Each now gets its own.
+
+On 167 machines such records took 0.5 to 1.1 s in eight cases, and 3.5 s once during the preload. The machines differ too, so that does not measure the two changes.
+The record itself is no smaller, since that would change a stored format. Naming tiles by their place in the placement is still the cure.
+
+### Cutting off half during a checkpoint
+
+In the first run the 508 that were left needed 32 s merely to connect. Their logs had some 400 failed dials each. The abandoned checkpoint had stopped pacing itself, and sent all its
+remaining fragments at once. The relays had gone with the attempt, so every node dialled every other. It now ends with its attempt.
+
+A new leader also waited 10 s for nodes that it had never heard. It now stops once none has turned up for a quarter of that, and chose its workers 2.5 s after its election.
+
+### 261 nodes on 39 machines
+
+At 390,000 entries/s, p99 freshness was 5.35 s and the readers' 238 ms. A round took 1.3 s, though the rounds' own threads used a twentieth of a machine. It is some 80 hops in a row, each of which waits
+for the busiest machine. [Fewer hops](router.md#hops-and-fan-out) did not help.
+
+| Seen | Cause | Change |
+|---|---|---|
+| An idle machine sent 1,000 packets a second | We had made barriers quicker at every size, and each node asks for one every 2 s | As before up to 400 nodes, and 0.1 s apart above that |
+| Full surveys ran back to back, 10 s each | Their rest followed one worker's cells, and their cost is messages | The rest grows with the team |
+| After a cut, 3 MB of checkpoints a node took 15 s | Reads of eight segments, each asking 118 holders | Reads of 4 MB. A restart of all 261 then read as much in 10 s |
+| Those 10 s were mostly the kernel's | Each read of a few hundred bytes dropped its file's cache | Small reads keep it. On 100 nodes of one machine that made no clear difference |
+
+### 1,000 nodes on 167 machines
+
+This was 0bac034. [The manual](../docs/performance.md#a-thousand-nodes) has the commands and the figures.
+
+| The timed load's | Between versions | Beside the rounds |
+|---|---|---|
+| First minute | 1.7 s | A full survey, for 83 s from before the start; three flushes; a look |
+| Second minute, from the hour's end | 3.4 s, and 5.6 s at most | A survey of beacons for 33 s, the expiry's refresh for 25 s, and then a save |
+
+- Even the quickest rounds took 1 s. A batch waits for one and takes another, after some 0.7 s for its stripe. So **3 s is out of reach on these machines** with 80 hops a round.
+- The longest gap was no longer in the checkpoint. It was the end of the refresh, at 3.9 s.
+- The surveys' rest had been made linear in the workers, which was too little. It is now quadratic (6f71bbb). That has not been run at this size.
+- **The save rewrote the whole tensor**, 4.6 GB. A period is at least 2 MB a worker, so here there were only two, and one had just lost a bin and the other gained one. Smaller periods would each cost a fragment
+  of every tile on every node, which is 52 million fragments. Neither was measured.
+- Waves of 60 bytes an entry replaced those of 200, on the assumption that a save is small. That assumption was wrong here, and the two were not compared.
+
+| Seconds after the cut | | 0.3.0 |
+|---|---|---|
+| 9 | A new leader | 9 |
+| 12 | It has chosen the 501 workers | 19 |
+| 19 | They are connected | 25 |
+| 47 | Cells are back after 17 s, and rows after 10 more, for which there was no leader at first | 48 |
+| 93 | The first version, after a refresh of three sweeps | 65 |
+
+The refresh is needed because a quarter of the rows lose both copies, and it is half of the time. Meanwhile every batch goes whole to all 501 nodes, at 22,000 bytes an entry.
+
+The new leader stepped down at 16 s, and the next came at 42 s. That was our [new gauge of loss](router.md#the-lossy-leader-at-261-nodes), as a scripted partition then confirmed. It is mended (2f4ae9e), but only the simulation has seen that.
+
+The preload needs an eighth of a full version in flight to count as a backlog, which here is 31M entries. With 8M it crawled at 0.4M entries/s, with a full refresh after each round.
+
 ## Still growing with N
 
-- Barriers are 0.25 s apart at 1,000 nodes. Relays would let the leader afford 0.1 s, but every node
-  answers each of them, and the cluster's messages rose from under 20 to 28 for each barrier asked.
+- Every node answers each barrier's beat. At 0.1 s apart that is 28 messages for each of 1,000 barriers, where 0.25 s took under 20.
 - Reports and barrier requests go straight to the leader: some 1,500 messages a second at 1,000 nodes.
 - Each of the 32 stripe writers takes batches from every node.
 - A checkpoint has a fragment from every node for every other, and its record a receipt from every node.

@@ -55,7 +55,8 @@ class Folder::PosixFile final : public File {
         done += checked(got, "read", name_);
       }
       // The caller keeps what it needs, and a memory limit counts the page cache too.
-      if (size >= kPageBytes || (small_reads_ += size) >= kMostSmallReadBytes) drop_cache(end);
+      small_reads_ += size;
+      if (size >= kPageBytes || small_reads_ >= kMostSmallReadBytes) drop_cache(end);
       return bytes;
     });
   }
