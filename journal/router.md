@@ -18,7 +18,7 @@ An answer retraces its request's path, and the leader's Acks are simply answers.
 | Ways to treat cut links | 3 | 2 |
 | Sizes at which routes change | 16, 65, 257, 586 | 16, 65, 257, in one struct |
 
-**The code is no shorter.** `rpc`, `pool`, `detours` and `consensus/relay` lost about as many lines as the router and the topology have.
+**The code is no shorter.** That commit added 842 lines outside the tests, and removed 729.
 
 Sharing the code gave three things that no single copy had:
 
@@ -26,6 +26,15 @@ Sharing the code gave three things that no single copy had:
 - Only hubs pooled. Now a relay pools bulk requests too. A part of a checkpoint was 4 messages for every two nodes, or 4,000 a node at 1,000.
   A wave's fragments now reach each relay as one message, and each holder gets those of a whole row as one. That is counted from the routes, and was not measured alone.
 - An answer goes back by the helper that brought the request, even if the answering node never looked for a way.
+
+Small clusters are no slower. The commit (be2e7fd) and its parent ran in turn, three times each, on one machine of 8 cores:
+
+    tidecp bench --server PROGRAM --nodes 9 --threads 1 --preload 5M --entries 20M --rate 100k --seconds 15 --readers 100
+
+| | 1,000 entries/s a core | Freshness p50, ms | p99, s | Reads p50, ms |
+|---|---|---|---|---|
+| Before | 32.1-33.0 | 62-68 | 1.12-1.14 | 10.3-10.6 |
+| After | 32.3-32.9 | 65-68 | 1.11-1.15 | 10.4-10.8 |
 
 ### What stayed apart
 

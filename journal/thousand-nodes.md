@@ -246,7 +246,7 @@ against 1.05 s for a part with no tiles. Every later admission and version waits
 - The leader copied the record once for each follower, under the lock, and compared the copies to find that they were the same. That is 260 MB. Followers that are level now share one copy.
 - The root sent every worker the list of all tiles, unpacked, which is 900 MB. Each now gets its own.
 
-On 167 machines such records took 0.5 to 1.1 s in eight cases, and 3.5 s once during the preload. The machines differ too, so that does not measure the two changes.
+On 167 machines such records took 0.5 to 1.1 s in seven cases, and 3.5 s once during the preload. The machines differ too, so that does not measure the two changes.
 The record itself is no smaller, since that would change a stored format. Naming tiles by their place in the placement is still the cure.
 
 ### Cutting off half during a checkpoint
