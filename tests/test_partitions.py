@@ -261,7 +261,10 @@ class Storm:
         self.expect_progress(f"{unaware} cut off")
         forgetful.back_up()
         self.expect_progress(f"a copy of {forgetful}")
-        (cut_power if after_blackout else kill)(self.cluster.hosts)
+        if after_blackout:
+            cut_power(self.cluster.hosts)
+        else:
+            kill(self.cluster.hosts)
         self.cluster.heal()
         cut([forgetful], keepers)
         forgetful.roll_back()
@@ -345,7 +348,7 @@ class Storm:
         self.trial.remove(leaver, "--token-file", keys / "admin.token", "--ca-file", keys / "ca.pem")
 
 
-NETWORK_EPISODES = [
+NETWORK_EPISODES: list[Callable[[Storm], None]] = [
     Storm.minority_cut_off,
     Storm.leader_cut_off,
     Storm.one_way,
@@ -364,7 +367,7 @@ NETWORK_EPISODES = [
     Storm.replaced_machine,
     Storm.join_and_remove,
 ]
-DISK_EPISODES = [
+DISK_EPISODES: list[Callable[[Storm], None]] = [
     Storm.blackout,
     Storm.blackout_while_degraded,
     Storm.blackout_with_bad_links,
@@ -429,7 +432,9 @@ def test_soak(pytestconfig: pytest.Config, request: pytest.FixtureRequest) -> No
     print("memory and disk after each episode, in MiB:", storm.usage)
     finish(storm, storm.scale.refits)
     if not storm.scale.refits:  # The tensor is too large for NumPy's refits.
-        verdict = storm.cluster.command("verify", storm.cluster.leader())
+        leader = storm.cluster.leader()
+        assert isinstance(leader, Host)
+        verdict = storm.cluster.command("verify", leader)
         print(verdict.stdout)
         assert verdict.returncode == 0, verdict.stderr
     if seconds >= LEVEL_SECONDS:

@@ -102,9 +102,7 @@ void Driver::step() {
   if (!back.empty()) step();
 }
 
-Time Driver::next_step_at() const {
-  return clock_read_at_ + (raft_->wake_at() - clock_);
-}
+Time Driver::next_step_at() const { return clock_read_at_ + (raft_->wake_at() - clock_); }
 
 // The leader of a large cluster handles the messages that arrive meanwhile in one step.
 Duration Driver::rest() {

@@ -219,7 +219,8 @@ class Calls {
     return answer;
   }
 
-  // For a Reply that is an optional: the first that has a value and is wanted, if one comes in time.
+  // For a Reply that is an optional: the first that has a value and is wanted, if one comes in
+  // time.
   Reply first_useful(Time deadline, const std::function<bool(const Reply&)>& is_wanted = {}) {
     while (auto answer = next(deadline)) {
       Reply reply = std::move(answer->reply).value_or(std::nullopt);

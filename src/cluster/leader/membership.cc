@@ -46,8 +46,9 @@ Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& rep
     : rpc_(rpc), ledger_(ledger), reports_(reports) {
   rpc.serve<Enrol>(
       [this](NodeId, const Enrol& request) { return enrol(request.address, request.replaces); });
-  rpc.serve<Recall>(
-      [this](NodeId, const Recall& request) { return member_at(ledger_.state().roster, request.address); });
+  rpc.serve<Recall>([this](NodeId, const Recall& request) {
+    return member_at(ledger_.state().roster, request.address);
+  });
 }
 
 void Membership::start() {
@@ -66,7 +67,9 @@ void Membership::start() {
 NodeId Membership::add(const std::string& address, std::optional<NodeId> replaces) {
   const std::optional<NodeId> leader = ledger_.consensus().leader();
   if (!leader) {
-    const auto is_wanted = [&](std::optional<NodeId> it) { return it && replaces.value_or(*it) == *it; };
+    const auto is_wanted = [&](std::optional<NodeId> it) {
+      return it && replaces.value_or(*it) == *it;
+    };
     if (const auto node = member_at(ledger_.state().roster, address); is_wanted(node)) return *node;
     // This node may have lost its disk too, and then knows only the founders.
     net::Calls<Recall> calls(rpc_);
