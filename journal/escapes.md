@@ -105,7 +105,7 @@ On the standard stream it gained 0 to 0.13, and tripled the hourly refresh. Ther
 |---|---|---|
 | No wide contests, four seeds | 48 | 0.976 |
 | **One at each mark**, six seeds, among them the two worst of those | 48 | 0.983 |
-| One in every full refresh that gains a tenth of the allowance | 30 | 0.985 |
+| One in every full refresh that gains a tenth of the allowance | 40 | 0.985 |
 
 The last is within noise of the second. This stream keeps the thinnest margin of all.
 
@@ -125,6 +125,7 @@ model whose refreshes gain under 5% of the allowance gets none: on logs of many 
 | Up to three escapes a refresh, whatever it gains | 56 (17) | 49 (16) |
 | One a refresh unless much is new, and only crossings where nothing is gained | 55 (11) | 79 (3.8) |
 | None where nothing is gained, and no ride after a crossing that brought one | 60 (9.3) | 106 (0.9) |
+| With the fixes from the dense check, in two runs. Beside them 0.3.0 had 73 and 128 | 65 (8.4), 69 (6.8) | 115 (1.0), 84 (3.5) |
 
 At many sites every hour changes the best model, so escapes keep winning and keep being due. They raise the fit from 0.0876 to 0.0924, so 0.3.0 is 5% short of the promise there. A refresh with an escape takes 3 to 5 s on six threads, and the gate
 is closed for most of it. Two remedies are measured but not built: a core ten to thirty times coarser makes an escape's sweep 30% cheaper for 0.00002 of fit, and copying out that core's cells first makes it 2.4 times cheaper.
