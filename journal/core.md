@@ -49,6 +49,7 @@ One calm full refresh at 210 million cells, and all refreshes of an hour:
 | The core (e00473e), at 51 million cells on a crowded machine | 1.3 to 1.5 times as long | 0.44 times | |
 | Faster reading (966ad33) | 11.8 | 235 | 0.72 |
 | Faint destinations are kept, and one sweep an hour (bc8eee8) | 11.1 | 197 | 0.43 |
+| At the end (519cb80), with faster unpacking. The first row, run again, gave 11.2, 490 and 0.68 | 9.9 | 210 | 0.38 |
 
 **The core alone made a sweep slower.** The old kernels had already skipped zero rows, so there was little arithmetic to save, and sifting by two sets was added. The profile of that step, as shares of a refresh:
 
@@ -110,9 +111,41 @@ All are under the limit of 1.25, since light sources hash evenly and heavy ones 
 
 ## Where it ends
 
+Before (7783118) and at the end (519cb80), which also has a new search and new rounds. The young stream is `--entries 51193800000 --hours 9 --batch-entries 1000000 --preload 30000000 --members 17`, and its figures are sums over the members.
 
-The limit in the design is 170 ns an entry for all refreshes, and 6.8 ns a cell for a sweep of a folded core. A calm full refresh takes about 53 ns a cell here. Its three passes are 58% of that. Finding the labels that cells name is 12%, the miniature and its
-scouts 16%, and most of the rest is writing the rows. No function has more than a sixth, and that one unpacks columns. The next step would be a folded core that lasts from one hour to the next, so that sealed bins are not unpacked at all.
+| Full refresh | Processor seconds | MB of memory | MB sent |
+|---|---|---|---|
+| 210M cells, calm | 11.2, 9.9 | 490, 210 | |
+| 210M cells, the first after a load: 9 sweeps, and 11 | 60, 84 | 650, 490 | |
+| A flood, calm | 10.1, 8.2 | 2,220, 700 | |
+| A flood, the first: 15 sweeps, and 8 | 49, 18 | 3,210, 680 | |
+| The young stream, the first two of one sweep | 23-25, 13-19 | 3,900, 1,800 | 260, 290 |
+| The young stream, the first: 8 sweeps, and 11 | 88, 86 | 5,070, 1,740 | 1,250, 1,660 |
+
+So memory follows the core, but **time gained mostly by refreshing half as often, and traffic did not fall.** Faint rows were hardly sent before either, and every key still travels once, since an owner must learn which labels are still named.
+A load's first refresh is slower at hundreds of cells a label. Each of its sweeps has a challenger, and so a pass for the scores.
+
+These seeds were not used in tuning. Each pair is before and after, for the worst of six checks at 8 million cells. No reported fit was off by more than 0.0008.
+
+    fit_study --entries 16500000 --hours 11 --retain-bins 8 --batch-entries 25000 --preload 11500000 --lag-rounds 3 \
+      --checks 6 --random-starts 0 --most-sweeps 15 --contests 10 --measure-rows --scenario S --seed N
+
+| Stream, seed | Ratio to the refit | Rows within 10% | Their median, after | Full refreshes |
+|---|---|---|---|---|
+| Standard, 921 | 0.999, 0.999 | 99.0%, 99.1% | 99.4% | 6, 3 |
+| Standard, 922 | 0.996, 0.997 | 98.0%, 98.9% | 99.6% | 6, 4 |
+| Standard on three members, 925 | 0.999, 0.998 | 97.6%, 96.9% | 99.3% | 6, 5 |
+| Hot destination, 926 | 0.997, 0.998 | 98.5%, 99.2% | 99.6% | 6, 4 |
+| Deep backfill, 927 | 0.997, 0.996 | 97.2%, 98.9% | 99.3% | 6, 3 |
+| Drift, 924 | 0.995, 0.995 | 94.8%, 96.6% | 98.4% | 6, 4 |
+| Many campaigns, 928 | 0.995, 0.998 | 96.2%, 96.6% | 99.2% | 6, 4 |
+| Classic, 923 | 0.995, 0.995 | 65.1%, 79.5% | 100% | 10, 10 |
+
+The aim of 99% is met at the median check on all but drift, and at the worst check on only two. The worst check of seed 925 was not traced. Classic seed 913, checked every fourth batch, fell to 74% in a build close to the last. On seed 923 the same two of four late campaigns got a component, after 49 batches and 48.
+
+
+The limit in the design is 170 ns an entry for all refreshes, and 6.8 ns a cell for a sweep of a folded core. A calm full refresh takes 47 ns a cell here. At bc8eee8 its three passes were 58% of it. Finding the labels that cells name was 12%, the miniature and its
+scouts 16%, and most of the rest was writing the rows. No function had more than a sixth, and that one unpacks columns. The next step would be a folded core that lasts from one hour to the next, so that sealed bins are not unpacked at all.
 
 **A refresh is now the smaller part of a node's excess memory.** At a billion cells on one node, traced every 2 s, it adds about 0.9 GB. The peak is still 7.7 bytes a nonzero, against a target of 7, and it is reached twice.
 In the load's last refresh the node has 6.8 GB before it starts: 3.6 of cells, 1.2 for the cells of the version that was published last, and 2 that we did not trace. At the hour's end it has 6.2 GB with 4.0 of cells, and the
