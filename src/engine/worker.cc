@@ -7,6 +7,11 @@
 #include "engine/rounds.h"
 
 namespace tidecp::engine {
+namespace {
+
+constexpr Duration kLeaderlessDetours = 5s;
+
+}  // namespace
 
 void Worker::start() {
   serve_forecasts(site_);
@@ -95,17 +100,20 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
 // Ends the teams of abandoned attempts, and frees what no version needs any more.
 void Worker::tidy_forever() {
   const ledger::State& state = site_.ledger.state();
-  for (;;) {
+  Env& env = site_.rpc.env();
+  for (Time led_at = env.now();;) {
     const ledger::AttemptNumber attempt = state.attempt;
     site_.teams.drop_before(attempt);
+    // Votes take detours too, and a helper may have gone while no team was there to notice.
+    if (site_.ledger.consensus().leader()) led_at = env.now();
+    if (env.now() > led_at + kLeaderlessDetours) site_.rpc.router().detours().reset();
     site_.holder.keep_only([&](Version version, uint64_t staged_in) {
       if (version > state.latest_version()) return staged_in >= attempt;
       const auto retained = state.versions.find(version);
       return retained != state.versions.end() && retained->second.published->attempt == staged_in;
     });
     if (!is_named() && !published_share()) progress_.staged.clear();
-    site_.ledger.wait_until(site_.rpc.env().now() + 500ms,
-                            [&] { return state.attempt != attempt; });
+    site_.ledger.wait_until(env.now() + 500ms, [&] { return state.attempt != attempt; });
   }
 }
 
