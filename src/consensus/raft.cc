@@ -60,6 +60,8 @@ bool Raft::has_write() const {
 
 bool Raft::could_forget_a_change() const {
   const Log& log = replica_.log;
+  // What a node that has left knows is of no use to the others.
+  if (find_member(log.members(), replica_.self) == nullptr) return true;
   return log.members_index() <= replica_.commit &&
          log.electorate(std::max(durable_commit_, log.base().index)).before != nullptr;
 }

@@ -39,7 +39,8 @@ class Raft {
   Term term() const { return replica_.term; }
   Index commit() const { return replica_.commit; }
 
-  // Whether a change of voters is committed, but a restart now would forget that it is.
+  // Whether a change of voters is committed, but a restart now would forget that it is, or this
+  // node is no member and so cannot speak for those that are.
   bool could_forget_a_change() const;
   bool caught_up() const { return replica_.caught_up(); }
   Electorate electorate() const { return replica_.electorate(); }
