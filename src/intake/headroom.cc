@@ -33,6 +33,7 @@ void Headroom::note(const MemorySample& sample) {
     // Reading checkpoints takes buffers too, but never while a refresh runs.
     if (sample.refreshes_to_recover) recovery_peak_ = std::max(recovery_peak_, peak);
     recovered_at_ = sample.at;
+    at_rest_ = std::min(at_rest_, resident);
   } else {
     const bool refreshed =
         sample.phase == Phase::kRefreshing || (last_ && last_->phase == Phase::kRefreshing);
@@ -42,11 +43,16 @@ void Headroom::note(const MemorySample& sample) {
     const double rise = std::max(rises_[0].scaled_to(sample), rises_[1].scaled_to(sample));
     const double to_hold = at_rest + kPolicy.row_copies * sample.owed_row_bytes;
     needed_ = after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise));
-    most_growth_ = (usable_ - fixed_) / std::max(to_hold + rise - fixed_, 1.0);
+    at_rest_ = at_rest;
+    above_rest_ = to_hold + rise - at_rest;
     known_ |= sample.share_bytes > 0;
   }
   full_ = needed_ > usable_ * (1 - (full_ ? kPolicy.free_above_room : kPolicy.full_below_room));
   last_ = sample;
+}
+
+double Headroom::most_growth() const {
+  return (usable_ - fixed_) / std::max(at_rest_ + above_rest_ - fixed_, 1.0);
 }
 
 // The least in the last seconds, or in those before the refresh that is running.

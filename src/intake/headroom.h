@@ -2,7 +2,6 @@
 
 #include <array>
 #include <deque>
-#include <limits>
 #include <optional>
 
 #include "base/types.h"
@@ -54,7 +53,7 @@ class Headroom {
   bool is_full() const { return full_; }
 
   // By what factor its share could grow, with nothing to spare.
-  double most_growth() const { return most_growth_; }
+  double most_growth() const;
 
   // How many entries may be on their way to its tiles, from the queues until a round stores them.
   uint64_t entries(uint32_t rank) const;
@@ -85,7 +84,8 @@ class Headroom {
   Time recovered_at_;
 
   double needed_ = 0;
-  double most_growth_ = std::numeric_limits<double>::infinity();
+  double at_rest_ = 0;  // A recovery may show that it is less, but not that it is more.
+  double above_rest_ = 0;
   bool known_ = false;
   bool full_ = false;
 };

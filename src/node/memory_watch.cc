@@ -41,7 +41,7 @@ leader::Memory MemoryWatch::look() {
   headroom_.note(now);
   steer_allocator(now);
   const bool recovering = now.phase == Phase::kRecovering;
-  if (!recovering) note_fewest_workers();
+  note_fewest_workers(recovering);
   const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
   intake_.set_room(headroom_.entries(rank) + (recovering ? 0 : stored_entries()));
   if (headroom_.is_full() || intake_.lacks_room_for_a_batch()) return leader::Memory::kFull;
@@ -59,15 +59,17 @@ uint64_t MemoryWatch::stored_entries() const {
 }
 
 // A node with a small share cannot tell, since most of what it holds would not grow.
-void MemoryWatch::note_fewest_workers() {
+void MemoryWatch::note_fewest_workers(bool recovering) {
   const ledger::State& state = site_.ledger.state();
   const auto share = worker_.published_share();
-  fewest_workers_ = 0;
+  const uint32_t before = fewest_workers_;
+  if (!recovering) fewest_workers_ = 0;
   if (!share || share->store.nonzeros() == 0) return;
   const double parts =
       static_cast<double>(state.latest()->figures.nonzeros) / share->store.nonzeros();
   if (parts > 2.0 * state.workers->size()) return;
-  fewest_workers_ = std::min<double>(std::ceil(parts / headroom_.most_growth()), kMaxNodes);
+  fewest_workers_ =
+      std::min<double>(std::ceil(parts / headroom_.most_growth()), recovering ? before : kMaxNodes);
 }
 
 // Freed pages that wait to be reused save most page faults. But they must not raise the peak, and

@@ -26,7 +26,7 @@ class MemoryWatch {
  private:
   intake::MemorySample sample() const;
   uint64_t stored_entries() const;
-  void note_fewest_workers();
+  void note_fewest_workers(bool recovering);
   void steer_allocator(const intake::MemorySample& now);
 
   const engine::Site& site_;
