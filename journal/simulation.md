@@ -236,3 +236,16 @@ On 4827083, 100,800 seeds from 3,000,000 passed, in 1,315 simulated hours.
 A soak on real processes rebooted nine nodes while four lost a quarter of their packets, and no leader came in 120 s. Every voter was needed, and had to answer within one short canvass, and then
 stay responsive until the seats were committed. Both now wait longer (86ce78a), and eight episodes resumed in 11 to 30 s. We first wrote its trap at half of the packets, as 0.3.0 had it. That fails, because two nodes are never heard at all, and the
 rule now awaits them. So the trap is at a quarter, which is weaker than 0.3.0's.
+
+## Four seeds after the router
+
+Once small seeds shrank the topology, 4 of 36,000 failed, and 45,000 earlier ones had not. None lost data. Each stopped a cluster for good.
+
+| Seed, at 60844e8 | Cause | Change |
+|---|---|---|
+| 9163671 | Two nodes reached each other by a third, which was then removed. Detours end when their team fails, but the team was idle, and the detour carried their votes too. | A node gives up its detours after 5 s without a leader. |
+| 9190355 | A leader that had removed itself confirmed that to the operator, who stopped it. The others lost power before they had stored the commit, and awaited it. | A node that is no member confirms nothing. |
+| 9230780 | A node worked out how few workers it could bear while its memory was briefly full, and kept that figure through a recovery that could not end with so many. | A recovery may lower the figure. |
+| 9182532 | The first leader was paused 0.2 s after founding, and later one disk was overwritten and one node was down. We infer from the log that it had not become sound, so that the wait is by the rule. | None. Later changes shifted the seed's timing, so it no longer shows this. |
+
+Each of the first three runs as before until the moment of its fix, and then passes.

@@ -157,6 +157,7 @@ TEST_F(RaftTest, ALeaderRemovesItself) {
   found(3);
   change(0, std::nullopt);
   EXPECT_NE(cluster_->leader(), 0);
+  EXPECT_TRUE(raft(0).could_forget_a_change());
   cluster_->crash(0);
   EXPECT_TRUE(commit("after"));
 }

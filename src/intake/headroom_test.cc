@@ -162,6 +162,8 @@ TEST_F(HeadroomTest, ItKnowsHowFarItsShareCouldGrowAlsoWhileItRecovers) {
   EXPECT_DOUBLE_EQ(headroom_.most_growth(), 2);
   see(Phase::kRecovering, 900, 200);
   EXPECT_DOUBLE_EQ(headroom_.most_growth(), 2);
+  see(Phase::kRecovering, 210, 200);
+  EXPECT_GT(headroom_.most_growth(), 2);
 }
 
 TEST_F(HeadroomTest, ItDoesNotFlutterAtTheLimit) {
