@@ -86,3 +86,8 @@ So a backlog of eight times the tensor is a load at once, for up to 30 s. A load
 | Eight cores, 24 hours | 10.0 | 8.0 |
 
 The three went in together, with faster sweeps and a faster store, so we cannot say what each gains alone.
+
+Beside the peer, the ratios went from 2.1 and 2.8 to 3.6 and 5.4 on one core and eight, and from 1.7 and 2.3 to 3.2 and 3.6 for 8 hours. The targets of 5 and 15 are missed. Of 8.7 s in one traced run on eight cores, the first version took 0.4,
+storing 2.3, noticing that the load had ended 1.0, and the refresh 5.0. Fifteen times would be 1.9 s in all. Drawing seeds was a serial quarter of that refresh, and now runs on five threads.
+
+Our first build of the peer took 49 s on eight cores, which would have made the ratio 6.4 for a slower tidecp. It had the pthreads build of OpenBLAS, whose threads compete with OpenMP's. With the OpenMP build it takes 29 s.
