@@ -115,6 +115,16 @@ starts no attempt, calls back barred nodes, and refuses batches with that cause.
 This trades the promise to go on through any minority for the survivors' lives, in a cluster that was refusing anyway. Keeping room for a minority would leave half of all memory unused. In both runs above three
 of five waited, and went on when the others returned. The old build survived those two runs too, with half as many cells and no refresh while they were down, so we have not seen the kill that this prevents.
 
+### In the end, small nodes still refuse early
+
+The gains in the table above did not last. With the final search and reserve, the flood filled three nodes of 1,000 MB at 1.2M cells, and five of 700 MB at 1.9M. One node of 1,000 MB refused the standard
+stream at 3.3M cells with 163 MB resident, where a build of ninety minutes before had taken 30M. We did not find which change that was. By the figures, a young tensor's search raises a node by some 350 MB whatever
+its share, and the reserve doubles that as the share grows. A node that has refused gets no entries, so it never measures again. Large nodes do not show it, since that part is small beside their limit.
+
+A cure would be a full refresh that replaces the old measurement once a node is full and idle. It is not built.
+
+The new search also broke the flood's test: an escape held some ten dense models of a tensor that is all labels. Halving the first step of admissions did not save the nodes. A bound on an escape's rows did.
+
 ## What is left
 
 - The limit is kept by an estimate with 5% to spare, and not by a proof. A first refresh that is far larger than any before it can pass it.
