@@ -125,3 +125,24 @@ The second run had one full refresh too many, from a fault that was mended since
 left in them is the price of keeping a cell in under 4 bytes, and of saving the open bin three times an hour so that a restart replays little.
 
 On one of nine machines the kernel had 26% of the samples, TLS 9%, the C library 8% and the allocator 5%, before the changes to top labels and scratch buffers.
+
+## The runs at a billion nonzeros
+
+Each cell is one run: entries/s a busy core, p99 freshness, and peak bytes a nonzero. The single node was always the same machine. A and B are two sets of nine.
+
+| Build | One node | Nine machines | Their preload, entries/s |
+|---|---|---|---|
+| 0.3.0 | 248,000, 69 s, 18.3 | B: 126,000, 14.9 s, 21.5 | 5.3M |
+| 4a47001, the round's start | | A: 213,000, 2.3 s, 10.8 | 4.3M |
+| 675d1bf, with pages kept | 517,000, 0.73 s, 9.1 | A: 273,000, 1.6 s, 10.6 | 7.2M |
+| 73e56fb, whose load mode outlived the load | 571,000, 21 s, 7.6 | | |
+| Half an hour before the last, under a cap of 12 GB | 631,000, 0.72 s, 7.1 | | |
+| 03b71b3 | | B: 289,000, 1.6 s, 9.9 | 6.3M |
+| c52f11f, at the freeze | 525,000, 0.70 s, 7.8 | B: 274,000, 1.6 s, 9.7 | 7.0M |
+
+- The cause of the fall from 631,000 to 525,000 was not found. Rounds took 123 ms against 104, and reads 1.3 ms against 0.8, which points to the machine.
+- The full survey took 13% of the processor time on set B.
+- Under the cap of 12 GB the cgroup peaked at 10.0 GB, and the process at 7.2. The rest is page cache, probably the model's unsynced files.
+- Under a cap of 9 GB the load at first stopped for good, between 510 and 813 million nonzeros, because the memory reserve was too large. That has been mended.
+- `store_bench` took 361 ns an entry at 4a47001, and 335 on the same machine afterwards. A hash table for open bins was not tried again.
+- One pipe into set B carried 1.06M rows/s at 03b71b3, and 0.92M at c52f11f.
