@@ -130,3 +130,17 @@ model whose refreshes gain under 5% of the allowance gets none: on logs of many 
 At many sites every hour changes the best model, so escapes keep winning and keep being due. They raise the fit from 0.0876 to 0.0924, so 0.3.0 is 5% short of the promise there. A refresh with an escape takes 3 to 5 s on six threads, and the gate
 is closed for most of it. Two remedies are measured but not built: a core ten to thirty times coarser makes an escape's sweep 30% cheaper for 0.00002 of fit, and copying out that core's cells first makes it 2.4 times cheaper.
 Versions would flow during an escape only if it ran as a job of its own beside the probes.
+
+## The studies, before and after
+
+| Worst pinned version | Before: 1,358 versions, seeds 501-510 | After: 1,149 versions, seeds 901-908, against a stronger seeded refit |
+|---|---|---|
+| Real logs at many sites | 0.943 | 0.991 |
+| Real logs over many months | 0.993 | 0.996 |
+| Slow scan | 0.986 | 0.993 |
+| Communities | 0.996 | 0.993 |
+| Standard | 0.996 | 0.988 |
+| Drift | 0.985 | **0.977** |
+
+So the fault has left the real logs, but the promise is still broken once. That version of `drift` (seed 907, 2.33 million cells) was also 0.9% behind continued ALS, as were the two pinned before it. It was not traced.
+A full refresh now waits for 17% of growth where it waited for 8.5%, and a look cannot see what a wide contest would gain. Those are the first two things to try.
