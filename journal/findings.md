@@ -78,6 +78,22 @@ A quick survey waits up to 10 s for a deep one. So a small tensor has only deep 
 
 The thresholds were tuned on the two captures and on generator seeds 1 to 3. [The manual's figures](../docs/findings.md#accuracy) are from other seeds.
 
+## What they cost
+
+`tidecp bench --window 1G --nodes 1 --threads 6` on one virtual machine of 8 cores, once each. The second build is c1ba3db with no survey ever started.
+
+| | With surveys | Without |
+|---|---|---|
+| Entries/s for each busy core | 485,000 | 519,000 |
+| Memory at the end, and its peak in the timed load, bytes a nonzero | 5.4, 7.2 | 5.3, 7.0 |
+| p99 freshness, s | 0.71 | 0.71 |
+
+That is 6.6%, though a profile of the first run gave surveys 15% of the samples, so single runs differ by more than we would like. Its two minutes held a full survey, which belongs to
+half an hour: the benchmark's pause after the preload had passed for idleness. A pause must now be longer than such a survey takes. A later profile, with none, gave 3.1%, and a full survey's share would add about 1%.
+
+The accuracy at a billion was first measured at 2M entries/s, on 3880e22 with seed 321: all 16 attacks, none false, and 146 of 146 timed scans within 10.3 s. At 2.5M the machine is overloaded, and one run had
+two stretches in which scans sent 20 s apart were first listed by the same version, after up to 70 s. We infer that versions were held back, but did not keep that log.
+
 ## One list on every node
 
 A survey's result is a control record, and the ledger keeps the book of findings. So ids, the history and the list for a version are
