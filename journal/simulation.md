@@ -249,3 +249,7 @@ Once small seeds shrank the topology, 4 of 36,000 failed, and 45,000 earlier one
 | 9182532 | The first leader was paused 0.2 s after founding, and later one disk was overwritten and one node was down. We infer from the log that it had not become sound, so that the wait is by the rule. | None. Later changes shifted the seed's timing, so it no longer shows this. |
 
 Each of the first three runs as before until the moment of its fix, and then passes.
+
+Of 100,800 further seeds on e783e68, two failed, and neither is mended. In 11003146 a lone founder was reverted to a snapshot, and the newer nodes reached it 0.4 s after its listening had ended.
+In 11048225 a cluster of two began an attempt on one node while the other was down, and that attempt went on once the other returned. The version that it published in that moment had one
+copy of its rows, which a crash of that node then took, so reads of it got 410.
