@@ -69,8 +69,15 @@ With that mended it takes 1.6% at a billion. Writing over two fixed files would 
 A version may be staged several times, and only the last staging is published. A file that ends early must not pass an earlier one off as that. So an entry is named by its last stripe and its
 fit too, which the ledger has. Rows were found 1.2 to 1.6 s after the process started. With the summary from the root's file the model is trusted, and rounds resume with arrears as after any failure.
 
+## Rehearsing the final runs
+
+On other machines at 2.1 to 2.2 billion nonzeros, a killed follower cost 3.2 s and a killed leader 5.2 s, as in the final runs. A follower that was frozen with SIGSTOP, and killed 10 s later, was left out after 2.3 s,
+and rounds resumed after 3.9 s. The p99 freshness was 4.6 s, but the worst 11.4 s. We infer that this was the batches in flight to that node, which their sender gave up only when it was killed.
+
 ## What is left
 
+- **A restart of all nodes under load is readable in 3 s, but no fresher than before:** the worst freshness was 39 s. Rounds resumed after 18 s, and we did not trace the rest, in which batches were refused.
+  The first suspect is the small room that a node grants while it does not yet know its share, which now lasts until its arrears are paid.
 - One run with the final pipeline took 9.0 s, and the next 4.6 s. In the slow one the log spanned an hour's end, so a fifth period was read, and each read held the whole pipeline up. Its stages may now be nine steps apart, where they were three.
 - A refresh of the abandoned attempt computes on until its next message, and in one profile took a good part of the processor from the recovery.
 - At 30 billion nonzeros on 32 machines of 2 cores, rounds were back about 9.5 s after a machine was destroyed: 3 s to notice, and 6 s for 3.3 GB of log and 13 million saved cells a node. All bins were back after 16 s.

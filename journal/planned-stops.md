@@ -75,6 +75,7 @@ cells left in 24 s, and one of 190 million in 16 s. But when its heir was the on
 
 A step packed, sent and unpacked its tiles in turn, and each time bin of a tile carried its own keys. Now a step goes in up to 16 shipments that overlap, and a tile has one list. On loopback, with three nodes of two threads and
 a tensor of about 150 million cells, that moved 16% fewer bytes, and the three hand-overs took 25.6 s against 26.9 s, which is no gain. The overlap is for links that are slow beside the processor.
+On nine other machines at a billion nonzeros, hand-overs into the node that had just returned then took 14 to 27 s. The old code was not run there, so the overlap's own gain is not known.
 
 **A node that returns still reuses no cells.** Its disk has only coded fragments, and what costs time is numbering and sorting, at about 200 ns a cell on the one node that is being filled. Avoiding that needs its runs and
 dictionaries on its disk as they are in memory, and from its heirs only what has changed. That is a format which an upgrade must read, and it was not built.
