@@ -23,7 +23,7 @@ Its last five minutes ran at 13M entries/s, since one of the two senders had fin
 ### A refresh was the price of freeing the log
 
 Only a version's share could be saved, and in a load a version needs a full refresh. The disks may hold 14 bytes a nonzero. Saved cells take nearly 10 with their coding, and an entry
-in the log takes 31. So the log had to be freed at every eighth of growth, and a refresh came with it: about 30 of them from 1 to 30 billion.
+in the log takes 31. So the log had to be freed at every eighth of growth, and a refresh came with it: about 30 of them from 1 to 30 billion, by calculation.
 
 | Option | Outcome |
 |---|---|
@@ -32,7 +32,7 @@ in the log takes 31. So the log had to be freed at every eighth of growth, and a
 | **Save the rounds' share, whether or not it is a version** | Built. No stored layout changes: a checkpoint already names its last stripe |
 
 The cost is in recovery. Survivors hold the latest version's share, and the log that would bring it forward is gone. So after a failure in a load, every node reads its tiles back.
-There is also no published count and digest to compare them with, only the fragments' checksums. Before, the same failure replayed all of the log since the last version, which took longer.
+There is also no published count and digest to compare them with, only the fragments' checksums. Before, the same failure replayed all of the log since the last version. We did not time the two side by side.
 
 With the log out of the way, only time decides. Rounds get eight times as long as the last refresh took, scaled by the growth since, and at most three times the age that the load had then.
 From 7.8 to 30.4 billion nonzeros there were two full refreshes, of 59 and 143 s, in 28 minutes.
@@ -87,3 +87,22 @@ All ran at 1.5M entries/s with 400 readers, on a build half an hour older than t
 - **A handover took 102 and 161 s**, and the longest gap between versions was 6.6 s. At that pace all 32 nodes would take over an hour. Six reads got an error reply, and we did not find out which.
 - **A restart of all nodes took 3.5 minutes** until a new version: 130 s for the cells, the last 45 of them on the two slowest machines, and 74 s for a refresh. With the rows on the disks there was no refresh, and it took 165 s.
 - The control groups peaked at 7.0 to 7.6 GB, where the nodes' resident memory peaked at 6.2. The rest was page cache and the kernel's.
+
+## The hour's end
+
+The final run (d74a6fc, less one change to the probes) began five seconds after a restart of all nodes, and was audited from the digest that the cluster had then. Earlier audits had checked all that came before, except the
+163M entries of the run that we stopped. For those only the cell count was checked.
+
+| | The rehearsal, 3 billion | 30 billion |
+|---|---|---|
+| Freshness: p50, p99, worst | 1.3, 6.8, 8.0 s | 1.1, 2.0, 2.6 s |
+| Busy cores | 12.1 | 14.6 |
+| Peak memory, bytes a nonzero | 11.8 | 6.5 |
+| A full refresh | 15 to 50 s | 95 s after the restart, and 54 s at the expiry |
+
+Flushes took 5 to 22 s, and no longer hold up a version. The run's 182 bytes an entry are mostly saves: every 4.5 minutes one writes 6 to 21 GB, of which the larger ones are the whole open bin.
+
+A node whose tiles had been saved by many others peaked at 7.3 GB during that restart, 3 GB over its share. That is the nearest that any came to its limit.
+
+In the next run we destroyed one machine, and found that another had been lost ten seconds before, for a cause that we do not know. The first recovery, with 4.8 GB of log, had not ended by then, and was done
+again for both. The worst freshness was 27.5 s, and the audit passed. So one loss with a long log takes over 13 s, and the final build has no clean figure for a single machine.

@@ -118,7 +118,7 @@ of five waited, and went on when the others returned. The old build survived tho
 ### In the end, small nodes still refuse early
 
 The gains in the table above did not last. With the final search and reserve, the flood filled three nodes of 1,000 MB at 1.2M cells, and five of 700 MB at 1.9M. One node of 1,000 MB refused the standard
-stream at 3.3M cells with 163 MB resident, where a build of ninety minutes before had taken 30M. We did not find which change that was. By the figures, a young tensor's search raises a node by some 350 MB whatever
+stream at 3.3M cells with 163 MB resident, where an earlier build, with the simpler rule for a rise, had taken 30M. We did not find which change that was. By the figures, a young tensor's search raises a node by some 350 MB whatever
 its share, and the reserve doubles that as the share grows. A node that has refused gets no entries, so it never measures again. Large nodes do not show it, since that part is small beside their limit.
 
 A cure would be a full refresh that replaces the old measurement once a node is full and idle. It is not built.
