@@ -2,7 +2,71 @@
 
 [The manual](../docs/promises.md) has the checks and the newest results. This is what came before them, newest first.
 
-## The check of 0.4.0
+## Soaks of an hour
+
+No earlier soak had lasted more than 2,100 s, and in the light ones memory and disk still rose. We had guessed that the control log was the
+cause. That was only part of it. This time a second process sampled each node's anonymous memory and each kind of file every 5 s. It also ran soaks in
+which no process restarts, since a restart hides a leak.
+
+Memory and disk are medians over each third, in MiB, for all nodes. Up to three soaks shared a machine of 8 cores, so their freshness says little.
+
+| Commit | Soak | Batches | Versions | Memory | Disk | Checks |
+|---|---|---|---|---|---|---|
+| 4a47001 | Light, 3,900 s, seed 202: 235 episodes | 78,067 | 4,815 | 419, 477, 546 | 63, 93, 114 | Held |
+| 4a47001 | Bulk, seed 201 | | | | | **Stopped after 170 s**, by the unsynced fragments. A second run stopped after 17 minutes, by the removed contact |
+| 4a47001 | Bulk, network faults only, seed 203 | | | | | **Stopped after 9 minutes**, by the barred node. It held for 700 s on b2df5a6 |
+| 4a47001 | Bulk, 3,300 s of 3% loss, seed 204 | 16,489 | 4,762 | 456, 499, 524 | 91, 104, 102 | Held |
+| b350fad | Bulk, 3,700 s, seed 205: 205 episodes. The test synced the folders that it rolled back | 18,526 | 7,526 | 376, 365, 377 | 89, 96, 98 | Held |
+| b2df5a6 | Light, 3,650 s, seed 207: 209 episodes | 72,828 | 3,687 | 355, 386, 405 | 62, 73, 85 | Held |
+| 84e9a6a | Bulk, 3,600 s, seed 208 | 18,009 | 8,516 | 488, 493, 508 | 88, 93, 96 | Held |
+| 84e9a6a | Bulk, 2,400 s of 3% loss, seed 209 | 12,004 | 4,637 | 741, 999, 1,132 | 93, 104, 104 | Held |
+
+The release's code is that of e783e68. It held in the manual's four runs, with the seeds 242, 243 and 241. The same runs held on 519cb80, and those on nine machines on b2df5a6 too.
+`build/simulate` passed 45,000 seeds on a45b7f0. On 60844e8 it failed 4 of 36,000, of which [three were then mended](simulation.md).
+
+### What they found
+
+| Fault | How it showed | Fixed in |
+|---|---|---|
+| **A node trusted fragments that it had never synced.** The control log synced its files at a start, and the shelf did not. | A folder was restored by copying, and its node was listed as `up`. A power loss 11 s later cut three files short. With two more nodes away, no version came again. The manual's restore from a backup had the same gap. | f5aeca5 |
+| **A tiny tensor's tiles piled up.** Hot tiles were cut, but none was joined under 12,288 cells a node. | For a steady 15,000 cells the checkpoint grew from 0.5 to 5 MB. Its bytes were one position repeated, which is a tile's sample of arrivals. There were 364 tiles at first, and 2,499 after 45 minutes. | a98a0f3 |
+| A sound node stayed out for 120 s after its links had healed. | Each partition was blamed on the root, even one with no majority, and its bar doubled. | 006e211 |
+| The demo listed 2,104 beacons, where 4 are planted. | A scan that repeats each hour was a beacon for each of its targets. | 416d92a |
+| A node that had joined could not return with an empty disk. | Its only contact had been removed. | Not fixed. The manual says to give several, and the tests keep them current. |
+
+The soak's own test of growth passed the run with the piling tiles: it allows a quarter from the middle third to the last, and slow linear growth stays
+under that. Only the sizes by kind of file showed it.
+
+Two rises remain. A control file holds up to 1 MiB of log before its first snapshot, and each of the two keeps 2 MiB spare, which takes a light
+load a quarter of an hour to reach. After that it grows with the batches' digests and the ended findings, which have limits.
+
+And since the allocator has one arena, a small busy node's resident memory climbs. In steps of five minutes, five nodes held 586, 755, 899, 972, 1,033, 1,104, 1,123 and 1,147 MiB,
+so it had not quite stopped after 40 minutes. One of the allocator's settings changed afterwards (60844e8), and this was not run again. On one such node jemalloc had 61 MB allocated and counted 121 MB as resident, where the kernel counted 204. We took it for a leak, but a second
+reading, 90 s later, had 63 MB. The rest is probably the kernel filling the gaps in large pages.
+
+### Tests that had become weaker
+
+When the timed poll went, four tests of a power loss were changed to restart processes, since a reboot now needs every voter. `reboot_test.cc` and the
+episode `old_disk_after_a_blackout` have them again, as far as the rule allows.
+
+| 0.3.0 demanded, after a power loss | Now |
+|---|---|
+| A candidate that cannot win silences no other | The same, with every voter present |
+| Progress in 40 s, with one disk at up to 8 s a sync | Progress in 40 syncs of that disk: 8 s took 161 s. Or in 20 s once it is stopped and the operator resumes |
+| Progress with 50% loss at four of nine | Progress with 25%. With 50%, in 20 s once they are stopped and the operator resumes. While they run, `resume` can fail for 20 s |
+| Progress with an old disk that is cut from the holders of the best log | Only after `resume`, since those holders cannot reach every voter. The record holds |
+| A first leader whose syncs take 200 s founds the cluster | One at 2 s does. At 8 s founding took 1,419 s, and at 200 s the node must be started again |
+
+The check of unknown staleness had also been loosened, to excuse nodes that joined after the batch. It counted those that joined after the read too, so in a long
+soak it excused almost anything. It now counts only the joins between the two.
+
+### A new user on a minimal Debian 12
+
+In a root made by `debootstrap --variant=minbase`, a clone ran `./dev demo`, `./dev package` and the README's commands with nothing installed by hand. `./dev test` was not run there.
+A second such root took the package with `apt`. With systemd and a kernel added, it booted under emulation, and one node followed the manual with TLS: `init`, `ingest`, a restart,
+SIGKILL, a reinstall, backup and restore, a reboot and removal. All worked on two rows. Emulated vector instructions are so slow that 20,000 rows had no version within 20 s.
+
+## The first check of 0.4.0
 
 The old recorder's bins held a few thousand cells. A bin is saved by itself only from half a million cells a node, so no record had ever
 reached a sealed bin or an overlay. The bulk load keeps a recipe for each batch in place of its rows. A digest is a sum over entries, so the
