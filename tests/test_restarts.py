@@ -2,16 +2,8 @@
 
 import signal
 
-from promises.nemesis import Node, eventually
+from promises.nemesis import Node, eventually, kill
 from trial import StartCluster, StartTrial
-
-
-def terminate(nodes: list[Node]) -> None:
-    for node in nodes:
-        node.signal(signal.SIGTERM)
-    eventually(f"{nodes} to end", lambda: not any(node.is_running() for node in nodes))
-    for node in nodes:
-        node.pid = None
 
 
 def test_a_rolling_restart_rebuilds_nothing_and_keeps_pins(
@@ -31,7 +23,7 @@ def test_a_rolling_restart_rebuilds_nothing_and_keeps_pins(
 
     before = pinned_rows(cluster.nodes[0])
     for node in cluster.nodes:
-        terminate([node])
+        kill([node], signal.SIGTERM)
         assert "handed over its work" in node.log.read_text()
         assert pinned_rows(cluster.running()[0]) == before
         node.start()
@@ -49,7 +41,7 @@ def test_nodes_that_are_all_terminated_end_and_lose_nothing(
     cluster = start_cluster(3)
     trial = start_trial(cluster)
     trial.await_progress("at first")
-    terminate(cluster.nodes)
+    kill(cluster.nodes, signal.SIGTERM)
     for node in cluster.nodes:
         assert "without a hand-over" in node.log.read_text()
         node.start()

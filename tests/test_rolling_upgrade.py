@@ -4,16 +4,14 @@ import os
 import signal
 from pathlib import Path
 
-from promises.nemesis import Cluster, Node, eventually
+from promises.nemesis import Cluster, Node, eventually, kill
 from trial import TIDECP, StartCluster, StartTrial
 
 NEXT = Path(os.environ.get("TIDECP_NEXT", TIDECP.with_name("tidecp_next")))
 
 
 def restart(node: Node, program: Path) -> None:
-    node.signal(signal.SIGTERM)
-    eventually(f"{node} to end", lambda: not node.is_running())
-    node.pid = None
+    kill([node], signal.SIGTERM)
     node.argv[0] = str(program)
     node.start()
 
