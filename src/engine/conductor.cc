@@ -84,7 +84,7 @@ bool Conductor::is_log_too_long() const {
                                  attempt_.version_entries());
 }
 
-// The first version comes rules, unless it needs a refresh, and so all the cells.
+// The first version comes first, unless it needs a refresh, and so all the cells.
 void Conductor::plan_arrears(const Situation& now, Step& step) const {
   const bool has_published = attempt_.state().latest()->attempt == attempt_.number;
   step.finish_arrears = now.arrears_done;

@@ -59,14 +59,13 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
   if (start.deep) {
     if (!deeply_)
       deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());
-    deep_.emplace(
-        attempt, job_number,
-        [=, store = share.store, surveyor = deeply_](const Attempt&, Team& team) {
-          Deep deep{surveyor->survey(team, *start.deep, store, *book), batches};
-          team.gather(
-              true);  // The next survey must not start while any worker still uses its surveyor.
-          return deep;
-        });
+    deep_.emplace(attempt, job_number,
+                  [=, store = share.store, surveyor = deeply_](const Attempt&, Team& team) {
+                    Deep deep{surveyor->survey(team, *start.deep, store, *book), batches};
+                    // The next survey must not start while any worker still uses its surveyor.
+                    team.gather(true);
+                    return deep;
+                  });
     return;
   }
   std::optional<findings::Surveyed> deep;
