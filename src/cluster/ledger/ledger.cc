@@ -11,12 +11,16 @@ namespace {
 constexpr Duration kExpirySlack = 2s;
 
 template <class T>
-Bytes encode(const T& value, size_t expected_bytes = 0) {
+Bytes encode(uint32_t format, const T& value, size_t expected_bytes) {
   wire::Writer writer;
   writer.reserve(expected_bytes);
-  writer.put(kFormat);
+  writer.put(format);
   writer.put(value);
   return writer.take();
+}
+
+Bytes encode(const Record& record) {
+  return encode(record.index() < kKindsOfLevel4 ? kFormatOfLevel4 : kFormat, record, 0);
 }
 
 }  // namespace
@@ -115,7 +119,8 @@ T Ledger::decode(BytesView bytes, T (*upgrade)(uint32_t, BytesView)) {
   try {
     wire::Reader reader(bytes);
     const uint32_t format = reader.format("a record", 2, kFormat);
-    return format == kFormat ? wire::decode<T>(reader.rest()) : upgrade(format, reader.rest());
+    return format >= kFormatOfLevel4 ? wire::decode<T>(reader.rest())
+                                     : upgrade(format, reader.rest());
   } catch (const Error& error) {
     env_.die(fmt::format("cannot read the control log: {}", error.what()));
   }
@@ -153,7 +158,9 @@ void Ledger::set_members(uint64_t /*index*/, const std::vector<consensus::Member
 
 // The node's lock is held meanwhile, and growing the buffer would take most of the time.
 Bytes Ledger::snapshot() {
-  Bytes bytes = encode(state_, 2 * snapshot_bytes_);
+  const bool upgraded = state_.roster.protocol() >= kLevel5;
+  Bytes bytes = encode(upgraded ? kFormat : kFormatOfLevel4, state_, 2 * snapshot_bytes_);
+  if (!upgraded) bytes.resize(bytes.size() - wire::encode(state_.later).size());
   snapshot_bytes_ = bytes.size();
   return bytes;
 }

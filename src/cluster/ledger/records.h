@@ -15,8 +15,12 @@
 
 namespace tidecp::ledger {
 
-// Starts every record and every snapshot. See upgrade.h for older ones.
-inline constexpr uint32_t kFormat = 4;
+// Starts every record and every snapshot. See upgrade.h for those before 4. Format 5 only adds
+// kinds of record and State::later. What needs neither is written in format 4, which the nodes of
+// release 0.4.0 can read during an upgrade.
+inline constexpr uint32_t kFormat = 5;
+inline constexpr uint32_t kFormatOfLevel4 = 4;
+inline constexpr size_t kKindsOfLevel4 = 17;  // The first so many of Record.
 
 using StripeNumber = uint64_t;  // In order of admission, from 1.
 using AttemptNumber = uint64_t;

@@ -31,6 +31,14 @@ void trace_components(const Published& before, Published& next) {
 
 }  // namespace
 
+State::Later State::Later::read(wire::Reader& reader) {
+  Later later;
+  boost::pfr::for_each_field(later, [&]<class Field>(Field& field) {
+    if (!reader.rest().empty()) field = reader.get<Field>();
+  });
+  return later;
+}
+
 const Published* State::latest() const {
   return versions.empty() ? nullptr : &*versions.rbegin()->second.published;
 }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/wire.h"
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/catalog.h"
 #include "cluster/ledger/roster.h"
@@ -18,6 +19,12 @@ struct PinnedVersion {
 // What the control log adds up to: the same on every node that has applied the same records. A
 // record that no longer makes sense when it is applied has no effect.
 struct State {
+  // What format 5 added. It keeps its defaults until the cluster has reached kLevel5. New fields go
+  // at the end, and have their defaults in a snapshot that ends before them.
+  struct Later {
+    static Later read(wire::Reader& reader);
+  };
+
   std::optional<Settings> settings;
   Roster roster;
 
@@ -43,6 +50,8 @@ struct State {
   uint64_t known_good_changes = 0;
 
   std::map<NodeId, Relief> relieved;
+
+  Later later;
 
   // Null before the first version.
   const Published* latest() const;

@@ -114,7 +114,7 @@ std::vector<Bytes> recorded_records() {
 // What earlier releases wrote: a format's number, and then a record or the ledger's state.
 void upgrade(BytesView bytes) {
   wire::Reader reader(bytes);
-  const uint32_t format = reader.format("a record", 2, ledger::kFormat - 1);
+  const uint32_t format = reader.format("a record", 2, ledger::kFormatOfLevel4 - 1);
   if (reader.get<bool>()) {
     ledger::upgrade_snapshot(format, reader.rest());
   } else {
