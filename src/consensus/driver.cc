@@ -3,6 +3,12 @@
 #include <spdlog/spdlog.h>
 
 namespace tidecp::consensus {
+namespace {
+
+constexpr Duration kScrubPause = 60s;
+constexpr double kScrubBytesPerSecond = 2 << 20;
+
+}  // namespace
 
 Driver::Driver(net::Rpc& rpc, StateMachine& machine, Options options)
     : rpc_(rpc),
@@ -37,6 +43,7 @@ void Driver::start() {
   });
   env_.spawn([this] { run(); });
   env_.spawn([this] { write_forever(); });
+  env_.spawn([this] { scrub_forever(); });
 }
 
 void Driver::wake() {
@@ -183,6 +190,17 @@ void Driver::write_forever() {
     while (!try_write(write)) env_.sleep(1s);
     raft_->finish_write();
     hurry();
+  }
+}
+
+void Driver::scrub_forever() {
+  while (true) {
+    env_.sleep(kScrubPause +
+               from_seconds(static_cast<double>(storage_.bytes()) / kScrubBytesPerSecond));
+    if (storage_.is_intact()) continue;
+    spdlog::warn("the control log is damaged on the disk, and will be rewritten");
+    raft_->rewrite();
+    wake();
   }
 }
 

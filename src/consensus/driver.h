@@ -47,6 +47,7 @@ class Driver {
   void update_badges();
   void announce();
   void write_forever();
+  void scrub_forever();
   bool try_write(const Write& write);
   bool wants_snapshot() const;
 

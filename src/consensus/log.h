@@ -145,6 +145,7 @@ class Log {
 
   // One write at a time: take it, store it, then call finish_write().
   bool has_unwritten() const { return rewrite_ || unwritten_ <= last().index; }
+  void rewrite() { rewrite_ = true; }  // The next write has everything.
   Write take_write(Term term);
   void finish_write() { durable_ = writing_; }
   Index durable() const { return durable_; }

@@ -31,6 +31,7 @@ class Raft {
   bool has_write() const;
   Write take_write();
   void finish_write();
+  void rewrite() { replica_.log.rewrite(); }
 
   // Replaces the log up to `index`, which is committed, by the state that it led to.
   void compact(Index index, Bytes state);

@@ -1,6 +1,9 @@
 #include "consensus/storage.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <charconv>
 
 #include "base/bytes.h"
 #include "base/wire.h"
@@ -11,6 +14,7 @@ namespace {
 
 constexpr uint32_t kFormat = 2;
 constexpr std::array kNames = {"control-a", "control-b"};
+constexpr std::string_view kGenerationPrefix = "generation-";
 constexpr uint64_t kSpareBytes = 2 << 20;
 
 // The first frame of a file, after the format's number. The salt starts a new chain, which frames
@@ -40,6 +44,7 @@ BytesView get_frame(wire::Reader& in, uint64_t& chain) {
 struct Testimony {
   uint64_t chain = 0;
   Soundness soundness = Soundness::kDamaged;
+  wire::Added<uint64_t> generation;
 };
 
 std::optional<Testimony> testimony_of(Witness& witness) {
@@ -57,7 +62,7 @@ struct Contents {
   Header header;                 // Of generation zero if it cannot be read.
   Write write;                   // With no snapshot if the file is of no use.
   std::vector<uint64_t> chains;  // After each write.
-  bool rotten = false;           // A write is unreadable that was not the last, and so was synced.
+  bool rotten = false;  // A write is unreadable that has a mark after it, and so was synced.
 };
 
 Contents parse(BytesView bytes) {
@@ -89,6 +94,39 @@ Contents parse(BytesView bytes) {
   return contents;
 }
 
+std::string generation_name(uint64_t generation) {
+  return fmt::format("{}{}", kGenerationPrefix, generation);
+}
+
+// There are several only if a backup was copied over the folder.
+std::vector<uint64_t> marked_generations(Disk& disk) {
+  std::vector<uint64_t> generations;
+  for (const std::string& name : disk.list()) {
+    if (!name.starts_with(kGenerationPrefix)) continue;
+    uint64_t generation = 0;
+    std::from_chars(name.data() + kGenerationPrefix.size(), name.data() + name.size(), generation);
+    if (name == generation_name(generation)) generations.push_back(generation);
+  }
+  return generations;
+}
+
+// Of a write with a snapshot.
+std::pair<Term, EntryId> position_of(const Write& write) {
+  const Update& update = write.update;
+  if (update.entries.empty())
+    return {update.term, write.snapshot ? write.snapshot->last : EntryId()};
+  return {update.term, {update.entries.back().term, update.first + update.entries.size() - 1}};
+}
+
+// Running out of room is no reason to fail a write that is durable.
+void unless_full(absl::FunctionRef<void()> body) {
+  try {
+    body();
+  } catch (const Error& error) {
+    if (error.code() != Code::kFull) throw;
+  }
+}
+
 }  // namespace
 
 Write Storage::load() {
@@ -97,7 +135,7 @@ Write Storage::load() {
   bool witnessed = false;
   uint64_t rotten_generation = 0;
   for (size_t i = 0; i < files_.size(); ++i) {
-    files_[i] = env_.disk().open(kNames[i]);
+    files_[i] = env_.disk().open_vital(kNames[i]);
     files_[i]->sync();  // The last boot may have died between a write and its sync.
     Contents contents = parse(files_[i]->read(0, files_[i]->size()));
     witnessed |= testimony && std::ranges::count(contents.chains, testimony->chain) > 0;
@@ -111,35 +149,72 @@ Write Storage::load() {
   }
   env_.disk().sync_names();
 
+  uint64_t marked_generation = 0;
+  for (const uint64_t generation : marked_generations(env_.disk())) {
+    marked_generation = std::max(marked_generation, generation);
+  }
+  // A folder that has run at another path meanwhile is ahead of the witness of this one.
+  const uint64_t testified_generation = testimony ? testimony->generation.value : 0;
+  const bool outlived =
+      !witnessed && 0 < testified_generation && testified_generation < generation_;
+  const bool has_witness = testimony && !outlived;
+  const bool went_back = has_witness ? !witnessed : rotten_generation >= generation_;
+
   // Only a welcome improves the soundness. A restart that did would launder a rollback.
   Soundness& soundness = stored.update.soundness;
-  if (testimony) {
-    soundness = witnessed ? std::min(soundness, testimony->soundness) : Soundness::kDamaged;
-  } else if (rotten_generation >= generation_ || env_.disk().is_copy()) {
+  if (went_back || marked_generation > generation_ || env_.disk().is_copy()) {
     soundness = Soundness::kDamaged;
+  } else if (has_witness) {
+    soundness = std::min(soundness, testimony->soundness);
   } else if (!trusts_reboots_) {
     soundness = std::min(soundness, Soundness::kUnproven);
   }
-  generation_ = std::max(generation_, rotten_generation);  // The next file supersedes the rot.
-  testify(soundness);
+  // The next file supersedes whatever was lost.
+  generation_ = std::max({generation_, rotten_generation, marked_generation, testified_generation});
+  if (soundness == Soundness::kDamaged) {
+    untouched_ = position_of(stored);
+  } else {
+    testify(soundness);
+  }
   return stored;
 }
 
 void Storage::write(const Write& write) {
   write.snapshot ? start_file(write) : append(write.update);
-  testify(write.update.soundness);
+  const bool is_as_loaded = write.snapshot && write.update.soundness == Soundness::kDamaged &&
+                            untouched_ == position_of(write);
+  if (!is_as_loaded) {
+    untouched_.reset();
+    testify(write.update.soundness);
+  }
+  mark_end();
   if (sealed_) return;
   // The log itself now says whether this disk is damaged, so the sign of a copy can go.
-  try {
+  unless_full([&] {
     env_.disk().seal();
     sealed_ = true;
+  });
+}
+
+bool Storage::is_intact() {
+  if (end_ == 0) return true;
+  const uint64_t generation = generation_;
+  const uint64_t chain = chain_;
+  const uint64_t end = end_;
+  try {
+    const std::shared_ptr<File> file = env_.disk().open_vital(kNames[current_]);
+    file->uncache();
+    const Bytes bytes = file->read(0, end);
+    const auto chains = unlocked(env_, [&] { return parse(bytes).chains; });
+    if (!chains.empty() && chains.back() == chain) return true;
   } catch (const Error& error) {
-    if (error.code() != Code::kFull) throw;
+    spdlog::warn("{}", error.what());
   }
+  return generation_ != generation;  // A newer file has taken over meanwhile.
 }
 
 void Storage::testify(Soundness soundness) {
-  env_.witness().write(wire::encode(Testimony{chain_, soundness}));
+  env_.witness().write(wire::encode(Testimony{chain_, soundness, {generation_}}));
 }
 
 void Storage::append(const Update& update) {
@@ -165,6 +240,8 @@ void Storage::start_file(const Write& write) {
     put_frame(out, chain, wire::encode(write.update));
     return out.take();
   });
+  // By its name again, in case the file was removed.
+  files_[1 - current_] = env_.disk().open_vital(kNames[1 - current_]);
   // The log grows to about the size of its snapshot before the next is taken.
   reserve(2 * bytes.size() + kSpareBytes);
   File& file = *files_[1 - current_];
@@ -175,16 +252,32 @@ void Storage::start_file(const Write& write) {
   salt_ = header.salt;
   end_ = bytes.size();
   chain_ = chain;
+  mark_generation();
+}
+
+// It needs no sync, and the next write begins with the same bytes.
+void Storage::mark_end() {
+  unless_full([&] { files_[current_]->write(end_, mark_of(salt_)); });
+}
+
+void Storage::mark_generation() {
+  Disk& disk = env_.disk();
+  const std::string name = generation_name(generation_);
+  unless_full([&] {
+    const std::vector<uint64_t> earlier = marked_generations(disk);
+    if (earlier.empty()) disk.open(name);
+    for (const uint64_t generation : earlier) disk.rename(generation_name(generation), name);
+  });
+  disk.sync_names();
 }
 
 void Storage::reserve(uint64_t size) {
   if (size <= reserved_) return;
-  try {
+  // The room that was reserved earlier is for the case of a full disk.
+  unless_full([&] {
     for (const auto& file : files_) file->reserve(size);
     reserved_ = size;
-  } catch (const Error& error) {
-    if (error.code() != Code::kFull) throw;  // The room reserved earlier is for this very case.
-  }
+  });
 }
 
 }  // namespace tidecp::consensus

@@ -14,6 +14,9 @@ namespace tidecp::consensus {
 // chain. A new snapshot overwrites the other file, so nothing is ever renamed and the room that was
 // reserved is never given back. Reading stops at the first bad frame.
 //
+// A write that rotted must not pass for one that was torn. So once a write is synced, a mark is put
+// after it, and once a new file is synced, an empty one is named after its generation.
+//
 // After each sync the end of the chain goes to the machine's witness. A disk whose chain passes
 // through that is as the node left it. With no witness, as after a reboot, nothing proves it.
 class Storage {
@@ -29,10 +32,18 @@ class Storage {
   // Durable on return. The first write must have a snapshot. After kFull it may be tried again.
   void write(const Write& write);
 
+  // Whether a start would find all that was written. It reads from the device, and may run beside a
+  // write. If not, a write with a snapshot mends the log.
+  bool is_intact();
+
+  uint64_t bytes() const { return end_; }
+
  private:
   void start_file(const Write& write);
   void append(const Update& update);
   void reserve(uint64_t size);
+  void mark_end();
+  void mark_generation();
   void testify(Soundness soundness);
 
   Env& env_;
@@ -45,6 +56,10 @@ class Storage {
   uint64_t chain_ = 0;
   uint64_t reserved_ = 0;
   bool sealed_ = false;
+
+  // The term and last entry that a damaged disk was loaded with. Until it stores others it has
+  // promised nothing, so it leaves the witness to the true folder, which may yet be put back.
+  std::optional<std::pair<Term, EntryId>> untouched_;
 };
 
 }  // namespace tidecp::consensus

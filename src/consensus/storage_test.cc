@@ -65,6 +65,33 @@ class Bench {
     acknowledged_ = states_.size() - 1;
   }
 
+  // What the kernel does within half a minute.
+  void write_back() {
+    world_.call(0, [&] {
+      for (const std::string& name : machine().disk().list()) machine().disk().open(name)->sync();
+    });
+  }
+
+  bool is_intact() {
+    bool intact = false;
+    world_.call(0, [&] { intact = storage_->is_intact(); });
+    return intact;
+  }
+
+  // Stops the machine, and starts it on that disk.
+  Soundness boot_from(const sim::Drive::Image& image, bool reboots) {
+    reboots ? machine().lose_power() : machine().crash();
+    machine().drive().restore(image);
+    boot();
+    return soundness();
+  }
+
+  void write_as_loaded() {
+    Write write = model_;
+    if (!write.snapshot) write.snapshot = std::make_shared<Snapshot>();
+    world_.call(0, [&] { storage_->write(write); });
+  }
+
   uint64_t draw(uint64_t bound) { return world_.random().next() % bound; }
 
  private:
@@ -138,18 +165,78 @@ TEST(Storage, ARestartNeverImprovesTheSoundness) {
   EXPECT_EQ(restart(true, true), Soundness::kDamaged);
 }
 
-TEST(Storage, RotBeforeTheLastWriteShowsWithNoWitness) {
+TEST(Storage, RotShowsWithNoWitness) {
   size_t seen = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Bench bench(seed);
     bench.write(20);
+    bench.write_back();
     bench.machine().lose_power();
     bench.machine().drive().flip_byte("control-");
     const size_t lost = bench.states().size() - 1 - bench.boot();
-    EXPECT_EQ(bench.soundness() == Soundness::kDamaged, lost > 1) << "seed " << seed;
-    seen += lost > 1;
+    EXPECT_EQ(bench.soundness() == Soundness::kDamaged, lost > 0) << "seed " << seed;
+    seen += lost > 0;
   }
   EXPECT_GT(seen, 20);
+}
+
+TEST(Storage, NeverFallsBackToTheOlderFileInSilence) {
+  Bench bench(1);
+  bench.write(3);
+  bench.boot_from(bench.machine().drive().save(), true);
+  bench.write(1);
+  const sim::Drive::Image whole = bench.machine().drive().save();
+  ASSERT_EQ(bench.boot_from(whole, true), Soundness::kUnproven);
+  size_t fell_back = 0;
+  for (const std::string name : {"control-a", "control-b"}) {
+    for (size_t place = 0; place <= 30; ++place) {
+      sim::Drive::Image image = whole;
+      place < 30 ? void(image[name][place] ^= 4) : void(image.erase(name));
+      const bool damaged = bench.boot_from(image, true) == Soundness::kDamaged;
+      EXPECT_EQ(damaged, bench.acknowledged() < bench.states().size() - 1) << name << place;
+      fell_back += damaged;
+    }
+  }
+  EXPECT_EQ(fell_back, 31);
+}
+
+TEST(Storage, TheScrubSeesWhatAStartWould) {
+  size_t seen = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Bench bench(seed);
+    bench.write(20);
+    ASSERT_TRUE(bench.is_intact());
+    bench.machine().drive().flip_byte("control-");
+    const bool intact = bench.is_intact();
+    bench.machine().crash();
+    EXPECT_EQ(intact, bench.boot() == bench.states().size() - 1) << "seed " << seed;
+    seen += !intact;
+  }
+  EXPECT_GT(seen, 10);
+}
+
+TEST(Storage, TheTrueFolderCountsAgainUnlessAnotherTookPart) {
+  for (const bool takes_part : {false, true}) {
+    Bench bench(1);
+    bench.write(5);
+    const sim::Drive::Image true_folder = bench.machine().drive().save();
+    ASSERT_EQ(bench.boot_from({}, false), Soundness::kDamaged);
+    takes_part ? bench.write(1, Soundness::kDamaged) : bench.write_as_loaded();
+    EXPECT_EQ(bench.boot_from(true_folder, false),
+              takes_part ? Soundness::kDamaged : Soundness::kSound);
+  }
+}
+
+TEST(Storage, AWitnessThatTheFolderHasOutlivedCountsAsNone) {
+  Bench bench(1);
+  bench.write(5);
+  const std::optional<Bytes> of_first_path = bench.machine().witness_memory();
+  for (int starts = 0; starts < 3; ++starts) {
+    bench.boot_from(bench.machine().drive().save(), false);
+    bench.write(1);
+  }
+  bench.machine().witness_memory() = of_first_path;
+  EXPECT_EQ(bench.boot_from(bench.machine().drive().save(), false), Soundness::kUnproven);
 }
 
 TEST(Storage, GoesOnWhenOthersHaveFilledTheDisk) {

@@ -127,6 +127,7 @@ class File {
   virtual void truncate(uint64_t size) = 0;
   virtual void reserve(uint64_t size) = 0;  // Writes below `size` will find room. Keeps size().
   virtual void sync() = 0;
+  virtual void uncache() {}  // The next reads of what is synced come from the device.
 };
 
 // The node's one flat folder. A create, rename or remove is durable only after sync_names().
@@ -136,13 +137,16 @@ class Disk {
 
   virtual std::vector<std::string> list() = 0;
   virtual std::shared_ptr<File> open(const std::string& name) = 0;  // Creates it if missing.
+  // The same, for a file that counts against the folder's quota but is never refused room by it.
+  virtual std::shared_ptr<File> open_vital(const std::string& name) { return open(name); }
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
   virtual void sync_names() = 0;
   virtual uint64_t free_bytes() = 0;
 
   // Whether the files were copied or restored since seal(). This can prove that they were, but
-  // never that they are current: a disk may also go back below the file system.
+  // never that they are current: a disk may also go back below the file system. Each seal() makes a
+  // new seal, which no backup from before it has.
   virtual bool is_copy() = 0;
   virtual void seal() = 0;
 };

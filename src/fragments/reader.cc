@@ -30,8 +30,19 @@ struct Segment {
   size_t expected = 0;  // Asked for, and not yet late.
   size_t pending = 0;   // Asked for on the grid, late or not.
   size_t absent = 0;    // Holders that said they lack it.
+  bool asks_others = false;
 
   size_t needed() const { return receipt.k - fragments.size(); }
+
+  // A node is taken off the holders when one of its reads fails, or one of its segments is damaged.
+  // It keeps the object all the same, so it is the last resort once every holder has been asked.
+  bool turn_to_others() {
+    if (unasked.size() > 0 || std::exchange(asks_others, true)) return false;
+    for (NodeId node = 0; node < receipt.width; ++node) {
+      if (!receipt.holders.contains(node)) unasked.insert(node);
+    }
+    return true;
+  }
 };
 
 struct Request {
@@ -99,27 +110,33 @@ class Fetch {
     std::map<NodeId, Request> by_holder;
     for (Segment& segment : segments_) {
       if (segment.expected >= segment.needed()) continue;
-      const Receipt& receipt = segment.receipt;
-      for (const NodeId holder : by_preference(segment)) {
-        if (segment.expected >= segment.needed() * surplus) break;
-        // Hundreds of them may be down, and each would cost a connection.
-        const bool on_grid = !rpc_.router().is_off_grid(holder);
-        if (!on_grid && segment.pending >= segment.needed()) break;
-        segment.unasked.erase(holder);
-        segment.pending += on_grid;
-        ++segment.expected;
-        Request& request = by_holder[holder];
-        request.holder = holder;
-        request.on_grid = on_grid;
-        request.segments.push_back(&segment);
-        request.bytes +=
-            std::max(kLeastFragmentBytes, receipt.bytes / receipt.segments / receipt.k);
-        if (request.bytes >= kRequestBytes) send(std::move(by_holder.extract(holder).mapped()));
+      ask_for(segment, surplus, by_holder);
+      if (segment.expected < segment.needed() && segment.turn_to_others()) {
+        ask_for(segment, surplus, by_holder);
       }
     }
     rpc_.router().together([&] {
       for (auto& [holder, request] : by_holder) send(std::move(request));
     });
+  }
+
+  void ask_for(Segment& segment, size_t surplus, std::map<NodeId, Request>& by_holder) {
+    const Receipt& receipt = segment.receipt;
+    for (const NodeId holder : by_preference(segment)) {
+      if (segment.expected >= segment.needed() * surplus) break;
+      // Hundreds of them may be down, and each would cost a connection.
+      const bool on_grid = !rpc_.router().is_off_grid(holder);
+      if (!on_grid && segment.pending >= segment.needed()) break;
+      segment.unasked.erase(holder);
+      segment.pending += on_grid;
+      ++segment.expected;
+      Request& request = by_holder[holder];
+      request.holder = holder;
+      request.on_grid = on_grid;
+      request.segments.push_back(&segment);
+      request.bytes += std::max(kLeastFragmentBytes, receipt.bytes / receipt.segments / receipt.k);
+      if (request.bytes >= kRequestBytes) send(std::move(by_holder.extract(holder).mapped()));
+    }
   }
 
   void send(Request request) {
@@ -141,7 +158,7 @@ class Fetch {
       Segment& segment = *request.segments[i];
       std::optional<Bytes>& fragment = (*answer.reply)[i];
       if (!fragment) {
-        ++segment.absent;
+        segment.absent += segment.receipt.holders.contains(request.holder);
         whole = false;
       } else if (segment.needed() > 0) {
         segment.fragments.push_back({request.holder, *std::move(fragment)});

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <regex>
 #include <utility>
 
 #include "base/bytes.h"
@@ -15,19 +16,45 @@ constexpr Duration kDeleteInterval = 5s;
 constexpr Duration kScrubPause = 60s;
 constexpr size_t kManyFiles = 256;
 constexpr uint64_t kLeastReadBytes = 16 << 10;  // What a small read costs the disk.
+constexpr size_t kMostOpenFiles = 64;
+
+bool is_volume(const std::string& name) {
+  static const std::regex kName(fmt::format("{}[0-9]+-[0-9a-f]{{16}}", kFilePrefix));
+  return std::regex_match(name, kName);
+}
 
 }  // namespace
 
 Shelf::Shelf(Env& env, Options options)
     : env_(env), options_(options), dropped_(env.make_signal()) {}
 
+// Returns what `read` gives, at its first try or at a second from the device.
+template <class Read>
+std::invoke_result_t<Read, File&> Shelf::read_twice(const std::shared_ptr<Volume>& volume,
+                                                    Read read) {
+  for (int tries = 0; tries < 2; ++tries) {
+    try {
+      const std::shared_ptr<File> file = file_of(volume);
+      if (tries > 0) file->uncache();
+      if (auto result = read(*file)) return result;
+    } catch (const Error& error) {
+      if (error.code() == Code::kInvalid) throw;
+      if (!volume->damaged) spdlog::warn("{}", error.what());
+    }
+  }
+  return std::nullopt;
+}
+
 void Shelf::start() {
   for (const std::string& name : env_.disk().list()) {
-    if (name.starts_with(kFilePrefix)) load(name);
+    if (is_volume(name)) load(name);
   }
   env_.disk().sync_names();
   env_.spawn([this] {
     for (;;) {
+      for (const auto& volume : std::vector(volumes_)) {
+        if (volume->has_unread) index_rest(volume);
+      }
       delete_unused_volumes();
       dropped_->wait(env_.now() + kDeleteInterval);
     }
@@ -36,30 +63,41 @@ void Shelf::start() {
   env_.spawn([this] {
     for (;;) {
       env_.sleep(kScrubPause);
-      scrub();
+      const std::vector<std::weak_ptr<Volume>> all(volumes_.begin(), volumes_.end());
+      for (const auto& volume : all) scrub(volume);
     }
   });
 }
 
 // Nothing is ever appended to a file of an earlier boot, so a torn tail can stay where it is.
 void Shelf::load(const std::string& name) {
-  const auto volume = std::make_shared<Volume>(Volume{name, env_.disk().open(name)});
-  volume->file->sync();  // It may be a fresh copy, or the last boot may have died before its sync.
-  volume->bytes = volume->file->size();
+  const auto volume = std::make_shared<Volume>(Volume{.name = name, .has_unread = true});
+  const std::shared_ptr<File> file = file_of(volume);
+  file->sync();  // It may be a fresh copy, or the last boot may have died before its sync.
+  volume->bytes = file->size();
   used_bytes_ += volume->bytes;
   volumes_.push_back(volume);
-
-  uint64_t offset = 0;
-  try {
-    while (const auto block = read_block_index(*volume->file, offset, volume->bytes)) {
-      add_to_index(volume, *block);
-      offset = block->end;
-    }
-  } catch (const Error& error) {
-    if (error.code() == Code::kInvalid) throw;
-    spdlog::warn("cannot read {}: {}", name, error.what());
+  index_rest(volume);
+  if (volume->has_unread) {
+    spdlog::info("{} is torn or damaged from byte {}", name, volume->indexed_bytes);
   }
-  if (offset < volume->bytes) spdlog::info("{} is torn or damaged from byte {}", name, offset);
+}
+
+void Shelf::index_rest(const std::shared_ptr<Volume>& volume) {
+  while (volume->indexed_bytes < volume->bytes) {
+    const auto block = read_twice(volume, [&](File& file) {
+      return read_block_index(file, volume->indexed_bytes, volume->bytes);
+    });
+    if (!block) return;
+    add_to_index(volume, *block);
+  }
+  volume->has_unread = false;
+}
+
+void Shelf::give_up_unread() {
+  for (const auto& volume : volumes_) {
+    if (std::exchange(volume->has_unread, false)) dropped_->notify();
+  }
 }
 
 void Shelf::add_to_index(const std::shared_ptr<Volume>& volume, const BlockIndex& block) {
@@ -68,6 +106,20 @@ void Shelf::add_to_index(const std::shared_ptr<Volume>& volume, const BlockIndex
     index_[entry.id] = {volume, offset, entry.size, entry.checksum, entry.era};
     offset += entry.size;
   }
+  volume->indexed_bytes = block.end;
+}
+
+// Opening a file that has gone makes an empty one, in which every read fails.
+std::shared_ptr<File> Shelf::file_of(const std::shared_ptr<Volume>& volume) {
+  if (volume->file) return volume->file;
+  std::shared_ptr<File> file = env_.disk().open(volume->name);
+  volume->file = file;
+  opened_.push_back(volume);
+  if (opened_.size() > kMostOpenFiles) {
+    if (const auto oldest = opened_.front().lock()) oldest->file.reset();
+    opened_.pop_front();
+  }
+  return file;
 }
 
 void Shelf::put(const std::vector<Record>& records, Patience patience) {
@@ -85,31 +137,33 @@ void Shelf::put(const std::vector<Record>& records, Patience patience) {
   const Era era = std::ranges::max_element(records, {}, &Record::era)->era;
   if (!open || is_complete(*open, era)) open = create_volume(era);
   const std::shared_ptr<Volume> volume = open;
+  const std::shared_ptr<File> file = file_of(volume);
   const uint64_t offset = volume->bytes;
   const auto [block, index] = unlocked(env_, [&] { return make_block(records, offset); });
   volume->bytes += block.size();
   used_bytes_ += block.size();
   try {
-    volume->file->write(offset, block);
+    file->write(offset, block);
   } catch (const Error&) {
     open.reset();  // A restart would not read past the torn block.
     throw;
   }
-  volume->file->sync();
+  file->sync();
   add_to_index(volume, index);
 }
 
-// A file of one era is freed as soon as it can be. But each stays open, and a long log has many
+// A file of one era is freed as soon as it can be. But a long log has many
 // thousands of eras, so then a file also has to be a fair part of the whole.
 bool Shelf::is_complete(const Volume& volume, Era next) const {
-  if (volume.bytes >= options_.file_bytes) return true;
+  if (volume.damaged || volume.bytes >= options_.file_bytes) return true;
   return volume.era < next &&
          (volumes_.size() < kManyFiles || volume.bytes >= used_bytes_ / kManyFiles);
 }
 
 std::shared_ptr<Shelf::Volume> Shelf::create_volume(Era era) {
   const std::string name = fmt::format("{}{:06}-{:016x}", kFilePrefix, era, env_.random());
-  auto volume = std::make_shared<Volume>(Volume{name, env_.disk().open(name), 0, era});
+  auto volume = std::make_shared<Volume>(Volume{.name = name, .era = era});
+  file_of(volume);
   volumes_.push_back(volume);
   env_.disk().sync_names();
   return volume;
@@ -134,23 +188,31 @@ std::optional<Bytes> Shelf::get(FragmentId id) {
   const auto found = index_.find(id);
   if (found == index_.end()) return std::nullopt;
   const Location location = found->second;
-  std::string cause = "a fragment fails its checksum";
-  try {
-    Bytes fragment = location.volume->file->read(location.offset, location.size);
-    if (unlocked(env_, [&] { return checksum(fragment); }) == location.checksum) return fragment;
-  } catch (const Error& error) {
-    cause = error.what();
-  }
-  if (index_.erase(id) > 0) {
-    spdlog::warn("{} is damaged at byte {}: {}", location.volume->name, location.offset, cause);
+  std::optional<Bytes> fragment = read_twice(location.volume, [&](File& file) {
+    Bytes bytes = file.read(location.offset, location.size);
+    const bool intact = unlocked(env_, [&] { return checksum(bytes); }) == location.checksum;
+    return intact ? std::optional(std::move(bytes)) : std::nullopt;
+  });
+  if (fragment) return fragment;
+  const auto still = index_.find(id);
+  if (still != index_.end() && !std::exchange(still->second.damaged, true)) {
+    spdlog::warn("{} is damaged at byte {}", location.volume->name, location.offset);
+    location.volume->damaged = true;
     if (on_damage_) on_damage_(id.object);
   }
   return std::nullopt;
 }
 
 size_t Shelf::count_fragments(ObjectId object) const {
-  return std::distance(index_.lower_bound({object, 0}), index_.upper_bound({object, UINT32_MAX}));
+  const auto is_sound = [](const auto& entry) {
+    const Location& location = entry.second;
+    return !location.damaged && location.offset < location.volume->bad_index_at;
+  };
+  return std::count_if(index_.lower_bound({object, 0}), index_.upper_bound({object, UINT32_MAX}),
+                       is_sound);
 }
+
+bool Shelf::has_damage() const { return std::ranges::any_of(volumes_, &Volume::damaged); }
 
 void Shelf::drop_if(absl::FunctionRef<bool(ObjectId, Era)> is_dead) {
   const size_t before = index_.size();
@@ -163,13 +225,16 @@ void Shelf::drop_if(absl::FunctionRef<bool(ObjectId, Era)> is_dead) {
 }
 
 void Shelf::delete_unused_volumes() {
-  const auto is_unused = [](const auto& volume) { return volume.use_count() == 1; };
+  const auto is_unused = [](const auto& volume) {
+    return volume.use_count() == 1 && !volume->has_unread;
+  };
   try {
     for (;;) {
       const auto unused = std::ranges::find_if(volumes_, is_unused);
       if (unused == volumes_.end()) return;
       Volume* const volume = unused->get();
       volume->file.reset();
+      volume->indexed_bytes = 0;  // This ends its scrub.
       env_.disk().remove(volume->name);
       used_bytes_ -= volume->bytes;
       std::erase_if(volumes_, [&](const auto& each) { return each.get() == volume; });
@@ -179,16 +244,45 @@ void Shelf::delete_unused_volumes() {
   }
 }
 
-void Shelf::scrub() {
-  double owed_seconds = 0;
-  for (auto next = index_.begin(); next != index_.end();) {
-    const FragmentId id = next->first;
-    owed_seconds += std::max<double>(next->second.size, kLeastReadBytes) /
-                    static_cast<double>(options_.scrub_bytes_per_second);
-    get(id);
-    if (owed_seconds > 0.25) env_.sleep(from_seconds(std::exchange(owed_seconds, 0)));
-    next = index_.upper_bound(id);
+// Reads a file as a start and a recovery would: by its name, from the device, and block by block.
+// It holds the volume only while it reads, so that a dead file can go at once.
+void Shelf::scrub(const std::weak_ptr<Volume>& weak) {
+  const auto read_index = [&](uint64_t offset) -> std::optional<BlockIndex> {
+    const std::shared_ptr<Volume> volume = weak.lock();
+    if (!volume || offset >= std::min(volume->indexed_bytes, volume->bad_index_at)) return {};
+    if (offset == 0) volume->file.reset();
+    auto block = read_twice(volume, [&](File& file) {
+      if (offset == 0) file.uncache();
+      return read_block_index(file, offset, volume->indexed_bytes);
+    });
+    if (!block) condemn_from(volume, offset);
+    return block;
+  };
+  for (auto block = read_index(0); block; block = read_index(block->end)) {
+    uint64_t owed_bytes = kLeastReadBytes;
+    for (const BlockEntry& entry : block->entries) {
+      if (!get(entry.id)) continue;
+      pace_scrub(std::max<uint64_t>(entry.size, kLeastReadBytes));
+      owed_bytes = 0;
+    }
+    pace_scrub(owed_bytes);
   }
+}
+
+// The fragments can still be read, but only until this process ends.
+void Shelf::condemn_from(const std::shared_ptr<Volume>& volume, uint64_t offset) {
+  spdlog::warn("{} is damaged at byte {}", volume->name, offset);
+  volume->damaged = true;
+  volume->bad_index_at = offset;
+  for (const auto& [id, location] : index_) {
+    if (location.volume == volume && location.offset > offset && on_damage_) on_damage_(id.object);
+  }
+}
+
+void Shelf::pace_scrub(uint64_t bytes) {
+  scrub_owes_seconds_ +=
+      static_cast<double>(bytes) / static_cast<double>(options_.scrub_bytes_per_second);
+  if (scrub_owes_seconds_ > 0.25) env_.sleep(from_seconds(std::exchange(scrub_owes_seconds_, 0)));
 }
 
 }  // namespace tidecp::fragments

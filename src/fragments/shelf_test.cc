@@ -63,6 +63,73 @@ TEST(Shelf, TheScrubFindsDamageThatNobodyReads) {
   EXPECT_EQ(damaged, std::vector{receipt.id});
 }
 
+TEST(Shelf, TheScrubFindsAnyFlippedByteThatAStartWould) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    TestCluster cluster(seed, 1);
+    const std::vector<TestObject> objects = {cluster.write(0, {20}), cluster.write(0, {20})};
+    const std::vector<Receipt> receipts = {objects[0].receipt, objects[1].receipt};
+    cluster.machine(0).drive().flip_byte("log-");
+    cluster.world().run_for(70s);
+    const std::vector<ObjectId> scrubbed = cluster.store(0).audit(receipts);
+    EXPECT_FALSE(scrubbed.empty()) << seed;
+    cluster.restart(0);
+    cluster.world().run_for(70s);
+    EXPECT_EQ(cluster.store(0).audit(receipts), scrubbed) << seed;
+  }
+}
+
+TEST(Shelf, ReadErrorsAtTheStartLoseNothing) {
+  for (const int errors : {1, 2, 7}) {
+    TestCluster cluster(1, 1);
+    const TestObject object = cluster.write(0, {5000});
+    cluster.machine(0).drive().conditions().failing_reads = errors;
+    cluster.restart(0);
+    cluster.world().call(0, [&] { cluster.store(0).keep_only({&object.receipt.id, 1}, 9); });
+    cluster.world().run_for(30s);
+    EXPECT_TRUE(cluster.reads_back(0, {object})) << errors;
+  }
+}
+
+TEST(Shelf, AFragmentThatFailedAReadIsReportedAndStillServed) {
+  TestCluster cluster(1, 1);
+  const TestObject object = cluster.write(0, {5000});
+  cluster.machine(0).drive().conditions().failing_reads = 2;
+  EXPECT_EQ(failure_of([&] { cluster.reads_back(0, {object}); }), Code::kGone);
+  EXPECT_EQ(cluster.store(0).audit({&object.receipt, 1}).size(), 1);
+  cluster.world().run_for(30s);
+  EXPECT_TRUE(cluster.reads_back(0, {object}));
+}
+
+TEST(Shelf, NodesThatWereTakenOffTheHoldersAreStillAsked) {
+  TestCluster cluster(1, 3);
+  TestObject object = cluster.write(0, {5000, 5000}, Patience::kThorough);
+  ASSERT_EQ(object.receipt.k, 2);
+  cluster.machine(2).crash();
+  for (const NodeId node : {1, 2, 0}) {
+    object.receipt.holders.erase(node);
+    EXPECT_TRUE(cluster.reads_back(0, {object})) << node;
+  }
+}
+
+TEST(Shelf, AnUnreadFileGoesOnlyWhenItIsGivenUpAndAForeignOneNever) {
+  TestCluster cluster(1, 1);
+  cluster.write(0, {5000});
+  sim::Drive& drive = cluster.machine(0).drive();
+  sim::Drive::Image image = drive.save();
+  image.begin()->second[20] ^= 1;
+  const sim::Drive::Image foreign = {{"log-of-monday.txt", "notes"}};
+  image.insert(*foreign.begin());
+  cluster.machine(0).crash();
+  drive.restore(image);
+  cluster.restart(0);
+  cluster.world().call(0, [&] { cluster.store(0).keep_only({}, 9); });
+  cluster.world().run_for(100s);
+  EXPECT_EQ(drive.save(), image);
+  cluster.world().call(0, [&] { cluster.store(0).give_up_unread(); });
+  cluster.world().run_for(1s);
+  EXPECT_EQ(drive.save(), foreign);
+}
+
 TEST(Shelf, KeepOnlySparesLiveObjectsAndYoungEras) {
   TestCluster cluster(1, 1);
   const TestObject dead = cluster.write(0, {100'000});

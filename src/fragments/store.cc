@@ -101,6 +101,10 @@ void Store::on_damage(std::function<void(ObjectId)> callback) {
   parts_->shelf.on_damage(std::move(callback));
 }
 
+bool Store::has_damage() const { return parts_->shelf.has_damage(); }
+
+void Store::give_up_unread() { parts_->shelf.give_up_unread(); }
+
 void Store::drop(std::span<const ObjectId> objects) {
   const auto dropped = to_set(objects);
   parts_->shelf.drop_if([&](ObjectId id, Era /*era*/) { return dropped.contains(id.value); });

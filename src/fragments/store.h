@@ -31,6 +31,7 @@ class Store {
   double expansion(const Targets& targets, Patience patience) const;
 
   // Throws kUnavailable if too few holders answer, and kGone if too few have their fragment.
+  // A node that is no longer listed as a holder is asked too, if the holders do not suffice.
   Bytes read(const Receipt& receipt, size_t segment);
 
   // The same for many segments, with one request to each holder. All are in memory at once.
@@ -46,6 +47,13 @@ class Store {
   // `callback` runs when a read or the scrub finds a bad fragment here, and must not wait. The
   // fragment may be a torn write that nobody counts on: audit() tells.
   void on_damage(std::function<void(ObjectId)> callback);
+
+  // Whether any such fragment is still on the disk. Its object may not be admitted yet.
+  bool has_damage() const;
+
+  // A file that the start could not read to its end may hold anything, so it is kept and tried
+  // again. Call this once it is certain that no object which is still needed lacks a fragment.
+  void give_up_unread();
 
   // Removes objects that will never be read again. Files are deleted in the background. A restart
   // may bring an object back, until the next keep_only().

@@ -25,6 +25,11 @@ namespace {
 
 constexpr std::string_view kPrefix = "pinned-";
 
+bool is_own(std::string_view name) {
+  return name.starts_with(kPrefix) &&
+         name.find_first_not_of("0123456789", kPrefix.size()) == name.npos;
+}
+
 // A chain ends when its patches outweigh its first file, so a load reads at most about twice that.
 bool may_extend(const Archive::Entry* entry, size_t longest_chain) {
   if (entry == nullptr || !entry->on_disk) return false;
@@ -132,7 +137,7 @@ void Archive::tidy(bool disk_has_room) {
     if (entry->on_disk) needed.insert(entry->name);
   }
   for (const std::string& name : env_.disk().list()) {
-    if (name.starts_with(kPrefix) && !needed.contains(name)) env_.disk().remove(name);
+    if (is_own(name) && !needed.contains(name)) env_.disk().remove(name);
   }
   has_litter_ = false;
 }

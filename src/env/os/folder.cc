@@ -10,11 +10,10 @@
 #include <utility>
 
 #include "env/os/durable.h"
+#include "env/os/seal.h"
 
 namespace tidecp::os {
 namespace {
-
-constexpr const char* kSeal = "seal";
 
 namespace fs = std::filesystem;
 
@@ -95,6 +94,10 @@ class Folder::PosixFile final : public File {
     });
   }
 
+  void uncache() override {
+    env_.unlocked([&] { posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); });
+  }
+
  private:
   void drop_cache(uint64_t size) {
     small_reads_ = 0;
@@ -119,6 +122,7 @@ Folder::Folder(Env& env, const fs::path& path, uint64_t quota_bytes)
     if (errno != EWOULDBLOCK) checked(-1, "lock", path_.native());
     throw Error(Code::kConflict, "another node is using {}", path_.native());
   }
+  refuse_nested_copies(path_);
   for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
     if (!entry.is_regular_file()) continue;
     const auto charge = std::make_shared<Charge>(Charge{entry.file_size()});
@@ -146,6 +150,15 @@ std::shared_ptr<File> Folder::open(const std::string& name) {
     const std::lock_guard lock(names_mutex_);
     return std::make_shared<PosixFile>(*this, name);
   });
+}
+
+std::shared_ptr<File> Folder::open_vital(const std::string& name) {
+  std::shared_ptr<File> file = open(name);
+  env_.unlocked([&] {
+    const std::scoped_lock lock(names_mutex_, quota_mutex_);
+    charges_.at(name)->vital = true;
+  });
+  return file;
 }
 
 void Folder::rename(const std::string& from, const std::string& to) {
@@ -185,38 +198,18 @@ uint64_t Folder::free_bytes() {
                   quota_bytes_ - std::min(quota_bytes_, used_bytes_));
 }
 
-// No copy keeps a file's inode and the time at which that changed. So a seal is an empty file, and
-// a second one named after those two facts.
-std::string Folder::seal_name() const {
-  struct stat status{};
-  if (fstatat(descriptor_.get(), kSeal, &status, 0) != 0) return {};
-  return fmt::format("{}-{}-{}.{}", kSeal, status.st_ino, status.st_ctim.tv_sec,
-                     status.st_ctim.tv_nsec);
-}
-
 bool Folder::is_copy() {
-  const std::vector<std::string> names = list();
-  const auto is_record = [](const std::string& name) {
-    return name.starts_with(kSeal) && name != kSeal;
-  };
-  return std::ranges::any_of(names, is_record) && !std::ranges::binary_search(names, seal_name());
+  return unlocked(env_, [&] { return has_broken_seal(path_); });
 }
 
 void Folder::seal() {
-  if (std::ranges::binary_search(list(), seal_name())) return;
-  // The old record goes first, or a crash in between would make this folder look like a copy.
-  for (const std::string& name : list()) {
-    if (name.starts_with(kSeal) && name != kSeal) remove(name);
-  }
-  open(kSeal)->sync();
-  open(seal_name());
-  sync_names();
+  env_.unlocked([&] { renew_seal(path_); });
 }
 
 void Folder::charge_at_least(Charge& charge, uint64_t bytes) {
   const std::lock_guard lock(quota_mutex_);
   if (charge.removed || bytes <= charge.bytes) return;
-  if (used_bytes_ + (bytes - charge.bytes) > quota_bytes_) {
+  if (!charge.vital && used_bytes_ + (bytes - charge.bytes) > quota_bytes_) {
     throw Error(Code::kFull, "{} is at its quota of {} bytes", path_.native(), quota_bytes_);
   }
   used_bytes_ += bytes - std::exchange(charge.bytes, bytes);

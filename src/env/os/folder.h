@@ -17,6 +17,7 @@ class Folder final : public Disk {
 
   std::vector<std::string> list() override;
   std::shared_ptr<File> open(const std::string& name) override;
+  std::shared_ptr<File> open_vital(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void sync_names() override;
@@ -31,9 +32,9 @@ class Folder final : public Disk {
   struct Charge {
     uint64_t bytes = 0;
     bool removed = false;
+    bool vital = false;
   };
 
-  std::string seal_name() const;
   void charge_at_least(Charge& charge, uint64_t bytes);
   void charge_at_most(Charge& charge, uint64_t bytes);
   void forget(const std::string& name);

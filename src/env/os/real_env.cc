@@ -36,7 +36,8 @@ uint64_t random_seed() {
 struct RealEnv::Parts {
   Parts(Env& env, const Options& options)
       : folder(env, options.dir, options.disk_quota_bytes),
-        witness(env, options.witness_dir, options.dir),
+        witness(env, options.witness_dir, options.dir,
+                fmt::format("/{}/{}", options.cluster, options.self)),
         network(env, lock, identity_of(options), options.listen) {
     for (const auto& [peer, address] : options.fixed_addresses) network.fix_address(peer, address);
   }

@@ -1,6 +1,7 @@
 #include "env/os/witness_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "base/bytes.h"
@@ -12,10 +13,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
 
-fs::path path_of(const fs::path& place, const fs::path& folder) {
+fs::path path_of(const fs::path& place, const fs::path& folder, std::string_view owner) {
   const fs::path own = fs::canonical(folder);
   return (place.empty() ? fs::path(fmt::format("/dev/shm/tidecp-{}", geteuid())) : place) /
-         fmt::format("{:.100}-{:016x}", own.filename().native(), checksum(own.native()));
+         fmt::format("{:.100}-{:016x}", own.filename().native(),
+                     checksum(own.native() + std::string(owner)));
 }
 
 Bytes read_small(int descriptor, std::string_view name) {
@@ -36,15 +38,26 @@ void make_own_folder(const fs::path& folder) {
 
 }  // namespace
 
-WitnessFile::WitnessFile(Env& env, const fs::path& place, const fs::path& folder)
-    : env_(env), path_(path_of(place, folder)) {}
+WitnessFile::WitnessFile(Env& env, const fs::path& place, const fs::path& folder,
+                         std::string_view owner)
+    : env_(env), path_(path_of(place, folder, owner)), former_path_(path_of(place, folder, "")) {}
 
 int WitnessFile::descriptor() {
   if (!file_) {
     boot_id_ = read_small(Descriptor(open(kBootId, O_RDONLY | O_CLOEXEC), kBootId).get(), kBootId);
     make_own_folder(path_.parent_path());
+    if (rename(former_path_.c_str(), path_.c_str()) != 0 && errno != ENOENT) {
+      checked(-1, "rename", former_path_.native());
+    }
     file_.emplace(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
                   path_.native());
+    if (flock(file_->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      file_.reset();
+      throw Error(Code::kConflict,
+                  "a node of another cluster is using the witness {}: give each cluster its own "
+                  "--cluster name or --witness-dir",
+                  path_.native());
+    }
   }
   return file_->get();
 }

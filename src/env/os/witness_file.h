@@ -11,9 +11,11 @@ namespace tidecp::os {
 // kernel's boot id, so a reboot empties it wherever it lies.
 class WitnessFile final : public Witness {
  public:
-  // The file is in `place`, or by default under /dev/shm, and is named after the node's `folder`.
-  // Nothing is made before the first call.
-  WitnessFile(Env& env, const std::filesystem::path& place, const std::filesystem::path& folder);
+  // The file is in `place`, or by default under /dev/shm, and is named after the node's `folder`
+  // and its `owner`, since containers may have different folders at one path. Nothing is made
+  // before the first call, which throws kConflict if a running node has the same file.
+  WitnessFile(Env& env, const std::filesystem::path& place, const std::filesystem::path& folder,
+              std::string_view owner);
 
   std::optional<Bytes> read() override;
   void write(BytesView bytes) override;
@@ -23,6 +25,7 @@ class WitnessFile final : public Witness {
 
   Env& env_;
   const std::filesystem::path path_;
+  const std::filesystem::path former_path_;  // Where release 0.4.0 keeps it.
   std::optional<Descriptor> file_;
   std::string boot_id_;
 };

@@ -44,6 +44,10 @@ class Drive::Inode final : public File {
   }
 
   Bytes read(uint64_t offset, size_t size) override {
+    if (int& failing = drive_.conditions_.failing_reads; failing > 0) {
+      --failing;
+      throw Error(Code::kIo, "a read failed");
+    }
     Bytes bytes;
     drive_.access(
         [&] { bytes = content_.substr(std::min<size_t>(offset, content_.size()), size); });

@@ -16,6 +16,7 @@ class Drive final : public Disk {
     Duration sync_latency = 1ms;
     uint64_t capacity_bytes = uint64_t{1} << 40;
     bool fail_sync = false;    // The next sync stops the node, and clears this.
+    int failing_reads = 0;     // So many of the next reads throw kIo.
     bool ignore_sync = false;  // Syncs do nothing: a planted bug, for testing the checkers.
   };
 
