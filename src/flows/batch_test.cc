@@ -87,6 +87,32 @@ TEST(CsvBody, AStrayQuoteSwallowsNoRow) {
               HasSubstr("line 2: a quote is not closed"));
 }
 
+TEST(CsvBody, TwoStrayQuotesSwallowNoRow) {
+  const std::string row = "10.0.0.1,10.0.0.2,80,1700000000,";
+  for (const char* second : {"\"cut", "\"", "\"cut, too", "x,\"cut"}) {
+    EXPECT_EQ(fault("src,dst,port,ts,note\n" + row + "\"cut\n" + row + second + "\n" + row + "\n"),
+              "line 2: a quote is not closed")
+        << second;
+  }
+  EXPECT_EQ(decode("src,dst,port,ts,note\n" + row + "\"two,\nlines\" \n" + row + "\n").size(), 2);
+}
+
+TEST(CsvBody, ARowMayStartLikeTheLineThatNamesASeparator) {
+  const std::string file = "sep=,\nquery,src,dst,port,ts\nsep=2,10.0.0.1,10.0.0.2,80,1700000000\n";
+  EXPECT_EQ(decode(file).size(), 1);
+  EXPECT_EQ(decode(file + file).size(), 2);
+}
+
+TEST(CsvBody, RowsThatLostTheirLineEndsAreNoHeader) {
+  for (const std::string gap : {"", " ", "\\n"}) {
+    const std::string row = gap + "10.0.0.1,10.0.0.2,80,1700000000,3";
+    EXPECT_THAT(fault("src,dst,port,ts,count" + row + "\n"),
+                testing::StartsWith("line 1: the header holds data"));
+  }
+  EXPECT_EQ(decode("src,dst,port,ts,note").size(), 0);
+  EXPECT_EQ(decode("0,src,dst,port,ts\n7,10.0.0.1,10.0.0.2,80,1700000000\n").size(), 1);
+}
+
 TEST(CsvBody, NamesTheLineAndTheCause) {
   EXPECT_THAT(fault(""), HasSubstr("line 1: the header src,dst,port,ts,count is missing"));
   EXPECT_THAT(fault("::1,::1,1,1\n"), HasSubstr("line 1: the header has no 'src' column"));

@@ -20,7 +20,8 @@ size_t after_quotes(std::string_view row, size_t open) {
 
 bool is_filler(std::string_view line) {
   if (!line.empty() && absl::ascii_isdigit(line[0])) return false;
-  return line.find_first_not_of("\t,;| \"\x1a") == line.npos || line.starts_with("sep=");
+  if (consume(line, "sep=") && !line.empty()) line.remove_prefix(1);
+  return line.find_first_not_of("\t,;| \"\x1a") == line.npos;
 }
 
 Csv::Outcome Csv::split(std::string_view row) {
@@ -66,7 +67,13 @@ Csv::Outcome Csv::split_quoted(std::string_view row) {
     const bool quoted = quoting_ && start < row.size() && row[start] == '"';
     end = quoted ? after_quotes(row, start) : start;
     if (end == row.npos) return Outcome::kUnclosed;
+    const size_t closed_at = end;
     while (end < row.size() && row[end] != separator_) ++end;
+    // A quote on a later line that has text after it opens a field of that line's row.
+    if (!trimmed(row.substr(closed_at, end - closed_at)).empty() &&
+        row.substr(start, closed_at - start).find_first_of("\r\n") != row.npos) {
+      return Outcome::kUnclosed;
+    }
     std::string_view field = trimmed(row.substr(start, end - start));
     if (quoted && field.ends_with('"')) field = trimmed(field.substr(1, field.size() - 2));
     if (size_ == fields_.size()) fields_.emplace_back();

@@ -47,6 +47,12 @@ class CsvDecoder {
     }
     if (header_.empty())
       throw Error(Code::kInvalid, "line 1: the header {} is missing", header_of(schema_));
+    if (entries_.size() == 0 && header_has_number_) {
+      throw Error(Code::kInvalid,
+                  "line {}: the header holds data, and no row follows it. The line ends may have "
+                  "been dropped, as curl -d does: use --data-binary or -T",
+                  header_line_);
+    }
     return std::move(entries_);
   }
 
@@ -76,6 +82,12 @@ class CsvDecoder {
       if (lacks.empty()) {
         csv_.take_as_header();
         header_ = line;
+        header_line_ = lines_;
+        header_has_number_ = std::ranges::any_of(csv_.fields(), [](std::string_view name) {
+          return !name.empty() && absl::ascii_isdigit(name[0]);
+        });
+        unquoted_ = Csv(separator, false);
+        unquoted_.set_width(csv_.width());
         return;
       }
       if (missing.empty() || columns_[0]) missing = lacks;
@@ -100,13 +112,15 @@ class CsvDecoder {
   }
 
   // A quoted field may span lines. But a stray quote must not swallow the rows after it, so a line
-  // that is a row by itself is never taken for a continuation.
+  // that is a row by itself, with its quotes or without, is never taken for a continuation.
   void split(std::string_view row) {
     Csv::Outcome outcome = csv_.split(row);
     for (size_t lines = 1; outcome == Csv::Outcome::kUnclosed; ++lines) {
       const std::string_view next = take_line();
-      if (lines == kMaxLinesOfRow || csv_.split(next) == Csv::Outcome::kWhole)
+      if (lines == kMaxLinesOfRow || csv_.split(next) == Csv::Outcome::kWhole ||
+          unquoted_.split(next) == Csv::Outcome::kWhole) {
         throw Error(Code::kInvalid, "a quote is not closed");
+      }
       outcome = csv_.split(std::string_view(row.begin(), next.end()));
     }
     if (outcome == Csv::Outcome::kWhole) return;
@@ -160,7 +174,10 @@ class CsvDecoder {
   std::string_view rest_;
   size_t lines_ = 0;
   std::string_view header_;
+  size_t header_line_ = 0;
+  bool header_has_number_ = false;
   Csv csv_;
+  Csv unquoted_;
   std::array<std::optional<size_t>, kMaxModes + 1> columns_;
   tensor::Entries entries_{schema_.modes()};
 };
