@@ -141,8 +141,9 @@ Record Layer::search(const Place& place) const {
 void Layer::index(size_t block) const {
   std::array<std::pair<size_t, Slot>, Block::kMaxRows> entries;
   size_t count = 0;
+  const uint64_t seed = secret_seed();
   for_each(blocks_[block], [&](Record record) {
-    const uint64_t hashed = hash(record.key(), mode_);
+    const uint64_t hashed = hash(record.key(), seed);
     const size_t offset = record.words - blocks_[block].words.data();
     entries[count++] = {home(hashed), tag(hashed) | block << kOffsetBits | offset};
     prefetch(hashed);

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/secret_seed.h"
 #include "factors/record.h"
 #include "factors/strong.h"
 
@@ -79,13 +80,15 @@ class Layer {
 
   // A lookup touches the index and then one record. The steps are apart so that a caller with many
   // keys can overlap those fetches. A guess is rarely another key's record, and never a false miss.
+  // These hashes are by secret_seed(), and not those of Place.
   void prefetch(uint64_t hash) const { __builtin_prefetch(&slots_[home(hash)]); }
   Record guess(uint64_t hash) const {
     return probe(hash, [](Record) { return true; });
   }
   Record find(const Place& place) const {
     if (!indexed_) return search(place);
-    return probe(place.hash, [&](Record record) { return record.key() == place.key; });
+    return probe(hash(place.key, secret_seed()),
+                 [&](Record record) { return record.key() == place.key; });
   }
 
   template <class Visit>
@@ -109,8 +112,7 @@ class Layer {
   const std::vector<Record>& by_key() const;
 
  private:
-  // A node owns a few narrow ranges of positions, so its hashes are uniform only in their lower
-  // half, and that half picks the slot. A slot holds a tag, a block and an offset; 0 is free.
+  // The lower half of a hash picks the slot. A slot holds a tag, a block and an offset; 0 is free.
   using Slot = uint64_t;
   static constexpr int kOffsetBits = 19;
   static constexpr int kBlockBits = 24;

@@ -19,8 +19,9 @@ void gather_group(int mode, Layers layers, std::span<const Key> keys, tensor::Ma
   std::array<Record, kGroup> guesses{};
   std::array<uint8_t, kGroup> missing;
   size_t left = keys.size();
+  const uint64_t seed = secret_seed();
   for (size_t i = 0; i < keys.size(); ++i) {
-    hashes[i] = hash(keys[i], mode);
+    hashes[i] = hash(keys[i], seed);
     missing[i] = i;
   }
   for (const auto& layer : layers) {
@@ -38,7 +39,8 @@ void gather_group(int mode, Layers layers, std::span<const Key> keys, tensor::Ma
   }
   for (size_t i = 0; i < keys.size(); ++i) {
     Record record = guesses[i];
-    if (record && record.key() != keys[i]) record = find_newest(layers, {hashes[i], keys[i]});
+    if (record && record.key() != keys[i])
+      record = find_newest(layers, {hash(keys[i], mode), keys[i]});
     if (record) unpack_row(record.row(), out.cols(), out.row(first_row + i).data());
   }
 }

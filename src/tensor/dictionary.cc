@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/error.h"
+#include "base/secret_seed.h"
 #include "tensor/hashing.h"
 #include "tensor/loops.h"
 
@@ -47,9 +48,6 @@ HWY_EXPORT(guess_indexes);
 
 namespace {
 
-// The seed differs from those of positions, since a node's keys have similar positions.
-constexpr uint64_t kSeed = kMaxModes;
-
 // Each step of a lookup misses the cache, so this many take each step together.
 constexpr size_t kGroup = 512;
 
@@ -80,7 +78,7 @@ void Dictionary::find(std::span<const Key> keys, std::span<Index> indexes) const
   for (size_t first = 0; first < keys.size(); first += kGroup) {
     const auto group = slice(keys, first, kGroup);
     const auto found = slice(indexes, first, group.size());
-    hash_keys(group, kSeed, hashes.data());
+    hash_keys(group, secret_seed(), hashes.data());
     HWY_DYNAMIC_DISPATCH(guess_indexes)(slots_, slice(hashes, 0, group.size()), found.data());
     for (Index& index : found) labels_.prefetch(index = std::min(index, last));
     size_t count = 0;
@@ -100,7 +98,7 @@ void Dictionary::add_new(std::span<const Key> keys, std::span<Index> indexes) {
   std::array<uint64_t, kGroup> hashes;
   for (size_t first = 0; first < keys.size(); first += kGroup) {
     const auto group = slice(keys, first, kGroup);
-    hash_keys(group, kSeed, hashes.data());
+    hash_keys(group, secret_seed(), hashes.data());
     const std::unique_lock lock(mutex_);
     make_room(labels_.size() + group.size());
     for (size_t i = 0; i < group.size(); ++i) slots_.prefetch(hashes[i]);
@@ -152,7 +150,7 @@ void Dictionary::make_room(size_t labels) {
   for (size_t first = 0; first < labels_.size(); first += kGroup) {
     const size_t size = std::min(kGroup, labels_.size() - first);
     for (size_t i = 0; i < size; ++i) keys[i] = labels_[first + i];
-    hash_keys(slice(keys, 0, size), kSeed, hashes.data());
+    hash_keys(slice(keys, 0, size), secret_seed(), hashes.data());
     for (size_t i = 0; i < size; ++i) slots_.prefetch(hashes[i]);
     for (size_t i = 0; i < size; ++i) slots_.insert(hashes[i], first + i);
   }
