@@ -2,6 +2,7 @@
 
 import promises  # noqa: F401  # isort: skip  # First, because it limits NumPy's threads.
 
+import resource
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
@@ -50,6 +51,16 @@ def clusters_in(folder: Path) -> Iterator[StartCluster]:
         for cluster in started:
             cluster.close()
             print_logs(cluster.folder)
+
+
+@pytest.fixture
+def held() -> Iterator[ExitStack]:
+    """Closes a test's sockets, of which it may have as many as the system allows."""
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    with ExitStack() as stack:
+        yield stack
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 
 @pytest.fixture

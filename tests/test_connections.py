@@ -4,7 +4,6 @@ import contextlib
 import resource
 import socket
 import ssl
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -14,16 +13,6 @@ from promises.transport import Transport
 from trial import StartCluster, tidecp
 
 BATCH = "src,dst,port,ts\n10.0.0.1,10.0.0.2,443,1700000000\n"
-
-
-@pytest.fixture
-def held() -> Iterator[contextlib.ExitStack]:
-    """Closes a test's sockets, of which it may have as many as the system allows."""
-    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
-    with contextlib.ExitStack() as stack:
-        yield stack
-    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 
 def connect(url: str) -> socket.socket:

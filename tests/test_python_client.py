@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import shutil
+import socket
 import subprocess
 import sys
 from datetime import datetime
@@ -155,3 +156,14 @@ def test_it_installs_with_pip(cluster: Cluster, tmp_path: Path) -> None:
     printed = subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"PYTHONPATH": str(site)})
     assert printed.split() == [b"src", b"dst", b"port", b"hour"]
     assert (site / "tidecp" / "py.typed").exists()
+
+
+def test_a_token_is_not_sent_in_the_clear() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        client = Client(f"http://127.0.0.1:{server.getsockname()[1]}", token="secret", patience=0, timeout=0.2)
+        with pytest.raises(Error):
+            client.read()
+        with server.accept()[0] as caller:
+            heard = caller.recv(65536)
+    assert b" HTTP/1.1" in heard
+    assert b"secret" not in heard

@@ -28,11 +28,12 @@ struct Grain {
     const bool recent = what == Miniature::Of::kRecentChanges;
     const double scale = pieces / (recent ? 25'000 : 400'000);
     pays = scale >= 5;
-    const int coarseness = std::clamp(std::sqrt(scale), 3.0, 32.0);
+    const double root = pays ? std::sqrt(scale) : 0;  // A peer's sum may be no number.
+    const int coarseness = std::clamp(root, 3.0, 32.0);
     one_in.fill(recent ? coarseness : std::min(coarseness, 16));
     most_heavy.fill(recent ? 250 * coarseness : std::max(5000, 1500 * coarseness));
     if (recent) return;
-    const double beyond = std::clamp(std::sqrt(scale) / 48, 1.0, 6.0);
+    const double beyond = std::clamp(root / 48, 1.0, 6.0);
     one_in[0] = static_cast<int>(one_in[0] * beyond);
     most_heavy[0] = static_cast<size_t>(most_heavy[0] * beyond);
   }

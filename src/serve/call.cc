@@ -11,6 +11,8 @@
 namespace tidecp::serve {
 namespace {
 
+constexpr size_t kMostSegments = 16;  // More than any route has.
+
 std::vector<std::string> split(std::string_view text, char separator) {
   return absl::StrSplit(absl::string_view(text.data(), text.size()), separator, absl::SkipEmpty());
 }
@@ -32,11 +34,12 @@ std::optional<Number> parse_number(const std::string& name, const std::optional<
 Call::Call(Exchange& exchange) : exchange_(exchange) {
   const auto url = boost::urls::parse_uri_reference(exchange.target());
   if (!url) throw Error(Code::kInvalid, "the path or query is malformed; percent-encode it");
-  for (std::string segment : url->segments()) path_.push_back(std::move(segment));
-  if (!path_.empty() && path_.back().empty()) path_.pop_back();
-  for (auto parameter : url->params()) {
-    query_arguments_.emplace(std::move(parameter.key), std::move(parameter.value));
+  url_ = *url;
+  if (url_.segments().size() > kMostSegments) {
+    throw Error(Code::kNotFound, "nothing is at {:.200}", exchange.target());
   }
+  for (std::string segment : url_.segments()) path_.push_back(std::move(segment));
+  if (!path_.empty() && path_.back().empty()) path_.pop_back();
 }
 
 bool Call::match(std::string_view pattern) {
@@ -58,16 +61,18 @@ bool Call::match(std::string_view pattern) {
 }
 
 std::optional<std::string> Call::text(const std::string& name) const {
-  for (const Arguments* arguments : {&path_arguments_, &query_arguments_}) {
-    if (arguments->contains(name)) return arguments->lower_bound(name)->second;
+  if (path_arguments_.contains(name)) return path_arguments_.at(name);
+  for (const auto& parameter : url_.params()) {
+    if (parameter.key == name) return parameter.value;
   }
   return std::nullopt;
 }
 
 std::vector<std::string> Call::list(const std::string& name) const {
   std::vector<std::string> items;
-  for (auto [at, end] = query_arguments_.equal_range(name); at != end; ++at) {
-    std::ranges::move(split(at->second, ','), std::back_inserter(items));
+  for (const auto& parameter : url_.params()) {
+    if (parameter.key != name) continue;
+    std::ranges::move(split(parameter.value, ','), std::back_inserter(items));
   }
   return items;
 }

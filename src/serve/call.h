@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/url/url_view.hpp>
 #include <map>
 #include <optional>
 #include <string>
@@ -43,12 +44,13 @@ class Call {
   void reply(const View& view, const json::value& document);
 
  private:
-  using Arguments = std::multimap<std::string, std::string>;
+  using Arguments = std::map<std::string, std::string>;
 
   Exchange& exchange_;
+  boost::urls::url_view
+      url_;  // Its query is decoded on demand, which could take 50 times its size.
   std::vector<std::string> path_;
   Arguments path_arguments_;
-  Arguments query_arguments_;
 };
 
 }  // namespace tidecp::serve

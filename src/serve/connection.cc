@@ -47,11 +47,12 @@ awaitable<bool> Connection::serve_one() {
   const absl::Cleanup tell = [&] {
     if (plan.done && message.status() != 0) plan.done();
   };
+  Quota::Lease header_memory(workers_.header_memory(), socket_);
   std::optional<Quota::Lease> memory;
   bool has_begun = false;
   const absl::Cleanup uncount = [&] { workers_.requests -= has_begun ? 1 : 0; };
   try {
-    co_await read_header(message);
+    co_await read_header(message, header_memory);
     has_begun = true;
     ++workers_.requests;
     if (workers_.finishing) message.make_last();
@@ -61,11 +62,14 @@ awaitable<bool> Connection::serve_one() {
     reporting_errors(message, [] { throw; });
   }
   if (!memory) memory.emplace(workers_.memory(Work::kInstant), socket_);
+  const bool ends_by_closing = message.ends_by_closing();
+  if (ends_by_closing) socket_.reset_if_closed(true);
   co_await send(message.take_output(), *memory);
   while (message.has_more()) {
     co_await run(plan.work, message, *memory, [&] { message.make_more(); });
     co_await send(message.take_output(), *memory);
   }
+  if (ends_by_closing) socket_.reset_if_closed(false);
   co_return message.keeps_alive();
 }
 
@@ -94,15 +98,19 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
   }
 }
 
-awaitable<void> Connection::read_header(Message& message) {
-  Quota::Lease memory(workers_.header_memory(), socket_);
+// A header of the usual size never waits for room, and is counted only while it is half read. A
+// larger one waits, and is counted until its reply has been sent.
+awaitable<void> Connection::read_header(Message& message, Quota::Lease& memory) {
+  constexpr size_t kUsualBytes = ConnectionPolicy::kFirstReadBytes;
   socket_.allow(policy_.patience);
-  size_t bytes = unparsed_.size();
   parse(message, {});
-  for (; !message.has_header(); bytes = std::max(bytes, unparsed_.size())) {
+  while (!message.has_header()) {
+    const size_t bytes = message.field_bytes() + unparsed_.size();
+    if (bytes >= kUsualBytes) co_await memory.grow_to(bytes + kUsualBytes);
     memory.settle(bytes);
-    co_await read_more(message, ConnectionPolicy::kFirstReadBytes);
+    co_await read_more(message, kUsualBytes);
   }
+  memory.settle(message.field_bytes() > kUsualBytes ? message.field_bytes() : 0);
 }
 
 // Memory is taken for what has arrived and as much again, and never for what is only declared.

@@ -33,7 +33,7 @@ class Connection {
   awaitable<void> run_handshake_step(std::function<void()> step);
   awaitable<bool> serve_one();
   awaitable<void> answer(Message& message, Plan& plan, std::optional<Quota::Lease>& memory);
-  awaitable<void> read_header(Message& message);
+  awaitable<void> read_header(Message& message, Quota::Lease& memory);
   awaitable<void> read_body(Message& message, Quota::Lease& memory);
   awaitable<void> read_more(Message& message, size_t most);
   void parse(Message& message, BytesView fresh);

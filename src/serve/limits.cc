@@ -8,6 +8,10 @@ namespace {
 constexpr uint64_t kOneIn = 20;  // Of a node's memory.
 constexpr size_t kLeastThreads = 256;
 
+// A caller needs no token to make a node keep the buffers of a TLS handshake, about 100 kB.
+constexpr uint64_t kLimitPerConnection = uint64_t{512} << 10;
+constexpr size_t kLeastConnections = 512;
+
 }  // namespace
 
 uint64_t ConnectionPolicy::bytes() const {
@@ -33,6 +37,8 @@ ConnectionPolicy ConnectionPolicy::within(uint64_t memory_limit) {
   shrink(policy.header_mebibytes, 1);
   shrink(policy.small_body_mebibytes, 1);
   shrink(policy.entry_mebibytes, 1);
+  policy.connections =
+      std::clamp<size_t>(memory_limit / kLimitPerConnection, kLeastConnections, policy.connections);
   return policy;
 }
 

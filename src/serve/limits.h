@@ -41,7 +41,7 @@ struct ConnectionPolicy {
                                     {"exports", 4, 256},
                                     {"drill-downs", 2, 16},
                                     {"batches", 4096, 192}}};
-  size_t header_mebibytes = 32;  // Of all the headers that are half read.
+  size_t header_mebibytes = 32;  // Of all the headers that are half read or large.
   size_t entry_mebibytes = 512;  // Of all batches, from their decoding to their admission.
 
   // Taking memory back from a slow client takes a second. Ordinary batches have memory of their
@@ -72,6 +72,7 @@ struct ConnectionPolicy {
 };
 
 inline constexpr size_t kMaxHeaderBytes = size_t{32} << 10;
+inline constexpr size_t kMaxHeaderFields = 256;
 inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
 
 // How long a batch waits for room to be decoded.

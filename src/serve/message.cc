@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/beast/core/string.hpp>
 #include <boost/beast/http/status.hpp>
 
 #include "serve/limits.h"
@@ -17,19 +18,60 @@ Message::Message() {
 
 size_t Message::parse(BytesView input) {
   if (input.empty()) return 0;
-  parser_.eager(has_header());
+  const bool had_header = has_header();
+  parser_.eager(had_header);
   boost::system::error_code error;
-  const size_t used = parser_.put(boost::asio::buffer(input), error);
-  // The line before a chunk, and the trailer after the last, have the limit of a header too.
+  size_t used = 0;
+  try {
+    used = parser_.put(boost::asio::buffer(input), error);
+  } catch (const std::length_error&) {  // Beast's word for a field of over 64 KiB.
+    error = http::error::header_limit;
+  }
+  // Beast applies its limit to each call by itself. The line before a chunk, and the trailer after
+  // the last, have the limit of a header too.
+  if (!had_header) header_bytes_ += used;
+  const size_t waiting = error == http::error::need_more ? input.size() - used : 0;
   if (error == http::error::header_limit ||
-      (error == http::error::need_more && input.size() - used > kMaxHeaderBytes)) {
-    throw Rejection(431, fmt::format("a header may hold at most {} bytes", kMaxHeaderBytes));
+      (had_header ? 0 : header_bytes_) + waiting > kMaxHeaderBytes) {
+    refuse(431, fmt::format("a header may hold at most {} bytes", kMaxHeaderBytes));
   }
-  if (!error || error == http::error::need_more) return used;
   if (error == http::error::body_limit) {
-    throw Rejection(413, fmt::format("a body may hold at most {} bytes", kMaxBodyBytes));
+    refuse(413, fmt::format("a body may hold at most {} bytes", kMaxBodyBytes));
   }
-  throw Rejection(400, "the request is not valid HTTP: " + error.message());
+  if (error && error != http::error::need_more) {
+    refuse(400, "the request is not valid HTTP: " + error.message());
+  }
+  if (!had_header || is_whole()) check_fields();
+  return used;
+}
+
+void Message::check_fields() {
+  const auto& request = parser_.get();
+  size_t fields = 0;
+  field_bytes_ = request.target().size();
+  for (const auto& field : request) {
+    ++fields;
+    field_bytes_ += sizeof field + field.name_string().size() + field.value().size();
+  }
+  if (fields > kMaxHeaderFields || field_bytes_ > 2 * kMaxHeaderBytes) {
+    refuse(431, fmt::format("a header may hold at most {} fields and {} bytes", kMaxHeaderFields,
+                            kMaxHeaderBytes));
+  }
+  // Beast takes a request with another coding to have no body, so that would be the next request.
+  const size_t codings = request.count(http::field::transfer_encoding);
+  const bool is_chunked =
+      codings == 1 && boost::beast::iequals(request[http::field::transfer_encoding], "chunked");
+  if (has_header() && codings > 0 && !(is_chunked && has_chunks())) {
+    refuse(400, "the only Transfer-Encoding is chunked, over HTTP/1.1");
+  }
+}
+
+// Where this request ends is in doubt, so none may follow it.
+void Message::refuse(int status, const std::string& cause) {
+  make_last();
+  parser_.get().clear();
+  field_bytes_ = 0;
+  throw Rejection(status, cause);
 }
 
 std::optional<size_t> Message::declared_length() const {
@@ -50,6 +92,7 @@ void Message::reply(int status, std::string_view content_type, BytesView body) {
 }
 
 void Message::stream(std::string_view content_type, BytesView first, Source rest) {
+  if (!rest && !has_chunks()) return reply(200, content_type, first);
   source_ = std::move(rest);
   // HTTP/1.0 has no chunks, and ends a body by closing.
   if (has_chunks()) set_header("Transfer-Encoding", "chunked");

@@ -19,6 +19,9 @@ class Message final : public Exchange {
   bool has_header() const { return parser_.is_header_done(); }
   bool is_whole() const { return parser_.is_done(); }
 
+  // The memory that the part of the header which has been parsed takes.
+  size_t field_bytes() const { return field_bytes_; }
+
   // The body so far. Its owner decides how much is reserved for it.
   Bytes& body() { return parser_.get().body(); }
   std::optional<size_t> declared_length() const;
@@ -30,6 +33,9 @@ class Message final : public Exchange {
   size_t output_bytes() const { return output_.size(); }
   bool has_more() const { return source_ != nullptr; }
   void make_more();
+
+  // Whether only the connection's end tells the client that the reply is whole.
+  bool ends_by_closing() const { return has_more() && !has_chunks(); }
 
   // Whether another request may follow, once the whole reply is sent.
   bool keeps_alive() const { return keeps_alive_; }
@@ -65,6 +71,8 @@ class Message final : public Exchange {
   };
 
   bool has_chunks() const { return parser_.get().version() > 10; }
+  void check_fields();
+  [[noreturn]] void refuse(int status, const std::string& cause);
   void begin(int status, std::string_view content_type);
   void add_piece(BytesView piece);
 
@@ -73,6 +81,8 @@ class Message final : public Exchange {
   std::function<void()> on_body_freed_ = [] {};
   Bytes output_;
   Source source_;
+  size_t header_bytes_ = 0;  // As they were sent.
+  size_t field_bytes_ = 0;
   int status_ = 0;
   bool keeps_alive_ = false;
   bool is_last_ = false;

@@ -45,6 +45,9 @@ class Socket {
   // on its way, so this first discards what the client still sends, for up to `linger`.
   awaitable<void> finish(Duration linger);
 
+  // While this is on, the client gets a reset in place of an orderly end, also if the process dies.
+  void reset_if_closed(bool on) { tcp_.set_option(Tcp::linger(on, 0)); }
+
   // How many bytes have arrived that are not read yet.
   size_t available() const;
 

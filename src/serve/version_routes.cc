@@ -47,11 +47,12 @@ json::array ids_of(const json::array& components) {
   return ids;
 }
 
+bool wants_covers(const Call& call) { return !call.text("covers") || call.flag("covers"); }
+
 // `covers` can be megabytes, so it is shared by all requests as text, and joins the rest last.
-void reply_with_version(Call& call, const View& view, CoversCache& cache) {
+void reply_with_version(Call& call, const View& view, CoversCache& cache, bool with_covers) {
   const VersionInfo& info = view.info();
-  const bool wants_covers = !call.text("covers") || call.flag("covers");
-  const std::shared_ptr<const Covers> covers = wants_covers ? cache.of(view) : nullptr;
+  const std::shared_ptr<const Covers> covers = with_covers ? cache.of(view) : nullptr;
   json::array components;
   for (const Component& it : info.components) components.push_back(component_json(it));
   json::object document{{"version", info.version},
@@ -81,9 +82,10 @@ void pin_latest(Service& service, CoversCache& cache, Call& call) {
   std::random_device random;
   const std::string name =
       call.text("pin") ? name_of(call, "pin") : fmt::format("{:08x}{:08x}", random(), random());
+  const bool with_covers = wants_covers(call);  // A request that is refused must move no pin.
   const auto view = service.pin(from_seconds(seconds), name);
   call.exchange().set_header("Tidecp-Pin", name);
-  reply_with_version(call, *view, cache);
+  reply_with_version(call, *view, cache, with_covers);
 }
 
 void unpin(Service& service, Call& call) {
@@ -110,7 +112,7 @@ Routes version_routes(Service& service) {
   return {
       {"GET", "/v1/versions/{version}", Audience::kAnyToken,
        [&service, cache](Call& call) {
-         reply_with_version(call, *service.view(call.query()), *cache);
+         reply_with_version(call, *service.view(call.query()), *cache, wants_covers(call));
        }},
       {"POST", "/v1/versions/latest/pin", Audience::kReader,
        [&service, cache](Call& call) { pin_latest(service, *cache, call); }},

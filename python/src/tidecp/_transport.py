@@ -35,7 +35,7 @@ class Transport:
         self._nodes = [urlsplit(url) for url in urls]
         if not urls or any(node.scheme not in ("http", "https") or not node.netloc for node in self._nodes):
             raise ValueError(f"expected URLs such as http://127.0.0.1:7000, not {urls!r}")
-        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        self._token_header = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._tls = ssl.create_default_context(cafile=ca_file)
         self._timeout = timeout
         self._current = random.randrange(len(urls))
@@ -73,8 +73,9 @@ class Transport:
             if url.scheme == "https"
             else http.client.HTTPConnection(url.netloc, timeout=self._timeout)
         )
+        headers = self._token_header if url.scheme == "https" else {}  # Anybody on the way could read it.
         with closing(connection):
-            connection.request(method, url.path.rstrip("/") + target, body, self._headers)
+            connection.request(method, url.path.rstrip("/") + target, body, headers)
             response = connection.getresponse()
             return response, response.read()
 

@@ -19,6 +19,11 @@ constexpr int kBacklog = kMaxNodes * kLanes;
 // It is for the caller to give up early, since it knows what it has sent.
 constexpr Duration kCallerSilence = 60s;
 
+// While too many strangers call, each has this long for its preamble, which a member sends at once,
+// and then this long to greet.
+constexpr Duration kPreambleGrace = 20ms;
+constexpr Duration kGreetingGrace = 250ms;
+
 // Why this node will not talk to the caller, or nothing.
 std::string refusal(const Hello& hello, const Identity& identity) {
   if (hello.cluster != identity.cluster) return "its address belongs to another cluster";
@@ -58,23 +63,32 @@ void Listener::start(Handlers handlers) {
 }
 
 awaitable<void> Listener::accept() {
+  asio::steady_timer pause(contexts_.front());
   for (;;) {
+    if (!strangers_.make_room()) {
+      pause.expires_after(kPreambleGrace / 2);
+      co_await pause.async_wait(use_awaitable);
+      continue;
+    }
     boost::system::error_code error;
     tcp::socket socket =
         co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
     if (error) {
       complain(error.message());
-      asio::steady_timer pause(contexts_.front(), 100ms);
+      pause.expires_after(100ms);
       co_await pause.async_wait(use_awaitable);
       continue;
     }
-    asio::co_spawn(contexts_.front(), pass_to_lane(std::make_shared<Connection>(std::move(socket))),
+    const auto connection = std::make_shared<Connection>(std::move(socket));
+    asio::co_spawn(contexts_.front(),
+                   pass_to_lane(connection, strangers_.add(connection, kPreambleGrace)),
                    asio::detached);
   }
 }
 
 // A caller that just hangs up, such as a port probe, ends this by an exception.
-awaitable<void> Listener::pass_to_lane(std::shared_ptr<Connection> connection) {
+awaitable<void> Listener::pass_to_lane(std::shared_ptr<Connection> connection,
+                                       Strangers::Ticket ticket) {
   tcp::socket& socket = connection->socket();
   connection->close_after(kHandshakeTimeout);
   Preamble preamble;
@@ -91,13 +105,16 @@ awaitable<void> Listener::pass_to_lane(std::shared_ptr<Connection> connection) {
     asio::io_context& context = contexts_[preamble.lane];
     const tcp protocol = socket.local_endpoint().protocol();
     auto moved = std::make_shared<Connection>(tcp::socket(context, protocol, socket.release()));
-    asio::co_spawn(context, serve(std::move(moved), Lane(preamble.lane)), asio::detached);
+    ticket = strangers_.add(moved, kGreetingGrace);
+    asio::co_spawn(context, serve(std::move(moved), Lane(preamble.lane), std::move(ticket)),
+                   asio::detached);
   }
 }
 
 // A caller sends nothing until it is welcomed, and has given up its older connection before it
 // dials. So if only the last one welcomed delivers, the lane keeps its order.
-awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lane) {
+awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lane,
+                                Strangers::Ticket ticket) {
   Hello hello;
   try {
     hello = co_await greet(*connection);
@@ -105,6 +122,7 @@ awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lan
     complain(cause_of(error));
     co_return;
   }
+  ticket.reset();
   const NodeId peer = hello.from;
   if (const auto older = std::exchange(newest_[size_t(lane)][peer], connection).lock()) {
     older->close();

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "env/os/connection.h"
+#include "env/os/strangers.h"
 
 namespace tidecp::os {
 
@@ -30,8 +31,9 @@ class Listener {
 
  private:
   awaitable<void> accept();
-  awaitable<void> pass_to_lane(std::shared_ptr<Connection> connection);
-  awaitable<void> serve(std::shared_ptr<Connection> connection, Lane lane);
+  awaitable<void> pass_to_lane(std::shared_ptr<Connection> connection, Strangers::Ticket ticket);
+  awaitable<void> serve(std::shared_ptr<Connection> connection, Lane lane,
+                        Strangers::Ticket ticket);
   awaitable<Hello> greet(Connection& connection);
   void complain(std::string_view cause);
 
@@ -39,6 +41,7 @@ class Listener {
   const Identity& identity_;
   tcp::acceptor acceptor_;
   Handlers handlers_;
+  Strangers strangers_;
   std::atomic<Time> quiet_until_{};
 
   // The one connection that may deliver, by peer. Each map belongs to its lane's thread.

@@ -1,10 +1,13 @@
-// What comes from outside the cluster: the bodies of batches, and flow logs.
+// What comes from outside the cluster: HTTP requests, the bodies of batches, and flow logs.
 
 #include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include "flows/batch.h"
+#include "serve/call.h"
+#include "serve/limits.h"
+#include "serve/message.h"
 #include "testing/fuzz/scene.h"
 #include "testing/fuzz/target.h"
 #include "tools/ingest/log.h"
@@ -16,6 +19,44 @@ using flows::encode_binary;
 using flows::encode_csv;
 using flows::Schema;
 using tensor::Values;
+
+// The first byte says how many bytes arrive at a time.
+void read_request(BytesView bytes) {
+  wire::Reader reader(bytes);
+  const size_t step = static_cast<uint8_t>(reader.raw(1)[0]) + 1;
+  const BytesView request = reader.rest();
+  serve::Message message;
+  try {
+    for (size_t used = 0, arrived = 0; !message.is_whole();) {
+      const size_t taken = message.parse(request.substr(used, arrived - used));
+      used += taken;
+      check(message.body().size() <= used, "a body is no longer than what was sent");
+      if (taken > 0) continue;
+      if (arrived == request.size()) throw Error(Code::kInvalid, "the request is cut short");
+      arrived = std::min(arrived + step, request.size());
+    }
+    check(message.field_bytes() <= 2 * serve::kMaxHeaderBytes, "a header's memory is bounded");
+    serve::Call call(message);
+    call.match("/v1/versions/{version}/rows/{mode=src}/{label}");
+    call.query();
+    call.list("add");
+    call.real("seconds", 0, serve::kMaxPinSeconds);
+    call.reply(serve::json::object{{"label", call.text("label").has_value()}});
+  } catch (const serve::Rejection& rejection) {
+    message.reply(rejection.status(), "text/plain", rejection.what());
+    check(!message.keeps_alive(), "no request follows one that is malformed");
+    throw Error(Code::kInvalid, "{}", rejection.what());
+  } catch (const Error& error) {
+    throw error.code() == Code::kNotFound ? Error(Code::kInvalid, "{}", error.what()) : error;
+  }
+}
+
+std::vector<Bytes> sample_requests() {
+  return {"~GET /v1/versions/7/rows/src/%3A%3A1?allow_stale=1&add=a,b HTTP/1.1\r\nHost: a\r\n\r\n",
+          "\tPOST /v1/pins?seconds=1.5 HTTP/1.0\r\nContent-Length: 3\r\n\r\nabc",
+          "\nPUT /v1/batches/p/0 HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+          "3;a=b\r\nsrc\r\n0\r\nNote: last\r\n\r\n"};
+}
 
 // The first byte picks a generic tensor or flows.
 Schema take_schema(BytesView& bytes) {
@@ -79,7 +120,9 @@ std::vector<Bytes> sample_logs() {
 }  // namespace
 
 Targets text_targets() {
-  return {{"body", decode_body, sample_bodies}, {"flow_log", read_log, sample_logs}};
+  return {{"request", read_request, sample_requests},
+          {"body", decode_body, sample_bodies},
+          {"flow_log", read_log, sample_logs}};
 }
 
 }  // namespace tidecp::fuzz

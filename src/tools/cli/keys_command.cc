@@ -19,8 +19,8 @@ void run(const Options& options) {
     fmt::print(
         "Wrote ca.pem, ca.key, node.pem, node.key, read.token, ingest.token and admin.token to "
         "{}.\n"
-        "Give each node the folder, and each client only ca.pem and one token. Only a renewal "
-        "needs ca.key.\n",
+        "Give each node all but ca.key, and each client only ca.pem and one token. Keep ca.key "
+        "away from both: it signs certificates, and only a renewal needs it.\n",
         options.dir);
   } else if (os::renew_credentials(options.dir, options.hosts)) {
     fmt::print(

@@ -53,6 +53,12 @@ std::vector<boost::asio::ip::address> resolve(const std::string& host) {
 
 NodeId ask_to_join(const Flags& flags, const std::string& address,
                    const std::optional<os::Credentials>& credentials) {
+  for (const std::string& contact : flags.join) {
+    if (credentials && !contact.starts_with("https://")) {
+      throw Error(Code::kInvalid, "with --credentials, --join takes https:// URLs, not {}",
+                  contact);
+    }
+  }
   client::Credentials as_admin;
   if (credentials) as_admin = {credentials->tokens().admin, flags.node.credentials() + "/ca.pem"};
   std::string target = "/v1/cluster/nodes?address=" + client::percent_encode(address);

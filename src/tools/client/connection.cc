@@ -72,7 +72,9 @@ class Connection::Impl {
                 BytesView body, const Sink* sink) {
     Request request(http::string_to_verb(method), target, 11);
     request.set(http::field::host, authority_);
-    if (!token_.empty()) request.set(http::field::authorization, "Bearer " + token_);
+    if (!token_.empty() && tls_context_ != nullptr) {
+      request.set(http::field::authorization, "Bearer " + token_);
+    }
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};
     request.prepare_payload();

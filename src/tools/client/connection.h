@@ -13,7 +13,7 @@
 namespace tidecp::client {
 
 struct Credentials {
-  std::string token;    // Sent as a bearer token, unless empty.
+  std::string token;    // Sent as a bearer token, unless empty, and only over TLS.
   std::string ca_file;  // The authority that https:// nodes must be signed by; else the system's.
 };
 
