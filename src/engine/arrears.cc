@@ -16,6 +16,12 @@ using ledger::Region;
 
 constexpr double kEnergyTolerance = 1e-5;  // Values are rounded to floats, by up to 6e-8.
 
+struct Verdict {
+  bool whole = false;
+  bool same = false;
+  wire::Added<bool> all_can_look_again;
+};
+
 // The times that a batch names. Neighbouring entries mostly have the same.
 void note_times(const tensor::Entries& entries, std::set<Key>& times) {
   if (entries.empty()) return;
@@ -54,6 +60,14 @@ bool have_same_cells(const CellTotals& published, const CellTotals& found,
   if (counts.unknown && published.energy == 0) return true;  // That release published none.
   const double slack = kEnergyTolerance * (std::abs(published.energy) + counts.negative_squares);
   return std::abs(found.energy - published.energy) <= slack;
+}
+
+// A sum rounds only past 2^53. If a cell got there and now holds less than half of that, its
+// negative counts add up to 2^52, so their squares add up to 2^64 even if there are 2^40 of them.
+bool may_have_rounded(const tensor::CellStore& store, ledger::CountKinds counts) {
+  if (counts.negative_squares >= 0x1p64) return true;
+  const auto largest = store.find({}, 1);
+  return !largest.empty() && largest.front().count >= 0x1p52;
 }
 
 void Arrears::incur(Shared<std::vector<ledger::Saved>> checkpoints, std::span<const Range> ranges,
@@ -142,20 +156,27 @@ CellTotals Arrears::correction(bool is_root) const {
 }
 
 // The last line of defence: never build on cells that differ from those of the published version.
-bool Arrears::audit(const Attempt& attempt, Team& team) const {
+bool Arrears::audit(const Attempt& attempt, Team& team, const tensor::CellStore& store) const {
   CellTotals found;
   bool whole = true;
   for (const auto& [part, is_whole] : team.gather(std::pair(found_, absent_.empty()))) {
     found = found + part;
     whole &= is_whole;
   }
-  const ledger::CountKinds counts = locked(attempt.env(), [&] { return attempt.state().counts; });
-  const auto [all_whole, same] =
-      team.agree(std::pair(whole, have_same_cells(published_, found, attempt.settings, counts)));
-  if (all_whole && !same) {
-    throw Error(Code::kCorrupt, "the recovered cells differ from those of the latest version");
+  ledger::CountKinds counts = locked(attempt.env(), [&] { return attempt.state().counts; });
+  const auto is_same = [&] { return have_same_cells(published_, found, attempt.settings, counts); };
+  const Verdict verdict = team.agree(Verdict{whole, is_same(), {locked(attempt.env(), [&] {
+                                               return attempt.state().roster.protocol() >= kLevel5;
+                                             })}});
+  if (!verdict.whole || verdict.same) return verdict.whole;
+  // This reads every cell, so it is left until the digests differ.
+  if (verdict.all_can_look_again.value) {
+    double rounded = may_have_rounded(store, counts) ? 1 : 0;
+    team.sum({&rounded, 1});
+    counts.inexact |= rounded > 0;
+    if (team.agree(is_same())) return true;
   }
-  return all_whole;
+  throw Error(Code::kCorrupt, "the recovered cells differ from those of the latest version");
 }
 
 }  // namespace tidecp::engine

@@ -28,6 +28,10 @@ struct CellTotals {
 bool have_same_cells(const CellTotals& published, const CellTotals& found,
                      const ledger::Settings& settings, ledger::CountKinds counts);
 
+// Whether a sum of whole counts, each far within the precision of a double, may have outgrown it in
+// one of these cells.
+bool may_have_rounded(const tensor::CellStore& store, ledger::CountKinds counts);
+
 // One worker's part. A value. No entry since the checkpoints lies in an absent region, so they have
 // all its cells. While any worker has arrears, the store's tiles must stay as they are, and nothing
 // but a round may take its cells for the tensor's.
@@ -63,7 +67,7 @@ class Arrears {
 
   // Collective. Returns whether no worker has anything left to read. Then it throws kCorrupt if all
   // that was read differs from the published cells.
-  bool audit(const Attempt& attempt, Team& team) const;
+  bool audit(const Attempt& attempt, Team& team, const tensor::CellStore& store) const;
 
  private:
   std::vector<Payment> read(const Attempt& attempt, std::span<const ledger::Region> regions,

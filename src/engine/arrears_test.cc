@@ -23,7 +23,8 @@ class Replay {
       }
       all.append(batch);
     }
-    kinds_ = intake::make_batch({}, all, std::nullopt).first.stub.counts;
+    intake::TimeCounts times;
+    kinds_ = intake::make_batch({}, all, times, std::nullopt).stub.counts;
   }
 
   // Whether the check passes for a replay of these batches in reverse.
@@ -65,6 +66,17 @@ TEST(Recovery, WholeCountsOfAnyTensorAreCheckedToTheLastOne) {
   std::vector<tensor::Entries> batches = replay.batches();
   ++batches[3].counts[5];
   EXPECT_FALSE(replay.passes(batches));
+}
+
+TEST(Recovery, OnlyAHugeCellOrHugeNegativeCountsExcuseTheDigest) {
+  tensor::CellStore store(4, tensor::Values::kLog1p);
+  tensor::Entries batch;
+  for (int i = 0; i < 3000; ++i) batch.append({{0, 1}, {0, 1}, {0, 1}, {0, 1}}, 1e12);
+  store.apply(batch);
+  EXPECT_FALSE(may_have_rounded(store, {}));
+  EXPECT_TRUE(may_have_rounded(store, {.negative_squares = 1e24}));
+  store.apply(batch);
+  EXPECT_TRUE(may_have_rounded(store, {}));
 }
 
 }  // namespace

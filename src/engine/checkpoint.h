@@ -12,7 +12,7 @@ namespace tidecp::engine {
 bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
                        bool with_model);
 
-// Collective. The same for one checkpoint of these times alone, ahead of `version`, which is to
+// Collective. The same for one checkpoint of these times alone. `version` may be one that is to
 // come.
 bool save_times(const Attempt& attempt, Team& team, const Share& share, Version version,
                 tensor::Times times);

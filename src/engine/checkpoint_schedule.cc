@@ -58,18 +58,19 @@ double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
   return std::min(kPolicy.log_share * counted, quick_to_read);
 }
 
+bool is_too_wasteful_to_save(const ledger::State& state) {
+  if (!state.is_degraded()) return false;
+  const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
+  const uint64_t bytes = state.catalog.checkpoint_bytes() + state.catalog.stripe_bytes;
+  return bytes / std::max<size_t>(k, 1) > kPolicy.most_degraded_bytes_per_node;
+}
+
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
   if (state.needs_repair) return true;
-  if (state.is_degraded()) {
-    // Near a bare majority each node would store a whole copy of the tensor.
-    const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
-    const uint64_t bytes = catalog.checkpoint_bytes() + catalog.stripe_bytes;
-    if (bytes / std::max<size_t>(k, 1) > kPolicy.most_degraded_bytes_per_node) return false;
-  } else if (is_wasteful(catalog)) {
-    return true;
-  }
+  if (is_too_wasteful_to_save(state)) return false;
+  if (!state.is_degraded() && is_wasteful(catalog)) return true;
   if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
   if (occasion.idle && saved_model(catalog).checkpoint.version < state.latest_version())
     return true;

@@ -9,6 +9,7 @@
 namespace tidecp::engine {
 namespace {
 
+constexpr Duration kAfterFailedSave = 5s;
 constexpr Duration kIdle = 1s;
 constexpr int kIdleForSaves = 10;  // Times as long as the last one took.
 
@@ -51,6 +52,8 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
   Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
+  step.open_window.value = should_open_window(now);
+  if (step.open_window.value) return step;
 
   refreshes_.note_admissions();
   note_load(now.share);
@@ -75,6 +78,13 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   }
 
   return rules.may_publish() || does_work(step, now.share) ? std::optional(step) : std::nullopt;
+}
+
+// It saves the share, which must therefore be the latest version's, and whole.
+bool Conductor::should_open_window(const Situation& now) const {
+  const ledger::State& state = attempt_.state();
+  return state.must_open_window() && !now.unpublished && !now.share.arrears && !now.expiring &&
+         !now.reading && attempt_.env().now() >= next_opening_ && !is_too_wasteful_to_save(state);
 }
 
 bool Conductor::is_log_too_long() const {
@@ -205,13 +215,14 @@ void Conductor::note(const Step& step, std::vector<Tally> tallies) {
       rebalances_.note_change();
   }
   tallies_ = std::move(tallies);
+  if (step.open_window.value) next_opening_ = attempt_.env().now() + kAfterFailedSave;
   if (step.finish_rebalance) rebalances_.note_tiles(tallies_);
 }
 
 void Conductor::note_checkpoint(bool recorded, Duration took) {
   saved_at_ = attempt_.env().now();
   save_took_ = took;
-  if (!recorded) next_checkpoint_ = saved_at_ + 5s;
+  if (!recorded) next_checkpoint_ = saved_at_ + kAfterFailedSave;
 }
 
 bool Conductor::publish(const Share& share) {

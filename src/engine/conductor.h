@@ -16,6 +16,7 @@ struct Situation {
   const Share& share;
   bool unpublished = false;  // The share differs from the latest version.
   bool refreshing = false;
+  bool expiring = false;  // That refresh will move the window.
   bool refresh_done = false;
   bool refresh_has_model = false;
   std::optional<cp::Reading> reading;  // It comes only once.
@@ -57,6 +58,8 @@ class Conductor {
   bool publish(const Share& share);
 
  private:
+  bool should_open_window(const Situation& now) const;
+
   // Each fills in its part of the step, and reads the parts before it.
   void plan_arrears(const Situation& now, Step& step) const;
   void plan_background(const Situation& now, const Precedence& rules, Step& step);
@@ -82,6 +85,7 @@ class Conductor {
   FlushSchedule flushes_{last_round_at_};
   double load_growth_ = 1;
   Time next_checkpoint_;
+  Time next_opening_;
   Time saved_at_;
   Duration save_took_{};
 };

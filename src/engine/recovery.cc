@@ -179,7 +179,7 @@ void settle_cells(const Attempt& attempt, Team& team, const ledger::Figures& pub
   share.arrears->open_account(
       {static_cast<int64_t>(published.nonzeros), published.cell_digest, published.energy},
       share.store);
-  if (ahead || share.arrears->audit(attempt, team)) share.arrears.reset();
+  if (ahead || share.arrears->audit(attempt, team, share.store)) share.arrears.reset();
 }
 
 }  // namespace

@@ -48,6 +48,14 @@ std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
   return least;
 }
 
+int64_t choose_clock(std::vector<int64_t> clocks, const std::map<Key, int64_t>& nonzeros_by_time) {
+  std::ranges::sort(clocks);
+  const int64_t earlier = clocks[(clocks.size() - 1) / 2];
+  const bool precedes_all =
+      !nonzeros_by_time.empty() && std::cmp_less(earlier, nonzeros_by_time.begin()->first.low);
+  return precedes_all ? clocks[clocks.size() / 2] : earlier;
+}
+
 std::optional<Key> find_far_future(const std::map<Key, int64_t>& nonzeros_by_time,
                                    std::optional<Key> window_end, int64_t wall_seconds) {
   // With no traffic before the clock's time, it is rather the clock that is wrong.
@@ -61,18 +69,19 @@ std::optional<Key> find_far_future(const std::map<Key, int64_t>& nonzeros_by_tim
 WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& check,
                        const Share& share) {
   const int64_t wall_seconds = locked(attempt.env(), [&] { return attempt.env().wall_seconds(); });
-  int64_t latest_clock = wall_seconds;
+  std::vector<int64_t> clocks;
   std::map<Key, int64_t> by_time;
   for (const auto& [part, clock] :
        team.gather(std::pair(share.store.nonzeros_by_time(), wall_seconds))) {
     for (const auto& [time, nonzeros] : part) by_time[time] += nonzeros;
-    latest_clock = std::max(latest_clock, clock);
+    clocks.push_back(clock);
   }
-  const auto chosen =
-      choose_window(by_time, check, share.window_start, attempt.settings.schema, wall_seconds);
+  if (!team.is_root()) return team.agree(WindowMove());
+  const auto chosen = choose_window(by_time, check, share.window_start, attempt.settings.schema,
+                                    choose_clock(clocks, by_time));
   std::optional<Key> end = std::max(chosen, share.window_start);
   if (end) end->low += check.bins * attempt.settings.schema.bin_seconds();
-  WindowMove move{.far_future = find_far_future(by_time, end, latest_clock)};
+  WindowMove move{.far_future = find_far_future(by_time, end, std::ranges::max(clocks))};
   if (chosen > share.window_start) {
     move.start = chosen;
     move.drops = !by_time.empty() && by_time.begin()->first < chosen;
@@ -107,7 +116,11 @@ tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
 std::optional<WindowCheck> WindowSchedule::take_check() {
   const ledger::State& state = attempt_.state();
   const Time now = attempt_.env().now();
-  if (state.retained_bins == 0 || state.latest() == nullptr || now < next_) return std::nullopt;
+  if (state.retained_bins == 0 || state.must_open_window()) {
+    last_ = {};  // So that a check follows as soon as there may be a window again.
+    return std::nullopt;
+  }
+  if (state.latest() == nullptr || now < next_) return std::nullopt;
 
   WindowCheck check{.bins = state.retained_bins, .full = !state.refusing.empty()};
   const Duration bin_time = std::chrono::seconds(attempt_.settings.schema.bin_seconds());

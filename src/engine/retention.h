@@ -14,6 +14,11 @@ std::optional<Key> choose_window(const std::map<Key, int64_t>& nonzeros_by_time,
                                  const WindowCheck& check, std::optional<Key> current,
                                  const flows::Schema& schema, int64_t wall_seconds);
 
+// The time to choose a window by: the median of the workers' clocks, so that no one clock moves the
+// window or stops it. Of two middle ones it is the earlier, which expires less, unless all cells
+// lie ahead of that.
+int64_t choose_clock(std::vector<int64_t> clocks, const std::map<Key, int64_t>& nonzeros_by_time);
+
 // The first time of the cells that lie so far ahead of the clock and of the window that no wrong
 // clock explains it, if there are any. They were stored before retention was set.
 std::optional<Key> find_far_future(const std::map<Key, int64_t>& nonzeros_by_time,

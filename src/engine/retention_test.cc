@@ -68,5 +68,14 @@ TEST(Retention, TooLittleDataHasNoWindow) {
   EXPECT_EQ(window({{1, 500}}), std::nullopt);
 }
 
+TEST(Retention, NoOneClockMovesTheWindowOrStopsIt) {
+  const std::map<Key, int64_t> cells{{{0, 900}, 500}, {{0, 9000}, 500}};
+  EXPECT_EQ(choose_clock({10, 1000, 1001}, cells), 1000);
+  EXPECT_EQ(choose_clock({9000, 1000, 1001}, cells), 1001);
+  EXPECT_EQ(choose_clock({9000, 1000}, cells), 1000);
+  EXPECT_EQ(choose_clock({10, 1000}, cells), 1000);
+  EXPECT_EQ(choose_clock({1000}, {}), 1000);
+}
+
 }  // namespace
 }  // namespace tidecp::engine

@@ -71,6 +71,7 @@ void Rounds::run() {
     bool changed = first || step.show_findings || step.reading || step.finish_refresh ||
                    step.through > share_.through;
     Tally tally;
+    if (step.open_window.value) changed |= open_window(step.version - 1);
     if (step.finish_arrears) changed |= finish_arrears();
     if (step.start_arrears && share_.arrears) start_arrears();
     if (step.start_flush) start_flush();
@@ -122,6 +123,7 @@ Step Rounds::await_step() {
         .share = share_,
         .unpublished = unpublished_,
         .refreshing = refresh_.has_value(),
+        .expiring = expiry_ != nullptr,
         .refresh_done = refresh_ && refresh_->done(),
         .refresh_has_model = refresh_ && refresh_->result() && refresh_->result()->model,
         .reading = std::exchange(*reading_, {}),
@@ -195,7 +197,7 @@ void Rounds::start_arrears() {
 bool Rounds::finish_arrears() {
   const auto payments = locked(env_, [&] { return std::exchange(arrears_, {})->take(attempt_); });
   share_.arrears->accept(payments, share_.store);
-  if (!share_.arrears->audit(attempt_, team_)) return false;
+  if (!share_.arrears->audit(attempt_, team_, share_.store)) return false;
   share_.arrears.reset();
   adopt_new_tiles();
   if (team_.is_root()) spdlog::info("all bins of the lost tiles are back");

@@ -39,9 +39,13 @@ class Rounds {
   void stage(Version version);
   void keep(Version version);
 
-  // In rounds_refresh.cc.
+  // In rounds_window.cc.
   bool move_window(const WindowCheck& check, Version version);
   void drop_far_future(Key first, Version version);
+  bool open_window(Version latest);
+  void await_checkpoint();
+
+  // In rounds_refresh.cc.
   void start_refresh(uint64_t seed);
   void set_refresh_priority(uint64_t round_entries) const;
   void replay_refresh();

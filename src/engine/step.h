@@ -36,6 +36,7 @@ struct Step {
   bool cells_only = false;                // It leaves the model to the next refresh.
   bool finish_rebalance = false;
   std::optional<partition::Limits> start_rebalance;
+  wire::Added<bool> open_window;  // Let the share have none. Such a step does nothing else.
 };
 
 // What each worker tells the root after a step.

@@ -17,14 +17,11 @@ struct Batch {
 // How many entries a batch has in each time bin.
 using TimeCounts = std::map<uint64_t, uint64_t>;
 
-// The last time that a cluster with retention stores. A row dated later would stay until its day
-// came. The window counts too, so that a node whose clock was reset does not drop real traffic.
-uint64_t horizon(const ledger::State& state, int64_t wall_seconds);
+TimeCounts count_times(const tensor::Entries& entries);
 
-// Without a horizon, the times are not looked at and all entries are kept.
-std::pair<Batch, TimeCounts> make_batch(ledger::BatchId id, tensor::Entries entries,
-                                        std::optional<uint64_t> horizon);
-
-uint64_t entries_before(const TimeCounts& times, std::optional<Key> window_start);
+// `times` are those of the entries, or empty if they make no difference. The entries after
+// `horizon` are left out, and so are their times.
+Batch make_batch(ledger::BatchId id, tensor::Entries entries, TimeCounts& times,
+                 std::optional<uint64_t> horizon);
 
 }  // namespace tidecp::intake

@@ -35,6 +35,7 @@ Node::Node(Env& env, Options options)
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),
       intake_(rpc_, ledger_, writer_, options_.queue_entries),
+      window_(rpc_, ledger_, options_.retain_seconds),
       holder_(rpc_, archiving(options_)),
       reader_(rpc_, holder_),
       model_log_(env, [this] { return log_.has_room(); }),
@@ -105,13 +106,14 @@ serve::Settings Node::settings() {
 
 serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tensor::Entries entries,
                                  Packed packed) {
-  const auto horizon = locked(env_, [&]() -> std::optional<uint64_t> {
-    // This node's own flag counts for the moments before a new cluster has agreed on retention.
-    if (ledger_.state().retained_bins == 0 && options_.retain_seconds == 0) return std::nullopt;
-    return intake::horizon(ledger_.state(), env_.wall_seconds());
+  const bool times_matter = locked(env_, [&] {
+    await_arrival();
+    return window_.matters();
   });
-  auto made = intake::make_batch({producer, seq}, std::move(entries), horizon);
-  packed(made.first.entries.size());
+  intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
+  const auto horizon = locked(env_, [&] { return window_.horizon(times); });
+  intake::Batch made = intake::make_batch({producer, seq}, std::move(entries), times, horizon);
+  packed(made.entries.size());
   return locked(env_, [&] {
     await_quorum();
     if (presence_.is_stopping())
@@ -119,10 +121,8 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
     if (presence_.is_sidelined()) {
       throw Error(Code::kUnavailable, "this node is losing packets: use another");
     }
-    const ledger::Admission batch = intake_.put(std::move(made.first));
-    const ledger::Published* latest = ledger_.state().latest();
-    const uint64_t late =
-        latest == nullptr ? 0 : intake::entries_before(made.second, latest->figures.window_start);
+    const ledger::Admission batch = intake_.put(std::move(made));
+    const uint64_t late = window_.entries_before(times);
     return serve::Acknowledgement{batch.entries, batch.version,
                                   std::min(late + batch.ahead_of_clock, batch.entries),
                                   batch.ahead_of_clock};

@@ -3,6 +3,7 @@
 #include "cluster/leader/admitter.h"
 #include "cluster/leader/membership.h"
 #include "cluster/leader/supervisor.h"
+#include "intake/window.h"
 #include "node/census.h"
 #include "node/copies.h"
 #include "node/presence.h"
@@ -62,6 +63,7 @@ class Node final : public serve::Service {
   fragments::Store log_;
   intake::StripeWriter writer_;
   intake::Intake intake_;
+  intake::Window window_;
   versions::Holder holder_;
   versions::Reader reader_;
   engine::ModelLog model_log_;

@@ -141,8 +141,7 @@ leader::Report Presence::compose_report() {
     refreshing_until_ = env_.now() + kAfterRefresh;
   }
   const engine::Stuck stuck = worker_.stuck().value_or(engine::Stuck());
-  const uint64_t bin =
-      site_.ledger.state().settings.value_or(options_.settings).schema.bin_seconds();
+  const ledger::Settings settings = site_.ledger.state().settings.value_or(options_.settings);
   return {.boot = boot_,
           .applied_index = site_.ledger.consensus().applied_index(),
           .stuck_in = stuck.attempt,
@@ -159,7 +158,7 @@ leader::Report Presence::compose_report() {
           .disk_full = disk_full,
           .memory = memory_.look(),
           .fewest_workers = memory_.fewest_workers(),
-          .retain_bins = bin == 0 ? 0 : (options_.retain_seconds + bin - 1) / bin,
+          .retain_bins = settings.bins_in(options_.retain_seconds),
           .rounds = progress.rounds,
           .entries_applied = progress.entries_applied,
           .entries_routed = progress.entries_routed,

@@ -41,8 +41,9 @@ Choice take(std::vector<Candidate> candidates, size_t majority, size_t fewest) {
     choice.needs_unsound |= !sound;
     voters += one.votes ? 1 : 0;
   }
+  if (voters < majority) return {};
   std::ranges::sort(choice.workers);
-  choice.lacks_memory = voters >= majority && choice.workers.size() < fewest;
+  choice.lacks_memory = choice.workers.size() < fewest;
   return choice;
 }
 

@@ -29,6 +29,9 @@ struct Choice {
 // Takes the sound nodes that reach each other. Stripes are written to workers, so if those are not
 // a majority of the `voters`, others make it up, however slow. They also do if the sound nodes lack
 // the memory for the tensor. The candidates ascend.
+//
+// It takes none if all of them are no majority. Such an attempt could commit only when the others
+// are back, and would then leave them out of what they must have a part in.
 Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters);
 
 }  // namespace tidecp::leader

@@ -76,5 +76,14 @@ TEST_F(ChoiceTest, WithoutALinkedMajorityNobodyIsLeftOutForItsLinks) {
   EXPECT_EQ(choose().workers.size(), 5);
 }
 
+TEST_F(ChoiceTest, AMinorityDoesNotWork) {
+  candidates_.resize(3);
+  EXPECT_EQ(choose().workers.size(), 3);
+  candidates_[2].votes = false;
+  EXPECT_EQ(choose().workers, Nodes{});
+  candidates_.resize(1);
+  EXPECT_EQ(choose_workers(candidates_, reports_, 2).workers, Nodes{});
+}
+
 }  // namespace
 }  // namespace tidecp::leader

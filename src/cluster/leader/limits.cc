@@ -32,12 +32,21 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   return {};
 }
 
-// Expiry cannot be undone, so one node started with the wrong flag must not cause it.
-std::optional<uint64_t> agreed_retention(const ledger::State& state, const Reports& reports) {
-  const std::vector<NodeId>& workers = *state.workers;
-  const uint64_t bins = reports.at(workers.front()).retain_bins;
-  const auto agrees = [&](NodeId worker) { return reports.at(worker).retain_bins == bins; };
-  return std::ranges::all_of(workers, agrees) ? std::optional(bins) : std::nullopt;
+uint64_t retention(const ledger::State& state, const Reports& reports) {
+  uint64_t most = state.retained_bins;
+  std::vector<uint64_t> wishes;
+  for (const auto& [node, member] : state.roster.members) {
+    const auto found = reports.find(node);
+    if (found == reports.end() || found->second.boot != member.boot) continue;
+    const Report& report = found->second;
+    // A node that has not caught up may have counted its hours in bins of the wrong width.
+    if (report.retain_bins != 0 && report.applied_index < member.booted_at) continue;
+    wishes.push_back(report.retain_bins);
+    if (ledger::keeps_more(report.retain_bins, most)) most = report.retain_bins;
+  }
+  const bool agreed = !wishes.empty() && std::cmp_equal(std::ranges::count(wishes, wishes.front()),
+                                                        state.roster.members.size());
+  return agreed ? wishes.front() : most;
 }
 
 }  // namespace tidecp::leader

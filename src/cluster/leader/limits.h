@@ -4,15 +4,17 @@
 
 namespace tidecp::leader {
 
-// What the cluster may take and keep. Both need some workers, and a report from each.
+// What the cluster may take and keep.
 
 inline constexpr std::string_view kTooFewForTensor =
     "too many nodes are down, and the others lack the memory for their tiles";
 
-// Why batches must be refused, or nothing.
+// Why batches must be refused, or nothing. It needs some workers, and a report from each.
 std::string refusal(const ledger::State& state, const Reports& reports);
 
-// How many time bins to keep, if every worker asks for the same.
-std::optional<uint64_t> agreed_retention(const ledger::State& state, const Reports& reports);
+// How many time bins to keep, or 0 for all. Expiry cannot be undone, so the cluster keeps fewer
+// than it does now only when every member last asked for the same, whether it works or not. Any one
+// member can make it keep more.
+uint64_t retention(const ledger::State& state, const Reports& reports);
 
 }  // namespace tidecp::leader

@@ -72,5 +72,53 @@ TEST_F(LimitsTest, WhatWasWrittenInHealthDoesNotCount) {
   EXPECT_EQ(refusal(), "");
 }
 
+class RetentionTest : public LimitsTest {
+ protected:
+  void wish(const std::vector<uint64_t>& bins) {
+    reports_.clear();
+    for (NodeId node = 0; node < bins.size(); ++node) {
+      reports_[node] = {.boot = 100 + node, .applied_index = index_, .retain_bins = bins[node]};
+    }
+  }
+
+  uint64_t kept() const { return retention(state_, reports_); }
+};
+
+TEST_F(RetentionTest, ItStartsOnlyWithTheWordOfMembersThatDoNotWork) {
+  apply(ledger::Attempt{{0, 1, 2}});
+  wish({2, 2, 2, 2, 0});
+  EXPECT_EQ(kept(), 0);
+  wish({2, 2, 2, 2, 3});
+  EXPECT_EQ(kept(), 0);
+  wish({2, 2, 2, 2});
+  EXPECT_EQ(kept(), 0);
+  wish({2, 2, 2, 2, 2});
+  EXPECT_EQ(kept(), 2);
+}
+
+TEST_F(RetentionTest, TheWordOfAnEarlierBootDoesNotCount) {
+  wish({2, 2, 2, 2, 2});
+  apply(ledger::Boot{4, 999});
+  EXPECT_EQ(kept(), 0);
+  reports_[4].boot = 999;
+  EXPECT_EQ(kept(), 0);
+  reports_[4].applied_index = index_;
+  EXPECT_EQ(kept(), 2);
+}
+
+TEST_F(RetentionTest, AllMustAgreeToShortenItAndOneCanLengthenIt) {
+  apply(ledger::Retain{8});
+  wish({2, 2, 2, 2});
+  EXPECT_EQ(kept(), 8);
+  wish({2, 2, 2, 2, 4});
+  EXPECT_EQ(kept(), 8);
+  wish({2, 2, 2, 2, 2});
+  EXPECT_EQ(kept(), 2);
+  wish({8, 24, 8});
+  EXPECT_EQ(kept(), 24);
+  wish({8, 0, 24});
+  EXPECT_EQ(kept(), 0);
+}
+
 }  // namespace
 }  // namespace tidecp::leader

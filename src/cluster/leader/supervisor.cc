@@ -103,9 +103,11 @@ std::optional<ledger::Record> Supervisor::decide() {
     step_down();
     return std::nullopt;
   }
+  // This comes first, so that no attempt starts under a retention that its workers do not want.
+  if (auto retention = next_retention()) return retention;
   if (auto attempt = next_attempt()) return attempt;
   if (auto relief = next_relief()) return relief;
-  return next_limit();
+  return next_refusal();
 }
 
 void Supervisor::watch_workers() {
@@ -136,12 +138,18 @@ bool Supervisor::is_barred(NodeId node) const {
          (starved_.contains(node) && !state_.is_worker(node));
 }
 
+// A node that is about to stop still makes up a majority. It then stops without a hand-over.
 void Supervisor::choose() {
+  choose_among([this](NodeId node) { return !roll_.may_go(node); });
+  if (choice_.workers.empty()) choose_among([](NodeId) { return true; });
+}
+
+void Supervisor::choose_among(absl::FunctionRef<bool(NodeId)> is_eligible) {
   const fragments::NodeSet voters = state_.roster.voters();
   std::vector<Candidate> candidates;
   std::vector<NodeId> workers;
   for (const auto& [node, member] : state_.roster.members) {
-    if (!roll_.is_available(node) || roll_.may_go(node)) continue;
+    if (!roll_.is_available(node) || !is_eligible(node)) continue;
     candidates.push_back({node, voters.contains(node), state_.is_worker(node),
                           is_barred(node) ? Standing::kBarred : Standing::kSound,
                           suspicion_.barred_until(node)});
@@ -186,9 +194,10 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
     }
   }
   bar_badly_linked_workers();
+  choose();
+  if (choice_.workers.empty()) return std::nullopt;
   ++fruitless_attempts_;
   wanted_since_.reset();
-  choose();
   explain_departures();
   spdlog::info("computing on {} of {} nodes", choice_.workers.size(), roll_.size());
   return ledger::Attempt{choice_.workers};
@@ -253,7 +262,15 @@ std::optional<ledger::Relieve> Supervisor::next_relief() const {
   return std::nullopt;
 }
 
-std::optional<ledger::Record> Supervisor::next_limit() const {
+std::optional<ledger::Retain> Supervisor::next_retention() const {
+  const uint64_t bins = retention(state_, reports_);
+  if (bins == state_.retained_bins) return std::nullopt;
+  bins == 0 ? spdlog::warn("retention ends, since a member runs without --retain-hours")
+            : spdlog::info("retention keeps {} bins from now on", bins);
+  return ledger::Retain{bins};
+}
+
+std::optional<ledger::Refuse> Supervisor::next_refusal() const {
   const std::vector<NodeId>& workers = *state_.workers;
   const auto reported = [this](NodeId worker) { return reports_.contains(worker); };
   const bool all_reported = !workers.empty() && std::ranges::all_of(workers, reported);
@@ -265,8 +282,6 @@ std::optional<ledger::Record> Supervisor::next_limit() const {
                   : spdlog::warn("refusing batches: {}", cause);
     return ledger::Refuse{cause};
   }
-  const auto bins = all_reported ? agreed_retention(state_, reports_) : std::nullopt;
-  if (bins && *bins != state_.retained_bins) return ledger::Retain{*bins};
   return std::nullopt;
 }
 

@@ -24,6 +24,7 @@ class Supervisor {
   void watch_workers();
   bool is_barred(NodeId node) const;
   void choose();
+  void choose_among(absl::FunctionRef<bool(NodeId)> is_eligible);
 
   std::optional<ledger::Attempt> next_attempt();
   void weigh_accusations();
@@ -32,7 +33,8 @@ class Supervisor {
   void step_down();
 
   std::optional<ledger::Relieve> next_relief() const;
-  std::optional<ledger::Record> next_limit() const;
+  std::optional<ledger::Retain> next_retention() const;
+  std::optional<ledger::Refuse> next_refusal() const;
 
   const net::Rpc& rpc_;
   Env& env_;

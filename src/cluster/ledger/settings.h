@@ -11,6 +11,12 @@ struct Settings {
   tensor::Values values = tensor::Values::kLog1p;
   uint32_t rank = 32;
 
+  // How many time bins it takes to hold so many seconds, or 0 for a tensor that has none.
+  uint64_t bins_in(uint64_t seconds) const {
+    const uint64_t bin = schema.bin_seconds();
+    return bin == 0 ? 0 : (seconds + bin - 1) / bin;
+  }
+
   bool operator==(const Settings&) const = default;
 };
 

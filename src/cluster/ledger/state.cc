@@ -50,6 +50,11 @@ std::optional<uint64_t> State::window_end() const {
   return start->low + retained_bins * settings->schema.bin_seconds();
 }
 
+bool State::must_open_window() const {
+  return latest() != nullptr && latest()->figures.window_start &&
+         (retained_bins == 0 || later.window_is_short) && roster.protocol() >= kLevel5;
+}
+
 bool State::is_saved_ahead() const {
   const Checkpoint& newest = catalog.newest();
   const auto is_of_later_version = [this](const Saved& saved) {
@@ -222,7 +227,12 @@ void State::on(uint64_t /*index*/, const Prepare& prepare) {
   review_catalog();
 }
 
-void State::on(uint64_t /*index*/, const Retain& retain) { retained_bins = retain.bins; }
+void State::on(uint64_t /*index*/, const Retain& retain) {
+  if (roster.protocol() >= kLevel5 && keeps_more(retain.bins, retained_bins) && window_end()) {
+    later.window_is_short = true;
+  }
+  retained_bins = retain.bins;
+}
 
 void State::on(uint64_t index, const Skip& skip) {
   least_version = std::max(next_version() + skip.gap, skip.least);
@@ -269,6 +279,7 @@ void State::publish(uint64_t index, const Publication& publication) {
   trace_components(before, next);
   versions[publication.version] = {.published = Shared(std::move(next))};
   pending_entries = 0;
+  if (!publication.figures.window_start) later.window_is_short = false;
 }
 
 void State::admit(const Offer& offer) {

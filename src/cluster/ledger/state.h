@@ -16,12 +16,20 @@ struct PinnedVersion {
   uint64_t index = 0;  // Of the Pin record.
 };
 
+// Whether a retention of so many bins keeps more than another. One of 0 keeps all.
+inline bool keeps_more(uint64_t bins, uint64_t other) {
+  return other != 0 && (bins == 0 || bins > other);
+}
+
 // What the control log adds up to: the same on every node that has applied the same records. A
 // record that no longer makes sense when it is applied has no effect.
 struct State {
   // What format 5 added. It keeps its defaults until the cluster has reached kLevel5. New fields go
   // at the end, and have their defaults in a snapshot that ends before them.
   struct Later {
+    // Retention has been lengthened, and the window is still that of the shorter one.
+    bool window_is_short = false;
+
     static Later read(wire::Reader& reader);
   };
 
@@ -64,6 +72,10 @@ struct State {
 
   // With retention, the first time after the latest version's window.
   std::optional<uint64_t> window_end() const;
+
+  // Whether the latest version has a window that retention no longer calls for. The workers then
+  // publish one with none.
+  bool must_open_window() const;
 
   // Whether the latest version can take a pin of this name.
   bool has_room_for_pin(const std::string& name) const;

@@ -1,0 +1,97 @@
+#include "intake/window.h"
+
+#include "intake/policy.h"
+
+namespace tidecp::intake {
+namespace {
+
+constexpr Duration kChangePatience = 15s;
+constexpr Duration kPeerPatience = 3s;
+constexpr size_t kMostClocksAsked = 4;
+
+struct AskClock {
+  static constexpr net::MessageKind kKind = 90;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = int64_t;
+};
+
+}  // namespace
+
+Window::Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds)
+    : rpc_(rpc), ledger_(ledger), state_(ledger.state()), retain_seconds_(retain_seconds) {
+  rpc.serve<AskClock>([this](NodeId, AskClock) { return rpc_.env().wall_seconds(); });
+}
+
+bool Window::matters() const {
+  return retain_seconds_ != 0 || state_.retained_bins != 0 ||
+         (state_.latest() != nullptr && state_.latest()->figures.window_start);
+}
+
+std::optional<uint64_t> Window::horizon(const TimeCounts& times) {
+  Env& env = rpc_.env();
+  const auto is_ahead = [&] {
+    return !times.empty() && times.rbegin()->first > horizon_at(env.wall_seconds());
+  };
+  const auto is_settled = [&] {
+    const bool is_late = entries_before(times) > 0;
+    return !(is_late && state_.must_open_window()) &&
+           !((is_late || is_ahead()) && is_about_to_grow());
+  };
+  if (!ledger_.wait_until(env.now() + kChangePatience, is_settled)) {
+    throw Error(Code::kUnavailable,
+                "retention has changed, and the cluster cannot store rows outside the old window "
+                "until it has saved the tensor");
+  }
+  if (!is_ahead()) return std::nullopt;
+
+  // The members of a new cluster may be about to agree.
+  ledger_.wait_until(env.now() + kPeerPatience,
+                     [&] { return state_.retained_bins != 0 || state_.latest() != nullptr; });
+  if (state_.retained_bins == 0) return std::nullopt;
+  return horizon_at(latest_clock());
+}
+
+uint64_t Window::entries_before(const TimeCounts& times) const {
+  const ledger::Published* latest = state_.latest();
+  const uint64_t start = latest == nullptr ? 0 : latest->figures.window_start.value_or(Key()).low;
+  uint64_t entries = 0;
+  for (auto bin = times.begin(); bin != times.end() && bin->first < start; ++bin) {
+    entries += bin->second;
+  }
+  return entries;
+}
+
+// The leader lengthens retention as soon as it has heard from this node.
+bool Window::is_about_to_grow() const {
+  return state_.roster.protocol() >= kLevel5 &&
+         ledger::keeps_more(state_.settings->bins_in(retain_seconds_), state_.retained_bins);
+}
+
+// A row dated later would stay until its day came. The window counts too, so that real traffic is
+// kept even if all clocks were reset.
+uint64_t Window::horizon_at(int64_t wall_seconds) const {
+  const uint64_t now = std::max<int64_t>(wall_seconds, 0);
+  return std::max(now, state_.window_end().value_or(0)) + kPolicy.most_seconds_ahead;
+}
+
+// Among this node's clock, and those of the first half to answer of a few workers.
+int64_t Window::latest_clock() {
+  int64_t latest = rpc_.env().wall_seconds();
+  if (state_.roster.protocol() < kLevel5) return latest;
+  net::Calls<AskClock> calls(rpc_);
+  for (const auto& [node, member] : state_.roster.members) {
+    if (node == rpc_.self() || (state_.attempt != 0 && !state_.is_worker(node))) continue;
+    if (calls.outstanding() < kMostClocksAsked) calls.add(node, {});
+  }
+  const Time deadline = rpc_.env().now() + kPeerPatience;
+  for (size_t wanted = (calls.outstanding() + 1) / 2; wanted > 0;) {
+    const auto answer = calls.next(deadline);
+    if (!answer) throw Error(Code::kUnavailable, "too few other nodes tell this one the time");
+    if (!answer->reply) continue;
+    latest = std::max(latest, *answer->reply);
+    --wanted;
+  }
+  return latest;
+}
+
+}  // namespace tidecp::intake

@@ -1,0 +1,62 @@
+// Retention under wrong clocks, and a pair that must not compute on one node.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+constexpr int64_t kHour = 3600;
+
+class SlowClock : public Scenario, public testing::WithParamInterface<NodeId> {
+ protected:
+  // Twenty cells in the hour that began so many hours before node 1's present one.
+  serve::Acknowledgement send(NodeId to, uint64_t age) {
+    const uint64_t hour = cluster().machine(1).wall_seconds() / kHour - age;
+    tensor::Entries entries(flows::kFlowModes);
+    for (uint64_t source = 0; source < 20; ++source) {
+      entries.append({{0, source}, {0, 1}, {0, 1}, {0, hour * kHour}}, 1);
+    }
+    serve::Acknowledgement ack;
+    const auto put = [&](node::Node& node) { ack = node.put("p", sent_++, entries); };
+    EXPECT_EQ(cluster().ask(to, put), std::nullopt);
+    return ack;
+  }
+
+  uint64_t sent_ = 0;
+};
+
+TEST_P(SlowClock, AtTheRootDropsNoRowAndStopsNoExpiry) {
+  Plan plan = calm_plan(GetParam());
+  plan.options.retain_seconds = 3 * kHour;
+  trial_.emplace(plan, false);
+  for (const NodeId node : cluster().members()) {
+    cluster().machine(node).conditions().wall_skew_seconds = node == 0 ? -240 * kHour : 0;
+  }
+  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == GetParam(); }, 60s, 10ms));
+  for (const uint64_t age : {9, 8, 1, 0}) EXPECT_EQ(send(0, age).outside_window, 0);
+  const auto has_expired = [&] {
+    return state().pending_entries == 0 && state().latest()->figures.nonzeros == 40;
+  };
+  EXPECT_TRUE(world().run_until(has_expired, 60s, 10ms));
+  trial_.reset();  // The clients' record lacks those batches.
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, SlowClock, testing::Values(2, 3, 5));
+
+class Pair : public Scenario {};
+
+TEST_F(Pair, NeverComputesOnOneNode) {
+  found(2);
+  clients().start();
+  for (const Duration away : {400ms, 700ms, 2500ms}) {
+    const NodeId follower = 1 - *cluster().leader();
+    cluster().stop(follower);
+    world().run_until([] { return false; }, away, 10ms);
+    cluster().start(follower);
+    EXPECT_FALSE(world().run_until([&] { return state().workers->size() < 2; }, 10s, 1ms));
+    demand_progress(cluster(), clients(), all_but({}));
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
