@@ -68,6 +68,14 @@ template <class ReadPlain>
 // Spreadsheets show a long number as "1.77E+09", and save it with just those digits.
 bool was_rounded(std::string_view text) { return text.size() < 14 && contains(text, "E+"); }
 
+// Awk, printf and others print a real number with six or seven digits, which puts a time out by
+// many minutes.
+bool is_rough_time(std::string_view text) {
+  const size_t exponent = text.find_first_of("eE");
+  return exponent != text.npos && parse_number<double>(text) >= kEarliestLikelyTime &&
+         std::ranges::count_if(text.substr(0, exponent), absl::ascii_isdigit) < 9;
+}
+
 std::optional<uint64_t> parse_whole(std::string_view text) {
   if (const auto whole = parse_number<uint64_t>(text)) return whole;
   const auto real = parse_number<double>(text);
@@ -92,7 +100,9 @@ Reading<uint64_t> read_epoch(std::string_view text, Epoch epoch) {
   if (!in_seconds && (digits == 13 || digits == 16 || digits == 19) && parse_number<double>(text)) {
     return {*parse_number<uint64_t>(text.substr(0, 10))};
   }
-  if (digits == 1 && was_rounded(text)) return {.fault = "has been rounded by a spreadsheet"};
+  if ((digits == 1 && was_rounded(text)) || is_rough_time(text)) {
+    return {.fault = "has been rounded, as by a spreadsheet or by awk"};
+  }
   const auto seconds = in_seconds || digits <= 10 ? parse_epoch_seconds(text) : std::nullopt;
   if (!seconds) return {.fault = kNotATime};
   return {*seconds};
@@ -163,6 +173,15 @@ TimeReader::TimeReader(std::string_view format, absl::TimeZone zone)
     // Abseil's %Y takes every digit, so it would swallow the rest of "20260101120000".
     : format_(absl::StrReplaceAll(to_absl(format), {{"%%", "%%"}, {"%Y", "%E4Y"}})), zone_(zone) {
   if (format.empty()) return;
+  // Abseil passes over %p unless the hour is %I.
+  if (contains(format, "%p")) {
+    twelve_hour_format_ = absl::StrReplaceAll(format_, {{"%%", "%%"},
+                                                        {"%H", "%I"},
+                                                        {"%k", "%l"},
+                                                        {"%R", "%I:%M"},
+                                                        {"%T", "%I:%M:%S"},
+                                                        {"%X", "%I:%M:%S"}});
+  }
   // What a format leaves out, or Abseil matches and then ignores, shows in a round trip.
   const absl::TimeZone utc = absl::UTCTimeZone();
   const absl::CivilHour probe(2026, 11, 23, 17);
@@ -208,7 +227,10 @@ Reading<uint64_t> TimeReader::read_formatted(std::string_view text) const {
     return at != text.npos && !goes_on(at - 1) && !goes_on(at + zone.size());
   };
   const bool in_utc = named && (names("UTC") || names("GMT") || names("Z"));
-  auto time = parse_as(format_, text, in_utc ? absl::UTCTimeZone() : zone_);
+  const absl::TimeZone zone = in_utc ? absl::UTCTimeZone() : zone_;
+  auto time =
+      twelve_hour_format_.empty() ? std::nullopt : parse_as(twelve_hour_format_, text, zone);
+  if (!time) time = parse_as(format_, text, zone);
   if (!time) return {.fault = "does not match the time format"};
   if (named && !in_utc && !names(zone_.At(*time).zone_abbr)) {
     time = zone_.At(zone_.At(*time).cs).post;  // The hour that repeats when clocks go back.

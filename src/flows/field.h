@@ -64,6 +64,7 @@ class TimeReader {
   Reading<uint64_t> read_formatted(std::string_view text) const;
 
   std::string format_;
+  std::string twelve_hour_format_;  // Tried first, if the format has AM or PM.
   absl::TimeZone zone_;
 };
 

@@ -36,10 +36,10 @@ std::span<const std::string> plain_list(std::string_view list) {
   return plains;
 }
 
-// The names of a log's columns.
+// The names of a log's columns, which it borrows.
 class Header {
  public:
-  explicit Header(std::span<const std::string_view> names) : plains_(names.size()) {
+  explicit Header(std::span<const std::string_view> names) : names_(names), plains_(names.size()) {
     std::ranges::transform(names, plains_.begin(), plain);
     present_.insert(plains_.begin(), plains_.end());
   }
@@ -49,6 +49,12 @@ class Header {
   size_t count(std::string_view name) const { return std::ranges::count(plains_, name); }
   size_t position(std::string_view name) const {
     return std::ranges::find(plains_, name) - plains_.begin();
+  }
+
+  // The one column that has just this spelling.
+  std::optional<size_t> spelled(std::string_view name) const {
+    if (std::ranges::count(names_, name) != 1) return std::nullopt;
+    return std::ranges::find(names_, name) - names_.begin();
   }
 
   // Those of a list that are here, in the list's order.
@@ -67,16 +73,21 @@ class Header {
             std::ranges::all_of(plain_list(mark), std::bind_front(&Header::has, this)))
           return exporter;
       }
+      std::vector<std::string_view> exact;
+      split_into(exact, exporter.spelled, ' ', absl::SkipEmpty());
+      const auto is_here = [&](std::string_view name) { return spelled(name).has_value(); };
+      if (!exact.empty() && std::ranges::all_of(exact, is_here)) return exporter;
     }
     return usual_names();
   }
 
  private:
+  std::span<const std::string_view> names_;
   std::vector<std::string> plains_;
   absl::flat_hash_set<std::string> present_;
 };
 
-// The name of a role's column, and then that of its stand-in, as far as the header has them.
+// The name of a role's column, and then those of its stand-ins, as far as the header has them.
 std::vector<std::string> names_for(Role role, const Header& header, const Exporter& exporter) {
   if (exporter.names(role) == "!") return {};
   std::vector<std::string> names = header.among(exporter.names(role));
@@ -112,6 +123,7 @@ Columns Columns::find(std::span<const std::string_view> names, const Mapping& ma
   for (size_t role = 0; role < kRoles; ++role) {
     const std::string mapped = plain(mapping[role]);
     std::vector<std::string> found;
+    if (role == kFirstFlags && !mapping[kFlags].empty()) continue;
     if (mapped.empty()) {
       found = names_for(Role(role), header, *columns.exporter);
     } else if (header.has(mapped)) {
@@ -125,10 +137,14 @@ Columns Columns::find(std::span<const std::string_view> names, const Mapping& ma
       }
       continue;
     }
-    columns.index[role] = header.position(found[0]);
-    if (found.size() > 1) columns.stand_in[role] = header.position(found[1]);
+    const std::optional<size_t> exact =
+        mapped.empty() ? std::nullopt : header.spelled(mapping[role]);
+    columns.index[role] = exact.value_or(header.position(found[0]));
+    for (const std::string& name : std::span(found).subspan(1)) {
+      columns.stand_ins[role].push_back(header.position(name));
+    }
     if (role == kTs && found[0] == "ts") columns.epoch = flows::Epoch::kAnyUnit;
-    if (role != kKind && header.count(found[0]) > 1) {
+    if (role < kKind && !exact && header.count(found[0]) > 1) {
       faults.push_back(fmt::format("two columns for {}", kRoleNames[role]));
     }
   }
@@ -137,7 +153,8 @@ Columns Columns::find(std::span<const std::string_view> names, const Mapping& ma
 }
 
 size_t Columns::found() const {
-  return std::ranges::count_if(index, [](const auto& at) { return at.has_value(); });
+  return std::ranges::count_if(std::span(index).first(kKind + 1),
+                               [](const auto& at) { return at.has_value(); });
 }
 
 }  // namespace tidecp::ingest

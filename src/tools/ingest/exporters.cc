@@ -20,7 +20,9 @@ constexpr Exporter kUsual = {
     .count = "count",
     .proto = "proto pr protocol pro network.transport ip_proto",
     .src_port = "id.orig_p sp src_port sport source_port port_src l4_src_port orig_p",
-    .flags = "flg tcp_flags flags"};
+    .flags = "flg tcp_flags flags",
+    .packets = "ipkt in_packets in_pkts packets",
+    .bytes = "ibyt in_bytes bytes"};
 
 constexpr Exporter kExporters[] = {
     // Zeek. Its other logs describe the same connections again. Signatures name no `id`.
@@ -32,10 +34,25 @@ constexpr Exporter kExporters[] = {
     {.marks = {"event_type flow_id", "event_type alert.signature_id", "event_type anomaly.type"},
      .ts = "flow.start timestamp",
      .kind = "event_type",
-     .kinds = Kinds::kSuricataEvent},
+     .kinds = Kinds::kSuricataEvent,
+     .only_ip_protocols = true},
+
+    // AWS Transit Gateway flow logs. Nothing says that their ACK came with the SYN.
+    {.marks = {"srcaddr resource-type", "srcaddr tgw-id", "srcaddr tgw-attachment-id",
+               "srcaddr tgw-src-vpc-id", "srcaddr tgw-dst-vpc-id", "srcaddr packets-lost-no-route"},
+     .ts = "start",
+     .kind = "log-status",
+     .kinds = Kinds::kAwsStatus,
+     .one_way = true,
+     .only_ip_protocols = true},
 
     // AWS VPC flow logs. Of the TCP flags, they report an ACK only with a SYN.
-    {.marks = {"srcaddr log-status", "srcaddr interface-id", "srcaddr dstaddr start end action"},
+    {.marks = {"srcaddr log-status", "srcaddr interface-id", "srcaddr dstaddr start end action",
+               "srcaddr vpc-id", "srcaddr instance-id", "srcaddr account-id start",
+               "srcaddr flow-direction start", "pkt-srcaddr"},
+     .spelled = "srcaddr dstaddr srcport dstport start",
+     .src = "srcaddr pkt-srcaddr",
+     .dst = "dstaddr pkt-dstaddr",
      .ts = "start",
      .kind = "log-status",
      .kinds = Kinds::kAwsStatus,
@@ -45,6 +62,7 @@ constexpr Exporter kExporters[] = {
 
     // nfdump's CSV, before and from 1.7.5. Its column `count` is the number of the record.
     {.marks = {"sa sp", "firstSeen srcAddr"},
+     .ts = "ts firstSeen tr received",
      .count = "!",
      .one_way = true,
      .only_ip_protocols = true},
@@ -70,14 +88,11 @@ constexpr Exporter kExporters[] = {
      .one_way = true,
      .only_ip_protocols = true},
 
-    // SiLK's rwcut, which cuts a title to the width of its column. The first form has the flags of
-    // the first packet.
-    {.marks = {"sIP dIP initialF", "sIP dIP initialFlags"},
-     .flags = "initialFlags initialF",
+    // SiLK's rwcut, which cuts a title to the width of its column.
+    {.marks = {"sIP dIP sTime", "sIP dIP initialF", "sIP dIP initialFlags"},
+     .first_flags = "initialFlags initialF",
      .one_way = true,
-     .only_ip_protocols = true,
-     .ack_marks_reply = true},
-    {.marks = {"sIP dIP sTime"}, .one_way = true, .only_ip_protocols = true},
+     .only_ip_protocols = true},
 
     // nProbe. Without --json-labels, its JSON names each element by its number in NetFlow 9.
     {.marks = {"IPV4_SRC_ADDR", "IPV6_SRC_ADDR", "8 12 11", "27 28 11"},
@@ -88,6 +103,8 @@ constexpr Exporter kExporters[] = {
      .proto = "PROTOCOL 4",
      .src_port = "L4_SRC_PORT 7",
      .flags = "TCP_FLAGS 6",
+     .packets = "IN_PKTS 2",
+     .bytes = "IN_BYTES 1",
      .one_way = true,
      .only_ip_protocols = true},
 };

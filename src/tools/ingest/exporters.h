@@ -8,11 +8,23 @@
 
 namespace tidecp::ingest {
 
-// What a column of a flow log can be for. The first four are required. The last holds the kind of
-// a row, in a log that has rows other than flows.
-enum Role : uint8_t { kSrc, kDst, kPort, kTs, kCount, kProto, kSrcPort, kFlags, kKind };
+// What a column of a flow log can be for. The first four are required.
+enum Role : uint8_t {
+  kSrc,
+  kDst,
+  kPort,
+  kTs,
+  kCount,
+  kProto,
+  kSrcPort,
+  kFlags,
+  kKind,        // The kind of a row, in a log that has rows other than flows.
+  kFirstFlags,  // Those of the first packet alone.
+  kPackets,
+  kBytes,  // With their IP headers.
+};
 inline constexpr size_t kRequiredRoles = 4;
-inline constexpr size_t kRoles = 9;
+inline constexpr size_t kRoles = 12;
 
 // The roles that a user may give to a column.
 inline constexpr std::array<std::string_view, kKind> kRoleNames = {
@@ -23,19 +35,22 @@ struct Exporter {
   enum class Kinds : uint8_t { kOnlyFlows, kZeekPath, kSuricataEvent, kAwsStatus };
 
   // A log is this exporter's if it has all the names of one of these lists.
-  std::array<std::string_view, 6> marks;
+  std::array<std::string_view, 8> marks;
+  std::string_view spelled;  // Or if it has all of these, in just this spelling.
 
-  // Its names for each role, which go before the usual ones. If a log has two of them, the second
-  // stands in wherever the first is unset. "!" means that no column has the role.
-  std::string_view src, dst, port, ts, count, proto, src_port, flags, kind;
+  // Its names for each role, which go before the usual ones. If a log has several of them, each
+  // stands in wherever those before it are unset. "!" means that no column has the role.
+  std::string_view src, dst, port, ts, count, proto, src_port, flags, kind, first_flags, packets,
+      bytes;
 
   Kinds kinds = Kinds::kOnlyFlows;  // How to read the `kind` column.
-  bool one_way = false;             // A reply has a row of its own.
+  bool one_way = false;             // A reply has a row of its own, and an unknown time is in 1970.
   bool only_ip_protocols = false;   // `proto` never names an application, such as "dns".
   bool ack_marks_reply = false;     // `flags` has both SYN and ACK only if one packet had.
 
   std::string_view names(Role role) const {
-    return std::array{src, dst, port, ts, count, proto, src_port, flags, kind}[role];
+    return std::array{src,      dst,   port, ts,          count,   proto,
+                      src_port, flags, kind, first_flags, packets, bytes}[role];
   }
 };
 

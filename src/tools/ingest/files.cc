@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <set>
 
+#include "tools/ingest/flow.h"
 #include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
@@ -101,7 +102,7 @@ bool is_other_zeek_log(std::string_view path) {
 }
 
 bool is_long_connections(std::string_view path) {
-  return fs::path(path).filename().string().starts_with("conn_long.");
+  return repeats_connections(fs::path(path).filename().string());
 }
 
 }  // namespace tidecp::ingest

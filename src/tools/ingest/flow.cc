@@ -17,6 +17,8 @@ using flows::Reading;
 constexpr uint8_t kTcp = 6;
 constexpr uint8_t kUdp = 17;
 constexpr uint8_t kUnnamed = 255;
+constexpr uint8_t kSyn = 2;
+constexpr uint8_t kPush = 8;
 
 // Argus and others print a port by its name in /etc/services.
 std::optional<uint16_t> port_named(std::string_view name) {
@@ -45,10 +47,10 @@ Reading<uint16_t> read_port_or_name(std::string_view text, DecimalMark mark) {
 // The protocol's number if it has ports, and nothing if it is known to have none. Other names, such
 // as "dns", are taken to stand for something that has, unless the exporter names only IP protocols.
 std::optional<uint8_t> protocol_with_ports(const Fields& fields, const Exporter& exporter) {
-  if (fields[kProto].empty()) return kUnnamed;
+  if (fields[kProto].empty() || fields[kProto] == "-") return kUnnamed;
   if (fields[kProto] == "tcp" || fields[kProto] == "TCP") return kTcp;
   if (fields[kProto] == "udp" || fields[kProto] == "UDP") return kUdp;
-  if (absl::ascii_isdigit(fields[kProto][0])) {
+  if (absl::ascii_isdigit(fields[kProto][0]) && lowered(fields[kProto]) != "3pc") {
     const auto number = flows::read_port(fields[kProto], DecimalMark::kPoint);
     if (!number) return kUnnamed;
     // A log that adds up flows over all protocols has zero here, and still has the port.
@@ -114,6 +116,38 @@ bool may_name_protocol(std::string_view text) {
   return std::ranges::all_of(text, fits) && !text.ends_with('.');
 }
 
+bool is_in_1970(std::string_view time) {
+  return time.size() > 4 && (time[4] == '-' || time[4] == '/') &&
+         (time.starts_with("1970") ||
+          time.starts_with("1969"));  // The latter is west of Greenwich.
+}
+
+// Whether no packet of a UDP flow holds more than its headers.
+bool has_no_payload(const Fields& fields, Key src) {
+  const auto packets = flows::read_index(fields[kPackets], DecimalMark::kPoint);
+  const auto bytes = flows::read_index(fields[kBytes], DecimalMark::kPoint);
+  const uint64_t header_bytes = flows::is_ipv4(src) ? 28 : 48;
+  return packets && bytes && packets.value > 0 && bytes.value == packets.value * header_bytes;
+}
+
+Direction direction_of(const Fields& fields, const Exporter& exporter, Key src, uint16_t src_port,
+                       uint8_t protocol) {
+  Direction direction{
+      .src_port = src_port, .protocol = protocol, .microseconds = microseconds_of(fields[kTs])};
+  if (protocol == kUdp) {
+    // No service answers with empty datagrams, and scanners ask with them. They open, like a SYN.
+    direction.tcp_flags = has_no_payload(fields, src) ? kSyn : 0;
+  } else if (const uint8_t first = parse_flags(fields[kFirstFlags])) {
+    direction.tcp_flags = first;
+    direction.ack_marks_reply = true;
+  } else {
+    direction.tcp_flags = parse_flags(fields[kFlags]);
+    // An exporter that reports PSH has added up the flags of all packets.
+    direction.ack_marks_reply = exporter.ack_marks_reply && (direction.tcp_flags & kPush) == 0;
+  }
+  return direction;
+}
+
 // What the row is if its exporter marks it as no flow, and otherwise kEntry.
 Row::Kind kind_of(std::string_view kind, const Columns& columns, const Options& options) {
   bool is_flow = true;
@@ -140,16 +174,19 @@ Row broken(const Fields& fields, Role role, std::string_view fault, std::string_
 
 bool is_unset(std::string_view text) {
   return text.empty() || text == "-" || text == "0" || text == "0.0.0.0" || text == "::" ||
-         text.starts_with("1970-01-01") || text.starts_with("0000-");
+         is_in_1970(text) || text.starts_with("0000-");
 }
 
 bool is_address(std::string_view text) { return static_cast<bool>(flows::read_address(text)); }
 
-// A site may write its connections under any path. But a log of long connections has the columns
-// of conn, and repeats its rows.
+bool repeats_connections(std::string_view name) {
+  return contains(name, "conn_long") || contains(name, "open_conn");
+}
+
+// A site may write its connections under any path.
 bool is_zeek_conn(std::string_view path, const Columns& columns) {
   if (path == "conn") return true;
-  if (contains(path, "long")) return false;
+  if (contains(path, "long") || repeats_connections(path)) return false;
   return columns.only_in_conn ||
          (!columns.foreign_to_conn && (path.empty() || path.starts_with("conn")));
 }
@@ -173,6 +210,10 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   if (!port) return broken(fields, kPort, port.fault);
   row.cell[flows::kPort].low = port.value;
 
+  if (columns.exporter->one_way && is_in_1970(fields[kTs]) && options.mapping[kTs].empty()) {
+    return broken(fields, kTs, "is what the exporter writes for a time that it does not know",
+                  "; --column ts=NAME takes a column as it is");
+  }
   const Reading<uint64_t> time = options.times.read(fields[kTs], mark, columns.epoch);
   if (!time) return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
   row.seconds = time.value;
@@ -193,9 +234,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
       return broken(fields, kSrcPort, src_port.fault,
                     ", so this may be a reply; --two-way sends it anyway");
     }
-    row.direction = {src_port.value, *protocol,
-                     *protocol == kUdp ? uint8_t{0} : parse_flags(fields[kFlags]),
-                     columns.exporter->ack_marks_reply, microseconds_of(fields[kTs])};
+    row.direction =
+        direction_of(fields, *columns.exporter, row.cell[flows::kSrc], src_port.value, *protocol);
   }
   return row;
 }

@@ -49,6 +49,7 @@ struct Row {
   uint64_t seconds = 0;  // A flow's time before it is binned.
   std::optional<Direction> direction;
   std::string fault;
+  bool is_torn = false;  // It is too broken to tell what kind of record it was.
 
   template <class... Args>
   static Row broken(fmt::format_string<Args...> format, Args&&... args) {

@@ -46,15 +46,19 @@ class JsonFormat final : public Format {
   Row parse(std::string_view line) override {
     // An array that begins each object on a new line is as good as JSON Lines.
     line = trimmed(line);
-    consume(line, "[");
-    if (line.ends_with(',') || line.ends_with(']')) line.remove_suffix(1);
+    if (consume(line, "[")) line = trimmed(line);
+    if (line.ends_with(',') || line.ends_with(']')) line = trimmed(line.substr(0, line.size() - 1));
     if (line.empty() || line.starts_with('#')) return {};
     if (is_unclosed(line)) return {.kind = Row::Kind::kUnclosed, .fault = "a brace is not closed"};
     if (!read_members(line)) {
-      return Row::broken("it is not one whole JSON object{}",
-                         contains(line, "},") ? "; jq -c '.[]' puts each on a line" : "");
+      const bool of_several = contains(line, "},") || !line.starts_with('{');
+      Row row = Row::broken("it is not one whole JSON object{}",
+                            of_several ? "; jq -c '.[]' puts each of an array on a line" : "");
+      row.is_torn = true;
+      return row;
     }
     const Columns& columns = columns_of_shape();
+    if (is_bare_zeek_record(columns)) return {.kind = Row::Kind::kOther};
     const Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
     Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
     if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
@@ -76,7 +80,29 @@ class JsonFormat final : public Format {
   // line is a line that was cut short.
   static bool is_unclosed(std::string_view text) {
     if (text.starts_with("{\"") || trimmed(text.substr(0, text.find('\n'))) != "{") return false;
-    return !text.ends_with('}') || std::ranges::count(text, '{') > std::ranges::count(text, '}');
+    int depth = 0;
+    bool in_string = false;
+    for (size_t at = 0; at < text.size(); ++at) {
+      if (text[at] == '\\') {
+        ++at;
+      } else if (text[at] == '"') {
+        in_string = !in_string;
+      } else if (text[at] == '\n' && in_string) {
+        return false;  // No string spans lines, so more of them cannot mend this.
+      } else if (!in_string) {
+        depth += (text[at] == '{') - (text[at] == '}');
+        if (depth == 0) return false;
+      }
+    }
+    return true;
+  }
+
+  // Zeek leaves out the members that are unset, so a row of another log may name only the ends of
+  // its connection. A row of conn always has its protocol.
+  bool is_bare_zeek_record(const Columns& columns) const {
+    return columns.exporter->kinds == Exporter::Kinds::kZeekPath && !options_.all_records &&
+           columns.index[kSrcPort] && !columns.index[kKind] && !columns.index[kProto] &&
+           !columns.only_in_conn;
   }
 
   // Zeek, Suricata and pmacct also log events that are not between two hosts, such as statistics.
@@ -112,7 +138,12 @@ class JsonFormat final : public Format {
       json::field field;
       if (std::move(member).get(field) != kFine) return false;
       follow(field.key().raw());
-      const std::string_view token = field.value().raw_json_token();
+      std::string_view token = field.value().raw_json_token();
+      if (token.starts_with('[')) {  // Such as TCP flags by name.
+        json::array list;
+        if (field.value().get_array().get(list) != kFine || list.raw_json().get(token) != kFine)
+          return false;
+      }
       if (!token.starts_with('{') || depth == kMaxDepth) {
         values_.push_back(token);
         continue;

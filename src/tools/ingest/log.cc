@@ -19,7 +19,8 @@ std::unique_ptr<Format> first_format(const Options& options) {
 
 bool starts_json(std::string_view line) {
   line = trimmed(line);
-  return line.starts_with('{') || line.starts_with("[{");
+  consume(line, "[");
+  return trimmed(line).starts_with('{');
 }
 
 }  // namespace
@@ -38,7 +39,7 @@ void Log::rewind() {
   format_ = first_format(options_);
   replies_ = {};
   tally_ = {};
-  last_time_ = unclosed_lines_ = 0;
+  last_time_ = unclosed_lines_ = torn_ = 0;
   ended_ = false;
   complaints_.clear();
   first_lines_.clear();
@@ -79,7 +80,10 @@ const Entry* Log::at_end(bool complete) {
   ended_ = input_.is_pipe() ? input_.is_closed() : complete;
   if (ended_) {
     give_up_quote();
-    if (tally_.broken > 0 && tally_.broken == tally_.rows()) refuse();
+    // Rows that are left out do not show that the flows can be read. But in a log of other records,
+    // a torn line is most likely one of those.
+    const uint64_t unread = tally_.broken - (tally_.others > 0 ? torn_ : 0);
+    if (unread > 0 && tally_.entries + tally_.replies == 0) refuse();
   }
   return nullptr;
 }
@@ -128,8 +132,10 @@ Row Log::parse(std::string_view line) {
       unclosed_.size() < Lines::kMaxBytes / 16) {
     ++unclosed_lines_;
     row = format_->parse(unclosed_.append("\n").append(line));
-    if (row.kind == Kind::kBroken) {
-      give_up_quote();
+    // Lines between braces are one row for certain, while those between quotes may be several.
+    if (row.kind == Kind::kBroken && !starts_json(unclosed_)) {
+      give_up_quote(
+          fmt::format("as part of the row that begins on line {}, {}", unclosed_from_, row.fault));
       return {};
     }
     if (row.kind != Kind::kUnclosed) unclosed_lines_ = 0;
@@ -154,10 +160,12 @@ Row Log::parse(std::string_view line) {
 }
 
 void Log::give_up_quote() {
-  for (uint64_t i = 0; i < unclosed_lines_; ++i) {
-    count_broken(unclosed_from_ + i,
-                 fmt::format("the quote or brace on line {} is not closed", unclosed_from_));
-  }
+  if (unclosed_lines_ == 0) return;
+  give_up_quote(fmt::format("the quote or brace on line {} is not closed", unclosed_from_));
+}
+
+void Log::give_up_quote(std::string_view fault) {
+  for (uint64_t i = 0; i < unclosed_lines_; ++i) count_broken(unclosed_from_ + i, fault);
   unclosed_lines_ = 0;
 }
 
@@ -165,6 +173,7 @@ void Log::give_up_quote() {
 bool Log::count(const Row& row) {
   if (row.kind == Kind::kNothing || row.kind == Kind::kUnclosed) return false;
   if (row.kind == Kind::kBroken) {
+    torn_ += row.is_torn;
     count_broken(lines_->number(), row.fault);
     return false;
   }
@@ -178,7 +187,7 @@ bool Log::count(const Row& row) {
 
 void Log::count_broken(uint64_t line, std::string_view fault) {
   ++tally_.broken;
-  complaints_.emplace_back(line, fault);
+  last_complaint_ = complaints_.emplace_back(line, fault);
   if (tally_.broken < tally_.rows()) {
     flush_complaints();
   } else if (tally_.broken == kMaxBrokenAtStart) {
@@ -196,7 +205,7 @@ void Log::flush_complaints() {
 void Log::refuse() const {
   const std::string doubt = format_->doubt();
   if (!doubt.empty()) throw Error(Code::kInvalid, "{}", doubt);
-  const auto& [line, fault] = complaints_.back();
+  const auto& [line, fault] = last_complaint_;
   throw Error(Code::kInvalid, "no row of it can be read; line {}: {}", line, fault);
 }
 

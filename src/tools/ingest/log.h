@@ -68,6 +68,7 @@ class Log {
   const Entry* at_end(bool complete);
   void count_broken(uint64_t line, std::string_view fault);
   void give_up_quote();
+  void give_up_quote(std::string_view fault);
   void flush_complaints();
   [[noreturn]] void refuse() const;
 
@@ -95,7 +96,9 @@ class Log {
 
   // Complaints wait for a good row, since a file with none gets one error instead.
   std::vector<std::pair<uint64_t, std::string>> complaints_;
+  std::pair<uint64_t, std::string> last_complaint_;
   uint64_t complained_up_to_ = 0;
+  uint64_t torn_ = 0;  // Of the broken rows.
 };
 
 }  // namespace tidecp::ingest

@@ -32,6 +32,8 @@ class TableFormat final : public Format {
 
   std::string doubt() const override {
     if (columns_ || is_other_zeek_log_) return {};
+    if (has_seen_json_)
+      return "it holds JSON, but no line starts with an object; take away what is before each {";
     if (nearest_.found() == 0) {
       return "it is not JSON Lines, and no line names the columns of a flow log; name them with "
              "--column, or with --fields if there is no header";
@@ -102,11 +104,17 @@ class TableFormat final : public Format {
            line.starts_with("--END (") || line == "[" || line == "]";
   }
 
+  // Data can name its fields too, as JSON and the lines of some firewalls do.
   bool take_header(std::string_view line, bool quoting = true) {
+    if (contains(line, "\":")) {
+      has_seen_json_ = true;
+      return false;
+    }
     for (const char separator : kSeparators) {
       Csv csv(separator, quoting);
       if (csv.split(line) != Csv::Outcome::kWhole) continue;
       if (csv.fields().size() < kRequiredRoles - 1) continue;
+      if (std::ranges::any_of(csv.fields(), is_address)) continue;
       csv.take_as_header();
       Columns columns = Columns::find(csv.fields(), options_.mapping);
       if (columns.fault.empty()) {
@@ -147,6 +155,7 @@ class TableFormat final : public Format {
   uint64_t path_hash_ = 0;
   bool is_other_zeek_log_ = false;
   bool summary_follows_ = false;
+  bool has_seen_json_ = false;
   Columns nearest_;  // The best of the lines that failed to be a header.
   std::string nearest_line_;
 };

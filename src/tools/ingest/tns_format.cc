@@ -1,5 +1,8 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "tools/ingest/format.h"
 #include "tools/ingest/text.h"
 
@@ -11,6 +14,7 @@ class TnsFormat final : public Format {
   explicit TnsFormat(const Options& options) : options_(options) {}
 
   Row parse(std::string_view line) override {
+    if (line.starts_with("%%MatrixMarket")) take_banner(line);
     line = line.substr(0, line.find_first_of("#%"));
     const size_t modes = options_.schema.modes();
     // Commas separate only where blanks do not, since they may be decimal marks.
@@ -18,7 +22,9 @@ class TnsFormat final : public Format {
     if (fields_.size() != modes + 1 || fields_[0].ends_with(',') || fields_.back().ends_with(',')) {
       split_into(fields_, line, absl::ByAnyChar(" \t;\"\x1a,"), absl::SkipEmpty());
     }
-    if (fields_.empty() || (in_header_ && is_header())) return {};
+    if (fields_.empty()) return {};
+    if (std::exchange(sizes_follow_, false) && take_sizes()) return {};
+    if (in_header_ && is_header()) return {};
     in_header_ = false;
     if (fields_.size() != modes + 1) {
       return Row::broken(
@@ -29,6 +35,10 @@ class TnsFormat final : public Format {
     for (size_t mode = 0; mode < modes; ++mode) {
       const auto index = flows::read_index(fields_[mode], kMark);
       if (!index) return Row::broken("index {} {}", flows::excerpt(fields_[mode]), index.fault);
+      if (!sizes_.empty() && index.value > sizes_[mode]) {
+        return Row::broken("index {} is beyond the size in the header, {}", index.value,
+                           sizes_[mode]);
+      }
       row.cell[mode].low = index.value;
     }
     const auto value = flows::read_count(fields_.back(), kMark, options_.schema, options_.values);
@@ -40,8 +50,36 @@ class TnsFormat final : public Format {
 
   std::unique_ptr<Format> clone() const override { return std::make_unique<TnsFormat>(*this); }
 
+  uint64_t state() const override {
+    return checksum(fmt::to_string(fmt::join(sizes_, " ")), sizes_follow_);
+  }
+
  private:
   static constexpr auto kMark = flows::DecimalMark::kPoint;
+
+  // Matrix Market's line of sizes, with the number of entries, looks just like an entry.
+  void take_banner(std::string_view line) {
+    const std::string banner = lowered(line);
+    if (!contains(banner, "coordinate") || !contains(banner, "general") ||
+        contains(banner, "pattern") || contains(banner, "complex")) {
+      throw Error(Code::kInvalid,
+                  "of Matrix Market files, only 'coordinate real general' and 'coordinate integer "
+                  "general' list every entry with its value");
+    }
+    sizes_follow_ = true;
+    sizes_.clear();
+  }
+
+  bool take_sizes() {
+    const auto is_whole = [](std::string_view text) {
+      return flows::read_index(text, kMark).fault == nullptr;
+    };
+    if (fields_.size() != options_.schema.modes() + 1 || !std::ranges::all_of(fields_, is_whole))
+      return false;
+    for (const std::string_view size : fields_)
+      sizes_.push_back(flows::read_index(size, kMark).value);
+    return true;
+  }
 
   // Tensor Toolbox and pyttb write "sptensor", the number of modes, their sizes and the number of
   // entries, each on a line. Others write both numbers and then the sizes, or names of columns.
@@ -66,7 +104,9 @@ class TnsFormat final : public Format {
   const Options& options_;
   std::vector<std::string_view> fields_;
   bool in_header_ = true;
-  int numeric_lines_ = 0;  // Of the header.
+  bool sizes_follow_ = false;
+  std::vector<uint64_t> sizes_;  // By mode, if a Matrix Market header gave them.
+  int numeric_lines_ = 0;        // Of the header.
 };
 
 }  // namespace

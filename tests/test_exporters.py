@@ -1,0 +1,188 @@
+"""Logs that are easy to misread. Each is read rightly, or refused with its true cause."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from test_formats import HOUR, STATS, A, B, Logs, Record, T, both_ways, entry, eve, save, table, text, zeek, zeek_table
+from trial import run
+
+ISO = "2026-01-01 00:00:05"
+PMACCT: Record = {"event_type": "purge", "ip_src": A, "ip_dst": B, "port_src": 80, "port_dst": 443, "ip_proto": "tcp"}
+SYN: Record = {**PMACCT, "tcp_flags": "2", "stamp_inserted": ISO}
+FLOW = eve("flow", proto="TCP")
+ENDS = {name: value for name, value in zeek().items() if name != "proto"}
+NPROBE = "IPV4_SRC_ADDR|IPV4_DST_ADDR|IPV6_SRC_ADDR|IPV6_DST_ADDR|L4_SRC_PORT|L4_DST_PORT|PROTOCOL|FIRST_SWITCHED"
+AWS_ENDS = "srcaddr dstaddr srcport dstport"
+AT_TIME = "time,src,dst,port\n{},192.0.2.1,198.51.100.7,443\n"
+
+# A log's text or a folder of logs, its entries, and flags.
+READ: dict[str, tuple[Logs, list[str], list[str]]] = {
+    "json with spaces after a cut line": (text(json.dumps(SYN)[9:], SYN, SYN), [entry()] * 2, []),
+    "json in an array with spaces": (f"[ {json.dumps(SYN)},\n  {json.dumps(SYN)} ]\n", [entry()] * 2, ["--strict"]),
+    "braces in strings": (
+        json.dumps([FLOW, eve("alert", text='f(x) { "\\'), {**FLOW, "note": "}"}, FLOW], indent=2),
+        [entry()] * 3,
+        ["--strict"],
+    ),
+    "zeek's open connections": (
+        {
+            "a.log": zeek_table("conn", zeek(history="S")),
+            "b.log": zeek_table("open_conn", zeek(history="S")),
+            "open_conn.00:00:00-01:00:00.log": text(zeek(history="S")),
+        },
+        [entry()],
+        ["--strict"],
+    ),
+    "zeek's rows with every own field unset": (
+        text(zeek(conn_state="SF"), ENDS, {**ENDS, "service": "krbtgt"}),
+        [entry()],
+        ["--strict"],
+    ),
+    "a torn line among other records": (
+        {"conn.log": text(zeek(conn_state="SF")), "dns.log": text(zeek(query="a"), '{"ts":1', zeek(query="b"))},
+        [entry()],
+        [],
+    ),
+    "nfdump with no start": (
+        text(
+            "ts,sa,da,sp,dp,pr,tr",
+            *(f"{t},{A},{B},50000,443,TCP,{ISO}" for t in ("1970-01-01 01:00", "1969-12-31 19:00")),
+        ),
+        [entry()] * 2,
+        ["--strict"],
+    ),
+    "pmacct with two unset times": (
+        text({**SYN, "timestamp_start": "1970-01-01 00:00:00.0", "timestamp_min": "0000-00-00 00:00:00.0"}),
+        [entry()],
+        ["--strict"],
+    ),
+    "empty datagrams from port 53": (
+        text(
+            "ts,sa,da,sp,dp,pr,ipkt,ibyt",
+            f"{ISO},{A},{B},53,1024,UDP,2,56",
+            f"{ISO},::1,::2,53,40000,UDP,1,48",
+            f"{ISO},{B},{A},53,40000,UDP,1,93",
+        ),
+        [entry(1024), f"::1,::2,40000,{HOUR},1"],
+        ["--strict"],
+    ),
+    "flags in an array": (
+        text(
+            {**SYN, "tcp_flags": ["SYN"]},
+            {**SYN, "port_dst": 3389, "tcp_flags": ["SYN", "ACK"]},
+            {**SYN, "port_dst": 5900, "tcp_flags": ["SYN"]},
+        ),
+        [entry(), entry(5900)],
+        ["--strict"],
+    ),
+    "silk with and without initial flags": (
+        text(
+            "sIP|dIP|sPort|dPort|protocol|flags|initialFlags|sTime|",
+            f"{A}|{B}|80|3389|6|S||{ISO}|",
+            f"{A}|{B}|50000|443|6|FSPA||{ISO}|",
+            f"{B}|{A}|50051|1024|6|FSPA|SA|{ISO}|",
+        ),
+        [entry(3389), entry()],
+        ["--strict"],
+    ),
+    "aws with few columns": (table(both_ways(AWS_ENDS, start=T)), [entry()], ["--strict"]),
+    "aws with the packets' addresses": (
+        table(both_ways("pkt-srcaddr pkt-dstaddr srcport dstport", start=T)),
+        [entry()],
+        ["--strict"],
+    ),
+    "aws transit gateway": (
+        table(both_ways(AWS_ENDS, start=T, **{"tgw-id": "tgw-1", "log-status": "OK", "tcp-flags": 19})),
+        [entry()],
+        ["--strict"],
+    ),
+    "aws with the flags of all packets": (
+        table(both_ways(AWS_ENDS, start=T, **{"log-status": "OK", "tcp-flags": 27})),
+        [entry()],
+        ["--strict"],
+    ),
+    "unspecified addresses": (
+        text(NPROBE, f"0.0.0.0|255.255.255.255|::|::|68|67|17|{T}", f"0.0.0.0|0.0.0.0|::|ff02::1:2|546|547|17|{T}"),
+        [f"0.0.0.0,255.255.255.255,67,{HOUR},1", f"::,ff02::1:2,547,{HOUR},1"],
+        ["--strict"],
+    ),
+    "suricata's other protocols": (
+        text(FLOW, *({**FLOW, "proto": name, "dest_port": None} for name in ("RSVP", "IPv6-NoNxt", "3PC", "047"))),
+        [entry()],
+        ["--strict"],
+    ),
+    "two names that differ in punctuation": (
+        text({"@timestamp": T + 7200, "timestamp": T, "src": A, "dst": B, "port": 443}),
+        [entry()],
+        ["--strict", "--column", "ts=timestamp"],
+    ),
+    **{
+        f"{time} by {form}": (
+            AT_TIME.format(f"2026-01-01 {time}"),
+            [f"{A},{B},443,{HOUR + 3600 * hour},1"],
+            ["--time-format", f"%F {form} %p"],
+        )
+        for time, hour in (("01:10:00 PM", 13), ("12:10:00 AM", 0), ("13:10:00 PM", 13))
+        for form in ("%H:%M:%S", "%T")
+    },
+    "a time with an exponent and all digits": (AT_TIME.format("1.767225605e+09"), [entry()], []),
+    "matrix market": (
+        2 * "%%MatrixMarket tensor coordinate real general\n%\n20 30 40 1\n1 2 3 4.5\n",
+        ["1,2,3,4.5"] * 2,
+        ["--modes", "3"],
+    ),
+}
+
+# A log's text, a part of the cause, and flags.
+REFUSED: dict[str, tuple[str, str, list[str]]] = {
+    "json after a prefix": (2 * f"Jan 1 host pmacctd: {json.dumps(SYN)}\n", "what is before each {", []),
+    "fields that name themselves": (2 * f"time {T} src {A} dst {B} port 443\n", "no line names the columns", []),
+    "a printed array of unknown names": (json.dumps([{"a": {"b": 1}}], indent=2), "no column for src", []),
+    "only icmp can be read": (
+        text("src,dst,port,proto,ts", f"{A},{B},0,icmp,01/02/2026", f"{A},{B},443,tcp,01/02/2026"),
+        "line 3: ts",
+        [],
+    ),
+    "only statistics can be read": (
+        text(STATS, {**FLOW, "timestamp": "soon"}, FLOW | {"src_ip": "a"}),
+        "line 3: src",
+        [],
+    ),
+    "no source port": (
+        text(
+            {"ip_src": A, "ip_dst": B, "port_dst": 0, "ip_proto": "icmp", "stamp_inserted": ISO},
+            {"ip_src": A, "ip_dst": B, "port_dst": 443, "stamp_inserted": ISO},
+        ),
+        "--two-way",
+        [],
+    ),
+    "nfdump with no time at all": (
+        text("ts,sa,da,sp,dp,pr", f"1970-01-01 00:00:00,{A},{B},50000,443,TCP"),
+        "does not know",
+        [],
+    ),
+    **{time: (AT_TIME.format(time), "rounded", []) for time in ("1.76723e+09", "1.767226e+09", "1.7672E9")},
+    "a symmetric matrix market file": (
+        "%%MatrixMarket tensor coordinate real symmetric\n2 2 2 1\n1 2 1 1\n",
+        "Matrix Market",
+        ["--modes", "3"],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", READ)
+def test_a_log_is_read_rightly(name: str, tmp_path: Path) -> None:
+    content, rows, flags = READ[name]
+    done = run("ingest", "--dry-run", *flags, save(tmp_path, content))
+    assert done.returncode == 0, done.stderr
+    assert sorted(done.stdout.splitlines()[1:]) == sorted(rows)
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_log_is_refused_with_its_cause(name: str, tmp_path: Path) -> None:
+    content, cause, flags = REFUSED[name]
+    done = run("ingest", "--dry-run", *flags, save(tmp_path, content))
+    assert (done.returncode, done.stdout.splitlines()[1:]) == (1, [])
+    assert cause in done.stderr
