@@ -67,7 +67,9 @@ void write_objects(const Attempt& attempt, Team& team, const Share& share, Check
   Env& env = attempt.env();
   ledger::Ledger& ledger = attempt.site.ledger;
   checkpoint.writers = team.members();
-  ObjectEncoder object(checkpoint, share, team.seat());
+  const bool upgraded = locked(env, [&] { return attempt.state().roster.protocol() >= kLevel5; });
+  ObjectEncoder object(checkpoint, share, team.seat(),
+                       upgraded ? kCheckpointPolicy.most_list_bytes : SIZE_MAX);
   const auto produce = [&](size_t segment) {
     attempt.insist_on_current();
     return unlocked(env, [&] { return object.take(segment); });

@@ -133,10 +133,12 @@ std::vector<std::vector<Segment>> lay_out(const Checkpoint& checkpoint) {
   return objects;
 }
 
-ObjectEncoder::ObjectEncoder(const Checkpoint& checkpoint, const Share& share, size_t writer)
+ObjectEncoder::ObjectEncoder(const Checkpoint& checkpoint, const Share& share, size_t writer,
+                             size_t most_list_bytes)
     : checkpoint_(checkpoint),
       share_(share),
       writer_(writer),
+      most_list_bytes_(most_list_bytes),
       layout_(lay_out(checkpoint)[writer]) {}
 
 Bytes ObjectEncoder::take(size_t segment) {
@@ -164,11 +166,12 @@ void ObjectEncoder::share_keys(size_t segment) {
       runs.insert(runs.end(), slab->runs().begin(), slab->runs().end());
     }
   }
-  keys_.emplace(runs, share_.store.labels());
+  encoded_keys_ = wire::encode(keys_.emplace(runs, share_.store.labels()));
+  if (encoded_keys_.size() > most_list_bytes_) encoded_keys_ = wire::encode(keys_.emplace());
 }
 
 Bytes ObjectEncoder::encode(Segment segment) const {
-  if (segment.kind == Segment::Kind::kKeys) return compress(wire::encode(*keys_));
+  if (segment.kind == Segment::Kind::kKeys) return compress(encoded_keys_);
   if (segment.kind == Segment::Kind::kCells) {
     const size_t tile = tensor::tile_at(share_.store.tiles(), segment.range.first);
     return checkpoint_.overlay

@@ -23,7 +23,9 @@ std::vector<std::vector<Segment>> lay_out(const ledger::Checkpoint& checkpoint);
 // Makes the segments of one writer's object. It borrows the checkpoint and the share.
 class ObjectEncoder {
  public:
-  ObjectEncoder(const ledger::Checkpoint& checkpoint, const Share& share, size_t writer);
+  // Tiles whose list of keys would be longer than `most_list_bytes` get an empty one instead.
+  ObjectEncoder(const ledger::Checkpoint& checkpoint, const Share& share, size_t writer,
+                size_t most_list_bytes = SIZE_MAX);
 
   size_t segments() const { return layout_.size(); }
 
@@ -37,8 +39,10 @@ class ObjectEncoder {
   const ledger::Checkpoint& checkpoint_;
   const Share& share_;
   const size_t writer_;
+  const size_t most_list_bytes_;
   const std::vector<Segment> layout_;
   std::optional<tensor::SharedKeys> keys_;
+  Bytes encoded_keys_;
   std::map<size_t, Bytes> ready_;
 };
 

@@ -20,6 +20,7 @@ struct CheckpointPolicy {
   // Tiles with about this many cells share a list of keys. Whoever needs one tile reads all of it.
   uint64_t cells_sharing_keys = 16'000'000;
   uint64_t most_tiles_sharing_keys = 64;
+  size_t most_list_bytes = 64 << 20;  // A list is one segment, which has to fit in a message.
 
   // The log may grow to this share of the checkpoints. Recovering one node reads all of it, so each
   // worker's part is bounded too, though not below what that node's own cells take to read.

@@ -81,12 +81,13 @@ class Disks {
       if (checkpoint.tiles_sharing_keys > 0 && varies_sharing)
         checkpoint.tiles_sharing_keys = random() % 3 * 2;
       for (size_t writer = 0; writer < checkpoint.writers.size(); ++writer) {
-        ObjectEncoder object(checkpoint, share, writer);
+        ObjectEncoder object(checkpoint, share, writer, most_list_bytes);
         fragments::Receipt receipt{.id = {objects_.size()}, .holders = {0, 1, 2}};
         objects_.emplace_back();
         for (size_t segment = 0; segment < object.segments(); ++segment) {
           objects_.back().push_back(object.take(segment));
           receipt.bytes += objects_.back().back().size();
+          largest_segment = std::max(largest_segment, objects_.back().back().size());
         }
         checkpoint.receipts.push_back(receipt);
       }
@@ -142,8 +143,10 @@ class Disks {
   Share share{settings_};
   std::mt19937_64 random;
   bool varies_sharing = false;
+  size_t most_list_bytes = SIZE_MAX;
   uint64_t written_bytes = 0;
   uint64_t peak_bytes = 0;
+  size_t largest_segment = 0;
 };
 
 void take_random_step(Disks& disks, uint64_t& now, bool cancels) {
@@ -322,6 +325,20 @@ TEST(CheckpointPlan, TheFirstSaveOfAnEarlierReleaseMayStopAnywhereAndNeedsNoSeco
     EXPECT_EQ(periods_of(disks.state).size(), 4);
     EXPECT_LT(disks.peak_bytes, 1.35 * std::max(before, disks.state.catalog.checkpoint_bytes()));
   }
+}
+
+TEST(CheckpointPlan, TilesWhoseListWouldBeTooLongShareNone) {
+  const auto largest_segment = [](size_t most_list_bytes) {
+    Disks disks(1 << 20);
+    disks.most_list_bytes = most_list_bytes;
+    disks.retile(16);
+    disks.add(1, 20'000, 1, UINT64_MAX);
+    disks.save();
+    EXPECT_TRUE(disks.is_restorable());
+    return disks.largest_segment;
+  };
+  EXPECT_GT(largest_segment(SIZE_MAX), 30'000);
+  EXPECT_LT(largest_segment(30'000), 30'000);
 }
 
 TEST(CheckpointPlan, ThousandsOfSmallBinsShareAFewCheckpoints) {

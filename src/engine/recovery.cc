@@ -139,6 +139,19 @@ void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
   }
 }
 
+// A resume may have undone components, whose ids must not be used again. Workers of release 0.4.0
+// would not follow.
+cp::ComponentId least_new_id(const Attempt& attempt) {
+  return locked(attempt.env(), [&] {
+    attempt.insist_on_current();
+    const auto follows = [&](NodeId worker) {
+      const ledger::Member* member = attempt.state().roster.find(worker);
+      return member != nullptr && member->protocol >= kLevel5;
+    };
+    return std::ranges::all_of(*attempt.workers, follows) ? attempt.state().least_version : 0;
+  });
+}
+
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
                    const ledger::Checkpoint& checkpoint, std::span<const Range> adopted,
                    const std::optional<Remembered>& known, Share& share) {
@@ -165,7 +178,8 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
     share.model = restore_model(attempt, checkpoint, ranges_of(*share.placement, attempt.self()));
   }
   if (is_latest) return;
-  share.model = cp::distrust(share.model, latest.figures.next_component_id);
+  share.model =
+      cp::distrust(share.model, std::max(latest.figures.next_component_id, least_new_id(attempt)));
   renew_retired_ids(latest.figures, share.model.summary);
 }
 
@@ -229,6 +243,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     share.placement =
         Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
     share.store.recut(ranges_of(*share.placement, attempt.self()));
+    share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
     return share;
   }
 
@@ -266,6 +281,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   const Time replayed_at = attempt.env().now();
   recover_model(attempt, team, *latest, saved.checkpoints[saved.model_place()].checkpoint, adopted,
                 survived ? std::optional(Remembered{share.model.summary}) : remembered, share);
+  share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
   if (ahead) share.model = cp::distrust(share.model);
   const Time modelled_at = attempt.env().now();
   settle_cells(attempt, team, latest->figures, ahead, share);

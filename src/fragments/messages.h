@@ -26,7 +26,7 @@ struct Get {
   static constexpr net::MessageKind kKind = 34;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
-  using Reply = std::vector<std::optional<Bytes>>;
+  using Reply = std::vector<std::optional<Bytes>>;  // For as many as fit, and at least one.
 
   std::vector<FragmentId> fragments;
 };

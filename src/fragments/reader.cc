@@ -152,9 +152,15 @@ class Fetch {
     Request& request = requests_[answer.call];
     stop_expecting(request);
     for (Segment* segment : request.segments) segment->pending -= request.on_grid;
-    if (!answer.reply || answer.reply->size() != request.segments.size()) return false;
-    bool whole = true;
-    for (size_t i = 0; i < request.segments.size(); ++i) {
+    if (!answer.reply || answer.reply->empty() || answer.reply->size() > request.segments.size()) {
+      return false;
+    }
+    // What did not fit in the reply is asked for again.
+    for (Segment* rest : std::span(request.segments).subspan(answer.reply->size())) {
+      rest->unasked.insert(request.holder);
+    }
+    bool whole = answer.reply->size() == request.segments.size();
+    for (size_t i = 0; i < answer.reply->size(); ++i) {
       Segment& segment = *request.segments[i];
       std::optional<Bytes>& fragment = (*answer.reply)[i];
       if (!fragment) {

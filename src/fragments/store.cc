@@ -29,9 +29,11 @@ void serve_gets(net::Rpc& rpc, Shelf& shelf) {
     Get::Reply fragments;
     size_t bytes = 0;
     for (const FragmentId id : get.fragments) {
-      fragments.push_back(shelf.get(id));
-      bytes += fragments.back() ? fragments.back()->size() : 0;
-      if (bytes > kMaxMessageBytes / 2) throw Error(Code::kBusy, "too much was asked for at once");
+      std::optional<Bytes> fragment = shelf.get(id);
+      bytes += fragment ? fragment->size() : 0;
+      // Any one fragment fits, since it came in a message.
+      if (bytes > kMaxMessageBytes / 2 && !fragments.empty()) break;
+      fragments.push_back(std::move(fragment));
     }
     return fragments;
   });

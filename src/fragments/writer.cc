@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kLeastPartBytes = uint64_t{4} << 20;
 constexpr uint64_t kPartBytesPerNode = uint64_t{16} << 10;
 constexpr uint64_t kMaxCodedPartBytes = uint64_t{1} << 30;
+constexpr uint64_t kMaxFragmentBytes = kMaxMessageBytes - (8 << 20);
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;              // For one node.
 constexpr size_t kMaxQueuedBytesForLaggards = size_t{256} << 20;  // If all nodes were.
 
@@ -146,6 +147,9 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
   if (coded_bytes > kMaxCodedPartBytes) {
     throw Error(Code::kBusy, "with so few nodes up, {} bytes would take {} to store safely",
                 part.bytes, coded_bytes);
+  }
+  if (part.bytes / receipt.k > kMaxFragmentBytes) {
+    throw Error(Code::kBusy, "a segment of {} bytes is too large to store", part.bytes);
   }
   std::vector<std::vector<Record>> records(receipt.width);
   rpc_.env().unlocked([&] {

@@ -54,7 +54,11 @@ Admission Intake::put(Batch batch) {
 std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
   if (!is_admitted(stub)) return std::nullopt;
   const ledger::BatchBook& book = ledger_.state().book;
-  const auto admission = book.find(stub.id);
+  auto admission = book.find(stub.id);
+  // A resume may have skipped the version that it awaited.
+  if (admission && admission->version > ledger_.state().latest_version()) {
+    admission->version = ledger_.state().next_version();
+  }
   if (admission && admission->digest == stub.digest) return admission;
   throw Error(admission ? Code::kConflict : Code::kGone,
               "batch {} of {} was already sent{}; new rows need an unused seq, such as {}",

@@ -96,7 +96,14 @@ void Presence::register_once() {
 
   if (state.roster.find(options_.self) == nullptr) return;
   if (!has_arrived()) ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
-  if (!has_arrived() || (state.roster.find(options_.self)->audited && !damaged_)) return;
+  if (has_arrived()) audit_disk();
+}
+
+void Presence::audit_disk() {
+  const ledger::State& state = site_.ledger.state();
+  const bool audited = state.roster.find(options_.self)->audited;
+  if (audited && !damaged_ && !state.needs_repair) site_.log.give_up_unread();
+  if (audited && !damaged_ && !site_.log.has_damage()) return;
 
   ledger::Audit audit{options_.self, boot_, site_.log.audit(state.catalog.receipts())};
   if (!audit.missing.empty()) {
@@ -107,7 +114,7 @@ void Presence::register_once() {
   damaged_ = !audit.missing.empty();
   audit.emptied = damaged_ && audit.missing == state.inherited(options_.self);
   if (audit.emptied) audit.missing.clear();
-  ledger.propose(audit);
+  if (damaged_ || !audited) site_.ledger.propose(audit);
 }
 
 void Presence::report_forever() {

@@ -31,6 +31,7 @@ class Presence {
   health::Company company() const;
   void register_forever();
   void register_once();
+  void audit_disk();
   void report_forever();
   void look_into_failure();
   leader::Report compose_report();

@@ -106,6 +106,7 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   if (!query.allow_stale) {
     site_.ledger.refuse_if_removed();
     site_.ledger.confirm();
+    if (!query.version) await_first_after_resume();
   }
 
   const Version latest = site_.ledger.state().latest_version();
@@ -117,6 +118,19 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   if (version == 0 || version > latest)
     throw Error(Code::kNotFound, "there is no version {}", version);
   return open(version, !query.allow_stale);
+}
+
+// Clients may have read later versions than a restored cluster's latest.
+void Reads::await_first_after_resume() const {
+  const ledger::State& state = site_.ledger.state();
+  const auto is_out = [&] {
+    return state.versions.empty() || state.latest_version() >= state.least_version;
+  };
+  if (!site_.ledger.wait_until(site_.rpc.env().now() + kStartPatience, is_out)) {
+    throw Error(Code::kUnavailable,
+                "the cluster was resumed at version {}, and has not published the next one yet",
+                state.latest_version());
+  }
 }
 
 std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::string& name) {

@@ -26,6 +26,7 @@ class Reads {
  private:
   std::shared_ptr<const serve::View> open(Version version, bool confirmed);
   const ledger::Retained& retained(Version version) const;
+  void await_first_after_resume() const;
   void archive_forever();
   void borrow_staleness(ledger::StripeNumber through);
 

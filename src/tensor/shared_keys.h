@@ -12,8 +12,13 @@ class SharedKeys {
   // Those that the runs name. `labels` are by mode.
   SharedKeys(std::span<const RunPointer> runs, std::vector<Labels> labels);
 
+  // A list that shares nothing, so that each tile has its own.
+  SharedKeys() = default;
+
   // A source lies in one tile, so the first mode has nothing to share.
-  static bool cover(const SharedKeys* keys, size_t mode) { return keys != nullptr && mode > 0; }
+  static bool cover(const SharedKeys* keys, size_t mode) {
+    return keys != nullptr && !keys->keys_.empty() && mode > 0;
+  }
 
   // Says which keys some of those runs name, given their ascending indexes in `labels`. It is not
   // for keys that were read.
@@ -24,8 +29,6 @@ class SharedKeys {
   static SharedKeys read(wire::Reader& reader);
 
  private:
-  SharedKeys() = default;
-
   std::vector<std::vector<Key>> keys_;
   std::vector<Renumbering> places_;  // From an index in `labels` to its place in `keys_`.
 };

@@ -159,6 +159,18 @@ void BatchBook::remember(const std::string& producer, const Admission& batch,
   pages.back().append(batch);
 }
 
+void BatchBook::renumber(Version last, Version next) {
+  for (Producer& producer : std::views::values(producers)) {
+    for (BatchPage& page : std::views::reverse(producer.pages)) {
+      if (page.last_version <= last) break;
+      for (Admission batch : std::exchange(page, {.period = page.period}).batches()) {
+        if (batch.version > last) batch.version = next;
+        page.append(batch);
+      }
+    }
+  }
+}
+
 void BatchBook::note_sender(Version version, const std::string& producer) {
   if (!senders.empty() && senders.back() == std::pair(version, producer)) return;
   senders.emplace_back(version, producer);

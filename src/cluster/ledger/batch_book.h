@@ -53,6 +53,9 @@ struct BatchBook {
   bool admit(const BatchStub& batch, Version version, Version oldest,
              const Policy& policy = kPolicy);
 
+  // Gives the batches that came after the version `last` to the version `next`.
+  void renumber(Version last, Version next);
+
   // Counts a batch whose id is in `admitted` already. Versions must not descend.
   void remember(const std::string& producer, const Admission& batch, const Policy& policy);
 

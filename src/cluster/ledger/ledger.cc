@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/ledger/skip.h"
 #include "cluster/ledger/upgrade.h"
 
 namespace tidecp::ledger {
@@ -44,12 +45,12 @@ void Ledger::confirm() {
   note_complete(state_.catalog.last(), asked_at);
 }
 
-// Chance and the wall clock keep two resumptions from one backup apart.
 std::optional<consensus::Shortfall> Ledger::resume(bool only_copies) {
-  constexpr uint64_t kLeastGap = 1'000'000'000;
-  const Skip skip{kLeastGap + env_.random() % kLeastGap,
-                  1000 * static_cast<Version>(std::max<int64_t>(0, env_.wall_seconds()))};
-  return consensus_.resume(encode(Record(skip)), only_copies);
+  const int64_t second = env_.wall_seconds();
+  auto shortfall = consensus_.resume(encode(Record(skip_at(second, env_.random()))), only_copies);
+  // The next resumption must read a later time, however soon it comes.
+  if (shortfall && env_.wall_seconds() == second) env_.sleep(1s);
+  return shortfall;
 }
 
 void Ledger::refuse_if_removed() const {

@@ -182,7 +182,7 @@ struct Retain {
 };
 
 // The cluster was resumed, and a history that is now lost may have used the next version numbers.
-// The next version is `gap` further on, and at least `least`.
+// The next version is `least` if that lies ahead, and otherwise `gap` further on. See skip.h.
 struct Skip {
   uint64_t gap = 0;
   Version least = 0;

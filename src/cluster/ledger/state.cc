@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/ledger/skip.h"
 #include "findings/policy.h"
 
 namespace tidecp::ledger {
@@ -235,7 +236,7 @@ void State::on(uint64_t /*index*/, const Retain& retain) {
 }
 
 void State::on(uint64_t index, const Skip& skip) {
-  least_version = std::max(next_version() + skip.gap, skip.least);
+  least_version = number_after(skip, next_version(), roster.protocol());
   // The workers may have staged rows under the number that is now skipped.
   if (attempt != 0) on(index, Attempt{*workers});
 }
@@ -245,6 +246,7 @@ void State::on(uint64_t /*index*/, const Survey& survey) {
   std::vector<Version> readable;
   for (const auto& [version, retained] : versions) readable.push_back(version);
   findings::Book next = *findings;
+  if (roster.protocol() >= kLevel5) next.next_id = std::max(next.next_id, least_version);
   next.apply(survey.update, next_version(), readable);
   findings = Shared(std::move(next));
 }
@@ -277,6 +279,9 @@ void State::publish(uint64_t index, const Publication& publication) {
                  .workers = workers,
                  .figures = publication.figures};
   trace_components(before, next);
+  if (next.version > before.version + 1 && roster.protocol() >= kLevel5) {
+    book.renumber(before.version, next.version);
+  }
   versions[publication.version] = {.published = Shared(std::move(next))};
   pending_entries = 0;
   if (!publication.figures.window_start) later.window_is_short = false;

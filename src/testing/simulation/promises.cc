@@ -12,6 +12,8 @@ constexpr Duration kUnpinnedLife = 10s;
 
 std::string name(const ledger::BatchId& id) { return fmt::format("{}/{}", id.producer, id.seq); }
 
+constexpr Version kLeastJump = 500'000;  // Of a resume.
+
 std::map<Version, const Document*> versions_of(const History& history) {
   std::map<Version, const Document*> versions;
   for (const Read& read : history.reads) versions.emplace(read.info.version, &read.info);
@@ -35,8 +37,11 @@ void check_one_content_counts(const ledger::BatchId& id, const Batch& batch) {
   for (const Put& put : batch.puts) {
     if (!put.error) {
       require(put.content == first->content, "{} was acknowledged with two contents", name(id));
-      require(put.version == first->version, "{} was promised to versions {} and {}", name(id),
-              first->version, put.version);
+      // A resume skips the version that a batch awaits, and then a later one is the first to have
+      // it.
+      const auto [earlier, later] = std::minmax(first->version, put.version);
+      require(earlier == later || later - earlier > kLeastJump,
+              "{} was promised to versions {} and {}", name(id), earlier, later);
     } else if (put.error == Code::kConflict) {
       require(first != nullptr && put.content != first->content, "{} conflicted with itself",
               name(id));
@@ -103,15 +108,16 @@ CellCounts expected_cells(const History& history, const Document& version) {
 
 void check_acknowledged_means_included(const History& history) {
   for (const auto& [id, batch] : history.batches) {
-    const Put* put = batch.acknowledged();
-    if (put == nullptr) continue;
-    require(put->version <= put->next_by_then,
-            "{} was acknowledged before version {}, but only for version {}", name(id),
-            put->next_by_then, put->version);
-    for (const Read& read : history.reads) {
-      require(covers(read.info.covers, id) == (read.info.version >= put->version),
-              "{} was acknowledged for version {}, but version {} disagrees", name(id),
-              put->version, read.info.version);
+    for (const Put& put : batch.puts) {
+      if (put.error) continue;
+      require(put.version <= put.next_by_then,
+              "{} was acknowledged before version {}, but only for version {}", name(id),
+              put.next_by_then, put.version);
+      for (const Read& read : history.reads) {
+        require(covers(read.info.covers, id) == (read.info.version >= put.version),
+                "{} was acknowledged for version {}, but version {} disagrees", name(id),
+                put.version, read.info.version);
+      }
     }
   }
 }
