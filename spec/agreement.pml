@@ -94,7 +94,7 @@ bool lost_at_resume;
 
 byte campaigns, faults, changes, resumes, terms_led;
 byte m, other, choice; /* The arguments of a step. They are zero between steps. */
-hidden byte i, base, lost, unaware, current, heard, quorate, allowed;
+hidden byte i, base, wider, lost, unaware, current, heard, quorate, allowed;
 
 #define LOG(m) entry[machine[m].last]
 #define INDEX(e) SIZE(entry[e].path & ~1)
@@ -122,7 +122,10 @@ inline find_base(who) {
   od
 }
 
-/* More than half of the voters, each sound, or else all, of which at most a minority is damaged. */
+/*
+ * More than half of the voters, each sound, or else all, of which at most a minority of the wider
+ * membership is damaged. A lone voter is never "all" without the operator's word.
+ */
 inline require_quorum_of(who, seats) {
   if
   :: MOST(machine[who].sound_backers, seats)
@@ -134,7 +137,10 @@ inline require_quorum_of(who, seats) {
 #endif
 #ifndef NO_DAMAGE_LIMIT
     quorate = quorate &&
-      (machine[who].resuming || 2 * SIZE(machine[who].damaged_backers & seats) < SIZE(seats))
+      (machine[who].resuming || 2 * SIZE(machine[who].damaged_backers & seats) < SIZE(wider));
+#endif
+#ifndef NO_LONE_RULE
+    quorate = quorate && (machine[who].resuming || SIZE(seats) > 1)
 #endif
   fi
 }
@@ -142,9 +148,10 @@ inline require_quorum_of(who, seats) {
 /* Sets `quorate`. Until a change of voters is committed, the rule holds in both memberships. */
 inline count_backers(who) {
   quorate = true;
+  find_base(who);
+  wider = LOG(who).voters | entry[base].voters;
   require_quorum_of(who, LOG(who).voters);
 #ifndef NO_OVERLAP
-  find_base(who);
   if
   :: !machine[who].resuming -> require_quorum_of(who, entry[base].voters)
   :: else
@@ -186,8 +193,9 @@ inline welcome_all() {
 
 /*
  * In no membership that there has been do most seats have a forgetful machine at one time, unless
- * all of those know that they are damaged. A twin's seat is forgetful for good, since the machine
- * that was displaced may answer again. Sets `allowed`, for these machines and one more membership.
+ * all of those know that they are damaged, or it is just one seat: so one old disk is always borne.
+ * A twin's seat is forgetful for good, since the machine that was displaced may answer again. Sets
+ * `allowed`, for these machines and one more membership.
  */
 inline check_assumption(all_forgetful, all_unaware, next_voters) {
   lost = all_forgetful;
@@ -198,7 +206,7 @@ inline check_assumption(all_forgetful, all_unaware, next_voters) {
 #endif
   lost = lost | (lost >> SEATS);
   unaware = unaware | (unaware >> SEATS);
-#define BEARS(seats) (!MOST(lost, seats) || (unaware & (seats)) == 0)
+#define BEARS(seats) (!MOST(lost, seats) || SIZE(seats) == 1 || (unaware & (seats)) == 0)
   allowed = BEARS(next_voters);
   for (i : 0 .. appended) {
     allowed = allowed && BEARS(entry[i].voters)

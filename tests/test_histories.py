@@ -157,7 +157,7 @@ def test_an_old_disk_meets_the_node_that_never_knew(begin: Begin, loss: str) -> 
 
 
 def test_where_two_histories_meet_neither_is_overwritten(begin: Begin) -> None:
-    """Nothing can tell a lone founder that its snapshot is from before the others came, so it does go on."""
+    """A founder that is told to trust its disk goes on from a snapshot of before the others came."""
     story = begin(1)
     cluster, (founder,) = story.cluster, story.cluster.hosts
     founder.back_up()
@@ -167,6 +167,7 @@ def test_where_two_histories_meet_neither_is_overwritten(begin: Begin) -> None:
     kill([founder])
     story.part([founder])
     revert_a_snapshot(founder)
+    founder.argv.append("--trust-rebooted-disks")
 
     def forks(seq: int) -> bool:
         url = f"{founder.url}/v1/batches/fork/{seq}"

@@ -25,12 +25,14 @@ Bytes unpack(BytesView packed) {
 void Applier::apply(const Log& log, Index commit) {
   if (const Snapshot& snapshot = *log.snapshot(); applied_ < snapshot.last.index) {
     applied_ = snapshot.last.index;
+    has_records_ = true;
     machine_.restore(applied_, unpack(snapshot.state));
     machine_.set_members(applied_, snapshot.members);
   }
   while (applied_ < commit) {
     const Entry::Payload& payload = log.at(++applied_).payload;
     if (const auto* record = std::get_if<Bytes>(&payload)) {
+      has_records_ = true;
       machine_.apply(applied_, unpack(*record));
     } else if (const auto* members = std::get_if<Members>(&payload)) {
       machine_.set_members(applied_, *members);

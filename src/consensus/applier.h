@@ -16,10 +16,12 @@ class Applier {
 
   void apply(const Log& log, Index commit);
   Index applied() const { return applied_; }
+  bool has_records() const { return has_records_; }  // Among what it has applied.
 
  private:
   StateMachine& machine_;
   Index applied_ = 0;
+  bool has_records_ = false;
 };
 
 }  // namespace tidecp::consensus

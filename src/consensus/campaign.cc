@@ -24,6 +24,7 @@ Campaign::Campaign(Replica& replica)
       majority_(count_voters(replica.log.members()) / 2 + 1),
       id_(replica.random()),
       deadline_(replica.now + timing_.election_timeout(replica.random())),
+      asked_all_at_(replica.now),
       highest_term_(replica.term) {
   ask();
 }
@@ -32,7 +33,14 @@ void Campaign::receive(NodeId from, const Opinion& opinion) {
   if (voting_ || opinion.campaign != id_ || !is_voter(replica_.electorate().widest(), from)) return;
   if (replica_.mandate && replica_.mandate->is_outlived_by(from, opinion.voice.boot)) return;
   highest_term_ = std::max(highest_term_, opinion.term);
-  opinions_[from] = {opinion.willing, opinion.voice};
+  const std::optional<Stranger>& stranger = opinion.but_for.value;
+  opinions_[from] = {opinion.willing || (stranger && may_disregard(*stranger)), opinion.voice};
+}
+
+// One that is a voter here speaks for itself: no quorum that is not sound does without it.
+bool Campaign::may_disregard(const Stranger& stranger) const {
+  return is_voter(replica_.electorate().widest(), stranger.node) ||
+         (replica_.mandate && stranger.last <= replica_.mandate->overruled);
 }
 
 // The votes that are not sound must come from boots that were all alive when the vote began.
@@ -101,8 +109,11 @@ void Campaign::start_vote() {
 void Campaign::ask() {
   asked_at_ = replica_.now;
   const EntryId last = replica_.log.last();
-  // Those who have voted are asked again, which keeps them from standing too.
-  const bool asks_all = voting_ && unopposed();
+  // Those who have voted are asked again, which keeps them from standing too. So, in a long
+  // canvass, are those who have answered: one may since have lost its disk, and be listening for
+  // others.
+  const bool asks_all = voting_ ? unopposed() : replica_.now >= asked_all_at_ + timing_.timeout;
+  if (asks_all) asked_all_at_ = replica_.now;
   for (const Member& member : replica_.electorate().widest()) {
     if (!member.voter || (answers().contains(member.id) && !asks_all)) continue;
     if (voting_) {

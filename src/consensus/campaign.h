@@ -38,6 +38,7 @@ class Campaign {
   bool has_quorum() const;
   bool unopposed() const;
   bool is_backed() const { return opinions_.size() >= majority_ && unopposed(); }
+  bool may_disregard(const Stranger& stranger) const;
   void start_vote();
   void ask();
 
@@ -47,6 +48,7 @@ class Campaign {
   const uint64_t id_;
   Time deadline_;
   Time asked_at_;
+  Time asked_all_at_;
   bool voting_ = false;
   Term highest_term_;
   Answers opinions_;

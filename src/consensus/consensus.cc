@@ -63,13 +63,28 @@ std::optional<Shortfall> Consensus::resume(BytesView record, bool only_copies) {
 std::string Consensus::obstacle() const {
   const Raft& raft = driver_->raft();
   if (raft.leader() || !driver_->started()) return {};
-  if (raft.shortfall()) return explain(raft.electorate().widest(), *raft.shortfall());
+  const std::optional<Stranger> stranger = raft.stranger();
+  if (stranger && raft.log().last().index > 0 && !is_voter(members(), stranger->node)) {
+    return explain(*stranger);
+  }
+  if (raft.shortfall()) {
+    return explain(driver_->locate(raft.electorate().widest()), *raft.shortfall());
+  }
   if (raft.log().last().index > 0) return {};
   return "this node is empty, and waits to hear from its cluster: if that is a new one, found it "
          "with `tidecp init`";
 }
 
 const Members& Consensus::members() const { return driver_->raft().log().members(); }
+
+Lineage Consensus::lineage() const {
+  return driver_->raft().log().lineage_at(driver_->raft().commit());
+}
+
+bool Consensus::has_started() const { return driver_->started(); }
+bool Consensus::is_stray_copy() const {
+  return driver_->is_copy() && !caught_up() && driver_->raft().badge().cluster != 0;
+}
 
 Error Consensus::unavailable(std::string_view otherwise) const {
   const std::string cause = obstacle();

@@ -29,7 +29,8 @@ class Consensus {
   void found();
 
   // Lets a cluster that has no quorum go on from the best log of those present, and commits
-  // `record` first. They must be a majority, or with `only_copies` all voters, each damaged.
+  // `record` first, then their addresses and a new id for the cluster. They must be a majority.
+  // With `only_copies` they must be a lone voter, or all that can be called, each damaged.
   // Returns what was at risk, or nothing if there is a quorum and it did nothing. Throws as found()
   // does.
   std::optional<Shortfall> resume(BytesView record, bool only_copies);
@@ -43,6 +44,15 @@ class Consensus {
 
   // As far as this node's log says. An empty node knows the founders, if it is one.
   const Members& members() const;
+
+  // Whether start() has read the disk.
+  bool has_started() const;
+
+  // The committed ids of this node's cluster. It is empty if the disk was.
+  Lineage lineage() const;
+
+  // Whether its folder is a copy at another address, which no cluster has taken in yet.
+  bool is_stray_copy() const;
 
   // The leader that this node has heard from lately, perhaps itself.
   std::optional<NodeId> leader() const;

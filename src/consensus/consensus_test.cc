@@ -26,8 +26,8 @@ struct Ledger final : StateMachine {
 };
 
 struct Node {
-  Node(Env& env, NodeId id, std::vector<Member> founders)
-      : rpc(env, id), consensus(rpc, ledger, {std::move(founders)}) {}
+  Node(Env& env, NodeId id, Options options)
+      : rpc(env, id), consensus(rpc, ledger, std::move(options)) {}
 
   Time soon() { return rpc.env().now() + 10s; }
 
@@ -45,7 +45,10 @@ class Cluster {
     for (NodeId id = 0; id < founders; ++id) members[id] = {id, "host:1", true};
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       world_.machine(id).start([=, this](Env& env) {
-        auto node = std::make_shared<Node>(env, id, id < founders ? members : decltype(members){});
+        auto node = std::make_shared<Node>(
+            env, id,
+            Options{.founders = id < founders ? members : decltype(members){},
+                    .trusts_rebooted_disks = trusts_rebooted_disks});
         nodes_[id] = node.get();
         env.spawn([node = node.get()] { node->consensus.start(); });
         return node;
@@ -54,6 +57,8 @@ class Cluster {
     world_.run_for(100ms);
     check(on(0, [](Node& node) { node.consensus.found(); }), "the cluster is founded");
   }
+
+  bool trusts_rebooted_disks = false;  // For the nodes that start from now on.
 
   sim::World& world() { return world_; }
   Node& operator[](NodeId id) { return *nodes_[id]; }
@@ -118,6 +123,11 @@ TEST(Consensus, AnyNodeProposesAndReadsAtAnySize) {
     }
     for (NodeId id = 0; id < size; ++id) cluster.world().machine(id).lose_power();
     for (NodeId id = 0; id < size; ++id) cluster.world().machine(id).restart();
+    if (size == 1) {
+      EXPECT_EQ(cluster.read(0), std::nullopt);
+      expected.emplace_back("resumed");
+      EXPECT_TRUE(cluster.on(0, [](Node& node) { node.consensus.resume("resumed", false); }));
+    }
     EXPECT_EQ(cluster.read(0), expected);
     EXPECT_TRUE(cluster.world().run_until([&] { return cluster[0].consensus.caught_up(); }, 1s));
   }
@@ -230,7 +240,7 @@ void grow_to_three(Cluster& cluster) {
   }));
 }
 
-// No rule can see this coming: the only voter that node 0 knows of has rebooted from a snapshot.
+// Node 0 reboots from a snapshot of when it was the only voter, and is told to trust its disk.
 TEST(Consensus, TwoHistoriesThatMeetNeverOverwriteEachOther) {
   // With many records, one or both of the histories have become snapshots.
   for (const auto& [firsts, seconds] : {std::pair(2, 2), {40, 2}, {2, 40}, {40, 80}, {80, 40}}) {
@@ -243,6 +253,7 @@ TEST(Consensus, TwoHistoriesThatMeetNeverOverwriteEachOther) {
     founder.lose_power();
     founder.drive().restore(alone);
     cluster.world().fabric().partition({0});
+    cluster.trusts_rebooted_disks = true;
     founder.restart();
     for (int i = 0; i < seconds; ++i) ASSERT_TRUE(cluster.propose(0, cluster.large_record(-i)));
     const auto second = cluster.read(0).value();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/protocol.h"
+
 namespace tidecp::consensus {
 namespace {
 
@@ -25,9 +27,13 @@ Driver::Driver(net::Rpc& rpc, StateMachine& machine, Options options)
       barrier_passed_(env_.make_signal()) {}
 
 void Driver::start() {
-  const Write stored = storage_.load();
+  Write stored = storage_.load();
+  saved_stranger_ = load_stranger(env_.disk());
+  weigh_disk(stored);
   clock_read_at_ = env_.now();
   raft_.emplace(rpc_.self(), env_.random(), stored, options_.founders, clock_);
+  raft_->set_address(options_.address);
+  if (saved_stranger_) raft_->recall_stranger(*saved_stranger_);
   started_ = true;
   if (raft_->log().last().index > 0 && stored.update.soundness != Soundness::kSound) {
     spdlog::info("this disk {}, so it is part of no majority until it has caught up",
@@ -36,7 +42,7 @@ void Driver::start() {
                      : "has no witness, as after a reboot");
   }
   update_addresses();
-  update_badges();
+  update_identity();
   relay_.start([this](NodeId from, Message message) {
     receive(from, std::move(message));
     hurry();
@@ -44,6 +50,21 @@ void Driver::start() {
   env_.spawn([this] { run(); });
   env_.spawn([this] { write_forever(); });
   env_.spawn([this] { scrub_forever(); });
+}
+
+// What the command line says of the disk, beside what it shows itself.
+void Driver::weigh_disk(Write& stored) {
+  const Log log(stored, {});
+  const Members& members = log.electorate(stored.update.commit).widest();
+  Soundness& soundness = stored.update.soundness;
+  addresses_.emplace(env_.network(), rpc_.self(), options_, members, soundness);
+  if (addresses_->is_copy()) soundness = Soundness::kDamaged;
+  // The flag also ends the wait of a lone voter that was first started without it.
+  const bool lone = count_voters(members) == 1 && is_voter(members, rpc_.self());
+  if (options_.trusts_rebooted_disks && lone && soundness == Soundness::kUnproven &&
+      !saved_stranger_) {
+    soundness = Soundness::kSound;
+  }
 }
 
 void Driver::wake() {
@@ -94,8 +115,10 @@ void Driver::run() {
 void Driver::step() {
   advance_clock();
   update_addresses();
+  raft_->set_may_readdress(machine_.protocol() >= kLevel5);
   std::vector<Envelope> out = raft_->step();
-  update_badges();
+  update_addresses();
+  update_identity();
   // A leader's own barrier would otherwise wait for four more threads to be scheduled.
   const auto own = std::ranges::stable_partition(
       out, [this](const Envelope& envelope) { return envelope.to != rpc_.self(); });
@@ -104,7 +127,8 @@ void Driver::step() {
   relay_.send(*raft_, std::move(out));
   for (Envelope& envelope : back) receive(rpc_.self(), std::move(envelope.message));
   applier_.apply(raft_->log(), raft_->commit());
-  if (raft_->has_write() || wants_snapshot()) write_due_->notify();
+  if (raft_->has_write() || wants_snapshot() || raft_->stranger() != saved_stranger_)
+    write_due_->notify();
   announce();
   if (!back.empty()) step();
 }
@@ -116,42 +140,20 @@ Duration Driver::rest() {
   return raft_->leading() != nullptr ? Timing(raft_->log().members().size()).step_gap : 0s;
 }
 
+// The entries from before a resume may have the addresses of the cluster that this was copied from.
 void Driver::update_addresses() {
-  const Log& log = raft_->log();
-  const EntryId source = log.id_at(log.members_index());
-  if (std::exchange(addresses_from_, source) == source) return;
-  // A voter that is being removed is still asked, also after a restart.
-  for (const Member& member : raft_->electorate().widest()) {
-    if (find_member(log.members(), member.id) == nullptr && member.id != raft_->leader()) {
-      env_.network().set_address(member.id, member.address);
-    }
-  }
-  for (const Member& member : log.members()) {
-    // The leader has told its own address, which an old configuration must not replace.
-    if (member.id == raft_->leader()) continue;
-    const Member* known = find_member(addressed_, member.id);
-    if (known == nullptr || known->address != member.address) {
-      env_.network().set_address(member.id, member.address);
-    }
-  }
-  addressed_ = log.members();
+  const ClusterId leaders = relay_.leaders_cluster();
+  const bool replays =
+      raft_->badge().cluster == 0 && leaders != 0 && leaders != raft_->log().cluster();
+  if (!replays) addresses_->update(*raft_);
 }
 
-// Only a committed configuration may shut a peer out, since any other may yet be undone.
-void Driver::update_badges() {
-  if (std::exchange(shown_, raft_->badge()) != raft_->badge()) {
-    relay_.set_badge(shown_);
-    env_.network().set_badge(shown_);
-  }
-  const Log& log = raft_->log();
-  const std::pair source(log.id_at(log.members_index()), log.members_index() <= raft_->commit());
-  if (std::exchange(expected_from_, source) == source) return;
-  const Members& committed = log.members_at(raft_->commit());
-  for (const Member& member : log.members()) {
-    const Member* before = find_member(committed, member.id);
-    env_.network().expect(member.id, member.address, before != nullptr ? before->incarnation : 0,
-                          member.incarnation);
-  }
+void Driver::update_identity() {
+  const std::pair identity(raft_->badge(), raft_->log().cluster());
+  if (std::exchange(shown_, identity) == identity) return;
+  relay_.set_identity(raft_->badge().cluster, raft_->log().lineage());
+  env_.network().set_lineage(raft_->log().lineage());
+  env_.network().set_badge(raft_->badge());
 }
 
 void Driver::announce() {
@@ -171,7 +173,9 @@ void Driver::announce() {
   }
 }
 
+// Any snapshot passes for a record, and a founding that was cut short could not be done again.
 bool Driver::wants_snapshot() const {
+  if (!applier_.has_records()) return false;
   const Snapshot& snapshot = *raft_->log().snapshot();
   return raft_->log().bytes_between(snapshot.last.index, applied()) >
          std::max(options_.least_log_bytes, snapshot.state.size());
@@ -179,7 +183,11 @@ bool Driver::wants_snapshot() const {
 
 void Driver::write_forever() {
   while (true) {
-    write_due_->wait_until(kNever, [this] { return raft_->has_write() || wants_snapshot(); });
+    write_due_->wait_until(kNever, [this] {
+      return raft_->has_write() || wants_snapshot() || raft_->stranger() != saved_stranger_;
+    });
+    if (raft_->stranger() != saved_stranger_) save_stranger();
+    if (!raft_->has_write() && !wants_snapshot()) continue;
     if (wants_snapshot()) {
       const Index index = applied();
       const Bytes state = machine_.snapshot();
@@ -201,6 +209,16 @@ void Driver::scrub_forever() {
     spdlog::warn("the control log is damaged on the disk, and will be rewritten");
     raft_->rewrite();
     wake();
+  }
+}
+
+// A full disk must not keep the log from being written. The stranger is then known only in memory.
+void Driver::save_stranger() {
+  saved_stranger_ = raft_->stranger();
+  try {
+    store_stranger(env_.disk(), saved_stranger_);
+  } catch (const Error& error) {
+    if (error.code() != Code::kFull) throw;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/addresses.h"
 #include "consensus/applier.h"
 #include "consensus/options.h"
 #include "consensus/relay.h"
@@ -26,6 +27,11 @@ class Driver {
   // which saves waking a thread.
   void hurry();
 
+  // These need start(), and are described in Addresses.
+  const std::string& address() const { return options_.address; }
+  bool is_copy() const { return addresses_->is_copy(); }
+  Members locate(Members members) const { return addresses_->locate(std::move(members)); }
+
   Index applied() const { return applier_.applied(); }
   bool caught_up() const { return caught_up_; }
   uint64_t passed_ticket() const { return passed_ticket_; }  // Its entries are applied.
@@ -37,6 +43,7 @@ class Driver {
   Signal& barrier_passed() { return *barrier_passed_; }
 
  private:
+  void weigh_disk(Write& stored);
   void receive(NodeId from, Message message);
   void advance_clock();
   void run();
@@ -44,9 +51,10 @@ class Driver {
   Time next_step_at() const;
   Duration rest();
   void update_addresses();
-  void update_badges();
+  void update_identity();
   void announce();
   void write_forever();
+  void save_stranger();
   void scrub_forever();
   bool try_write(const Write& write);
   bool wants_snapshot() const;
@@ -59,6 +67,7 @@ class Driver {
   Storage storage_;
   Applier applier_;
   std::optional<Raft> raft_;
+  std::optional<Addresses> addresses_;
 
   Time clock_;
   Time clock_read_at_;
@@ -74,10 +83,8 @@ class Driver {
   std::optional<Term> serving_term_;
   std::tuple<std::optional<NodeId>, Term, Index, bool, std::optional<Term>, bool> announced_;
   uint64_t passed_ticket_ = 0;
-  std::optional<EntryId> addresses_from_;
-  Members addressed_;
-  Badge shown_;
-  std::optional<std::pair<EntryId, bool>> expected_from_;  // And whether that was committed.
+  std::pair<Badge, ClusterId> shown_;  // With the newest id in the log.
+  std::optional<Stranger> saved_stranger_;
 };
 
 }  // namespace tidecp::consensus

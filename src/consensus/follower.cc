@@ -56,8 +56,14 @@ void Follower::refuse(Index index) const {
 
 void Follower::acknowledge(std::optional<Mismatch> mismatch) {
   acknowledged_ = durable();
-  replica_.send(leader_, Ack{replica_.term, replica_.voice(), replica_.caught_up(), beat_, matched_,
-                             acknowledged_, mismatch});
+  replica_.send(leader_, Ack{replica_.term,
+                             replica_.voice(),
+                             replica_.caught_up(),
+                             beat_,
+                             matched_,
+                             acknowledged_,
+                             mismatch,
+                             {replica_.address_to_tell()}});
 }
 
 }  // namespace tidecp::consensus

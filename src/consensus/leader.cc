@@ -24,13 +24,13 @@ Leader::Leader(Replica& replica)
       heartbeat_at_(beat_at_) {
   replica_.shortfall.reset();
   add_peers();
-  if (const auto own = peers_.find(replica_.self); own != peers_.end()) {
-    hear(replica_.self, own->second, replica_.voice(), replica_.caught_up());
-  }
+  hear_self();
   if (mandate_ && mandate_->record) append(*mandate_->record);
   // This also puts the founders into the log, so that later nodes need no other source for them.
-  if (mandate_ || seats_due_) grant_seats(mandate_ ? mandate_->absent : std::vector<NodeId>());
-  if (replica_.log.cluster() == 0) append(Founding{replica_.random() | 1});
+  if (mandate_ || seats_due_) grant_seats(mandate_.value_or(Mandate()));
+  if (replica_.log.cluster() == 0 || (mandate_ && mandate_->renames)) {
+    append(Founding{replica_.random() | 1});
+  }
   if (replica_.log.last().index < first_index_) append(Noop{});
   first_index_ = replica_.log.last().index;
 }
@@ -42,14 +42,22 @@ void Leader::receive(NodeId from, const Ack& ack) {
   Peer& peer = found->second;
   const bool other_boot = peer.voice && peer.voice->boot != ack.voice.boot;
   if (other_boot && ack.beat < peer.beat) return;  // From an earlier boot.
-  hear(from, peer, ack.voice, ack.caught_up);
+  hear(from, peer, ack.voice, ack.caught_up, ack.address.value);
   peer.durable = std::max(peer.durable, ack.durable);
   peer.beat = std::max(peer.beat, std::min(ack.beat, beat_));
   peer.feed.receive(ack, replica_.log);
   if (!peer.feed.needs_snapshot()) peer.snapshot_deadline = {};
 }
 
-void Leader::hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up) {
+void Leader::hear_self() {
+  const auto own = peers_.find(replica_.self);
+  if (own == peers_.end()) return;
+  hear(replica_.self, own->second, replica_.voice(), replica_.caught_up(),
+       replica_.address_to_tell());
+}
+
+void Leader::hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up,
+                  const std::string& address) {
   if (!peer.voice || peer.voice->boot != voice.boot) {
     if (mandate_ && mandate_->is_outlived_by(id, voice.boot)) {
       mandate_.reset();
@@ -64,6 +72,11 @@ void Leader::hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up) {
   if (rank(voice) > rank(*peer.voice)) peer.voice = voice;
   peer.heard = replica_.now;
   peer.caught_up = peer.caught_up || caught_up;
+  // A machine that has been replaced must not draw the seat back to its address.
+  if (const Member* member = find_member(replica_.log.members(), id);
+      !address.empty() && member != nullptr && voice.incarnation >= member->incarnation) {
+    peer.address = address;
+  }
   if (needs_seat(id, peer)) {
     seats_due_ = true;
     fresh_beat_ = beat_ + 1;
@@ -90,6 +103,10 @@ bool Leader::step() {
     advance();  // This node may be a quorum by itself.
   }
   if (seats_due_ && (heartbeat || replica_.commit >= log.members_index())) grant_seats();
+  if (heartbeat && established() && replica_.commit >= log.members_index() &&
+      std::ranges::any_of(log.members(), [this](const Member& one) { return has_moved(one); })) {
+    grant_seats();
+  }
   // Any new entry serves as a welcome, so nodes that start together share one.
   if (newest_welcome_ > log.last().index && (heartbeat || replica_.commit == log.last().index)) {
     append(Noop{});
@@ -201,6 +218,11 @@ bool Leader::needs_seat(NodeId id, const Peer& peer) const {
          peer.granted != member->incarnation;
 }
 
+bool Leader::has_moved(const Member& member) const {
+  const std::string& told = peers_.at(member.id).address;
+  return replica_.may_readdress && !told.empty() && told != member.address;
+}
+
 std::optional<Welcome> Leader::welcome_for(NodeId id, const Peer& peer) const {
   const Member* member = find_member(replica_.log.members(), id);
   if (member == nullptr || !peer.voice || needs_seat(id, peer)) return std::nullopt;
@@ -211,7 +233,10 @@ std::optional<Welcome> Leader::welcome_for(NodeId id, const Peer& peer) const {
 // A disk that is not sound may have a twin that is, such as a paused machine. So it comes back only
 // as a new incarnation, by an entry that commits without that seat or by every voter. Any majority
 // that the twin could join then holds the entry, and does not count it.
-void Leader::grant_seats(const std::vector<NodeId>& retired) {
+//
+// The entry also has the new address of any member that has moved, or else a crash before its
+// welcome would leave it looking like a machine that was replaced.
+void Leader::grant_seats(const Mandate& mandate) {
   seats_due_ = false;
   newest_seats_ = replica_.log.last().index + 1;
   Members members = replica_.log.members();
@@ -219,8 +244,12 @@ void Leader::grant_seats(const std::vector<NodeId>& retired) {
     Peer& peer = peers_.at(member.id);
     if (needs_seat(member.id, peer)) {
       peer.granted = member.incarnation = peer.welcome = newest_seats_;
-    } else if (std::ranges::binary_search(retired, member.id)) {
+    } else if (std::ranges::binary_search(mandate.absent, member.id)) {
       member.incarnation = newest_seats_;
+    }
+    if (has_moved(member)) member.address = peer.address;
+    if (const auto given = mandate.addresses.find(member.id); given != mandate.addresses.end()) {
+      member.address = given->second;
     }
   }
   append(std::move(members));
@@ -272,9 +301,9 @@ bool Leader::needs_heir_to_commit() const {
 }
 
 void Leader::advance() {
+  hear_self();
   const auto own = peers_.find(replica_.self);
   if (own != peers_.end()) {
-    hear(replica_.self, own->second, replica_.voice(), replica_.caught_up());
     own->second.durable = replica_.log.durable();
     own->second.beat = beat_;
   }

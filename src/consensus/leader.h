@@ -40,6 +40,7 @@ class Leader {
     Time heard;
     std::optional<Voice> voice;
     bool caught_up = false;
+    std::string address;  // Empty, unless it has told one while it held the member's seat.
     Index welcome = 0;
     std::optional<Incarnation> granted;  // To this boot, by this leader.
     Index durable = 0;
@@ -67,8 +68,10 @@ class Leader {
   Index append(Entry::Payload payload);
   void add_peers();
   void advance();
-  void hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up);
-  void grant_seats(const std::vector<NodeId>& retired = {});
+  void hear(NodeId id, Peer& peer, const Voice& voice, bool caught_up, const std::string& address);
+  void hear_self();
+  bool has_moved(const Member& member) const;
+  void grant_seats(const Mandate& mandate = {});
   void replicate(bool beats, bool heartbeat);
   void send_snapshots();
 

@@ -126,8 +126,18 @@ Electorate Log::electorate(Index commit) const {
 }
 
 ClusterId Log::cluster_at(Index index) const {
-  if (snapshot_->cluster != 0) return snapshot_->cluster;
-  return founding_ && founding_->first <= index ? founding_->second : 0;
+  const auto later = foundings_.upper_bound(index);
+  return later == foundings_.begin() ? snapshot_->cluster : std::prev(later)->second;
+}
+
+Lineage Log::lineage_at(Index index) const {
+  Lineage ids = snapshot_->former.ids;
+  if (snapshot_->cluster != 0) ids.push_back(snapshot_->cluster);
+  for (const auto& [at, id] : foundings_) {
+    if (at <= index) ids.push_back(id);
+  }
+  if (ids.size() > kLongestLineage) ids.erase(ids.begin(), ids.end() - kLongestLineage);
+  return ids;
 }
 
 Snapshot Log::snapshot_at(Index index, Bytes state) const {
@@ -137,7 +147,10 @@ Snapshot Log::snapshot_at(Index index, Bytes state) const {
     if (terms.empty() || terms.back().term != at(next).term) terms.push_back(id_at(next));
   }
   if (terms.size() > kMostTerms) terms.erase(terms.begin(), terms.end() - kMostTerms);
-  return {id_at(index), members_at(index), std::move(state), cluster_at(index), std::move(terms)};
+  Lineage former = lineage_at(index);
+  if (!former.empty()) former.pop_back();
+  return {id_at(index),      members_at(index), std::move(state),
+          cluster_at(index), std::move(terms),  {std::move(former)}};
 }
 
 bool Log::has_records() const {
@@ -148,8 +161,8 @@ bool Log::has_records() const {
 
 void Log::append(Entry entry) {
   if (std::holds_alternative<Members>(entry.payload)) configurations_.push_back(last().index + 1);
-  if (const auto* founding = std::get_if<Founding>(&entry.payload); founding && !founding_) {
-    founding_ = {last().index + 1, founding->cluster};
+  if (const auto* founding = std::get_if<Founding>(&entry.payload)) {
+    foundings_[last().index + 1] = founding->cluster;
   }
   const size_t end_bytes = bytes_through(last().index) + size_bytes(entry);
   slots_.push_back({std::move(entry), end_bytes});
@@ -164,7 +177,7 @@ void Log::truncate(Index first) {
   check(first > snapshot_->last.index, "a snapshot is never undone");
   slots_.resize(first - base_.index - 1);
   std::erase_if(configurations_, [&](Index index) { return index >= first; });
-  if (founding_ && founding_->first >= first) founding_.reset();
+  foundings_.erase(foundings_.lower_bound(first), foundings_.end());
   unwritten_ = std::min(unwritten_, first);
   writing_ = std::min(writing_, first - 1);
   durable_ = std::min(durable_, first - 1);
@@ -178,6 +191,7 @@ void Log::adopt(Snapshot snapshot) {
     for (; base_.index < previous.index; ++base_.index) slots_.pop_front();
     base_ = previous;
     std::erase_if(configurations_, [&](Index index) { return index <= snapshot.last.index; });
+    foundings_.erase(foundings_.begin(), foundings_.upper_bound(snapshot.last.index));
   } else {
     truncate(previous.index + 1);
     slots_.clear();

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <variant>
 
+#include "base/wire.h"
 #include "consensus/state_machine.h"
 #include "env/env.h"
 
@@ -45,7 +47,7 @@ struct Noop {
   friend bool operator==(Noop, Noop) = default;
 };
 
-// Gives the cluster its id. A leader appends it if its log has none.
+// Gives the cluster its id. A leader appends it if its log has none, and another at a resume.
 struct Founding {
   ClusterId cluster = 0;
 
@@ -64,12 +66,24 @@ struct Entry {
 // Whether every configuration among them is.
 bool is_well_formed(const std::vector<Entry>& entries);
 
+// The ids that the cluster had before its present one. With none it takes no bytes, so that release
+// 0.4.0 reads the snapshots of a cluster that no later release has resumed.
+struct FormerIds {
+  Lineage ids;
+
+  void write(wire::Writer& writer) const {
+    if (!ids.empty()) writer.put(ids);
+  }
+  static FormerIds read(wire::Reader& reader) { return {reader.get<wire::Added<Lineage>>().value}; }
+};
+
 struct Snapshot {
   EntryId last;
   Members members;
   Bytes state;
   ClusterId cluster = 0;
   std::vector<EntryId> terms;  // The first entry of each of the latest terms that it replaces.
+  FormerIds former;
 
   // Whether it shows that its history has another entry in the place of `id`.
   bool contradicts(EntryId id) const;
@@ -129,6 +143,9 @@ class Log {
   Electorate electorate(Index commit) const;
 
   ClusterId cluster() const { return cluster_at(last().index); }  // 0 if it has none yet.
+  ClusterId cluster_at(Index index) const;
+  Lineage lineage() const { return lineage_at(last().index); }
+  Lineage lineage_at(Index index) const;
 
   // Whether a leader has served on this history, and not merely been elected.
   bool has_records() const;
@@ -156,7 +173,6 @@ class Log {
     size_t end_bytes;
   };
 
-  ClusterId cluster_at(Index index) const;
   size_t bytes_through(Index index) const;
   void truncate(Index first);
 
@@ -165,8 +181,8 @@ class Log {
   EntryId base_;
   size_t base_bytes_ = 0;
   std::deque<Slot> slots_;
-  std::vector<Index> configurations_;  // Those after the snapshot.
-  std::optional<std::pair<Index, ClusterId>> founding_;
+  std::vector<Index> configurations_;     // Those after the snapshot.
+  std::map<Index, ClusterId> foundings_;  // Likewise.
 
   bool rewrite_ = true;  // Each boot begins a fresh file, so it never appends to a torn one.
   Index unwritten_ = 1;

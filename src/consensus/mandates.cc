@@ -39,6 +39,8 @@ Mandates::Account Mandates::own_account() const {
   for (const Member& member : raft.log().members()) {
     account.addresses = checksum(member.address, account.addresses);
   }
+  account.background.value = {driver_.address(), raft.badge().cluster, raft.log().lineage(),
+                              raft.stranger(), raft.stranger_calls()};
   return account;
 }
 
@@ -65,21 +67,86 @@ Mandates::Accounts Mandates::survey() {
   return accounts;
 }
 
+// A node that missed an earlier resume may have the best log by its terms, but that history was
+// given up. It counts as absent.
+void Mandates::drop_superseded(Accounts& accounts) {
+  std::set<ClusterId> superseded;
+  for (const auto& [id, account] : accounts) {
+    const std::optional<Background>& known = account.background.value;
+    if (!known) continue;
+    for (const ClusterId former : known->lineage) {
+      if (descends_from(known->lineage, known->cluster, former)) superseded.insert(former);
+    }
+  }
+  const auto is_superseded = [&](const Account& account) {
+    const std::optional<Background>& known = account.background.value;
+    return known && !known->lineage.empty() && superseded.contains(known->lineage.back());
+  };
+  EntryId best;
+  for (const auto& [id, account] : accounts) {
+    if (!is_superseded(account)) best = std::max(best, account.last);
+  }
+  std::erase_if(accounts, [&](const auto& one) { return one.second.last > best; });
+}
+
+// The best of those that any node present has heard from. Throws unless the order can overrule it,
+// which takes an operator's own word, and that the stranger has been stopped.
+std::optional<Stranger> Mandates::find_stranger(const Accounts& accounts,
+                                                const Order& order) const {
+  const Raft& raft = driver_.raft();
+  std::optional<Stranger> best;
+  for (const auto& [id, account] : accounts) {
+    const Background known = account.background.value.value_or(Background());
+    const std::optional<Stranger>& stranger = known.stranger;
+    if (!stranger || stranger->last <= raft.log().last() ||
+        is_voter(raft.electorate().widest(), stranger->node)) {
+      continue;
+    }
+    if (!order.record) {
+      throw Error(Code::kConflict,
+                  "the cluster exists already: its node {} has called node {}. To found another, "
+                  "stop all of its nodes, and empty these founders' folders again",
+                  stranger->node, id);
+    }
+    if (order.only_copies || known.stranger_calls) {
+      throw Error(Code::kUnavailable, "{}", explain(*stranger));
+    }
+    if (!best || stranger->last > best->last) best = stranger;
+  }
+  return best;
+}
+
+// Those present say where they are. An absent member keeps the address that this node uses for it,
+// unless another has that now.
+std::map<NodeId, std::string> Mandates::gather_addresses(const Accounts& accounts) const {
+  std::map<NodeId, std::string> addresses;
+  std::set<std::string> taken;
+  for (const auto& [id, account] : accounts) {
+    const std::optional<Background>& known = account.background.value;
+    if (known && !known->address.empty()) taken.insert(addresses[id] = known->address);
+  }
+  for (const Member& member : driver_.locate(driver_.raft().log().members())) {
+    addresses.emplace(member.id, taken.contains(member.address) ? "" : member.address);
+  }
+  return addresses;
+}
+
 std::optional<Shortfall> Mandates::carry_out(const Order& order) {
   if (own_account().has_records && !order.record) {
     throw Error(Code::kConflict, "the cluster exists already");
   }
-  const Accounts accounts = survey();
+  Accounts accounts = survey();
+  const bool answered = accounts.contains(rpc_.self());
+  drop_superseded(accounts);
   const Log& log = driver_.raft().log();
   const Electorate electorate = driver_.raft().electorate();
-  const Members& members = log.members();
   if (accounts.empty()) {
     throw Error(Code::kUnavailable, "this node reaches no voter that it knows of: ask another");
   }
   const auto best =
       std::ranges::max_element(accounts, {}, [](const auto& one) { return one.second.last; });
-  if (best->second.last > log.last()) {
-    const Timing timing(members.size());
+  if (best->second.last > log.last() || (answered && !accounts.contains(rpc_.self()))) {
+    const Timing timing(log.members().size());
     return rpc_.call(best->first, order, 4 * timing.longest_election_timeout() + timing.patience);
   }
 
@@ -87,26 +154,52 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     const auto account = accounts.find(id);
     return account == accounts.end() ? nullptr : &account->second.voice;
   });
-  const size_t absent =
-      std::ranges::count_if(sorted.absent, [&](NodeId id) { return is_voter(members, id); });
+  // A node that is only catching up has heard of strangers too.
+  const bool led = driver_.raft().leader().has_value();
+  const auto stranger = led && order.record ? std::nullopt : find_stranger(accounts, order);
+  Mandate mandate{sorted.absent, order.record};
+  for (const auto& [id, account] : accounts) mandate.boots[id] = account.voice.boot;
   if (!order.record) {
     check_founders(accounts, sorted);
-  } else if (is_quorum(electorate, sorted)) {
+  } else if (is_quorum(electorate, sorted) && !stranger) {
     return std::nullopt;
-  } else if (order.only_copies && sorted.damaged.size() < count_voters(members)) {
-    throw Error(Code::kUnavailable, "{}", explain(electorate.widest(), sorted));
-  } else if (absent > largest_minority(count_voters(members))) {
+  } else {
+    mandate.addresses = gather_addresses(accounts);
+    mandate.renames = std::ranges::all_of(
+        accounts, [](const auto& one) { return one.second.background.value.has_value(); });
+    if (stranger) mandate.overruled = stranger->last;
+    check_resumable(sorted, mandate, order);
+  }
+  stand(std::move(mandate));
+  return sorted;
+}
+
+void Mandates::check_resumable(const Shortfall& sorted, const Mandate& mandate,
+                               const Order& order) const {
+  const Log& log = driver_.raft().log();
+  const Members& members = log.members();
+  const size_t voters = count_voters(members);
+  size_t absent = 0;
+  size_t left_behind = 0;  // With the original of this copy, so that waiting would be in vain.
+  for (const NodeId id : sorted.absent) {
+    if (!is_voter(members, id)) continue;
+    ++absent;
+    left_behind += mandate.addresses.at(id).empty();
+  }
+  const bool lone = voters == 1 && absent == 0 && driver_.raft().electorate().before == nullptr;
+  if (order.only_copies && !lone && sorted.damaged.size() + left_behind < voters) {
+    throw Error(Code::kUnavailable, "{}",
+                explain(driver_.locate(driver_.raft().electorate().widest()), sorted));
+  }
+  if (absent > largest_minority(voters)) {
     throw Error(Code::kUnavailable, "too few nodes are present to resume: the cluster awaits {}",
-                name_nodes(members, sorted.absent));
-  } else if (log.last().index == 0) {
+                name_nodes(driver_.locate(members), sorted.absent));
+  }
+  if (log.last().index == 0) {
     throw Error(
         Code::kConflict,
         "the nodes are empty, so there is nothing to resume: `tidecp init` founds a new cluster");
   }
-  Mandate mandate{sorted.absent, order.record};
-  for (const auto& [id, account] : accounts) mandate.boots[id] = account.voice.boot;
-  stand(std::move(mandate));
-  return sorted;
 }
 
 // A founding that was cut short leaves entries but no records, and may be done again.

@@ -21,16 +21,30 @@ class Mandates {
   struct Inquiry;
   struct Order;
 
+  // What a node of release 0.4.0 does not tell.
+  struct Background {
+    std::string address;
+    ClusterId cluster = 0;  // The committed one.
+    Lineage lineage;
+    std::optional<Stranger> stranger;
+    bool stranger_calls = false;
+  };
+
   struct Account {
     Voice voice;
     EntryId last;
     bool has_records = false;
     uint64_t addresses = 0;  // A checksum of those of its members.
+    wire::Added<std::optional<Background>> background;
   };
   using Accounts = std::map<NodeId, Account>;
 
   Account own_account() const;
   Accounts survey();
+  static void drop_superseded(Accounts& accounts);
+  std::optional<Stranger> find_stranger(const Accounts& accounts, const Order& order) const;
+  std::map<NodeId, std::string> gather_addresses(const Accounts& accounts) const;
+  void check_resumable(const Shortfall& sorted, const Mandate& mandate, const Order& order) const;
   std::optional<Shortfall> carry_out(const Order& order);
   void check_founders(const Accounts& accounts, const Shortfall& sorted) const;
   void stand(Mandate mandate);

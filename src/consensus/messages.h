@@ -4,6 +4,7 @@
 
 #include "base/shared.h"
 #include "consensus/quorum.h"
+#include "consensus/stranger.h"
 #include "net/rpc.h"
 
 namespace tidecp::consensus {
@@ -27,6 +28,7 @@ struct Opinion {
   Term term = 0;
   bool willing = false;
   Voice voice;
+  wire::Added<std::optional<Stranger>> but_for;  // Set if nothing else makes it unwilling.
 };
 
 struct VoteRequest {
@@ -95,6 +97,7 @@ struct Ack {
   Index matched = 0;  // The sender has the leader's log up to here,
   Index durable = 0;  // and up to here on its disk.
   std::optional<Mismatch> mismatch;
+  wire::Added<std::string> address;  // The sender's, unless it knows that the log has that.
 };
 
 struct ReadRequest {

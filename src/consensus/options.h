@@ -9,6 +9,12 @@ struct Options {
   // A node that joins later has none.
   std::vector<Member> founders;
 
+  // Where peers reach this node. If the log has another address for it, the leader commits this.
+  std::string address;
+
+  // The folders have been moved, and `founders` says where the members are now. See Addresses.
+  bool moved = false;
+
   size_t least_log_bytes = 1 << 20;  // A shorter control log is never worth a snapshot.
 
   // Takes a disk that shows no damage for sound after a reboot. A cluster then resumes after a

@@ -5,7 +5,10 @@
 namespace tidecp::consensus {
 namespace {
 
-uint64_t agreed_in(const Members& members, const std::optional<Mandate>& mandate, uint64_t floor,
+// While the voters change, the cluster bears as many damaged disks as the larger membership does.
+// That is half of the smaller one at most, so each of its majorities still has a disk that is not.
+uint64_t agreed_in(const Members& members, size_t most_damaged,
+                   const std::optional<Mandate>& mandate, uint64_t floor,
                    absl::FunctionRef<Say(const Member&)> say_of) {
   std::vector<uint64_t> sound;  // One for each voter, and zero for those that are not sound.
   sound.reserve(members.size());
@@ -22,7 +25,8 @@ uint64_t agreed_in(const Members& members, const std::optional<Mandate>& mandate
   if (sound.empty()) return 0;
   const size_t minority = largest_minority(sound.size());
   std::nth_element(sound.begin(), sound.begin() + minority, sound.end());
-  const bool everyone_counts = least >= floor && (mandate || damaged <= minority);
+  const bool everyone_counts =
+      least >= floor && (mandate || (damaged <= most_damaged && sound.size() > 1));
   return std::max(sound[minority], everyone_counts ? least : 0);
 }
 
@@ -30,10 +34,12 @@ uint64_t agreed_in(const Members& members, const std::optional<Mandate>& mandate
 
 uint64_t agreed(const Electorate& electorate, const std::optional<Mandate>& mandate, uint64_t floor,
                 absl::FunctionRef<Say(const Member&)> say_of) {
-  const uint64_t after = agreed_in(electorate.members, mandate, floor, say_of);
+  const size_t most_damaged = largest_minority(count_voters(electorate.widest()));
+  const uint64_t after = agreed_in(electorate.members, most_damaged, mandate, floor, say_of);
   if (electorate.before == nullptr || mandate) return after;
   const auto say_as_newest = [&](const Member& old) { return say_of(*electorate.find(old.id)); };
-  return std::min(after, agreed_in(*electorate.before, mandate, floor, say_as_newest));
+  return std::min(after,
+                  agreed_in(*electorate.before, most_damaged, mandate, floor, say_as_newest));
 }
 
 Shortfall sort_voters(const Electorate& electorate,
@@ -71,13 +77,18 @@ std::string name_nodes(const Members& members, const std::vector<NodeId>& nodes)
     if (i == kMostNamed) return fmt::format("{} and {} more", names, nodes.size() - i);
     if (i > 0) names += i + 1 == nodes.size() ? " and " : ", ";
     names += std::to_string(nodes[i]);
-    if (const Member* member = find_member(members, nodes[i]))
-      names += " (" + member->address + ")";
+    const Member* member = find_member(members, nodes[i]);
+    if (member != nullptr && !member->address.empty()) names += " (" + member->address + ")";
   }
   return names;
 }
 
 std::string explain(const Members& members, const Shortfall& shortfall) {
+  if (shortfall.absent.empty() && shortfall.damaged.empty()) {
+    return "the only voter has rebooted, and cannot tell its disk from a snapshot of before the "
+           "cluster grew: if no snapshot was restored, run `tidecp resume`, and see "
+           "--trust-rebooted-disks to do without that";
+  }
   if (shortfall.absent.empty()) {
     return fmt::format(
         "the folders of {} are empty, copied or restored, so acknowledged batches may be missing: "

@@ -3,6 +3,9 @@
 // The one rule behind elections, commits and barriers. It takes more than half of all voters, each
 // of them sound, or else every voter, of which at most a minority is damaged. No timer enters it.
 // During a change of voters it must hold both before and after.
+//
+// "Every voter" is safe because one of them would know if the voters had changed since. A lone
+// voter has nobody to tell it that its disk is from before the cluster grew, so it must be sound.
 
 #include <absl/functional/function_ref.h>
 
@@ -35,6 +38,15 @@ struct Mandate {
 
   // Those that were found present. A later boot may have lost what this one would have objected to.
   std::map<NodeId, BootId> boots;
+
+  // For a resume, the addresses to commit, by member.
+  std::map<NodeId, std::string> addresses;
+
+  // Whether the resumed cluster takes a new id. A node of release 0.4.0 could not follow that.
+  bool renames = false;
+
+  // The operator gives up the history of any Stranger whose log is no better than this.
+  EntryId overruled;
 
   bool is_outlived_by(NodeId node, BootId boot) const {
     const auto found = boots.find(node);

@@ -39,6 +39,7 @@ std::vector<Envelope> Raft::step() {
   if (auto* follower = std::get_if<Follower>(&role_)) follower->step();
   step_election();
   if (Leader* leader = leading(); leader != nullptr && !leader->step()) stand_back();
+  replica_.update_cluster();
   barriers_.step(leader());
   if (!has_write() && !writing_) move_all(replica_.held, replica_.outbox);
   return std::exchange(replica_.outbox, {});
@@ -119,8 +120,11 @@ std::optional<NodeId> Raft::leader() const {
 void Raft::handle(NodeId from, const Canvass& canvass) {
   note_abdication(canvass.abdicated);
   const EntryId last = replica_.log.last();
-  note_stranger(from, canvass.last);
-  const bool willing = !leader() && canvass.last >= std::max(last, strangers_last_);
+  hear_stranger({from, canvass.last});
+  const bool acceptable = !leader() && canvass.last >= last;
+  const std::optional<Stranger>& stranger = replica_.stranger;
+  const bool outdone = acceptable && stranger && canvass.last < stranger->last;
+  const bool willing = acceptable && !outdone;
   if (!leader() && canvass.last < last) drafted_ = true;
   if (willing && from != replica_.self) {
     if (canvass.shortfall) replica_.shortfall = canvass.shortfall;
@@ -132,10 +136,15 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
       stand_back();
     }
   }
-  replica_.send(from, Opinion{canvass.campaign, replica_.term, willing, replica_.voice()});
+  replica_.send(from, Opinion{canvass.campaign,
+                              replica_.term,
+                              willing,
+                              replica_.voice(),
+                              {outdone ? stranger : std::nullopt}});
 }
 
 void Raft::handle(NodeId from, const Opinion& opinion) {
+  if (opinion.but_for.value) note_stranger(*opinion.but_for.value);
   if (auto* campaign = std::get_if<Campaign>(&role_)) campaign->receive(from, opinion);
 }
 
@@ -205,7 +214,7 @@ Follower* Raft::follow(NodeId from, Term term) {
   observe(term);
   if (!std::holds_alternative<Follower>(role_)) role_.emplace<Follower>(replica_, from);
   leader_heard_ = replica_.now;
-  note_stranger(from, {term, 0});
+  hear_stranger({from, {term, 0}});
   replica_.mandate.reset();
   replica_.shortfall.reset();
   drafted_ = false;
@@ -214,13 +223,19 @@ Follower* Raft::follow(NodeId from, Term term) {
 }
 
 // A better log outside the voters that this disk names may mean that the cluster has outgrown it.
-// While that is heard of, a node that is not sound backs no worse one.
-void Raft::note_stranger(NodeId node, EntryId last) {
-  const bool sound = replica_.soundness == Soundness::kSound;
-  if (sound || replica_.now > stranger_heard_ + replica_.timing().patience) strangers_last_ = {};
-  if (sound || is_voter(replica_.log.members(), node) || last < strangers_last_) return;
-  strangers_last_ = last;
-  stranger_heard_ = replica_.now;
+// Until it is sound again, this node backs no worse one. Returns whether `caller` has such a log.
+bool Raft::note_stranger(const Stranger& caller) {
+  if (soundness_to_write() == Soundness::kSound || caller.last <= replica_.log.last() ||
+      is_voter(replica_.log.members(), caller.node)) {
+    return false;
+  }
+  if (!replica_.stranger || caller.last > replica_.stranger->last) replica_.stranger = caller;
+  return true;
+}
+
+void Raft::hear_stranger(const Stranger& caller) {
+  if (note_stranger(caller))
+    replica_.stranger_calls_until = replica_.now + replica_.timing().patience;
 }
 
 void Raft::stand_back() {

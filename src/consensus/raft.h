@@ -20,6 +20,13 @@ class Raft {
 
   void set_time(Time now) { replica_.now = now; }
 
+  // These are described in Replica.
+  void set_address(std::string address) { replica_.address = std::move(address); }
+  void set_may_readdress(bool may) { replica_.may_readdress = may; }
+  void recall_stranger(const Stranger& stranger) { note_stranger(stranger); }
+  std::optional<Stranger> stranger() const { return replica_.newer_stranger(); }
+  bool stranger_calls() const { return replica_.now < replica_.stranger_calls_until; }
+
   // Throws kConflict if this node's history has parted from the leader's.
   void receive(NodeId from, Message message);
 
@@ -84,7 +91,8 @@ class Raft {
   void observe(Term term);
   bool note_abdication(Term term);
   Follower* follow(NodeId from, Term term);
-  void note_stranger(NodeId node, EntryId last);
+  bool note_stranger(const Stranger& caller);
+  void hear_stranger(const Stranger& caller);
   void stand_back();
   void postpone_election();
   void make_way();
@@ -96,8 +104,6 @@ class Raft {
 
   // Not stored: a node votes only as it enters a term, so it never votes in the one it starts with.
   std::optional<std::pair<Term, NodeId>> vote_;
-  EntryId strangers_last_;  // The best log heard of lately from outside this node's voters.
-  Time stranger_heard_;
   Time leader_heard_;
   Time election_at_;
   Time stand_by_;         // Making way does not postpone the election past this.

@@ -41,6 +41,7 @@ class Scenario {
     const Duration gap = 300ms + cluster_.draw(Duration(4s));
     for (int faults = 0; faults < 40; ++faults) {
       draw_fault();
+      answer_lone_voter();
       cluster_.work_for(cluster_.draw(gap));
     }
     const bool converged = heal();
@@ -109,6 +110,18 @@ class Scenario {
         return slow_down_disks();
       default:
         return change_members();
+    }
+  }
+
+  // One that has rebooted awaits the operator's word that no disk has gone back.
+  void answer_lone_voter() {
+    for (NodeId id = 0; id < cluster_.size() && cluster_.damaged() == 0; ++id) {
+      if (!cluster_.is_up(id) || cluster_.leader()) continue;
+      const std::optional<Shortfall>& shortfall = cluster_.raft(id).shortfall();
+      if (!shortfall || !shortfall->absent.empty() || !shortfall->damaged.empty()) continue;
+      cluster_.mandate(id, {{}, "resumed"});
+      cluster_.run_until(5s, [this] { return cluster_.leader().has_value(); });
+      if (cluster_.is_up(id)) cluster_.raft(id).set_mandate(std::nullopt);
     }
   }
 
@@ -195,12 +208,6 @@ class Scenario {
   void damage(NodeId id) {
     size_t voters = count_voters(cluster_.committed_members());
     if (removing_) --voters;
-    // Those who do not know yet that a voter was added still need a quorum of the others.
-    for (NodeId node = 0; node < cluster_.size(); ++node) {
-      const Members* before =
-          cluster_.is_up(node) ? cluster_.raft(node).electorate().before : nullptr;
-      if (before != nullptr) voters = std::min(voters, count_voters(*before));
-    }
     if (cluster_.damaged() >= largest_minority(voters)) return;
     cluster_.replace_disk(id, cluster_.chance(0.5) ? backups_[id] : Write{});
     if (cluster_.chance(0.8)) cluster_.start(id);
@@ -230,7 +237,9 @@ class Scenario {
     cluster_.conditions = {};
     start_all();
     cluster_.run(5s);
-    if (!cluster_.settle()) return false;
+    for (const Time end = cluster_.now() + 60s; !cluster_.settle(1s); answer_lone_voter()) {
+      if (cluster_.now() >= end || !cluster_.violation().empty()) return false;
+    }
     cluster_.propose(*cluster_.leader(), "last");
     const Members members = cluster_.committed_members();
     for (const Member& member : members) cluster_.barrier(member.id);

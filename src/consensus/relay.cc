@@ -9,6 +9,22 @@ namespace {
 constexpr size_t kMaxQueuedBytes = 64 << 20;
 constexpr int kSilentHeartbeats = 3;  // Well within any election timeout.
 constexpr Duration kDirectFor = 10s;
+constexpr Duration kDescentGap = 200ms;
+constexpr Duration kAgreedFor = 1s;
+
+// Goes ahead of requests to a peer that may know the cluster only by an earlier id.
+struct Descent {
+  static constexpr net::MessageKind kKind = 29;
+  static constexpr Lane kLane = Lane::kControl;
+  Lineage lineage;
+};
+
+template <class Any>
+constexpr bool kIsBallot = std::is_same_v<Any, Opinion> || std::is_same_v<Any, Vote>;
+
+template <class Any>
+constexpr bool kIsReply =
+    kIsBallot<Any> || std::is_same_v<Any, Ack> || std::is_same_v<Any, ReadReply>;
 
 // Every message travels in this.
 template <class Inner>
@@ -26,12 +42,38 @@ struct Spread {
 
 }  // namespace
 
+void Relay::set_identity(ClusterId committed, Lineage lineage) {
+  if (std::exchange(committed_, committed) != committed) heirs_.clear();
+  lineage_ = std::move(lineage);
+  stamp_ = committed == 0 || lineage_.empty() ? committed : lineage_.back();
+}
+
+template <class Any>
+bool Relay::admit(NodeId from, ClusterId stamp, Any& message) {
+  if (stamp == stamp_ && from < kMaxNodes) descent_due_[from] = rpc_.env().now() + kAgreedFor;
+  if (stamp == committed_ || stamp == 0 || committed_ == 0) return true;
+  if constexpr (kIsBallot<Any>) {
+    // The resume retired that node, whatever incarnation another history has given it.
+    if (descends_from(lineage_, committed_, stamp)) message.voice.incarnation = 0;
+  }
+  // A reply comes only from a node that has admitted this node's request.
+  return kIsReply<Any> || descends_from(lineage_, stamp, committed_) || heirs_.contains(stamp);
+}
+
+void Relay::show_descent(NodeId to) {
+  if (lineage_.size() < 2 || rpc_.env().now() < descent_due_[to]) return;
+  descent_due_[to] = rpc_.env().now() + kDescentGap;
+  rpc_.send(to, Descent{lineage_});
+}
+
 template <class... Messages>
 void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
   (rpc_.on_routed<Stamped<Messages>>(
        [this](NodeId from, const net::Path& back, Stamped<Messages> stamped) {
-         if (badge_.is_foreign(stamped.cluster)) return;
-         if (std::is_same_v<Messages, Append>) std::tie(appender_, back_) = std::pair(from, back);
+         if (!admit(from, stamped.cluster, stamped.inner)) return;
+         if (std::is_same_v<Messages, Append>) {
+           std::tie(appender_, back_, leaders_cluster_) = std::tuple(from, back, stamped.cluster);
+         }
          receiver_(from, std::move(stamped.inner));
        }),
    ...);
@@ -40,13 +82,17 @@ void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
 void Relay::start(Receiver receiver) {
   receiver_ = std::move(receiver);
   listen(std::type_identity<Message>());
+  rpc_.on<Descent>([this](NodeId, const Descent& descent) {
+    const Lineage& ids = descent.lineage;
+    if (!ids.empty() && descends_from(ids, ids.back(), committed_)) heirs_.insert(ids.back());
+  });
 }
 
 template <class Any>
 void Relay::transmit(std::span<const NodeId> to, const net::Path& path, Any message) {
   net::Router& router = rpc_.router();
   if (router.queued_bytes(path.carrier.value_or(to[0]), path.lane) > kMaxQueuedBytes) return;
-  Bytes packed = net::pack(Stamped<Any>{badge_.cluster, std::move(message)});
+  Bytes packed = net::pack(Stamped<Any>{stamp_, std::move(message)});
   path.carrier ? router.send(to, path, packed) : router.send(to[0], path, std::move(packed));
 }
 
@@ -62,6 +108,7 @@ void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
   }
   std::map<NodeId, std::vector<Spread>> by_relay;
   for (auto& [to, message] : envelopes) {
+    if (!std::visit([]<class Any>(const Any&) { return kIsReply<Any>; }, message)) show_descent(to);
     auto* append = std::get_if<Append>(&message);
     if (append != nullptr && to < relays.size() && relays[to]) {
       std::vector<Spread>& spreads = by_relay[*relays[to]];

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "consensus/raft.h"
 
 namespace tidecp::consensus {
@@ -9,6 +11,10 @@ namespace tidecp::consensus {
 //
 // This only loses, delays and reorders messages, which Raft allows. A follower that falls silent is
 // addressed directly for a while, so no relay can keep it from the leader.
+//
+// It also keeps histories apart. Each message bears the newest cluster id in its sender's log, and
+// a node takes requests only under its own committed id or one that descends from it by a resume.
+// So a node that missed a resume can be caught up, but can neither stand nor lead against it.
 class Relay {
  public:
   using Receiver = std::function<void(NodeId from, Message message)>;
@@ -18,8 +24,11 @@ class Relay {
   // Begins to listen.
   void start(Receiver receiver);
 
-  // Messages from another cluster are dropped, once this node knows its own.
-  void set_badge(Badge own) { badge_ = own; }
+  // `committed` is 0 until this node knows its cluster. `lineage` is that of its whole log.
+  void set_identity(ClusterId committed, Lineage lineage);
+
+  // The id that the last Append bore.
+  ClusterId leaders_cluster() const { return leaders_cluster_; }
 
   // Sends what a step of `raft` gave.
   void send(Raft& raft, std::vector<Envelope> envelopes);
@@ -29,10 +38,18 @@ class Relay {
   void listen(std::type_identity<std::variant<Messages...>>);
   template <class Any>
   void transmit(std::span<const NodeId> to, const net::Path& path, Any message);
+  template <class Any>
+  bool admit(NodeId from, ClusterId stamp, Any& message);
+  void show_descent(NodeId to);
   std::vector<std::optional<NodeId>> choose_relays(const Leader& leader, const Members& members);
 
   net::Rpc& rpc_;
-  Badge badge_;
+  ClusterId committed_ = 0;
+  ClusterId stamp_ = 0;
+  ClusterId leaders_cluster_ = 0;
+  Lineage lineage_;
+  std::set<ClusterId> heirs_;  // These are known to descend from `committed_`.
+  std::vector<Time> descent_due_ = std::vector<Time>(kMaxNodes);  // By peer.
   Receiver receiver_;
   std::vector<Time> direct_until_ = std::vector<Time>(kMaxNodes);  // On the leader, by follower.
 

@@ -28,7 +28,26 @@ struct Replica {
   void heed(const Welcome& welcome) {
     if (welcome.index > std::min(commit, log.durable())) return;
     welcomed = true;
-    badge = {log.cluster(), welcome.incarnation};
+    badge.incarnation = welcome.incarnation;
+    stranger.reset();
+    update_cluster();
+  }
+
+  // The badge has the id that is committed, from the first welcome on.
+  void update_cluster() {
+    const ClusterId committed = log.cluster_at(commit);
+    if (committed != 0 && (welcomed || badge.cluster != 0)) badge.cluster = committed;
+  }
+
+  // Its log is better than this node's, or else it is not returned.
+  std::optional<Stranger> newer_stranger() const {
+    return stranger && stranger->last > log.last() ? stranger : std::nullopt;
+  }
+
+  // This node's address, unless it is known that the log has it.
+  std::string address_to_tell() const {
+    const Member* member = find_member(log.members(), self);
+    return caught_up() && member != nullptr && member->address == address ? "" : address;
   }
 
   // A disk that is this far behind is given no more entries.
@@ -47,6 +66,13 @@ struct Replica {
   // An old disk may name only a few of today's voters, and no count can show that. So a quorum that
   // is not sound waits until then for the others to speak up. Safety by counting never rests on it.
   Time listen_until;
+
+  // The best that this node has heard from since it was last sound. No timer forgets it.
+  std::optional<Stranger> stranger;
+  Time stranger_calls_until;  // It is taken to be running until then.
+
+  std::string address;         // Empty if it is not known.
+  bool may_readdress = false;  // Every member tells its address, so a leader may commit new ones.
 
   std::optional<Mandate> mandate;      // For this node's campaigns.
   Term abdicated = 0;                  // The newest term whose leader is known to have given up.

@@ -85,6 +85,59 @@ TEST_F(RaftTest, DisksFromASmallerClusterBeginNoSecondHistoryWhileTheyHearANewer
   }
 }
 
+TEST_F(RaftTest, AFounderFromWhenItWasAloneNeverLeadsByItself) {
+  for (const bool removed : {false, true}) {
+    found(1, 3);
+    const Write alone = cluster_->disk(0);
+    for (NodeId id = 1; id < 4; ++id) {
+      change(id, false);
+      change(id, true);
+    }
+    elect(1, {0});
+    heal();
+    if (removed) change(0, std::nullopt);
+    side_ = {0};
+    cluster_->replace_disk(0, alone);
+    cluster_->start(0);
+    EXPECT_FALSE(cluster_->run_until(10min, [&] { return raft(0).leading() != nullptr; }));
+    EXPECT_TRUE(commit("the others go on"));
+  }
+}
+
+TEST_F(RaftTest, ANewerMemberThatHasCalledOnceIsNotForgotten) {
+  found(2, 3);
+  const std::array old = {cluster_->disk(0), cluster_->disk(1)};
+  for (NodeId id = 2; id < 5; ++id) {
+    change(id, false);
+    change(id, true);
+  }
+  for (const NodeId id : {3, 4}) cluster_->crash(id);
+  for (const NodeId id : {0, 1}) cluster_->replace_disk(id, old[id]);
+  cluster_->run(3s);
+  for (const NodeId id : {0, 1}) cluster_->start(id);
+  cluster_->run(2s);
+  cluster_->crash(2);
+  EXPECT_FALSE(cluster_->run_until(10min, [&] { return cluster_->leader().has_value(); }));
+  heal();
+  EXPECT_TRUE(commit("after"));
+}
+
+TEST_F(RaftTest, ALeaderMayLoseItsDiskAsOnlyItKnowsThatAThirdNodeVotes) {
+  found(2, 1);
+  change(2, false);
+  Members members = cluster_->committed_members();
+  members.back().voter = true;
+  const Index index = cluster_->change_members(0, members).value();
+  filter_ = [&](NodeId, Envelope& envelope) {
+    const auto* append = std::get_if<Append>(&envelope.message);
+    return append == nullptr || append->commit < index;
+  };
+  ASSERT_TRUE(cluster_->run_until(1s, [&] { return raft(0).commit() >= index; }));
+  cluster_->replace_disk(0, {});
+  heal();
+  EXPECT_TRUE(commit("after"));
+}
+
 // Node 2's first machine is only paused, and later meets node 1, which has missed a record.
 TEST_F(RaftTest, AMachineWhoseSeatWasTakenNeverCountsAgain) {
   for (const bool same_address : {false, true}) {

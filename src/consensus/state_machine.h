@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/protocol.h"
 #include "base/types.h"
 
 namespace tidecp::consensus {
@@ -29,6 +30,9 @@ class StateMachine {
 
   // Each committed configuration, the first included, in order of id. It also follows restore().
   virtual void set_members(uint64_t index, const std::vector<Member>& members) = 0;
+
+  // The newest level of the protocol that every member is known to speak.
+  virtual uint32_t protocol() const { return kProtocol.newest; }
 
   virtual Bytes snapshot() = 0;
 

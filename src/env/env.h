@@ -14,6 +14,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/lineage.h"
 #include "base/types.h"
 
 namespace tidecp {
@@ -85,6 +86,9 @@ class Network {
 
   // Peers of another cluster are turned away.
   virtual void set_badge(Badge /*own*/) {}
+
+  // Except those that a resume parts from this node, unless they were left behind by a move.
+  virtual void set_lineage(Lineage /*own*/) {}
 
   // A caller with an incarnation below `newest` cannot change the address that was set for it.
   // Below `committed` it is turned away, unless it has `address`, as the member with a new disk

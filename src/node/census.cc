@@ -127,7 +127,8 @@ serve::ClusterStatus Census::cluster() {
                               .leader = site_.ledger.consensus().leader(),
                               .version = state.latest_version(),
                               .refusing = intake_.refusing(),
-                              .protocol = state.roster.protocol()};
+                              .protocol = state.roster.protocol(),
+                              .lineage = site_.ledger.consensus().lineage()};
   for (const auto& [id, member] : state.roster.members) {
     serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);
     node.state = state_of(id, member);

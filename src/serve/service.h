@@ -180,6 +180,7 @@ struct ClusterStatus {
   std::string refusing;  // Why ingest is being refused, or empty.
   std::vector<NodeStatus> nodes;
   uint32_t protocol = 0;  // The newest that every member speaks.
+  Lineage lineage;
 };
 
 struct Verification {

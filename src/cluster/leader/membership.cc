@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <regex>
+
 namespace tidecp::leader {
 namespace {
 
 constexpr Duration kPatience = 20s;
-constexpr Duration kRecallPatience = 2s;
 constexpr Duration kStepPeriod = 200ms;
 
 struct Enrol {
@@ -17,13 +18,15 @@ struct Enrol {
   std::optional<NodeId> replaces;
 };
 
-// A member that has lost its disk asks for its id again, and an election may be awaiting it.
-struct Recall {
-  static constexpr net::MessageKind kKind = 75;
-  static constexpr Lane kLane = Lane::kControl;
-  using Reply = std::optional<NodeId>;
-  std::string address;
-};
+// A name or an IP address, and a port. Other text would break the documents that list the members.
+void check_address(const std::string& address) {
+  static const std::regex kAddress(R"(([\w.-]{1,253}|\[[\w:.%-]{2,64}\]):([1-9]\d{0,4}))");
+  std::smatch parts;
+  if (address.size() > 300 || !std::regex_match(address, parts, kAddress) ||
+      std::stoul(parts[2]) > 65535) {
+    throw Error(Code::kInvalid, "a node's address must be host:port, in ASCII");
+  }
+}
 
 std::optional<NodeId> member_at(const ledger::Roster& roster, const std::string& address) {
   for (const auto& [node, member] : roster.members) {
@@ -46,9 +49,6 @@ Membership::Membership(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& rep
     : rpc_(rpc), ledger_(ledger), reports_(reports) {
   rpc.serve<Enrol>(
       [this](NodeId, const Enrol& request) { return enrol(request.address, request.replaces); });
-  rpc.serve<Recall>([this](NodeId, const Recall& request) {
-    return member_at(ledger_.state().roster, request.address);
-  });
 }
 
 void Membership::start() {
@@ -65,21 +65,9 @@ void Membership::start() {
 }
 
 NodeId Membership::add(const std::string& address, std::optional<NodeId> replaces) {
+  check_address(address);
   const std::optional<NodeId> leader = ledger_.consensus().leader();
-  if (!leader) {
-    const auto is_wanted = [&](std::optional<NodeId> it) {
-      return it && replaces.value_or(*it) == *it;
-    };
-    if (const auto node = member_at(ledger_.state().roster, address); is_wanted(node)) return *node;
-    // This node may have lost its disk too, and then knows only the founders.
-    net::Calls<Recall> calls(rpc_);
-    for (const consensus::Member& member : ledger_.consensus().members())
-      calls.add(member.id, Recall{address});
-    if (const auto node = calls.first_useful(rpc_.env().now() + kRecallPatience, is_wanted)) {
-      return *node;
-    }
-    throw ledger_.consensus().unavailable("the cluster has no leader");
-  }
+  if (!leader) throw ledger_.consensus().unavailable("the cluster has no leader");
   return rpc_.call(*leader, Enrol{address, replaces}, kPatience,
                    [&] { return ledger_.consensus().leader() != leader; });
 }
@@ -108,7 +96,7 @@ NodeId Membership::enrol(const std::string& address, std::optional<NodeId> repla
   if (replaces) {
     const ledger::Member* old = roster.find(*replaces);
     if (old == nullptr) throw Error(Code::kNotFound, "there is no node {}", *replaces);
-    if (*replaces == rpc_.self() || ledger_.state().is_worker(*replaces)) {
+    if (ledger_.consensus().silence(*replaces) < silence_limit(roster.members.size())) {
       throw Error(Code::kConflict, "node {} is still running: stop it first", *replaces);
     }
     added = {*replaces, address, old->voter};

@@ -14,7 +14,9 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/lineage.h"
 #include "base/protocol.h"
+#include "base/wire.h"
 #include "env/env.h"
 
 namespace tidecp::os {
@@ -38,7 +40,10 @@ struct Hello {
   NodeId to = 0;
   std::string address;
   Badge badge;
+  wire::Added<Lineage> lineage;
 };
+
+inline constexpr NodeId kUnknownNode = kMaxNodes;
 
 // Who this node is. `tls` is null without credentials.
 struct Identity {
@@ -46,7 +51,8 @@ struct Identity {
   NodeId self = 0;
   std::string address;
   std::shared_ptr<asio::ssl::context> tls;
-  std::function<Badge()> badge = [] { return Badge(); };  // Any thread may call it.
+  std::function<Badge()> badge = [] { return Badge(); };  // Any thread may call these.
+  std::function<Lineage()> lineage = [] { return Lineage(); };
 };
 
 struct HostPort {

@@ -200,8 +200,12 @@ awaitable<void> Link::greet(Connection& connection) {
   co_await asio::async_write(connection.socket(), asio::buffer(&preamble, sizeof preamble),
                              use_awaitable);
   if (identity_.tls) co_await connection.start_tls(*identity_.tls, asio::ssl::stream_base::client);
-  co_await connection.write_frame(wire::encode(
-      Hello{identity_.cluster, identity_.self, peer_, identity_.address, identity_.badge()}));
+  co_await connection.write_frame(wire::encode(Hello{identity_.cluster,
+                                                     identity_.self,
+                                                     peer_,
+                                                     identity_.address,
+                                                     identity_.badge(),
+                                                     {identity_.lineage()}}));
   const Bytes refusal = co_await connection.read_greeting();
   if (!refusal.empty()) throw Error(Code::kInvalid, "{}", refusal);
   connection.keep_open();

@@ -27,8 +27,9 @@ constexpr Duration kGreetingGrace = 250ms;
 // Why this node will not talk to the caller, or nothing.
 std::string refusal(const Hello& hello, const Identity& identity) {
   if (hello.cluster != identity.cluster) return "its address belongs to another cluster";
-  if (hello.to != identity.self)
+  if (hello.to != identity.self && identity.self != kUnknownNode) {
     return fmt::format("its address belongs to node {}", identity.self);
+  }
   if (hello.from == identity.self || hello.from >= kMaxNodes) return "the caller's id is not valid";
   return "";
 }

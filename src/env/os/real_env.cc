@@ -17,6 +17,13 @@
 namespace tidecp::os {
 namespace {
 
+uint64_t random_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+}  // namespace
+
 Identity identity_of(const Options& options) {
   Identity identity{options.cluster, options.self, options.advertise};
   if (options.credentials) {
@@ -26,21 +33,12 @@ Identity identity_of(const Options& options) {
   return identity;
 }
 
-uint64_t random_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
-}
-
-}  // namespace
-
 struct RealEnv::Parts {
   Parts(Env& env, const Options& options)
       : folder(env, options.dir, options.disk_quota_bytes),
         witness(env, options.witness_dir, options.dir,
                 fmt::format("/{}/{}", options.cluster, options.self)),
-        network(env, lock, identity_of(options), options.listen) {
-    for (const auto& [peer, address] : options.fixed_addresses) network.fix_address(peer, address);
-  }
+        network(env, lock, identity_of(options), options.listen) {}
 
   NodeLock lock;
   Folder folder;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 
 #include "env/env.h"
 
@@ -16,8 +15,10 @@ struct Options {
   std::optional<std::filesystem::path> credentials;  // Turns on mutual TLS between peers.
   uint64_t disk_quota_bytes = 0;                     // A bound on the folder. 0 means none.
   std::filesystem::path witness_dir;                 // Empty means a folder under /dev/shm.
-  std::map<NodeId, std::string> fixed_addresses;     // Peers for which set_address() is ignored.
 };
+
+struct Identity;
+Identity identity_of(const Options& options);
 
 // The Env of a real machine: tasks are threads, the disk is a folder, and the network is TCP.
 // Build the node's objects inside locked(). The constructor throws kInvalid, kConflict or kIo.

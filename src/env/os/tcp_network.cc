@@ -25,6 +25,10 @@ TcpNetwork::TcpNetwork(Env& env, NodeLock& lock, Identity identity, const std::s
     const std::lock_guard lock(mutex_);
     return badge_;
   };
+  identity_.lineage = [this] {
+    const std::lock_guard lock(mutex_);
+    return lineage_;
+  };
   raise_file_limit();
   for (size_t lane = 0; lane < kLanes; ++lane) {
     threads_.emplace_back([this, lane] {
@@ -58,18 +62,9 @@ void TcpNetwork::set_receiver(Receiver receiver) {
   });
 }
 
-void TcpNetwork::fix_address(NodeId peer, const std::string& address) {
-  HostPort::parse(address);
-  const std::lock_guard lock(mutex_);
-  peers_[peer].fixed = true;
-  peers_[peer].listed = address;
-  redirect(peers_[peer], address);
-}
-
 void TcpNetwork::set_address(NodeId peer, const std::string& address) {
   const std::lock_guard lock(mutex_);
   Peer& known = peers_[peer];
-  if (known.fixed) return;
   if (std::exchange(known.configured, address) != address) move(known, address);
 }
 
@@ -78,18 +73,34 @@ void TcpNetwork::set_badge(Badge own) {
   badge_ = own;
 }
 
+void TcpNetwork::set_lineage(Lineage own) {
+  const std::lock_guard lock(mutex_);
+  lineage_ = std::move(own);
+}
+
 void TcpNetwork::expect(NodeId peer, const std::string& address, Incarnation committed,
                         Incarnation newest) {
   const std::lock_guard lock(mutex_);
   Peer& known = peers_[peer];
-  if (!known.fixed) known.listed = address;
+  known.listed = address;
   known.committed = committed;
   known.newest = newest;
 }
 
+// Across a resume, a caller from after it may catch this node up. One from before it is a member
+// that was absent if it has that member's address, and otherwise belongs to the original of this
+// copy.
+bool TcpNetwork::is_foreign(const Hello& hello) const {
+  if (!badge_.is_foreign(hello.badge.cluster)) return false;
+  if (std::ranges::count(hello.lineage.value, badge_.cluster) > 0) return false;
+  const auto peer = peers_.find(hello.from);
+  return std::ranges::count(lineage_, hello.badge.cluster) == 0 || peer == peers_.end() ||
+         peer->second.listed != hello.address;
+}
+
 std::string TcpNetwork::objection(const Hello& hello) {
   const std::lock_guard lock(mutex_);
-  if (badge_.is_foreign(hello.badge.cluster)) return "the two nodes belong to different clusters";
+  if (is_foreign(hello)) return "the two nodes belong to different clusters";
   const auto found = peers_.find(hello.from);
   if (found == peers_.end()) return "";
   Peer& peer = found->second;

@@ -17,15 +17,13 @@ class TcpNetwork final : public Network {
 
   const std::string& address() const { return identity_.address; }
 
-  // Later calls of set_address() for this peer are ignored. The peer itself may still tell another.
-  void fix_address(NodeId peer, const std::string& address);
-
   // Call it without the lock. Nothing is sent or delivered afterwards.
   void stop();
 
   void set_receiver(Receiver receiver) override;
   void set_address(NodeId peer, const std::string& address) override;
   void set_badge(Badge own) override;
+  void set_lineage(Lineage own) override;
   void expect(NodeId peer, const std::string& address, Incarnation committed,
               Incarnation newest) override;
   void send(NodeId to, Lane lane, Bytes message) override;
@@ -45,12 +43,12 @@ class TcpNetwork final : public Network {
     std::string listed;           // From expect(), as are the next two.
     Incarnation committed = 0;
     Incarnation newest = 0;
-    bool fixed = false;
     bool vouched = false;
     std::array<std::unique_ptr<Link>, kLanes> links;
   };
 
   Link* link(NodeId to, Lane lane);
+  bool is_foreign(const Hello& hello) const;
   std::string objection(const Hello& hello);
   void redirect(Peer& peer, const std::string& address);
   void move(Peer& peer, const std::string& address);  // It also ends the present connections.
@@ -68,6 +66,7 @@ class TcpNetwork final : public Network {
   mutable std::mutex mutex_;
   absl::flat_hash_map<NodeId, Peer> peers_;
   Badge badge_;
+  Lineage lineage_;
 
   std::array<std::atomic<uint64_t>, kLanes> sent_{};
   std::array<std::atomic<uint64_t>, kLanes> received_{};

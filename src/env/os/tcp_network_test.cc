@@ -167,6 +167,23 @@ TEST_F(TcpNetworkTest, AnotherClusterAndAReplacedMachineAreTurnedAway) {
   EXPECT_EQ(successor.await(1), std::vector<Bytes>{"reply"});
 }
 
+TEST_F(TcpNetworkTest, ACallerFromBeforeAResumeIsAdmittedOnlyFromItsListedAddress) {
+  Peer resumed(options(1));
+  Peer original(options(0));
+  Peer absent(options(0));
+  resumed.env.network().set_badge({8, 1});
+  resumed.env.network().set_lineage({7, 8});
+  resumed.env.network().expect(0, absent.env.address(), 1, 1);
+  for (Peer* caller : {&original, &absent}) {
+    caller->env.network().set_badge({7, 5});
+    caller->env.network().set_address(1, resumed.env.address());
+    caller->flush(1, caller == &absent ? "absent" : "original");
+  }
+  EXPECT_EQ(resumed.await(1), std::vector<Bytes>{"absent"});
+  resumed.flush(0, "catch up");
+  EXPECT_EQ(absent.await(1), std::vector<Bytes>{"catch up"});
+}
+
 // The receiver learns only later which of the two is the member, and neither calls again.
 TEST_F(TcpNetworkTest, AReplacedMachineThatCalledLastDoesNotKeepTheAddress) {
   Peer receiver(options(1));
@@ -201,16 +218,6 @@ TEST_F(TcpNetworkTest, ANodeReachesItselfAndAnyoneWhoCalled) {
   first.await(1);
   first.flush(0, "note");
   EXPECT_EQ(first.await(2), (std::vector<Bytes>{"pong", "note"}));
-}
-
-TEST_F(TcpNetworkTest, AFixedAddressWinsOverAStoredOne) {
-  Peer receiver(options(1));
-  Options sending = options(0);
-  sending.fixed_addresses[1] = receiver.env.address();
-  Peer sender(sending);
-  sender.env.network().set_address(1, sender.env.address());
-  sender.flush(1, "found");
-  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"found"});
 }
 
 TEST_F(TcpNetworkTest, APeerThatReturnsIsReached) {

@@ -16,6 +16,18 @@ Cluster::Cluster(Plan plan) : plan_(std::move(plan)), world_(plan_.seed) {
       ask(id, [](node::Node& node) { node.found(); });
     }
   });
+  world_.spawn([this] { answer_lone_voters(); });
+}
+
+void Cluster::answer_lone_voters() {
+  for (;; world_.run_for(500ms)) {
+    const auto asks = std::ranges::find_if(members_, [this](NodeId id) {
+      return ledger(id) != nullptr &&
+             ledger(id)->consensus().obstacle().starts_with("the only voter");
+    });
+    if (asks == members_.end() || !no_disk_went_back()) continue;
+    if (!ask(*asks, [](node::Node& node) { node.resume(false); })) mark("a lone voter was resumed");
+  }
 }
 
 void Cluster::start(NodeId id) {

@@ -48,6 +48,9 @@ class Cluster {
     return node.put(id.producer, id.seq, entries).version;
   };
 
+  // A lone voter that has rebooted asks for the operator's word, and gets it while this holds.
+  std::function<bool()> no_disk_went_back = [] { return true; };
+
   // The rest look inside the nodes, as only a checker can. References last until time passes.
   node::Node* node(NodeId id);  // These two are null if the node is down.
   ledger::Ledger* ledger(NodeId id);
@@ -61,6 +64,8 @@ class Cluster {
   std::set<NodeId> absentees();
 
  private:
+  void answer_lone_voters();
+
   Plan plan_;
   Marks marks_;
   std::set<NodeId> members_;

@@ -104,11 +104,7 @@ void Nemesis::damage_disk(NodeId victim) {
     damaged_.insert(victim);
     rotten_.insert(victim);
   } else {
-    // Nobody calls a node that has been removed. Reverted to a time when it was the only voter, it
-    // could not tell that it is no longer the cluster: see the limits in docs/guarantees.md.
-    const Loss worst = admin_.unsettled().contains(victim) ? Loss::kOverwritten : Loss::kReverted;
-    const Loss loss = backups_.contains(victim) ? std::min(any_loss(), worst) : Loss::kEmptied;
-    lose(victim, loss, backups_[victim]);
+    lose(victim, backups_.contains(victim) ? any_loss() : Loss::kEmptied, backups_[victim]);
   }
   begin({rots ? "corrupt disk" : "old or empty disk", {victim}, [this, victim] {
            cluster_.start(victim);

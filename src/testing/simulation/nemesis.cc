@@ -11,6 +11,7 @@ namespace tidecp::simulation {
 
 Nemesis::Nemesis(Cluster& cluster, Clients& clients, Operator& admin)
     : cluster_(cluster), clients_(clients), admin_(admin), random_(cluster.random()) {
+  cluster_.no_disk_went_back = [this] { return damaged_ == rotten_; };
   admin_.on_retirement = [this](NodeId node) {
     for (auto next = faults_.begin(); next != faults_.end();) {
       if (const auto fault = next++; fault->victims.contains(node)) end(fault);

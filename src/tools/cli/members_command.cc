@@ -50,16 +50,25 @@ bool is_member(client::Cluster& cluster, NodeId id) {
                              [&](const json::value& node) { return node.at("id") == id; });
 }
 
+// The node that was asked may be the one that leaves, under whatever name it was given.
+client::Cluster with_every_node(client::Cluster& given) {
+  std::vector<std::string> urls = given.urls();
+  const json::value document = given.get_json("/v1/cluster", 1min);
+  for (const json::value& node : document.at("nodes").as_array()) {
+    if (!node.at("url").as_string().empty()) urls.emplace_back(node.at("url").as_string());
+  }
+  return {urls, given.credentials()};
+}
+
 void remove(const MembersOptions& options) {
-  client::Cluster cluster = options.client.cluster();
-  change(cluster, "DELETE", fmt::format("/v1/cluster/nodes/{}", options.id));
+  client::Cluster given = options.client.cluster();
+  client::Cluster cluster = with_every_node(given);
+  change(given, "DELETE", fmt::format("/v1/cluster/nodes/{}", options.id));
   fmt::print("Node {} is leaving. Keep it running until it is no longer listed.\n", options.id);
   if (options.no_wait) return;
   std::fflush(stdout);
-  cluster.discover();  // The node that was asked may be the one that leaves.
   while (is_member(cluster, options.id)) std::this_thread::sleep_for(500ms);
   // A node confirms a read only once its disk has the change, so no restart can undo it then.
-  cluster.discover();
   cluster.get_json("/v1/known-good", 1min);
   fmt::print("Node {} has left, and may be stopped.\n", options.id);
 }

@@ -7,14 +7,15 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/parallel.h"
 #include "env/os/durable.h"
 #include "env/os/real_env.h"
 #include "node/node.h"
 #include "serve/server.h"
+#include "tools/cli/join.h"
 #include "tools/cli/node_flags.h"
-#include "tools/client/cluster.h"
 
 namespace tidecp::cli {
 namespace {
@@ -51,7 +52,18 @@ std::vector<boost::asio::ip::address> resolve(const std::string& host) {
   return addresses;
 }
 
-NodeId ask_to_join(const Flags& flags, const std::string& address,
+// A node that cannot serve must not become a member. Throws kIo.
+void check_port_is_free(const boost::asio::ip::address& host, uint16_t port) {
+  boost::asio::io_context io;
+  try {
+    const boost::asio::ip::tcp::acceptor probe(io, {host, port});
+  } catch (const boost::system::system_error& error) {
+    throw Error(Code::kIo, "cannot listen on {}: {}", endpoint(host.to_string(), port),
+                error.code().message());
+  }
+}
+
+Join describe_join(const Flags& flags, const os::Options& machine,
                    const std::optional<os::Credentials>& credentials) {
   for (const std::string& contact : flags.join) {
     if (credentials && !contact.starts_with("https://")) {
@@ -61,51 +73,48 @@ NodeId ask_to_join(const Flags& flags, const std::string& address,
   }
   client::Credentials as_admin;
   if (credentials) as_admin = {credentials->tokens().admin, flags.node.credentials() + "/ca.pem"};
-  std::string target = "/v1/cluster/nodes?address=" + client::percent_encode(address);
-  if (flags.replace) target += fmt::format("&replaces={}", *flags.replace);
-  // The cluster may be starting too, or may not have noticed yet that the replaced node is gone.
-  const auto give_up_at = std::chrono::steady_clock::now() + 60s;
-  for (size_t turn = 0;; ++turn, sleep(1)) {
-    try {
-      const client::Response response =
-          client::Connection(flags.join[turn % flags.join.size()], as_admin).post(target);
-      response.require_success();
-      return response.json().at("id").to_number<NodeId>();
-    } catch (const Error& error) {
-      const bool passing = error.code() == Code::kUnavailable || error.code() == Code::kBusy ||
-                           (error.code() == Code::kConflict && turn < 8);
-      if (!passing || std::chrono::steady_clock::now() > give_up_at) throw;
-      spdlog::info("waiting to join: {}", error.what());
-    }
-  }
+  return {flags.join, as_admin, flags.replace, machine,
+          flags.node.options().control.trusts_rebooted_disks};
 }
 
-// The id is the name of an empty file, which cannot be torn. It lets a node that joined restart
-// without asking again, and stops a folder from being used as another node's.
-NodeId identify(const Flags& flags, const std::string& address,
-                const std::optional<os::Credentials>& credentials) {
-  constexpr std::string_view kPrefix = "node-id-";
-  os::make_folder(flags.dir);
-  std::optional<NodeId> stored;
-  for (const auto& file : std::filesystem::directory_iterator(flags.dir)) {
+// The id is the name of a file, which cannot be torn. It lets a node that joined restart without
+// asking again, and stops a folder from being used as another node's.
+constexpr std::string_view kIdPrefix = "node-id-";
+
+std::optional<StoredId> load_id(const std::filesystem::path& dir) {
+  for (const auto& file : std::filesystem::directory_iterator(dir)) {
     const std::string name = file.path().filename();
-    if (name.starts_with(kPrefix)) stored = std::stoul(name.substr(kPrefix.size()));
+    if (!name.starts_with(kIdPrefix)) continue;
+    StoredId stored{static_cast<NodeId>(std::stoul(name.substr(kIdPrefix.size())))};
+    std::ifstream(file.path()) >> stored.asked_for;
+    return stored;
   }
-  NodeId id = 0;
+  return std::nullopt;
+}
+
+Seat identify(const Flags& flags, const Join& join) {
+  const std::string& address = join.machine.advertise;
+  const auto path_of = [&](NodeId id) { return flags.dir / fmt::format("{}{}", kIdPrefix, id); };
+  os::make_folder(flags.dir);
+  const std::optional<StoredId> stored = load_id(flags.dir);
   if (!flags.join.empty()) {
-    id = stored ? *stored : ask_to_join(flags, address, credentials);
-  } else if (!flags.peers.empty()) {
-    id = std::ranges::find(flags.peers, address) - flags.peers.begin();
-    if (id == flags.peers.size()) {
-      throw Error(Code::kInvalid, "--peers does not list this node, {}: see --advertise", address);
-    }
+    const Seat seat = find_seat(join, stored);
+    if (stored && !seat.is_new) return seat;
+    if (stored) std::filesystem::remove(path_of(stored->id));
+    os::write_new_file(path_of(seat.id), address);
+    return seat;
   }
-  if (stored.value_or(id) != id) {
+  const NodeId place = std::ranges::find(flags.peers, address) - flags.peers.begin();
+  if (!flags.peers.empty() && place == flags.peers.size()) {
+    throw Error(Code::kInvalid, "--peers does not list this node, {}: see --advertise", address);
+  }
+  // After a move the list may skip the ids of nodes that were removed.
+  if (stored && stored->id != place && !flags.moved) {
     throw Error(Code::kConflict, "{} belongs to node {}, and this is node {}", flags.dir.string(),
-                *stored, id);
+                stored->id, place);
   }
-  if (!stored) os::write_new_file(flags.dir / fmt::format("{}{}", kPrefix, id), "");
-  return id;
+  if (!stored) os::write_new_file(path_of(place), "");
+  return {stored ? stored->id : place};
 }
 
 std::vector<consensus::Member> founders(const Flags& flags, const std::string& address) {
@@ -174,26 +183,27 @@ void await_sigterm() {
   options.keep_freed_pages = keep_freed_pages;
   options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
   options.control.founders = founders(flags, address);
-  options.self = identify(flags, address, credentials);
+  options.control.address = address;
+  options.control.moved = flags.moved;
   options.url = (credentials ? "https://" : "http://") + endpoint(name, flags.port);
 
-  std::map<NodeId, std::string> moved;
-  for (const consensus::Member& founder : options.control.founders) {
-    if (flags.moved) moved[founder.id] = founder.address;
-  }
-  os::RealEnv env(
-      {.self = options.self,
-       .listen = endpoint(flags.host, peer_port),
-       .advertise = address,
-       .dir = flags.dir,
-       .cluster = flags.cluster,
-       .credentials = credentials ? std::optional(flags.node.credentials()) : std::nullopt,
-       .disk_quota_bytes = flags.node.disk_limit_bytes(),
-       .witness_dir = flags.node.witness_dir(),
-       .fixed_addresses = moved});
+  os::Options machine{
+      .listen = endpoint(flags.host, peer_port),
+      .advertise = address,
+      .dir = flags.dir,
+      .cluster = flags.cluster,
+      .credentials = credentials ? std::optional(flags.node.credentials()) : std::nullopt,
+      .disk_quota_bytes = flags.node.disk_limit_bytes(),
+      .witness_dir = flags.node.witness_dir()};
+  const Join join = describe_join(flags, machine, credentials);
+  if (!flags.join.empty()) check_port_is_free(bound.front(), flags.port);
+  const Seat seat = identify(flags, join);
+  options.self = machine.self = seat.id;
+  os::RealEnv env(machine);
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
+    if (!flags.join.empty()) confirm_cluster(join, seat, node->ledger().consensus(), env);
     serve::Server server(*node, {flags.host, flags.port, credentials, forgo_allocator_cache,
                                  serve::ConnectionPolicy::within(options.memory_limit_bytes)});
     server.start();
@@ -227,7 +237,7 @@ void add_node_command(CLI::App& app) {
                     ->delimiter(',');
   command
       ->add_flag("--moved", flags->moved,
-                 "Trust --peers over the addresses that the cluster has stored")
+                 "The folders were moved or copied to the machines in --peers")
       ->needs(peers);
   auto* join = command->add_option("--join", flags->join, "Join the running cluster at these URLs")
                    ->delimiter(',')

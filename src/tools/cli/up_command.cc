@@ -97,7 +97,7 @@ class Children {
 
 fs::path founding_record(const Flags& flags) { return flags.dir / "founded-with"; }
 
-// Returns whether the folder's cluster was founded on other ports.
+// Returns whether the folder's cluster has ever run on other ports.
 bool claim_folder(const Flags& flags) {
   if (flags.port + 2 * flags.nodes - 1 > 65535)
     throw Error(Code::kInvalid, "the ports would pass 65535");
@@ -109,7 +109,9 @@ bool claim_folder(const Flags& flags) {
     throw Error(Code::kConflict, "{} holds a cluster of {} nodes", flags.dir.string(), nodes);
   }
   fs::remove(flags.dir / "cluster.json");
-  return port != flags.port;
+  const fs::path moved = flags.dir / "moved";
+  if (port != flags.port && !fs::exists(moved)) os::write_new_file(moved, "");
+  return fs::exists(moved);
 }
 
 Child describe_node(const Flags& flags, int node, bool moved) {
@@ -140,7 +142,8 @@ client::Connection connect(const Flags& flags, const Child& child, Duration time
   return {child.url, credentials, timeout};
 }
 
-// Founds the cluster of a new folder, or resumes that of a copied one if no member is absent.
+// Founds the cluster of a new folder, or resumes that of a copied one if no member can be awaited.
+// A lone node is resumed after a reboot too: any member that it has forgotten is on this machine.
 // Throws kUnavailable if it is too early for that.
 void set_going(const Flags& flags, const Child& asked) {
   client::Connection connection = connect(flags, asked, 1min);
@@ -153,10 +156,10 @@ void set_going(const Flags& flags, const Child& asked) {
   const client::Response response = connection.post("/v1/cluster/resume?only_copies=true");
   response.require_success();
   if (!response.json().at("resumed").as_bool()) return;
-  fmt::print(
-      stderr,
-      "{} was copied or restored. It goes on from what it holds, with a jump in version numbers.\n",
-      flags.dir.string());
+  fmt::print(stderr, "{}. It goes on from what it holds, with a jump in version numbers.\n",
+             response.json().at("damaged").as_array().empty()
+                 ? "This machine has rebooted"
+                 : flags.dir.string() + " was copied or restored");
 }
 
 // Nodes that were added or removed since the founding are the operator's to start and stop.

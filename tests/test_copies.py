@@ -1,0 +1,125 @@
+"""A copy of a cluster is another cluster, and a node's new address reaches the control log."""
+
+import shutil
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from machines import Machines, address, flag, machines_in, reboot, said
+from promises.nemesis import Node, eventually, kill, start
+from trial import tidecp
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with machines_in(tmp_path) as made:
+        yield made
+
+
+def addresses(machines: Machines, node: Node) -> dict[int, str]:
+    return {entry["id"]: entry["address"] for entry in machines.describe(node)["nodes"]}
+
+
+def test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired(machines: Machines) -> None:
+    original = machines.found(3)
+    machines.grow(original)
+    machines.publish(original[0], "early")
+    old_ids = machines.describe(original[0]).get("ids")
+    kill(original)
+    traps = [socket.create_server(("127.0.0.1", int(flag(node, "--peer-port")))) for node in original]
+
+    copies = machines.copy(original[:3])
+    machines.resume(copies)
+    machines.await_up(copies)
+    assert addresses(machines, copies[0]) == {**dict(enumerate(map(address, copies))), 3: ""}
+    assert machines.describe(copies[0])["ids"][:-1] == old_ids
+
+    joined = machines.grow(copies, "--replace", 3)
+    kill([joined, copies.pop(2)])
+    joined.start()
+    machines.grow(copies, "--replace", 2)
+    assert machines.publish(joined, "late") == {"early", "late"}
+    for trap in traps:
+        trap.setblocking(False)
+        with trap, pytest.raises(BlockingIOError):
+            trap.accept()
+
+
+def test_a_backup_with_a_gap_in_its_ids_is_restored_on_other_machines(machines: Machines) -> None:
+    gone, *rest = machines.found(3)
+    machines.publish(gone, "early")
+    tidecp("members", "--url", rest[0].url, "remove", 0)
+    kill([gone, *rest])
+    copies = machines.copy(rest)
+    machines.resume(copies)
+    assert machines.publish(copies[0], "late") == {"early", "late"}
+    assert addresses(machines, copies[0]) == dict(enumerate(map(address, copies), 1))
+
+
+def test_an_absent_node_with_an_undone_history_is_turned_away_by_the_restored_nodes(machines: Machines) -> None:
+    """Its history has two resumes and the restored one has one, so its terms are the higher."""
+    nodes = machines.found(3)
+    *two, absent = nodes
+    machines.publish(absent, "early")
+    kill(nodes)
+    for node in two:
+        shutil.copytree(node.folder, node.folder.with_suffix(".old"))
+    for _ in range(2):
+        reboot(nodes)
+        start(two)
+        machines.resume(two)
+    absent.start()  # It has missed both resumes, and lost nothing by that.
+    machines.await_up(nodes)
+    machines.publish(absent, "undone")
+
+    kill(nodes)
+    for node in two:
+        node.restore()
+    start(two)
+    machines.resume(two)
+    machines.publish(two[0], "restored")
+    kill(two)
+    absent.start()
+    machines.await_complaint(absent, "awaits")
+    start(two)
+    eventually("a refusal", lambda: "different clusters" in said(absent) or not all(n.is_running() for n in nodes))
+    assert all(node.is_running() for node in two)
+    assert machines.publish(two[1], "last") == {"early", "restored", "last"}
+
+
+def test_a_new_address_is_committed_so_that_a_new_disk_is_welcome_there(machines: Machines) -> None:
+    nodes = machines.found(1)
+    (first,) = nodes
+    machines.publish(first, "early")
+    kill([first])
+    machines.readdress(first)
+    first.start()
+    machines.grow(nodes)
+    joined = machines.grow(nodes)
+    reboot([joined])
+    machines.readdress(joined)
+    joined.start()
+    machines.await_up(nodes)
+    assert addresses(machines, first) == dict(enumerate(map(address, nodes)))
+
+    kill([first])
+    first.wipe()
+    first.start()
+    machines.await_up(nodes)
+    assert machines.publish(first, "late") == {"early", "late"}
+
+
+def test_a_copy_of_one_folder_takes_its_members_place_only_once_that_has_stopped(machines: Machines) -> None:
+    nodes = machines.found(2)
+    joined = machines.grow(nodes)
+    joined.back_up()
+    clone = machines.joiner(nodes[:2])
+    joined.folder.with_suffix(".old").rename(clone.folder)
+    clone.start()
+    eventually("the clone to stop", lambda: not clone.is_running(), 40)
+    assert "is still running" in said(clone)
+    kill([joined, clone])
+    clone.start()
+    machines.await_up([*nodes[:2], clone])

@@ -1,0 +1,94 @@
+"""No timer starts a history: neither an old disk, nor `init` or `--join` in the wrong place."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from machines import Machines, machines_in, reboot, said
+from promises.client import Client
+from promises.nemesis import eventually, kill, start
+from promises.workload import Workload
+from trial import StartCluster, publish, run, tidecp
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with machines_in(tmp_path) as made:
+        yield made
+
+
+def test_a_founder_that_returns_from_when_it_was_alone_waits_and_remembers_who_called(machines: Machines) -> None:
+    nodes = machines.found(1)
+    (founder,) = nodes
+    machines.publish(founder, "alone")
+    founder.back_up()
+    others = [machines.grow(nodes), machines.grow(nodes)]
+    machines.publish(founder, "grown")
+    kill(others)
+    reboot([founder])
+    founder.roll_back()
+    founder.start()
+    machines.await_complaint(founder, "the only voter has rebooted")
+
+    others[0].start()
+    machines.await_complaint(founder, "node 1 has called with a newer log")
+    assert run("resume", "--url", founder.url).returncode == 1
+    kill([others[0]])
+    reboot([founder])
+    founder.argv.append("--trust-rebooted-disks")
+    founder.start()
+    machines.await_complaint(founder, "node 1 has called with a newer log")
+
+    start(others)
+    assert machines.publish(founder, "late") == {"alone", "grown", "late"}
+
+
+@pytest.mark.parametrize("remedy", ["resume", "trust"])
+def test_a_lone_node_goes_on_after_a_reboot_on_the_operators_word(machines: Machines, remedy: str) -> None:
+    (node,) = machines.found(1)
+    machines.publish(node, "early")
+    reboot([node])
+    node.start()
+    machines.await_complaint(node, "tidecp resume")
+    if remedy == "resume":
+        tidecp("resume", "--url", node.url)
+    else:
+        kill([node])
+        node.argv.append("--trust-rebooted-disks")
+        node.start()
+    assert machines.publish(node, "late") == {"early", "late"}
+
+
+def test_up_with_one_node_needs_no_operator_after_a_reboot(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(1, "--witness-dir", tmp_path / "memory")
+    client = Client(cluster.urls, cluster.transport)
+    before = publish(client, "early", [Workload().batch(0)])
+    cluster.down()
+    kill(cluster.nodes)
+    shutil.rmtree(tmp_path / "memory")
+    cluster.up()
+    assert publish(client, "late", [Workload().batch(1)]) > before
+
+
+def test_init_fails_for_good_once_a_member_has_called_an_emptied_founder(machines: Machines) -> None:
+    nodes = machines.found(1)
+    founder, joined = nodes[0], machines.grow(nodes)
+    kill([founder])
+    founder.wipe()
+    for member_runs in (True, False):
+        founder.start()
+        done = run("init", "--url", founder.url)
+        assert done.returncode == 1
+        assert "its node 1 has called" in done.stderr
+        kill([founder, joined] if member_runs else [founder])
+
+
+def test_join_stops_in_the_folder_of_another_cluster(machines: Machines) -> None:
+    contacts, (trial,) = machines.found(1), machines.found(1)
+    kill([trial])
+    trial.set_flag("--join", contacts[0].url)
+    trial.start()
+    eventually("it to stop", lambda: not trial.is_running(), 40)
+    assert "holds another cluster" in said(trial)
