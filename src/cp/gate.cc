@@ -1,6 +1,7 @@
 #include "cp/gate.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tidecp::cp {
 namespace {
@@ -9,12 +10,7 @@ namespace {
 constexpr double kMargin = 0.7;
 
 // A refresh starts once this share of the room is used, so that it ends before the gate closes.
-constexpr double kSoon = 0.35;
-
-// In a large, mature tensor only unfamiliar energy counts toward that. It comes five times more
-// slowly.
-constexpr double kSoonIfUnfamiliar = 0.5;
-constexpr uint64_t kLargeNonzeros = 2'000'000;
+constexpr double kSoon = 0.5;
 
 // Probes miss thin patterns, so an overdue sweep closes the gate.
 constexpr double kOverdue = 2;
@@ -22,15 +18,8 @@ constexpr double kOverdue = 2;
 // The uncertainty of the reported fit that calls for a sweep.
 constexpr double kUncertain = 0.002;
 
-// The part of the unfamiliar energy that was counted only so that probes come regularly. A campaign
-// is on top of it. No probe runs beside a full refresh, so it would close the gate on a long one.
-double padding(const Summary& summary) {
-  const Accounts::Totals& now = summary.accounts.now;
-  const Accounts::Totals& checked = summary.accounts.checked;
-  const double noise = (now.changed - checked.changed) * residual_energy(summary) / summary.energy;
-  return std::min((1 - kUsualNoise) * noise,
-                  kLeastUnfamiliar / 2 * (now.unexplained - checked.unexplained));
-}
+// Beside totals of this many times the tensor's energy, small batches would be lost in rounding.
+constexpr double kLargestTotal = 1e4;
 
 }  // namespace
 
@@ -56,6 +45,24 @@ void correct(Summary& summary, Reading reading) {
   summary.accounts.swept.drift = reading.drift;
 }
 
+bool is_doubtful(const Summary& summary) {
+  const Accounts& accounts = summary.accounts;
+  const double totals = accounts.now.changed + accounts.now.unexplained + accounts.now.drift;
+  // Written so that a figure which is not a number is doubtful too.
+  return !(totals <= kLargestTotal * summary.energy && std::isfinite(accounts.owed) &&
+           (summary.exact || residual_estimate(summary) >= 0));
+}
+
+void reopen_books(Summary& summary) {
+  Accounts& accounts = summary.accounts;
+  // The search's slow moves fall at multiples of smaller powers of two. They stay where they are.
+  const double cycle = std::exp2(std::ceil(std::log2(summary.energy)) + 1);
+  const double changed = std::fmod(accounts.now.changed, cycle);
+  accounts.now = {.changed = std::isfinite(changed) ? changed : 0, .doubts = accounts.now.doubts};
+  accounts.checked = accounts.swept = accounts.now;
+  accounts.owed = 0;
+}
+
 bool sweep_due(const Summary& summary) {
   return unswept(summary.accounts) > summary.accounts.sweep_after ||
          uncertainty(summary) > kUncertain;
@@ -69,16 +76,15 @@ void call_for_sweep(Summary& summary) {
 
 Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
-  const double room = std::max(allowance(summary) - accounts.owed, 0.0);
-  const double unfamiliar = accounts.now.unfamiliar - accounts.checked.unfamiliar;
-  const double unexplained = accounts.now.unexplained - accounts.checked.unexplained;
-  const bool mature = summary.nonzeros >= kLargeNonzeros && !summary.usual_bin.empty();
-  if (!accounts.trusted() || unfamiliar - (mature ? padding(summary) : 0) > room ||
+  const double room = std::max(allowance(summary) - std::max(accounts.owed, 0.0), 0.0);
+  // The second term is the larger only if the rounds' own steps have done harm.
+  const double lead = std::max(kLeadPerTurnover * (accounts.now.changed - accounts.checked.changed),
+                               accounts.now.unexplained - accounts.checked.unexplained);
+  if (!accounts.trusted() || is_doubtful(summary) || lead > room ||
       unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }
-  const bool soon = mature ? unfamiliar > kSoonIfUnfamiliar * room : unexplained > kSoon * room;
-  return soon || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
+  return lead > kSoon * room || sweep_due(summary) ? Need::kRefreshSoon : Need::kNothing;
 }
 
 }  // namespace tidecp::cp

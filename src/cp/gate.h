@@ -19,11 +19,15 @@ Need need(const Summary& summary);
 double allowance(double fit, double energy);
 double allowance(const Summary& summary);
 
-// However well a usual bin predicts the changes, this share of what is unexplained still counts.
-inline constexpr double kLeastUnfamiliar = 0.2;
+// A change adds at most this many times its turnover to a refit's lead, if neither that refit nor
+// the model overshoots the cell. journal/gate-bound.md has the argument.
+inline constexpr double kLeadPerTurnover = 2;
 
-// How much of the tensor's share of noise is taken for granted in new cells.
-inline constexpr double kUsualNoise = 0.8;
+// Whether the books are past believing. That closes the gate, and only a full refresh opens it.
+bool is_doubtful(const Summary& summary);
+
+// Starts the books afresh, for a model that was just computed from all cells.
+void reopen_books(Summary& summary);
 
 // The energy that has changed since all cells were last read.
 double unswept(const Accounts& accounts);

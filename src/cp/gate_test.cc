@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace tidecp::cp {
 namespace {
 
@@ -31,47 +33,53 @@ TEST(Gate, ARefitThatGainsTheWholeAllowanceKeepsThePromise) {
 
 TEST(Gate, AsksForARefreshWellBeforeItCloses) {
   EXPECT_NEAR(allowance(just_swept()), 7, 0.1);
-  EXPECT_EQ(after({.unexplained = 2, .unfamiliar = 2}), Need::kNothing);
-  EXPECT_EQ(after({.unexplained = 3, .unfamiliar = 3}), Need::kRefreshSoon);
-  EXPECT_EQ(after({.unexplained = 8, .unfamiliar = 8}), Need::kRefreshNow);
+  EXPECT_EQ(after({.changed = 1.5}), Need::kNothing);
+  EXPECT_EQ(after({.changed = 2}), Need::kRefreshSoon);
+  EXPECT_EQ(after({.changed = 4}), Need::kRefreshNow);
 }
 
-TEST(Gate, FamiliarEnergyAsksForARefreshButDoesNotCloseIt) {
-  EXPECT_EQ(after({.unexplained = 20, .unfamiliar = 4}), Need::kRefreshSoon);
-}
-
-TEST(Gate, InALargeMatureTensorOnlyUnfamiliarEnergyAsksForARefresh) {
-  Summary summary = just_swept();
-  summary.nonzeros = 10'000'000;
-  summary.accounts.now = {.unexplained = 15, .unfamiliar = 3};
-  EXPECT_EQ(need(summary), Need::kRefreshSoon);
-  summary.usual_bin = {1};
-  EXPECT_EQ(need(summary), Need::kNothing);
-  summary.accounts.now.unfamiliar = 4;
-  EXPECT_EQ(need(summary), Need::kRefreshSoon);
-}
-
-TEST(Gate, UsualTrafficLeavesTimeForALongRefreshButACampaignOnTopOfItDoesNot) {
+TEST(Gate, UsualTrafficGetsNoCreditInATensorOfAnySize) {
   Summary summary = just_swept();
   summary.nonzeros = 10'000'000;
   summary.usual_bin = {1};
-  summary.accounts.sweep_after = 60;
-  summary.accounts.now = {.unexplained = 50, .unfamiliar = 10, .changed = 80};
-  EXPECT_EQ(need(summary), Need::kRefreshSoon);
-  // The usual traffic's noise is 20, of which a fifth counts. The campaign is just over the room.
-  summary.accounts.now = {.unexplained = 50 + 7.6, .unfamiliar = 4 + 7.6, .changed = 80 + 7.6};
+  summary.accounts.now = {.unexplained = 0, .unfamiliar = 0, .changed = 4};
   EXPECT_EQ(need(summary), Need::kRefreshNow);
 }
 
-TEST(Gate, WhatIsOwedTakesUpRoom) {
-  EXPECT_EQ(after({.unexplained = 5, .unfamiliar = 5}, 2.5), Need::kRefreshNow);
-  EXPECT_EQ(after({.unexplained = 8, .unfamiliar = 8}, -2.5), Need::kRefreshSoon);
+TEST(Gate, HarmThatRoundsDoCounts) {
+  EXPECT_EQ(after({.unexplained = 8, .changed = 1}), Need::kRefreshNow);
 }
 
-TEST(Gate, EvenExplainedGrowthCallsForASweep) {
-  EXPECT_EQ(after({.changed = 40}), Need::kNothing);
-  EXPECT_EQ(after({.changed = 60}), Need::kRefreshSoon);
-  EXPECT_EQ(after({.changed = 110}), Need::kRefreshNow);
+TEST(Gate, WhatIsOwedTakesUpRoomAndNothingAddsToIt) {
+  EXPECT_EQ(after({.changed = 2.5}, 2.5), Need::kRefreshNow);
+  EXPECT_EQ(after({.changed = 4}, -2.5), Need::kRefreshNow);
+}
+
+TEST(Gate, EvenGrowthThatProbesClearedCallsForASweep) {
+  for (const auto [changed, expected] :
+       {std::pair(40, Need::kNothing), {60, Need::kRefreshSoon}, {110, Need::kRefreshNow}}) {
+    Summary summary = just_swept();
+    summary.accounts.checked.changed = summary.accounts.now.changed = changed;
+    EXPECT_EQ(need(summary), expected);
+  }
+}
+
+TEST(Gate, ANegativeHugeOrUnknownFigureClosesItUntilTheBooksAreReopened) {
+  Summary negative = just_swept();
+  negative.exact = false;
+  negative.inner = 876;
+  EXPECT_EQ(need(negative), Need::kRefreshNow);
+
+  for (const double total : {1e19, std::nan("")}) {
+    Summary summary = just_swept();
+    Accounts& accounts = summary.accounts;
+    accounts.swept = accounts.checked = accounts.now = {.unexplained = total, .changed = total};
+    EXPECT_EQ(need(summary), Need::kRefreshNow);
+    reopen_books(summary);
+    EXPECT_EQ(need(summary), Need::kNothing);
+    accounts.now.changed += 4;
+    EXPECT_EQ(need(summary), Need::kRefreshNow);
+  }
 }
 
 TEST(Gate, AnUncertainFitCallsForASweep) {

@@ -59,9 +59,7 @@ std::vector<double> rivals(const Miniature& miniature, const Model& model, uint6
   const Scouts scouts =
       send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                   summary.energy / std::max<double>(summary.nonzeros, 1), miniature.weights());
-  std::vector<double> energies(scouts.finds.size());
-  std::ranges::transform(scouts.finds, energies.begin(), &Scouts::Find::energy);
-  return energies;
+  return scouts.energies();
 }
 
 }  // namespace tidecp::cp

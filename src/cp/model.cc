@@ -40,7 +40,7 @@ Model distrust(Model model, ComponentId least_new_id) {
   return model;
 }
 
-double residual_energy(const Summary& summary) {
+double residual_estimate(const Summary& summary) {
   const size_t rank = summary.ids.size();
   double model_energy = 0;
   for (size_t i = 0; i < rank * rank; ++i) {
@@ -48,8 +48,10 @@ double residual_energy(const Summary& summary) {
     for (const auto& gram : summary.grams) product *= gram[i];
     model_energy += product;
   }
-  return std::max(summary.energy - 2 * summary.inner + model_energy, 0.0);
+  return summary.energy - 2 * summary.inner + model_energy;
 }
+
+double residual_energy(const Summary& summary) { return std::max(residual_estimate(summary), 0.0); }
 
 double fit(double residual_energy, double energy) {
   return energy > 0 ? 1 - std::sqrt(std::max(residual_energy, 0.0) / energy) : 1;

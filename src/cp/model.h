@@ -30,22 +30,22 @@ struct Context {
 using ComponentId = uint64_t;
 inline constexpr ComponentId kNoComponent = 0;
 
-// The gate's books, in energy: squared norm. Running totals never fall, so a refresh can settle
-// them as of its frozen version while rounds go on adding.
+// The gate's books, in energy: squared norm. Between full refreshes the running totals never fall,
+// so a probe or a look can settle them as of its frozen version while rounds go on adding.
 struct Accounts {
   struct Totals {
     double unexplained = 0;  // What rounds have added to the residual.
-    double unfamiliar = 0;   // The same, less what a usual time bin would bring.
-    double compounded = 0;   // The same, less the changes' own energy: it comes of repeated cells.
-    double changed = 0;      // What they have added to the tensor, or taken from it.
+    double unfamiliar = 0;   // The same, less what a usual time bin would bring. It times flushes.
+    double unused = 0;       // Keeps its place in the stored form.
+    double changed = 0;      // The changes' turnover. See tensor::Cells.
     double drift = 0;        // How far they may have led `inner` from its exact value.
     uint64_t doubts = 0;     // Calls of distrust().
   };
 
   Totals now;
-  Totals checked;   // At the last refresh.
-  Totals swept;     // At the last refresh that read all cells.
-  double owed = 0;  // What a refit could gain at the last refresh. Negative is room to spare.
+  Totals checked;          // At the last refresh.
+  Totals swept;            // At the last refresh that read all cells.
+  double owed = 0;         // What a refit could gain at the last refresh.
   double sweep_after = 0;  // The change after which all cells are due to be read again.
 
   bool trusted() const { return now.doubts == swept.doubts; }
@@ -117,6 +117,7 @@ Description describe(const Summary& summary);
 
 double fit(const Summary& summary);
 double fit(double residual_energy, double energy);
-double residual_energy(const Summary& summary);  // |X - M|^2
+double residual_energy(const Summary& summary);    // |X - M|^2
+double residual_estimate(const Summary& summary);  // The same, but a poor one may be negative.
 
 }  // namespace tidecp::cp

@@ -12,10 +12,6 @@
 namespace tidecp::cp {
 namespace {
 
-// A find that matches a component in all modes but time and one other is mostly the part of that
-// component's time bin that happened to arrive. Over the bin such finds cancel, so they count less.
-constexpr double kFamiliarCosine = 0.7;
-
 // Raw counts have heavy tails, and a sweep absorbs much of them into components that already exist.
 // No scout shows that, so this share of what they leave unexplained is owed regardless.
 constexpr double kAbsorbedCounts = 0.25;
@@ -35,56 +31,43 @@ Shards difference(const Layout& layout, const Model& now, Model before) {
   return rows;
 }
 
-bool familiar(const Summary& summary, const Scouts& scouts, size_t scout) {
-  const size_t rank = summary.ids.size();
-  for (size_t r = 0; r < rank; ++r) {
-    int differences = 0;
-    for (size_t mode = 0; mode + 1 < summary.grams.size(); ++mode) {
-      const double norms = summary.grams[mode][r * rank + r] * scouts.grams[mode](scout, scout);
-      const double inner = std::abs(scouts.shared[mode](r, scout));
-      differences += inner <= kFamiliarCosine * std::sqrt(norms);
-    }
-    if (differences <= 1) return true;
-  }
-  return false;
-}
-
-// Early in a bin familiar finds add to the residual and later they take from it, as the rounds'
-// books show.
-double familiar_weight(const Accounts::Totals& before, const Accounts::Totals& now) {
-  const double changed = now.changed - before.changed;
-  return changed > 0 ? std::clamp((now.unexplained - before.unexplained) / changed, 0.1, 1.0) : 1;
+// Scouts find only the strongest patterns. Any other may be as strong as the last of those.
+double at_place(std::span<const double> energies, size_t place) {
+  return energies.empty() ? 0 : energies[std::min(place, energies.size() - 1)];
 }
 
 }  // namespace
 
-double owed(const Summary& summary, const Watch& watch) {
+double owed(const Summary& summary, const Watch& watch, std::span<const double> suspects) {
   const std::vector<double> weakest = losses(unflattened(summary.grams, summary.ids.size()));
-  double total = watch.rival + (watch.suspects.empty() ? 0 : watch.suspects[0]) - weakest[0];
-  for (size_t k = 1; k < std::min(weakest.size(), watch.suspects.size()); ++k) {
-    total += std::max(watch.suspects[k] - weakest[k], 0.0);
+  const Accounts::Totals& before = watch.base.summary.accounts.now;
+  const Accounts::Totals& now = summary.accounts.now;
+  double before_changes = 0;
+  double total = 0;
+  for (size_t k = 0; k < weakest.size(); ++k) {
+    // A suspect may fill the holes of a rival. Then their norms add up, and not their energies.
+    const double rival = at_place(watch.rivals, k);
+    const double norm = std::sqrt(rival) + std::sqrt(at_place(suspects, k));
+    total += std::max(norm * norm - weakest[k], 0.0);
+    before_changes += std::max(rival - weakest[k], 0.0);
   }
-  return std::max(total, summary.usual_bin.empty() ? 0 : -allowance(summary));
+  if (watch.probed.values() == tensor::Values::kCount) {
+    total += kAbsorbedCounts * (now.unexplained - before.unexplained);
+  }
+  return std::min(total, before_changes + kLeadPerTurnover * (now.changed - before.changed));
 }
 
-Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed) {
+std::vector<double> probe(Context context, const Model& frozen, const tensor::Cells& recent,
+                          uint64_t seed, Watch& watch) {
   const Summary& summary = frozen.summary;
-  Watch watch = *frozen.watch;
-  const auto miniature = Miniature::of(context, recent, seed, Miniature::Of::kRecentChanges);
+  watch.probed.append(recent);
+  const tensor::Cells& changes = watch.probed;
+  const auto miniature = Miniature::of(context, changes, seed, Miniature::Of::kRecentChanges);
   std::optional<Layout> whole;
   const Layout& layout =
-      miniature ? miniature->layout() : whole.emplace(context, recent.narrowed());
+      miniature ? miniature->layout() : whole.emplace(context, changes.narrowed());
   watch.base.rows = factors::redeal(context.team, watch.base.rows, context.placement);
   const Shards explained = difference(layout, frozen, watch.base);
-  const Accounts::Totals& before = frozen.watch->base.summary.accounts.now;
-  const double weight =
-      summary.usual_bin.empty() ? 1 : familiar_weight(before, summary.accounts.now);
-  // Small changes to cells that were already unexplained are too faint for the scouts to see.
-  watch.rival += summary.accounts.now.compounded - before.compounded;
-  if (recent.values() == tensor::Values::kCount) {
-    watch.rival += kAbsorbedCounts * (summary.accounts.now.unexplained - before.unexplained);
-  }
-  watch.base = {summary, frozen.rows};
 
   const std::vector<Seed> seeds =
       draw_seeds(layout, seed_sample(layout, kSampleCells, seed), explained,
@@ -92,15 +75,7 @@ Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, u
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
                                     summary.energy / std::max<double>(summary.nonzeros, 1),
                                     miniature ? miniature->weights() : Weights());
-  std::vector<double> found;
-  found.reserve(scouts.finds.size());
-  for (const auto [column, energy] : scouts.finds) {
-    found.push_back(energy * (familiar(summary, scouts, column) ? weight : 1));
-  }
-  std::ranges::sort(found, std::greater());
-  watch.suspects.resize(std::max(watch.suspects.size(), found.size()));
-  for (size_t k = 0; k < found.size(); ++k) watch.suspects[k] += found[k];
-  return watch;
+  return scouts.energies();
 }
 
 }  // namespace tidecp::cp

@@ -10,25 +10,25 @@
 
 namespace tidecp::cp {
 
-// What one refresh leaves for the next. All but the rows is the same on every member.
+// What one refresh leaves for the next. The figures that count are the root's.
 struct Watch {
   std::vector<NodeId> members;  // Who hold the rows of `base`. Nobody does after regroup().
-  Model base;                   // As of that refresh's frozen version, with no watch of its own.
-  // The energy of the best pattern left out when all cells were last read, plus what has come since
-  // that scouts cannot see.
-  double rival = 0;
-  // The energies of the best patterns of each probe since, summed by their place.
-  std::vector<double> suspects;
+  Model base;                   // As of the last look or full refresh, with no watch of its own.
+  tensor::Cells probed;         // This member's changes from then to the last probe.
+  // The energies of the best patterns that `base` leaves out, strongest first.
+  std::vector<double> rivals;
 
   double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
   double pace = 0;   // What sweeps have lately gained for each unit of that.
 };
 
-// The most that swapping the watched patterns for the model's weakest components could gain. In a
-// mature tensor it is negative, up to the allowance, by as much as the strongest falls short.
-double owed(const Summary& summary, const Watch& watch);
+// The most that swapping the rivals and suspects for the model's weakest components could gain.
+double owed(const Summary& summary, const Watch& watch, std::span<const double> suspects);
 
-// The watch as of `frozen`, given all changes since the model's own watch. Collective.
-Watch probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed);
+// Adds `recent`, all changes since the last refresh, to the watch, and searches all that it then
+// has. Taken apart, the slices of a block that comes slowly would each pass for noise. Returns
+// the *suspects*: the energies of the best patterns, strongest first. Collective.
+std::vector<double> probe(Context context, const Model& frozen, const tensor::Cells& recent,
+                          uint64_t seed, Watch& watch);
 
 }  // namespace tidecp::cp

@@ -26,6 +26,7 @@ struct Policy {
   double growth_per_bin = 0.0003;
   double most_growth = 0.06;
   double most_growth_for_looks = 0.045;
+  double least_misfit = 0.001;
 
   // Rows stray from their least-squares values by a part of what has changed since the last sweep.
   // The next comes at about this share, which is more than an hour of an 8-hour window,
@@ -39,13 +40,15 @@ struct Policy {
   // swept unless it has stopped changing, and then for any find that leads the weakest at all.
   double worth_sweeping_a_ride = kStillShare;
 
-  // With few time bins a refit may gain by fitting the open one, and the gate is strict. It does
-  // not where flows come in no order, and then the sweeps are calm.
+  // With few time bins there is no usual one, unless flows come in no order. Then the sweeps are
+  // calm.
   double mature_bins = 10;
   double mature_calm_bins = 4;
 
-  // Once scouts find this share of the gate's allowance owed, a sweep collects it.
+  // Once a look finds this share of the gate's allowance owed, a sweep collects it.
   double most_owed = 0.4;
+  // A probe has only a bound on that. Above this share, a look finds out.
+  double most_suspected = 0.6;
 
   // A miniature's finds are off by a few of its sources, which is about this share of the energy.
   // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.
@@ -67,13 +70,13 @@ Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
                    const tensor::Cells& recent) {
   const Watch* watch = frozen.watch.get();
   const Accounts& accounts = frozen.summary.accounts;
-  const bool watching = watch != nullptr && accounts.trusted() &&
-                        watch->base.summary.accounts.now.changed == accounts.checked.changed;
+  const bool watching = watch != nullptr && accounts.trusted() && !is_doubtful(frozen.summary) &&
+                        watch->base.summary.accounts.now.changed <= accounts.checked.changed;
   std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
-                             recent.energy()};
+                             watching ? watch->probed.turnover() + recent.turnover() : 0};
   team.sum(sums);
   if (!watching || sums[1] > 0) return {sums[0], false, false};
-  const double missing = frozen.summary.energy - watch->base.summary.energy - sums[2];
+  const double missing = accounts.now.changed - watch->base.summary.accounts.now.changed - sums[2];
   return {
       sums[0], true,
       watch->members == team.members() && std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
@@ -105,7 +108,7 @@ double growth_of_distrusted(const Summary& summary, double energy, double residu
 // What a sweep leaves. All but the rows is the root's.
 struct Swept {
   Model model;
-  double rival = 0;
+  std::vector<double> rivals;
   double gain = 0;
 };
 
@@ -126,8 +129,11 @@ class Refresher {
 
   Refreshed run(Report report) {
     if (choose([&](const Watch&) { return census_.can_probe && !sweep_due(summary_); })) {
-      Watch watch = probe(context_, frozen_, recent_, seed_);
-      if (auto cleared = clear(summary_.accounts, std::move(watch))) return *cleared;
+      Watch watch = *frozen_.watch;
+      const std::vector<double> suspects = probe(context_, frozen_, recent_, seed_, watch);
+      if (auto cleared =
+              clear(summary_.accounts, std::move(watch), suspects, kPolicy.most_suspected))
+        return *cleared;
     }
     shrink();
     if (excess_) report(reading(*excess_));
@@ -137,8 +143,8 @@ class Refresher {
     return sweep(report);
   }
 
-  Refreshed run_after_expiry() {
-    expired_ = true;
+  Refreshed run_in_full(bool expired) {
+    expired_ = expired;
     shrink();
     return sweep([](Reading) {});
   }
@@ -165,10 +171,11 @@ class Refresher {
   }
 
   // Ends the refresh with the model as it is, unless the watch has too much owed.
-  std::optional<Refreshed> clear(Accounts accounts, Watch watch) const {
+  std::optional<Refreshed> clear(Accounts accounts, Watch watch, std::span<const double> suspects,
+                                 double most_owed) const {
     accounts.checked = accounts.now;
-    accounts.owed = team_.agree(owed(summary_, watch));
-    if (team_.agree(accounts.owed >= kPolicy.most_owed * allowance(summary_))) return std::nullopt;
+    accounts.owed = team_.agree(owed(summary_, watch, suspects));
+    if (team_.agree(accounts.owed >= most_owed * allowance(summary_))) return std::nullopt;
     return Refreshed{std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
   }
 
@@ -195,10 +202,10 @@ class Refresher {
     Watch watch = *frozen_.watch;
     watch.members = team_.members();
     watch.base = {summary_, frozen_.rows};
-    watch.rival = 0;
-    watch.suspects = rivals(*miniature_, frozen_, seed_);
+    watch.probed = {};
+    watch.rivals = rivals(*miniature_, frozen_, seed_);
     const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
-    const double best = watch.suspects.empty() ? 0 : watch.suspects[0];
+    const double best = watch.rivals.empty() ? 0 : watch.rivals[0];
     if (team_.is_root())
       spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
     const double bar =
@@ -206,7 +213,7 @@ class Refresher {
     if (team_.agree(best > (has_ride() ? weakest : bar))) return std::nullopt;
     Accounts accounts = summary_.accounts;
     accounts.swept.changed = accounts.now.changed;
-    return clear(accounts, std::move(watch));
+    return clear(accounts, std::move(watch), {}, kPolicy.most_owed);
   }
 
   Refreshed sweep(Report report);
@@ -219,7 +226,7 @@ class Refresher {
   const Model& frozen_;
   const Summary& summary_;
   const tensor::Cells& all_;
-  const tensor::Cells& recent_;
+  const tensor::Cells recent_;
   const uint64_t seed_;
   const Census census_;
   Effort effort_;
@@ -261,20 +268,24 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   const double gain = improve(als, search, effort_);
   als.complete(incumbent);
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
-  const double rival = std::min(search.rival(), losses(incumbent.grams).front());
+  std::vector<double> rivals = search.rivals();
+  const double weakest = losses(incumbent.grams).front();
+  for (double& rival : rivals) rival = std::min(rival, weakest);
   if (context.team.is_root()) {
     spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
                   gain / als.energy());
   }
-  return {succeed(frozen.summary, start, als, std::move(incumbent)), rival, gain};
+  return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(rivals), gain};
 }
 
 // Opens the gate on a model that was just swept.
 void Refresher::settle(Summary& summary, const Watch& watch) const {
   const double bins = effort_.small() ? 0 : bins_worth(summary);
   Accounts& accounts = summary.accounts;
-  // The better the fit, the more a given error in the residual's energy moves it.
-  const double leeway = std::clamp(2 * (1 - fit(summary)), 0.2, 1.0);
+  // The better the fit, the more a given error in the residual's energy moves it. Near 1 most of
+  // the residual is also cells that the model awaits, and the cache counts those twice.
+  const double misfit = std::max(1 - fit(summary), kPolicy.least_misfit);
+  const double leeway = std::min(2 * misfit, 1.0) * std::clamp(4 * misfit, 0.125, 1.0);
   const double growth = kPolicy.least_growth + kPolicy.growth_per_bin * bins * bins;
   accounts.sweep_after = leeway * std::min(growth, kPolicy.most_growth) * summary.energy;
   const bool calm = miniature_ && is_calm(summary, watch.pace);
@@ -282,8 +293,7 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
     accounts.sweep_after =
         std::min(accounts.sweep_after, kPolicy.most_growth_for_looks * summary.energy);
   if (bins < (calm ? kPolicy.mature_calm_bins : kPolicy.mature_bins)) summary.usual_bin.clear();
-  accounts.checked = accounts.swept = accounts.now;
-  accounts.owed = std::min(owed(summary, watch), 0.0);
+  reopen_books(summary);
 }
 
 Refreshed Refresher::sweep(Report report) {
@@ -304,8 +314,7 @@ Refreshed Refresher::sweep(Report report) {
   }
 
   Summary& summary = swept.model.summary;
-  Watch watch{
-      .members = team_.members(), .rival = swept.rival, .swept = summary_.accounts.now.changed};
+  Watch watch{.members = team_.members(), .rivals = std::move(swept.rivals)};
   if (last != nullptr) {
     // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
@@ -316,7 +325,10 @@ Refreshed Refresher::sweep(Report report) {
   }
   if (team_.is_root()) settle(summary, watch);
   summary = team_.agree(summary);
-  std::tie(watch.rival, watch.pace) = team_.agree(std::pair(watch.rival, watch.pace));
+  watch.swept = summary.accounts.now.changed;
+  // Only an older release needs the best rival.
+  watch.pace =
+      team_.agree(std::pair(watch.rivals.empty() ? 0 : watch.rivals[0], watch.pace)).second;
   expect_shape(summary, context_.settings);
   if (effort_.small()) return {swept.model, summary.accounts};
   watch.base = {summary, swept.model.rows};
@@ -330,10 +342,15 @@ Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all
   return Refresher(context, frozen, all, recent, seed).run(report);
 }
 
+Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                       uint64_t seed) {
+  return Refresher(context, frozen, all, {}, seed).run_in_full(/*expired=*/false);
+}
+
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
                                Key first_kept, uint64_t seed) {
   frozen.rows = frozen.rows.without_before(context.settings.modes - 1, first_kept);
-  return Refresher(context, frozen, kept, {}, seed).run_after_expiry();
+  return Refresher(context, frozen, kept, {}, seed).run_in_full(/*expired=*/true);
 }
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,

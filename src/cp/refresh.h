@@ -27,6 +27,10 @@ Refreshed refresh(
     Context context, const Model& frozen, const tensor::Cells& all, const tensor::Cells& recent,
     uint64_t seed, Report report = [](Reading) {});
 
+// The same, but always a full one.
+Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
+                       uint64_t seed);
+
 // The refresh that takes over once the cells before `first_kept` in the last mode are gone. `kept`
 // are the others. It always makes a model.
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,

@@ -31,6 +31,12 @@ constexpr double kMostCorrelation = 0.25;
 // again: their heavy tails make a round err either way.
 constexpr double kCountsDoubt = 1.5;
 
+// However well a usual bin predicts the changes, this share of what is unexplained is unfamiliar.
+constexpr double kLeastUnfamiliar = 0.2;
+
+// How much of the tensor's share of noise is taken for granted in new cells.
+constexpr double kUsualNoise = 0.8;
+
 // Totals over the whole team's changes.
 struct Batch {
   double pieces = 0;
@@ -51,24 +57,21 @@ Batch weigh(const Layout& layout, const Shards& rows, const PerMode& grams) {
   }
 
   const tensor::Cells& changes = layout.cells();
-  std::vector<Batch> slots(thread_count());
+  std::vector<double> openings(thread_count());
   changes.visit([&](const tensor::Block& block, int slot) {
-    Batch sum = slots[slot];
+    double sum = 0;
     for (size_t i = 0; i < block.size; ++i) {
       const double square = double{block.value[i]} * block.value[i];
       const double bin = energies[block.index[time][i]];
-      sum.news.squares += square;
-      sum.opening += square < bin ? square / bin : 1;
+      sum += square < bin ? square / bin : 1;
     }
-    slots[slot] = sum;
+    openings[slot] += sum;
   });
-  Batch mine{.pieces = static_cast<double>(changes.pieces()),
-             .raw = !changes.empty() && changes.values() == tensor::Values::kCount ? 1.0 : 0.0,
-             .news = {changes.energy(), static_cast<double>(changes.nonzeros())}};
-  for (const Batch& slot : slots) {
-    mine.news.squares += slot.news.squares;
-    mine.opening += slot.opening;
-  }
+  const Batch mine{
+      .pieces = static_cast<double>(changes.pieces()),
+      .opening = std::reduce(openings.begin(), openings.end()),
+      .raw = !changes.empty() && changes.values() == tensor::Values::kCount ? 1.0 : 0.0,
+      .news = News::of(changes)};
   auto sums = std::bit_cast<std::array<double, sizeof(Batch) / sizeof(double)>>(mine);
   layout.team().sum(sums);
   return std::bit_cast<Batch>(sums);
@@ -175,6 +178,10 @@ class Round {
 
 }  // namespace
 
+News News::of(const tensor::Cells& changes) {
+  return {changes.energy(), static_cast<double>(changes.nonzeros()), changes.turnover()};
+}
+
 void book(Summary& summary, const Cache& cache, News news, double inner) {
   const double residual_before = residual_energy(summary);
   const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
@@ -186,20 +193,16 @@ void book(Summary& summary, const Cache& cache, News news, double inner) {
   summary.exact = false;
 
   // Two kinds of unexplained energy are no news: a known pattern that has not yet filled its time
-  // bin, and the tensor's usual share of noise. A new campaign comes on top of both, and so does
-  // what builds up in repeated cells, even if those are all that arrives.
+  // bin, and the tensor's usual share of noise. A new campaign comes on top of both.
   const double unexplained = std::max(residual_energy(summary) - residual_before, 0.0);
-  const double compounded = std::max(unexplained - news.squares, 0.0);
   double unusual = unexplained;
   if (!summary.usual_bin.empty() && summary.energy > 0) {
     unusual = news.energy * (1 - kUsualNoise * residual_before / summary.energy) - news.usual;
   }
   Accounts::Totals& totals = summary.accounts.now;
   totals.unexplained += unexplained;
-  totals.unfamiliar +=
-      std::clamp(unusual + compounded, kLeastUnfamiliar * unexplained, unexplained);
-  totals.compounded += compounded;
-  totals.changed += std::abs(news.energy);
+  totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
+  totals.changed += news.size();
 }
 
 Model round(Context context, const Model& model, const tensor::Cells& changes) {

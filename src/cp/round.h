@@ -19,8 +19,13 @@ Model large_round(Context context, const Model& model, const tensor::Cells& chan
 struct News {
   double energy = 0;    // What they add to |X|^2,
   double nonzeros = 0;  // and to the number of nonzeros.
-  double squares = 0;   // Their own squared norm.
+  double turnover = 0;  // Their size. See tensor::Cells.
   double usual = 0;     // Their inner product with a usual time bin.
+
+  static News of(const tensor::Cells& changes);  // One member's part, with no `usual`.
+
+  // The turnover, even if a member of an older release has counted its part too low.
+  double size() const { return std::max(turnover, std::abs(energy)); }
 };
 
 // Local. Brings the summary and the gate's totals up to date with a round that has led to `cache`.

@@ -72,6 +72,12 @@ std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy) {
 
 }  // namespace
 
+std::vector<double> Scouts::energies() const {
+  std::vector<double> energies(finds.size());
+  std::ranges::transform(finds, energies.begin(), &Find::energy);
+  return energies;
+}
+
 PerMode Scouts::choice(size_t count) const {
   const std::vector<Eigen::VectorXd> scales = balancing_scales(grams);
   PerMode picks(grams.size(), Small::Zero(grams[0].cols(), count));

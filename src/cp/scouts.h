@@ -18,6 +18,8 @@ struct Scouts {
   PerMode shared;           // M'S, with M what is explained.
   std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
 
+  std::vector<double> energies() const;  // Of the finds.
+
   // Per mode, the matrix that picks out the columns of the first `count` finds, balanced.
   PerMode choice(size_t count) const;
 };

@@ -273,7 +273,7 @@ Scouts Search::scout(const Shards& explained, int passes) {
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(),
                               miniature_ ? miniature_->weights() : Weights());
-  rival_ = scouts.finds.empty() ? 0 : scouts.finds[0].energy;
+  rivals_ = scouts.energies();
   return scouts;
 }
 

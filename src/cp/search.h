@@ -62,8 +62,8 @@ class Search {
 
   double allowance() const;  // The gate's, for the incumbent.
 
-  // The energy of the best that the last scouts found.
-  double rival() const { return rival_; }
+  // The energies of what the last scouts found, strongest first.
+  const std::vector<double>& rivals() const { return rivals_; }
 
  private:
   Scouts scout(const Shards& explained, int passes);
@@ -93,7 +93,7 @@ class Search {
   tensor::Cells sample_;
   std::vector<Seed> tried_;
   std::optional<double> doubt_;  // Of the incumbent's `inner`, once it has one.
-  double rival_ = 0;
+  std::vector<double> rivals_;
 };
 
 }  // namespace tidecp::cp

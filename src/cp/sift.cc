@@ -49,7 +49,6 @@ class Part {
       runs.push_back(runs_[kind]);
       sifted.unsettled.push_back(kind);
     }
-    sifted.squares += squares_;
     sifted.urgent += urgent_;
     for (int mode = 0; mode < modes_; ++mode) sifted.by_mode[mode] += by_mode_[mode];
   }
@@ -67,13 +66,11 @@ class Part {
 
     Marks urgent = Marks::first(block.size);
     urgent &= {{~waiting.words[0], ~waiting.words[1]}};
-    double squares = 0;
     urgent.for_each([&](size_t i) {
       uint32_t kind = 0;
       for (int mode = 0; mode + 1 < modes_; ++mode) {
         kind |= (~known[mode].words[i / 64] >> i % 64 & 1) << mode;
       }
-      squares += double{block.value[i]} * block.value[i];
       // A run keeps no zeros, but even such a change must get its labels their rows.
       keep(block, i, kind, block.value[i] != 0 ? block.value[i] : kTiny);
     });
@@ -81,14 +78,12 @@ class Part {
     waiting.for_each([&](size_t i) {
       const double square = double{block.value[i]} * block.value[i];
       const double size = (square + mean_) / 2;
-      squares += square;
       ahead -= size;
       if (ahead >= 0) return;
       ahead = step_ + std::fmod(ahead, step_);
       keep(block, i, 0, std::max(step_ / size, 1.0) * block.value[i]);
     });
     left = ahead;
-    squares_ += squares;
   }
 
   void keep(const Block& block, size_t i, uint32_t kind, double value) {
@@ -101,7 +96,6 @@ class Part {
   double mean_;
   std::array<std::vector<Piece>, kKinds> pieces_;  // By which of their modes are not settled.
   std::array<tensor::RunPointer, kKinds> runs_;
-  double squares_ = 0;
   size_t urgent_ = 0;
   std::array<size_t, kMaxModes> by_mode_{};
 };

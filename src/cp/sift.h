@@ -13,7 +13,6 @@ struct Sifted {
   tensor::Cells cells;
   std::vector<uint32_t> unsettled;  // For each run, a bit for each such mode before time.
 
-  double squares = 0;                       // The squared norm of all the changes.
   double urgent = 0;                        // How many have any label that is not settled,
   std::array<double, kMaxModes> by_mode{};  // and how many in each mode.
 

@@ -91,8 +91,8 @@ struct Books {
   }
 
   using Totals = Accounts::Totals;
-  static constexpr std::array kTotals{&Totals::unexplained, &Totals::unfamiliar,
-                                      &Totals::compounded, &Totals::changed, &Totals::drift};
+  static constexpr std::array kTotals{&Totals::unexplained, &Totals::unfamiliar, &Totals::changed,
+                                      &Totals::drift};
 };
 
 // A model's factors, without what it says about the cells.
@@ -154,9 +154,7 @@ struct Batch {
 };
 
 Batch weigh(Team& team, const Cells& changes, const Sifted& sifted) {
-  const Batch mine{static_cast<double>(changes.pieces()),
-                   sifted.urgent,
-                   {changes.energy(), static_cast<double>(changes.nonzeros()), sifted.squares},
+  const Batch mine{static_cast<double>(changes.pieces()), sifted.urgent, News::of(changes),
                    sifted.by_mode};
   auto sums = std::bit_cast<std::array<double, sizeof(Batch) / sizeof(double)>>(mine);
   team.sum(sums);
@@ -237,17 +235,17 @@ Bytes from_any(Team& team, Bytes mine) {
 std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double lost) {
   struct Figures {
     Summary base;
-    std::vector<double> suspects;
-    double rival, swept, pace;
+    std::vector<double> rivals;
+    double rival, swept, pace;  // Older releases keep the best rival apart.
   };
   const Bytes bytes =
       from_any(team, mine == nullptr ? Bytes()
-                                     : wire::encode(Figures{mine->base.summary, mine->suspects,
-                                                            mine->rival, mine->swept, mine->pace}));
+                                     : wire::encode(Figures{mine->base.summary, mine->rivals, 0,
+                                                            mine->swept, mine->pace}));
   if (bytes.empty()) return nullptr;
-  const auto [base, suspects, rival, swept, pace] = wire::decode<Figures>(bytes);
-  return std::make_shared<const Watch>(Watch{
-      .base = {base}, .rival = rival, .suspects = suspects, .swept = swept - lost, .pace = pace});
+  const auto [base, rivals, rival, swept, pace] = wire::decode<Figures>(bytes);
+  return std::make_shared<const Watch>(
+      Watch{.base = {base}, .rivals = rivals, .swept = swept - lost, .pace = pace});
 }
 
 }  // namespace
@@ -274,7 +272,7 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
   }
 
   Waiting waiting = model.waiting ? *model.waiting : Waiting();
-  waiting.books.changed += std::max(std::abs(batch.news.energy), batch.news.squares);
+  waiting.books.changed += batch.news.size();
   const int modes = context.settings.modes;
   if (waiting.base || (pays && !small)) {
     if (!waiting.base) waiting.base = Base::of(model);

@@ -384,6 +384,7 @@ TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
   replay.members()[0].model.waiting.reset();
   study::run_team(3, [&](Team& team) {
     Model& model = replay.members()[team.seat()].model;
+    model.summary.accounts.checked = model.summary.accounts.now;  // As a probe leaves them.
     model = regroup(team, model);
     EXPECT_FALSE(is_waiting(model));
     EXPECT_TRUE(sweep_due(model.summary));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/protocol.h"
 #include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
 #include "engine/checkpoint.h"
@@ -88,7 +89,9 @@ void Rounds::run() {
 
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
     if (closed || pieces > 0) set_refresh_priority(tally.arrived);
-    if (changed && !closed) stage(step.version);
+    // The root of an older release has a laxer gate, and may publish.
+    const bool may_publish = step.level5.value ? !closed : share_.model.summary.accounts.trusted();
+    if (changed && may_publish) stage(step.version);
     tally_store(share_, team_.is_root(), tally);
     const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
     std::vector<Tally> tallies = team_.gather(tally);
@@ -119,7 +122,7 @@ Step Rounds::await_step() {
     collect_jobs();
     attempt_.insist_on_current();  // A newer attempt may have dropped the stripes after the share.
     const bool verify = progress_.verifying && progress_.verifying->version == 0 && !verify_;
-    const std::optional<Step> step = conductor_.decide({
+    std::optional<Step> step = conductor_.decide({
         .share = share_,
         .unpublished = unpublished_,
         .refreshing = refresh_.has_value(),
@@ -137,7 +140,10 @@ Step Rounds::await_step() {
         .verify_seed = verify ? std::optional(progress_.verifying->seed) : std::nullopt,
     });
     team_.note_idle();
-    if (step) return *step;
+    if (step) {
+      step->level5.value = attempt_.state().roster.protocol() >= kLevel5;
+      return *step;
+    }
     attempt_.site.ledger.consensus().changed().wait(env_.now() + 100ms);
   }
 }

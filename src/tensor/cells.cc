@@ -131,6 +131,21 @@ double Cells::energy() const {
   return sum;
 }
 
+double Cells::turnover() const {
+  if (values_ != Values::kCount) return std::abs(energy());  // Such values never fall.
+  std::vector<double> sums(runs_.size());
+  parallel_if_large(pieces(), runs_.size(), [&](size_t r, int /*slot*/) {
+    double sum = 0;
+    runs_[r]->for_each([&](const Piece& piece) {
+      const double before = value_of(values_, piece.before);
+      const double after = value_of(values_, piece.after);
+      sum += std::abs(after - before) * (std::abs(after) + std::abs(before));
+    });
+    sums[r] = sum;
+  });
+  return std::reduce(sums.begin(), sums.end());
+}
+
 uint64_t Cells::digest() const {
   std::vector<uint64_t> sums(runs_.size());
   parallel_if_large(pieces(), runs_.size(),

@@ -64,6 +64,10 @@ class Cells {
   double energy() const;     // to the squared norm,
   uint64_t digest() const;   // and to the digest. This one reads every cell.
 
+  // The size of these changes, with no netting: over the pieces, the rise or fall of the value's
+  // square, or the square of the change if that is more. On raw counts it reads every piece.
+  double turnover() const;
+
   // A copy with only the labels that it names: index i of a mode was named(mode)[i]. The cost
   // follows pieces(), however many labels there were.
   Cells narrowed() const;
