@@ -29,6 +29,9 @@ constexpr double kLeastCellsForFaint = 2e6;
 // size. Analysts read rows from 0.01 of a cell's energy on, so none that might be one is faint.
 constexpr double kMostFaintLater = 2.5e-3;
 
+// Below this, what floats lose moves a fit by under 0.0001.
+constexpr double kCloseFit = 0.6;
+
 constexpr double kTrimmedShare = 1e-3;
 constexpr double kMostTrimmed = 1e-4;  // Of a cell's energy.
 
@@ -48,7 +51,8 @@ std::vector<int> time_near_last(int modes) {
 
 }  // namespace
 
-Als::Als(Context context, const tensor::Cells& all) : layout_(context, all) {
+Als::Als(Context context, const tensor::Cells& all)
+    : layout_(context, all), mixed_(context.settings.mixed) {
   std::array<double, 3> totals{all.energy(), static_cast<double>(all.nonzeros())};
   for (int mode = 0; mode < layout_.modes(); ++mode) totals[2] += layout_.keys(mode).size();
   context.team.sum(totals);
@@ -176,8 +180,19 @@ Factors Als::random(int width, uint64_t seed, const Core& core) const {
 }
 
 void Als::measure(Factors& factors) const {
-  factors.inner = tensor::inner_products(layout_.cells(), layout_.for_cells(factors.rows)).sum();
+  factors.inner = tensor::exact_inner(layout_.cells(), layout_.for_cells(factors.rows));
   layout_.team().sum({&factors.inner, 1});
+  for (int mode = 0; mode < layout_.modes() && !mixed_; ++mode) {
+    factors.grams[mode] = tensor::exact_gram(factors.rows.own[mode]);
+    sum_over(layout_.team(), {&factors.grams[mode]});
+  }
+}
+
+bool Als::measure_if_close(Factors& factors, double fit) const {
+  if (mixed_ || !layout_.team().agree(fit > kCloseFit)) return false;
+  layout_.share(factors.rows);
+  measure(factors);
+  return true;
 }
 
 double Als::sweep(Factors& factors, Restraint restraint, Order order) {

@@ -59,8 +59,12 @@ class Als {
   // rows are spread. Labels outside a given core get zeros.
   Factors random(int width, uint64_t seed, const Core& core = {}) const;
 
-  // Sets `inner`, in one pass over the cells.
+  // Sets `inner` and `grams` in doubles, in one slow pass over the cells.
   void measure(Factors& factors) const;
+
+  // The same, if their fit is about `fit` and that is so high that the rounding of floats would
+  // show. Returns whether it is.
+  bool measure_if_close(Factors& factors, double fit) const;
 
   // Solves the core's rows of each mode in turn, in one pass over the cells each. Returns the
   // energy gained.
@@ -101,6 +105,7 @@ class Als {
   Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
 
   Layout layout_;
+  bool mixed_;  // As in Settings.
   double energy_ = 0;
   double faint_ = 0;  // The energy below which a row of mode 0 is faint.
   uint64_t nonzeros_ = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cp/outsize.h"
+
 namespace tidecp::cp {
 namespace {
 
@@ -50,7 +52,7 @@ bool is_doubtful(const Summary& summary) {
   const double totals = accounts.now.changed + accounts.now.unexplained + accounts.now.drift;
   // Written so that a figure which is not a number is doubtful too.
   return !(totals <= kLargestTotal * summary.energy && std::isfinite(accounts.owed) &&
-           (summary.exact || residual_estimate(summary) >= 0));
+           (summary.exact || (residual_estimate(summary) >= 0 && !is_outsize(summary.energy))));
 }
 
 void reopen_books(Summary& summary) {

@@ -133,7 +133,7 @@ TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
   EXPECT_FALSE(is_strong(3'000'001));
   const double inner = model.inner;
   als.measure(model);
-  EXPECT_NEAR(inner / model.inner, 1, 5e-5);  // What the kernels may lose in floats.
+  EXPECT_NEAR(inner / model.inner, 1, 1e-5);
 }
 
 // The estimate is off by its doubt or more, so only a measurement shows the challenger's lead.

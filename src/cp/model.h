@@ -18,6 +18,8 @@ struct Settings {
   // Scales the work that a refresh may spend on a small tensor beyond what its new cells pay for.
   // At 1 that is about 0.1 s, or a few seconds if the tensor is all new. The fit promise needs it.
   double effort = 1;
+  // Some members may run release 0.4.0, so none may take a collective step that it lacks.
+  bool mixed = false;
 };
 
 // Borrows the team and the placement. Every owner in the placement is a member.

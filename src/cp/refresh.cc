@@ -9,6 +9,7 @@
 #include "cp/gate.h"
 #include "cp/gather.h"
 #include "cp/look.h"
+#include "cp/outsize.h"
 #include "cp/probe.h"
 #include "cp/prune.h"
 #include "cp/succession.h"
@@ -226,7 +227,7 @@ class Refresher {
   const Model& frozen_;
   const Summary& summary_;
   const tensor::Cells& all_;
-  const tensor::Cells recent_;
+  const tensor::Cells& recent_;
   const uint64_t seed_;
   const Census census_;
   Effort effort_;
@@ -238,11 +239,15 @@ class Refresher {
 // Gives the search the incumbent's fit, by a pass over the cells if the miniature could not.
 void Refresher::appraise(const Als& als, Search& search, Report report) {
   Factors& incumbent = search.incumbent();
-  const double model_energy = hadamard(incumbent.grams).sum();
-  if (excess_) return search.estimate_incumbent(model_energy + excess_->value, excess_->doubt / 2);
+  if (excess_)
+    return search.estimate_incumbent(hadamard(incumbent.grams).sum() + excess_->value,
+                                     excess_->doubt / 2);
 
+  const bool measured = als.measure_if_close(incumbent, fit(summary_));
+  const double measured_residual = als.residual_energy(incumbent);
+  const double model_energy = hadamard(incumbent.grams).sum();
   const double gain = als.solve_time(incumbent);
-  const double residual = als.residual_energy(incumbent) + gain;
+  const double residual = measured ? measured_residual : als.residual_energy(incumbent) + gain;
   search.estimate_incumbent(incumbent.inner, 0);
   if (!summary_.accounts.trusted()) {
     effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
@@ -267,6 +272,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (miniature_) appraise(als, search, report);
   const double gain = improve(als, search, effort_);
   als.complete(incumbent);
+  als.measure_if_close(incumbent, als.fit(incumbent));
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
   std::vector<double> rivals = search.rivals();
   const double weakest = losses(incumbent.grams).front();
@@ -335,22 +341,41 @@ Refreshed Refresher::sweep(Report report) {
   return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
 }
 
+// Runs a refresh at a scale at which the kernels see every value as it is.
+Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& all,
+                   const tensor::Cells& recent, uint64_t seed,
+                   absl::FunctionRef<Refreshed(Refresher)> run) {
+  double energy = all.energy();
+  if (!context.settings.mixed) context.team.sum({&energy, 1});
+  if (!context.settings.mixed && is_outsize(energy)) {
+    const Model model = magnified(*Refresher(context, shrunk(frozen), shrunk(all), {}, seed)
+                                       .run_in_full(/*expired=*/false)
+                                       .model);
+    return {model, model.summary.accounts};
+  }
+  // Once the outsize cells are gone, the rows are still a start, at any scale.
+  return run(Refresher(context, is_magnified(frozen.summary) ? shrunk(frozen) : frozen, all, recent,
+                       seed));
+}
+
 }  // namespace
 
 Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
                   const tensor::Cells& recent, uint64_t seed, Report report) {
-  return Refresher(context, frozen, all, recent, seed).run(report);
+  return at_scale(context, frozen, all, recent, seed, [&](Refresher it) { return it.run(report); });
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        uint64_t seed) {
-  return Refresher(context, frozen, all, {}, seed).run_in_full(/*expired=*/false);
+  return at_scale(context, frozen, all, {}, seed,
+                  [](Refresher it) { return it.run_in_full(/*expired=*/false); });
 }
 
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
                                Key first_kept, uint64_t seed) {
   frozen.rows = frozen.rows.without_before(context.settings.modes - 1, first_kept);
-  return Refresher(context, frozen, kept, {}, seed).run_in_full(/*expired=*/true);
+  return at_scale(context, frozen, kept, {}, seed,
+                  [](Refresher it) { return it.run_in_full(/*expired=*/true); });
 }
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
@@ -362,7 +387,7 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
     model.rows = factors::redeal(context.team, model.rows, context.placement);
     model.patience = live.patience;
     model = absorb(context, model, changes_since_frozen);
-    model.summary.accounts.now.doubts = now.doubts;
+    model.summary.accounts.now.doubts = std::max(model.summary.accounts.now.doubts, now.doubts);
     model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);
   } else {
     model.summary.accounts = refreshed.accounts;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cp/gather.h"
+#include "cp/outsize.h"
 #include "cp/search.h"
 
 namespace tidecp::cp {
@@ -16,6 +17,7 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
   Als als(context, all);
   const auto converged_fit = [&](Factors factors, Order order = Order::kTimeFirst) {
     als.converge(factors, effort.most_sweeps, kTolerance, order);
+    als.measure_if_close(factors, als.fit(factors));
     return context.team.agree(als.fit(factors));
   };
 
@@ -47,6 +49,7 @@ double Verification::ratio() const {
 }
 
 double exact_fit(Context context, const Model& model, const tensor::Cells& all) {
+  if (is_magnified(model.summary)) return exact_fit(context, shrunk(model), shrunk(all));
   const Als als(context, all);
   Factors factors = als.factors(als.layout().read(model));
   als.measure(factors);
@@ -55,6 +58,7 @@ double exact_fit(Context context, const Model& model, const tensor::Cells& all) 
 
 Verification verify(Context context, const Model& model, const tensor::Cells& all,
                     VerifyEffort effort, uint64_t seed) {
+  if (is_magnified(model.summary)) return verify(context, shrunk(model), shrunk(all), effort, seed);
   double pieces = all.pieces();
   context.team.sum({&pieces, 1});
   Verification result;

@@ -6,6 +6,7 @@
 #include "cp/combine.h"
 #include "cp/gate.h"
 #include "cp/interim.h"
+#include "cp/outsize.h"
 #include "cp/probe.h"
 #include "cp/young.h"
 #include "factors/redeal.h"
@@ -252,6 +253,11 @@ std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double 
 
 Model absorb(Context context, const Model& model, const Cells& changes) {
   const Summary& summary = model.summary;
+  if (is_magnified(summary)) {
+    double pieces = changes.pieces();
+    context.team.sum({&pieces, 1});
+    return pieces > 0 ? distrust(model) : model;
+  }
   if (!is_waiting(model) && !is_large(context, summary)) return round(context, model, changes);
 
   Model next = model;

@@ -139,6 +139,7 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   if (!now.refreshing || step.finish_refresh) refreshes_.note_none_running();
   if (rules.may_check_window(refreshes_.is_due(summary))) step.window_check = window_.take_check();
   rules.starts_refresh = step.window_check.has_value();
+  step.in_full.value = refreshes_.is_owed(summary);
   if (rules.may_refresh()) step.start_refresh = refreshes_.take_start(summary);
   rules.starts_refresh |= step.start_refresh.has_value();
 }

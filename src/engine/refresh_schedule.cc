@@ -29,6 +29,12 @@ constexpr double kMostRestShare = 0.75;
 constexpr double kDwarfing = 8;
 constexpr Duration kFirstRest = 30s;
 
+// The stream has stopped once it has paused for all of these, so that a feed with short pauses does
+// not keep a large tensor refreshing. The last is in seconds, for each nonzero of a worker.
+constexpr Duration kLeastPause = 2s;
+constexpr double kPauseInRefreshes = 3;
+constexpr double kPauseForANonzero = 1e-7;
+
 }  // namespace
 
 bool RefreshSchedule::is_due(const cp::Summary& summary) const {
@@ -36,7 +42,14 @@ bool RefreshSchedule::is_due(const cp::Summary& summary) const {
   // Even a model that explains everything is refreshed now and then, to free the recent changes.
   const bool wanted = need == cp::Need::kRefreshNow || entries_ > 100'000 + summary.nonzeros / 4 ||
                       (entries_ > 0 && need == cp::Need::kRefreshSoon);
-  return wanted && !yields_to_backlog(summary);
+  return (wanted && !yields_to_backlog(summary)) || is_owed(summary);
+}
+
+bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
+  const double pause = std::max({to_seconds(kLeastPause), kPauseInRefreshes * to_seconds(took_),
+                                 kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
+  return !summary.exact && attempt_.state().pending_entries == 0 &&
+         to_seconds(attempt_.env().now() - last_round_at_) > pause;
 }
 
 std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {

@@ -16,6 +16,10 @@ class RefreshSchedule {
   bool is_due(const cp::Summary& summary) const;
   std::optional<uint64_t> take_start(const cp::Summary& summary);
 
+  // Whether the stream has stopped, and left a model that only rounds have brought up to date. One
+  // full refresh then does all that was put off for more cells to come.
+  bool is_owed(const cp::Summary& summary) const;
+
   // Whether refreshes are put off for now, even behind a closed gate.
   bool yields_to_backlog(const cp::Summary& summary) const;
 
@@ -30,6 +34,7 @@ class RefreshSchedule {
   void note_entries(uint64_t entries) {
     entries_ += entries;
     missed_ += entries;
+    if (entries > 0) last_round_at_ = attempt_.env().now();
   }
 
   void note_admissions();
@@ -46,6 +51,7 @@ class RefreshSchedule {
   uint64_t missed_ = 0;       // By the refresh in the background,
   uint64_t last_replay_ = 0;  // and before its last replay.
 
+  Time last_round_at_ = attempt_.env().now();
   Time started_at_;
   Time finished_at_ = Time::min();  // Of the last refresh,
   Version finished_in_ = 0;         // and the latest version then.

@@ -63,6 +63,7 @@ void Rounds::run() {
         (step.finish_rebalance && !rebalance_) || (step.finish_arrears && !arrears_)) {
       throw Error(Code::kCorrupt, "the root would finish a job that was not started");
     }
+    mixed_ = !step.level5.value;
     const Time started_at = env_.now();
     const Duration waited_before = locked(env_, [&] {
       start_jobs(step);
@@ -81,7 +82,7 @@ void Rounds::run() {
     if (step.replay_refresh) replay_refresh();
     if (step.finish_refresh) finish_refresh();
     if (step.window_check) changed |= move_window(*step.window_check, step.version);
-    if (step.start_refresh) start_refresh(*step.start_refresh);
+    if (step.start_refresh) start_refresh(*step.start_refresh, step.in_full.value);
     if (!step.spread.empty()) spread_heavy_sources(step.spread);
     const size_t pieces = step.through > share_.through ? absorb(step, tally) : 0;
     if (step.finish_rebalance) changed |= finish_rebalance();
@@ -90,7 +91,7 @@ void Rounds::run() {
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
     if (closed || pieces > 0) set_refresh_priority(tally.arrived);
     // The root of an older release has a laxer gate, and may publish.
-    const bool may_publish = step.level5.value ? !closed : share_.model.summary.accounts.trusted();
+    const bool may_publish = mixed_ ? share_.model.summary.accounts.trusted() : !closed;
     if (changed && may_publish) stage(step.version);
     tally_store(share_, team_.is_root(), tally);
     const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
@@ -180,10 +181,10 @@ void Rounds::start_jobs(const Step& step) {
       progress_.verifying->version = step.version - 1;
       progress_.verifying->reported_fit = cp::fit(share_.model.summary);
     }
-    const auto verify = [share = share_, seed = *step.start_verify](const Attempt& attempt,
-                                                                    Team& team) {
-      return cp::verify(attempt.context(team, *share.placement), share.model, share.store.cells(),
-                        {}, seed);
+    const auto verify = [share = share_, seed = *step.start_verify, mixed = mixed_](
+                            const Attempt& attempt, Team& team) {
+      return cp::verify(attempt.context(team, *share.placement, mixed), share.model,
+                        share.store.cells(), {}, seed);
     };
     verify_.emplace(attempt_, ++jobs_started_, verify);
   }

@@ -46,7 +46,7 @@ class Rounds {
   void await_checkpoint();
 
   // In rounds_refresh.cc.
-  void start_refresh(uint64_t seed);
+  void start_refresh(uint64_t seed, bool in_full);
   void set_refresh_priority(uint64_t round_entries) const;
   void replay_refresh();
   void finish_refresh();
@@ -60,6 +60,7 @@ class Rounds {
   Conductor conductor_;      // Used on the root only,
   bool unpublished_ = true;  // as is this.
 
+  bool mixed_ = true;  // As in cp::Settings, by the root's last step.
   uint32_t jobs_started_ = 0;
   std::optional<Job<cp::Refreshed>> refresh_;
   ChangeList missed_;               // Since that job was started.

@@ -18,7 +18,7 @@ bool Rounds::move_window(const WindowCheck& check, Version version) {
   if (!start) return false;
   if (drops) {
     expiry_ = std::make_shared<Expiry>(*start);
-    start_refresh(mix(version));
+    start_refresh(mix(version), /*in_full=*/true);
   } else {
     share_.window_start = start;
   }
@@ -41,12 +41,12 @@ void Rounds::drop_far_future(Key first, Version version) {
   }
 }
 
-void Rounds::start_refresh(uint64_t seed) {
+void Rounds::start_refresh(uint64_t seed, bool in_full) {
   share_.settling.append(std::exchange(share_.recent, {}));
   refreshed_ranges_ = ranges_of(*share_.placement, attempt_.self());
-  auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, seed](
-                     const Attempt& attempt, Team& team) mutable {
-    const cp::Context context = attempt.context(team, *frozen.placement);
+  auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, seed, in_full,
+                  mixed = mixed_](const Attempt& attempt, Team& team) mutable {
+    const cp::Context context = attempt.context(team, *frozen.placement, mixed);
     if (expiry) expiry->apply(frozen);
     const auto report = [&](cp::Reading measured) {
       attempt.env().locked([&] {
@@ -55,10 +55,11 @@ void Rounds::start_refresh(uint64_t seed) {
       });
     };
     const cp::Refreshed refreshed =
-        expiry ? cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
-                                          *frozen.window_start, seed)
-               : cp::refresh(context, frozen.model, frozen.store.cells(),
-                             frozen.settling.sum(attempt.settings), seed, report);
+        expiry    ? cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
+                                             *frozen.window_start, seed)
+        : in_full ? cp::full_refresh(context, frozen.model, frozen.store.cells(), seed)
+                  : cp::refresh(context, frozen.model, frozen.store.cells(),
+                                frozen.settling.sum(attempt.settings), seed, report);
     if (refreshed.model) send_ahead(attempt, team, refreshed.model->rows);
     return refreshed;
   };

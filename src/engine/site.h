@@ -37,11 +37,11 @@ struct Attempt {
   // The most that one round should bring all workers together.
   uint64_t version_entries() const { return site.options.round_entries * workers->size(); }
 
-  cp::Context context(Team& team, const partition::Placement& placement) const {
-    return {
-        team,
-        placement,
-        {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort}};
+  cp::Context context(Team& team, const partition::Placement& placement, bool mixed = true) const {
+    return {team,
+            placement,
+            {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
+             mixed}};
   }
 
   // The rest need the lock.

@@ -49,7 +49,7 @@ Cells CellStore::cells(Times times) const {
   std::vector<std::pair<size_t, const Slab*>> partial;
   for (const Tile& tile : tiles_) {
     for (const SlabPointer& slab : tile.slabs_meeting(times)) {
-      if (times.contains(slab->times)) {
+      if (times.contains(slab->times) && !slab->cancels()) {
         runs.insert(runs.end(), slab->runs().begin(), slab->runs().end());
       } else {
         partial.emplace_back(runs.size(), slab.get());

@@ -219,6 +219,16 @@ Cells Cells::merged() const {
   return {values_, labels_, {merge(runs_, kind_of(*this), pieces())}};
 }
 
+Cells Cells::scaled(double factor) const {
+  return {values_, labels_, map_runs(*this, [&](const Run& run) {
+            RunBuilder builder(kind_of(*this), run.size());
+            run.for_each([&](const Piece& piece) {
+              builder.add({piece.cell, factor * piece.before, factor * piece.after});
+            });
+            return builder.finish();
+          })};
+}
+
 Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) const {
   return {values_, labels_, map_runs(*this, [&](const Run& run) {
             RunBuilder builder(kind_of(*this), 0);

@@ -85,6 +85,9 @@ class Cells {
   // One run, in which each cell comes once. It works on one thread.
   Cells merged() const;
 
+  // The same cells, with each count multiplied by `factor`.
+  Cells scaled(double factor) const;
+
   // The pieces for which keep(block, i) holds, with the same labels. Calls come from all threads.
   Cells filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) const;
 

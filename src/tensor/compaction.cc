@@ -48,6 +48,7 @@ size_t count_late_runs(const Slab& slab) {
 std::optional<Merge> due_in(Tile& tile, size_t number) {
   const StorePolicy& policy = kStorePolicy;
   const Slab& slab = *tile.slabs[number];
+  if (slab.cancels()) return Merge{&tile, number, 0, Role::kOpen, 1};
   std::optional<Merge> tier;
   double young = 0;
   for (size_t i = slab.runs().size(); i-- > slab.base().size();) {

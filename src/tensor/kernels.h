@@ -62,6 +62,10 @@ void predict(const Cells& cells, Factors factors, PredictionVisitor visitor);
 // For each component, the inner product of the cells with it. Their sum is <X, M>.
 Eigen::VectorXd inner_products(const Cells& cells, Factors factors);
 
+// <X, M> and A'A in doubles throughout, and so several times slower. Floats may lose 5e-5 of each.
+double exact_inner(const Cells& cells, Factors factors);
+Eigen::MatrixXd exact_gram(const Matrix& a);
+
 // A'B, for matrices with the same number of rows. This and the products below skip the zeros of A.
 Eigen::MatrixXd cross(const Matrix& a, const Matrix& b);
 

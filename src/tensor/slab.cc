@@ -11,6 +11,7 @@ namespace tidecp::tensor {
 void Slab::Totals::add(const Run& run) {
   nonzeros += run.nonzeros();
   energy += run.energy();
+  withdrawn += std::max(-run.energy(), 0.0);
   bytes += run.bytes();
   pieces += run.size();
 }
@@ -18,6 +19,11 @@ void Slab::Totals::add(const Run& run) {
 std::span<const RunPointer> Slab::since(Stamp stamp) const {
   const auto is_later = [&](const RunPointer& run) { return run->kind().stamp > stamp; };
   return {std::ranges::find_if(runs_, is_later), runs_.end()};
+}
+
+bool Slab::cancels() const {
+  constexpr double kMostWithdrawn = 16;  // Times what is left.
+  return totals_.withdrawn > 0 && totals_.withdrawn > kMostWithdrawn * totals_.energy;
 }
 
 void Slab::add(RunPointer run) {

@@ -28,6 +28,9 @@ class Slab {
   size_t bytes() const { return totals_.bytes; }
   size_t pieces() const { return totals_.pieces; }
 
+  // Whether later runs have taken back so much that the rest is lost in their rounding.
+  bool cancels() const;
+
   // Adds a run as the newest, unless it is null. A tight one goes before any young one.
   void add(RunPointer run);
 
@@ -44,6 +47,7 @@ class Slab {
   struct Totals {
     int64_t nonzeros = 0;
     double energy = 0;
+    double withdrawn = 0;  // By the runs whose energy is negative.
     size_t bytes = 0;
     size_t pieces = 0;
 

@@ -1,0 +1,67 @@
+// The sums from which a fit is computed, in doubles. Near a fit of 1, the root of a small
+// difference magnifies what floats lose of them.
+
+#include <numeric>
+
+#include "tensor/kernels.h"
+#include "tensor/stretch.h"
+
+namespace tidecp::tensor {
+namespace {
+
+// In a fixed number of parts, so that the sum does not depend on timing.
+template <class Sum, class Term>
+Sum sum_of(size_t work, size_t items, const Sum& zero, Term term) {
+  std::vector<Sum> parts(std::min<size_t>(items, thread_count()), zero);
+  parallel_if_large(work, parts.size(), [&](size_t part, int /*slot*/) {
+    for (size_t i = part; i < items; i += parts.size()) parts[part] += term(i);
+  });
+  return std::accumulate(parts.begin(), parts.end(), zero);
+}
+
+// `products` is room for a number for each component.
+double modelled(const Factors& factors, const Tuple& cell, Eigen::ArrayXd& products) {
+  products.setOnes();
+  for (size_t mode = 0; mode < factors.size(); ++mode) {
+    const Subset* subset = factors.subsets[mode];
+    if (subset != nullptr && !subset->labels().contains(cell[mode])) return 0;
+    const auto row = factors[mode].row(subset != nullptr ? (*subset)[cell[mode]] : cell[mode]);
+    products *= Eigen::ArrayXf::Map(row.data(), products.size()).cast<double>();
+  }
+  return products.sum();
+}
+
+}  // namespace
+
+double exact_inner(const Cells& cells, Factors factors) {
+  const ValueTable& value = ValueTable::of(cells.values());
+  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  return sum_of(cells.pieces(), stretches.size(), 0.0, [&](size_t i) {
+    const auto [run, first, last] = stretches[i];
+    Eigen::ArrayXd products(factors[0].cols());
+    Run::Pieces pieces;
+    double sum = 0;
+    for (size_t block = first; block < last; ++block) {
+      for (const Piece& piece : run->decode(block, pieces)) {
+        sum += (value(piece.after) - value(piece.before)) * modelled(factors, piece.cell, products);
+      }
+    }
+    return sum;
+  });
+}
+
+Eigen::MatrixXd exact_gram(const Matrix& a) {
+  constexpr size_t kRowsAtOnce = 1024;
+  const Eigen::MatrixXd zeros = Eigen::MatrixXd::Zero(a.cols(), a.cols());
+  return sum_of(
+      a.rows(), divide_up(a.rows(), kRowsAtOnce), zeros, [&](size_t i) -> Eigen::MatrixXd {
+        const size_t first = i * kRowsAtOnce;
+        const Eigen::MatrixXd rows = Eigen::MatrixXf::Map(a.row(first).data(), a.stride(),
+                                                          std::min(kRowsAtOnce, a.rows() - first))
+                                         .topRows(a.cols())
+                                         .cast<double>();
+        return rows * rows.transpose();
+      });
+}
+
+}  // namespace tidecp::tensor
