@@ -58,7 +58,11 @@ void Driver::weigh_disk(Write& stored) {
   const Members& members = log.electorate(stored.update.commit).widest();
   Soundness& soundness = stored.update.soundness;
   addresses_.emplace(env_.network(), rpc_.self(), options_, members, soundness);
-  if (addresses_->is_copy()) soundness = Soundness::kDamaged;
+  if (addresses_->is_copy()) {
+    soundness = Soundness::kDamaged;
+    spdlog::info("this folder was not at {} before, so the node calls only its --peers or --join",
+                 options_.address);
+  }
   // The flag also ends the wait of a lone voter that was first started without it.
   const bool lone = count_voters(members) == 1 && is_voter(members, rpc_.self());
   if (options_.trusts_rebooted_disks && lone && soundness == Soundness::kUnproven &&
