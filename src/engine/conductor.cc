@@ -190,14 +190,17 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
   if (!attempt_.settings.schema.is_flows() || state.latest() == nullptr) return {};
   const ledger::Figures& figures = state.latest()->figures;
   const Time now = attempt_.env().now();
-  return surveys_.take_start({.now = now,
-                              .surveys = situation.surveys,
-                              .nonzeros = figures.nonzeros,
-                              .workers = attempt_.workers->size(),
-                              .quiet = state.pending_entries == 0 ? now - last_round_at_ : 0s,
-                              .loading = refreshes_.is_loading() || situation.gate_closed(),
-                              .stamp = hash(figures.window_start.value_or(Key()),
-                                            state.latest()->batches + state.known_good_changes)});
+  return surveys_.take_start(
+      {.now = now,
+       .surveys = situation.surveys,
+       .nonzeros = figures.nonzeros,
+       .workers = attempt_.workers->size(),
+       .quiet = state.pending_entries == 0 ? now - last_round_at_ : 0s,
+       .loading =
+           refreshes_.is_loading() ||
+           (situation.gate_closed() && refreshes_.yields_to_backlog(situation.share.model.summary)),
+       .stamp = hash(figures.window_start.value_or(Key()),
+                     state.latest()->batches + state.known_good_changes)});
 }
 
 // A feed with short pauses must not keep a large tensor saving.
