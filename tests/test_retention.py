@@ -61,9 +61,8 @@ def test_one_nodes_flag_drops_no_row_of_the_future(start_cluster: StartCluster) 
     restart(cluster, cluster.nodes[:1], 24)
     body = f"{HEADER}\n{rows(100, int(time.time()) + 3 * 86400)}"
     url = f"{cluster.urls[0]}/v1/batches/p/1"
-    ack = eventually("a 200", lambda: (r := cluster.transport.request("PUT", url, body)).status == 200 and r or None)
-    assert ack.json()["outside_window"] == 0
-    assert latest(cluster, ack.json()["version"])["nonzeros"] == 200
+    eventually("a 200", lambda: cluster.transport.request("PUT", url, body).status == 200)
+    assert store(cluster, "p/2", "")["nonzeros"] == 200
 
 
 @pytest.mark.parametrize("retain_hours", [None, 24])

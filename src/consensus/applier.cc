@@ -10,6 +10,10 @@ constexpr size_t kLargeBytes = 1024;
 constexpr char kPlain = 0;
 constexpr char kCompressed = 1;
 
+// A snapshot may be as large as the state that made it. This only bounds what a damaged frame can
+// claim: a block of zstd takes at least 4 bytes, and gives at most 128 KiB.
+constexpr size_t kMostGrowth = 32 << 10;
+
 }  // namespace
 
 Bytes pack(BytesView bytes) {
@@ -18,7 +22,8 @@ Bytes pack(BytesView bytes) {
 
 Bytes unpack(BytesView packed) {
   if (packed.starts_with(kPlain)) return Bytes(packed.substr(1));
-  if (packed.starts_with(kCompressed)) return decompress(packed.substr(1));
+  if (packed.starts_with(kCompressed))
+    return decompress(packed.substr(1), kMostGrowth * packed.size());
   throw Error(Code::kCorrupt, "a control record is packed in an unknown way");
 }
 

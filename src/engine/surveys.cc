@@ -4,6 +4,7 @@
 
 #include "findings/components.h"
 #include "findings/networks.h"
+#include "findings/sizes.h"
 
 namespace tidecp::engine {
 namespace {
@@ -44,9 +45,13 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
       spdlog::debug("could not read the components: {}", error.what());
     }
   }
-  ledger::Survey survey{attempt.number, book->compare(std::move(found), surveyed.scope)};
-  survey.update.batches = batches;
-  env.locked([&] { attempt.site.ledger.propose(survey); });
+  findings::Update update = book->compare(std::move(found), surveyed.scope);
+  update.batches = batches;
+  const uint64_t batches_before = book->surveyed_batches(findings::Book::kStill);
+  for (findings::Update& part : findings::split(std::move(update), batches_before)) {
+    env.locked(
+        [&] { attempt.site.ledger.propose(ledger::Survey{attempt.number, std::move(part)}); });
+  }
 }
 
 }  // namespace

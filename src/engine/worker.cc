@@ -62,6 +62,10 @@ void Worker::work_forever() {
     } catch (const Error& error) {
       if (!attempt.abandoned()) spdlog::warn("stopped computing: {}", error.what());
       if (error.code() == Code::kCorrupt) progress_.staged.clear();
+      if (error.code() == Code::kCorrupt || error.code() == Code::kGone) {
+        failure_ = error.what();
+        ++failures_;
+      }
     }
     // If no team failed, the trouble was here: perhaps this node cannot reach the log's holders.
     const auto failure = site_.teams.failure(attempt.number);
@@ -112,7 +116,11 @@ void Worker::tidy_forever() {
       const auto retained = state.versions.find(version);
       return retained != state.versions.end() && retained->second.published->attempt == staged_in;
     });
-    if (!is_named() && !published_share()) progress_.staged.clear();
+    const auto share = published_share();
+    if (!is_named() && !share) progress_.staged.clear();
+    if (share && !share->arrears && !progress_.recovering && state.latest()->attempt == attempt) {
+      failures_ = 0;
+    }
     site_.ledger.wait_until(env.now() + 500ms, [&] { return state.attempt != attempt; });
   }
 }

@@ -21,6 +21,9 @@ class Worker {
   const Progress& progress() const { return progress_; }
   const std::optional<Stuck>& stuck() const { return stuck_; }
 
+  // What was wrong with the stored data, if attempts keep failing on that here. Otherwise empty.
+  std::string failure() const { return failures_ > 1 ? failure_ : std::string(); }
+
   // This node's share of the latest version, or null.
   std::shared_ptr<const Share> published_share() const;
 
@@ -40,6 +43,8 @@ class Worker {
   Progress progress_;
   std::optional<ModelLog::Entry> recalled_;  // Without its rows, which the holder has.
   std::optional<Stuck> stuck_;
+  std::string failure_;
+  int failures_ = 0;  // Since it last had its whole share of a version.
 };
 
 }  // namespace tidecp::engine

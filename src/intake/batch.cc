@@ -14,6 +14,21 @@ ledger::CountKinds kinds_of(std::span<const double> counts) {
   return kinds;
 }
 
+// By linear counting: each label sets one of m bits, and n different ones leave m exp(-n / m) unset.
+uint64_t count_labels(const tensor::Entries& entries) {
+  std::vector<uint64_t> words(std::bit_ceil(entries.size() * entries.modes() / 64 + 1));
+  const double bits = 64.0 * words.size();
+  double unset = bits;
+  for (int mode = 0; mode < entries.modes(); ++mode) {
+    for (const Key key : entries.keys[mode]) {
+      const uint64_t place = hash(key, mode);
+      words[(place / 64) & (words.size() - 1)] |= uint64_t{1} << (place % 64);
+    }
+  }
+  for (const uint64_t word : words) unset -= std::popcount(word);
+  return std::llround(bits * std::log(bits / unset));
+}
+
 uint64_t median(const TimeCounts& times, uint64_t entries) {
   uint64_t seen = 0;
   for (const auto& [time, count] : times) {
@@ -45,6 +60,7 @@ Batch make_batch(ledger::BatchId id, tensor::Entries entries, TimeCounts& times,
     batch.stub.ahead_of_clock = batch.stub.entries - entries.size();
   }
   batch.time = median(times, entries.size());
+  batch.labels = {count_labels(entries)};
   batch.entries = wire::encode(entries);
   return batch;
 }

@@ -84,17 +84,23 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   if (bytes > rises_[0].scaled_to(sample)) rises_[0] = {bytes, share, most_scaling};
 }
 
+// Nobody knows what the next entries are, so each counts at least as a cell with a new label.
+double Headroom::entry_bytes(uint32_t rank) const {
+  const double with_new_label =
+      kPolicy.least_entry_bytes + kPolicy.row_copies * rank * sizeof(float);
+  const double measured = (needed_ - fixed_) / ((last_ ? last_->cells : 0) + kPolicy.least_cells);
+  return std::max(with_new_label * (last_ ? last_->failover : 1), measured);
+}
+
+uint64_t Headroom::spare_entries(uint32_t rank) const {
+  return static_cast<uint64_t>(kPolicy.reserve_memory * usable_ / entry_bytes(rank));
+}
+
 uint64_t Headroom::entries(uint32_t rank) const {
   double room = std::max(usable_ - needed_, 0.0);
   const bool blind = !known_ && last_ && last_->phase == Phase::kRecovering;
   if (blind) room = std::min(room, kPolicy.blind_room * usable_);
-
-  // Nobody knows what the next entries are, so each counts at least as a cell with a new label.
-  const double with_new_label =
-      kPolicy.least_entry_bytes + kPolicy.row_copies * rank * sizeof(float);
-  const double measured = (needed_ - fixed_) / ((last_ ? last_->cells : 0) + kPolicy.least_cells);
-  const double unknown = std::max(with_new_label * (last_ ? last_->failover : 1), measured);
-  const double entries = room / unknown;
+  const double entries = room / entry_bytes(rank);
 
   // What a node has seen says little about a share that is much larger, so it grows to that in
   // steps.

@@ -58,6 +58,9 @@ class Headroom {
   // How many entries may be on their way to its tiles, from the queues until a round stores them.
   uint64_t entries(uint32_t rank) const;
 
+  // How many more it can take from the memory that it does not plan with.
+  uint64_t spare_entries(uint32_t rank) const;
+
  private:
   // By how much a refresh raised the resident memory, and the share that it worked on.
   struct Rise {
@@ -68,6 +71,7 @@ class Headroom {
     double scaled_to(const MemorySample& sample) const;
   };
 
+  double entry_bytes(uint32_t rank) const;
   double resting_overhead(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
 

@@ -75,18 +75,10 @@ bool Intake::has_room_in_queue(uint64_t entries) const {
   return writer_.waiting_batches() == 0 || !full;
 }
 
-// Every writer's queue is spread over all workers, so each may hold a writer's part of all the
-// room.
-bool Intake::fits_in_memory(uint64_t entries) {
-  if (!room_) return true;
-  const ledger::State& state = ledger_.state();
-  const size_t workers = std::max<size_t>(state.workers->size(), 1);
-  const net::Topology& topology = rpc_.topology();
-  const size_t writers = topology.is_sparse(workers) ? topology.writers(workers) : workers;
-  const uint64_t on_their_way = state.pending_entries + writers * writer_.waiting_entries();
-  if (on_their_way + entries <= *room_ * workers) return true;
+bool Intake::fits_in_memory(const Batch& batch) {
+  if (room_.fits(batch)) return true;
   // A refusal that has another cause must end with that cause.
-  if (on_their_way == 0 && (state.refusing.empty() || lacks_room_for_a_batch())) {
+  if (room_.on_its_way() == 0 && (ledger_.state().refusing.empty() || lacks_room_for_a_batch())) {
     lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
   }
   return false;
@@ -103,10 +95,10 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
     return Error(Code::kInvalid, "{}", cause);
   }
   const bool has_room = has_room_in_queue(batch.stub.entries);
-  const bool fits = fits_in_memory(batch.stub.entries);
+  const bool fits = fits_in_memory(batch);
   const bool full = !fits || !state.refusing.empty();
   if (!full) reserve_.release_all();
-  if (has_room && (!full || reserve_.take(state, batch))) return std::nullopt;
+  if (has_room && (!full || reserve_.take(state, batch, room_))) return std::nullopt;
   if (!state.refusing.empty()) return Error(Code::kBusy, "{}", state.refusing);
   if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
   return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
@@ -170,6 +162,7 @@ Admission Intake::write_here(Batch batch) {
   if (!ticket && !is_admitted(stub)) {
     if (const auto cause = refusal(batch)) return refuse(stub, *cause);
     ticket = writer_.submit(std::move(batch));
+    room_.note(ticket);
   }
 
   // If this node is cut off meanwhile, the client had better try another.
@@ -181,7 +174,11 @@ Admission Intake::write_here(Batch batch) {
     if (!ledger_.wait_until(given_up_at, [&] { return settled() || led(); })) break;
   }
   if (const auto admission = outcome(stub)) return *admission;
-  if (!ticket->failure) throw Error(Code::kUnavailable, "the batch is not admitted yet");
+  if (!ticket->failure) {
+    const std::string& cause = ledger_.state().refusing;
+    throw Error(Code::kUnavailable, "the batch is not admitted yet{}{}", cause.empty() ? "" : ": ",
+                cause);
+  }
   if (ticket->failure->code() == Code::kBusy) return refuse(stub, *ticket->failure);
   throw Error(*ticket->failure);
 }

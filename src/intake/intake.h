@@ -20,8 +20,7 @@ class Intake {
   std::string refusing() const;
   uint64_t refused() const { return refused_; }
 
-  // Memory allows this many entries for each worker, between a queue and a published version.
-  void set_room(uint64_t entries) { room_ = entries; }
+  void set_allowance(Allowance allowance) { room_.set_allowance(allowance); }
 
   // Whether a batch lately did not fit, although no other was on its way.
   bool lacks_room_for_a_batch() const { return rpc_.env().now() < lacks_room_until_; }
@@ -30,7 +29,7 @@ class Intake {
   bool is_admitted(const ledger::BatchStub& stub) const;
   std::optional<ledger::Admission> outcome(const ledger::BatchStub& stub) const;
   bool has_room_in_queue(uint64_t entries) const;
-  bool fits_in_memory(uint64_t entries);
+  bool fits_in_memory(const Batch& batch);
   std::optional<Error> refusal(const Batch& batch);
   NodeId choose_writer(const Batch& batch) const;
   ledger::Admission forward(Batch batch);
@@ -43,7 +42,7 @@ class Intake {
   StripeWriter& writer_;
   const uint64_t queue_entries_;
   Reserve reserve_;
-  std::optional<uint64_t> room_;
+  Room room_{rpc_.topology(), ledger_.state(), writer_};
   Time lacks_room_until_ = Time::min();
   size_t batches_in_line_ = 0;  // They wait for a place in the queue.
   uint64_t entries_in_line_ = 0;

@@ -18,6 +18,13 @@ struct Policy {
   // By how much of its cells a full cluster may grow in order to move its window.
   double reserve_share = 0.05;
 
+  // What one node may write for that to full disks, which keep 32 MiB beyond a checkpoint's room.
+  uint64_t reserve_bytes = uint64_t{8} << 20;
+  double reserve_share_of_saved = 0.01;
+
+  // The share of its usable memory that a node may take on for that, beyond what it plans with.
+  double reserve_memory = 0.025;
+
   // This share of a node's memory limit is never planned with. It takes the reserve above, the page
   // cache, the kernel's buffers, and the error of the estimate.
   double spare_memory = 0.05;

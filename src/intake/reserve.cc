@@ -1,23 +1,46 @@
 #include "intake/reserve.h"
 
+#include "cluster/ledger/refusals.h"
 #include "intake/policy.h"
 
 namespace tidecp::intake {
 
-bool Reserve::take(const ledger::State& state, const Batch& batch) {
-  const std::optional<uint64_t> end = state.window_end();
-  if (!end) return false;
-  const ledger::Figures& figures = state.latest()->figures;
-  taken_.erase(taken_.begin(), taken_.lower_bound(figures.window_start->low));
-
-  if (const auto bin = taken_.find(batch.time); bin != taken_.end()) {
-    const uint64_t parts = state.retained_bins * std::max<size_t>(state.workers->size(), 1);
-    if (bin->second >= kPolicy.reserve_share * figures.nonzeros / parts) return false;
-  } else if (batch.time < *end || taken_.size() > state.retained_bins) {
+bool Reserve::take(const ledger::State& state, const Batch& batch, Room& room) {
+  if (!state.window_end() || !(state.refusing.empty() || ledger::is_for_room(state.refusing))) {
     return false;
   }
-  taken_[batch.time] += batch.stub.entries;
+  taken_.erase(taken_.begin(), taken_.lower_bound(state.latest()->figures.window_start->low));
+  if (!is_wanted(state, batch) || !is_affordable(state, batch, room)) return false;
+  Taken& taken = taken_[batch.time];
+  taken.entries += batch.stub.entries;
+  taken.weight += batch.weight();
+  taken.bytes += batch.entries.size();
   return true;
+}
+
+bool Reserve::is_wanted(const ledger::State& state, const Batch& batch) const {
+  const auto bin = taken_.find(batch.time);
+  if (bin == taken_.end()) {
+    return batch.time >= state.window_end() && taken_.size() <= state.retained_bins;
+  }
+  const uint64_t parts = state.retained_bins * std::max<size_t>(state.workers->size(), 1);
+  return bin->second.entries < kPolicy.reserve_share * state.latest()->figures.nonzeros / parts;
+}
+
+// Even the first batch of a bin must not take a node past its memory limit, or leave a disk without
+// room for the checkpoint that would free it.
+bool Reserve::is_affordable(const ledger::State& state, const Batch& batch, Room& room) const {
+  uint64_t weight = batch.weight();
+  uint64_t bytes = batch.entries.size();
+  for (const auto& [time, taken] : taken_) {
+    weight += taken.weight;
+    bytes += taken.bytes;
+  }
+  const double saved_each = static_cast<double>(state.catalog.checkpoint_bytes()) /
+                            std::max<size_t>(state.workers->size(), 1);
+  const double most_bytes = kPolicy.reserve_bytes + kPolicy.reserve_share_of_saved * saved_each;
+  if (state.refusing.ends_with(ledger::kLacksDisk) && bytes > most_bytes) return false;
+  return weight <= room.spare() || room.fits_with_spare(batch);
 }
 
 }  // namespace tidecp::intake

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "intake/batch.h"
+#include "intake/room.h"
 
 namespace tidecp::intake {
 
@@ -9,13 +9,22 @@ namespace tidecp::intake {
 // while the cluster is full. As the window moves on, their parts come free again.
 class Reserve {
  public:
-  // Whether a batch may come in although the cluster is refusing. If so, it is counted.
-  bool take(const ledger::State& state, const Batch& batch);
+  // Whether a batch may come in although the cluster lacks room. If so, it is counted.
+  bool take(const ledger::State& state, const Batch& batch, Room& room);
 
   void release_all() { taken_.clear(); }
 
  private:
-  TimeCounts taken_;
+  struct Taken {
+    uint64_t entries = 0;
+    uint64_t weight = 0;
+    uint64_t bytes = 0;
+  };
+
+  bool is_wanted(const ledger::State& state, const Batch& batch) const;
+  bool is_affordable(const ledger::State& state, const Batch& batch, Room& room) const;
+
+  std::map<uint64_t, Taken> taken_;  // By time bin.
 };
 
 }  // namespace tidecp::intake

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/ledger/messages.h"
+#include "cluster/ledger/refusals.h"
 #include "intake/stripe_format.h"
 
 namespace tidecp::intake {
@@ -28,7 +29,7 @@ void StripeWriter::start() {
 }
 
 std::shared_ptr<const StripeWriter::Ticket> StripeWriter::submit(Batch batch) {
-  const auto ticket = std::make_shared<Ticket>(Ticket{std::move(batch)});
+  const auto ticket = std::make_shared<Ticket>(Ticket{std::move(batch), ledger_.state().refusing.ends_with(ledger::kLacksDisk)});
   check(waiting_.emplace(ticket->batch.stub.id, ticket).second, "a batch waits only once");
   waiting_entries_ += ticket->batch.stub.entries;
   unpacked_.push_back(ticket);
@@ -113,6 +114,10 @@ void StripeWriter::carry(const Tickets& tickets) {
       return covers(ledger_.state().book.admitted, batch.id);
     });
   };
+  const auto may_use_headroom = [](const auto& ticket) { return ticket->may_use_headroom; };
+  const auto patience = std::ranges::all_of(tickets, may_use_headroom)
+                            ? fragments::Patience::kThorough
+                            : fragments::Patience::kQuick;
   fragments::Receipt& receipt = request.offer.receipt;
   try {
     // A receipt is voided if holders restart before it is admitted, and must then be earned again.
@@ -122,7 +127,7 @@ void StripeWriter::carry(const Tickets& tickets) {
         wake_->wait_until(kNever, [this] { return writes_under_way_ < kConcurrentWrites; });
         ++writes_under_way_;
       }
-      receipt = write(*bytes);
+      receipt = write(*bytes, patience);
       cache_[receipt.id] = bytes;
       ledger_.petition(request, [&] { return admitted() || !ledger_.state().accepts(receipt); });
     }
@@ -144,13 +149,13 @@ void StripeWriter::carry(const Tickets& tickets) {
   }
 }
 
-fragments::Receipt StripeWriter::write(const Bytes& bytes) {
+fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience patience) {
   const absl::Cleanup done = [this] {
     --writes_under_way_;
     wake_->notify();
   };
   const auto write_to = [&](const fragments::Targets& targets) {
-    return store_.write(targets, 1, [&](size_t) { return bytes; }, fragments::Patience::kQuick);
+    return store_.write(targets, 1, [&](size_t) { return bytes; }, patience);
   };
   const Time began = env_.now();
   fragments::Targets wider;

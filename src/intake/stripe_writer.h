@@ -17,12 +17,14 @@ class StripeWriter {
   // The ledger's signal is notified when `failure` is set. Success shows in the ledger itself.
   struct Ticket {
     Batch batch;
+    bool may_use_headroom = false;  // Of disks that count as full.
     std::optional<Error> failure;  // kBusy if the batch can never be admitted from this ticket.
   };
 
   StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store);
   void start();
 
+  // A batch that comes while the cluster refuses others for lack of disk is from the Reserve.
   std::shared_ptr<const Ticket> submit(Batch batch);
 
   // The ticket of a batch that was submitted, and is neither admitted nor failed yet.
@@ -50,7 +52,7 @@ class StripeWriter {
   void linger(double expansion);
   void shed(double expansion);
   void carry(const Tickets& tickets);
-  fragments::Receipt write(const Bytes& bytes);
+  fragments::Receipt write(const Bytes& bytes, fragments::Patience patience);
   void fail(const Tickets& tickets, const Error& error);
   void settle(const Tickets& tickets);
 

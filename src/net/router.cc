@@ -61,6 +61,8 @@ Router::Router(Env& env, NodeId self, const Topology& topology, Receiver receive
       receiver_(std::move(receiver)),
       detours_(env, [this](NodeId to, const Path& path,
                            Bytes knock) { send(to, path, std::move(knock)); }),
+      pieces_(env, topology.most_whole_bytes, std::bind_front(&Router::transmit_whole, this),
+              std::bind_front(&Router::queued_in_network, this)),
       timer_moved_(env.make_signal()) {
   env.network().set_receiver([this](NodeId from, Lane lane, Bytes message) {
     if (from < kMaxNodes) receive(from, {lane}, std::move(message));
@@ -90,6 +92,11 @@ Path Router::path_to(NodeId peer, Lane lane, Route route) const {
 }
 
 size_t Router::queued_bytes(NodeId to, Lane lane) const {
+  return pieces_.waiting_bytes({to, lane}) + queued_in_network({to, lane});
+}
+
+size_t Router::queued_in_network(Link link) const {
+  const auto [to, lane] = link;
   return env_.network().queued_bytes(detours_.helper_for(to).value_or(to), lane);
 }
 
@@ -118,8 +125,13 @@ void Router::together(absl::FunctionRef<void()> sends) {
   if (open_batches_ == 0) release_due();
 }
 
-// Over one link, or round it.
 void Router::transmit(NodeId to, Lane lane, Bytes message) {
+  pieces_.send({to, lane}, std::move(message));
+}
+
+// Over one link, or round it.
+void Router::transmit_whole(Link link, Bytes message) {
+  const auto [to, lane] = link;
   const std::optional<NodeId> helper = detours_.use_helper_for(to);
   if (!helper) return env_.network().send(to, lane, std::move(message));
   env_.network().send(*helper, lane, Item{Manner::kDetoured, self_, {to}, message}.alone());
@@ -132,6 +144,11 @@ void Router::receive(NodeId from, const Path& back, Bytes message) {
     if (!back.carrier) heard_[from] = env_.now();
     if (kind == kFreight) return together([&] { unload(from, back, reader.rest()); });
     if (kind == Detours::kKnock) return detours_.hear(from, back, reader.rest());
+    if (kind == Pieces::kPiece) {
+      auto whole = pieces_.receive({from, back.lane}, reader.rest());
+      if (whole) receive(from, back, *std::move(whole));
+      return;
+    }
     receiver_(from, back, std::move(message));
   } catch (const Error& error) {
     spdlog::warn("dropped a message from node {}: {}", from, error.what());

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "net/detours.h"
+#include "net/pieces.h"
 #include "net/topology.h"
 
 namespace tidecp::net {
@@ -53,7 +54,7 @@ class Router {
 
  private:
   struct Item;
-  using Link = std::pair<NodeId, Lane>;
+  using Link = Pieces::Link;
 
   // The items that wait for one link.
   struct Load {
@@ -69,12 +70,15 @@ class Router {
   void release_due();
   void release_in_time();
   void transmit(NodeId to, Lane lane, Bytes message);
+  void transmit_whole(Link link, Bytes message);
+  size_t queued_in_network(Link link) const;
 
   Env& env_;
   const NodeId self_;
   const Topology topology_;
   const Receiver receiver_;
   Detours detours_;
+  Pieces pieces_;
   std::vector<NodeId> relays_;
   Lattice grid_{0};
   std::vector<Time> heard_ = std::vector<Time>(kMaxNodes);

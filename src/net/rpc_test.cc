@@ -15,6 +15,35 @@ struct Halve {
   Duration delay;
 };
 
+struct Bulk {
+  static constexpr MessageKind kKind = 14;
+  static constexpr Lane kLane = Lane::kBulk;
+  Bytes bytes;
+};
+
+TEST(Rpc, AMessagePastTheNetworksLimitArrivesWholeAndInOrder) {
+  std::vector<std::pair<size_t, char>> arrived;
+  sim::World world(1);
+  Rpc* sender = nullptr;
+  for (NodeId id = 0; id < 2; ++id) {
+    world.machine(id).start([&, id](Env& env) {
+      auto rpc = std::make_shared<Rpc>(env, id);
+      rpc->on<Bulk>([&](NodeId, const Bulk& bulk) {
+        arrived.emplace_back(bulk.bytes.size(), bulk.bytes.back());
+      });
+      if (id == 0) sender = rpc.get();
+      return rpc;
+    });
+  }
+  world.run_for(1ms);
+  world.call(0, [&] {
+    sender->send(1, Bulk{Bytes(kMaxMessageBytes, 'a')});
+    sender->send(1, Bulk{"b"});
+  });
+  world.run_for(60s);
+  EXPECT_EQ(arrived, (decltype(arrived){{kMaxMessageBytes, 'a'}, {1, 'b'}}));
+}
+
 class RpcTest : public testing::Test {
  protected:
   RpcTest() {

@@ -66,6 +66,9 @@ struct Topology {
   size_t worth_a_message_bytes = 8 << 10;
   size_t worth_a_connection_bytes = 4 << 20;
 
+  // A larger message goes in pieces. The rest of the network's limit is for a detour's header.
+  size_t most_whole_bytes = kMaxMessageBytes - 1024;
+
   bool is_direct(size_t members) const { return members <= most_direct; }
   bool is_wide(size_t nodes) const { return nodes > most_watched; }
   bool is_sparse(size_t nodes) const { return nodes > most_connected; }

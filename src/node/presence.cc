@@ -170,7 +170,8 @@ leader::Report Presence::compose_report() {
           .entries_applied = progress.entries_applied,
           .entries_routed = progress.entries_routed,
           .busy_time = progress.busy_time,
-          .team_work_time = site_.teams.worked()};
+          .team_work_time = site_.teams.worked(),
+          .failure = {worker_.failure()}};
 }
 
 }  // namespace tidecp::node

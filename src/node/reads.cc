@@ -137,8 +137,11 @@ std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::stri
   view({});
   const ledger::State& state = site_.ledger.state();
   if (!state.has_room_for_pin(name)) {
-    throw Error(Code::kBusy, "the cluster has its limit of {} pins or {} pinned versions",
-                ledger::kPolicy.most_pins, ledger::kPolicy.most_pinned_versions);
+    throw Error(Code::kBusy,
+                "the cluster has its limit of {} pins, of {} pinned versions, or of {} MiB for "
+                "their findings",
+                ledger::kPolicy.most_pins, ledger::kPolicy.most_pinned_versions,
+                ledger::kPolicy.most_pinned_bytes >> 20);
   }
   const Time asked_at = site_.rpc.env().now();
   const uint64_t index = site_.ledger.propose(ledger::Pin{duration, name});

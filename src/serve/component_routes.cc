@@ -224,7 +224,7 @@ void look_up(Service& service, Call& call) {
 Routes component_routes(Service& service) {
   return {
       {"GET", "/v1/versions/{version}/components", Audience::kReader,
-       std::bind_front(get_components, std::ref(service))},
+       std::bind_front(get_components, std::ref(service)), Work::kList},
       {"GET", "/v1/versions/{version}/components/{id}", Audience::kReader,
        std::bind_front(get_component, std::ref(service))},
       {"GET", "/v1/versions/{version}/components/{id}/cells", Audience::kReader,

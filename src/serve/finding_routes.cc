@@ -184,8 +184,8 @@ Routes finding_routes(Service& service) {
   const auto self = std::ref(service);
   return {
       {"GET", "/v1/versions/{version}/findings", Audience::kReader,
-       std::bind_front(get_findings, self)},
-      {"GET", "/v1/findings", Audience::kReader, std::bind_front(get_history, self)},
+       std::bind_front(get_findings, self), Work::kList},
+      {"GET", "/v1/findings", Audience::kReader, std::bind_front(get_history, self), Work::kList},
       {"GET", "/v1/findings/{id}", Audience::kReader, std::bind_front(get_finding, self)},
       {"GET", "/v1/known-good", Audience::kReader,
        [&service](Call& call) { reply_known_good(call, service.known_good({})); }},

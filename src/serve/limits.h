@@ -15,6 +15,7 @@ enum class Work : uint8_t {
   kHandshake,  // Of TLS, which takes as long as a hundred requests.
   kStatus,
   kRead,
+  kList,  // A read whose reply may be megabytes, and several times that while it is being made.
   kExport,
   kDrillDown,
   kBatch,  // The only kind that has a body.
@@ -34,10 +35,11 @@ struct ConnectionPolicy {
   uint64_t bytes() const;
 
   // In the order of Work. A batch's handler sleeps until its round, so there must be many.
-  std::array<Allowance, 7> work = {{{"requests", 1, 32},
+  std::array<Allowance, 8> work = {{{"requests", 1, 32},
                                     {"new connections", 8, 0},
                                     {"requests for its status", 32, 32},
-                                    {"reads", 512, 64},
+                                    {"reads", 512, 32},
+                                    {"reads of long lists", 4, 32},
                                     {"exports", 4, 256},
                                     {"drill-downs", 2, 16},
                                     {"batches", 4096, 192}}};

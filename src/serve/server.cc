@@ -63,7 +63,8 @@ class Server::Impl {
     const Route& route = route_for(call);
     plan.done = counting_as(route.pattern);
     access_->require(route.audience, exchange);
-    plan.work = route.work;
+    const bool wants_hundreds = call.text("top").value_or("").size() > 2;
+    plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
     plan.answer = [&route, call = std::move(call)]() mutable { route.answer(call); };
   }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/limits.h"
+
 namespace tidecp::leader {
 namespace {
 
@@ -81,7 +83,8 @@ ledger::Advance Admitter::compose() {
 
   uint64_t entries = 0;
   size_t batches = 0;
-  for (const bool open = may_admit(advance.publish.has_value());
+  for (const bool open = !offers_.empty() && may_admit(advance.publish.has_value()) &&
+                         can_rebuild_cells(ledger_.state());
        open && !offers_.empty() && entries < version_entries() && batches < kMostBatchesInRecord;
        offers_.pop_front()) {
     entries += entries_of(offers_.front());

@@ -2,15 +2,47 @@
 
 #include <fmt/format.h>
 
+#include "cluster/ledger/refusals.h"
+
 namespace tidecp::leader {
 namespace {
 
 constexpr uint64_t kMostDegradedBytesPerNode = 2ULL << 30;
-constexpr std::string_view kLacksMemory = "is near its memory limit";
+using ledger::kLacksMemory;
+
+// Whether the nodes that are there hold enough fragments of all that is stored. One that has not
+// compared its disk with the catalog yet may have lost its own.
+bool is_within_reach(const ledger::State& state, bool counts_unaudited) {
+  fragments::NodeSet present;
+  bool has_doubt = state.needs_repair;
+  for (const auto& [node, member] : state.roster.members) {
+    if (!state.is_worker(node) && member.booted_at < state.attempt) continue;
+    if (member.audited || counts_unaudited) {
+      present.insert(node);
+    } else {
+      has_doubt = true;
+    }
+  }
+  // What is safe can be read from any majority, which the workers are.
+  return !has_doubt ||
+         std::ranges::all_of(state.catalog.receipts(), [&](const fragments::Receipt& receipt) {
+           return receipt.holders.count_in(present) >= receipt.k;
+         });
+}
 
 }  // namespace
 
+bool can_rebuild_cells(const ledger::State& state) { return is_within_reach(state, false); }
+
 std::string refusal(const ledger::State& state, const Reports& reports) {
+  if (!is_within_reach(state, true)) {
+    return "some stored data is on too few of the running nodes to be read: start the other "
+           "nodes, put their folders back, or restore a backup";
+  }
+  for (const NodeId worker : *state.workers) {
+    const std::string& failure = reports.at(worker).failure.value;
+    if (!failure.empty()) return fmt::format("node {} cannot compute ({})", worker, failure);
+  }
   std::vector<NodeId> full_disks;
   for (const NodeId worker : *state.workers) {
     const Report& report = reports.at(worker);
@@ -24,7 +56,7 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   const size_t tolerated = largest_minority(state.roster.voters().size());
   if (!full_disks.empty() && (2 * full_disks.size() > tolerated ||
                               state.workers->size() - full_disks.size() <= tolerated)) {
-    return fmt::format("the disk of node {} is full", full_disks.front());
+    return fmt::format("the disk of node {} {}", full_disks.front(), ledger::kLacksDisk);
   }
   if (state.is_degraded() && state.catalog.degraded_bytes_per_node > kMostDegradedBytesPerNode) {
     return "too much was written while many nodes were down";

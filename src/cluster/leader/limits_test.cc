@@ -72,6 +72,27 @@ TEST_F(LimitsTest, WhatWasWrittenInHealthDoesNotCount) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(LimitsTest, NothingIsTakenWhileStoredDataCannotBeRead) {
+  write(1000);
+  for (NodeId node = 0; node < 5; ++node) apply(ledger::Boot{node, 200 + node});
+  apply(ledger::Attempt{{0, 1, 2}});
+  EXPECT_FALSE(can_rebuild_cells(state_));
+  EXPECT_EQ(refusal(), "");
+  for (NodeId node = 0; node < 3; ++node) apply(ledger::Audit{node, 200 + node, {}, true});
+  EXPECT_FALSE(can_rebuild_cells(state_));
+  EXPECT_TRUE(refusal().starts_with("some stored data is on too few"));
+
+  apply(ledger::Boot{3, 303});
+  apply(ledger::Audit{3, 303});
+  EXPECT_TRUE(can_rebuild_cells(state_));
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(LimitsTest, AWorkerThatCannotComputeStopsIngest) {
+  reports_[2].failure.value = "why";
+  EXPECT_EQ(refusal(), "node 2 cannot compute (why)");
+}
+
 class RetentionTest : public LimitsTest {
  protected:
   void wish(const std::vector<uint64_t>& bins) {

@@ -40,6 +40,8 @@ struct Report {
   uint64_t entries_routed = 0;
   Duration busy_time{};       // In rounds.
   Duration team_work_time{};  // See net::Teams::worked().
+
+  wire::Added<std::string> failure;  // See engine::Worker::failure().
 };
 
 // The newest from each node.

@@ -20,6 +20,10 @@ struct Policy {
 
   size_t most_pins = 10'000;
   size_t most_pinned_versions = 1024;
+
+  // Each version keeps the findings that it lists, which may be megabytes. One version can always
+  // be pinned, and no further one that would take the pinned ones past this.
+  size_t most_pinned_bytes = size_t{64} << 20;
 };
 
 inline constexpr Policy kPolicy;

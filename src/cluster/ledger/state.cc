@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/ledger/pin_budget.h"
 #include "cluster/ledger/skip.h"
 #include "findings/policy.h"
 
@@ -69,6 +70,9 @@ bool State::is_saved_ahead() const {
 bool State::has_room_for_pin(const std::string& name) const {
   const auto is_pinned = [](const auto& version) { return version.second.pins > 0; };
   if (versions.empty() || (pins.size() >= kPolicy.most_pins && !pins.contains(name))) return false;
+  if (roster.protocol() >= kLevel5 && pinned_bytes_with(*this, name) > kPolicy.most_pinned_bytes) {
+    return false;
+  }
   return is_pinned(*versions.rbegin()) ||
          std::cmp_less(std::ranges::count_if(versions, is_pinned), kPolicy.most_pinned_versions);
 }

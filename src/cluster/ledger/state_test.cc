@@ -203,6 +203,26 @@ TEST_F(StateTest, OnlySoManyVersionsArePinned) {
   EXPECT_EQ(state_.versions.at(kPolicy.most_pinned_versions + 1).pins, 0);
 }
 
+TEST_F(StateTest, PinsKeepOnlySoManyBytesOfFindings) {
+  const std::vector<Key> one(1);
+  const size_t labels = kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5;
+  findings::Finding finding{.src = one, .dst = std::vector<Key>(labels), .port = one, .hours = one};
+  const auto revise = [&] {
+    apply(Survey{state_.attempt, {.put = {finding}}});
+    finding.id = state_.findings->revisions.front().finding->id;
+    publish();
+  };
+  for (const char* name : {"a", "b", "c"}) {
+    revise();
+    apply(Pin{1min, name});
+  }
+  EXPECT_FALSE(state_.pins.contains("c"));
+  apply(Pin{1min, "a"});  // That frees the first version.
+  EXPECT_EQ(state_.pins.at("a").version, 3);
+  publish();  // It lists the same revision as the one before.
+  EXPECT_TRUE(state_.has_room_for_pin("c"));
+}
+
 TEST_F(StateTest, OnlySoManyPinsAreHeld) {
   publish();
   for (size_t i = 0; i <= kPolicy.most_pins; ++i) apply(Pin{1min, std::to_string(i)});

@@ -23,5 +23,18 @@ TEST_F(Ledger, AnIdWhoseContentIsForgottenIsNeverAcknowledged) {
   pages = remembered;
 }
 
+TEST_F(Ledger, ASnapshotThatOutgrowsAMessageGoesInPieces) {
+  Plan plan = calm_plan(3);
+  plan.options.topology.most_whole_bytes = 200;
+  plan.options.control.least_log_bytes = 1 << 10;
+  found(plan);
+  clients().start();
+  cluster().stop(2);
+  world().run_for(30s);
+  drive(2).wipe();
+  cluster().start(2);
+  demand_progress(cluster(), clients(), all_but({}));
+}
+
 }  // namespace
 }  // namespace tidecp::simulation

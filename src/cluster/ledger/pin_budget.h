@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cluster/ledger/state.h"
+
+namespace tidecp::ledger {
+
+// About what the ledger would hold for pinned versions if the latest took a pin of this name: their
+// findings, components and placements. It is 0 if that would add no version to other pinned ones.
+// The same on every node. It needs a version.
+size_t pinned_bytes_with(const State& state, const std::string& name);
+
+}  // namespace tidecp::ledger

@@ -1,0 +1,17 @@
+#pragma once
+
+// The causes in a Refuse record that other parts must tell apart. Each ends with one of these.
+
+#include <string_view>
+
+namespace tidecp::ledger {
+
+inline constexpr std::string_view kLacksMemory = "is near its memory limit";
+inline constexpr std::string_view kLacksDisk = "is full";
+
+// Whether expiry could end that refusal.
+inline bool is_for_room(std::string_view cause) {
+  return cause.ends_with(kLacksMemory) || cause.ends_with(kLacksDisk);
+}
+
+}  // namespace tidecp::ledger

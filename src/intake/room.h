@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "intake/stripe_writer.h"
+
+namespace tidecp::intake {
+
+// What this node's memory allows each worker, in units of Batch::weight().
+struct Allowance {
+  uint64_t usual = 0;  // On its way, between a queue and a published version.
+  uint64_t spare = 0;  // Beyond that, and only to move the window of a full cluster.
+};
+
+// Keeps account of the memory that the batches on their way will take. Use it under the node's
+// lock. It borrows what it is given.
+class Room {
+ public:
+  Room(const net::Topology& topology, const ledger::State& state, const StripeWriter& writer)
+      : topology_(topology), state_(state), writer_(writer) {}
+
+  // Until this is called there is no limit.
+  void set_allowance(Allowance allowance) { allowance_ = allowance; }
+  uint64_t spare() const { return allowance_ ? allowance_->spare : UINT64_MAX; }
+
+  // The weight that is on its way to all workers, as far as this node can tell.
+  uint64_t on_its_way();
+
+  bool fits(const Batch& batch);
+
+  // Whether it fits if the spare memory is used too. That cannot be told of a node with no usual
+  // room left, which may be using the spare already.
+  bool fits_with_spare(const Batch& batch);
+
+  void note(std::shared_ptr<const StripeWriter::Ticket> submitted);
+
+ private:
+  size_t workers() const { return std::max<size_t>(state_.workers->size(), 1); }
+  bool is_done(const StripeWriter::Ticket& ticket) const;
+
+  const net::Topology& topology_;
+  const ledger::State& state_;
+  const StripeWriter& writer_;
+  std::optional<Allowance> allowance_;
+
+  // The queue and the ledger count entries. These are this node's unpublished batches that weigh
+  // more than that, and the sum of what they do.
+  std::deque<std::shared_ptr<const StripeWriter::Ticket>> heavy_;
+  uint64_t excess_ = 0;
+};
+
+}  // namespace tidecp::intake
