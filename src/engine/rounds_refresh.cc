@@ -1,45 +1,12 @@
 // The refresh that runs beside the rounds, from its start until its model is taken over.
 
-#include <spdlog/spdlog.h>
-
 #include "base/parallel.h"
 #include "base/spare_time.h"
 #include "cp/gate.h"
-#include "engine/checkpoint.h"
 #include "engine/retention.h"
 #include "engine/rounds.h"
 
 namespace tidecp::engine {
-
-// Returns whether it has moved already. If cells expire, it moves when a refresh without them ends.
-bool Rounds::move_window(const WindowCheck& check, Version version) {
-  const auto [start, drops, far_future] = plan_window(attempt_, team_, check, share_);
-  if (far_future) drop_far_future(*far_future, version);
-  if (!start) return false;
-  if (drops) {
-    expiry_ = std::make_shared<Expiry>(*start);
-    start_refresh(mix(version), /*in_full=*/true);
-  } else {
-    share_.window_start = start;
-  }
-  return !drops;
-}
-
-// A version says only where its window starts. So the catalog is told first, by a checkpoint of
-// those times that has no cells. This happens once, so versions may wait for the refresh.
-void Rounds::drop_far_future(Key first, Version version) {
-  if (team_.is_root()) spdlog::warn("dropping the rows that are dated from {} on", first.low);
-  // A save that is under way has those cells.
-  env_.locked(
-      [&] { attempt_.wait_until(kNever, [&] { return !checkpoint_ || checkpoint_->done(); }); });
-  if (hand_over_) hand_over_->note_dropped_cells();
-  share_.store.keep_times({.last = ledger::key_before(first)});
-  share_.recent = share_.settling = {};
-  share_.model = cp::distrust(share_.model);
-  if (!save_times(attempt_, team_, share_, version, {.first = first})) {
-    throw Error(Code::kUnavailable, "could not record that rows of the far future were dropped");
-  }
-}
 
 void Rounds::start_refresh(uint64_t seed, bool in_full) {
   share_.settling.append(std::exchange(share_.recent, {}));
