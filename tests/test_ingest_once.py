@@ -50,13 +50,13 @@ class Site:
         return done.stderr
 
     @contextmanager
-    def following(self, path: Path) -> Iterator[None]:
+    def following(self, path: Path, status: int = 0) -> Iterator[None]:
         with subprocess.Popen([TIDECP, *self.command, "--follow", path]) as self.follower:
             try:
                 yield
             finally:
                 self.follower.terminate()
-        assert self.follower.returncode == 0
+        assert self.follower.returncode == status
 
     @contextmanager
     def between_two_looks(self) -> Iterator[None]:
@@ -140,9 +140,11 @@ def test_an_older_copy_beside_its_log_passes_at_every_run(site: Site) -> None:
 
 def test_a_first_line_that_was_cut_counts_once(site: Site) -> None:
     text = f"ts,src,dst,port\n1767225600,{site.host},198.51.100.7,"
-    site.ingest(site.write("a.csv", text + "44"))
-    assert "line 2 was sent before it was whole" in site.ingest(site.write("a.csv", text + "443\n"))
-    site.await_rows([44])
+    assert "line 2: it may be cut short" in site.ingest(site.write("a.csv", text + "44"))
+    assert site.ingest(site.write("a.csv", text + "443\n")) == ""
+    site.ingest(site.write("b.csv", text + "61"))  # Nothing shows that this one is cut.
+    assert "line 2 was sent before it was whole" in site.ingest(site.write("b.csv", text + "613\n"))
+    site.await_rows([443, 61])
 
 
 def test_a_line_that_is_still_being_written_is_not_sent(site: Site) -> None:
@@ -219,7 +221,7 @@ def test_a_quiet_log_gets_rows_and_is_rotated_away(site: Site, by_folder: bool) 
 def test_a_log_is_copied_and_truncated(site: Site, quiet_seconds: int) -> None:
     log = site.log("conn.csv", [1, 2])
     os.utime(log, (time.time() - quiet_seconds, time.time() - quiet_seconds))
-    with site.following(log):
+    with site.following(log, status=1):  # The first truncation leaves no copy, so rows may be missing.
         site.await_rows([1, 2])
         with site.between_two_looks():
             log.write_text(site.rows([3, 4]))

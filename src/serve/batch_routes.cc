@@ -57,12 +57,14 @@ void get_producer(Service& service, Call& call) {
   const std::string producer = name_of(call, "producer");
   Coverage::mapped_type admitted;
   json::array receipts;
+  const bool wants_receipts = !call.text("receipts") || call.flag("receipts");
   for (const ledger::Account& account : service.receipts(producer)) {
     if (!admitted.empty() && admitted.back().second + 1 == account.first) {
       admitted.back().second = account.last;
     } else {
       admitted.emplace_back(account.first, account.last);
     }
+    if (!wants_receipts) continue;
     receipts.push_back(json::object{{"first", account.first},
                                     {"last", account.last},
                                     {"entries", account.entries},

@@ -1,9 +1,10 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 
 #include "tools/cli/client_options.h"
-#include "tools/ingest/ingest.h"
+#include "tools/ingest/watcher.h"
 
 namespace tidecp::cli {
 namespace {
@@ -21,6 +22,9 @@ struct Flags {
   bool progress = isatty(STDERR_FILENO) != 0;
 };
 
+// How long a follower that is told to stop waits for the cluster.
+constexpr Duration kGrace = 5s;
+
 std::atomic<bool> stop = false;
 
 // A second signal ends the process at once, which loses nothing.
@@ -29,6 +33,54 @@ void stop_at_signals() {
   action.sa_handler = [](int) { stop = true; };
   action.sa_flags = SA_RESETHAND | SA_RESTART;
   for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+}
+
+// A follower waits for the cluster, however long it is away.
+client::Settings discover(client::Cluster& cluster, const Flags& flags, ingest::Report& report) {
+  const Time deadline = std::chrono::steady_clock::now() + from_seconds(flags.patience_seconds);
+  for (bool is_first = true;; is_first = false) {
+    try {
+      const Duration left = deadline - std::chrono::steady_clock::now();
+      return cluster.discover(true, flags.plan.follow ? 10s : std::min<Duration>(left, 10s));
+    } catch (const Error& error) {
+      const bool is_late = !flags.plan.follow && std::chrono::steady_clock::now() >= deadline;
+      if (error.code() != Code::kUnavailable || is_late) throw;
+      if (is_first) report.say(fmt::format("waiting: {}", error.what()));
+    }
+  }
+}
+
+ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {
+  ingest::Options& options = flags.plan.options;
+  std::optional<client::Cluster> cluster;
+  if (!flags.client.urls.empty()) {
+    const client::Settings settings =
+        discover(cluster.emplace(flags.client.urls, flags.client.credentials()), flags, report);
+    options.schema = settings.schema;
+    options.values = settings.values;
+  } else if (flags.modes != 0) {
+    options.schema = flows::Schema::tensor(flags.modes);
+    options.values = tensor::Values::kCount;
+  }
+  const auto destination = flags.dry_run ? ingest::to_standard_output(options.schema)
+                                         : ingest::to_cluster(*cluster, options.schema,
+                                                              from_seconds(flags.patience_seconds));
+  return ingest::ingest(flags.plan, watcher, *destination, report, stop);
+}
+
+// Ends the process if a follower is still waiting some time after a signal. The receipts tell the
+// next run what became of the batches in flight.
+ingest::Totals follow(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {
+  stop_at_signals();
+  auto totals = std::async(std::launch::async, [&] { return send(flags, watcher, report); });
+  while (!stop && totals.wait_for(100ms) != std::future_status::ready) {
+  }
+  if (totals.wait_for(kGrace) == std::future_status::ready) return totals.get();
+  for (const std::string& path : watcher.behind()) {
+    report.say(fmt::format("{}: error: not all of it is acknowledged", path));
+  }
+  report.say(fmt::format("stopped while waiting for the cluster: {}", report.finish().summary()));
+  std::_Exit(1);
 }
 
 void run(Flags& flags) {
@@ -51,26 +103,18 @@ void run(Flags& flags) {
     throw Error(Code::kInvalid, "--follow takes either files or standard input");
   }
 
-  std::optional<client::Cluster> cluster;
-  if (!flags.client.urls.empty()) {
-    const client::Settings settings =
-        cluster.emplace(flags.client.urls, flags.client.credentials()).discover();
-    options.schema = settings.schema;
-    options.values = settings.values;
-  } else if (!flags.dry_run) {
+  if (flags.client.urls.empty() && !flags.dry_run) {
     throw Error(Code::kInvalid, "--url is required, except with --dry-run");
-  } else if (flags.modes != 0) {
-    options.schema = flows::Schema::tensor(flags.modes);
-    options.values = tensor::Values::kCount;
   }
-  if (flags.dry_run) plan.upload.jobs = 1;
-  const auto destination = flags.dry_run ? ingest::to_standard_output(options.schema)
-                                         : ingest::to_cluster(*cluster, options.schema,
-                                                              from_seconds(flags.patience_seconds));
+  if (flags.dry_run) {
+    plan.upload.jobs = 1;
+    std::signal(SIGPIPE, SIG_DFL);  // As other programs do whose output goes to `head`.
+  }
 
-  if (plan.follow) stop_at_signals();
   ingest::Report report(stderr, flags.progress && !flags.dry_run);
-  const ingest::Totals totals = ingest::ingest(plan, *destination, report, stop);
+  ingest::Watcher watcher(plan, report);
+  const ingest::Totals totals =
+      plan.follow ? follow(flags, watcher, report) : send(flags, watcher, report);
   fmt::print(flags.dry_run ? stderr : stdout, "{}{}\n", flags.dry_run ? "dry run: " : "",
              totals.summary());
   if (totals.files == 0 && !plan.follow) throw Error(Code::kInvalid, "no flow log was found");
@@ -78,7 +122,8 @@ void run(Flags& flags) {
     throw Error(Code::kInvalid, "no row is a connection; --all-records sends the others");
   }
   const bool strict = flags.strict || !options.schema.is_flows();
-  if (totals.failed_files > 0 || (strict && totals.tally.broken > 0)) throw CLI::RuntimeError(1);
+  const uint64_t unsent = totals.tally.broken + (plan.follow ? 0 : totals.tally.left);
+  if (totals.failed_files > 0 || (strict && unsent > 0)) throw CLI::RuntimeError(1);
 }
 
 }  // namespace

@@ -36,7 +36,8 @@ Ack ack_of(const Response& response, const std::string& url) {
 
 }  // namespace
 
-Sender::Sender(Cluster& cluster, SenderOptions options) : cluster_(cluster), options_(options) {}
+Sender::Sender(Cluster& cluster, SenderOptions options)
+    : cluster_(cluster), options_(std::move(options)) {}
 
 Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view content_type,
                  BytesView body) {
@@ -59,6 +60,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
       const Duration pause = refused ? retry_after(response) : backoff;
       if (Clock::now() + pause > deadline) throw;
       std::this_thread::sleep_for(jittered(pause));
+      if (!refused && options_.after_failure) options_.after_failure();
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -18,6 +19,9 @@ struct Ack {
 struct SenderOptions {
   Duration attempt_timeout = 15s;  // A node that is silent for this long is taken for hung.
   Duration patience = 10min;       // How long one batch is tried for.
+
+  // If set, it is called before the attempt that follows a 503 or no answer. It may throw.
+  std::function<void()> after_failure;
 };
 
 // Sends batches, one at a time, until each is acknowledged. Use one per thread. It borrows the

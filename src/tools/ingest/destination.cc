@@ -42,8 +42,22 @@ class ToCluster final : public Destination {
     return receipts;
   }
 
+  void require_all_before(const std::string& producer, uint64_t seq) override {
+    if (seq == 0) return;
+    const auto document = cluster_.get_json(
+        fmt::format("/v1/producers/{}?receipts=false", client::percent_encode(producer)),
+        patience_);
+    boost::json::error_code absent;
+    const boost::json::value* const last = document.find_pointer("/admitted/0/1", absent);
+    if (last == nullptr || last->to_number<uint64_t>(absent) < seq - 1) {
+      throw Error(Code::kConflict, "the cluster no longer has the batches of {}", producer);
+    }
+  }
+
+  // The cluster may be restored from a backup between two attempts.
   uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    return client::Sender(cluster_, {.patience = patience_})
+    const auto after_failure = [&] { require_all_before(producer, seq); };
+    return client::Sender(cluster_, {.patience = patience_, .after_failure = after_failure})
         .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries))
         .outside_window;
   }
@@ -65,8 +79,11 @@ class ToStandardOutput final : public Destination {
   uint64_t put(const std::string& /*producer*/, uint64_t /*seq*/,
                const tensor::Entries& entries) override {
     const std::lock_guard lock(mutex_);
-    fmt::print("{}", flows::encode_csv(schema_, entries, std::exchange(is_first_, false)));
-    std::fflush(stdout);
+    const std::string csv = flows::encode_csv(schema_, entries, std::exchange(is_first_, false));
+    if (std::fwrite(csv.data(), 1, csv.size(), stdout) != csv.size() || std::fflush(stdout) != 0) {
+      throw Error(Code::kFull, "cannot print its entries: {}",
+                  std::generic_category().message(errno));
+    }
     return 0;
   }
 

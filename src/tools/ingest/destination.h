@@ -28,6 +28,9 @@ class Destination {
   // In order of seq. The newest may be missing.
   virtual std::vector<Receipt> receipts(const std::string& producer) = 0;
 
+  // Throws kConflict unless the producer has the batch before `seq`, as after a restore.
+  virtual void require_all_before(const std::string& /*producer*/, uint64_t /*seq*/) {}
+
   // Returns, once the batch is acknowledged, how many of its entries retention leaves out.
   // Throws kConflict if its id has other content, and kGone
   // if the id is taken and its content can no longer be compared.

@@ -13,7 +13,8 @@ Entry entry_of(const Row& row, std::string_view line, int modes) {
   return {.cell = row.cell,
           .count = row.count,
           .digest = tensor::cell_digest(cell, row.count),
-          .name = checksum(line.substr(0, line.find_last_of("\t,;| ")), cell + row.seconds)};
+          .name = checksum(line.substr(0, line.find_last_of("\t,;| ")), cell + row.seconds),
+          .seconds = row.seconds};
 }
 
 }  // namespace tidecp::ingest

@@ -16,6 +16,7 @@ struct Entry {
   uint64_t digest = 0;  // Its part of a receipt's digest.
   uint64_t name = 0;    // That of a log which begins with it.
   uint64_t line = 0;
+  uint64_t seconds = 0;
 
   // If it took the place of its reply, which came first: the digest that an earlier run gave that
   // place, if the log then ended between the two.

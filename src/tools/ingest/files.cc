@@ -1,5 +1,6 @@
 #include "tools/ingest/files.h"
 
+#include <absl/strings/ascii.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,12 +24,12 @@ class Finder {
       if (!in_folder || errno != ENOENT) fail(path, {errno, std::generic_category()});
       return;
     }
-    const FileId id{status.st_dev, status.st_ino};
+    const FileId id = FileId::of(status);
     if (!seen_.insert(id).second) return;
     if (S_ISDIR(status.st_mode)) {
       visit_folder(path);
     } else if (S_ISREG(status.st_mode) || !in_folder) {
-      found.push_back({path, in_folder, id, Stamp::of(status)});
+      found.push_back({path, in_folder, id, Stamp::of(status), S_ISREG(status.st_mode)});
     }
   }
 
@@ -52,6 +53,16 @@ class Finder {
   std::set<FileId> seen_;
 };
 
+// The name without a last part that is a date, or a number after a dot.
+std::string_view without_number(std::string_view name) {
+  const size_t start = name.find_first_of(".-_", name.find_last_not_of("0123456789.-_:T") + 1);
+  if (start == 0 || start == name.npos) return name;
+  const auto digits = std::ranges::count_if(name.substr(start), absl::ascii_isdigit);
+  if (digits >= 6) return name.substr(0, start);
+  const size_t dot = name.find_last_not_of("0123456789");
+  return dot + 1 < name.size() && name[dot] == '.' ? name.substr(0, dot) : name;
+}
+
 }  // namespace
 
 Stamp Stamp::of(const struct stat& status) {
@@ -67,22 +78,37 @@ std::vector<Found> find_files(std::span<const std::string> paths) {
   return std::move(finder.found);
 }
 
-std::vector<std::string> rotated_from(const std::string& path,
-                                      std::chrono::system_clock::time_point since) {
-  const fs::path file = fs::absolute(path);
-  std::vector<std::string> copies;
+std::optional<Found> find_file(const std::string& path) {
+  struct stat status{};
+  if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) return {};
+  if (S_ISDIR(status.st_mode)) return {};
+  return Found{path, false, FileId::of(status), Stamp::of(status), S_ISREG(status.st_mode)};
+}
+
+std::vector<std::string> paths_beside(const std::string& path) {
+  const fs::path folder = fs::path(path).parent_path();
+  std::vector<std::string> paths;
   std::error_code error;
-  for (fs::directory_iterator other(file.parent_path(), error), end; other != end;
+  for (fs::directory_iterator other(folder.empty() ? "." : folder, error), end; other != end;
        other.increment(error)) {
-    struct stat status{};
-    if (other->path() != file &&
-        other->path().filename().string().starts_with(file.stem().string()) &&
-        stat(other->path().c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
-        access(other->path().c_str(), R_OK) == 0 && Stamp::of(status).written >= since) {
-      copies.push_back(other->path());
-    }
+    paths.push_back(folder / other->path().filename());
   }
-  return copies;
+  return paths;
+}
+
+std::string plain_path(const std::string& path) {
+  return fs::path(path).parent_path() / fs::path(path).filename();
+}
+
+std::string log_of(const std::string& path) {
+  fs::path name = fs::path(path).filename();
+  if (name.extension() == ".gz") name = name.stem();
+  std::string log(name.extension() == ".old" ? name.stem().native()
+                                             : without_number(name.native()));
+  if (log == name.native()) {
+    log = fmt::format("{}{}", without_number(name.stem().native()), name.extension().native());
+  }
+  return fs::path(path).parent_path() / log;
 }
 
 bool is_other_zeek_log(std::string_view path) {

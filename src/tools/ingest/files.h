@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <compare>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,6 +17,7 @@ struct FileId {
   uint64_t device = 0;
   uint64_t inode = 0;
 
+  static FileId of(const struct stat& status) { return {status.st_dev, status.st_ino}; }
   friend auto operator<=>(const FileId&, const FileId&) = default;
 };
 
@@ -33,6 +35,7 @@ struct Found {
   bool in_folder = false;  // The user named a folder above it, and not the file itself.
   FileId id;
   Stamp stamp;
+  bool is_regular = false;
   std::string fault;  // Why the path cannot be looked at, if so.
 };
 
@@ -40,10 +43,16 @@ struct Found {
 // folders under a path are left out. "-" is standard input.
 std::vector<Found> find_files(std::span<const std::string> paths);
 
-// Where a rotation may have copied `path` to: the other files of its folder whose names begin like
-// its own, and that were written at `since` or later.
-std::vector<std::string> rotated_from(const std::string& path,
-                                      std::chrono::system_clock::time_point since);
+// The file at `path`, which is not a folder, if there is one.
+std::optional<Found> find_file(const std::string& path);
+
+// The paths of all that is in the folder of `path`, and `path` spelled in the same way.
+std::vector<std::string> paths_beside(const std::string& path);
+std::string plain_path(const std::string& path);
+
+// The log that a file is named as rotated from, or else the file itself. flows.csv.2.gz,
+// flows.csv-20260101, flows.1.csv and flows-2026-01-01.csv are all of flows.csv.
+std::string log_of(const std::string& path);
 
 // Whether the file is named as a Zeek log other than conn. That excuses only its being unreadable,
 // as Zeek's stderr.log is. Rows that can be read are judged by what they hold.

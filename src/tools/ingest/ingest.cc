@@ -54,51 +54,69 @@ void for_each_index(size_t count, size_t threads, const std::function<void(size_
 
 class Ingest {
  public:
-  Ingest(const Plan& plan, Destination& destination, Report& report, const std::atomic<bool>& stop)
-      : plan_(plan), destination_(destination), report_(report), stop_(stop) {}
+  Ingest(const Plan& plan, Watcher& watcher, Destination& destination, Report& report)
+      : plan_(plan),
+        watcher_(watcher),
+        destination_(destination),
+        report_(report),
+        seams_(plan.options) {}
 
-  void pass() {
+  void pass(const std::atomic<bool>& stop) {
+    send(find_due(false), stop);
+    for (const auto& [id, source] : sources_) {
+      if (source.is_caught_up()) watcher_.caught_up(source.file(), source.can_be_let_go());
+    }
+  }
+
+  // A follower that is stopped finishes the files that the next one would not find.
+  void finish() {
+    std::vector<Source*> due = find_due(true);
+    std::erase_if(due, [](const Source* source) { return !source->file().is_rotated; });
+    std::ranges::for_each(due, &Source::finish);
+    send(due, false);
+    for (Source* const source : due) {
+      if (!source->is_caught_up()) source->fail("it was rotated away, and not all of it is sent");
+    }
+  }
+
+ private:
+  void send(const std::vector<Source*>& due, const std::atomic<bool>& stop) {
     cluster_failed_ = false;
-    const std::vector<Source*> due = find_due();
     if (std::ranges::any_of(due, &Source::starts_anew) && !learn_starts()) return;
-    for (const std::vector<Source*>& wave : into_waves(due)) visit(wave);
+    for (const std::vector<Source*>& wave : into_waves(due)) visit(wave, stop);
     starts_.unfinished = std::exchange(starts_.pending, {});
     for (const auto& [source, name] : std::exchange(names_, {})) {
       if (!source->is_blocked()) starts_.unfinished.erase(name);
     }
     std::vector<Source*> blocked;
     std::ranges::copy_if(due, std::back_inserter(blocked), &Source::is_blocked);
-    visit(blocked);
+    visit(blocked, stop);
+    starts_.openings.clear();
     starts_.unfinished.clear();
     starts_.pieces.stop_looking();
   }
 
- private:
-  std::vector<Source*> find_due() {
+  std::vector<Source*> find_due(bool is_last) {
+    std::vector<Watched> files = watcher_.files(is_last);
+    std::map<FileId, Edges> edges = seams_.join(files);
     std::vector<Source*> due;
-    std::set<FileId> listed;
-    for (Found& file : find_files(plan_.paths)) {
-      if (!file.fault.empty()) {
-        complain(file);
-        continue;
-      }
+    std::set<FileId> wanted;
+    for (Watched& file : files) {
+      if (!file.is_wanted) continue;
       if (!plan_.follow) report_.add({.expected_bytes = file.stamp.bytes});
-      listed.insert(file.id);
+      const FileId id = file.id;
+      wanted.insert(id);
       Source& source =
-          sources_.try_emplace(file.id, plan_, starts_, destination_, report_).first->second;
-      source.found(std::move(file));
-      if (source.needs_visit()) due.push_back(&source);
-    }
-    for (auto it = sources_.begin(); it != sources_.end();) {
-      auto& [id, source] = *it;
-      const bool is_listed = listed.contains(id);
-      if (!is_listed && !source.lost()) {
-        it = sources_.erase(it);
-        continue;
+          sources_.try_emplace(id, plan_, starts_, destination_, report_).first->second;
+      source.found(std::move(file), std::move(edges[id]));
+      if (source.is_ready()) {
+        if (!source.is_closed()) due.push_back(&source);
+      } else if (is_last || !plan_.follow) {
+        source.fail(
+            "its first line may belong to the file before it, which is still being written");
       }
-      if (!is_listed && source.needs_visit()) due.push_back(&source);
-      ++it;
     }
+    std::erase_if(sources_, [&](const auto& it) { return !wanted.contains(it.first); });
     return due;
   }
 
@@ -127,10 +145,11 @@ class Ingest {
     std::map<uint64_t, std::multimap<uint64_t, size_t>> alike;
     for (size_t i = 0; i < due.size(); ++i) {
       if (!glances[i]) continue;
-      const uint64_t name = glances[i]->opening.front();
+      const uint64_t name = glances[i]->opening.front().name;
       alike[name].emplace(glances[i]->bytes, i);
       names_.emplace_back(due[i], name);
       if (!starts_.known.contains(name)) starts_.pieces.look_for(glances[i]->opening);
+      starts_.openings.emplace(name, glances[i]->opening);
     }
     std::vector<size_t> wave_of(due.size());
     size_t known_waves = 0;
@@ -150,41 +169,36 @@ class Ingest {
     return waves;
   }
 
-  void visit(const std::vector<Source*>& due) {
+  void visit(const std::vector<Source*>& due, const std::atomic<bool>& stop) {
     Room room;
     for_each_index(due.size(), plan_.upload.jobs, [&](size_t i) {
-      const uint64_t bytes = due[i]->bytes();
+      const uint64_t bytes = due[i]->file().stamp.bytes;
       room.enter(bytes);
-      if (!stop_ && !cluster_failed_ && due[i]->visit(stop_)) cluster_failed_ = true;
+      if (!stop && !cluster_failed_ && due[i]->visit(stop)) cluster_failed_ = true;
       room.leave(bytes);
     });
   }
 
-  // A followed path may be missing for a while, as it is in the middle of a rotation.
-  void complain(const Found& file) {
-    if (!unreadable_.insert(file.path).second) return;
-    report_.say(
-        fmt::format("{}: {}: {}", file.path, plan_.follow ? "waiting" : "error", file.fault));
-    if (!plan_.follow) report_.add({.files = 1, .failed_files = 1});
-  }
-
   const Plan& plan_;
+  Watcher& watcher_;
   Destination& destination_;
   Report& report_;
-  const std::atomic<bool>& stop_;
+  Seams seams_;
   std::atomic<bool> cluster_failed_ = false;
   Starts starts_;
   std::vector<std::pair<const Source*, uint64_t>> names_;  // Of the logs that this pass began.
   std::map<FileId, Source> sources_;
-  std::set<std::string> unreadable_;
 };
 
 }  // namespace
 
-Totals ingest(const Plan& plan, Destination& destination, Report& report,
+Totals ingest(const Plan& plan, Watcher& watcher, Destination& destination, Report& report,
               const std::atomic<bool>& stop) {
-  Ingest ingest(plan, destination, report, stop);
-  for (ingest.pass(); plan.follow && !stop; ingest.pass()) std::this_thread::sleep_for(plan.poll);
+  Ingest ingest(plan, watcher, destination, report);
+  for (ingest.pass(stop); plan.follow && !stop; ingest.pass(stop)) {
+    std::this_thread::sleep_for(plan.poll);
+  }
+  if (plan.follow) ingest.finish();
   return report.finish();
 }
 

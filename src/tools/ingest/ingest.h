@@ -23,9 +23,11 @@ struct Plan {
   Duration watch_rotated = 10min;
 };
 
-// Sends the logs, and returns when all are done or soon after `stop`. A file that fails is reported
-// and counted, and the others go on.
-Totals ingest(const Plan& plan, Destination& destination, Report& report,
+class Watcher;
+
+// Sends the logs that `watcher` finds, and returns when all are done or soon after `stop`. A file
+// that fails is reported and counted, and the others go on.
+Totals ingest(const Plan& plan, Watcher& watcher, Destination& destination, Report& report,
               const std::atomic<bool>& stop);
 
 }  // namespace tidecp::ingest

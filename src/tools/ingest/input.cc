@@ -6,9 +6,6 @@
 #include <zlib.h>
 
 #include <algorithm>
-#include <csignal>
-#include <ctime>
-#include <system_error>
 
 #include "base/error.h"
 
@@ -19,64 +16,69 @@ using namespace std::string_view_literals;
 
 constexpr size_t kChunkBytes = 128 << 10;
 constexpr size_t kLeastChunkBytes = 4 << 10;
-constexpr size_t kTailBytes = 256;
 constexpr int kPipeBytes = 1 << 20;
 constexpr int kPipeWaitMs = 200;
-constexpr time_t kRecentSeconds = 60;
 constexpr auto kGzipMagic = "\x1f\x8b"sv;
-
-size_t checked(ssize_t result, std::string_view doing) {
-  if (result >= 0) return result;
-  throw Error(Code::kIo, "cannot {}: {}", doing, std::generic_category().message(errno));
-}
 
 }  // namespace
 
-Input::Input(const std::string& path, uint64_t limit)
-    : Input(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), limit) {}
-
-Input::Input(int fd, uint64_t limit)
-    : fd_(checked(fd, "open it")), limit_(limit), gzip_(std::make_unique<z_stream>()) {
-  is_pipe_ = !S_ISREG(status().st_mode) || lseek(fd_, 0, SEEK_CUR) != 0;
-  if (is_pipe_) fcntl(fd_, F_SETPIPE_SZ, kPipeBytes);  // So its writer need not wait as often.
+Input::Input(SharedHandle handle)
+    : handle_(std::move(handle)), gzip_(std::make_unique<z_stream>()) {
+  const int fd = handle_->fd();
+  is_pipe_ = !S_ISREG(handle_->status().st_mode) || lseek(fd, 0, SEEK_CUR) != 0;
+  if (is_pipe_) fcntl(fd, F_SETPIPE_SZ, kPipeBytes);  // So its writer need not wait as often.
   check(inflateInit2(gzip_.get(), MAX_WBITS + 16) == Z_OK, "zlib starts");
 }
 
-Input::~Input() {
-  inflateEnd(gzip_.get());
-  close(fd_);
+Input::~Input() { inflateEnd(gzip_.get()); }
+
+void Input::reach(Mark mark) {
+  if (!is_pipe_) limit_ = std::move(mark);
 }
 
-struct stat Input::status() const {
-  struct stat status{};
-  checked(fstat(fd_, &status), "look at it");
-  return status;
-}
-
-// Linux grants a lease only on a file that nobody has open for writing. It tells only the file's
-// owner, so another user's file is taken to have a writer for a while after each write.
-bool Input::ends_in_unfinished_line() const {
-  const struct stat now = status();
-  char last = '\n';
-  if (is_pipe_ || is_gzip() || now.st_size == 0) return false;
-  checked(pread(fd_, &last, 1, now.st_size - 1), "read it");
-  if (last == '\n' || last == '\r') return false;
-  fcntl(fd_, F_SETSIG, SIGURG);  // A writer that came meanwhile would end this process with SIGIO.
-  if (fcntl(fd_, F_SETLEASE, F_RDLCK) != 0) {
-    return errno == EAGAIN || now.st_mtime + kRecentSeconds > std::time(nullptr);
+// Data that only ends early has no checksum yet, and is right as far as it goes. But damage can
+// hide the end of the data too, and then the file ends with about the size of its text.
+void Input::test_gzip() {
+  if (is_pipe_ || handle_->read(0, kGzipMagic.size()) != kGzipMagic) return;
+  if (!tester_) tester_ = std::make_unique<Input>(handle_);
+  tester_->reach(limit_);
+  for (Bytes text; tester_->read(text, false);) text.clear();
+  const uint64_t size = tester_->gzip_->total_out;
+  const uint64_t stated = tester_->text_bytes();
+  if (tester_->in_member_ && stated > 0 && writer() != Writer::kLikely &&
+      std::max(size, stated) - std::min(size, stated) < kChunkBytes) {
+    throw Error(Code::kCorrupt, "its gzip data is damaged, or ends early");
   }
-  fcntl(fd_, F_SETLEASE, F_UNLCK);
-  return false;
 }
 
+Writer Input::writer() const {
+  if (is_pipe_) return closed_ ? Writer::kNone : Writer::kLikely;
+  if (std::cmp_greater(handle_->status().st_size, limit_.end)) return Writer::kLikely;
+  return suffix_.empty() ? handle_->writer() : Writer::kNone;
+}
+
+bool Input::was_rewritten() const {
+  return !is_pipe_ && !(handle_->holds({offset_, tail_}) && handle_->holds(limit_));
+}
+
+// A writer that keeps its place in a truncated file leaves a hole of zeros before its rows.
 bool Input::read(Bytes& out, bool wait) {
+  const size_t before = out.size();
+  while (read_own(out, wait)) {
+    if (!has_begun_) out.erase(before, out.find_first_not_of('\0', before) - before);
+    if (out.size() > before) return has_begun_ = true;
+  }
+  if (suffix_.empty() || is_suffix_read_ || is_cut_off()) return false;
+  out += suffix_;
+  return is_suffix_read_ = true;
+}
+
+bool Input::read_own(Bytes& out, bool wait) {
   if (packing_ == Packing::kPlain) return fill(out, wait);
   const size_t before = out.size();
   for (bool more = true; more && out.size() == before;) {
     more = packing_ == Packing::kGzip && !raw_.empty() ? true : fill(raw_, wait);
     if (packing_ == Packing::kUnknown) {
-      // A writer that keeps its place in a truncated file leaves a hole of zeros before its rows.
-      raw_.erase(0, raw_.find_first_not_of('\0'));
       if (kGzipMagic.starts_with(raw_)) continue;
       packing_ = raw_.starts_with(kGzipMagic) ? Packing::kGzip : Packing::kPlain;
     }
@@ -91,20 +93,21 @@ bool Input::read(Bytes& out, bool wait) {
 }
 
 bool Input::fill(Bytes& into, bool wait) {
-  if (offset_ >= limit_) return false;
+  if (offset_ >= limit_.end) return false;
   const size_t old = into.size();
   // A thousand small files may be open at once, so each gets no more room than it needs.
-  const uint64_t end = is_pipe_ ? UINT64_MAX : status().st_size;
+  const uint64_t end = is_pipe_ ? UINT64_MAX : handle_->status().st_size;
   size_t size = std::clamp<uint64_t>(end - std::min(end, offset_), kLeastChunkBytes, kChunkBytes);
+  size = std::min<uint64_t>(size, limit_.end - offset_);
   into.resize(old + size);
   size = is_pipe_ ? read_pipe(&into[old], size, wait)
-                  : checked(pread(fd_, &into[old], size, offset_), "read it");
+                  : checked(pread(handle_->fd(), &into[old], size, offset_), "read it");
   // The look comes after the read, so that bytes of the file's next life are never taken.
   if (size > 0 && was_rewritten()) size = 0;
   into.resize(old + size);
   offset_ += size;
-  tail_.append(into, into.size() - std::min(size, kTailBytes));
-  tail_.erase(0, tail_.size() - std::min(tail_.size(), kTailBytes));
+  tail_.append(into, into.size() - std::min(size, Mark::kBytes));
+  tail_.erase(0, tail_.size() - std::min(tail_.size(), Mark::kBytes));
   return size > 0;
 }
 
@@ -112,9 +115,9 @@ size_t Input::read_pipe(char* into, size_t size, bool wait) {
   if (offset_ < piped_)
     return checked(pread(fileno(kept_.get()), into, size, offset_), "reread it");
   if (!keeping_) kept_.reset();
-  pollfd readable{fd_, POLLIN, 0};
+  pollfd readable{handle_->fd(), POLLIN, 0};
   if (poll(&readable, 1, wait ? kPipeWaitMs : 0) <= 0) return 0;
-  size = checked(::read(fd_, into, size), "read it");
+  size = checked(::read(handle_->fd(), into, size), "read it");
   closed_ = size == 0;
   piped_ += size;
   if (keeping_) {
@@ -150,37 +153,22 @@ void Input::inflate_into(Bytes& out) {
 
 void Input::rewind() {
   if (is_pipe_ && !keeping_) {
-    throw Error(Code::kConflict, "another ingest is sending the same log; run this one again");
+    throw Error(Code::kConflict,
+                "another ingest is sending the same log, or the cluster was restored from a "
+                "backup; run this one again");
   }
   offset_ = 0;
   raw_.clear();
   tail_.clear();
   packing_ = Packing::kUnknown;
-  closed_ = in_member_ = false;
-}
-
-bool Input::holds_what_was_read(int fd) const {
-  Bytes now(tail_.size(), '\0');
-  now.resize(checked(pread(fd, now.data(), now.size(), offset_ - now.size()), "read it"));
-  return now == tail_;
-}
-
-bool Input::move_to(const std::string& path) {
-  Input copy(path);
-  if (!holds_what_was_read(copy.fd_)) return false;
-  std::swap(fd_, copy.fd_);
-  return true;
-}
-
-std::unique_ptr<Input> Input::reopen() const {
-  return std::unique_ptr<Input>(new Input(dup(fd_), limit_));
+  closed_ = in_member_ = is_suffix_read_ = has_begun_ = false;
 }
 
 uint64_t Input::text_bytes() const {
-  const uint64_t bytes = status().st_size;
+  const uint64_t bytes = handle_->status().st_size;
   uint32_t trailer = 0;
   if (!is_gzip() || bytes < sizeof trailer) return bytes;
-  checked(pread(fd_, &trailer, sizeof trailer, bytes - sizeof trailer), "read it");
+  checked(pread(handle_->fd(), &trailer, sizeof trailer, bytes - sizeof trailer), "read it");
   return trailer;
 }
 

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include <cstdio>
 #include <memory>
 #include <string>
 #include <utility>
 
-#include "base/types.h"
+#include "tools/ingest/handle.h"
 
 struct z_stream_s;
 
@@ -17,10 +15,19 @@ namespace tidecp::ingest {
 // throw kIo, or kCorrupt for damaged gzip. One thread at a time.
 class Input {
  public:
-  // "-" is standard input. A file seems to end at `limit`, if it is longer.
-  explicit Input(const std::string& path, uint64_t limit = UINT64_MAX);
+  explicit Input(SharedHandle handle);
+  explicit Input(const std::string& path) : Input(std::make_shared<const Handle>(path)) {}
   Input(const Input&) = delete;
   ~Input();
+
+  // A file seems to end at `mark`, and gives no bytes unless it holds that mark.
+  void reach(Mark mark);
+
+  // Text that follows the end of the file, once that is for good.
+  void end_with(std::string_view suffix) { suffix_ = suffix; }
+
+  // Reads a gzip file to its end, since its checksum comes after the rows that it would condemn.
+  void test_gzip();
 
   // Appends some bytes to `out`. Returns false if there are none for now. With `wait`, a pipe is
   // given a moment to bring some.
@@ -31,43 +38,37 @@ class Input {
   void forget() { keeping_ = false; }
 
   bool is_pipe() const { return is_pipe_; }
-  bool is_closed() const { return closed_; }       // A pipe whose writer has gone.
-  bool inside_gzip() const { return in_member_; }  // To end here would be to end early.
-  uint64_t offset() const { return offset_; }      // Before gunzipping.
+  bool is_closed() const { return closed_; }   // A pipe whose writer has gone.
+  uint64_t offset() const { return offset_; }  // Before gunzipping.
   bool is_gzip() const { return packing_ == Packing::kGzip; }
-  struct stat status() const;
+
+  // Whether to end here would be to end early: inside gzip data, or in a truncated file.
+  bool is_cut_off() const { return in_member_ || was_rewritten(); }
+
+  // Whether more may follow the end.
+  Writer writer() const;
 
   // The size of a file that has been read from. For gzip it is what the last member says it holds.
   uint64_t text_bytes() const;
 
   // Whether what was read is no longer in the file, as after a rotation by copy and truncate. Such
   // a file gives no more bytes until it is rewound.
-  bool was_rewritten() const { return !is_pipe_ && !holds_what_was_read(fd_); }
-
-  // Whether the file ends inside a line, which some program may yet finish.
-  bool ends_in_unfinished_line() const;
-  bool has_grown() const { return !is_pipe_ && std::cmp_greater(status().st_size, offset_); }
-
-  // Goes on in the file at `path`, if that is a copy of what was read, and says whether it is.
-  bool move_to(const std::string& path);
-
-  // Another handle on the same file, whatever its name is by now, at its start.
-  std::unique_ptr<Input> reopen() const;
-
-  // Frees the buffer of a file that is left alone for now.
-  void rest() { raw_.shrink_to_fit(); }
+  bool was_rewritten() const;
 
  private:
-  Input(int fd, uint64_t limit);
-  bool holds_what_was_read(int fd) const;
+  bool read_own(Bytes& out, bool wait);
   bool fill(Bytes& into, bool wait);
   size_t read_pipe(char* into, size_t size, bool wait);
   void inflate_into(Bytes& out);
 
   using File = std::unique_ptr<FILE, int (*)(FILE*)>;
 
-  int fd_;
-  const uint64_t limit_;
+  const SharedHandle handle_;
+  Mark limit_{UINT64_MAX};
+  std::string suffix_;
+  bool is_suffix_read_ = false;
+  bool has_begun_ = false;
+  std::unique_ptr<Input> tester_;
   bool is_pipe_ = false;
   bool closed_ = false;
   bool keeping_ = true;

@@ -10,6 +10,7 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t kBlockBytes = 512 << 10;
+constexpr size_t kRecentBytes = 32 << 10;
 constexpr auto kByteOrderMark = "\xef\xbb\xbf"sv;
 
 void refuse_other_than_text(std::string_view start) {
@@ -33,11 +34,15 @@ void refuse_other_than_text(std::string_view start) {
 
 }  // namespace
 
+std::string_view Block::without_mark(std::string_view line) {
+  return line.substr(line.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
 std::string_view Block::take_line(size_t& start) const {
   const size_t size = std::min(text.find(ending, start), text.size()) - start;
   std::string_view line = std::string_view(text).substr(start, std::min(size, Lines::kMaxBytes));
   start += size + 1;
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  line = without_mark(line);
   while (line.ends_with('\r')) line.remove_suffix(1);
   return line;
 }
@@ -54,13 +59,17 @@ std::optional<Block> Lines::next(bool complete, bool wait) {
     }
     size = whole_bytes();
   }
-  if (size == 0) {
+  const bool is_unended = size == 0;
+  if (is_unended) {
     if (text_.empty() || !(input_->is_pipe() ? input_->is_closed() : complete)) return {};
     if (input_->was_rewritten()) return {};  // The rest of this line is lost.
     size = text_.size();
   }
   Block block{std::exchange(text_, text_.substr(size)), ending_ == 0 ? '\n' : ending_};
   block.text.resize(size);
+  if (is_unended) block.before = recent_;
+  recent_.append(block.text, size - std::min(size, kRecentBytes));
+  recent_.erase(0, recent_.size() - std::min(recent_.size(), kRecentBytes));
   return block;
 }
 

@@ -10,6 +10,9 @@ namespace tidecp::ingest {
 struct Block {
   Bytes text;
   char ending = '\n';
+  Bytes before;  // If `text` is a last line with no ending: some of the lines above it.
+
+  static std::string_view without_mark(std::string_view line);  // Of byte order.
 
   // The line that begins at `start`, without its ending or a byte order mark. Moves `start` to the
   // next line, or one past the end of `text` if this line has no ending.
@@ -34,6 +37,7 @@ class Lines {
 
   Input* input_;
   Bytes text_;
+  Bytes recent_;     // The end of what has been given.
   char ending_ = 0;  // Known once the first line is.
 };
 

@@ -1,5 +1,6 @@
 #include "tools/ingest/log.h"
 
+#include "tools/ingest/last_line.h"
 #include "tools/ingest/text.h"
 
 namespace tidecp::ingest {
@@ -10,74 +11,125 @@ using Kind = Row::Kind;
 // This many broken rows before any good one mean that the file is something else.
 constexpr size_t kMaxBrokenAtStart = 1000;
 
-constexpr size_t kMaxFirstLines = 1000;
-constexpr size_t kMaxFirstLineBytes = 16 << 10;
-
-std::unique_ptr<Format> first_format(const Options& options) {
-  return options.schema.is_flows() ? make_table_format(options) : make_tns_format(options);
-}
-
-bool starts_json(std::string_view line) {
-  line = trimmed(line);
-  consume(line, "[");
-  return trimmed(line).starts_with('{');
-}
+// How long a pipe is read for an entry, before its reader gets a turn to send those that it has.
+constexpr Duration kMaxSearch = 200ms;
 
 }  // namespace
 
-Log::Log(Input& input, const Options& options, Complaint complain)
+Log::Log(Input& input, const Options& options, Complaint complain, Lead lead, const Names* known)
     : input_(input),
       options_(options),
       modes_(options.schema.modes()),
       complain_(std::move(complain)),
-      lines_(std::in_place, input, modes_),
-      format_(first_format(options)) {}
+      lead_(std::move(lead)),
+      known_(known) {
+  begin();
+}
 
 void Log::rewind() {
   input_.rewind();
-  lines_.emplace(input_, modes_);
-  format_ = first_format(options_);
   replies_ = {};
   tally_ = {};
   last_time_ = unclosed_lines_ = torn_ = 0;
   ended_ = false;
   complaints_.clear();
-  first_lines_.clear();
-  inherit(inherited_);
+  excerpt_ = {};
+  first_name_.reset();
+  begin();
 }
 
-void Log::inherit(std::string header) {
-  header_ = inherited_ = std::move(header);
-  if (!header_.empty()) format_->parse(header_);
+void Log::begin() {
+  lines_.emplace(input_, modes_);
+  header_ = lead_.header;
+  format_ = format_for({}, header_, options_);
+  start_ = {.header = header_};
+}
+
+Tally Log::tally() const {
+  Tally tally = tally_;
+  tally.replies -= replies_.waiting_count();
+  tally.left += replies_.waiting_count();
+  return tally;
 }
 
 const Entry* Log::next(bool complete) {
+  const Entry* const entry = search(complete);
+  gave_entry_ = entry != nullptr;
+  return entry;
+}
+
+const Entry* Log::search(bool complete) {
   line_ = {};
+  if (gave_entry_) left_out_count_ = 0;
+  std::optional<Time> due;
   while (!release(false)) {
     const auto line = lines_->next(complete, tally_.entries > 0 ? format_.get() : nullptr);
     if (!line) return at_end(complete);
-    if (tally_.entries == 0 && first_lines_.size() < kMaxFirstLines) {
-      first_lines_.emplace_back(line->substr(0, kMaxFirstLineBytes));
+    if (lead_.skips_line && lines_->number() == 1) {
+      start_.add({});
+      continue;
     }
+    if (tally_.entries == 0) start_.add(*line);
+    if (!excerpt_.lines.empty()) excerpt_.add(*line);
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
       format_ = make_json_format(options_);
     }
+    if (!lines_->was_ended() && is_unfinished(*line)) continue;
     const Row row = parse(*line);
     if (count(row) && admit(row, *line)) return &entry_;
-    if (row.kind == Kind::kNothing && is_header(*line)) {
+    if (row.kind == Kind::kNothing && !line->empty() &&
+        (*line == header_ || is_header(*line, options_))) {
       header_ = *line;
       follows_header_ = true;
       replies_.start_over();
+    }
+    if (row.kind != Kind::kNothing && !starts_json(*line)) {
+      left_out_[left_out_count_++ % left_out_.size()] = *line;
+    }
+    if (input_.is_pipe()) {
+      const Time now = std::chrono::steady_clock::now();
+      if (!due) due = now + kMaxSearch;
+      if (now > *due) return nullptr;
     }
   }
   return &entry_;
 }
 
-// A file's entries wait for as long as it may grow. A pipe's go as soon as it is quiet.
+bool Log::is_finished() const { return !input_.is_cut_off() && input_.writer() != Writer::kLikely; }
+
+// An epoch time that has lost digits is still a number.
+bool Log::has_lost_digits(const Row& row) const {
+  return row.kind == Kind::kEntry && last_time_ > 1'000'000'000 && row.seconds < last_time_ / 5;
+}
+
+// Judges a last line that has no ending, and counts it if it is unfinished. Zeek ends every line.
+bool Log::is_unfinished(std::string_view line) {
+  const Block& block = lines_->block();
+  if (trimmed(line).empty() || block.text.ends_with('\r')) return false;
+  std::string_view cause;
+  if (input_.is_cut_off() || is_cut_ || (header_.starts_with("#fields") && line[0] != '#')) {
+    cause = "it is cut short, and is left for a run that finds it whole";
+  } else if (input_.writer() == Writer::kLikely) {
+    cause = "it is still being written, and is left for the next run";
+  } else if (!has_lost_digits(format_->clone()->parse(line)) &&
+             seems_cut(line, block.before, *format_, input_.writer() == Writer::kUnknown)) {
+    cause = "it may be cut short, and is left for a run that finds a line end after it";
+  } else {
+    return false;
+  }
+  unclosed_lines_ = 0;
+  ++tally_.left;
+  if (tally_.broken + 1 < tally_.rows()) flush_complaints();
+  if (lines_->number() > complained_up_to_) complain_(complained_up_to_ = lines_->number(), cause);
+  return true;
+}
+
+// Entries wait for their opposites for as long as the log may go on, however long it pauses.
 const Entry* Log::at_end(bool complete) {
-  if ((complete || input_.is_pipe()) && release(true)) return &entry_;
-  ended_ = input_.is_pipe() ? input_.is_closed() : complete;
+  const bool is_end = input_.is_pipe() ? input_.is_closed() : complete;
+  if (is_end && replies_.waiting_count() > 0 && is_finished() && release(true)) return &entry_;
+  ended_ = is_end;
   if (ended_) {
     give_up_quote();
     // Rows that are left out do not show that the flows can be read. But in a log of other records,
@@ -90,11 +142,20 @@ const Entry* Log::at_end(bool complete) {
 
 // Returns whether the row is now `entry_`. One that waits counts as a reply until it is released.
 bool Log::admit(const Row& row, std::string_view line) {
+  const ReadAhead::Parsed* const parsed = lines_->parsed();
+  entry_ = parsed && parsed->row.kind == Kind::kEntry ? parsed->entry : entry_of(row, line, modes_);
+  if (known_ != nullptr && known_->contains(entry_.name)) {
+    // A log that is joined to this one must give the entries that it gave by itself.
+    if (first_name_ && entry_.name != first_name_) replies_.start_over();
+    if (excerpt_.lines.empty() || excerpt_.is_full()) {
+      excerpt_ = {.header = header_, .first_line = lines_->number()};
+      excerpt_.add(line);
+    }
+  }
   const Replies::Verdict verdict = replies_.judge(row);
   ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
   if (verdict == Replies::Verdict::kReply) return false;
-  const ReadAhead::Parsed* const parsed = lines_->parsed();
-  entry_ = parsed && parsed->row.kind == Kind::kEntry ? parsed->entry : entry_of(row, line, modes_);
+  if (!first_name_) first_name_ = entry_.name;
   entry_.line = lines_->number();
   entry_.is_whole = lines_->was_ended();
   entry_.follows_header = std::exchange(follows_header_, false);
@@ -114,14 +175,6 @@ bool Log::release(bool hurry) {
   entry_ = waiting->entry;
   line_ = released_line_ = std::move(waiting->line);
   return true;
-}
-
-bool Log::is_header(std::string_view line) const {
-  if (!options_.schema.is_flows() || !options_.fields.empty() || starts_json(line)) return false;
-  if (!header_.empty() && line == header_) return true;
-  const std::unique_ptr<Format> table = make_table_format(options_);
-  table->parse(line);
-  return table->doubt().empty();
 }
 
 // A quoted field may span lines. But a stray quote must not swallow the good rows after it, so a
@@ -148,11 +201,7 @@ Row Log::parse(std::string_view line) {
     unclosed_lines_ = 1;
   }
   if (row.kind != Kind::kEntry) return row;
-  if (!lines_->was_ended() && (input_.ends_in_unfinished_line() || input_.has_grown())) {
-    return Row::broken("it is still being written, and is left for the next run");
-  }
-  // An epoch time that has lost digits is still a number.
-  if (!lines_->was_ended() && last_time_ > 1'000'000'000 && row.seconds < last_time_ / 5) {
+  if (!lines_->was_ended() && has_lost_digits(row)) {
     return Row::broken("the last line is cut short");
   }
   last_time_ = row.seconds;
@@ -210,32 +259,38 @@ void Log::refuse() const {
 }
 
 std::vector<uint64_t> Log::other_names(const Entry& first) const {
-  std::vector<uint64_t> names;
-  if (!options_.schema.is_flows()) return names;
-  for (const std::string& time : {options_.mapping[kTs], std::string("timestamp")}) {
-    if (!options_.fields.empty() && time != options_.mapping[kTs]) continue;
-    Options options = options_;
-    options.all_records = true;
-    options.mapping[kTs] = time;
-    const auto table = make_table_format(options);
-    const auto json = make_json_format(options);
-    for (const std::string& line :
-         std::span(first_lines_).first(std::min(first.line, first_lines_.size()))) {
-      const Row row = (starts_json(line) ? json : table)->parse(line);
-      if (row.kind == Kind::kEntry) names.push_back(entry_of(row, line, modes_).name);
-    }
-  }
-  return names;
+  Excerpt start = start_;
+  start.lines.resize(std::min(first.line, start.lines.size()));
+  return ingest::other_names(start, options_);
+}
+
+std::vector<uint64_t> Log::other_successors(const Entry& entry) const {
+  return ingest::other_successors(excerpt_, entry.line, options_);
+}
+
+bool Log::may_differ_in_count(const Entry& entry, uint64_t digest) const {
+  return entry.line == entry_.line && ingest::may_differ_in_count(entry, line_, digest, options_);
 }
 
 std::vector<Entry> Log::cut_forms(const Entry& entry) {
   std::vector<Entry> forms;
-  if (entry.line != entry_.line || starts_json(line_)) return forms;
-  for (size_t size = line_.size(); size-- > 1;) {
-    const Row row = format_->parse(line_.substr(0, size));
-    if (row.kind == Kind::kEntry) forms.push_back(entry_of(row, line_.substr(0, size), modes_));
+  if (entry.line == entry_.line && !starts_json(line_)) add_cut_forms(line_, forms);
+  return forms;
+}
+
+std::vector<Entry> Log::left_out_forms() {
+  std::vector<Entry> forms;
+  for (size_t i = 0; i < std::min(left_out_count_, left_out_.size()); ++i) {
+    add_cut_forms(left_out_[i], forms);
   }
   return forms;
+}
+
+void Log::add_cut_forms(std::string_view line, std::vector<Entry>& forms) {
+  for (size_t size = line.size(); size-- > 1;) {
+    const Row row = format_->parse(line.substr(0, size));
+    if (row.kind == Kind::kEntry) forms.push_back(entry_of(row, line.substr(0, size), modes_));
+  }
 }
 
 }  // namespace tidecp::ingest

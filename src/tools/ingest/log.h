@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 
 #include "tools/ingest/format.h"
 #include "tools/ingest/read_ahead.h"
+#include "tools/ingest/readings.h"
 #include "tools/ingest/replies.h"
 
 namespace tidecp::ingest {
@@ -16,8 +19,17 @@ struct Tally {
   uint64_t zeros = 0;
   uint64_t others = 0;
   uint64_t broken = 0;
+  uint64_t left = 0;  // For later: an unfinished line, or flows that wait for their opposites.
 
-  uint64_t rows() const { return entries + portless + replies + zeros + others + broken; }
+  uint64_t rows() const { return entries + portless + replies + zeros + others + broken + left; }
+};
+
+// How a file that rotation has made goes on from the one before it.
+struct Lead {
+  std::string header;
+  bool skips_line = false;  // Its first line is the end of one that began there.
+
+  friend bool operator==(const Lead&, const Lead&) = default;
 };
 
 // The entries of one log, in whichever format its first lines show. Borrows its input and options.
@@ -26,42 +38,55 @@ class Log {
   // Hears of each broken row once, also if the log is read again.
   using Complaint = std::function<void(uint64_t line, std::string_view fault)>;
 
-  Log(Input& input, const Options& options, Complaint complain);
+  using Names = absl::flat_hash_set<uint64_t>;
 
-  // The next entry, valid until the next call, or null for now. `complete` says that a file will
-  // not grow. Throws kInvalid if this is not a log that can be read.
+  // `known` names the logs that may be joined into this one.
+  Log(Input& input, const Options& options, Complaint complain, Lead lead = {},
+      const Names* known = nullptr);
+
+  // The next entry, valid until the next call, or null for now. `complete` says that a file is to
+  // be read to its end, as far as that is finished. Throws kInvalid if this is not a log that can
+  // be read.
   const Entry* next(bool complete);
 
   // Whether the last null meant that there will be no more.
   bool ended() const { return ended_; }
 
-  // Whether it stops in the middle of gzip data, which is a fault of the file and not of its rows.
-  bool is_cut_off() const { return input_.inside_gzip(); }
+  // Whether it stops early, by a fault of the file and not of its rows.
+  bool is_cut_off() const { return input_.is_cut_off(); }
+  bool is_pipe() const { return input_.is_pipe(); }
+
+  // Says whether a last line with no ending is known to be cut short.
+  void expect_cut(bool is_cut) { is_cut_ = is_cut; }
 
   void rewind();
-
-  // The header in force, or empty. A truncated file goes on under the one that it had, which
-  // inherit() passes on before the first entry is read.
-  const std::string& header() const { return header_; }
-  void inherit(std::string header);
 
   uint64_t line_number() const { return lines_->number(); }
 
   // What `entry` would have been had its line been cut short. Empty unless it is the last given.
   std::vector<Entry> cut_forms(const Entry& entry);
 
-  // The names that the log has if it is read in other ways: with its replies, its other records,
-  // or the time of logging. Release 0.3.0 read some formats so, and flags can ask for it.
+  // The same of the rows that were left out just before it, or before the end.
+  std::vector<Entry> left_out_forms();
+
+  // As the functions of these names in readings.h give them.
   std::vector<uint64_t> other_names(const Entry& first) const;
+  std::vector<uint64_t> other_successors(const Entry& entry) const;
+  bool may_differ_in_count(const Entry& entry, uint64_t digest) const;
 
-  // Those of the entries that have been read, and wait to see whether they are replies.
-  std::vector<uint64_t> waiting_names() const { return replies_.waiting_names(); }
+  // The entries that have been read, and wait to see whether they are replies.
+  std::vector<Entry> waiting() const { return replies_.waiting(); }
 
-  const Tally& tally() const { return tally_; }
+  Tally tally() const;
 
  private:
   Row parse(std::string_view line);
-  bool is_header(std::string_view line) const;
+  void begin();
+  const Entry* search(bool complete);
+  bool is_unfinished(std::string_view line);
+  bool is_finished() const;
+  bool has_lost_digits(const Row& row) const;
+  void add_cut_forms(std::string_view line, std::vector<Entry>& forms);
   bool count(const Row& row);
   bool admit(const Row& row, std::string_view line);
   bool release(bool hurry);
@@ -76,6 +101,9 @@ class Log {
   const Options& options_;
   const int modes_;
   Complaint complain_;
+  const Lead lead_;
+  const Names* const known_;
+  bool is_cut_ = false;
   std::optional<ReadAhead> lines_;
   std::unique_ptr<Format> format_;
   Replies replies_;
@@ -83,9 +111,13 @@ class Log {
   Entry entry_;
   std::string_view line_;  // That of `entry_`, until the next call.
   std::string released_line_;
-  std::vector<std::string> first_lines_;  // Up to the first entry, if that comes early.
-  std::string inherited_;
+  Excerpt start_;    // Up to the first entry, if that comes early.
+  Excerpt excerpt_;  // From an entry that has the name of a known log.
+  std::optional<uint64_t> first_name_;
+  std::array<std::string, 8> left_out_;  // A ring of the last such lines.
+  size_t left_out_count_ = 0;            // Since the entry before the last.
   std::string header_;
+  bool gave_entry_ = false;
   bool follows_header_ = false;
   uint64_t last_time_ = 0;
   bool ended_ = false;

@@ -13,6 +13,17 @@ constexpr size_t kMaxHeldEntries = 1 << 18;
 // How many entries an edit may have put in, for the copy still to be known as edited.
 constexpr size_t kMaxInsertedEntries = 1 << 14;
 
+// How many entries are read to tell whether other flags would give the second one that was sent.
+constexpr size_t kOtherReadingEntries = 300;
+
+// A log with a batch of this size is too long to share its first second with the next log. So where
+// its second entry comes within a few rows of its first, rows were put in between.
+constexpr size_t kLongBatchEntries = 64;
+constexpr size_t kFewEntries = 16;
+
+// How long a pipe may be quiet while entries are read ahead to settle a doubt.
+constexpr Duration kPipePatience = 10s;
+
 constexpr size_t kNameDigits = 16;
 
 // A first line that may have been cut short gets a name apart, so that the whole line can later
@@ -52,13 +63,18 @@ Matcher::Matcher(Log& log, const Starts& starts, std::string sensor, size_t riva
 
 Matcher::Step Matcher::next(bool complete) {
   if (cursor_ == held_.size() && !read(complete)) {
+    if (log_.ended() && cursor_ > 0 && !trial_ &&
+        held_a_cut_row(chain_.unchecked.front(), checked_.digest)) {
+      drop_compared();
+      return Step::kProgress;
+    }
     const bool ends_unmatched =
         log_.ended() && !log_.is_cut_off() && (cursor_ > 0 || checked_.entries > 0);
     return ends_unmatched ? mismatch(complete) : Step::kNothing;
   }
   if (chains_ == 0) enter(rival_ == 0 ? chain_for(held_[0]) : fetch(held_[0].name, rival_));
   if (!trial_ && chain_.unchecked.empty()) return place();
-  return check() ? Step::kProgress : mismatch(complete);
+  return check(complete) ? Step::kProgress : mismatch(complete);
 }
 
 bool Matcher::read(bool complete) {
@@ -67,11 +83,23 @@ bool Matcher::read(bool complete) {
   return entry != nullptr;
 }
 
+void Matcher::read_ahead(size_t entries, bool complete) {
+  Time heard = std::chrono::steady_clock::now();
+  while (held_.size() < entries) {
+    const bool has_read = read(complete);
+    if (!log_.is_pipe() && has_read) continue;
+    const Time now = std::chrono::steady_clock::now();
+    if (has_read) heard = now;
+    if (!log_.is_pipe() || log_.ended() || now > heard + kPipePatience) return;
+  }
+}
+
 Matcher::Chain Matcher::fetch(uint64_t name, size_t rival) {
   Chain chain{name, rival, fmt::format("{}-{:0{}x}", sensor_, name, kNameDigits)};
   if (rival > 0) chain.producer += fmt::format("-{}", rival);
   for (const Receipt& receipt : look_up_(chain.producer)) {
-    if (receipt.first != chain.next_seq) break;
+    chain.has_gap = receipt.first != chain.next_seq;
+    if (chain.has_gap) break;
     if (receipt.entries > 0) chain.unchecked.push_back(receipt);
     chain.next_seq = receipt.last + 1;
   }
@@ -120,6 +148,10 @@ void Matcher::enter(Chain chain) {
 // The chain has no more receipts, so the first held entry is new unless another log begins there.
 Matcher::Step Matcher::place() {
   const Entry& first = held_.front();
+  if (chain_.has_gap) {
+    stop(fmt::format("a restore lost its rows from line {} on, and some later ones were sent since",
+                     first.line));
+  }
   if (!is_placed_ && first.follows_header) {
     if (first.name != chain_.name && starts_.pending.contains(first.name)) return Step::kBlocked;
     enter(chain_for(first));
@@ -137,13 +169,14 @@ Matcher::Step Matcher::place() {
     return Step::kProgress;
   }
   entry_ = first;
+  ++placed_;
   held_.pop_front();
   is_placed_ = false;
   return Step::kNew;
 }
 
 // Compares one more entry. Returns false if that shows a receipt not to match.
-bool Matcher::check() {
+bool Matcher::check(bool complete) {
   Chain& chain = trial_ ? *trial_ : chain_;
   const Receipt receipt = chain.unchecked.front();
   const Entry& entry = held_[cursor_++];
@@ -155,12 +188,22 @@ bool Matcher::check() {
   checked_.digest += entry.digest;
   if (++checked_.entries < receipt.entries) {
     if (cursor_ > kMaxHeldEntries) {
-      if (trial_ && trial_was_chance()) return true;
+      if (trial_ && trial_was_chance(complete)) return true;
       drop_compared();
     }
     return true;
   }
-  if (checked_.digest != receipt.digest && !was_cut(entry, receipt)) return false;
+  if (checked_.digest != receipt.digest && !was_cut(entry, receipt)) {
+    --checked_.entries;
+    if (trial_ || !held_a_cut_row(receipt, checked_.digest - entry.digest)) {
+      ++checked_.entries;
+      return false;
+    }
+    --cursor_;
+    drop_compared();
+    is_placed_ = false;
+    return true;
+  }
   chain.unchecked.pop_front();
   chain.matched += receipt.entries;
   checked_ = {};
@@ -200,8 +243,24 @@ bool Matcher::was_cut(const Entry& last, const Receipt& receipt) {
   return ends_inside_line();
 }
 
+// Whether the next receipt has the entries that were compared, which add up to `digest`, and the
+// start of a row that is left out when it is whole. If so, it is done with.
+bool Matcher::held_a_cut_row(const Receipt& receipt, uint64_t digest) {
+  const auto fits = [&](const Entry& cut) { return digest + cut.digest == receipt.digest; };
+  if (checked_.entries + 1 != receipt.entries ||
+      std::ranges::none_of(log_.left_out_forms(), fits)) {
+    return false;
+  }
+  note_(fmt::format("a row above line {} was sent before it was whole", log_.line_number() + 1));
+  chain_.matched += receipt.entries;
+  matched_ += checked_.entries;
+  chain_.unchecked.pop_front();
+  checked_ = {};
+  return true;
+}
+
 void Matcher::drop_compared() {
-  for (; cursor_ > 0; --cursor_, held_.pop_front()) watch_.see(held_.front().name);
+  for (; cursor_ > 0; --cursor_, ++placed_, held_.pop_front()) watch_.see(held_.front().name);
 }
 
 void Matcher::accept_trial() {
@@ -214,10 +273,13 @@ void Matcher::accept_trial() {
 // Equal flows in one second are common, so one entry that equals another log's first is no sign of
 // that log, and neither are two in a log that repeats them. If the trial was not chance, it becomes
 // the chain.
-bool Matcher::trial_was_chance() {
+bool Matcher::trial_was_chance(bool complete) {
   const uint64_t name = trial_->name;
   const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
-  if (lone_entry_differs && cursor_ > 1 && !repeated_.contains(name)) {
+  if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1) {
+    refuse_other_reading(*trial_, held_.front(), 1, complete);
+  }
+  if (lone_entry_differs && (cursor_ > 1 || trial_->matched == 0) && !repeated_.contains(name)) {
     // A rival that shows only its first entry so far tells nothing.
     if (Chain rival = fetch(name, trial_->rival + 1); rival.next_seq > 1) {
       trial_ = std::move(rival);
@@ -226,7 +288,7 @@ bool Matcher::trial_was_chance() {
       return true;
     }
   }
-  if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) ||
+  if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) || is_repeat_in_one_second() ||
       std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
     repeated_.try_emplace(name, std::move(fetched_));
     trial_.reset();
@@ -241,11 +303,68 @@ bool Matcher::trial_was_chance() {
   return false;
 }
 
-// If only the first entry is alike, this is a log apart, and that entry counts in it too.
+// Whether the entries that agree with the trial are all of one second, and then the log ends or is
+// seen to part from the trial's. A host repeats some flows in the second of a rotation.
+bool Matcher::is_repeat_in_one_second() const {
+  size_t agreeing = cursor_;
+  const auto [first, last] = starts_.openings.equal_range(trial_->name);
+  size_t longest = 0;
+  bool parts = first != last;
+  for (auto it = first; it != last; ++it) {
+    const std::vector<Entry>& opening = it->second;
+    const auto [ours, theirs] =
+        std::ranges::mismatch(held_, opening, {}, &Entry::name, &Entry::name);
+    parts &= ours != held_.end() && theirs != opening.end();
+    longest = std::max<size_t>(longest, theirs - opening.begin());
+  }
+  if (parts) {
+    agreeing = longest;
+  } else if (checked_.entries >= trial_->unchecked.front().entries ||
+             cursor_ > Pieces::kOpeningEntries) {
+    return false;
+  }
+  return std::all_of(held_.begin(), held_.begin() + agreeing,
+                     [&](const Entry& entry) { return entry.seconds == held_.front().seconds; });
+}
+
+// The chain's first entry is `first`, and its second is not held_[second]. Stops if this is its log
+// all the same, with rows put in or left out.
+void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_t second,
+                                   bool complete) {
+  const uint64_t digest = chain.unchecked.front().digest;
+  const auto is_given = [&] {
+    return std::ranges::count(log_.other_successors(first), digest) > 0;
+  };
+  if (!log_.is_pipe() || second == 0) read_ahead(second + kOtherReadingEntries, complete);
+  if (is_given()) stop("it was sent with other flags, which leave out other rows");
+
+  const auto is_long = [](const Receipt& it) { return it.entries >= kLongBatchEntries; };
+  if (first.seconds == 0 || placed_ > kFewEntries ||
+      std::ranges::none_of(chain.unchecked, is_long)) {
+    return;
+  }
+  const auto few = held_ | std::views::drop(second) | std::views::take(kFewEntries);
+  if (std::ranges::count(few, digest, &Entry::digest) > 0) {
+    stop(fmt::format("it is an edited copy of a log that was sent: line {} is put in",
+                     held_[second].line));
+  }
+}
+
+// If only the first entry is alike, or only its cell, this is a log apart, and that entry counts in
+// it too.
 bool Matcher::start_was_chance(bool complete) {
-  if (rival_ > 0 || chain_.matched != 1 || chain_.unchecked.front().entries != 1) return false;
+  if (rival_ > 0 || chain_.matched > 1 || chain_.unchecked.front().entries != 1) return false;
+  if (chain_.matched == 0) {
+    if (!log_.may_differ_in_count(held_.front(), chain_.unchecked.front().digest) ||
+        !held_.front().is_whole || resumes_later(complete)) {
+      return false;
+    }
+    enter(fetch(chain_.name, chain_.rival + 1));
+    return true;
+  }
   if (!held_.front().is_whole || held_.front().follows_header) return false;
   if (resumes_later(complete)) return false;
+  refuse_other_reading(chain_, chain_start_, 0, complete);
   held_.push_front(chain_start_);
   --matched_;
   enter(fetch(chain_.name, chain_.rival + 1));
@@ -254,7 +373,7 @@ bool Matcher::start_was_chance(bool complete) {
 
 // The next receipt does not match, or the log has ended inside it.
 Matcher::Step Matcher::mismatch(bool complete) {
-  if (trial_ && (trial_was_chance() || checked_.entries == 0)) return Step::kProgress;
+  if (trial_ && (trial_was_chance(complete) || checked_.entries == 0)) return Step::kProgress;
   if (start_was_chance(complete)) return Step::kProgress;
   if (chains_ == 1 && !fetch(chain_.name, rival_ + 1).unchecked.empty()) return Step::kRestart;
 
@@ -297,8 +416,7 @@ bool Matcher::resumes_later(bool complete) {
     // One equal entry may be chance, so it counts only if there is nothing larger to look for.
     if (receipt.entries == 1 && chain_.unchecked[receipts - 1].entries > 1) continue;
     const size_t wanted = std::min(receipt.entries, kMaxHeldEntries) + kMaxInsertedEntries;
-    while (held_.size() < wanted && read(complete)) {
-    }
+    read_ahead(wanted, complete);
     if (holds_run(held_, receipt)) return true;
   }
   return false;

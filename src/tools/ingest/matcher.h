@@ -17,6 +17,7 @@ struct Starts {
   absl::flat_hash_set<uint64_t> known;
   absl::flat_hash_set<uint64_t> pending;     // Those of them that this ingest has yet to send.
   absl::flat_hash_set<uint64_t> unfinished;  // Those that it has sent only the start of.
+  std::multimap<uint64_t, std::vector<Entry>> openings;  // Of the logs that are at hand.
   Pieces pieces;
 
   // Adds the logs that `destination` has from `sensor`.
@@ -56,7 +57,7 @@ class Matcher {
   Matcher(Log& log, const Starts& starts, std::string sensor, size_t rival, LookUp look_up,
           Note note);
 
-  // `complete` says that a file will not grow. Throws kInvalid if it cannot tell what is new.
+  // `complete` is as for Log::next(). Throws kInvalid if it cannot tell what is new.
   Step next(bool complete);
 
   // After kNew: the entry, and the chain that it goes on. chains() counts the chains so far, and
@@ -76,19 +77,24 @@ class Matcher {
     std::deque<Receipt> unchecked;
     uint64_t next_seq = 0;
     uint64_t matched = 0;
+    bool has_gap = false;  // It has later receipts, which a restore cut off from these.
   };
 
   bool read(bool complete);
+  void read_ahead(size_t entries, bool complete);
   Chain fetch(uint64_t name, size_t rival = 0);
   Chain chain_for(const Entry& first);
   void enter(Chain chain);
   Step place();
-  bool check();
+  bool check(bool complete);
+  bool held_a_cut_row(const Receipt& receipt, uint64_t digest);
   bool was_cut(const Entry& last, const Receipt& receipt);
   void drop_compared();
   Step mismatch(bool complete);
   bool start_was_chance(bool complete);
-  bool trial_was_chance();
+  bool trial_was_chance(bool complete);
+  bool is_repeat_in_one_second() const;
+  void refuse_other_reading(const Chain& chain, const Entry& first, size_t second, bool complete);
   void accept_trial();
   bool resumes_later(bool complete);
   [[noreturn]] void stop(std::string_view how) const;
@@ -115,6 +121,7 @@ class Matcher {
   uint64_t checked_from_line_ = 0;
   std::map<uint64_t, uint64_t> overturned_;  // By line, what replies would add to its digest.
   uint64_t matched_ = 0;
+  uint64_t placed_ = 0;  // Entries that have been found to be sent or new.
   Entry entry_;
 };
 

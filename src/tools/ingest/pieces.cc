@@ -20,7 +20,9 @@ void Pieces::Watch::see(uint64_t name) {
 }
 
 // One flow, however often it repeats, may well be in two logs.
-void Pieces::look_for(Opening opening) {
+void Pieces::look_for(std::span<const Entry> entries) {
+  Opening opening(entries.size());
+  std::ranges::transform(entries, opening.begin(), &Entry::name);
   if (std::ranges::adjacent_find(opening, std::not_equal_to()) == opening.end()) return;
   const uint64_t last = opening.back();
   by_last_name_[last].push_back(std::move(opening));

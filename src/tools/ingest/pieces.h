@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "tools/ingest/entry.h"
+
 namespace tidecp::ingest {
 
 // Finds the new files that were cut from the middle of a log which was sent, such as the output of
@@ -31,7 +33,7 @@ class Pieces {
   };
 
   // These two may not be called while a Watch is at work.
-  void look_for(Opening opening);
+  void look_for(std::span<const Entry> entries);
   void stop_looking() { by_last_name_.clear(); }
 
   // Whether a watch has seen the opening that begins with `name`.

@@ -73,6 +73,8 @@ std::optional<std::string_view> ReadAhead::next(bool complete, const Format* for
   return line;
 }
 
+const Block& ReadAhead::block() const { return jobs_.front()->block; }
+
 // Reads until a block is left to the caller's thread. A line whose parsing throws is left to it
 // too.
 void ReadAhead::fill(bool complete, const Format* format) try {

@@ -31,6 +31,7 @@ class ReadAhead {
   const Parsed* parsed() const { return parsed_; }
   uint64_t number() const { return number_; }
   bool was_ended() const { return was_ended_; }
+  const Block& block() const;
 
  private:
   struct Job;

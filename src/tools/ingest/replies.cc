@@ -53,11 +53,10 @@ std::optional<Replies::Waiting> Replies::release(bool hurry) {
   return waiting;
 }
 
-std::vector<uint64_t> Replies::waiting_names() const {
-  std::vector<uint64_t> names(queue_.size());
-  std::ranges::transform(queue_, names.begin(),
-                         [](const Place& it) { return it.waiting.entry.name; });
-  return names;
+std::vector<Entry> Replies::waiting() const {
+  std::vector<Entry> entries(queue_.size());
+  std::ranges::transform(queue_, entries.begin(), [](const Place& it) { return it.waiting.entry; });
+  return entries;
 }
 
 bool Replies::was_request(uint64_t flow) const {

@@ -39,7 +39,8 @@ class Replies {
   // The next request that has waited long enough, or with `hurry`, that is waiting at all.
   std::optional<Waiting> release(bool hurry);
 
-  std::vector<uint64_t> waiting_names() const;
+  std::vector<Entry> waiting() const;
+  size_t waiting_count() const { return queue_.size(); }
 
  private:
   struct Place {

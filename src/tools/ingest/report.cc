@@ -41,6 +41,7 @@ std::string Totals::summary() const {
   mention(tally.zeros, "left out for a count of zero");
   mention(tally.others, "left out as records other than connections");
   mention(tally.broken, "broken");
+  mention(tally.left, "left for a later run, since the log may be unfinished");
   if (other_logs > 0) {
     text += "; passed over " + counted(other_logs, "file", "files") + " of Zeek's other than conn";
   }
@@ -51,7 +52,7 @@ std::string Totals::summary() const {
 void Report::say(std::string_view message) {
   const std::lock_guard lock(mutex_);
   erase();
-  fmt::print(out_, "{}\n", message);
+  std::fputs(fmt::format("{}\n", message).c_str(), out_);  // Sending goes on if nobody listens.
   draw();
 }
 

@@ -11,13 +11,14 @@ bool is_tns(std::string_view path) { return path.ends_with(".tns") || path.ends_
 
 struct Source::Open {
   explicit Open(Source& source)
-      : log(*source.input_, source.plan_.options, std::bind_front(&Source::complain, &source)),
-        upload(*source.input_, log, source.plan_.options, source.plan_.upload, source.starts_,
+      : input(source.file_.open()),
+        log(input, source.plan_.options, std::bind_front(&Source::complain, &source),
+            source.edges_.lead, &source.starts_.known),
+        upload(input, log, source.plan_.options, source.plan_.upload, source.starts_,
                source.destination_, std::bind_front(&Source::say, &source)),
-        sent_earlier{source.now_.sent, source.now_.outside_window} {
-    log.inherit(source.inherited_header_);
-  }
+        sent_earlier{source.now_.sent, source.now_.outside_window} {}
 
+  Input input;
   Log log;
   Upload upload;
   const Upload::Sent sent_earlier;
@@ -28,37 +29,52 @@ Source::Source(const Plan& plan, const Starts& starts, Destination& destination,
 
 Source::~Source() = default;
 
-void Source::found(Found file) {
+// How a file begins is decided once, since the files before it may be deleted.
+void Source::found(Watched file, Edges edges) {
+  if (file.life != file_.life) begin_again();
   file_ = std::move(file);
-  lost_at_.reset();
-}
-
-bool Source::lost() {
-  if (!input_) return false;
-  const Time now = std::chrono::steady_clock::now();
-  const Stamp stamp = Stamp::of(input_->status());
-  if (std::exchange(file_.stamp, stamp) != stamp || !lost_at_) lost_at_ = now;
-  return needs_visit() || now < *lost_at_ + plan_.watch_rotated;
+  if (is_lead_fixed_) {
+    edges.lead = edges_.lead;
+    edges.fault = edges_.fault;
+    edges.is_ready = true;
+  }
+  if (!edges_.suffix.empty()) edges = edges_;
+  if (edges.lead != edges_.lead) open_ = nullptr;
+  if (edges != edges_) closed_at_ = caught_up_at_ = std::nullopt;
+  edges_ = std::move(edges);
+  is_lead_fixed_ = is_ready() && file_.head.find_first_of("\r\n") != std::string::npos;
 }
 
 bool Source::is_blocked() const { return open_ && open_->upload.is_blocked(); }
 
+bool Source::is_closed() const try {
+  return closed_at_ == file_.stamp && (!waits_for_ || file_.open()->writer() == waits_for_);
+} catch (const Error&) {
+  return false;
+}
+
 bool Source::starts_anew() const { return !open_ || open_->log.tally().entries == 0; }
 
+// It reads up to the first entry, however late that comes, and a little further.
 std::optional<Source::Glance> Source::glance() const {
-  if (file_.stamp.bytes == 0 || lost_at_) return {};
+  if (file_.stamp.bytes == 0 || !file_.is_regular) return {};
   try {
-    Input input(file_.path, kGlanceBytes);
+    Input input(file_.open());
     if (input.is_pipe()) return {};
-    Log log(input, plan_.options, [](uint64_t, std::string_view) {});
-    Pieces::Opening opening;
-    while (opening.size() < Pieces::kOpeningEntries) {
-      const Entry* const entry = log.next(false);
-      if (entry == nullptr) break;
-      opening.push_back(entry->name);
-    }
-    for (const uint64_t name : log.waiting_names()) {
-      if (opening.size() < Pieces::kOpeningEntries) opening.push_back(name);
+    Log log(input, plan_.options, [](uint64_t, std::string_view) {}, edges_.lead);
+    std::vector<Entry> opening;
+    for (uint64_t limit = kGlanceBytes; opening.empty(); limit += limit / 2) {
+      input.reach({std::min(limit, file_.stamp.bytes)});
+      if (limit >= file_.stamp.bytes) input.end_with(edges_.suffix);
+      while (opening.size() < Pieces::kOpeningEntries) {
+        const Entry* const entry = log.next(false);
+        if (entry == nullptr) break;
+        opening.push_back(*entry);
+      }
+      for (const Entry& entry : log.waiting()) {
+        if (opening.size() < Pieces::kOpeningEntries) opening.push_back(entry);
+      }
+      if (limit >= file_.stamp.bytes) break;
     }
     if (!opening.empty()) return Glance{std::move(opening), input.text_bytes()};
   } catch (const Error&) {
@@ -68,102 +84,107 @@ std::optional<Source::Glance> Source::glance() const {
 }
 
 bool Source::visit(const std::atomic<bool>& stop) {
-  bool cluster_failed = false;
+  Code code{};
   try {
     now_.failed_files = 0;
     send(stop);
+    last_failure_.clear();
     return false;
   } catch (const Error& error) {
-    const bool no_flows =
-        error.code() == Code::kInvalid && open_ && open_->log.tally().entries == 0;
+    code = error.code();
+    const bool no_flows = code == Code::kInvalid && open_ && open_->log.tally().entries == 0;
     if (no_flows && is_other_zeek_log(file_.path)) {
       now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
     } else {
-      say(fmt::format("error: {}", error.what()));
-      now_.failed_files = 1;
+      fail(error.what());
     }
-    cluster_failed = error.code() == Code::kUnavailable || error.code() == Code::kBusy;
   }
   // A file that is no log has no rows, broken or not.
   if (open_ && open_->log.tally().entries == 0) open_ = nullptr;
   update_report();
-  close();
-  closed_at_ = cluster_failed || truncated_ ? std::nullopt : std::optional(file_.stamp);
-  if (truncated_ && !cluster_failed) begin_again();
+  open_ = nullptr;
+  const bool cluster_failed = code == Code::kUnavailable || code == Code::kBusy;
+  if (!cluster_failed && code != Code::kIo) close();  // Those faults may pass.
   return cluster_failed;
+}
+
+void Source::fail(std::string_view cause) {
+  if (std::exchange(last_failure_, cause) != cause) say(fmt::format("error: {}", cause));
+  now_.failed_files = 1;
+  report_.advance(std::exchange(reported_, now_), now_);
 }
 
 void Source::send(const std::atomic<bool>& stop) {
   if (is_long_connections(file_.path) && !plan_.options.all_records) {
     now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
-    closed_at_ = file_.stamp;
+    update_report();
+    close();
     return;
   }
   now_.files = 1;
   if (is_tns(file_.path) && plan_.options.schema.is_flows()) {
     throw Error(Code::kInvalid, "a .tns file needs a cluster that was started with --modes");
   }
-  if (!input_) input_ = std::make_unique<Input>(file_.path);
-  if (plan_.follow && (truncated_ || input_->was_rewritten())) {
-    finish_truncated(stop);
-    if (is_blocked() || stop) return;
-    begin_again();
+  if (!edges_.fault.empty() && !std::exchange(is_fault_told_, true)) {
+    say(fmt::format("error: {}", edges_.fault));
+    report_.add({.failed_files = 1});
   }
+  if (!open_) open_ = std::make_unique<Open>(*this);
+  auto& [input, log, upload, sent_earlier] = *open_;
+  // The watcher has no mark of a file that it could not open.
+  input.reach(file_.mark.end == file_.stamp.bytes ? file_.mark : Mark{file_.stamp.bytes});
+  input.end_with(edges_.suffix);
+  input.test_gzip();
+  log.expect_cut(edges_.is_cut);
 
-  read_at_ = Stamp::of(input_->status());
-  const bool is_quiet = std::chrono::system_clock::now() - read_at_.written > plan_.settle;
-  drain(!plan_.follow || (is_quiet && !input_->ends_in_unfinished_line()), stop);
-  if (!plan_.follow && input_->was_rewritten()) {
-    throw Error(Code::kIo, "it was truncated while it was read, after line {}",
-                open_->log.line_number());
-  }
-  if (!open_->log.ended() || is_blocked() || stop) return;
-  if (input_->inside_gzip()) {
-    throw Error(Code::kCorrupt, "its gzip data ends early, after line {}",
-                open_->log.line_number());
-  }
-  closed_at_ = input_->is_pipe() ? file_.stamp : read_at_;
-  close();
-}
-
-void Source::drain(bool complete, const std::atomic<bool>& stop) {
-  if (!open_) {
-    input_->rewind();
-    open_ = std::make_unique<Open>(*this);
-  }
+  const Writer writer = input.writer();
+  const bool is_quiet = std::chrono::system_clock::now() - file_.stamp.written > plan_.settle;
+  const bool complete = !plan_.follow || is_quiet || is_last_visit_;
   for (bool more = true; more && !stop;) {
-    more =
-        open_->upload.step(complete) || (input_->is_pipe() && !open_->log.ended() && !is_blocked());
+    more = upload.step(complete) || (input.is_pipe() && !log.ended() && !is_blocked());
     update_report();
   }
-}
-
-// Rows that came just before a rotation by copy and truncate are only in the copy.
-void Source::finish_truncated(const std::atomic<bool>& stop) {
-  if (!truncated_) {
-    truncated_ = input_->reopen();
-    const auto is_copy = [&](const std::string& path) { return input_->move_to(path); };
-    if (std::ranges::none_of(rotated_from(file_.path, read_at_.written), is_copy)) {
-      say("it was truncated, and no copy beside it goes on from the last row that was read");
+  if (input.was_rewritten()) {
+    if (!plan_.follow) {
+      throw Error(Code::kIo, "it was truncated during this run, after line {} was read",
+                  log.line_number());
     }
+    open_ = nullptr;  // The watcher tells what has become of it.
+    return;
   }
-  if (open_ || !input_->was_rewritten()) drain(true, stop);
-}
-
-void Source::begin_again() {
+  if (is_blocked() || stop) return;
+  caught_up_at_ = file_.stamp;
+  if (!log.ended()) return;
+  if (input.is_cut_off()) {
+    throw Error(Code::kCorrupt, "its gzip data ends early, after line {}", log.line_number());
+  }
+  const bool has_left_rows = log.tally().left > 0;
+  if (has_left_rows && is_last_visit_) {
+    throw Error(Code::kInvalid, "it was rotated away, and its last rows are not sent");
+  }
   close();
-  input_ = std::move(truncated_);
-  inherited_header_ = header_;
-  now_ = reported_ = {.files = 1, .failed_files = now_.failed_files};
-  complained_up_to_ = 0;
+  if (has_left_rows && plan_.follow) waits_for_ = writer;
 }
 
-// Nothing writes to a gzip file again, and a pipe cannot be read again.
 void Source::close() {
-  if (open_) header_ = open_->log.header();
   open_ = nullptr;
-  if (input_ && (!plan_.follow || input_->is_gzip() || input_->is_pipe())) input_ = nullptr;
-  if (input_) input_->rest();
+  closed_at_ = caught_up_at_ = file_.stamp;
+  waits_for_.reset();
+}
+
+// The rows that were read and not sent are counted with the copy.
+void Source::begin_again() {
+  open_ = nullptr;
+  now_.tally.entries = now_.safe;
+  now_.tally.left = 0;
+  if (closed_at_ != file_.stamp) now_.failed_files = 0;
+  update_report();
+  now_ = reported_ = {.files = now_.files};
+  edges_ = {};
+  closed_at_ = caught_up_at_ = std::nullopt;
+  is_lead_fixed_ = is_fault_told_ = false;
+  last_failure_.clear();
+  complained_up_to_ = 0;
 }
 
 void Source::say(std::string_view note) { report_.say(fmt::format("{}: {}", file_.path, note)); }
@@ -180,7 +201,7 @@ void Source::update_report() {
     now_.sent = open_->sent_earlier.entries + open_->upload.sent().entries;
     now_.outside_window = open_->sent_earlier.outside_window + open_->upload.sent().outside_window;
     now_.safe = open_->upload.safe();
-    now_.bytes = input_->offset();
+    now_.bytes = open_->input.offset();
   }
   report_.advance(std::exchange(reported_, now_), now_);
 }

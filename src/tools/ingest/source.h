@@ -1,53 +1,54 @@
 #pragma once
 
-#include "tools/ingest/files.h"
-#include "tools/ingest/ingest.h"
+#include "tools/ingest/seams.h"
 
 namespace tidecp::ingest {
 
-// One file in the course of an ingest: read when it has changed, and sent as far as it goes. A
-// followed file keeps its descriptor while it is quiet, since a rotation may take its name away
-// just after its last rows. Borrows what it is given. One thread at a time.
+// One file in the course of an ingest: read when it has changed, and sent as far as the watcher has
+// seen it. Borrows what it is given. One thread at a time.
 class Source {
  public:
   // How a file begins, and how much text it has.
   struct Glance {
-    Pieces::Opening opening;  // Not empty.
+    std::vector<Entry> opening;  // Not empty.
     uint64_t bytes = 0;
   };
 
   Source(const Plan& plan, const Starts& starts, Destination& destination, Report& report);
   ~Source();
 
-  // Notes where the file is now, and how it looks.
-  void found(Found file);
+  // Notes where the file is now, and how it looks. If it was truncated, it is read from its start,
+  // and what it held is left to the source of its copy.
+  void found(Watched file, Edges edges);
 
-  // Notes that the file is no longer among the paths. Returns whether it is still worth watching.
-  bool lost();
+  // The next visit is the last, and reads the file to its end.
+  void finish() { is_last_visit_ = true; }
 
-  uint64_t bytes() const { return file_.stamp.bytes; }
-  bool is_open() const { return open_ != nullptr; }
+  const Watched& file() const { return file_; }
   bool is_blocked() const;
-  bool needs_visit() const { return is_open() || closed_at_ != file_.stamp; }
+  bool is_ready() const { return !file_.awaits_copy && edges_.is_ready; }
+  bool is_caught_up() const { return caught_up_at_ == file_.stamp; }
+  bool is_closed() const;
+  bool can_be_let_go() const { return is_closed() && !edges_.awaits_rest; }
 
   // Whether the next visit reads from the start of the file.
   bool starts_anew() const;
 
-  // Nothing for a pipe, and for a file with no entry near its start.
+  // Nothing for a pipe, and for a file with no entry.
   std::optional<Glance> glance() const;
 
   // Sends what there is. Reports a failure, and returns whether it was the cluster's, which other
   // files would meet too.
   bool visit(const std::atomic<bool>& stop);
 
+  void fail(std::string_view cause);
+
  private:
   struct Open;
 
   void send(const std::atomic<bool>& stop);
-  void drain(bool complete, const std::atomic<bool>& stop);
-  void finish_truncated(const std::atomic<bool>& stop);
-  void begin_again();
   void close();
+  void begin_again();
   void say(std::string_view note);
   void complain(uint64_t line, std::string_view fault);
   void update_report();
@@ -56,15 +57,16 @@ class Source {
   const Starts& starts_;
   Destination& destination_;
   Report& report_;
-  Found file_;
-  std::optional<Time> lost_at_;  // Or when it last changed since then.
-  std::unique_ptr<Input> input_;
-  std::unique_ptr<Input> truncated_;  // The file itself, while `input_` finishes its earlier rows.
+  Watched file_;
+  Edges edges_;
+  bool is_lead_fixed_ = false;
+  bool is_last_visit_ = false;
   std::unique_ptr<Open> open_;
-  std::string header_;            // The last that was read.
-  std::string inherited_header_;  // The one in force when the file was last truncated.
-  Stamp read_at_;
+  std::optional<Stamp> caught_up_at_;
   std::optional<Stamp> closed_at_;
+  std::optional<Writer> waits_for_;  // Rows were left for later, because of such a writer.
+  std::string last_failure_;
+  bool is_fault_told_ = false;
   Totals now_;
   Totals reported_;
   uint64_t complained_up_to_ = 0;

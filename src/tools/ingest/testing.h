@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "flows/batch.h"
-#include "tools/ingest/ingest.h"
+#include "tools/ingest/watcher.h"
 
 namespace tidecp::ingest {
 
@@ -95,7 +95,10 @@ class IngestTest : public testing::Test {
     size_t size = 0;
     FILE* const out = open_memstream(&text, &size);
     Report report(out, false);
-    const Totals totals = ingest(plan_, destination, report, stop_);
+    const Totals totals = [&] {
+      Watcher watcher(plan_, report);
+      return ingest(plan_, watcher, destination, report, stop_);
+    }();
     fclose(out);
     const std::lock_guard lock(messages_mutex_);
     messages_.assign(text, size);

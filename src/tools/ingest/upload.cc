@@ -65,6 +65,7 @@ bool Upload::advance(bool complete) {
     const bool may_wait = input_.is_pipe() && now() < due;
     if (is_blocked_ || (step == Step::kNothing && (!may_wait || log_.ended()))) {
       flush();
+      has_paused_ = true;
       return false;
     }
     if (input_.is_pipe() && !may_wait) break;
@@ -90,6 +91,7 @@ void Upload::add(const Entry& entry) {
     producer_ = matcher_->producer();
     next_seq_ = matcher_->first_seq();
     lone_entries_ = Matcher::kLoneEntries;
+    has_paused_ = false;
   }
   batch_.append(std::span(entry.cell).first(modes_), entry.count);
   if (lone_entries_ > 0) {
@@ -103,6 +105,8 @@ void Upload::send(std::launch launch) {
   if (!batch_.empty()) full_.push_back(std::exchange(batch_, {}));
   if (full_.empty()) return;
   while (is_flying(producer_) || is_crowded()) await_oldest();
+
+  if (std::exchange(has_paused_, false)) destination_.require_all_before(producer_, next_seq_);
 
   Flight flight{producer_};
   for (const tensor::Entries& batch : full_) flight.entries += batch.size();

@@ -37,7 +37,7 @@ class Upload {
          const Starts& starts, Destination& destination, Matcher::Note note);
 
   // Handles up to a batch of entries, and returns whether there may be more right now. When it
-  // returns false, all that was new is acknowledged. `complete` says that a file will not grow.
+  // returns false, all that was new is acknowledged. `complete` is as for Log::next().
   bool step(bool complete);
 
   // Whether the last step ended at the start of a pending log.
@@ -78,6 +78,7 @@ class Upload {
   size_t rival_ = 0;
   std::optional<Matcher> matcher_;
   bool is_blocked_ = false;
+  bool has_paused_ = false;  // Since the last batch of `producer_`.
 
   size_t chains_ = 0;  // As the matcher counted them when `producer_` was taken.
   std::string producer_;

@@ -1,0 +1,68 @@
+#include "tools/ingest/handle.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <ctime>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace tidecp::ingest {
+namespace {
+
+constexpr time_t kRecentSeconds = 60;
+constexpr time_t kAbandonedSeconds = 24 * 3600;
+
+}  // namespace
+
+size_t checked(ssize_t result, std::string_view doing) {
+  if (result >= 0) return result;
+  throw Error(Code::kIo, "cannot {}: {}", doing, std::generic_category().message(errno));
+}
+
+Handle::Handle(const std::string& path)
+    : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open it")) {}
+
+Handle::~Handle() { close(fd_); }
+
+struct stat Handle::status() const {
+  struct stat status{};
+  checked(fstat(fd_, &status), "look at it");
+  return status;
+}
+
+Bytes Handle::read(uint64_t offset, size_t size) const {
+  Bytes bytes(size, '\0');
+  bytes.resize(checked(pread(fd_, bytes.data(), size, offset), "read it"));
+  return bytes;
+}
+
+// If the file has shrunk meanwhile, the mark is one that it does not hold.
+Mark Handle::mark(uint64_t end) const {
+  const size_t size = std::min<uint64_t>(end, Mark::kBytes);
+  Mark mark{end, read(end - size, size)};
+  mark.tail.resize(size, '\xff');
+  return mark;
+}
+
+bool Handle::holds(const Mark& mark) const {
+  return mark.tail.empty() || read(mark.end - mark.tail.size(), mark.tail.size()) == mark.tail;
+}
+
+// Linux grants a lease only on a file that nobody has open for writing. It tells only the file's
+// owner, so another user's file is judged by how long it has been left alone.
+Writer Handle::writer() const {
+  fcntl(fd_, F_SETSIG, SIGURG);  // A writer that came meanwhile would end this process with SIGIO.
+  if (fcntl(fd_, F_SETLEASE, F_RDLCK) == 0) {
+    fcntl(fd_, F_SETLEASE, F_UNLCK);
+    return Writer::kNone;
+  }
+  if (errno == EAGAIN) return Writer::kLikely;
+  const time_t quiet = std::time(nullptr) - status().st_mtime;
+  if (quiet < kRecentSeconds) return Writer::kLikely;
+  return quiet < kAbandonedSeconds ? Writer::kUnknown : Writer::kNone;
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <memory>
+#include <string>
+
+#include "base/types.h"
+
+namespace tidecp::ingest {
+
+// The last bytes of a file up to some size. A file that lacks them has been truncated since.
+struct Mark {
+  static constexpr size_t kBytes = 256;
+
+  uint64_t end = 0;
+  Bytes tail;
+};
+
+// Whether some program has a file open for writing.
+enum class Writer : uint8_t { kNone, kUnknown, kLikely };
+
+// An open file, whatever becomes of its name. Calls throw kIo. Thread-safe.
+class Handle {
+ public:
+  explicit Handle(const std::string& path);  // "-" is standard input.
+  Handle(const Handle&) = delete;
+  ~Handle();
+
+  int fd() const { return fd_; }
+  struct stat status() const;
+  Bytes read(uint64_t offset, size_t size) const;  // Fewer bytes if the file ends first.
+
+  Mark mark(uint64_t end) const;
+  bool holds(const Mark& mark) const;
+
+  Writer writer() const;
+
+ private:
+  const int fd_;
+};
+
+using SharedHandle = std::shared_ptr<const Handle>;
+
+// What a system call returned. Throws kIo if it failed.
+size_t checked(ssize_t result, std::string_view doing);
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "tools/ingest/format.h"
+
+namespace tidecp::ingest {
+
+// Judges a last line that has no line end, and yet reads as a row. Editors save finished tables so,
+// but a copy of a growing log may end so too, with port 44 for 443.
+//
+// The line seems cut if its last field is more often the start of a longer value than a whole one,
+// in `before`, the lines above it. With `is_suspect` it must be shown to be whole instead. A field
+// that has no bearing on the row does not matter.
+bool seems_cut(std::string_view line, std::string_view before, const Format& format,
+               bool is_suspect);
+
+}  // namespace tidecp::ingest

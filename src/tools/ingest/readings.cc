@@ -1,0 +1,184 @@
+#include "tools/ingest/readings.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "tools/ingest/flow.h"
+#include "tools/ingest/lines.h"
+#include "tools/ingest/replies.h"
+#include "tools/ingest/text.h"
+
+namespace tidecp::ingest {
+namespace {
+
+using Kind = Row::Kind;
+
+constexpr size_t kMaxExcerptLines = 1000;
+constexpr size_t kMaxExcerptBytes = 1 << 20;
+constexpr size_t kMaxLineBytes = 16 << 10;
+constexpr int64_t kZoneStepSeconds = 15 * 60;
+constexpr int64_t kMaxZoneSeconds = 26 * 3600;  // Between any two zones.
+
+// Reads lines that may be JSON or a table's. One that the options cannot read holds nothing.
+class Reader {
+ public:
+  Reader(const Options& options, std::string_view header) : options_(options), header_(header) {}
+
+  Row parse(std::string_view line) try {
+    std::unique_ptr<Format>& format = starts_json(line) ? json_ : table_;
+    if (!format) format = format_for(line, header_, options_);
+    return format->parse(line);
+  } catch (const Error&) {
+    return {};
+  }
+
+ private:
+  const Options& options_;
+  std::string_view header_;
+  std::unique_ptr<Format> table_;
+  std::unique_ptr<Format> json_;
+};
+
+void add_moved_names(Row row, std::string_view line, const Options& options,
+                     std::vector<uint64_t>& names) {
+  const auto add = [&] { names.push_back(entry_of(row, line, options.schema.modes()).name); };
+  std::swap(row.cell[flows::kSrc], row.cell[flows::kDst]);
+  add();
+  std::swap(row.cell[flows::kSrc], row.cell[flows::kDst]);
+  const auto seconds = static_cast<int64_t>(row.seconds);
+  for (int64_t shift = -kMaxZoneSeconds; shift <= kMaxZoneSeconds; shift += kZoneStepSeconds) {
+    if (seconds + shift < 0) continue;
+    row.seconds = seconds + shift;
+    row.cell[flows::kHour] = options.schema.bin_of(row.seconds);
+    add();
+  }
+}
+
+std::optional<uint64_t> successor(std::span<const std::string> lines, std::string_view header,
+                                  const Options& options) {
+  Reader reader(options, header);
+  Replies replies;
+  std::vector<uint64_t> digests;
+  const auto release = [&](bool hurry) {
+    while (const auto waiting = replies.release(hurry)) digests.push_back(waiting->entry.digest);
+  };
+  for (const std::string& line : lines) {
+    const Row row = reader.parse(line);
+    if (row.kind != Kind::kEntry) continue;
+    const Entry entry = entry_of(row, line, options.schema.modes());
+    const Replies::Verdict verdict = replies.judge(row);
+    if (verdict == Replies::Verdict::kRequest) digests.push_back(entry.digest);
+    if (verdict == Replies::Verdict::kWait) replies.hold({entry, {}});
+    release(false);
+    if (digests.size() > 1) break;
+  }
+  release(true);
+  return digests.size() > 1 ? std::optional(digests[1]) : std::nullopt;
+}
+
+}  // namespace
+
+bool starts_json(std::string_view line) {
+  line = trimmed(line);
+  consume(line, "[");
+  return trimmed(line).starts_with('{');
+}
+
+bool is_header(std::string_view line, const Options& options) {
+  if (!options.schema.is_flows() || !options.fields.empty() || starts_json(line)) return false;
+  const std::unique_ptr<Format> table = make_table_format(options);
+  return table->parse(Block::without_mark(line)).kind == Kind::kNothing && table->doubt().empty();
+}
+
+bool starts_with_title(std::string_view text, const Options& options) {
+  std::vector<std::string_view> lines;
+  std::vector<std::string_view> fields;
+  split_into(lines, text, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  for (const std::string_view line : lines) {
+    if (is_header(line, options)) return true;
+    split_into(fields, line, absl::ByAnyChar("\t,;| \""), absl::SkipEmpty());
+    if (std::ranges::any_of(fields, is_address)) break;
+  }
+  return false;
+}
+
+std::unique_ptr<Format> format_for(std::string_view line, std::string_view header,
+                                   const Options& options) {
+  if (!options.schema.is_flows()) return make_tns_format(options);
+  if (starts_json(line)) return make_json_format(options);
+  std::unique_ptr<Format> table = make_table_format(options);
+  if (!header.empty()) table->parse(header);
+  return table;
+}
+
+bool Excerpt::is_full() const {
+  return lines.size() >= kMaxExcerptLines || bytes >= kMaxExcerptBytes;
+}
+
+void Excerpt::add(std::string_view line) {
+  if (!is_full()) bytes += lines.emplace_back(line.substr(0, kMaxLineBytes)).size();
+}
+
+std::vector<uint64_t> other_names(const Excerpt& start, const Options& options) {
+  std::vector<uint64_t> names;
+  if (!options.schema.is_flows()) return names;
+  Options widest = options;
+  widest.all_records = widest.portless = true;
+  widest.one_way = false;
+  widest.mapping[kCount].clear();
+  std::vector<Options> ways = {widest};
+  if (options.fields.empty()) ways.emplace_back(widest).mapping[kTs] = "timestamp";
+  if (widest.mapping != Mapping()) ways.emplace_back(widest).mapping = {};
+  for (const Options& way : ways) {
+    Reader reader(way, start.header);
+    for (const std::string& line : start.lines) {
+      const Row row = reader.parse(line);
+      if (row.kind != Kind::kEntry) continue;
+      names.push_back(entry_of(row, line, options.schema.modes()).name);
+      if (&way == ways.data() && &line == &start.lines.back()) {
+        add_moved_names(row, line, way, names);
+      }
+    }
+  }
+  return names;
+}
+
+std::vector<uint64_t> other_successors(const Excerpt& excerpt, uint64_t line,
+                                       const Options& options) {
+  std::vector<uint64_t> digests;
+  if (!options.schema.is_flows() || line < excerpt.first_line ||
+      line >= excerpt.first_line + excerpt.lines.size()) {
+    return digests;
+  }
+  const auto lines = std::span(excerpt.lines).subspan(line - excerpt.first_line);
+  for (int flags = 0; flags < 16; ++flags) {
+    Options way = options;
+    way.portless = (flags & 1) != 0;
+    way.all_records = (flags & 2) != 0;
+    way.one_way = (flags & 4) != 0;
+    if ((flags & 8) != 0 && std::exchange(way.mapping[kCount], {}).empty()) continue;
+    if (const auto digest = successor(lines, excerpt.header, way)) digests.push_back(*digest);
+  }
+  return digests;
+}
+
+// A name covers all of a line but its last field.
+bool may_differ_in_count(const Entry& entry, std::string_view line, uint64_t digest,
+                         const Options& options) {
+  std::vector<std::string_view> fields;
+  split_into(fields, line, absl::ByAnyChar("\t,;|: \"{}"), absl::SkipEmpty());
+  if (!options.schema.is_flows()) return true;
+  const auto gives = [&](uint64_t wanted) {
+    return [&, wanted](std::string_view field) {
+      Row row{.cell = entry.cell};
+      return absl::SimpleAtod(to_absl(field), &row.count) &&
+             entry_of(row, {}, options.schema.modes()).digest == wanted;
+    };
+  };
+  if (fields.empty() || !gives(entry.digest)(fields.back())) return false;
+  fields.back() = "1";
+  return options.mapping[kCount].empty() || std::ranges::none_of(fields, gives(digest));
+}
+
+}  // namespace tidecp::ingest

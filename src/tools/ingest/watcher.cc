@@ -1,0 +1,353 @@
+#include "tools/ingest/watcher.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "tools/ingest/text.h"
+
+namespace tidecp::ingest {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kHeadBytes = 1 << 10;
+constexpr int kMaxListings = 4;           // In one look.
+constexpr Duration kTimeStampSlack = 2s;  // Some file systems and packers round a file's time.
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+// The other half is for connections.
+size_t half_of_file_limit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur / 2 : 0;
+}
+
+bool is_whole_head(std::string_view head) {
+  return head.size() >= Lines::kMaxBytes ||
+         (head.size() >= kHeadBytes && head.find_first_of("\r\n") != head.npos);
+}
+
+// A file's head may lie behind a hole of zeros, so the limit grows until it is reached.
+void read_head(const SharedHandle& handle, Watched& file) {
+  Input input(handle);
+  Bytes text;
+  try {
+    for (uint64_t limit = 4 * kHeadBytes; !is_whole_head(text); limit *= 4) {
+      input.reach({std::min(limit, file.stamp.bytes)});
+      while (!is_whole_head(text) && input.read(text, false)) {
+      }
+      if (limit >= file.stamp.bytes) break;
+    }
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;  // Its reader reports the damage.
+  }
+  const size_t line = std::min(text.find_first_of("\r\n"), text.size());
+  file.head = text.substr(0, std::max(line + 1, kHeadBytes));
+  file.text_bytes = input.text_bytes();
+}
+
+bool is_copy(const Watched& file, const Watched& life) {
+  return file.head.starts_with(life.head) &&
+         file.stamp.written + kTimeStampSlack >= life.stamp.written &&
+         (file.text_bytes >= life.text_bytes || life.text_bytes > UINT32_MAX);
+}
+
+}  // namespace
+
+SharedHandle Watched::open() const {
+  if (handle) return handle;
+  const auto is_it = [&](const std::string& other) {
+    const std::optional<Found> file = find_file(other);
+    return file && file->id == id;
+  };
+  std::string place = path;
+  if (!is_it(place)) {
+    const std::vector<std::string> others = paths_beside(path);
+    const auto moved = std::ranges::find_if(others, is_it);
+    if (moved != others.end()) place = *moved;
+  }
+  auto opened = std::make_shared<const Handle>(place);
+  if (FileId::of(opened->status()) != id) {
+    throw Error(Code::kIo, "it was moved away before it could be read");
+  }
+  return opened;
+}
+
+bool begin_alike(std::string_view one, std::string_view other) {
+  if (one.size() > other.size()) std::swap(one, other);
+  return other.starts_with(one) && (one == other || one.find_first_of("\r\n") != one.npos);
+}
+
+Watcher::Watcher(const Plan& plan, Report& report)
+    : plan_(plan), report_(report), max_handles_(half_of_file_limit()) {
+  look(false);
+  if (!plan_.follow) return;
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    std::condition_variable_any never;
+    std::unique_lock lock(mutex_);
+    while (!never.wait_for(lock, stop, plan_.poll, [&] { return stop.stop_requested(); })) {
+      look(false);
+    }
+  });
+}
+
+std::vector<Watched> Watcher::files(bool is_last) {
+  const std::lock_guard lock(mutex_);
+  if (plan_.follow) look(is_last);
+  std::multimap<size_t, const Item*> ordered;
+  for (const auto& [id, item] : items_) ordered.emplace(item.order, &item);
+  std::vector<Watched> files = std::exchange(lost_, {});
+  for (const auto& [order, item] : ordered) {
+    files.push_back(static_cast<const Watched&>(*item));
+    files.back().awaits_copy = std::ranges::any_of(
+        truncated_, [&](const Truncated& it) { return it.life.id == item->id; });
+  }
+  return files;
+}
+
+void Watcher::caught_up(const Watched& file, bool is_closed) {
+  const std::lock_guard lock(mutex_);
+  const auto item = items_.find(file.id);
+  if (item == items_.end() || item->second.life != file.life) return;
+  item->second.caught_up_at = file.stamp;
+  item->second.is_closed = is_closed;
+}
+
+std::vector<std::string> Watcher::behind() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> paths;
+  for (const auto& [id, item] : items_) {
+    if (item.is_wanted && item.caught_up_at != item.stamp) paths.push_back(item.path);
+  }
+  return paths;
+}
+
+// A rotation may fall between a listing and the reading of a head. So the look ends with a listing
+// that brings nothing new, and then every earlier life of a head is among the files.
+void Watcher::look(bool is_last) {
+  const bool is_first = listings_ == 0;
+  for (int i = 0; i < kMaxListings && list(); ++i) {
+    if (!is_first || i > 0) continue;
+    for (auto& [id, item] : items_) item.is_old = item.stamp.bytes > 0;
+  }
+  if (!plan_.follow) return;
+  settle_truncations(is_last);
+  want_new_siblings();
+  let_go();
+}
+
+// Returns whether a file has come, begun or been truncated.
+bool Watcher::list() {
+  ++listings_;
+  std::vector<Found> listed;
+  for (Found& file : find_files(plan_.paths)) {
+    if (file.fault.empty()) {
+      listed.push_back(std::move(file));
+    } else if (unreadable_.insert(file.path).second) {
+      // A followed path may be missing for a while, as it is in the middle of a rotation.
+      report_.say(
+          fmt::format("{}: {}: {}", file.path, plan_.follow ? "waiting" : "error", file.fault));
+      if (!plan_.follow) report_.add({.files = 1, .failed_files = 1});
+    }
+  }
+  for (auto& [id, item] : items_) {
+    item.is_live = false;
+    item.is_rotated = true;
+  }
+  for (const Found& file : find_siblings(listed)) note(file);
+  for (size_t i = 0; i < listed.size(); ++i) {
+    Item& item = note(listed[i]);
+    item.order = i;
+    item.is_wanted = true;
+    item.is_rotated = false;
+  }
+
+  std::map<std::string, size_t> members;
+  std::vector<Item*> newest_first;
+  for (auto& [id, item] : items_) {
+    ++members[item.log];
+    newest_first.push_back(&item);
+  }
+  std::ranges::sort(newest_first, std::greater(), [](const Item* it) { return it->stamp.written; });
+  bool is_news = false;
+  for (Item* const item : newest_first) {
+    // A name such as eve.1.json is that of a live log if others are rotated from it.
+    if (const std::string own = plain_path(item->path);
+        item->listed_in == listings_ && members.contains(own)) {
+      item->log = own;
+      item->is_live = true;
+    }
+    is_news |= refresh(*item);
+  }
+  return is_news;
+}
+
+// The files that rotation has made of the logs that were named, or has made them of.
+std::vector<Found> Watcher::find_siblings(const std::vector<Found>& listed) const {
+  std::set<std::string> logs;
+  std::map<fs::path, std::string> one_in_each_folder;
+  const auto add = [&](const std::string& log) {
+    logs.insert(log);
+    one_in_each_folder.emplace(fs::path(log).parent_path(), log);
+  };
+  if (plan_.follow) {
+    for (const std::string& path : plan_.paths) add(plain_path(path));
+  }
+  for (const Found& file : listed) {
+    if (file.in_folder || !file.is_regular || file.path == "-") continue;
+    add(plain_path(file.path));
+    if (const std::string log = log_of(file.path); find_file(log)) add(log);
+  }
+  std::vector<Found> siblings;
+  for (const auto& [folder, log] : one_in_each_folder) {
+    for (const std::string& path : paths_beside(log)) {
+      if (!logs.contains(path) && !logs.contains(log_of(path))) continue;
+      if (auto file = find_file(path); file && file->is_regular) siblings.push_back(*file);
+    }
+  }
+  return siblings;
+}
+
+Watcher::Item& Watcher::note(const Found& file) {
+  const auto [place, is_new] = items_.try_emplace(file.id);
+  Item& item = place->second;
+  if (is_new || item.path != file.path) {
+    if (!item.is_adopted) item.log = log_of(file.path);
+  }
+  const Stamp seen = is_new ? file.stamp : item.stamp;
+  const bool has_changed = seen != file.stamp;
+  static_cast<Found&>(item) = file;
+  item.stamp = seen;
+  item.is_seen &= !has_changed;
+  item.listed_in = listings_;
+  return item;
+}
+
+// Brings the stamp, the mark and the head up to date. Returns as list() does.
+bool Watcher::refresh(Item& item) try {
+  if (!item.is_regular) return false;
+  if (item.handle && item.listed_in != listings_) {
+    item.is_seen &= Stamp::of(item.handle->status()) == item.stamp;
+  }
+  if (item.is_seen || (!item.handle && item.listed_in != listings_)) return false;
+  const SharedHandle handle = item.open();
+  if (!item.handle && handles_ < max_handles_) {
+    item.handle = handle;
+    ++handles_;
+  }
+  Watched next = static_cast<const Watched&>(item);
+  next.stamp = Stamp::of(handle->status());
+  next.mark = handle->mark(next.stamp.bytes);
+  const bool was_truncated = !handle->holds(item.mark);
+  if (was_truncated && !plan_.follow) return false;  // Its reader finds that out.
+  read_head(handle, next);
+  if (!handle->holds(next.mark)) return true;
+
+  const bool is_news = was_truncated || (item.head.empty() && !next.head.empty());
+  if (was_truncated) {
+    const bool may_have_had_more = item.is_live || item.caught_up_at != item.stamp;
+    if (item.is_wanted && may_have_had_more && !item.head.empty() &&
+        !is_other_zeek_log(item.path)) {
+      truncated_.push_back({static_cast<const Watched&>(item), now()});
+    }
+    ++next.life;
+    item.is_old = false;
+  }
+  static_cast<Watched&>(item) = std::move(next);
+  item.is_seen = true;
+  item.changed_at = now();
+  return is_news;
+} catch (const Error&) {
+  return false;  // Its reader meets the same fault, and reports it.
+}
+
+// A copy may have any name that begins like the log's.
+bool Watcher::has_copy(const Watched& life) {
+  const std::string stem = fs::path(life.log).stem();
+  const auto is_like_named = [&](const std::string& path) {
+    return fs::path(path).filename().string().starts_with(stem);
+  };
+  for (const std::string& path : paths_beside(life.log)) {
+    const auto file = is_like_named(path) ? find_file(path) : std::nullopt;
+    if (file && file->is_regular && !items_.contains(file->id) &&
+        file->stamp.written + kTimeStampSlack >= life.stamp.written) {
+      refresh(note(*file));
+    }
+  }
+  bool found = false;
+  for (auto& [id, item] : items_) {
+    if (!(item.log == life.log || is_like_named(item.path)) || !is_copy(item, life)) continue;
+    // A header alone does not tell a copy from another log.
+    if (item.log != life.log && (item.is_old || std::ranges::count(life.head, '\n') < 2)) continue;
+    found = true;
+    if (item.is_old) continue;
+    item.is_adopted |= item.log != life.log;
+    item.is_live &= item.id == life.id;
+    item.log = life.log;
+    item.is_wanted = true;
+  }
+  return found;
+}
+
+void Watcher::settle_truncations(bool is_last) {
+  std::erase_if(truncated_, [&](Truncated& truncated) {
+    Watched& life = truncated.life;
+    if (has_copy(life)) return true;
+    if (!is_last && now() < truncated.at + 2 * plan_.poll) return false;
+    fail(life.path,
+         "it was truncated, and no copy beside it has all that it held, so rows may be missing");
+    life.is_lost = true;
+    life.is_live = life.is_wanted = false;
+    life.handle = nullptr;
+    lost_.push_back(std::move(life));
+    return true;
+  });
+}
+
+// A followed log may be begun and rotated between two looks, so each new file that is named as
+// rotated from it is sent. A copy that the log still begins like can wait.
+void Watcher::want_new_siblings() {
+  std::map<std::string, std::string_view> heads;
+  for (const std::string& path : plan_.paths) heads[plain_path(path)];
+  for (const auto& [id, item] : items_) {
+    if (item.is_live && heads.contains(item.log)) heads[item.log] = item.head;
+  }
+  for (auto& [id, item] : items_) {
+    const auto head = heads.find(item.log);
+    if (item.is_wanted || item.is_old || head == heads.end()) continue;
+    const bool is_kept = !item.head.empty() && head->second.starts_with(item.head);
+    item.is_wanted = !is_kept && item.stamp.written + kTimeStampSlack >= began_;
+  }
+}
+
+// A writer may go on with a file that has been rotated out of sight.
+void Watcher::let_go() {
+  handles_ = 0;
+  for (auto it = items_.begin(); it != items_.end();) {
+    Item& item = it->second;
+    const bool is_done = !item.is_wanted || (item.is_closed && item.caught_up_at == item.stamp);
+    const bool is_listed = item.listed_in == listings_;
+    if (!is_listed &&
+        (!item.handle ||
+         (is_done && (!item.is_wanted || now() > item.changed_at + plan_.watch_rotated)))) {
+      if (!is_done && item.caught_up_at != item.stamp) {
+        fail(item.path, "it went away before it could be read, so rows may be missing");
+      }
+      it = items_.erase(it);
+      continue;
+    }
+    // Nothing writes to a packed file again.
+    if (is_listed && is_done && item.is_wanted && item.path.ends_with(".gz")) item.handle = nullptr;
+    handles_ += item.handle != nullptr;
+    ++it;
+  }
+}
+
+void Watcher::fail(const std::string& path, std::string_view cause) {
+  report_.say(fmt::format("{}: error: {}", path, cause));
+  report_.add({.failed_files = 1});
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "tools/ingest/files.h"
+#include "tools/ingest/ingest.h"
+
+namespace tidecp::ingest {
+
+// A file as it was at the last look.
+struct Watched : Found {
+  SharedHandle handle;  // Null for a pipe, and where descriptors are short.
+  Mark mark;            // Of its end.
+  uint64_t life = 0;    // How often it has been truncated.
+  std::string head;     // The start of its text, with the first line, if rotation may matter.
+  uint64_t text_bytes = 0;
+  std::string log;  // The path of the live log that it is, or was rotated from.
+
+  bool is_live = false;
+  bool is_wanted = false;    // Otherwise it only shows how the files beside it begin or end.
+  bool is_rotated = false;   // Out of the paths, where a later run would not find it.
+  bool awaits_copy = false;  // It was truncated, and what it held has not turned up yet.
+  bool is_lost = false;      // It stands for a life of which no whole copy turned up.
+
+  // The same file, also if it has been renamed. Throws kIo.
+  SharedHandle open() const;
+};
+
+// Whether one file's head may be a copy of the other's, taken at another time.
+bool begin_alike(std::string_view one, std::string_view other);
+
+// Keeps hold of the files under a plan's paths, and of those that rotation makes of them. For a
+// follower it looks on a thread of its own, so that no wait for the cluster lets a log slip away.
+// Borrows what it is given. Thread-safe.
+class Watcher {
+ public:
+  Watcher(const Plan& plan, Report& report);
+
+  // In order of name. A follower's are as of now, and a lost life is among them once.
+  std::vector<Watched> files(bool is_last = false);
+
+  // Notes that all of `file` has been dealt with. If `is_closed`, it need not be kept open.
+  void caught_up(const Watched& file, bool is_closed);
+
+  // The paths of the wanted files that have more than that.
+  std::vector<std::string> behind();
+
+ private:
+  struct Item : Watched {
+    size_t order = 0;
+    uint64_t listed_in = 0;  // The number of a listing.
+    Time changed_at;
+    bool is_seen = false;     // `mark` and `head` go with `stamp`.
+    bool is_old = false;      // It lay beside a followed log from the start.
+    bool is_adopted = false;  // Its content showed whose copy it is, and its name did not.
+    bool is_closed = false;
+    std::optional<Stamp> caught_up_at;
+  };
+
+  struct Truncated {
+    Watched life;
+    Time at;
+  };
+
+  void look(bool is_last);
+  bool list();
+  std::vector<Found> find_siblings(const std::vector<Found>& listed) const;
+  Item& note(const Found& file);
+  bool refresh(Item& item);
+  bool has_copy(const Watched& life);
+  void settle_truncations(bool is_last);
+  void want_new_siblings();
+  void let_go();
+  void fail(const std::string& path, std::string_view cause);
+
+  const Plan& plan_;
+  Report& report_;
+  const std::chrono::system_clock::time_point began_ = std::chrono::system_clock::now();
+  const size_t max_handles_;
+  std::mutex mutex_;
+  std::map<FileId, Item> items_;
+  size_t handles_ = 0;
+  uint64_t listings_ = 0;
+  std::vector<Truncated> truncated_;
+  std::vector<Watched> lost_;
+  std::set<std::string> unreadable_;
+  std::jthread thread_;
+};
+
+}  // namespace tidecp::ingest
