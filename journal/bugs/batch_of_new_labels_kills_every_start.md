@@ -1,0 +1,18 @@
+# batch_of_new_labels_kills_every_start
+
+**Found by:** a model testing bad input and the guards
+
+**How it showed:** One batch of 421,200 entries with new labels in five modes got 200, and took the node past its limit
+at every start.
+
+**Cause:** An entry was priced as one new label, and can bring one in each mode.
+
+**Fix:** The receiving node estimates how many different labels a batch names. It counts as that many entries, if that
+is more, until it is published (`intake/room.cc`).
+
+**Test:** `test_a_batch_is_priced_by_its_labels` in `tests/test_publishing.py`.
+
+**Cost:** One more hash of each key at intake. Batches of mostly different labels must be smaller on a small node.
+
+**Wrong guesses and what is left:** A folder that has such a batch already needs the memory for its rows. Nothing in it
+is damaged, but its node must be given a higher limit.
