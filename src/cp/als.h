@@ -40,6 +40,7 @@ class Als {
   Als(Context context, const tensor::Cells& all);
 
   const Layout& layout() const { return layout_; }
+  bool mixed() const { return mixed_; }
   double energy() const { return energy_; }
   uint64_t nonzeros() const { return nonzeros_; }
   double unit() const;

@@ -44,10 +44,9 @@ struct Policy {
   int random_sweeps = 4;
   int settling_sweeps = 12;
 
-  // Below this fit, one component that is missed can be 2% of it. So a model that is not crowded
+  // A model that fits very poorly and is not crowded
   // gets a wide contest at each of those marks, if its refreshes gain this share of the allowance.
   // After a load it gets none, since many contests have just been held.
-  double very_poor_fit = 0.25;
   double drifting = 0.2;
   double growth_of_a_load = 0.3;
 
@@ -78,6 +77,9 @@ struct Policy {
   double worth_following_up = 0.3;
   double worth_going_on = 0.05;
 
+  double worth_a_longer_run = 0.15;
+
+  int most_runs = 5;  // Each is twice as long as the last.
   int most_follow_ups = 3;
   double most_growth_to_follow_up = 0.25;
 
@@ -98,6 +100,7 @@ class Improver {
     double gain = hold_contests();
     const bool roomy = has_room();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
+    if (roomy) gain += search_.split_contest();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * novelty;
     const double residual = als_.residual_energy(search_.incumbent());
@@ -192,8 +195,8 @@ class Improver {
   }
 
   bool wide_contest_is_due(double gained) const {
-    return agree(als_.fit(search_.incumbent()) < kPolicy.very_poor_fit && !crowded() &&
-                 marks(1) > 0 && unsearched() < kPolicy.growth_of_a_load * als_.energy()) &&
+    return agree(als_.fit(search_.incumbent()) < kVeryPoorFit && !crowded() && marks(1) > 0 &&
+                 unsearched() < kPolicy.growth_of_a_load * als_.energy()) &&
            moves(gained, kPolicy.drifting);
   }
 
@@ -236,8 +239,13 @@ class Improver {
     if (!agree(creeps)) return follow_up(gained);
     if (!exceeds(gained, kPolicy.unsettled)) return;
     const double more = crowded() ? kPolicy.crowded_sweeps * unsearched() / als_.energy() : 0;
-    als_.accelerate(model, als_.layout().team().agree<int>(kPolicy.paid_sweeps + more),
-                    kPolicy.settled_if_paid);
+    const int sweeps = als_.layout().team().agree<int>(kPolicy.paid_sweeps + more);
+    for (int done = 0; done < kPolicy.most_runs; ++done) {
+      const double before = als_.cost(model);
+      als_.accelerate(model, done == 0 ? sweeps : kPolicy.paid_sweeps << done,
+                      done == 0 ? kPolicy.settled_if_paid : kPolicy.settled);
+      if (als_.mixed() || !exceeds(before - als_.cost(model), kPolicy.worth_a_longer_run)) return;
+    }
   }
 
   Als& als_;

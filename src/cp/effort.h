@@ -10,6 +10,9 @@ namespace tidecp::cp {
 // allowance.
 inline constexpr double kStillShare = 0.05;
 
+// Below this fit, one component that is missed can be 2% of it.
+inline constexpr double kVeryPoorFit = 0.25;
+
 struct Effort {
   double growth = 0;  // The share of the tensor's energy that is new since the last look or search.
   double changed = 0;     // The gate's running total of changed energy,

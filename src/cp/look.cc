@@ -1,11 +1,13 @@
 #include "cp/look.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <numeric>
 
 #include "cp/row_ops.h"
 #include "cp/search.h"
+#include "cp/splits.h"
 #include "cp/sums.h"
 
 namespace tidecp::cp {
@@ -48,7 +50,7 @@ Excess estimate_excess(const Miniature& miniature, const Model& model) {
   return {totals[0], 2 * std::sqrt(totals[1]) + kRounding * hadamard(grams).sum()};
 }
 
-std::vector<double> rivals(const Miniature& miniature, const Model& model, uint64_t seed) {
+Rivals find_rivals(const Miniature& miniature, const Model& model, uint64_t seed, bool splits) {
   const Layout& layout = miniature.layout();
   const Summary& summary = model.summary;
   Shards explained = layout.read(model);
@@ -56,10 +58,20 @@ std::vector<double> rivals(const Miniature& miniature, const Model& model, uint6
   const std::vector<Seed> seeds =
       draw_seeds(layout, search_sample(layout, seed), explained,
                  search_scouts(summary.ids.size(), layout.cells().values()), seed);
-  const Scouts scouts =
-      send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
-                  summary.energy / std::max<double>(summary.nonzeros, 1), miniature.weights());
-  return scouts.energies();
+  const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
+  const std::vector<double> patterns =
+      send_scouts(layout, explained, seeds, quick_passes(layout.modes()), mean_energy,
+                  miniature.weights())
+          .energies();
+  if (!splits) return {patterns, patterns};
+  std::vector<double> all = patterns;
+  for (const Split& split :
+       find_splits(layout, explained, unflattened(summary.grams, summary.ids.size()), seeds, seed,
+                   mean_energy, miniature.weights())) {
+    all.push_back(split.gain);
+  }
+  std::ranges::sort(all, std::greater());
+  return {patterns, all};
 }
 
 }  // namespace tidecp::cp

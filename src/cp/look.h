@@ -20,6 +20,11 @@ struct Excess {
 Excess estimate_excess(const Miniature& miniature, const Model& model);
 
 // The energies of the best patterns that the model leaves out, strongest first.
-std::vector<double> rivals(const Miniature& miniature, const Model& model, uint64_t seed);
+struct Rivals {
+  std::vector<double> patterns;
+  std::vector<double> all;  // With the gains of splitting a component, if those were sought.
+};
+
+Rivals find_rivals(const Miniature& miniature, const Model& model, uint64_t seed, bool splits);
 
 }  // namespace tidecp::cp

@@ -204,9 +204,11 @@ class Refresher {
     watch.members = team_.members();
     watch.base = {summary_, frozen_.rows};
     watch.probed = {};
-    watch.rivals = rivals(*miniature_, frozen_, seed_);
+    const bool splits = !context_.settings.mixed && team_.agree(fit(summary_) < kVeryPoorFit);
+    const Rivals rivals = find_rivals(*miniature_, frozen_, seed_, splits);
+    watch.rivals = rivals.all;
     const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
-    const double best = watch.rivals.empty() ? 0 : watch.rivals[0];
+    const double best = rivals.patterns.empty() ? 0 : rivals.patterns[0];
     if (team_.is_root())
       spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
     const double bar =

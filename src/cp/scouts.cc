@@ -88,20 +88,32 @@ PerMode Scouts::choice(size_t count) const {
   return picks;
 }
 
+double scout_height(double mean_energy, int modes) {
+  return std::sqrt(std::pow(mean_energy, 1.0 / modes));
+}
+
 Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
                    int passes, double mean_energy, const Weights& weights) {
   if (seeds.empty()) return {};
+  Shards start;
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    start.own.push_back(
+        indicators(layout.keys(mode), seeds, mode, scout_height(mean_energy, layout.modes())));
+  }
+  return send_scouts(layout, explained, std::move(start), passes, mean_energy, weights);
+}
+
+Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
+                   double mean_energy, const Weights& weights) {
   const int modes = layout.modes();
   const double unit = unit_energy(mean_energy, 1);
-  // A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
-  // no product of its rows leaves the range of floats, whatever the scale of the tensor.
-  const double square = std::pow(mean_energy, 1.0 / modes);
-  Scouts scouts{{}, PerMode(modes, square * Small::Identity(seeds.size(), seeds.size()))};
+  const size_t count = start.own[0].cols();
+  const double square = std::pow(scout_height(mean_energy, modes), 2);
+  Scouts scouts{std::move(start), PerMode(modes, square * Small::Identity(count, count))};
   PerMode& shared = scouts.shared;
   shared.resize(modes);
   std::vector<Small*> sums;
   for (int mode = 0; mode < modes; ++mode) {
-    scouts.rows.own.push_back(indicators(layout.keys(mode), seeds, mode, std::sqrt(square)));
     shared[mode] = tensor::cross(explained.own[mode], scouts.rows.own[mode]);
     sums.push_back(&shared[mode]);
   }
@@ -127,7 +139,7 @@ Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<cons
   if (!weights.empty()) discount_luck(layout.team(), weights, scouts);
   scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit));
   for (const Scouts::Find& find : scouts.finds) {
-    if (find.column >= seeds.size()) throw Error(Code::kCorrupt, "there is no such scout");
+    if (find.column >= count) throw Error(Code::kCorrupt, "there is no such scout");
   }
   return scouts;
 }

@@ -27,11 +27,19 @@ struct Scouts {
 // A sweep and a half finds nearly all that two do.
 inline int quick_passes(int modes) { return modes + modes / 2; }
 
+// A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
+// no product of its rows leaves the range of floats, whatever the scale of the tensor.
+double scout_height(double mean_energy, int modes);
+
 // Starts a scout at each seed, and solves their modes in turn, `passes` times in all, against the
 // layout's cells less `explained`, of which only the owners' rows are read. `mean_energy` is that
 // of the tensor's cells. With `weights`, all products are weighted, and so are the rows returned.
 // Collective.
 Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
                    int passes, double mean_energy, const Weights& weights = {});
+
+// The same from these rows of the owners, whose columns have norms of about scout_height().
+Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
+                   double mean_energy, const Weights& weights);
 
 }  // namespace tidecp::cp

@@ -5,6 +5,7 @@
 #include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/row_ops.h"
+#include "cp/splits.h"
 #include "cp/sums.h"
 #include "cp/tangle.h"
 
@@ -26,6 +27,8 @@ constexpr size_t kMoreScouts = 2;
 constexpr double kSampleCells = 200'000;
 
 constexpr size_t kMostWidening = 16;  // Of the finds, in a wide contest.
+
+constexpr int kSplitSweeps = 2;  // Of the wide model, in a split contest.
 
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
@@ -161,6 +164,34 @@ double Search::wide_contest() {
   return judge(std::move(challenger));
 }
 
+double Search::split_contest() {
+  const Layout& layout = als_.layout();
+  if (als_.mixed()) return 0;
+  std::vector<Split> splits = find_splits(scouted(), explained(), incumbent_.grams, tried_, ++seed_,
+                                          als_.mean_energy(), weights());
+  const double least = layout.team().agree(
+      std::max(kRival * losses(incumbent_.grams).front(), kClearWin * allowance()));
+  std::erase_if(splits, [&](const Split& split) { return split.gain <= least; });
+  if (splits.empty()) return 0;
+
+  const Eigen::Index rank = incumbent_.width();
+  Small copies(rank, rank + splits.size());
+  copies.setIdentity();
+  for (size_t i = 0; i < splits.size(); ++i) copies(splits[i].component, rank + i) = 1;
+  Shards rows = remixed(PerMode(layout.modes(), copies));
+  const std::span<const Key> times = layout.keys(layout.modes() - 1);
+  for (size_t i = 0; i < splits.size(); ++i) {
+    for (size_t row = 0; row < times.size(); ++row) {
+      rows.own.back()(row, times[row] < splits[i].time ? rank + i : splits[i].component) = 0;
+    }
+  }
+  Factors wide = als_.factors(std::move(rows));
+  for (int done = 0; done < kSplitSweeps; ++done) als_.quick_sweep(wide);
+  Factors challenger = narrowed(std::move(wide));
+  als_.quick_sweep(challenger);
+  return judge(std::move(challenger), kClearWin * allowance());
+}
+
 Factors Search::joined_and_pruned(Shards other) {
   Factors wide = als_.factors(joined(als_.layout(), incumbent_.rows, other));
   other = {};
@@ -178,7 +209,7 @@ double Search::escape(Escape plan) {
   if (plan.from_nothing) {
     regrow(als_.zeros(held.width()));
   } else if (has_ride()) {
-    regrow(untangled());
+    regrow(als_.factors(remixed(agreed(incumbent_.grams, untangle))));
   }
   const bool rides = plan.random_sweeps > 0 && wins(crossed(plan.random_sweeps)) && has_ride();
   if (auto challenger = rides ? std::nullopt : ridden()) wins(*std::move(challenger));
@@ -196,13 +227,12 @@ void Search::regrow(Factors start) {
   }
 }
 
-Factors Search::untangled() const {
-  const PerMode mix = agreed(incumbent_.grams, untangle);
+Shards Search::remixed(const PerMode& mix) const {
   Shards rows{.own = std::vector<tensor::Matrix>(mix.size()), .core = incumbent_.rows.core};
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     tensor::multiply(incumbent_.rows.own[mode], mix[mode], rows.own[mode]);
   }
-  return als_.factors(std::move(rows));
+  return rows;
 }
 
 // A few sweeps from a random start find the broad patterns, wherever they are. Pruning keeps those
@@ -236,20 +266,28 @@ std::optional<Factors> Search::ridden() {
 
 double Search::allowance() const { return cp::allowance(als_.fit(incumbent_), als_.energy()); }
 
+// The owners' rows of the incumbent, for the labels that scouts see.
+Shards Search::explained() const {
+  if (!miniature_) return whole(als_.layout(), incumbent_.rows);
+  Shards rows;
+  for (int mode = 0; mode < als_.layout().modes(); ++mode)
+    rows.own.push_back(miniature_->shrunk(incumbent_.rows, mode));
+  return rows;
+}
+
 Scouts Search::scout_all_cells() {
   const int passes = quick_passes(als_.layout().modes());
   if (!incumbent_.rows.core[0]) return scout(incumbent_.rows, passes);
-  Shards explained = whole(als_.layout(), incumbent_.rows);
+  Shards explained = this->explained();
   als_.layout().share(explained);
   return scout(explained, passes);
 }
 
 Scouts Search::scout_miniature(PerMode& grams) {
-  Shards explained;
+  Shards explained = this->explained();
   std::vector<Small*> sums;
   for (size_t mode = 0; mode < grams.size(); ++mode) {
-    tensor::Matrix own = miniature_->shrunk(incumbent_.rows, mode);
-    explained.own.push_back(own);
+    tensor::Matrix own = explained.own[mode];
     grams[mode] = weigh(own, miniature_->weights()[mode]);
     sums.push_back(&grams[mode]);
   }
@@ -271,8 +309,7 @@ Scouts Search::scout(const Shards& explained, int passes) {
   const size_t count = search_scouts(incumbent_.width(), sample_.values());
   const std::vector<Seed> seeds = draw_seeds(scouted(), sample_, explained, count, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
-  Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(),
-                              miniature_ ? miniature_->weights() : Weights());
+  Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(), weights());
   rivals_ = scouts.energies();
   return scouts;
 }

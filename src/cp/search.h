@@ -46,6 +46,10 @@ class Search {
   // once the incumbent makes way for it, as when a community that drifts needs a second component.
   double wide_contest();
 
+  // The same for components whose members drift: each becomes two, one before a time and one from
+  // it on. Only those that promise about as much as the weakest component holds are tried.
+  double split_contest();
+
   // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win
   // clearly: where the best model is not unique, its components are arbitrary blends of patterns
   // that scouts keep apart.
@@ -69,10 +73,12 @@ class Search {
   Scouts scout(const Shards& explained, int passes);
   Scouts scout_all_cells();
   Scouts scout_miniature(PerMode& grams);
+  Shards explained() const;
   std::optional<Factors> quick_challenger(double least_promise);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
+  Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
-  Factors untangled() const;
+  Shards remixed(const PerMode& mix) const;  // The incumbent's rows times that.
   Factors crossed(int random_sweeps);
   std::optional<Factors> ridden();
   Factors joined_and_pruned(Shards other);
