@@ -77,5 +77,22 @@ TEST(RealStore, ConcurrentWritesAreReadByAMajorityAfterARestart) {
   for (size_t i = 0; i < refs.size(); ++i) EXPECT_TRUE(segments[i] == content(i)) << i;
 }
 
+TEST(RealStore, ManyFilesTakeFewDescriptors) {
+  const auto count = [](const std::filesystem::path& folder) {
+    return std::distance(std::filesystem::directory_iterator(folder), {});
+  };
+  const os::ScratchFolder scratch;
+  Targets targets{{{0, 0}}, {{0}}};
+  const RealNodes nodes = start_nodes({0}, scratch);
+  const auto before = count("/proc/self/fd");
+  nodes[0]->env.locked([&] {
+    for (targets.era = 1; targets.era <= 150; ++targets.era) {
+      nodes[0]->store->write(targets, 1, [](size_t) { return content(1); }, Patience::kQuick);
+    }
+  });
+  ASSERT_EQ(count(scratch / "0"), 150);
+  EXPECT_LT(count("/proc/self/fd") - before, 100);
+}
+
 }  // namespace
 }  // namespace tidecp::fragments

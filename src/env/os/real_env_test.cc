@@ -54,6 +54,17 @@ TEST_F(RealEnvTest, AWitnessBelongsToOneFolderAndOneBoot) {
   EXPECT_EQ(env_.emplace(options).witness().read(), std::nullopt);
 }
 
+// The folders take turns at one path, as they seem to in containers.
+TEST_F(RealEnvTest, NodesAtOnePathShareNoWitness) {
+  Options options{.dir = scratch_ / "data", .witness_dir = scratch_ / "witnesses"};
+  env_.emplace(options).witness().write("of node 0");
+  std::filesystem::rename(options.dir, scratch_ / "aside");
+  EXPECT_EQ(failure_of([&] { RealEnv(options).witness().read(); }), Code::kConflict);
+  options.self = 1;
+  RealEnv(options).witness().write("of node 1");
+  EXPECT_EQ(env_->witness().read(), "of node 0");
+}
+
 TEST_F(RealEnvTest, TasksTakeTurnsOnTheLockAndMissNoSignal) {
   constexpr int kTasks = 16;
   constexpr int kTurns = 200 * kTasks;
@@ -135,6 +146,12 @@ TEST_F(RealEnvTest, TheQuotaCountsReservedRoomAndGetsItBack) {
   EXPECT_EQ(disk.free_bytes(), 60);
   disk.remove("a");
   EXPECT_EQ(disk.free_bytes(), 100);
+}
+
+TEST_F(RealEnvTest, AVitalFileCountsAgainstTheQuotaAndMayPassIt) {
+  Disk& disk = env_->disk();
+  disk.open_vital("vital")->write(0, Bytes(150, 'x'));
+  EXPECT_EQ(failure_of([&] { disk.open("other")->write(0, "x"); }), Code::kFull);
 }
 
 TEST_F(RealEnvTest, TwoNodesShareNeitherAFolderNorAPort) {

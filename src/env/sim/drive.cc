@@ -94,6 +94,15 @@ class Drive::Inode final : public File {
     });
   }
 
+  void uncache() override {
+    for (const size_t offset : std::exchange(rotten_, {})) content_[offset] = durable_[offset];
+  }
+
+  void rot(size_t offset) {
+    durable_.at(offset) ^= 1;
+    rotten_.push_back(offset);
+  }
+
   void lose_power(Random& random) {
     const bool loses_all = random.chance(0.4);
     for (const Change& change : std::exchange(unsynced_, {})) {
@@ -133,6 +142,7 @@ class Drive::Inode final : public File {
   uint64_t reserved_ = 0;
   uint64_t synced_ = 0;
   std::vector<Change> unsynced_;
+  std::vector<size_t> rotten_;  // Where the page cache still has the byte as it was.
 };
 
 void Drive::NameChange::apply(Names& names) const {
@@ -186,6 +196,12 @@ bool Drive::flip_byte(std::string_view prefix) {
   const size_t offset = random.below(file.content().size());
   file.flip(offset, static_cast<char>(1 + random.below(255)));
   return true;
+}
+
+void Drive::rot(const std::string& name, size_t offset) { names_.at(name)->rot(offset); }
+
+void Drive::drop_caches() {
+  for (const auto& [name, inode] : names_) inode->uncache();
 }
 
 std::vector<std::string> Drive::list() {

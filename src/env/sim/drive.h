@@ -42,6 +42,10 @@ class Drive final : public Disk {
   // Changes one random byte of a file whose name starts with `prefix`. False if there is none.
   bool flip_byte(std::string_view prefix = "");
 
+  // Changes a synced byte beneath the page cache. Reads see it once the file has left the cache.
+  void rot(const std::string& name, size_t offset);
+  void drop_caches();
+
   std::vector<std::string> list() override;
   std::shared_ptr<File> open(const std::string& name) override;
   void rename(const std::string& from, const std::string& to) override;

@@ -32,6 +32,10 @@ class Nemesis {
   void resume_without_some();
 
   bool is_rotten(NodeId node) const { return rotten_.contains(node); }
+  void note_rot(NodeId node) {  // That a scenario has caused.
+    damaged_.insert(node);
+    rotten_.insert(node);
+  }
 
  private:
   struct Fault {

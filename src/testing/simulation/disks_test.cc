@@ -1,0 +1,75 @@
+// Reads that fail and bytes that rot, where no other node can make up for them. And what a resume
+// does to the numbers that clients have seen.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Disks : public Scenario {
+ protected:
+  void restart_all() {
+    for (const NodeId node : cluster().members()) cluster().stop(node);
+    for (const NodeId node : cluster().members()) cluster().start(node);
+  }
+
+  // Changes a byte of each file whose name starts so, beneath the page cache.
+  void rot(std::string_view prefix, size_t offset) {
+    trial_->nemesis.note_rot(0);
+    for (const auto& [name, bytes] : drive(0).save()) {
+      if (name.starts_with(prefix) && offset < bytes.size()) drive(0).rot(name, offset);
+    }
+  }
+};
+
+TEST_F(Disks, ReadErrorsInARecoveryLoseNothing) {
+  found(2);
+  world().run_for(20s);
+  for (const NodeId node : {0, 1}) cluster().stop(node);
+  cluster().start(0);
+  world().run_for(5s);
+  trial_->nemesis.note_rot(0);
+  drive(0).conditions().failing_reads = 1000;
+  cluster().start(1);
+  ASSERT_TRUE(world().run_until([&] { return state().needs_repair; }, 30s));
+  drive(0).conditions().failing_reads = 0;
+  restart_all();
+  demand_progress(cluster(), clients(), {0, 1});
+}
+
+TEST_F(Disks, TheScrubMendsWhatTheNextStartWouldMiss) {
+  found(1);
+  world().run_for(20s);
+  rot("log-", 20);
+  rot("control-", 5);
+  world().run_for(100s);
+  drive(0).drop_caches();
+  restart_all();
+  demand_progress(cluster(), clients(), {0});
+}
+
+using Resumes = Scenario;
+
+TEST_F(Resumes, LatestAndResendsNameNoVersionFromBeforeTheJump) {
+  found(3);
+  const ledger::BatchId id = clients().new_batch("late");
+  const Version awaited = clients().put(0, id).version;
+  ASSERT_LT(state().latest_version(), awaited);
+  for (const NodeId node : {0, 1, 2}) cluster().stop(node, true);
+  for (const NodeId node : {0, 1}) cluster().start(node);
+
+  bool resumed = false;
+  world().spawn([&] {
+    while (cluster().ask(0, [](node::Node& node) { node.resume(false); })) world().run_for(100ms);
+    resumed = true;
+  });
+  std::optional<Document> first;
+  ASSERT_TRUE(world().run_until([&] { return (first = clients().read(1)).has_value(); }, 60s));
+  EXPECT_GT(first->version, awaited);
+  EXPECT_EQ(clients().put(1, id).version, first->version);
+  ASSERT_TRUE(world().run_until([&] { return resumed; }, 60s));
+  cluster().start(2);
+}
+
+}  // namespace
+}  // namespace tidecp::simulation

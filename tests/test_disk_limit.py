@@ -1,0 +1,24 @@
+"""A disk limit below what a folder already holds."""
+
+from promises.client import Client
+from promises.nemesis import eventually, kill, start
+from promises.workload import Workload
+from trial import StartCluster, generated_batches, publish
+
+
+def test_reads_go_on_under_a_limit_below_the_folders_size(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1)
+    (node,) = cluster.nodes
+    version = publish(Client(cluster.urls, cluster.transport), "early", generated_batches(20_000, 20_000))
+    kill([node])
+    (node.folder / "ballast").write_bytes(bytes(2 << 20))
+    node.set_flag("--disk-limit-mb", 1)
+    start([node])
+    eventually(
+        "a read", lambda: cluster.transport.get(f"{node.url}/v1/versions/latest?min_version={version}").status == 200
+    )
+
+    def is_refused() -> bool:
+        return cluster.transport.request("PUT", f"{node.url}/v1/batches/late/0", Workload().batch(0)).status == 429
+
+    eventually("a refusal", is_refused)
