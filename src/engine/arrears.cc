@@ -22,6 +22,10 @@ struct Verdict {
   wire::Added<bool> all_can_look_again;
 };
 
+ledger::CountKinds counts_of(const Attempt& attempt) {
+  return locked(attempt.env(), [&] { return attempt.state().counts; });
+}
+
 // The times that a batch names. Neighbouring entries mostly have the same.
 void note_times(const tensor::Entries& entries, std::set<Key>& times) {
   if (entries.empty()) return;
@@ -84,6 +88,42 @@ void Arrears::incur(Shared<std::vector<ledger::Saved>> checkpoints, std::span<co
   }
 }
 
+void Arrears::expect(const Attempt& attempt, SavedTotals saved_totals, tensor::CellStore& store) {
+  std::vector<Region> all_unknown;
+  for (const Region& region : std::exchange(absent_, {})) {
+    if (expected_of(region) != nullptr) {  // Since an earlier failure.
+      absent_.push_back(region);
+      continue;
+    }
+    Region known{region.times, {}};
+    Region unknown{region.times, {}};
+    CellTotals sum;
+    for (const Range range : region.ranges) {
+      const std::optional<CellTotals> totals = saved_totals(range, region.times);
+      (totals ? known : unknown).ranges.push_back(range);
+      sum = sum + totals.value_or(CellTotals());
+    }
+    if (!known.ranges.empty()) absent_.push_back(expected_.emplace_back(known, sum).first);
+    if (!unknown.ranges.empty()) absent_.push_back(all_unknown.emplace_back(unknown));
+  }
+  accept(read(attempt, all_unknown, store, Priority::kNormal), store);
+}
+
+const CellTotals* Arrears::expected_of(const Region& region) const {
+  const auto found = std::ranges::find(expected_, region, &std::pair<Region, CellTotals>::first);
+  return found == expected_.end() ? nullptr : &found->second;
+}
+
+void Arrears::check_expected(const Attempt& attempt, Team& team, tensor::CellStore& store) {
+  CellTotals mine = found_;
+  for (const auto& [region, totals] : expected_) mine = mine + totals;
+  CellTotals all;
+  for (const CellTotals& part : team.gather(mine)) all = all + part;
+  if (team.agree(have_same_cells(published_, all, attempt.settings, counts_of(attempt)))) return;
+  expected_.clear();
+  pay_all(attempt, store);
+}
+
 void Arrears::open_account(const CellTotals& published, const tensor::CellStore& store) {
   published_ = published;
   found_ = CellTotals::of(store);
@@ -137,7 +177,15 @@ std::vector<Arrears::Payment> Arrears::read(const Attempt& attempt, std::span<co
   const size_t tasks = std::min(kCheckpointPolicy.restoring_tasks, regions.size());
   run_together(attempt.env(), tasks, read_all, priority);
   int64_t cells = 0;
-  for (const Payment& payment : payments) cells += payment.cells.nonzeros();
+  for (const Payment& payment : payments) {
+    const CellTotals found = CellTotals::of(payment.cells);
+    const CellTotals* expected = expected_of(payment.region);
+    // Saved counts are not summed again, so even rounded ones keep their digest.
+    if (expected && (found.nonzeros != expected->nonzeros || found.digest != expected->digest)) {
+      throw Error(Code::kCorrupt, "the cells that were read differ from those that were saved");
+    }
+    cells += found.nonzeros;
+  }
   spdlog::debug("read {} saved cells of {} periods in {:.3f} s", cells, regions.size(),
                 to_seconds(attempt.env().now() - started_at));
   return payments;
@@ -146,6 +194,7 @@ std::vector<Arrears::Payment> Arrears::read(const Attempt& attempt, std::span<co
 void Arrears::accept(std::span<const Payment> payments, tensor::CellStore& store) {
   for (const auto& [region, cells] : payments) {
     if (std::erase(absent_, region) == 0) continue;
+    std::erase_if(expected_, [&paid = region](const auto& one) { return one.first == paid; });
     store.join(cells);
     found_ = found_ + CellTotals::of(cells);
   }
@@ -163,7 +212,7 @@ bool Arrears::audit(const Attempt& attempt, Team& team, const tensor::CellStore&
     found = found + part;
     whole &= is_whole;
   }
-  ledger::CountKinds counts = locked(attempt.env(), [&] { return attempt.state().counts; });
+  ledger::CountKinds counts = counts_of(attempt);
   const auto is_same = [&] { return have_same_cells(published_, found, attempt.settings, counts); };
   const Verdict verdict = team.agree(Verdict{whole, is_same(), {locked(attempt.env(), [&] {
                                                return attempt.state().roster.protocol() >= kLevel5;

@@ -47,8 +47,17 @@ class Arrears {
   void incur(Shared<std::vector<ledger::Saved>> checkpoints, std::span<const Range> ranges,
              std::optional<Key> window_start);
 
+  // Notes what the absent cells should come to, so that each region is checked as it is read. Those
+  // of which `saved_totals` knows nothing are read at once.
+  using SavedTotals = absl::FunctionRef<std::optional<CellTotals>(Range, tensor::Times)>;
+  void expect(const Attempt& attempt, SavedTotals saved_totals, tensor::CellStore& store);
+
   // Call it once the store, with what is absent, should hold this worker's part of `published`.
   void open_account(const CellTotals& published, const tensor::CellStore& store);
+
+  // Collective, after expect() and open_account(). Unless what was read and what is expected add up
+  // to the published cells, it reads the rest at once, and leaves the verdict to audit().
+  void check_expected(const Attempt& attempt, Team& team, tensor::CellStore& store);
 
   bool empty() const { return absent_.empty(); }
   bool meets(Range range) const;
@@ -70,11 +79,13 @@ class Arrears {
   bool audit(const Attempt& attempt, Team& team, const tensor::CellStore& store) const;
 
  private:
+  const CellTotals* expected_of(const ledger::Region& region) const;
   std::vector<Payment> read(const Attempt& attempt, std::span<const ledger::Region> regions,
                             const tensor::CellStore& store, Priority priority) const;
 
   Shared<std::vector<ledger::Saved>> checkpoints_;
   std::vector<ledger::Region> absent_;
+  std::vector<std::pair<ledger::Region, CellTotals>> expected_;  // Of absent regions.
   CellTotals published_;  // Of the version that the attempt began from, on all workers.
   CellTotals found_;      // Of that version, on this worker so far.
 };

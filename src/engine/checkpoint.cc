@@ -21,6 +21,10 @@ auto reader(const Attempt& attempt) {
   };
 }
 
+Head read_head(const Attempt& attempt, const fragments::Receipt& object) {
+  return decode_head(reader(attempt)(std::array{fragments::SegmentRef{&object, 0}}).front());
+}
+
 // Collective. Only the root gets the plan.
 std::vector<Checkpoint> make_plan(const Attempt& attempt, Team& team, const Share& share,
                                   bool with_model) {
@@ -62,25 +66,50 @@ Checkpoint deal_out(Team& team, Checkpoint whole) {
   return checkpoint;
 }
 
+// Collective. Only the root's `is_last` counts.
+Manifest make_manifest(const Attempt& attempt, Team& team, const Share& share,
+                       const Checkpoint& checkpoint, bool is_last) {
+  Manifest manifest;
+  if (!locked(attempt.env(), [&] { return attempt.workers_are_upgraded(); })) return manifest;
+  for (const CellTotals& part : team.gather(CellTotals::of(share.store))) {
+    manifest.whole = manifest.whole.value_or(CellTotals()) + part;
+  }
+  // A recovery reads a small tensor whole.
+  const bool is_large = std::cmp_greater_equal(4 * share.store.nonzeros(),
+                                               attempt.site.options.least_cells_in_arrears);
+  if (!team.agree(is_last) || !is_large) return manifest;
+  std::set<Key> starts{checkpoint.times.first, share.window_start.value_or(Key())};
+  attempt.env().locked([&] {
+    for (const ledger::Saved& saved : attempt.state().catalog.checkpoints) {
+      starts.insert(saved.checkpoint.times.first);
+    }
+  });
+  manifest.tiles = Manifest::list(share.store, starts);
+  return manifest;
+}
+
 // Collective. Sets the writers, and on the root the receipts of those that succeeded.
-void write_objects(const Attempt& attempt, Team& team, const Share& share, Checkpoint& checkpoint) {
+void write_objects(const Attempt& attempt, Team& team, const Share& share, Checkpoint& checkpoint,
+                   bool is_last) {
   Env& env = attempt.env();
   ledger::Ledger& ledger = attempt.site.ledger;
   checkpoint.writers = team.members();
-  const bool upgraded = locked(env, [&] { return attempt.state().roster.protocol() >= kLevel5; });
-  ObjectEncoder object(checkpoint, share, team.seat(),
-                       upgraded ? kCheckpointPolicy.most_list_bytes : SIZE_MAX);
-  const auto produce = [&](size_t segment) {
-    attempt.insist_on_current();
-    return unlocked(env, [&] { return object.take(segment); });
-  };
   // Each checkpoint has a later era than the one before. So they share no file, and the freeing of
   // one never voids the next.
   const auto applied = [&] { return ledger.consensus().applied_index(); };
   const fragments::Era era = team.agree(locked(env, applied));
+  env.locked([&] { attempt.wait_until(kNever, [&] { return applied() >= era; }); });
+  const Manifest manifest = make_manifest(attempt, team, share, checkpoint, is_last);
+  const bool upgraded = locked(env, [&] { return attempt.state().roster.protocol() >= kLevel5; });
+  ObjectEncoder object(checkpoint, share, team.seat(),
+                       upgraded ? kCheckpointPolicy.most_list_bytes : SIZE_MAX,
+                       upgraded ? std::optional(manifest) : std::nullopt);
+  const auto produce = [&](size_t segment) {
+    attempt.insist_on_current();
+    return unlocked(env, [&] { return object.take(segment); });
+  };
   std::optional<fragments::Receipt> mine;
   env.locked([&] {
-    attempt.wait_until(kNever, [&] { return applied() >= era; });
     fragments::Targets targets = ledger.targets();
     if (attempt.site.rpc.topology().is_sparse(team.size())) {
       targets.await_wave = [&] { return await_checkpoint_wave(attempt); };
@@ -119,12 +148,13 @@ bool record(const Attempt& attempt, const Checkpoint& checkpoint) {
 
 // Collective. Fills in what the plan left open.
 bool write_and_record(const Attempt& attempt, Team& team, const Share& share, Version version,
-                      Checkpoint& checkpoint) {
+                      Checkpoint& checkpoint, bool is_last) {
   checkpoint.attempt = attempt.number;
   checkpoint.version = version;
   checkpoint.through = share.through;
   checkpoint.window_start = share.window_start;
-  if (team.agree(!checkpoint.tiles.empty())) write_objects(attempt, team, share, checkpoint);
+  if (team.agree(!checkpoint.tiles.empty()))
+    write_objects(attempt, team, share, checkpoint, is_last);
   return team.agree(team.is_root() &&
                     locked(attempt.env(), [&] { return record(attempt, checkpoint); }));
 }
@@ -135,7 +165,7 @@ bool save_times(const Attempt& attempt, Team& team, const Share& share, Version 
                 tensor::Times times) {
   Checkpoint checkpoint{
       .tiles = all_tiles(*share.placement, true), .has_model = false, .times = times};
-  return write_and_record(attempt, team, share, version, checkpoint);
+  return write_and_record(attempt, team, share, version, checkpoint, true);
 }
 
 bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version version,
@@ -149,7 +179,10 @@ bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version 
     Checkpoint checkpoint =
         deal_out(team, team.is_root() ? std::move(plan.at(next)) : Checkpoint());
     if (!checkpoint.has_model) share.model = {};
-    if (!write_and_record(attempt, team, share, version, checkpoint)) return false;
+    // An overlay with no tiles has no objects.
+    const bool is_last =
+        checkpoint.overlay || (next + 2 == plan.size() && plan.back().tiles.empty());
+    if (!write_and_record(attempt, team, share, version, checkpoint, is_last)) return false;
     bytes[checkpoint.has_model ? 0 : 1 + checkpoint.overlay.has_value()] += checkpoint.bytes();
     if (checkpoint.overlay) break;
   }
@@ -158,6 +191,12 @@ bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version 
                  bytes[0] >> 20, bytes[1] >> 20, bytes[2] >> 20);
   }
   return true;
+}
+
+Manifest restore_manifest(const Attempt& attempt, const Checkpoint& checkpoint, NodeId writer) {
+  const auto found = std::ranges::find(checkpoint.writers, writer);
+  if (found == checkpoint.writers.end()) return {};
+  return read_head(attempt, checkpoint.receipts[found - checkpoint.writers.begin()]).manifest;
 }
 
 void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkpoints,
@@ -169,8 +208,9 @@ cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,
                         std::span<const Range> ranges) {
   cp::Model model = Share(attempt.settings).model;
   if (checkpoint.writers.empty()) return model;
-  model.summary = decode_summary(
-      locked(attempt.env(), [&] { return attempt.site.log.read(checkpoint.receipts[0], 0); }));
+  Head head = read_head(attempt, checkpoint.receipts[0]);
+  if (!head.summary) throw Error(Code::kCorrupt, "a checkpoint of the model has no summary");
+  model.summary = *std::move(head.summary);
   const ledger::Region wanted{.ranges = {ranges.begin(), ranges.end()}};
   adopt_rows(locate(checkpoint, Segment::Kind::kRows, {&wanted, 1}), reader(attempt), model.rows);
   return model;

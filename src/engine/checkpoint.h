@@ -2,6 +2,7 @@
 
 // Writing checkpoints to the coded store, and reading them back.
 
+#include "engine/manifest.h"
 #include "engine/share.h"
 #include "engine/site.h"
 
@@ -16,6 +17,10 @@ bool write_checkpoints(const Attempt& attempt, Team& team, Share share, Version 
 // come.
 bool save_times(const Attempt& attempt, Team& team, const Share& share, Version version,
                 tensor::Times times);
+
+// It is empty if that node wrote none.
+Manifest restore_manifest(const Attempt& attempt, const ledger::Checkpoint& checkpoint,
+                          NodeId writer);
 
 // These read whatever lies in the region, or in `ranges`, which ascend. Those are tiles of the
 // store. A checkpoint may be one with no writers.

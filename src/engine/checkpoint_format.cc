@@ -12,10 +12,11 @@ using ledger::Checkpoint;
 using ledger::Region;
 
 constexpr uint32_t kFormat = 1;
+constexpr uint32_t kHeadFormat = 2;  // In format 1 a head is a summary, or a single zero.
 
 template <class T>
-Bytes stamped(const T& value) {
-  return wire::encode(kFormat) + compress(wire::encode(value));
+Bytes stamped(const T& value, uint32_t format = kFormat) {
+  return wire::encode(format) + compress(wire::encode(value));
 }
 
 template <class T>
@@ -134,11 +135,12 @@ std::vector<std::vector<Segment>> lay_out(const Checkpoint& checkpoint) {
 }
 
 ObjectEncoder::ObjectEncoder(const Checkpoint& checkpoint, const Share& share, size_t writer,
-                             size_t most_list_bytes)
+                             size_t most_list_bytes, std::optional<Manifest> manifest)
     : checkpoint_(checkpoint),
       share_(share),
       writer_(writer),
       most_list_bytes_(most_list_bytes),
+      manifest_(std::move(manifest)),
       layout_(lay_out(checkpoint)[writer]) {}
 
 Bytes ObjectEncoder::take(size_t segment) {
@@ -181,7 +183,14 @@ Bytes ObjectEncoder::encode(Segment segment) const {
   if (segment.kind == Segment::Kind::kRows) {
     return stamped(share_.model.rows.within({&segment.range, 1}));
   }
-  return checkpoint_.has_model && writer_ == 0 ? stamped(share_.model.summary) : Bytes(1, '\0');
+  return encode_head();
+}
+
+Bytes ObjectEncoder::encode_head() const {
+  std::optional<cp::Summary> summary;
+  if (checkpoint_.has_model && writer_ == 0) summary = share_.model.summary;
+  if (manifest_) return stamped(Head{*manifest_, std::move(summary)}, kHeadFormat);
+  return summary ? stamped(*summary) : Bytes(1, '\0');
 }
 
 std::vector<Extract> locate(const Checkpoint& checkpoint, Segment::Kind kind,
@@ -244,6 +253,11 @@ void adopt_rows(std::span<const Extract> extracts, ReadSegments read, factors::R
   }
 }
 
-cp::Summary decode_summary(BytesView segment) { return unstamped<cp::Summary>(segment); }
+Head decode_head(BytesView segment) {
+  wire::Reader reader(segment);
+  const uint32_t format = reader.format("a checkpoint", 0, kHeadFormat);
+  if (format == kHeadFormat) return wire::decode<Head>(decompress(reader.rest()));
+  return format == kFormat ? Head{.summary = unstamped<cp::Summary>(segment)} : Head();
+}
 
 }  // namespace tidecp::engine

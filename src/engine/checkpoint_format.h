@@ -1,10 +1,11 @@
 #pragma once
 
-// A checkpoint is one coded object from each worker. Its segments can be read alone: the model's
-// summary, then for each of the worker's tiles the cells and the rows, where it has those. Tiles
-// that share a list of keys follow a segment with that list.
+// A checkpoint is one coded object from each worker. Its segments can be read alone: a head, then
+// for each of the worker's tiles the cells and the rows, where it has those. Tiles that share a
+// list of keys follow a segment with that list.
 
 #include "cluster/ledger/catalog.h"
+#include "engine/manifest.h"
 #include "engine/share.h"
 #include "tensor/shared_keys.h"
 
@@ -17,6 +18,12 @@ struct Segment {
   Range range;
 };
 
+// An object's first segment.
+struct Head {
+  Manifest manifest;
+  std::optional<cp::Summary> summary;  // Only the first writer of a model has it.
+};
+
 // What each writer's object holds, in order.
 std::vector<std::vector<Segment>> lay_out(const ledger::Checkpoint& checkpoint);
 
@@ -24,8 +31,9 @@ std::vector<std::vector<Segment>> lay_out(const ledger::Checkpoint& checkpoint);
 class ObjectEncoder {
  public:
   // Tiles whose list of keys would be longer than `most_list_bytes` get an empty one instead.
+  // Release 0.4.0 reads neither that nor an object with a manifest.
   ObjectEncoder(const ledger::Checkpoint& checkpoint, const Share& share, size_t writer,
-                size_t most_list_bytes = SIZE_MAX);
+                size_t most_list_bytes = SIZE_MAX, std::optional<Manifest> manifest = {});
 
   size_t segments() const { return layout_.size(); }
 
@@ -34,12 +42,14 @@ class ObjectEncoder {
 
  private:
   Bytes encode(Segment segment) const;
+  Bytes encode_head() const;
   void share_keys(size_t segment);
 
   const ledger::Checkpoint& checkpoint_;
   const Share& share_;
   const size_t writer_;
   const size_t most_list_bytes_;
+  const std::optional<Manifest> manifest_;
   const std::vector<Segment> layout_;
   std::optional<tensor::SharedKeys> keys_;
   Bytes encoded_keys_;
@@ -68,6 +78,6 @@ using ReadSegments = absl::FunctionRef<std::vector<Bytes>(std::span<const fragme
 // Reads a few at a time, so that memory stays bounded and every thread has one to decode.
 void adopt_cells(std::span<const Extract> extracts, ReadSegments read, tensor::CellStore& store);
 void adopt_rows(std::span<const Extract> extracts, ReadSegments read, factors::Rows& rows);
-cp::Summary decode_summary(BytesView segment);
+Head decode_head(BytesView segment);
 
 }  // namespace tidecp::engine

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <bitset>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "cluster/ledger/ranges.h"
@@ -142,14 +143,8 @@ void renew_retired_ids(const ledger::Figures& latest, cp::Summary& summary) {
 // A resume may have undone components, whose ids must not be used again. Workers of release 0.4.0
 // would not follow.
 cp::ComponentId least_new_id(const Attempt& attempt) {
-  return locked(attempt.env(), [&] {
-    attempt.insist_on_current();
-    const auto follows = [&](NodeId worker) {
-      const ledger::Member* member = attempt.state().roster.find(worker);
-      return member != nullptr && member->protocol >= kLevel5;
-    };
-    return std::ranges::all_of(*attempt.workers, follows) ? attempt.state().least_version : 0;
-  });
+  return locked(attempt.env(),
+                [&] { return attempt.workers_are_upgraded() ? attempt.state().least_version : 0; });
 }
 
 void recover_model(const Attempt& attempt, Team& team, const ledger::Published& latest,
@@ -183,17 +178,61 @@ void recover_model(const Attempt& attempt, Team& team, const ledger::Published& 
   renew_retired_ids(latest.figures, share.model.summary);
 }
 
-// Leaves cells in arrears only if rounds can go on without them.
-void settle_cells(const Attempt& attempt, Team& team, const ledger::Figures& published, bool ahead,
-                  Share& share) {
-  if (cp::need(share.model.summary) == cp::Need::kRefreshNow ||
-      published.nonzeros < attempt.site.options.least_cells_in_arrears * team.size()) {
+// The newest checkpoint that has objects and is of the last save's stripes, or null.
+const ledger::Checkpoint* last_written(const ledger::Catalog& saved, bool or_model) {
+  for (const ledger::Saved& one : saved.checkpoints | std::views::reverse) {
+    const ledger::Checkpoint& checkpoint = one.checkpoint;
+    if (checkpoint.through != saved.newest().through) break;
+    if (!checkpoint.writers.empty() && (or_model || !checkpoint.has_model)) return &checkpoint;
+  }
+  return nullptr;
+}
+
+// Collective. What the cells came to that were saved ahead of any version, if the save says.
+std::optional<CellTotals> totals_saved_ahead(const Attempt& attempt, Team& team,
+                                             const ledger::Catalog& saved, const Share& share) {
+  std::optional<CellTotals> totals;
+  const ledger::Checkpoint* last = last_written(saved, true);
+  if (team.is_root() && last != nullptr && last->through == share.through &&
+      last->window_start == share.window_start) {
+    totals = restore_manifest(attempt, *last, last->writers.front()).whole;
+  }
+  return team.agree(totals);
+}
+
+// A tile that has moved or been cut since the last save is not in its last owner's manifest.
+void expect_saved_cells(const Attempt& attempt, const Placement& before,
+                        const ledger::Catalog& saved, Share& share) {
+  const ledger::Checkpoint* last = last_written(saved, false);
+  std::map<NodeId, Manifest> manifests;
+  const auto saved_totals = [&](Range range, tensor::Times times) -> std::optional<CellTotals> {
+    if (last == nullptr) return std::nullopt;
+    const NodeId owner = before.owner_at(range.first);
+    if (!manifests.contains(owner)) manifests[owner] = restore_manifest(attempt, *last, owner);
+    return manifests[owner].totals_of(range, times);
+  };
+  share.arrears->expect(attempt, saved_totals, share.store);
+}
+
+// Checks the cells before any version can rest on them. It leaves some in arrears only if rounds
+// can go on without them, and it is known what they should come to.
+void settle_cells(const Attempt& attempt, Team& team, const ledger::Published& latest,
+                  const ledger::Catalog& saved, bool ahead, Share& share) {
+  const ledger::Figures& figures = latest.figures;
+  const bool upgraded = locked(attempt.env(), [&] { return attempt.workers_are_upgraded(); });
+  if (!upgraded || cp::need(share.model.summary) == cp::Need::kRefreshNow ||
+      figures.nonzeros < attempt.site.options.least_cells_in_arrears * team.size()) {
     share.arrears->pay_all(attempt, share.store);
   }
-  share.arrears->open_account(
-      {static_cast<int64_t>(published.nonzeros), published.cell_digest, published.energy},
-      share.store);
-  if (ahead || share.arrears->audit(attempt, team, share.store)) share.arrears.reset();
+  expect_saved_cells(attempt, *latest.placement, saved, share);
+  std::optional<CellTotals> totals{
+      {static_cast<int64_t>(figures.nonzeros), figures.cell_digest, figures.energy}};
+  if (ahead) totals = upgraded ? totals_saved_ahead(attempt, team, saved, share) : std::nullopt;
+  if (totals) {
+    share.arrears->open_account(*totals, share.store);
+    if (upgraded) share.arrears->check_expected(attempt, team, share.store);
+  }
+  if (!totals || share.arrears->audit(attempt, team, share.store)) share.arrears.reset();
 }
 
 }  // namespace
@@ -284,7 +323,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
   share.model.summary.next_id = std::max(share.model.summary.next_id, least_new_id(attempt));
   if (ahead) share.model = cp::distrust(share.model);
   const Time modelled_at = attempt.env().now();
-  settle_cells(attempt, team, latest->figures, ahead, share);
+  settle_cells(attempt, team, *latest, saved, ahead, share);
   if (team.is_root() && !lost.empty()) {
     spdlog::info("rebuilt them: {:.1f} s for the log and its bins, {:.1f} s for rows, and {}",
                  to_seconds(replayed_at - started_at), to_seconds(modelled_at - replayed_at),

@@ -51,6 +51,16 @@ struct Attempt {
     if (abandoned()) throw Error(Code::kUnavailable, "a newer attempt has begun");
   }
 
+  // Whether no worker is of release 0.4.0. Unlike the cluster's level, that is the same on all
+  // workers for as long as the attempt can go on.
+  bool workers_are_upgraded() const {
+    insist_on_current();
+    return std::ranges::all_of(*workers, [this](NodeId worker) {
+      const ledger::Member* member = state().roster.find(worker);
+      return member == nullptr || member->protocol >= kLevel5;
+    });
+  }
+
   // Waits until `ready()` or the deadline. Throws kUnavailable if the attempt is abandoned.
   bool wait_until(Time deadline, absl::FunctionRef<bool()> ready) const {
     const bool woken = site.ledger.wait_until(deadline, [&] { return abandoned() || ready(); });

@@ -1,0 +1,85 @@
+// No version may rest on rebuilt cells that differ from those that were lost. Checksums stop all
+// damage to the bytes, so these tests plant mistakes in every node's ledger.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class WrongCells : public Scenario {
+ protected:
+  void TearDown() override {}  // The cluster cannot go on.
+
+  void plant(const std::function<void(ledger::State&)>& mistake) {
+    for (const NodeId node : cluster().members()) {
+      mistake(const_cast<ledger::State&>(cluster().ledger(node)->state()));
+    }
+  }
+
+  static void forget_saved_cells(ledger::State& state) {
+    for (ledger::Saved& saved : state.catalog.checkpoints) saved.current.clear();
+  }
+
+  // Afterwards every bin is saved, and a recovery may leave any in arrears.
+  void stream_and_rest() {
+    Plan plan = calm_plan(3);
+    plan.pause = 300ms;
+    plan.options.engine.least_log_bytes = 30'000;
+    plan.options.engine.least_checkpoint_bytes = 20;
+    plan.options.engine.least_cells_in_arrears = 0;
+    found(plan);
+    clients().start();
+    world().run_for(25s);
+    ASSERT_TRUE(clients().finish(120s));
+    world().run_for(30s);
+  }
+
+  // Runs until a node has said so. Returns how many versions came first.
+  Version versions_until(std::string_view complaint) {
+    const Version before = state().latest_version();
+    const auto is_it = [&](const auto& mark) {
+      return mark.first.find(complaint) != std::string::npos;
+    };
+    EXPECT_TRUE(
+        world().run_until([&] { return std::ranges::any_of(cluster().marks(), is_it); }, 30s));
+    return state().latest_version() - before;
+  }
+};
+
+TEST_F(WrongCells, AreFoundBeforeTheFirstVersionAfterAFailure) {
+  stream_and_rest();
+  plant([](ledger::State& state) {
+    ledger::Published latest = *state.latest();
+    ++latest.figures.cell_digest;
+    state.versions.rbegin()->second.published = Shared(latest);
+  });
+  cluster().stop(2);
+  EXPECT_EQ(versions_until("recovered cells differ"), 0);
+}
+
+TEST_F(WrongCells, OfAnOldBinAreFoundAsItIsRead) {
+  stream_and_rest();
+  plant(forget_saved_cells);
+  cluster().stop(2);
+  versions_until("cells that were read differ");
+}
+
+TEST_F(WrongCells, AreFoundInALoad) {
+  Plan plan = calm_plan(3);
+  plan.options.engine.round_entries = 10;
+  plan.options.engine.refresh_rest = 10'000;
+  plan.options.queue_entries = 40;
+  plan.options.engine.least_log_bytes = 100'000;
+  plan.compute = 2ms;
+  found(plan);
+  const auto is_ahead = [&] { return state().catalog.saved_through > state().published_through(); };
+  for (int step = 0; step < 1200 && !world().run_until(is_ahead, 100ms); ++step)
+    clients().flood(10);
+  ASSERT_TRUE(is_ahead());
+  plant(forget_saved_cells);
+  cluster().stop(2);
+  EXPECT_EQ(versions_until("recovered cells differ"), 0);
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
