@@ -126,7 +126,9 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
   const bool outdone = acceptable && stranger && canvass.last < stranger->last;
   const bool willing = acceptable && !outdone;
   if (!leader() && canvass.last < last) drafted_ = true;
-  if (willing && from != replica_.self) {
+  // A long canvass asks again. To make way each time would favour the node with the worst links.
+  if (willing && from != replica_.self &&
+      std::exchange(made_way_for_[from], canvass.campaign) != canvass.campaign) {
     if (canvass.shortfall) replica_.shortfall = canvass.shortfall;
     // Making way keeps a thousand nodes from all asking each other.
     const auto* campaign = std::get_if<Campaign>(&role_);

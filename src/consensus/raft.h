@@ -109,6 +109,7 @@ class Raft {
   Time stand_by_;         // Making way does not postpone the election past this.
   bool drafted_ = false;  // A campaign took this node for a voter, and found its log the better.
   bool reluctant_ = false;
+  std::map<NodeId, uint64_t> made_way_for_;  // The latest campaign of each rival.
 
   Term written_term_;
   Index written_commit_ = 0;
