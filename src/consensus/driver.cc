@@ -35,6 +35,7 @@ void Driver::start() {
   raft_->set_address(options_.address);
   if (saved_stranger_) raft_->recall_stranger(*saved_stranger_);
   started_ = true;
+  changed_->notify();
   if (raft_->log().last().index > 0 && stored.update.soundness != Soundness::kSound) {
     spdlog::info("this disk {}, so it is part of no majority until it has caught up",
                  stored.update.soundness == Soundness::kDamaged

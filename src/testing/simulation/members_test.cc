@@ -1,0 +1,50 @@
+// How a cluster gets its members: by a founding, and by replacement.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Members : public Scenario {
+ protected:
+  std::optional<Error> ask_to_replace(NodeId node) {
+    return cluster().ask(*cluster().leader(),
+                         [&](node::Node& leader) { leader.add_node("successor:1", node); });
+  }
+};
+
+TEST_F(Members, NoReplacementIsTakenWhileANodeWithNoTilesFollowsTheLeader) {
+  found(3);
+  const std::set<NodeId> followers = all_but({*cluster().leader()});
+  world().fabric().cut(*followers.begin(), *followers.rbegin());
+  world().fabric().cut(*followers.rbegin(), *followers.begin());
+  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 2; }, 60s, 100ms));
+  for (const NodeId node : followers) {
+    const std::optional<Error> refusal = ask_to_replace(node);
+    ASSERT_TRUE(refusal);
+    EXPECT_EQ(refusal->code(), Code::kConflict);
+  }
+  world().fabric().heal();
+}
+
+// One list of the founders is then enough for a snapshot of the control log.
+TEST_F(Members, AFoundingThatIsCutShortIsDoneAgainHoweverShortTheLog) {
+  Plan plan = calm_plan(3);
+  plan.options.control.least_log_bytes = 1;
+  for (Duration delay = 0ms; delay < 12ms; delay += 500us) {
+    trial_.emplace(plan);
+    const auto has_committed = [&](NodeId node) {
+      return cluster().ledger(node) != nullptr &&
+             cluster().ledger(node)->consensus().applied_index() > 0;
+    };
+    ASSERT_TRUE(world().run_until(
+        [&] { return std::ranges::any_of(cluster().members(), has_committed); }, 10s, 50us));
+    world().run_for(delay);
+    for (const NodeId node : cluster().members()) cluster().stop(node, true);
+    for (const NodeId node : cluster().members()) cluster().start(node);
+    demand_progress(cluster(), clients(), cluster().members(), 60s);
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
