@@ -135,4 +135,15 @@ void Book::apply(const Update& update, Version from, std::span<const Version> re
   });
 }
 
+void Book::renumber(Version last, Version next) {
+  for (Revision& revision : revisions) {
+    if (revision.from > last) revision.from = next;
+    if (revision.until > last && revision.until != kStill) revision.until = next;
+    if (revision.finding->born <= last) continue;
+    Finding finding = *revision.finding;
+    finding.born = next;
+    revision.finding = Shared(std::move(finding));
+  }
+}
+
 }  // namespace tidecp::findings

@@ -63,6 +63,9 @@ struct Book {
   // Makes the changes for the versions from `from` on. `readable` are the older versions that must
   // keep their findings, ascending.
   void apply(const Update& update, Version from, std::span<const Version> readable);
+
+  // Gives the changes that came after the version `last` to the version `next`.
+  void renumber(Version last, Version next);
 };
 
 }  // namespace tidecp::findings

@@ -35,7 +35,7 @@ TEST(Skip, AWrongClockStillJumps) {
   EXPECT_GT(resumed(next, kNow - 500, 1), resumed(next, kNow - 501, 999'999'999));
 }
 
-TEST(Skip, AWaitingBatchIsGivenToTheFirstVersionAfterIt) {
+TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
   State state;
   uint64_t index = 0;
   state.set_members({{0, "a"}});
@@ -52,6 +52,9 @@ TEST(Skip, AWaitingBatchIsGivenToTheFirstVersionAfterIt) {
   admit(0);
   publish();
   admit(1);
+  const findings::Finding finding{
+      .src = {Key()}, .dst = {Key()}, .port = {Key()}, .hours = {Key()}};
+  state.apply(++index, Survey{state.attempt, {.put = {finding}}});
   state.apply(++index, Skip{100, 5000});
   admit(2);
   state.apply(++index, Skip{100, 9000});
@@ -59,6 +62,7 @@ TEST(Skip, AWaitingBatchIsGivenToTheFirstVersionAfterIt) {
   EXPECT_EQ(state.book.find({"p", 0})->version, 1);
   EXPECT_EQ(state.book.find({"p", 1})->version, 9000);
   EXPECT_EQ(state.book.find({"p", 2})->version, 9000);
+  EXPECT_EQ(state.findings->revisions.at(0).finding->born, 9000);
   EXPECT_EQ(state.book.coverage(1), (Coverage{{"p", {{0, 0}}}}));
   EXPECT_EQ(state.book.coverage(9000, 1), (Coverage{{"p", {{0, 2}}}}));
 }

@@ -285,6 +285,9 @@ void State::publish(uint64_t index, const Publication& publication) {
   trace_components(before, next);
   if (next.version > before.version + 1 && roster.protocol() >= kLevel5) {
     book.renumber(before.version, next.version);
+    findings::Book renumbered = *findings;
+    renumbered.renumber(before.version, next.version);
+    findings = Shared(std::move(renumbered));
   }
   versions[publication.version] = {.published = Shared(std::move(next))};
   pending_entries = 0;
