@@ -9,6 +9,7 @@ import pytest
 
 from machines import Machines, address, flag, machines_in, reboot, said
 from promises.nemesis import Node, eventually, kill, start
+from promises.transport import Reply
 from trial import tidecp
 
 
@@ -45,6 +46,27 @@ def test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired(mac
         trap.setblocking(False)
         with trap, pytest.raises(BlockingIOError):
             trap.accept()
+
+
+def test_a_copy_is_not_resumed_unasked_while_most_of_its_folders_are_missing(machines: Machines) -> None:
+    original = machines.found(3)
+    machines.publish(original[0], "early")
+    kill(original)
+    copies = machines.peers(3, "--moved")
+
+    def resume_as_up_does() -> Reply:
+        return machines.transport.request("POST", f"{copies[0].url}/v1/cluster/resume?only_copies=true")
+
+    shutil.copytree(original[0].folder, copies[0].folder)
+    start(copies)
+    machines.await_complaint(copies[0], "put the current folders back")
+    assert "put the current folders back" in resume_as_up_does().text
+    kill(copies[1:2])
+    copies[1].wipe()
+    shutil.copytree(original[1].folder, copies[1].folder)
+    copies[1].start()
+    eventually("a resume", lambda: resume_as_up_does().status == 200)
+    assert machines.publish(copies[2], "late") == {"early", "late"}
 
 
 def test_a_backup_with_a_gap_in_its_ids_is_restored_on_other_machines(machines: Machines) -> None:

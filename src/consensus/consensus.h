@@ -30,9 +30,9 @@ class Consensus {
 
   // Lets a cluster that has no quorum go on from the best log of those present, and commits
   // `record` first, then their addresses and a new id for the cluster. They must be a majority.
-  // With `only_copies` they must be a lone voter, or all that can be called, each damaged.
-  // Returns what was at risk, or nothing if there is a quorum and it did nothing. Throws as found()
-  // does.
+  // With `only_copies` they must be a lone voter, or all that can be called, each damaged, with
+  // copies of most folders. Returns what was at risk, or nothing if there is a quorum and it did
+  // nothing. Throws as found() does.
   std::optional<Shortfall> resume(BytesView record, bool only_copies);
 
   // Empty, unless this node knows that there can be no leader until something changes. Then it says

@@ -168,14 +168,14 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     mandate.renames = std::ranges::all_of(
         accounts, [](const auto& one) { return one.second.background.value.has_value(); });
     if (stranger) mandate.overruled = stranger->last;
-    check_resumable(sorted, mandate, order);
+    check_resumable(accounts, sorted, mandate, order);
   }
   stand(std::move(mandate));
   return sorted;
 }
 
-void Mandates::check_resumable(const Shortfall& sorted, const Mandate& mandate,
-                               const Order& order) const {
+void Mandates::check_resumable(const Accounts& accounts, const Shortfall& sorted,
+                               const Mandate& mandate, const Order& order) const {
   const Log& log = driver_.raft().log();
   const Members& members = log.members();
   const size_t voters = count_voters(members);
@@ -187,7 +187,12 @@ void Mandates::check_resumable(const Shortfall& sorted, const Mandate& mandate,
     left_behind += mandate.addresses.at(id).empty();
   }
   const bool lone = voters == 1 && absent == 0 && driver_.raft().electorate().before == nullptr;
-  if (order.only_copies && !lone && sorted.damaged.size() + left_behind < voters) {
+  // An empty folder is no copy. Its own may yet arrive, and more than a minority cannot be spared.
+  const size_t empty =
+      std::ranges::count_if(accounts, [](const auto& one) { return one.second.last.index == 0; });
+  const bool copied = sorted.damaged.size() + left_behind >= voters &&
+                      empty + left_behind <= largest_minority(voters);
+  if (order.only_copies && !lone && !copied && log.last().index > 0) {
     throw Error(Code::kUnavailable, "{}",
                 explain(driver_.locate(driver_.raft().electorate().widest()), sorted));
   }

@@ -44,7 +44,8 @@ class Mandates {
   static void drop_superseded(Accounts& accounts);
   std::optional<Stranger> find_stranger(const Accounts& accounts, const Order& order) const;
   std::map<NodeId, std::string> gather_addresses(const Accounts& accounts) const;
-  void check_resumable(const Shortfall& sorted, const Mandate& mandate, const Order& order) const;
+  void check_resumable(const Accounts& accounts, const Shortfall& sorted, const Mandate& mandate,
+                       const Order& order) const;
   std::optional<Shortfall> carry_out(const Order& order);
   void check_founders(const Accounts& accounts, const Shortfall& sorted) const;
   void stand(Mandate mandate);
