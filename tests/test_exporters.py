@@ -10,9 +10,10 @@ from trial import run
 
 ISO = "2026-01-01 00:00:05"
 PMACCT: Record = {"event_type": "purge", "ip_src": A, "ip_dst": B, "port_src": 80, "port_dst": 443, "ip_proto": "tcp"}
-SYN: Record = {**PMACCT, "tcp_flags": "2", "stamp_inserted": ISO}
+SYN: Record = PMACCT | {"tcp_flags": "2", "stamp_inserted": ISO}
 FLOW = eve("flow", proto="TCP")
 ENDS = {name: value for name, value in zeek().items() if name != "proto"}
+NO_UID = {name: value for name, value in ENDS.items() if name != "uid"}
 NPROBE = "IPV4_SRC_ADDR|IPV4_DST_ADDR|IPV6_SRC_ADDR|IPV6_DST_ADDR|L4_SRC_PORT|L4_DST_PORT|PROTOCOL|FIRST_SWITCHED"
 AWS_ENDS = "srcaddr dstaddr srcport dstport"
 AT_TIME = "time,src,dst,port\n{},192.0.2.1,198.51.100.7,443\n"
@@ -22,7 +23,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
     "json with spaces after a cut line": (text(json.dumps(SYN)[9:], SYN, SYN), [entry()] * 2, []),
     "json in an array with spaces": (f"[ {json.dumps(SYN)},\n  {json.dumps(SYN)} ]\n", [entry()] * 2, ["--strict"]),
     "braces in strings": (
-        json.dumps([FLOW, eve("alert", text='f(x) { "\\'), {**FLOW, "note": "}"}, FLOW], indent=2),
+        json.dumps([FLOW, eve("alert", text='f(x) { "\\'), FLOW | {"note": "}"}, FLOW], indent=2),
         [entry()] * 3,
         ["--strict"],
     ),
@@ -36,8 +37,42 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
         ["--strict"],
     ),
     "zeek's rows with every own field unset": (
-        text(zeek(conn_state="SF"), ENDS, {**ENDS, "service": "krbtgt"}),
+        text(zeek(conn_state="SF"), ENDS, ENDS | {"service": "krbtgt"}),
         [entry()],
+        ["--strict"],
+    ),
+    "zeek's quic log": (
+        {
+            "a.log": zeek_table("conn", zeek(history="S")),
+            "b.log": zeek_table("quic", zeek(version=1, history="I")),
+            "c.json": text(zeek(version=1, history="I")),
+        },
+        [entry()],
+        ["--strict"],
+    ),
+    "records that belong to no connection": (
+        text(
+            zeek(conn_state="SF"),
+            NO_UID | {"tunnel_type": "Tunnel::GRE", "action": "Tunnel::DISCOVER"},
+            NO_UID | {"name": "excessively_small_fragment", "notice": False},
+            {name: value for name, value in eve("drop", drop={"len": 60}).items() if name != "flow_id"},
+        ),
+        [entry()],
+        ["--strict"],
+    ),
+    "a first field that starts like a comment": (
+        text("owner,src,dst,port,ts", f"#N/A,{A},{B},443,{T}", "# a remark", f"#12,{A},{B},22,{T}"),
+        [entry(), entry(22)],
+        ["--strict"],
+    ),
+    "a row that is commented out": (
+        text("src,dst,port,ts", f"#{A},{B},22,{T}", "# columns: dst src port ts", f"{A},{B},443,{T}"),
+        [entry()],
+        ["--strict"],
+    ),
+    "joined tables whose headers are comments": (
+        text("# src,dst,port,ts", f"{A},{B},443,{T}", "# dst,src,port,ts", f"{B},{A},22,{T}"),
+        [entry(), entry(22)],
         ["--strict"],
     ),
     "a torn line among other records": (
@@ -54,7 +89,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
         ["--strict"],
     ),
     "pmacct with two unset times": (
-        text({**SYN, "timestamp_start": "1970-01-01 00:00:00.0", "timestamp_min": "0000-00-00 00:00:00.0"}),
+        text(SYN | {"timestamp_start": "1970-01-01 00:00:00.0", "timestamp_min": "0000-00-00 00:00:00.0"}),
         [entry()],
         ["--strict"],
     ),
@@ -70,9 +105,9 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
     ),
     "flags in an array": (
         text(
-            {**SYN, "tcp_flags": ["SYN"]},
-            {**SYN, "port_dst": 3389, "tcp_flags": ["SYN", "ACK"]},
-            {**SYN, "port_dst": 5900, "tcp_flags": ["SYN"]},
+            SYN | {"tcp_flags": ["SYN"]},
+            SYN | {"port_dst": 3389, "tcp_flags": ["SYN", "ACK"]},
+            SYN | {"port_dst": 5900, "tcp_flags": ["SYN"]},
         ),
         [entry(), entry(5900)],
         ["--strict"],
@@ -109,7 +144,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
         ["--strict"],
     ),
     "suricata's other protocols": (
-        text(FLOW, *({**FLOW, "proto": name, "dest_port": None} for name in ("RSVP", "IPv6-NoNxt", "3PC", "047"))),
+        text(FLOW, *(FLOW | {"proto": name, "dest_port": None} for name in ("RSVP", "IPv6-NoNxt", "3PC", "047"))),
         [entry()],
         ["--strict"],
     ),
@@ -146,7 +181,7 @@ REFUSED: dict[str, tuple[str, str, list[str]]] = {
         [],
     ),
     "only statistics can be read": (
-        text(STATS, {**FLOW, "timestamp": "soon"}, FLOW | {"src_ip": "a"}),
+        text(STATS, FLOW | {"timestamp": "soon"}, FLOW | {"src_ip": "a"}),
         "line 3: src",
         [],
     ),
@@ -164,6 +199,14 @@ REFUSED: dict[str, tuple[str, str, list[str]]] = {
         [],
     ),
     **{time: (AT_TIME.format(time), "rounded", []) for time in ("1.76723e+09", "1.767226e+09", "1.7672E9")},
+    "a comma before three digits": ("1\t1\t1\t2,375\n", "thousands", ["--modes", "3"]),
+    "infinity from windows": ("1 1 1 1.#INF\n", "not a number", ["--modes", "3"]),
+    "the hour that repeats": (AT_TIME.format("2026-10-25 02:30"), "comes twice", ["--time-zone", "Europe/Prague"]),
+    "the hour that repeats, in a format": (
+        AT_TIME.format("25.10.2026 02:30"),
+        "comes twice",
+        ["--time-zone", "Europe/Prague", "--time-format", "%d.%m.%Y %H:%M"],
+    ),
     "a symmetric matrix market file": (
         "%%MatrixMarket tensor coordinate real symmetric\n2 2 2 1\n1 2 1 1\n",
         "Matrix Market",
@@ -186,3 +229,20 @@ def test_a_log_is_refused_with_its_cause(name: str, tmp_path: Path) -> None:
     done = run("ingest", "--dry-run", *flags, save(tmp_path, content))
     assert (done.returncode, done.stdout.splitlines()[1:]) == (1, [])
     assert cause in done.stderr
+
+
+@pytest.mark.parametrize("header", ["server,client,port,ts", "to,from,service,when"])
+def test_no_row_is_read_by_the_header_before_its_own(header: str, tmp_path: Path) -> None:
+    path = save(tmp_path, text("src,dst,port,ts", f"{A},{B},443,{T}", header, f"{B},{A},22,{T}"))
+    done = run("ingest", "--dry-run", path)
+    assert done.returncode == 1
+    assert header in done.stderr
+    assert set(done.stdout.splitlines()[1:]) <= {entry()}
+
+
+@pytest.mark.parametrize("note", ['"cut', '"'])
+def test_stray_quotes_hide_no_row(note: str, tmp_path: Path) -> None:
+    rows = [f"{A},{B},443,{T},{last}" for last in ("curl", '"cut', note, "curl")]
+    done = run("ingest", "--dry-run", save(tmp_path, text("src,dst,port,ts,agent", *rows)))
+    assert done.stdout.splitlines()[1:] == [entry()] * 2
+    assert all(f"line {number}: " in done.stderr for number in (3, 4))

@@ -39,6 +39,7 @@ class Csv {
   void take_as_header();
 
   std::span<const std::string_view> fields() const { return {fields_.data(), size_}; }
+  char separator() const { return separator_; }
   size_t width() const { return width_; }
 
   // Tabs and semicolons are what spreadsheets write where a point groups thousands.

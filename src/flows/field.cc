@@ -17,6 +17,9 @@ namespace {
 constexpr size_t kLongestNumber = 64;
 constexpr const char* kNotATime = "is not a time from 1970 to 9999, in epoch seconds or ISO 8601";
 
+constexpr const char* kRepeated =
+    "comes twice in that time zone, as the clocks go back; export that night in UTC";
+
 // No log that counts from the epoch is as old as this, which is in 1973.
 constexpr uint64_t kEarliestLikelyTime = 100'000'000;
 
@@ -205,7 +208,10 @@ Reading<uint64_t> TimeReader::read(std::string_view text, DecimalMark mark, Epoc
   if (const auto seconds = parse_usual_epoch(text)) return {*seconds};
   if (text.size() > 4 && (text[4] == '-' || text[4] == '/')) {
     const auto seconds = parse_iso_time(text, zone_);
-    return {seconds.value_or(0), seconds ? nullptr : kNotATime};
+    if (seconds) return {*seconds};
+    // That it is a time at the zone's highest offset rules out a fault of its syntax or its range.
+    const bool is_repeated = parse_iso_time(text, absl::FixedTimeZone(14 * 3600)).has_value();
+    return {.fault = is_repeated ? kRepeated : kNotATime};
   }
   Reading<uint64_t> time =
       read_number(text, mark, [epoch](std::string_view plain) { return read_epoch(plain, epoch); });
@@ -235,6 +241,10 @@ Reading<uint64_t> TimeReader::read_formatted(std::string_view text) const {
   if (named && !in_utc && !names(zone_.At(*time).zone_abbr)) {
     time = zone_.At(zone_.At(*time).cs).post;  // The hour that repeats when clocks go back.
     if (!names(zone_.At(*time).zone_abbr)) return {.fault = "names another time zone"};
+  }
+  const bool is_local = !named && !contains(format_, "z") && !contains(format_, "%s");
+  if (is_local && zone_.At(zone_.At(*time).cs).kind == absl::TimeZone::TimeInfo::REPEATED) {
+    return {.fault = kRepeated};
   }
   const int64_t seconds = absl::ToUnixSeconds(*time);
   if (seconds < 0 || seconds > kMaxTimestamp) return {.fault = "is not from 1970 to 9999"};

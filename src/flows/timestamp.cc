@@ -104,7 +104,9 @@ std::optional<uint64_t> parse_iso_time(std::string_view text, absl::TimeZone zon
   static const absl::TimeZone kUtc = absl::UTCTimeZone();
   if (!offset && zone != kUtc) {
     const absl::CivilSecond civil(year, month, day, hour, minute, second);
-    return in_range(absl::ToUnixSeconds(zone.At(civil).pre));
+    const absl::TimeZone::TimeInfo moment = zone.At(civil);
+    if (moment.kind == absl::TimeZone::TimeInfo::REPEATED) return std::nullopt;
+    return in_range(absl::ToUnixSeconds(moment.pre));
   }
   const int64_t days = std::chrono::sys_days(date).time_since_epoch().count();
   return in_range(((days * 24 + hour) * 60 + minute) * 60 + second - offset.value_or(0));

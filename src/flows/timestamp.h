@@ -18,7 +18,8 @@ inline constexpr uint64_t kMaxTimestamp = 253'402'300'799;
 std::optional<uint64_t> parse_epoch_seconds(std::string_view text);
 
 // From "2023-11-14T22:13:20.25+01:00" and its usual variants: slashes, a space for the T, no
-// seconds, a decimal comma, and "UTC" or "GMT" for the Z. A time with no offset is in `zone`.
+// seconds, a decimal comma, and "UTC" or "GMT" for the Z. A time with no offset is in `zone`,
+// and is refused if it comes twice there.
 std::optional<uint64_t> parse_iso_time(std::string_view text, absl::TimeZone zone);
 
 // Either of the two, in UTC.

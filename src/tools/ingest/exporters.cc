@@ -25,13 +25,19 @@ constexpr Exporter kUsual = {
     .bytes = "ibyt in_bytes bytes"};
 
 constexpr Exporter kExporters[] = {
-    // Zeek. Its other logs describe the same connections again. Signatures name no `id`.
-    {.marks = {"uid id.orig_h", "_path id.orig_h", "_path ts uid", "ts note sig_id"},
+    // Zeek. Its other logs describe the same connections again. Some rows belong to none, and have
+    // no
+    // `uid`. Signatures name no `id`.
+    {.marks = {"uid id.orig_h", "_path id.orig_h", "_path ts uid", "ts note sig_id",
+               "id.orig_h tunnel_type action", "id.orig_h name notice", "id.orig_h note msg",
+               "id.orig_h seen.indicator", "id.orig_h analyzer_name", "id.orig_h fuid"},
      .kind = "_path",
      .kinds = Kinds::kZeekPath},
 
     // Suricata's EVE. A flow is logged when it ends, and is one event among many.
-    {.marks = {"event_type flow_id", "event_type alert.signature_id", "event_type anomaly.type"},
+    {.marks = {"event_type flow_id", "event_type alert.signature_id", "event_type anomaly.type",
+               "event_type drop.len", "event_type netflow.pkts", "event_type in_iface",
+               "event_type pcap_cnt", "event_type pkt_src"},
      .ts = "flow.start timestamp",
      .kind = "event_type",
      .kinds = Kinds::kSuricataEvent,

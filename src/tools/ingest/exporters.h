@@ -35,7 +35,7 @@ struct Exporter {
   enum class Kinds : uint8_t { kOnlyFlows, kZeekPath, kSuricataEvent, kAwsStatus };
 
   // A log is this exporter's if it has all the names of one of these lists.
-  std::array<std::string_view, 8> marks;
+  std::array<std::string_view, 10> marks;
   std::string_view spelled;  // Or if it has all of these, in just this spelling.
 
   // Its names for each role, which go before the usual ones. If a log has several of them, each
@@ -62,12 +62,12 @@ const Exporter& usual_names();
 
 // The columns of Zeek's conn log: those that no other log of Zeek has, and the rest.
 inline constexpr std::string_view kOnlyInZeekConn =
-    "conn_state history missed_bytes orig_bytes resp_bytes orig_pkts resp_pkts orig_ip_bytes "
+    "conn_state missed_bytes orig_bytes resp_bytes orig_pkts resp_pkts orig_ip_bytes "
     "resp_ip_bytes";
 inline constexpr std::string_view kAlsoInZeekConn =
     "ts uid id.orig_h id.orig_p id.resp_h id.resp_p proto ip_proto service duration local_orig "
     "local_resp tunnel_parents community_id vlan inner_vlan orig_l2_addr resp_l2_addr _path "
-    "_write_ts _system_name";
+    "_write_ts _system_name history";
 
 // The default record of AWS, which has no header when it comes from CloudWatch.
 inline constexpr std::string_view kAwsDefaultHeader =

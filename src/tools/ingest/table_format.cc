@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "base/bytes.h"
 #include "flows/csv.h"
@@ -17,16 +18,18 @@ class TableFormat final : public Format {
 
   Row parse(std::string_view line) override {
     if (std::exchange(summary_follows_, false)) return {};
-    if (line.starts_with('#')) return parse_comment(line.substr(1));
+    if (line.starts_with('#') && !is_row_with_hash(line)) return parse_comment(line.substr(1));
     if (is_other_zeek_log_) return {.kind = line.empty() ? Row::Kind::kNothing : Row::Kind::kOther};
     if (!columns_ && !is_filler(line)) assume_header(line);
 
     Row row = columns_ ? parse_data(line) : Row::broken("this is above the header");
+    has_rows_ |= row.kind == Row::Kind::kEntry;
     if (row.kind == Row::Kind::kEntry || row.kind == Row::Kind::kUnclosed) return row;
     // A repeated header seems to be broken, or to be another kind of row. But it has no address.
     if (columns_ && std::ranges::any_of(csv_.fields(), is_address)) return row;
     if (row.kind == Row::Kind::kZero) return row;
     if (is_filler(line) || take_header(line)) return {};
+    refuse_unknown_header(line);
     return row;
   }
 
@@ -49,6 +52,37 @@ class TableFormat final : public Format {
   }
 
  private:
+  // A first field may be a spreadsheet's #N/A. A row that only the # spoils was commented out.
+  bool is_row_with_hash(std::string_view line) {
+    if (!columns_ || csv_.split(line) != Csv::Outcome::kWhole ||
+        std::ranges::none_of(csv_.fields(), is_address)) {
+      return false;
+    }
+    return parse_data(line).kind != Row::Kind::kBroken ||
+           parse_data(line.substr(line.find_first_not_of('#'))).kind == Row::Kind::kBroken;
+  }
+
+  // The rows under it would be read by the header before, and a row that is sent stays.
+  void refuse_unknown_header(std::string_view line) {
+    if (!columns_ || csv_.split(line) != Csv::Outcome::kWhole) return;
+    const std::set<std::string_view> names(csv_.fields().begin(), csv_.fields().end());
+    const auto is_name = [](std::string_view field) {
+      return !field.empty() && !absl::ascii_isdigit(field[0]);
+    };
+    if (names.size() < csv_.width() || !std::ranges::all_of(names, is_name)) return;
+    const Columns columns = Columns::find(csv_.fields(), options_.mapping);
+    if (!has_rows_ && columns.found() == 0) return;  // It may give the units of the header.
+    throw Error(Code::kInvalid, "its further header {} has {}; send that part as a file of its own",
+                flows::excerpt(line), columns.fault);
+  }
+
+  // Whether the last of the lines that quotes have joined would be a row without them.
+  bool ends_in_row(std::string_view lines) const {
+    Csv unquoted(csv_.separator(), /*quoting=*/false);
+    unquoted.set_width(csv_.width());
+    return unquoted.split(lines.substr(lines.rfind('\n') + 1)) == Csv::Outcome::kWhole;
+  }
+
   Row parse_data(std::string_view line) {
     const Csv::Outcome outcome = csv_.split(line);
     if (outcome == Csv::Outcome::kUnclosed) {
@@ -57,6 +91,7 @@ class TableFormat final : public Format {
     if (outcome == Csv::Outcome::kWrongWidth) {
       return Row::broken("it has {} fields, and the header {}", csv_.fields().size(), csv_.width());
     }
+    if (contains(line, "\n") && ends_in_row(line)) return Row::broken("a quote is not closed");
     Fields fields = gather(*columns_, [&](size_t at) { return csv_.fields()[at]; });
     if (!zeek_path_.empty()) fields[kKind] = zeek_path_;
     return parse_flow(fields, csv_.decimal_mark(), *columns_, options_);
@@ -71,8 +106,10 @@ class TableFormat final : public Format {
       zeek_path_ = trimmed(text.substr(0, text.find(',')));
     } else if (consume(text, "fields") && !text.empty()) {
       take_zeek_header(text[0], text.substr(1));
-    } else if (!columns_ && !text.starts_with("types\t")) {
-      take_header(text);
+    } else if (!text.starts_with("types\t")) {
+      // Among rows, a remark that lists the columns in another way is no header.
+      if (!columns_ || (contains(text, std::string(1, csv_.separator())) && !contains(text, ":")))
+        take_header(text);
     }
     path_hash_ = checksum(zeek_path_);
     return {};
@@ -155,6 +192,7 @@ class TableFormat final : public Format {
   uint64_t path_hash_ = 0;
   bool is_other_zeek_log_ = false;
   bool summary_follows_ = false;
+  bool has_rows_ = false;
   bool has_seen_json_ = false;
   Columns nearest_;  // The best of the lines that failed to be a header.
   std::string nearest_line_;

@@ -15,7 +15,12 @@ class TnsFormat final : public Format {
 
   Row parse(std::string_view line) override {
     if (line.starts_with("%%MatrixMarket")) take_banner(line);
-    line = line.substr(0, line.find_first_of("#%"));
+    const size_t comment = line.find_first_of("#%");
+    // Windows prints infinity as 1.#INF, and a spreadsheet a share as 5%.
+    const bool is_in_number = comment != line.npos && comment > 0 &&
+                              (line[comment - 1] == '.' ||
+                               (line[comment] == '%' && absl::ascii_isdigit(line[comment - 1])));
+    if (!is_in_number) line = line.substr(0, comment);
     const size_t modes = options_.schema.modes();
     // Commas separate only where blanks do not, since they may be decimal marks.
     split_into(fields_, line, absl::ByAnyChar(" \t;\"\x1a"), absl::SkipEmpty());
@@ -41,7 +46,9 @@ class TnsFormat final : public Format {
       }
       row.cell[mode].low = index.value;
     }
-    const auto value = flows::read_count(fields_.back(), kMark, options_.schema, options_.values);
+    // A point is always the decimal mark. A comma before three digits may be either.
+    const auto mark = contains(fields_.back(), ",") ? flows::DecimalMark::kUnknown : kMark;
+    const auto value = flows::read_count(fields_.back(), mark, options_.schema, options_.values);
     if (!value) return Row::broken("value {} {}", flows::excerpt(fields_.back()), value.fault);
     row.count = value.value;
     if (row.count == 0) row.kind = Row::Kind::kZero;
