@@ -61,6 +61,8 @@ class Http : public testing::Test {
         out.assign(kMebibyte / 2, 'x');
         return true;
       });
+    } else if (exchange.target() == "/large") {
+      exchange.reply(200, "text/plain", std::string(8 * kMebibyte, 'x') + "<>");
     } else if (exchange.target() == "/size") {
       exchange.reply(200, "text/plain", fmt::format("<{}>", exchange.take_body().size()));
     } else {
@@ -227,6 +229,26 @@ TEST_F(Http, StalledUploadsGiveWayWhenMemoryIsShort) {
     ASSERT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
   }
   EXPECT_THAT(converse(stalled, ""), StartsWith("HTTP/1.1 408"));
+}
+
+TEST_F(Http, ALoneTransferMayBeSlowAndLargerThanTheMemory) {
+  policy_.slow_after = 1ms;
+  restart();
+  const std::string half(2 * kMebibyte, 'x');
+  Client upload = connect(upload_header(2 * half.size()) + half);
+  Client download = connect("GET /large HTTP/1.1\r\n\r\n");
+  std::this_thread::sleep_for(4 * ConnectionPolicy::kTick);
+  EXPECT_THAT(converse(upload, half), EndsWith("<4194304>"));
+  EXPECT_TRUE(converse(download, "").ends_with("<>"));
+}
+
+TEST_F(Http, LargeBodiesFollowEachOtherOnOneConnection) {
+  policy_.patience = 10s;
+  restart();
+  const std::string request = upload_header(4 * kMebibyte) + std::string(4 * kMebibyte, 'x');
+  std::string requests;
+  for (int i = 0; i < 20; ++i) requests += request;
+  EXPECT_THAT(converse(requests), Not(HasSubstr(" 503 ")));
 }
 
 TEST_F(Http, ASmallBatchNeedsNoneOfTheLargeOnesMemory) {

@@ -63,6 +63,11 @@ void Quota::grant_waiters() {
   while (!waiters_.empty() && fits(waiters_.front()->lease, waiters_.front()->amount)) {
     grant(waiters_.begin());
   }
+  // One that asks for more than there is would otherwise wait for room that nobody can free.
+  if (!waiters_.empty() && used_ == 0 && capacity_ > 0) {
+    overdrawn_ = &waiters_.front()->lease;
+    grant(waiters_.begin());
+  }
   // Threads are leased one each, and their waiters hold none, so their long queues need no search.
   const bool is_one_each = used_ == leases_.size();
   if (waiters_.empty() || overdrawn_ != nullptr || is_one_each) return;
@@ -81,6 +86,11 @@ void Quota::reclaim(Time now) {
   if (waiters_.empty() && used_ <= capacity_) return;
   if (now - reclaimed_at_ < ConnectionPolicy::kTick / 2) return;
   reclaimed_at_ = now;
+  // One transfer may be larger than the quota, and harms nobody while nobody waits.
+  if (waiters_.empty()) {
+    const Lease* largest = std::ranges::max(leases_, {}, &Lease::amount_);
+    if (used_ - largest->amount_ <= capacity_) return;
+  }
   std::vector<std::pair<double, Lease*>> slow;  // With the seconds that each is likely to need.
   size_t held = 0;
   for (Lease* lease : leases_) {
