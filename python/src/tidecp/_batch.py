@@ -4,6 +4,7 @@ import ipaddress
 import numbers
 import struct
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any, Protocol
@@ -83,16 +84,18 @@ def _unboxed(name: str, column: NDArray[Any]) -> NDArray[Any]:
             return np.array(whole, np.uint64)
     if all(issubclass(kind, numbers.Real | Decimal) for kind in kinds):
         return column.astype(np.float64)
+    if kinds == {np.datetime64}:
+        return np.array(items, "datetime64[s]")
     if all(issubclass(kind, datetime) for kind in kinds):
         return np.array([(item if item.tzinfo else item.replace(tzinfo=UTC)).timestamp() for item in items])
     return column
 
 
 def _reals(name: str, column: NDArray[Any]) -> NDArray[Any]:
-    try:
-        return column.astype("<f8")
-    except (TypeError, ValueError):
-        raise ValueError(f"{name} must hold numbers") from None
+    if column.dtype.kind not in "mM":  # NumPy would give their ticks.
+        with suppress(TypeError, ValueError):
+            return column.astype("<f8")
+    raise ValueError(f"{name} must hold numbers")
 
 
 def _unsigned(name: str, column: NDArray[Any], bits: int = 64) -> NDArray[Any]:
@@ -108,7 +111,7 @@ def _unsigned(name: str, column: NDArray[Any], bits: int = 64) -> NDArray[Any]:
 
 def _epoch_seconds(column: NDArray[Any]) -> NDArray[Any]:
     if column.dtype.kind == "M":
-        return column.astype(np.int64)
+        return column.astype("datetime64[s]").astype(np.int64)
     return np.asarray(np.floor(column)) if column.dtype.kind == "f" else column
 
 

@@ -3,11 +3,9 @@ import json
 import math
 import os
 import time
-import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import Any
 from urllib.parse import quote
 
@@ -62,10 +60,14 @@ class Client:
     ) -> None:
         self._transport = Transport(urls.split(",") if isinstance(urls, str) else urls, token, ca_file, timeout)
         self._patience = patience
+        self._modes: list[str] = []
 
-    @cached_property
+    # Before Python 3.12, a cached_property would make all clients wait for one that is computing it.
+    @property
     def modes(self) -> list[str]:
-        return list(self.get("/v1/cluster")["modes"])
+        if not self._modes:
+            self._modes = list(self.get("/v1/cluster")["modes"])
+        return self._modes
 
     def get(self, path: str) -> Any:
         """Any JSON reply of the HTTP interface, such as /v1/versions/latest/findings."""
@@ -94,10 +96,13 @@ class Client:
     @contextmanager
     def pin(self, seconds: int = 60) -> Iterator[dict[str, Any]]:
         """Gives the latest version's document, and keeps that version until the block ends or the time is up."""
-        name = uuid.uuid4().hex
-        document = json.loads(self._request("POST", f"/v1/versions/latest/pin?seconds={seconds:d}&pin={name}"))
+        # The node names the pin. With one name for all attempts, a node that was slow to carry out an
+        # abandoned one would move the pin to a later version.
+        target = f"/v1/versions/latest/pin?seconds={seconds:d}"
+        response, reply = self._transport.exchange("POST", target, time.monotonic() + self._patience)
+        name = response.getheader("Tidecp-Pin")
         try:
-            yield document
+            yield json.loads(reply)
         finally:
             with suppress(Error):  # It runs out by itself.
                 self._transport.request("DELETE", f"/v1/pins/{name}", time.monotonic())

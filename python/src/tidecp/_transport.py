@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import socket
 import ssl
 import time
 from collections.abc import Sequence
@@ -12,6 +13,8 @@ from contextlib import closing
 from urllib.parse import urlsplit
 
 _RETRIED = (None, 408, 429, 503)
+# A timeout is for a whole piece. The kernel holds no more unsent, or a slow link would look like silence.
+_PIECE_BYTES = 64 << 10
 
 
 class Error(Exception):
@@ -42,11 +45,20 @@ class Transport:
 
     def request(self, method: str, target: str, deadline: float, body: bytes | None = None) -> bytes:
         """Returns the body of a 200. `deadline` is by time.monotonic(), and no attempt starts after it."""
+        return self.exchange(method, target, deadline, body)[1]
+
+    def exchange(
+        self, method: str, target: str, deadline: float, body: bytes | None = None
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        """The same, with the response's headers."""
+        node = self._current
         for attempt in itertools.count():
-            node = self._current
+            # A node that has hung must leave some time for those that have not been tried.
+            half = (deadline - time.monotonic()) / 2
+            timeout = min(self._timeout, half) if attempt + 1 < len(self._nodes) and half >= 1 else self._timeout
             pause = min(0.01 * 2 ** min(attempt, 7), 1.0)
             try:
-                response, reply = self._exchange(node, method, target, body)
+                response, reply = self._attempt(node, timeout, method, target, body)
             except ssl.SSLCertVerificationError as error:
                 raise Error(None, f"{self._nodes[node].geturl()} is not trusted: {error.verify_message}") from error
             except (OSError, http.client.HTTPException) as error:
@@ -57,25 +69,34 @@ class Transport:
                 failure = Error(response.status, _cause(reply))
                 if response.status == 429 and (seconds := response.getheader("Retry-After", "")).isdecimal():
                     pause = float(seconds)
-            if failure.status not in _RETRIED or time.monotonic() + pause > deadline:
+            if failure.status not in _RETRIED:
                 raise failure
-            self._current = (node + 1) % len(self._nodes)
+            node = self._current = (node + 1) % len(self._nodes)
+            if time.monotonic() + pause > deadline:
+                raise failure
             # Keeps senders that were turned away together from coming back together.
             time.sleep(pause * random.uniform(1, 1.25))
-        return reply
+        return response, reply
 
-    def _exchange(
-        self, node: int, method: str, target: str, body: bytes | None
+    def _attempt(
+        self, node: int, timeout: float, method: str, target: str, body: bytes | None
     ) -> tuple[http.client.HTTPResponse, bytes]:
         url = self._nodes[node]
         connection = (
-            http.client.HTTPSConnection(url.netloc, timeout=self._timeout, context=self._tls)
+            http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
             if url.scheme == "https"
-            else http.client.HTTPConnection(url.netloc, timeout=self._timeout)
+            else http.client.HTTPConnection(url.netloc, timeout=timeout)
         )
         headers = self._token_header if url.scheme == "https" else {}  # Anybody on the way could read it.
         with closing(connection):
-            connection.request(method, url.path.rstrip("/") + target, body, headers)
+            pieces = None
+            if body is not None:
+                headers = {**headers, "Content-Length": str(len(body))}
+                pieces = (body[at : at + _PIECE_BYTES] for at in range(0, len(body), _PIECE_BYTES))
+                connection.connect()
+                if hasattr(socket, "TCP_NOTSENT_LOWAT"):  # Windows has none.
+                    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _PIECE_BYTES)
+            connection.request(method, url.path.rstrip("/") + target, pieces, headers)
             response = connection.getresponse()
             return response, response.read()
 

@@ -45,13 +45,16 @@ fs::path make_folder(const fs::path& path) {
   return made;
 }
 
+void write_all(int descriptor, std::string_view bytes, std::string_view name) {
+  while (!bytes.empty()) {
+    bytes.remove_prefix(checked(write(descriptor, bytes.data(), bytes.size()), "write", name));
+  }
+}
+
 void write_new_file(const fs::path& path, std::string_view text, mode_t mode) {
   const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode),
                         path.native());
-  while (!text.empty()) {
-    text.remove_prefix(
-        checked(write(file.get(), text.data(), text.size()), "write", path.native()));
-  }
+  write_all(file.get(), text, path.native());
   checked(fsync(file.get()), "sync", path.native());
   sync_names_in(fs::absolute(path).parent_path());
 }

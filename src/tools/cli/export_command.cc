@@ -2,11 +2,11 @@
 #include <simdjson.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "base/error.h"
 #include "serve/npy.h"
 #include "tools/cli/client_options.h"
+#include "tools/cli/export_folder.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
@@ -19,49 +19,6 @@ struct ExportOptions {
   fs::path dir;
   std::string format = "both";
   double pin_seconds = 600;
-};
-
-// Files that take their names only once all are whole, so that a failed export leaves an earlier
-// one as it was, and never a mix of versions.
-class Output {
- public:
-  using Sink = absl::FunctionRef<void(BytesView)>;
-
-  explicit Output(fs::path dir) : dir_(std::move(dir)) { fs::create_directories(dir_); }
-
-  ~Output() {
-    std::error_code ignored;
-    for (const std::string& name : names_) fs::remove(partial(name), ignored);
-  }
-
-  void write(const std::string& name, absl::FunctionRef<void(Sink)> fill) {
-    names_.push_back(name);
-    std::ofstream file(partial(name), std::ios::binary);
-    const auto require_success = [&] {
-      if (!file)
-        throw Error(Code::kIo, "cannot write {}: {}", (dir_ / name).string(), strerror(errno));
-    };
-    fill([&](BytesView piece) {
-      file << piece;
-      require_success();
-    });
-    file.close();
-    require_success();
-  }
-
-  void write(const std::string& name, BytesView bytes) {
-    write(name, [&](Sink sink) { sink(bytes); });
-  }
-
-  void commit() {
-    for (const std::string& name : names_) fs::rename(partial(name), dir_ / name);
-  }
-
- private:
-  fs::path partial(const std::string& name) const { return dir_ / (name + ".partial"); }
-
-  fs::path dir_;
-  std::vector<std::string> names_;
 };
 
 struct Component {
@@ -97,14 +54,13 @@ void run(const ExportOptions& options) {
   client::Cluster cluster = options.client.cluster();
   const flows::Schema schema = cluster.discover(/*adopt_nodes=*/false).schema;
   await_acknowledged(cluster);
-  client::Connection node(cluster.pick(), cluster.credentials(), 10min);
-  const client::Response pinned =
-      node.post(fmt::format("/v1/versions/latest/pin?seconds={}", options.pin_seconds));
-  pinned.require_success();
+  const client::Response pinned = cluster.ask([&](client::Connection& node) {
+    return node.post(fmt::format("/v1/versions/latest/pin?seconds={}", options.pin_seconds));
+  });
   const absl::Cleanup unpin = [&] {
     try {
-      client::Connection(node.url(), cluster.credentials(), 5s)
-          .request("DELETE", "/v1/pins/" + pinned.headers.at("tidecp-pin"));
+      const std::string target = "/v1/pins/" + pinned.headers.at("tidecp-pin");
+      cluster.ask([&](client::Connection& node) { return node.request("DELETE", target); }, 5s, 0s);
     } catch (const std::exception&) {
       fmt::print(stderr, "The pin could not be released, and will run out by itself.\n");
     }
@@ -112,13 +68,18 @@ void run(const ExportOptions& options) {
   const std::string version = plain(pinned.json().at("version"));
   const std::vector<Component> components = components_of(pinned.body);
 
-  Output output(options.dir);
+  ExportFolder output(options.dir);
   const auto download = [&](const std::string& mode, const char* format, const char* suffix) {
     const auto target = fmt::format("/v1/versions/{}/factors/{}?format={}", version, mode, format);
-    output.write(mode + suffix,
-                 [&](Output::Sink sink) { node.download(target, sink).require_success(); });
+    const auto fetch = [&](client::Connection& node) {
+      client::Response response;
+      output.write(mode + suffix,
+                   [&](ExportFolder::Sink sink) { response = node.download(target, sink); });
+      return response;
+    };
+    cluster.ask(fetch, 10min, 30s);
   };
-  output.write("version.json", pinned.body);
+  output.write(ExportFolder::kDocument, pinned.body);
   if (options.format != "csv") {
     output.write("weights.npy", weights_npy(components));
     for (const std::string& mode : schema.mode_names()) {

@@ -18,10 +18,9 @@ void run(const KnownGoodOptions& options) {
     const auto encoded = [](const std::vector<std::string>& hosts) {
       return client::percent_encode(fmt::to_string(fmt::join(hosts, ",")));
     };
-    client::Connection(cluster.pick(), cluster.credentials())
-        .post(fmt::format("/v1/known-good?add={}&remove={}", encoded(options.add),
-                          encoded(options.remove)))
-        .require_success();
+    const std::string target = fmt::format("/v1/known-good?add={}&remove={}", encoded(options.add),
+                                           encoded(options.remove));
+    cluster.ask([&](client::Connection& node) { return node.post(target); });
   }
   const boost::json::value document = cluster.get_json("/v1/known-good");
   for (const auto& host : document.at("known_good").as_array()) fmt::print("{}\n", plain(host));

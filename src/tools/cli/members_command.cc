@@ -18,11 +18,7 @@ struct MembersOptions {
 };
 
 json::value change(client::Cluster& cluster, std::string_view method, const std::string& target) {
-  cluster.discover(/*adopt_nodes=*/false);  // Finds a node that answers.
-  const client::Response response =
-      client::Connection(cluster.pick(), cluster.credentials()).request(method, target);
-  response.require_success();
-  return response.json();
+  return cluster.ask([&](client::Connection& node) { return node.request(method, target); }).json();
 }
 
 void list(const MembersOptions& options) {

@@ -16,10 +16,9 @@ struct VerifyOptions {
 
 void run(const VerifyOptions& options) {
   client::Cluster cluster = options.client.cluster();
-  cluster.discover(/*adopt_nodes=*/false);  // Finds a node that answers.
-  client::Connection node(cluster.pick(), cluster.credentials(), 24h);
-  const client::Response response = node.post(fmt::format("/v1/verify?seed={}", options.seed));
-  response.require_success();
+  const std::string target = fmt::format("/v1/verify?seed={}", options.seed);
+  const client::Response response =
+      cluster.ask([&](client::Connection& node) { return node.post(target); }, 24h);
   const boost::json::value result = response.json();
   const auto fit = [&](std::string_view name) { return result.at(name).to_number<double>(); };
   const double live = fit("exact_fit");

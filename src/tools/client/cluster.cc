@@ -39,24 +39,30 @@ void Cluster::add(std::string_view url) {
   if (std::ranges::count(nodes_, normal, &Node::url) == 0) nodes_.push_back({normal, Time()});
 }
 
-json::value Cluster::get_json(std::string_view target, Duration patience) {
+Response Cluster::ask(absl::FunctionRef<Response(Connection&)> request, Duration timeout,
+                      Duration patience) {
   const Time deadline = Clock::now() + patience;
-  const size_t nodes = urls().size();
-  const Duration timeout =
-      std::max<Duration>(nodes > 1 ? std::min<Duration>(patience / 2, 10s) : patience, 1s);
+  const size_t least_attempts = std::min<size_t>(urls().size(), 8);
   for (size_t attempt = 1;; ++attempt) {
-    const std::string url = pick();
+    Connection node(pick(), credentials_, timeout);
     Response response;
     try {
-      response = Connection(url, credentials_, timeout).get(target);
+      response = request(node);
       response.require_success();
-      return response.json();
+      return response;
     } catch (const Error& error) {
-      if (error.code() != Code::kUnavailable || Clock::now() >= deadline) throw;
+      if (error.code() != Code::kUnavailable) throw;
+      report_failure(node.url(), response.status != 0);
+      if (attempt >= least_attempts && Clock::now() >= deadline) throw;
     }
-    report_failure(url, response.status != 0);
-    if (attempt >= std::min<size_t>(nodes, 8)) std::this_thread::sleep_for(100ms);
+    if (attempt >= least_attempts) std::this_thread::sleep_for(100ms);
   }
+}
+
+json::value Cluster::get_json(std::string_view target, Duration patience) {
+  const Duration timeout =
+      std::max<Duration>(urls().size() > 1 ? std::min<Duration>(patience / 2, 10s) : patience, 1s);
+  return ask([&](Connection& node) { return node.get(target); }, timeout, patience).json();
 }
 
 Settings Cluster::discover(bool adopt_nodes, Duration patience) {

@@ -24,8 +24,13 @@ class Cluster {
   // Throws kInvalid if `urls` is empty or one is malformed. Contacts nobody.
   Cluster(std::vector<std::string> urls, Credentials credentials);
 
-  // GETs a document from the first node that can answer, trying for up to `patience`. Throws
-  // kUnavailable if none does, and otherwise as Response::require_success.
+  // Returns the first success of `request`, which is made to one node after another for as long as
+  // they are unavailable: for up to `patience`, but to each of a few nodes at least once. `timeout`
+  // is that of Connection. Throws the last failure, and otherwise as Response::require_success.
+  Response ask(absl::FunctionRef<Response(Connection&)> request, Duration timeout = 30s,
+               Duration patience = 10s);
+
+  // The same for a GET of a document that is quickly made.
   boost::json::value get_json(std::string_view target, Duration patience = 10s);
 
   // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided

@@ -1,6 +1,7 @@
 #include "tools/client/connection.h"
 
 #include <absl/strings/ascii.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
@@ -25,6 +26,13 @@ using Sink = absl::FunctionRef<void(BytesView)>;
 constexpr size_t kPieceBytes = 64 << 10;
 constexpr size_t kMaxKeptBodyBytes = size_t{1} << 30;
 constexpr Duration kMaxConnectTime = 3s;
+
+// The kernel would take megabytes, and sending those over a slow link would look like silence.
+constexpr int kUnsentBytes = 128 << 10;
+
+// During a long wait, a node is asked this often whether it still runs, and has this long to say
+// so.
+constexpr Duration kSignOfLife = 10s;
 
 // Shared, since loading authorities takes far longer than a handshake.
 asio::ssl::context& tls_context(const std::string& ca_file) {
@@ -57,7 +65,7 @@ Code code_of(int status) {
 class Connection::Impl {
  public:
   Impl(std::string text, const Credentials& credentials, Duration timeout)
-      : url(std::move(text)), token_(credentials.token), timeout_(timeout) {
+      : url(std::move(text)), credentials_(credentials), timeout_(timeout) {
     const boost::urls::url_view parsed(url);
     host_ = parsed.host_address();
     authority_ = parsed.encoded_host_and_port();
@@ -72,8 +80,8 @@ class Connection::Impl {
                 BytesView body, const Sink* sink) {
     Request request(http::string_to_verb(method), target, 11);
     request.set(http::field::host, authority_);
-    if (!token_.empty() && tls_context_ != nullptr) {
-      request.set(http::field::authorization, "Bearer " + token_);
+    if (!credentials_.token.empty() && tls_context_ != nullptr) {
+      request.set(http::field::authorization, "Bearer " + credentials_.token);
     }
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};
@@ -87,7 +95,8 @@ class Connection::Impl {
         tls_ ? exchange(*tls_, request, response, sink) : exchange(*tcp_, request, response, sink);
         return response;
       } catch (const beast::system_error& error) {
-        if (reused && response.status == 0 && error.code() != beast::error::timeout) continue;
+        timed_out_ = error.code() == beast::error::timeout;
+        if (reused && response.status == 0 && !timed_out_) continue;
         throw Error(Code::kUnavailable, "{}: {}", url, error.code().message());
       }
     }
@@ -103,8 +112,23 @@ class Connection::Impl {
     tcp_->expires_after(timeout);
     start([&result](beast::error_code error, const auto&...) { result = error; });
     io_.restart();
+    io_.run_for(kSignOfLife);
+    while (!io_.stopped() && !(timeout > 2 * kSignOfLife && has_hung())) io_.run_for(kSignOfLife);
+    if (io_.stopped()) return result;
+    tcp_->close();
     io_.run();
-    return result;
+    return beast::error::timeout;
+  }
+
+  // A node that refuses the call is not hung: one that is stopping does so, and ends its replies.
+  bool has_hung() const {
+    Impl probe(url, {.ca_file = credentials_.ca_file}, kSignOfLife);
+    try {
+      probe.call("GET", "/healthz", {}, {}, nullptr);
+    } catch (const Error&) {
+      return probe.timed_out_;
+    }
+    return false;
   }
 
   static void require(beast::error_code error) {
@@ -120,6 +144,8 @@ class Connection::Impl {
     require(await(std::min(timeout_, kMaxConnectTime),
                   [&](auto done) { tcp_->async_connect(endpoints, done); }));
     tcp_->socket().set_option(asio::ip::tcp::no_delay(true));
+    setsockopt(tcp_->socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytes,
+               sizeof kUnsentBytes);
     if (tls_context_ == nullptr) return;
 
     tls_.emplace(*tcp_, *tls_context_);
@@ -138,8 +164,10 @@ class Connection::Impl {
   template <class Stream>
   void exchange(Stream& stream, const Request& request, Response& response, const Sink* sink) {
     // A node may answer and hang up before it has read the whole body, so read in any case.
-    const auto unsent =
-        await(timeout_, [&](auto done) { http::async_write(stream, request, done); });
+    beast::error_code unsent;
+    for (http::request_serializer<Request::body_type> rest(request); !unsent && !rest.is_done();) {
+      unsent = await(timeout_, [&](auto done) { http::async_write_some(stream, rest, done); });
+    }
     if (unsent == beast::error::timeout) require(unsent);
 
     http::response_parser<http::buffer_body> parser;
@@ -167,7 +195,7 @@ class Connection::Impl {
     reusable_ = !unsent && parser.keep_alive();
   }
 
-  const std::string token_;
+  const Credentials credentials_;
   const Duration timeout_;
   std::string host_;
   bool host_is_name_ = false;
@@ -180,6 +208,7 @@ class Connection::Impl {
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_;
   beast::flat_buffer buffer_;
   bool reusable_ = false;
+  bool timed_out_ = false;  // Of the last failure.
 };
 
 Connection::Connection(std::string url, const Credentials& credentials, Duration timeout)

@@ -30,8 +30,9 @@ struct Response {
 };
 
 // A blocking HTTP or HTTPS client of one node. It connects when first needed and stays connected.
-// Calls throw kUnavailable if the node cannot be reached or is silent for `timeout`; any status
-// is a Response. Requests must be safe to repeat. One thread at a time.
+// Calls throw kUnavailable if the node cannot be reached or is silent for `timeout`, or sooner if
+// it stops answering /healthz too. Any status is a Response. Requests must be safe to repeat. One
+// thread at a time.
 class Connection {
  public:
   // Throws kInvalid unless `url` is like http://host:port or https://host:port.

@@ -33,12 +33,12 @@ TEST(Connection, SendsTheRequestAndStaysConnected) {
     return Reply{200, fmt::format("{} {} {}", std::string(request.target()),
                                   std::string(request["authorization"]), request.body())};
   });
-  Connection connection(node.url() + "/", {.token = "secret"});
+  Connection connection(node.url() + "/", {.token = "secret"});  // It is not sent without TLS.
   const std::string big(3 << 20, 'x');
-  EXPECT_EQ(connection.put("/a", "text/csv", big).body, "/a Bearer secret " + big);
+  EXPECT_EQ(connection.put("/a", "text/csv", big).body, "/a  " + big);
   Bytes downloaded;
   EXPECT_EQ(connection.download("/b", [&](BytesView piece) { downloaded += piece; }).body, "");
-  EXPECT_EQ(downloaded, "/b Bearer secret ");
+  EXPECT_EQ(downloaded, "/b  ");
   EXPECT_EQ(node.connections(), 1);
 }
 
@@ -48,6 +48,27 @@ TEST(Connection, ReconnectsAfterTheNodeClosesAnIdleOne) {
   EXPECT_EQ(connection.get("/").status, 200);
   EXPECT_EQ(connection.get("/").status, 200);
   EXPECT_EQ(node.connections(), 2);
+}
+
+TEST(Connection, AnUploadThatMovesIsNotSilent) {
+  using Tcp = boost::asio::ip::tcp;
+  boost::asio::io_context io;
+  Tcp::acceptor acceptor(io, {boost::asio::ip::address_v4::loopback(), 0});
+  acceptor.set_option(Tcp::socket::receive_buffer_size(64 << 10));
+  const std::string body = std::string(6 << 20, 'x') + '$';
+  const std::jthread node([&] {
+    Tcp::socket socket = acceptor.accept();
+    std::array<char, 16 << 10> piece;
+    boost::system::error_code error;
+    for (size_t size = 0; !error && (size == 0 || piece[size - 1] != '$');) {
+      size = socket.read_some(boost::asio::buffer(piece), error);
+      std::this_thread::sleep_for(15ms);
+    }
+    constexpr std::string_view kReply = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
+    boost::asio::write(socket, boost::asio::buffer(kReply), error);
+  });
+  const std::string url = fmt::format("http://127.0.0.1:{}", acceptor.local_endpoint().port());
+  EXPECT_EQ(Connection(url, {}, 4s).put("/", "text/csv", body).status, 200);
 }
 
 TEST(Connection, RefusesMalformedUrls) {
