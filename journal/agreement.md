@@ -88,9 +88,7 @@ all of them must vote and store. The leader serves only once a sound majority ex
 
 ## Left open
 
-- **A stall in a change of voters.** If only the leader knows that a third voter's addition is committed, and it is then wiped, the other two still need a quorum of the old two, and wait for
-  `resume`. One of 8,000 seeds of the control log's random test met it. That test now counts faults against both memberships while any node does.
-- A node that changes its address without `--moved` or `--replace`, and crashes just as it is given a new incarnation, is turned away as replaced.
+- A stall in a change of voters, and a node with a new address that was turned away, were open in 0.4.0. See [K15](bugs/third_voter_and_wiped_leader_stop_cluster.md) and [K16](bugs/moved_node_crash_is_turned_away.md).
 - Each group of nodes that returns from a reboot costs one entry that lists all members, about 30 KB at 1,000 nodes by estimate. No real cluster of that size has run this rule.
 
 ## The switch
@@ -104,3 +102,4 @@ A node that is not sound listens before it counts on every voter, in case the cl
 A change elsewhere shifted the simulation's timing, and one seed then had two reverted founders elect each other. Of the three newer nodes only one knew that it voted. It was first heard 2.0 s
 after the founders had started, and 0.15 s too late. Neither history overwrote the other, as designed, but a node had to stop. No other seed of 1,200 failed. A node now listens for three timeouts,
 which adds 0.9 s to a start after a power loss. It is still a timer: the case cannot be seen by counting.
+Since then a lone voter no longer relies on it, and a stranger is never forgotten: see [which rollbacks can be seen](unseen-rollbacks.md).
