@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from machines import Machines, machines_in, reboot, said
+from machines import Machines, flag, machines_in, reboot, said
 from promises.client import Client
 from promises.nemesis import eventually, kill, start
 from promises.workload import Workload
@@ -83,6 +83,23 @@ def test_init_fails_for_good_once_a_member_has_called_an_emptied_founder(machine
         assert done.returncode == 1
         assert "its node 1 has called" in done.stderr
         kill([founder, joined] if member_runs else [founder])
+
+
+@pytest.mark.xfail(reason="no node that runs can tell: see journal/unseen-rollbacks.md", raises=AssertionError)
+def test_a_snapshot_with_memory_loses_nothing(machines: Machines) -> None:
+    keeper, forgetful, laggard = nodes = machines.found(3)
+    machines.publish(keeper, "early")
+    kill([laggard])
+    memory = Path(flag(forgetful, "--witness-dir"))
+    witness = {path: path.read_bytes() for path in memory.iterdir()}
+    forgetful.back_up()  # A disk that is ahead of its witness is sound.
+    machines.publish(keeper, "acknowledged")
+    kill(nodes)
+    forgetful.roll_back()
+    for path, content in witness.items():
+        path.write_bytes(content)
+    start([forgetful, laggard])
+    assert "acknowledged" in machines.publish(laggard, "late")
 
 
 def test_join_stops_in_the_folder_of_another_cluster(machines: Machines) -> None:

@@ -9,4 +9,4 @@ acknowledged batches.
 seen](../unseen-rollbacks.md) has the pairs of runs, and the remedies that we considered.
 
 **Test:** `NO_WITNESS` in `tests/test_spec.py` is the snapshot with memory, and finds the lost record.
-`tests/test_histories.py`, `test_a_snapshot_with_memory_loses_nothing`. It is expected to fail.
+`tests/test_second_history.py`, `test_a_snapshot_with_memory_loses_nothing`. It is expected to fail.

@@ -27,6 +27,31 @@ TEST_F(Members, NoReplacementIsTakenWhileANodeWithNoTilesFollowsTheLeader) {
   world().fabric().heal();
 }
 
+// The survivors have no room for its tiles, so no new attempt leaves it out.
+TEST_F(Members, ASilentNodeIsReplacedThoughItIsStillAWorker) {
+  Plan plan = calm_plan(5);
+  plan.options.memory_limit_bytes = 1 << 30;
+  found(plan);
+  const std::set<NodeId> followers = all_but({*cluster().leader()});
+  const NodeId dead = *followers.begin();
+  const NodeId other = *followers.rbegin();
+  const auto fill = [&](uint64_t bytes) {
+    for (const NodeId node : cluster().members())
+      cluster().machine(node).conditions().memory_bytes = bytes;
+  };
+  clients().flood(100);
+  world().run_for(30s);
+  fill(plan.options.memory_limit_bytes);
+  world().run_for(40s);
+  for (const NodeId node : {dead, other}) cluster().stop(node);
+  world().run_for(10s);
+  ASSERT_TRUE(state().is_worker(dead));
+  EXPECT_FALSE(ask_to_replace(dead));
+  fill(0);
+  cluster().install(dead);
+  cluster().start(other);
+}
+
 // One list of the founders is then enough for a snapshot of the control log.
 TEST_F(Members, AFoundingThatIsCutShortIsDoneAgainHoweverShortTheLog) {
   Plan plan = calm_plan(3);
