@@ -53,7 +53,7 @@ bool have_same_cells(const CellTotals& published, const CellTotals& found,
                      const ledger::Settings& settings, ledger::CountKinds counts) {
   const bool same_number = found.nonzeros == published.nonzeros;
   const bool flows = settings.schema.is_flows();
-  if (!counts.inexact && (flows || !counts.unknown)) {
+  if (!counts.inexact && !counts.unknown) {
     return same_number && found.digest == published.digest;
   }
   // Rounded sums depend on their order, which changes the digest. With both signs, the order also

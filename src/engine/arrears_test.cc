@@ -32,6 +32,7 @@ class Replay {
     std::ranges::reverse(replayed);
     return have_same_cells(totals_of(batches_), totals_of(replayed), settings_, kinds_);
   }
+  void forget_kinds() { kinds_ = {.unknown = true}; }
   const std::vector<tensor::Entries>& batches() const { return batches_; }
 
  private:
@@ -59,6 +60,15 @@ TEST(Recovery, TheCheckIgnoresOrderAndSeesABatchLostOrDoubled) {
     batches.resize(batches.size() - 2);
     EXPECT_FALSE(replay.passes(batches));
   }
+}
+
+TEST(Recovery, FlowsThatAnEarlierReleaseAdmittedMayHaveFractions) {
+  Replay replay(flows::Schema::flows(), {0.1, 0.7});
+  replay.forget_kinds();
+  std::vector<tensor::Entries> batches = replay.batches();
+  EXPECT_TRUE(replay.passes(batches));
+  batches.pop_back();
+  EXPECT_FALSE(replay.passes(batches));
 }
 
 TEST(Recovery, WholeCountsOfAnyTensorAreCheckedToTheLastOne) {

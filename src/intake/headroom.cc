@@ -10,8 +10,9 @@ using Phase = MemorySample::Phase;
 
 // No refresh has seen what a load has stored since the latest version, so that counts in full.
 double Headroom::Rise::scaled_to(const MemorySample& sample) const {
-  const double share = sample.share_bytes + sample.owed_row_bytes;
-  const double seen = std::min(share, std::max<double>(sample.published_share_bytes, share_bytes));
+  const double share = sample.refreshed_bytes();
+  const double published = sample.published_share_bytes + sample.unpacked_row_bytes;
+  const double seen = std::min(share, std::max(published, share_bytes));
   return bytes * std::min(seen / share_bytes, most_scaling) +
          (share - seen) * std::min(bytes / share_bytes, kPolicy.most_marginal_rise);
 }
@@ -76,7 +77,7 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
     rises_ = {Rise(), rises_[0]};
     epoch_began_ = sample.entries_applied;
   }
-  const double share = sample.share_bytes + sample.owed_row_bytes;
+  const double share = sample.refreshed_bytes();
   const double bytes = std::min(rise_bytes, kPolicy.most_rise * share);
   // Much of the rise of a node that is being refilled is fixed, and its peers know the true one.
   const double most_scaling =

@@ -29,6 +29,13 @@ struct MemorySample {
   uint64_t owed_row_bytes = 0;
   uint64_t published_share_bytes = 0;
 
+  // The rows of its other labels, as a refresh unpacks them. Its share may hold them in a twentieth
+  // of that.
+  uint64_t unpacked_row_bytes = 0;
+
+  // What a refresh's rise is in proportion to.
+  double refreshed_bytes() const { return share_bytes + owed_row_bytes + unpacked_row_bytes; }
+
   double filled = 1;    // Its cells, over an even part of the tensor.
   double failover = 1;  // By what factor its share grows if a peer fails.
 };
@@ -38,10 +45,27 @@ struct MemorySample {
 // the traffic (journal/memory-limit.md).
 class Headroom {
  public:
+  // By how much a refresh raised the resident memory, and the share that it worked on.
+  struct Rise {
+    double bytes = 0;
+    double share_bytes = 1;
+    double most_scaling = 1;
+
+    double scaled_to(const MemorySample& sample) const;
+    bool operator==(const Rise&) const = default;
+  };
+
+  // What a node that starts cannot measure, since it recovers with no refresh. They are the
+  // greatest rises in this epoch, and in the one before.
+  using Lessons = std::array<Rise, 2>;
+
   // `usable_bytes` is the part of the node's limit that this may plan with.
   explicit Headroom(uint64_t usable_bytes) : usable_(usable_bytes) {}
 
   void note(const MemorySample& sample);
+
+  const Lessons& lessons() const { return rises_; }
+  void recall(const Lessons& lessons) { rises_ = lessons; }
 
   // The most that the node would hold, if nothing more were admitted.
   uint64_t needed_bytes() const { return static_cast<uint64_t>(needed_); }
@@ -62,15 +86,6 @@ class Headroom {
   uint64_t spare_entries(uint32_t rank) const;
 
  private:
-  // By how much a refresh raised the resident memory, and the share that it worked on.
-  struct Rise {
-    double bytes = 0;
-    double share_bytes = 1;
-    double most_scaling = 1;
-
-    double scaled_to(const MemorySample& sample) const;
-  };
-
   double entry_bytes(uint32_t rank) const;
   double resting_overhead(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
@@ -80,8 +95,8 @@ class Headroom {
   double fixed_ = 0;                              // What it held when it had no share.
   std::deque<std::pair<Time, double>> overhead_;  // Beyond its share. The least is at the front.
 
-  std::array<Rise, 2> rises_;  // The greatest in this epoch, and in the one before.
-  uint64_t epoch_began_ = 0;   // In entries applied.
+  Lessons rises_;
+  uint64_t epoch_began_ = 0;  // In entries applied.
 
   // A recovery may include a refresh. Its rise shows only once the node has come to rest.
   double recovery_peak_ = 0;

@@ -174,5 +174,24 @@ TEST_F(HeadroomTest, ItDoesNotFlutterAtTheLimit) {
   }
 }
 
+TEST_F(HeadroomTest, ARestartDoesNotForgetTheRise) {
+  see(Phase::kRounds, 600, 500);
+  see(Phase::kRefreshing, 950, 500);
+  see(Phase::kRounds, 600, 500);
+  ASSERT_TRUE(headroom_.is_full());
+  Headroom restarted(1000 * kMb);
+  restarted.recall(headroom_.lessons());
+  restarted.note(sample_);
+  EXPECT_TRUE(restarted.is_full());
+}
+
+TEST_F(HeadroomTest, ARiseIsRememberedThoughTheRowsThatCausedItPackSmall) {
+  sample_.owed_row_bytes = 200 * kMb;
+  see(Phase::kRounds, 100, 10);
+  see(Phase::kRefreshing, 700, 10);
+  sample_.unpacked_row_bytes = std::exchange(sample_.owed_row_bytes, 0);
+  EXPECT_EQ(see(Phase::kRounds, 100, 10), 850);
+}
+
 }  // namespace
 }  // namespace tidecp::intake

@@ -3,11 +3,14 @@
 #include <cmath>
 
 #include "intake/policy.h"
+#include "node/memory_file.h"
 
 namespace tidecp::node {
 namespace {
 
 using Phase = intake::MemorySample::Phase;
+
+constexpr Duration kLessonsGap = 2s;
 
 uint64_t usable_bytes(const Options& options) {
   return static_cast<uint64_t>(options.memory_limit_bytes * (1 - intake::kPolicy.spare_memory)) -
@@ -35,6 +38,18 @@ MemoryWatch::MemoryWatch(const engine::Site& site, const engine::Worker& worker,
       options_(options),
       headroom_(usable_bytes(options)) {}
 
+void MemoryWatch::start() {
+  if (options_.memory_limit_bytes == 0) return;
+  Env& env = site_.rpc.env();
+  if (const auto lessons = read_lessons(env.disk())) headroom_.recall(*lessons);
+  env.spawn([this, &env, kept = headroom_.lessons()]() mutable {
+    for (;; env.sleep(kLessonsGap)) {
+      const intake::Headroom::Lessons lessons = headroom_.lessons();
+      if (lessons != kept && write_lessons(env.disk(), lessons)) kept = lessons;
+    }
+  });
+}
+
 leader::Memory MemoryWatch::look() {
   if (options_.memory_limit_bytes == 0) return leader::Memory::kFree;
   const intake::MemorySample now = sample();
@@ -43,7 +58,8 @@ leader::Memory MemoryWatch::look() {
   const bool recovering = now.phase == Phase::kRecovering;
   note_fewest_workers(recovering);
   const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
-  intake_.set_allowance({headroom_.entries(rank) + (recovering ? 0 : stored_entries()), headroom_.spare_entries(rank)});
+  intake_.set_allowance({headroom_.entries(rank) + (recovering ? 0 : stored_entries()),
+                         headroom_.spare_entries(rank)});
   if (headroom_.is_full() || intake_.lacks_room_for_a_batch()) return leader::Memory::kFull;
   return recovering && !headroom_.is_known() ? leader::Memory::kUnknown : leader::Memory::kFree;
 }
@@ -123,7 +139,9 @@ intake::MemorySample MemoryWatch::sample() const {
   if (!progress.gate_closed) sample.published_share_bytes = sample.share_bytes;
   const size_t new_labels =
       progress.stored_labels - std::min(progress.stored_labels, progress.staged_labels);
-  sample.owed_row_bytes = new_labels * state.settings->rank * sizeof(float);
+  const size_t row_bytes = state.settings->rank * sizeof(float);
+  sample.owed_row_bytes = new_labels * row_bytes;
+  sample.unpacked_row_bytes = (progress.stored_labels - new_labels) * row_bytes;
   return sample;
 }
 

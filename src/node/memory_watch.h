@@ -15,6 +15,9 @@ class MemoryWatch {
   MemoryWatch(const engine::Site& site, const engine::Worker& worker, intake::Intake& intake,
               const Options& options);
 
+  // Recalls what the last boot had learnt, and from then on keeps that for the next.
+  void start();
+
   // Takes a sample, and returns what the leader should be told. Call it a few times a second.
   leader::Memory look();
 

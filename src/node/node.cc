@@ -67,6 +67,7 @@ void Node::start() {
   supervisor_.start();
   admitter_.start();
   membership_.start();
+  memory_.start();
   presence_.start();
   reads_.start();
   copies_.start();

@@ -1,0 +1,14 @@
+# restart_ends_memory_refusal
+
+**Found by:** a model testing the stored cells
+
+**How it showed:** A node that had refused for 20 s was restarted. It took a quarter more cells, and passed its limit.
+
+**Cause:** What its refreshes had needed was known only in memory, and a node that finds its rows on the disk recovers
+with no refresh.
+
+**Fix:** A node keeps those rises in the file `memory` (`node/memory_file.cc`).
+
+**Test:** `HeadroomTest.ARestartDoesNotForgetTheRise`.
+
+**Cost:** A small synced write, at most every 2 s, while the rises change.
