@@ -115,8 +115,8 @@ void run(Flags& flags) {
   ingest::Watcher watcher(plan, report);
   const ingest::Totals totals =
       plan.follow ? follow(flags, watcher, report) : send(flags, watcher, report);
-  fmt::print(flags.dry_run ? stderr : stdout, "{}{}\n", flags.dry_run ? "dry run: " : "",
-             totals.summary());
+  ingest::Report(flags.dry_run ? stderr : stdout, false)
+      .say(fmt::format("{}{}", flags.dry_run ? "dry run: " : "", totals.summary()));
   if (totals.files == 0 && !plan.follow) throw Error(Code::kInvalid, "no flow log was found");
   if (totals.tally.others > 0 && totals.tally.others == totals.tally.rows() && !plan.follow) {
     throw Error(Code::kInvalid, "no row is a connection; --all-records sends the others");

@@ -22,6 +22,7 @@ struct Entry {
   // place, if the log then ended between the two.
   std::optional<uint64_t> reply_digest;
 
+  bool may_be_reply = false;  // Its log ended while it waited for its opposite.
   bool follows_header = false;
   bool is_whole = true;  // Its line has an ending, and so was not cut short.
 };

@@ -17,6 +17,7 @@ using namespace std::string_view_literals;
 constexpr size_t kChunkBytes = 128 << 10;
 constexpr size_t kLeastChunkBytes = 4 << 10;
 constexpr int kPipeBytes = 1 << 20;
+constexpr uint64_t kMaxKeptBytes = 1 << 30;
 constexpr int kPipeWaitMs = 200;
 constexpr auto kGzipMagic = "\x1f\x8b"sv;
 
@@ -122,9 +123,8 @@ size_t Input::read_pipe(char* into, size_t size, bool wait) {
   piped_ += size;
   if (keeping_) {
     if (!kept_) kept_.reset(tmpfile());
-    const bool kept =
-        kept_ && fwrite(into, 1, size, kept_.get()) == size && fflush(kept_.get()) == 0;
-    checked(kept ? 0 : -1, "keep it in a temporary file");
+    keeping_ = kept_ && piped_ <= kMaxKeptBytes && fwrite(into, 1, size, kept_.get()) == size &&
+               fflush(kept_.get()) == 0;
   }
   return size;
 }

@@ -33,7 +33,7 @@ class Input {
   // given a moment to bring some.
   bool read(Bytes& out, bool wait);
 
-  // A pipe can go back until forget(), because what it gives is kept in a temporary file.
+  // A pipe can go back until forget(), as long as what it gives fits in a temporary file.
   void rewind();
   void forget() { keeping_ = false; }
 

@@ -1,5 +1,6 @@
 #include "tools/ingest/last_line.h"
 
+#include <algorithm>
 #include <map>
 #include <tuple>
 
@@ -11,8 +12,7 @@ namespace {
 using Kind = Row::Kind;
 
 // Values that a log may well have for the first time on its last line.
-constexpr std::string_view kUsualPorts[] = {"22",  "25",  "53",  "80",  "123",
-                                            "443", "445", "993", "3389"};
+constexpr std::string_view kUsualPorts[] = {"22", "25", "53", "80", "443", "445", "3389"};
 constexpr std::string_view kUsualProtocols[] = {"tcp", "udp", "icmp", "TCP", "UDP", "ICMP"};
 
 std::string_view last_field(std::string_view line) {
@@ -52,8 +52,11 @@ bool seems_cut(std::string_view line, std::string_view before, const Format& for
   const size_t whole = rests[""];
 
   const Row probe = longer_by("0");
-  if (differs(probe) && probe.cell[flows::kPort].low == 10 * row.cell[flows::kPort].low &&
-      probe.seconds > 0 && probe.count == row.count && field.size() > 1) {
+  const bool is_port = probe.seconds > 0 && probe.cell[flows::kPort] != row.cell[flows::kPort];
+  const size_t usual = std::ranges::count_if(lines, [](std::string_view above) {
+    return std::ranges::count(kUsualPorts, last_field(above)) > 0;
+  });
+  if (is_port && 2 * usual + 1 >= lines.size()) {
     std::ranges::for_each(kUsualPorts, note);
   }
   if (!field.empty()) std::ranges::for_each(kUsualProtocols, note);

@@ -1,5 +1,6 @@
 #include "tools/ingest/log.h"
 
+#include "base/bytes.h"
 #include "tools/ingest/last_line.h"
 #include "tools/ingest/text.h"
 
@@ -144,6 +145,13 @@ const Entry* Log::at_end(bool complete) {
 bool Log::admit(const Row& row, std::string_view line) {
   const ReadAhead::Parsed* const parsed = lines_->parsed();
   entry_ = parsed && parsed->row.kind == Kind::kEntry ? parsed->entry : entry_of(row, line, modes_);
+  if (std::exchange(is_printed_, false)) {
+    // Release 0.4.0 named a printed object by its last line alone, and clusters hold such names.
+    const uint64_t old_name = entry_.name;
+    entry_.name =
+        checksum(std::string_view(unclosed_).substr(0, unclosed_.rfind('\n')), entry_.name);
+    if (known_ != nullptr && known_->contains(old_name)) entry_.name = old_name;
+  }
   if (known_ != nullptr && known_->contains(entry_.name)) {
     // A log that is joined to this one must give the entries that it gave by itself.
     if (first_name_ && entry_.name != first_name_) replies_.start_over();
@@ -192,6 +200,7 @@ Row Log::parse(std::string_view line) {
       return {};
     }
     if (row.kind != Kind::kUnclosed) unclosed_lines_ = 0;
+    is_printed_ = row.kind == Kind::kEntry && starts_json(unclosed_);
     return row;
   }
   give_up_quote();
@@ -282,6 +291,11 @@ std::vector<Entry> Log::left_out_forms() {
   std::vector<Entry> forms;
   for (size_t i = 0; i < std::min(left_out_count_, left_out_.size()); ++i) {
     add_cut_forms(left_out_[i], forms);
+    const Row whole = format_->parse(left_out_[i]);
+    if (whole.kind != Kind::kEntry) continue;
+    // A reply that was sent as it is shows other flags, and no cut.
+    const uint64_t digest = entry_of(whole, {}, modes_).digest;
+    std::erase_if(forms, [&](const Entry& form) { return form.digest == digest; });
   }
   return forms;
 }

@@ -122,7 +122,8 @@ class Log {
   uint64_t last_time_ = 0;
   bool ended_ = false;
 
-  std::string unclosed_;  // The lines of a row that is inside quotes so far.
+  std::string unclosed_;     // The lines of a row that is inside quotes so far.
+  bool is_printed_ = false;  // The last row was a JSON object on those lines.
   uint64_t unclosed_from_ = 0;
   uint64_t unclosed_lines_ = 0;
 

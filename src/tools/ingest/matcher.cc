@@ -136,10 +136,16 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
   return first.is_whole ? chain : fetch(unended(first.name));
 }
 
-void Matcher::enter(Chain chain) {
+void Matcher::begin_chain(Chain chain) {
   chain_ = std::move(chain);
   chain_start_ = held_.front();
   ++chains_;
+  placed_before_ = placed_;
+  namesakes_ = 0;
+}
+
+void Matcher::enter(Chain chain) {
+  begin_chain(std::move(chain));
   cursor_ = 0;
   checked_ = {};
   is_placed_ = true;
@@ -158,7 +164,13 @@ Matcher::Step Matcher::place() {
     return Step::kProgress;
   }
   for (const uint64_t name : {first.name, unended(first.name)}) {
-    if (is_placed_ || name == chain_.name || !starts_.known.contains(name)) continue;
+    if (is_placed_) break;
+    if (name == chain_.name && may_begin_again()) {
+      trial_ = fetched_ = fetch(name, chain_.rival);
+      if (!trial_->unchecked.empty()) return Step::kProgress;
+      trial_.reset();
+    }
+    if (name == chain_.name || !starts_.known.contains(name)) continue;
     if (starts_.pending.contains(name)) return Step::kBlocked;
     const auto seen = repeated_.find(name);
     fetched_ = seen == repeated_.end() ? fetch(name) : seen->second;
@@ -169,10 +181,15 @@ Matcher::Step Matcher::place() {
     return Step::kProgress;
   }
   entry_ = first;
-  ++placed_;
-  held_.pop_front();
+  pop_held();
   is_placed_ = false;
   return Step::kNew;
+}
+
+// A log may be joined to its own copy. But one that is short, or repeats its first flow, may repeat
+// all of them by chance. A tensor's duplicates add.
+bool Matcher::may_begin_again() const {
+  return namesakes_ == 1 && placed_ - placed_before_ > kFewEntries && chain_start_.seconds > 0;
 }
 
 // Compares one more entry. Returns false if that shows a receipt not to match.
@@ -259,14 +276,18 @@ bool Matcher::held_a_cut_row(const Receipt& receipt, uint64_t digest) {
   return true;
 }
 
+void Matcher::pop_held() {
+  ++placed_;
+  namesakes_ += held_.front().name == chain_.name;
+  held_.pop_front();
+}
+
 void Matcher::drop_compared() {
-  for (; cursor_ > 0; --cursor_, ++placed_, held_.pop_front()) watch_.see(held_.front().name);
+  for (; cursor_ > 0; --cursor_, pop_held()) watch_.see(held_.front().name);
 }
 
 void Matcher::accept_trial() {
-  chain_ = *std::exchange(trial_, std::nullopt);
-  chain_start_ = held_.front();
-  ++chains_;
+  begin_chain(*std::exchange(trial_, std::nullopt));
   matched_ += chain_.matched;
 }
 
@@ -276,6 +297,10 @@ void Matcher::accept_trial() {
 bool Matcher::trial_was_chance(bool complete) {
   const uint64_t name = trial_->name;
   const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
+  if (name == chain_.name && cursor_ <= kMaxHeldEntries) {
+    drop_trial();
+    return true;
+  }
   if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1) {
     refuse_other_reading(*trial_, held_.front(), 1, complete);
   }
@@ -291,16 +316,19 @@ bool Matcher::trial_was_chance(bool complete) {
   if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) || is_repeat_in_one_second() ||
       std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
     repeated_.try_emplace(name, std::move(fetched_));
-    trial_.reset();
-    cursor_ = 0;
-    checked_ = {};
-    is_placed_ = true;
+    drop_trial();
     return true;
   }
   accept_trial();
-  held_.erase(held_.begin(), held_.begin() + chain_.matched);
-  cursor_ -= chain_.matched;
+  for (uint64_t i = 0; i < chain_.matched; ++i, --cursor_) pop_held();
   return false;
+}
+
+void Matcher::drop_trial() {
+  trial_.reset();
+  cursor_ = 0;
+  checked_ = {};
+  is_placed_ = true;
 }
 
 // Whether the entries that agree with the trial are all of one second, and then the log ends or is
@@ -355,7 +383,8 @@ void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_
 bool Matcher::start_was_chance(bool complete) {
   if (rival_ > 0 || chain_.matched > 1 || chain_.unchecked.front().entries != 1) return false;
   if (chain_.matched == 0) {
-    if (!log_.may_differ_in_count(held_.front(), chain_.unchecked.front().digest) ||
+    const uint64_t digest = chain_.unchecked.front().digest;
+    if ((chain_.rival == 0 && !log_.may_differ_in_count(held_.front(), digest)) ||
         !held_.front().is_whole || resumes_later(complete)) {
       return false;
     }
@@ -382,7 +411,8 @@ Matcher::Step Matcher::mismatch(bool complete) {
     const Entry first = held_.front();
     Chain other = chain_for(first);
     const bool is_known = !other.unchecked.empty() && other.name != chain_.name;
-    const bool parts_here = size == 1 && first.is_whole && rival_ == 0 && other.unchecked.empty();
+    const bool parts_here = size == 1 && first.is_whole && !first.may_be_reply && rival_ == 0 &&
+                            other.unchecked.empty();
     if (parts_here && resumes_later(complete)) {
       stop(
           fmt::format("it is an edited copy of a log that was sent: line {} differs, and later "

@@ -1,6 +1,7 @@
 #include "tools/ingest/readings.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/time/civil_time.h>
 
 #include <algorithm>
 
@@ -40,18 +41,36 @@ class Reader {
   std::unique_ptr<Format> json_;
 };
 
+// With the hosts swapped, in another zone, with day and month swapped, and by another time column.
 void add_moved_names(Row row, std::string_view line, const Options& options,
                      std::vector<uint64_t>& names) {
   const auto add = [&] { names.push_back(entry_of(row, line, options.schema.modes()).name); };
   std::swap(row.cell[flows::kSrc], row.cell[flows::kDst]);
   add();
   std::swap(row.cell[flows::kSrc], row.cell[flows::kDst]);
-  const auto seconds = static_cast<int64_t>(row.seconds);
-  for (int64_t shift = -kMaxZoneSeconds; shift <= kMaxZoneSeconds; shift += kZoneStepSeconds) {
-    if (seconds + shift < 0) continue;
-    row.seconds = seconds + shift;
+  const auto add_at = [&](int64_t time) {
+    if (time < 0) return;
+    row.seconds = time;
     row.cell[flows::kHour] = options.schema.bin_of(row.seconds);
     add();
+  };
+  const auto seconds = static_cast<int64_t>(row.seconds);
+  for (int64_t shift = -kMaxZoneSeconds; shift <= kMaxZoneSeconds; shift += kZoneStepSeconds) {
+    add_at(seconds + shift);
+  }
+  const absl::CivilSecond epoch;
+  const absl::CivilSecond at = epoch + seconds;
+  add_at(absl::CivilSecond(at.year(), at.day(), at.month(), at.hour(), at.minute(), at.second()) -
+         epoch);
+
+  std::vector<std::string_view> fields;
+  for (const char* const separators : {"\t,;|\"", "\t,;|\": {}"}) {
+    split_into(fields, line, absl::ByAnyChar(separators), absl::SkipEmpty());
+    for (const std::string_view field : fields) {
+      const auto time =
+          options.times.read(trimmed(field), flows::DecimalMark::kPoint, flows::Epoch::kUnsure);
+      if (time) add_at(static_cast<int64_t>(time.value));
+    }
   }
 }
 

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kSlots = 1 << 18;
 constexpr uint64_t kRowsOfDoubt = 256;
+constexpr uint64_t kMaxAnswerMicroseconds = 30'000'000;
+constexpr uint8_t kTcp = 6;
 constexpr uint8_t kSyn = 2;
 constexpr uint8_t kRst = 4;
 constexpr uint8_t kPush = 8;
@@ -49,6 +51,7 @@ void Replies::start_over() {
 std::optional<Replies::Waiting> Replies::release(bool hurry) {
   if (queue_.empty() || (!hurry && queue_.front().until > rows_)) return std::nullopt;
   Waiting waiting = std::move(queue_.front().waiting);
+  waiting.entry.may_be_reply = queue_.front().until > rows_;
   queue_.pop_front();
   return waiting;
 }
@@ -59,9 +62,12 @@ std::vector<Entry> Replies::waiting() const {
   return entries;
 }
 
-bool Replies::was_request(uint64_t flow) const {
+// `lately` is by the start of the row that is being judged.
+bool Replies::was_request(uint64_t flow, bool lately) const {
   const auto slot = requests_.find(flow % kSlots);
-  return slot != requests_.end() && slot->second == flow;
+  if (slot == requests_.end() || slot->second.flow != flow) return false;
+  const auto [earlier, later] = std::minmax(slot->second.start, next_.start);
+  return !lately || later - earlier <= kMaxAnswerMicroseconds;
 }
 
 bool Replies::is_reply(const Row& row) {
@@ -76,9 +82,11 @@ bool Replies::is_reply(const Row& row) {
   const bool opens = (flags & (kSyn | kAck)) == kSyn;
   const bool alike = tier(src_port) == tier(dst_port);
   const uint64_t opposite = flow_hash(dst, dst_port, src, src_port, protocol);
-  const bool answers = was_request(opposite);
   next_.flow = flow_hash(src, src_port, dst, dst_port, protocol);
   next_.start = row.seconds * 1'000'000 + microseconds;
+  // NTP and the like use the same ports for every call, so an old one says nothing of a new one.
+  const bool lately = alike && protocol != kTcp;
+  const bool answers = was_request(opposite, lately);
 
   if (alike && answers) settle(opposite, opens);
   if (overturned_ != nullptr) {
@@ -86,9 +94,9 @@ bool Replies::is_reply(const Row& row) {
   } else if (!opens) {
     const bool refusal = alike && (flags & (kSyn | kRst | kPush | kAck)) == (kRst | kAck);
     if (answers || refusal || tier(src_port) < tier(dst_port)) return true;
-    if (alike && !was_request(next_.flow)) next_.until = rows_ + kRowsOfDoubt;
+    if (alike && !was_request(next_.flow, lately)) next_.until = rows_ + kRowsOfDoubt;
   }
-  requests_[next_.flow % kSlots] = next_.flow;
+  requests_[next_.flow % kSlots] = {next_.flow, next_.start};
   return false;
 }
 

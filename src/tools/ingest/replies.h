@@ -50,12 +50,17 @@ class Replies {
     uint64_t until = 0;  // It is in doubt until this many rows have been judged.
   };
 
+  struct Request {
+    uint64_t flow = 0;
+    uint64_t start = 0;
+  };
+
   bool is_reply(const Row& row);
   void settle(uint64_t opposite, bool certain);
-  bool was_request(uint64_t flow) const;
+  bool was_request(uint64_t flow, bool lately) const;
 
-  // Hashes of recent requests, by slot. A newer one takes an older one's slot.
-  absl::flat_hash_map<uint32_t, uint64_t> requests_;
+  // Recent requests, by slot. A newer one takes an older one's slot.
+  absl::flat_hash_map<uint32_t, Request> requests_;
   std::deque<Place> queue_;
   Place next_;                     // For the row that was judged last.
   Waiting* overturned_ = nullptr;  // The reply whose place that row takes.

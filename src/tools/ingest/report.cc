@@ -52,7 +52,7 @@ std::string Totals::summary() const {
 void Report::say(std::string_view message) {
   const std::lock_guard lock(mutex_);
   erase();
-  std::fputs(fmt::format("{}\n", message).c_str(), out_);  // Sending goes on if nobody listens.
+  write(fmt::format("{}\n", message));
   draw();
 }
 
@@ -68,6 +68,12 @@ Totals Report::finish() {
   return totals_;
 }
 
+// Sending goes on if nobody listens.
+void Report::write(const std::string& text) {
+  std::fwrite(text.data(), 1, text.size(), out_);
+  std::fflush(out_);
+}
+
 void Report::draw() {
   if (!with_bar_) return;
   drawn_ = std::chrono::steady_clock::now();
@@ -77,13 +83,12 @@ void Report::draw() {
     bar = fmt::format("[{:<{}}] {:3.0f}%  ", std::string(done * kBarWidth, '='), kBarWidth,
                       100 * done);
   }
-  fmt::print(out_, "\r{}{} rows, {:.0f}/s, {} sent\x1b[K", bar, totals_.tally.rows(),
-             totals_.tally.rows() / to_seconds(drawn_ - start_ + 1ms), totals_.sent);
-  std::fflush(out_);
+  write(fmt::format("\r{}{} rows, {:.0f}/s, {} sent\x1b[K", bar, totals_.tally.rows(),
+                    totals_.tally.rows() / to_seconds(drawn_ - start_ + 1ms), totals_.sent));
 }
 
 void Report::erase() {
-  if (with_bar_) fmt::print(out_, "\r\x1b[K");
+  if (with_bar_) write("\r\x1b[K");
 }
 
 }  // namespace tidecp::ingest

@@ -36,6 +36,7 @@ class Report {
   Totals finish();
 
  private:
+  void write(const std::string& text);
   void draw();
   void erase();
 

@@ -16,6 +16,13 @@ std::string_view first_line(std::string_view text) {
   return text.substr(0, text.find_first_of(kEndings));
 }
 
+// Whether two heads are of the same text. Lines end alike, so the end of one shows nothing.
+bool begin_alike(std::string_view earlier, std::string_view later) {
+  if (later.starts_with(earlier)) return earlier == later || first_line(earlier) != earlier;
+  return earlier.starts_with(later) &&
+         std::max(std::ranges::count(later, '\n'), std::ranges::count(later, '\r')) > 1;
+}
+
 // A quick test that most rows fail: they have a time of day or an address.
 bool may_be_header(std::string_view line) {
   const auto in_number = [](char a, char b) {
@@ -27,6 +34,14 @@ bool may_be_header(std::string_view line) {
 
 bool has_writer(const Watched& file) try {
   return !file.is_lost && file.handle && file.handle->writer() == Writer::kLikely;
+} catch (const Error&) {
+  return false;
+}
+
+// As when rsync brings a longer copy. The old one may end too early to tell replies from requests.
+bool is_replaced(const Watched& file, const Watched& live) try {
+  return file.is_rotated && !file.is_lost && live.is_live && live.is_wanted && live.handle &&
+         live.stamp.bytes > file.stamp.bytes && live.handle->holds(file.mark);
 } catch (const Error&) {
   return false;
 }
@@ -53,6 +68,11 @@ std::map<FileId, Edges> Seams::join(std::span<const Watched> files) {
     });
     const std::vector<Copies> lives = in_order(parts);
     if (lives.size() > 1) join(lives, edges);
+    for (const Part* const part : lives.empty() ? Copies() : lives.back()) {
+      if (part->is_there && is_replaced(part->file, lives.back().back()->file)) {
+        edges[part->file.id].is_replaced = true;
+      }
+    }
 
     size_t gone = 0;
     for (const Copies& copies : std::views::reverse(lives)) {
@@ -68,6 +88,10 @@ std::map<FileId, Edges> Seams::join(std::span<const Watched> files) {
   return edges;
 }
 
+Seams::Part& Seams::longest(const Copies& copies) {
+  return **std::ranges::max_element(copies, {}, [](Part* it) { return it->file.head.size(); });
+}
+
 // By the time of the last write, since rotations number their files in either direction.
 std::vector<Seams::Copies> Seams::in_order(Parts& parts) {
   Copies all;
@@ -78,16 +102,14 @@ std::vector<Seams::Copies> Seams::in_order(Parts& parts) {
   });
   std::vector<Copies> lives;
   for (Part* const part : all) {
-    const bool is_copy = !lives.empty() && begin_alike(lives.back()[0]->file.head, part->file.head);
+    const bool is_copy =
+        !lives.empty() && begin_alike(longest(lives.back()).file.head, part->file.head);
     (is_copy ? lives.back() : lives.emplace_back()).push_back(part);
   }
   return lives;
 }
 
 void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edges) const {
-  const auto longest = [](const Copies& copies) -> Part& {
-    return **std::ranges::max_element(copies, {}, [](Part* it) { return it->file.head.size(); });
-  };
   const auto edges_of = [&](const Part* part) -> Edges* {
     return part->is_there && !part->file.is_lost ? &edges[part->file.id] : nullptr;
   };
@@ -111,7 +133,7 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
     const std::string_view first = first_line(head);
     Edges own;
     if (i > 0 && !stands_alone(part)) {
-      const std::string line = fmt::format("{}{}{}", before.rest, between, first);
+      const std::string line(first_line(fmt::format("{}{}{}", before.rest, between, first)));
       const bool is_split = !before.rest.empty();
       const bool joins = is_split && before.is_sure && is_sound(line, before);
       const bool is_row = is_sound(first, before) && (before.is_sure || !is_split) && !head.empty();
@@ -179,10 +201,11 @@ Seams::End Seams::read_end(const Watched& file, const std::string& header) const
   End end{.header = header};
   const auto take = [&](std::string_view text) {
     end.bytes += text.size();
-    const size_t whole = text.find_last_of(kEndings) + 1;
+    if (end.last_line.empty() && !contains(text, "\n") && contains(trimmed(text), "\r")) {
+      end.ending = '\r';
+    }
+    const size_t whole = text.rfind(end.ending) + 1;
     if (whole > 0) {
-      if (!contains(text, "\n") && end.last_line.empty()) end.ending = '\r';
-      if (contains(text, "\n")) end.ending = '\n';
       end.rest += text.substr(0, whole);
       std::string_view last;
       for (std::string_view lines = end.rest; !lines.empty();) {

@@ -13,6 +13,7 @@ struct Edges {
   bool is_ready = true;      // Otherwise it is too early to tell how it begins.
   std::string suffix;        // The rest of its last line, with the line end.
   bool is_cut = false;       // Its last line lacks a rest, which is lost or has yet to come.
+  bool is_replaced = false;  // The live log has all of its text, and more.
   bool awaits_rest = false;  // The latter.
 
   friend bool operator==(const Edges&, const Edges&) = default;
@@ -53,6 +54,7 @@ class Seams {
   using Copies = std::vector<Part*>;  // Of one life.
   using Parts = std::map<std::pair<FileId, uint64_t>, Part>;
 
+  static Part& longest(const Copies& copies);
   static std::vector<Copies> in_order(Parts& parts);
   void join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edges) const;
   bool stands_alone(Part& part) const;

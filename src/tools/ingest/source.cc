@@ -121,6 +121,11 @@ void Source::send(const std::atomic<bool>& stop) {
     close();
     return;
   }
+  if (edges_.is_replaced) {
+    forget_unsent();
+    close();
+    return;
+  }
   now_.files = 1;
   if (is_tns(file_.path) && plan_.options.schema.is_flows()) {
     throw Error(Code::kInvalid, "a .tns file needs a cluster that was started with --modes");
@@ -172,13 +177,17 @@ void Source::close() {
   waits_for_.reset();
 }
 
-// The rows that were read and not sent are counted with the copy.
-void Source::begin_again() {
+// The rows that were read and not sent are counted with the copy that has them.
+void Source::forget_unsent() {
   open_ = nullptr;
   now_.tally.entries = now_.safe;
   now_.tally.left = 0;
   if (closed_at_ != file_.stamp) now_.failed_files = 0;
   update_report();
+}
+
+void Source::begin_again() {
+  forget_unsent();
   now_ = reported_ = {.files = now_.files};
   edges_ = {};
   closed_at_ = caught_up_at_ = std::nullopt;

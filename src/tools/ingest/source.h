@@ -48,6 +48,7 @@ class Source {
 
   void send(const std::atomic<bool>& stop);
   void close();
+  void forget_unsent();
   void begin_again();
   void say(std::string_view note);
   void complain(uint64_t line, std::string_view fault);

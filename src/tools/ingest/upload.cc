@@ -104,7 +104,7 @@ void Upload::add(const Entry& entry) {
 void Upload::send(std::launch launch) {
   if (!batch_.empty()) full_.push_back(std::exchange(batch_, {}));
   if (full_.empty()) return;
-  while (is_flying(producer_) || is_crowded()) await_oldest();
+  while (has_landed() || is_flying(producer_) || is_crowded()) await_oldest();
 
   if (std::exchange(has_paused_, false)) destination_.require_all_before(producer_, next_seq_);
 
@@ -136,7 +136,13 @@ bool Upload::is_flying(const std::string& producer) const {
   return std::ranges::count(flights_, producer, &Flight::producer) > 0;
 }
 
+// A thread keeps its stack until it is awaited.
+bool Upload::has_landed() const {
+  return !flights_.empty() && flights_.front().landed.wait_for(0s) == std::future_status::ready;
+}
+
 bool Upload::is_crowded() const {
+  if (flights_.size() >= settings_.jobs) return true;
   size_t entries = 0;
   for (const Flight& flight : flights_) entries += flight.entries;
   return entries > 0 && (entries >= std::max(settings_.batch_entries, share()) ||

@@ -63,6 +63,7 @@ class Upload {
   void send(std::launch launch = std::launch::async);
   void flush();
   bool is_flying(const std::string& producer) const;
+  bool has_landed() const;
   bool is_crowded() const;
   void await_oldest();
   void start();

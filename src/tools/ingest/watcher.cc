@@ -75,11 +75,6 @@ SharedHandle Watched::open() const {
   return opened;
 }
 
-bool begin_alike(std::string_view one, std::string_view other) {
-  if (one.size() > other.size()) std::swap(one, other);
-  return other.starts_with(one) && (one == other || one.find_first_of("\r\n") != one.npos);
-}
-
 Watcher::Watcher(const Plan& plan, Report& report)
     : plan_(plan), report_(report), max_handles_(half_of_file_limit()) {
   look(false);
@@ -332,7 +327,11 @@ void Watcher::let_go() {
     if (!is_listed &&
         (!item.handle ||
          (is_done && (!item.is_wanted || now() > item.changed_at + plan_.watch_rotated)))) {
-      if (!is_done && item.caught_up_at != item.stamp) {
+      const auto is_packed_copy = [&](const auto& other) {
+        return other.second.path == item.path + ".gz";
+      };
+      if (!is_done && item.caught_up_at != item.stamp &&
+          std::ranges::none_of(items_, is_packed_copy)) {
         fail(item.path, "it went away before it could be read, so rows may be missing");
       }
       it = items_.erase(it);

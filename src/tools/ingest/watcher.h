@@ -30,9 +30,6 @@ struct Watched : Found {
   SharedHandle open() const;
 };
 
-// Whether one file's head may be a copy of the other's, taken at another time.
-bool begin_alike(std::string_view one, std::string_view other);
-
 // Keeps hold of the files under a plan's paths, and of those that rotation makes of them. For a
 // follower it looks on a thread of its own, so that no wait for the cluster lets a log slip away.
 // Borrows what it is given. Thread-safe.
