@@ -1,5 +1,6 @@
 """The commands and the Python client, with a dead or hung node, a slow link, and a folder that held an export."""
 
+import itertools
 import json
 import os
 import socket
@@ -17,7 +18,7 @@ import numpy as np
 import pandas as pd  # type: ignore[import]
 import pytest
 
-from promises.nemesis import Cluster, eventually, kill
+from promises.nemesis import PATIENCE, Cluster, eventually, kill
 from test_python_client import HOUR, ONE_FLOW, Client, Error  # type: ignore[attr-defined]
 from trial import TIDECP, StartCluster, run, tidecp
 
@@ -85,7 +86,9 @@ def test_each_command_gets_past_a_dead_node(start_cluster: StartCluster, tmp_pat
 
 def test_a_long_request_leaves_a_node_that_has_hung(cluster: Cluster, hung: socket.socket) -> None:
     published(cluster, "before-verify")
-    assert "within 2%" in tidecp("verify", "--url", f"{url_of(hung)},{cluster.urls[0]}")
+    for urls in itertools.permutations([url_of(hung), cluster.urls[0]]):
+        done = subprocess.run([TIDECP, "verify", "--url", ",".join(urls)], capture_output=True, timeout=PATIENCE)
+        assert b"within 2%" in done.stdout, done.stderr
 
 
 def test_an_export_replaces_all_of_an_earlier_one_and_nothing_else(cluster: Cluster, tmp_path: Path) -> None:

@@ -190,6 +190,18 @@ void issue_node(Certificates& made, const Names& names) {
   made.node = pem_of(node.get());
 }
 
+// OpenSSL gives up on a certificate whose names times its authority's constraints pass 2^20.
+void issue_under_new_authority(Certificates& made, const Names& names) {
+  add_authority(made, names);
+  issue_node(made, names);
+  if (is_trusted(made.node, made.authorities)) return;
+  throw Error(
+      Code::kInvalid,
+      "no client would accept a certificate for these {} hosts. Name at most 1,000, and let a "
+      "star stand only before a domain, as in *.example.org",
+      names.size());
+}
+
 bool can_sign_again(const Certificates& old) {
   if (old.authority_key.empty()) return false;
   const auto authorities = read_certificates(old.authorities);
@@ -204,8 +216,7 @@ bool can_sign_again(const Certificates& old) {
 Certificates make_certificates(const std::vector<std::string>& hosts) {
   const Names names = names_for(hosts);
   Certificates made{.node_key = pem_of(new_key().get())};
-  add_authority(made, names);
-  issue_node(made, names);
+  issue_under_new_authority(made, names);
   return made;
 }
 
@@ -218,8 +229,7 @@ Certificates renew_certificates(const Certificates& old,
     issue_node(made, names);
     if (is_trusted(made.node, made.authorities)) return made;
   }
-  add_authority(made, names);
-  issue_node(made, names);
+  issue_under_new_authority(made, names);
   return made;
 }
 

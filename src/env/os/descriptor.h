@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -31,5 +32,11 @@ class Descriptor {
  private:
   const int fd_;
 };
+
+// False if another process holds the lock, which lasts until its descriptor is closed. A file
+// system that has no locks refuses nobody.
+inline bool try_lock(const Descriptor& file) {
+  return flock(file.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+}
 
 }  // namespace tidecp::os

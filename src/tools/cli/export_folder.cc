@@ -1,7 +1,6 @@
 #include "tools/cli/export_folder.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 
 #include <regex>
 
@@ -25,7 +24,7 @@ bool is_exported(const std::string& name) {
 ExportFolder::ExportFolder(const fs::path& dir)
     : dir_(os::make_folder(dir)),
       lock_(open(dir_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), dir_.native()) {
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+  if (!os::try_lock(lock_)) {
     throw Error(Code::kConflict, "another export is writing to {}", dir_.string());
   }
 }

@@ -96,9 +96,10 @@ std::vector<std::string> NodeFlags::arguments(int nodes) const {
   };
   for (const CLI::App* group : {settings_, tuning_}) {
     for (const CLI::Option* option : group->get_options()) {
-      if (option->count() == 0) continue;
+      const bool is_switch = option->get_expected_min() == 0;
+      if (option->count() == 0 || (is_switch && !option->as<bool>())) continue;
       arguments.push_back(option->get_name());
-      if (option->get_expected_min() > 0) arguments.push_back(option->as<std::string>());
+      if (!is_switch) arguments.push_back(option->as<std::string>());
     }
   }
   if (threads_ == 0) add("--threads", std::to_string(std::max(1, machine_cores() / nodes)));

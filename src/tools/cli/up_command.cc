@@ -4,11 +4,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/json.hpp>
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "env/os/credentials.h"
+#include "env/os/descriptor.h"
 #include "env/os/durable.h"
 #include "tools/cli/node_flags.h"
 #include "tools/client/connection.h"
@@ -40,7 +43,12 @@ class Children {
  public:
   Children() {
     sigemptyset(&signals_);
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&signals_, signal);
+    for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals_, signal);
+    // A blocked signal arrives even if it is ignored, as under nohup.
+    struct sigaction hang_up{};
+    sigaction(SIGHUP, nullptr, &hang_up);
+    if (hang_up.sa_handler != SIG_IGN) sigaddset(&signals_, SIGHUP);
+    std::signal(SIGCHLD, SIG_DFL);
     sigprocmask(SIG_BLOCK, &signals_, nullptr);
   }
   Children(const Children&) = delete;
@@ -64,6 +72,7 @@ class Children {
       throw Error(Code::kIo, "cannot start a node in {}: {}", child.dir.string(), strerror(errno));
     }
     if (child.pid == 0) {
+      std::signal(SIGINT, SIG_DFL);  // A script's background job ignores it.
       prctl(PR_SET_PDEATHSIG, SIGINT);
       sigprocmask(SIG_UNBLOCK, &signals_, nullptr);
       dup2(log, STDOUT_FILENO);
@@ -97,29 +106,51 @@ class Children {
 
 fs::path founding_record(const Flags& flags) { return flags.dir / "founded-with"; }
 
+// Whoever has one of the ports would answer in place of a node. The nodes of a run that was just
+// killed get a moment to end.
+void require_free_ports(const Flags& flags) {
+  using Tcp = boost::asio::ip::tcp;
+  const int end = flags.port + 2 * flags.nodes;
+  if (end - 1 > 65535) throw Error(Code::kInvalid, "the ports would pass 65535");
+  boost::asio::io_context io;
+  const auto give_up_at = std::chrono::steady_clock::now() + 2s;
+  for (int port = flags.port; port < end;) {
+    try {
+      const Tcp::acceptor trial(
+          io, {boost::asio::ip::address_v4::loopback(), static_cast<uint16_t>(port)});
+      ++port;
+    } catch (const boost::system::system_error& error) {
+      if (std::chrono::steady_clock::now() > give_up_at) {
+        throw Error(Code::kIo, "cannot listen on 127.0.0.1:{}: {}", port, error.code().message());
+      }
+      std::this_thread::sleep_for(50ms);
+    }
+  }
+}
+
 // Returns whether the folder's cluster has ever run on other ports.
 bool claim_folder(const Flags& flags) {
-  if (flags.port + 2 * flags.nodes - 1 > 65535)
-    throw Error(Code::kInvalid, "the ports would pass 65535");
-  os::make_folder(flags.dir);
   int nodes = flags.nodes;
   int port = flags.port;
   std::ifstream(founding_record(flags)) >> nodes >> port;
   if (nodes != flags.nodes) {
     throw Error(Code::kConflict, "{} holds a cluster of {} nodes", flags.dir.string(), nodes);
   }
+  require_free_ports(flags);
   fs::remove(flags.dir / "cluster.json");
   const fs::path moved = flags.dir / "moved";
   if (port != flags.port && !fs::exists(moved)) os::write_new_file(moved, "");
   return fs::exists(moved);
 }
 
+std::string peer_address(const Flags& flags, int node) {
+  return fmt::format("127.0.0.1:{}", flags.port + flags.nodes + node);
+}
+
 Child describe_node(const Flags& flags, int node, bool moved) {
   std::vector<std::string> peers;
   peers.reserve(flags.nodes);
-  for (int peer = 0; peer < flags.nodes; ++peer) {
-    peers.push_back(fmt::format("127.0.0.1:{}", flags.port + flags.nodes + peer));
-  }
+  for (int peer = 0; peer < flags.nodes; ++peer) peers.push_back(peer_address(flags, peer));
   const fs::path dir = fs::absolute(flags.dir) / fmt::format("node-{}", node);
   Child child{
       .url = fmt::format("{}://127.0.0.1:{}", flags.node.credentials().empty() ? "http" : "https",
@@ -162,21 +193,25 @@ void set_going(const Flags& flags, const Child& asked) {
                  : flags.dir.string() + " was copied or restored");
 }
 
-// Nodes that were added or removed since the founding are the operator's to start and stop.
-bool is_serving(const Flags& flags, const std::vector<Child>& children) {
-  for (const Child& asked : children | std::views::take(9)) {
-    try {
-      const client::Response response = connect(flags, asked, 10s).get("/v1/cluster");
-      response.require_success();
-      const json::value cluster = response.json();
-      return std::ranges::all_of(cluster.at("nodes").as_array(), [&](const json::value& node) {
-        return node.at("up").as_bool() || node.at("id").to_number<int>() >= flags.nodes;
-      });
-    } catch (const Error&) {
-      continue;
-    }
+// The children that are members, once all of those are up. Nodes that were added since the
+// founding, or took the place of a child, are the operator's to start. Throws kUnavailable if it is
+// too early.
+std::vector<Child> serving_members(const Flags& flags, const std::vector<Child>& children,
+                                   const Child& asked) {
+  const client::Response response = connect(flags, asked, 10s).get("/v1/cluster");
+  response.require_success();
+  const json::value cluster = response.json();
+  std::vector<Child> members;
+  for (const json::value& node : cluster.at("nodes").as_array()) {
+    const int id = node.at("id").to_number<int>();
+    if (id >= flags.nodes || node.at("address").as_string() != peer_address(flags, id)) continue;
+    if (!node.at("up").as_bool()) throw Error(Code::kUnavailable, "node {} is not up yet", id);
+    members.push_back(children[id]);
   }
-  return false;
+  if (std::ranges::count(members, asked.url, &Child::url) == 0) {
+    throw Error(Code::kUnavailable, "the node at {} is no longer a member", asked.url);
+  }
+  return members;
 }
 
 void write_manifest(const Flags& flags, const std::vector<Child>& children) {
@@ -200,6 +235,10 @@ std::string last_line(const fs::path& file) {
 
 void run(const Flags& flags) {
   flags.node.options();  // Bad flags are reported here, not by each node.
+  const os::Descriptor lock(open(os::make_folder(flags.dir).c_str(), O_RDONLY | O_CLOEXEC),
+                            flags.dir.native());
+  if (!os::try_lock(lock))
+    throw Error(Code::kConflict, "{} is in use by another `tidecp up`", flags.dir.string());
   const bool moved = claim_folder(flags);
   Children children;
   for (int node = 0; node < flags.nodes; ++node) children.start(describe_node(flags, node, moved));
@@ -209,11 +248,15 @@ void run(const Flags& flags) {
                 last_line(child.log()));
   };
   auto explain_at = std::chrono::steady_clock::now() + 15s;
-  for (size_t turn = 0;; ++turn) {
+  bool is_going = false;
+  std::vector<Child> members;
+  for (size_t turn = 0; members.empty(); ++turn) {
     if (!children.watch(fail)) return;
+    const Child& asked = children.all()[turn % flags.nodes];
     try {
-      set_going(flags, children.all()[turn % flags.nodes]);
-      break;
+      if (!is_going) set_going(flags, asked);
+      is_going = true;
+      members = serving_members(flags, children.all(), asked);
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable) throw;
       if (std::chrono::steady_clock::now() < explain_at) continue;
@@ -221,13 +264,10 @@ void run(const Flags& flags) {
       fmt::print(stderr, "waiting: {}\n", error.what());
     }
   }
-  do {
-    if (!children.watch(fail)) return;
-  } while (!is_serving(flags, children.all()));
-  write_manifest(flags, children.all());
+  write_manifest(flags, members);
   fmt::print("{} ready. Send batches to, and open the console at, {}\n",
-             flags.nodes == 1 ? "1 node is" : fmt::format("{} nodes are", flags.nodes),
-             children.all()[0].url);
+             members.size() == 1 ? "1 node is" : fmt::format("{} nodes are", members.size()),
+             members[0].url);
   std::fflush(stdout);
 
   while (children.watch([](const Child& child) {
