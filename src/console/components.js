@@ -7,6 +7,9 @@ import { loadingPlot, meter, timePlot } from "./plots.js";
 // Labels that are far weaker than the strongest of their column are the fit's noise.
 export const NOISE_SHARE = 0.02;
 
+const CANCELLED =
+  "Other components take back most of this one, so its weight and labels do not describe traffic.";
+
 function strong(loadings) {
   return loadings.filter((it) => Math.abs(it.value) > NOISE_SHARE * Math.abs(loadings[0].value));
 }
@@ -19,11 +22,13 @@ export function componentsPage() {
       readJson(version, "components", { top: 3 }),
       readJson(version, "findings"),
     ]);
-    components.sort((a, b) => b.weight - a.weight);
+    components.sort((a, b) => a.cancelled - b.cancelled || b.weight - a.weight);
     const modes = cluster.modes.filter((mode) => mode !== "hour");
     const row = (it) => [
       componentLink(it.id),
-      el("span", { class: "score" }, meter(it.weight / components[0].weight), real(it.weight)),
+      it.cancelled
+        ? el("span", { title: CANCELLED }, "Cancelled by others")
+        : el("span", { class: "score" }, meter(it.weight / components[0].weight), real(it.weight)),
       ...modes.map((mode) =>
         labels(
           mode,
@@ -102,6 +107,7 @@ export function componentPage(refresh, id) {
         ["Born in version", count(component.born)],
         ["As of version", count(version.version)],
       ]),
+      component.cancelled && empty(CANCELLED),
       own.length > 0 && el("section", { class: "card" }, findingsTable(own, cluster)),
       hours && card(modeTitle("hour"), "", timePlot(hours)),
       el(

@@ -23,7 +23,6 @@ double true_fit(const Replay& replay, const Entries& entries) {
   const factors::Rows rows = replay.rows();
   const std::vector<Component> components = describe(replay.summary()).components;
   for (const auto& [cell, count] : cells) {
-    if (count == 0) continue;
     energy += count * count;
     residual += count * count;
     for (size_t r = 0; r < components.size(); ++r) {

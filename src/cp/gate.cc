@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "cp/outsize.h"
 
@@ -22,6 +23,20 @@ constexpr double kUncertain = 0.002;
 
 // Beside totals of this many times the tensor's energy, small batches would be lost in rounding.
 constexpr double kLargestTotal = 1e4;
+
+// A full refresh gives a component's columns equal norms. Rounds carry those forward by sums and
+// differences, so once one has fallen to this share of another's square, much of it is rounding.
+constexpr double kFaded = 1e-4;
+
+bool has_faded_column(const Summary& summary) {
+  const size_t rank = summary.ids.size();
+  for (size_t r = 0; r < rank; ++r) {
+    const auto square = [&](const std::vector<double>& gram) { return gram[r * rank + r]; };
+    const auto [least, most] = std::ranges::minmax(summary.grams | std::views::transform(square));
+    if (least < kFaded * most) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -52,7 +67,8 @@ bool is_doubtful(const Summary& summary) {
   const double totals = accounts.now.changed + accounts.now.unexplained + accounts.now.drift;
   // Written so that a figure which is not a number is doubtful too.
   return !(totals <= kLargestTotal * summary.energy && std::isfinite(accounts.owed) &&
-           (summary.exact || (residual_estimate(summary) >= 0 && !is_outsize(summary.energy))));
+           (summary.exact || (residual_estimate(summary) >= 0 && !is_outsize(summary.energy) &&
+                              !has_faded_column(summary))));
 }
 
 void reopen_books(Summary& summary) {

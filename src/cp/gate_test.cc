@@ -82,6 +82,17 @@ TEST(Gate, ANegativeHugeOrUnknownFigureClosesItUntilTheBooksAreReopened) {
   }
 }
 
+TEST(Gate, AColumnThatRoundsHaveAllButZeroedClosesIt) {
+  Summary summary = empty_model({.modes = 3, .rank = 2}).summary;
+  summary.grams.assign(3, {9, 0, 0, 1});
+  summary.energy = 1000;
+  summary.inner = 730;
+  summary.exact = false;
+  EXPECT_EQ(need(summary), Need::kNothing);
+  summary.grams[1][3] = 1e-8;
+  EXPECT_EQ(need(summary), Need::kRefreshNow);
+}
+
 TEST(Gate, AnUncertainFitCallsForASweep) {
   // Here a drift of 0.5 moves the fit by 0.001.
   EXPECT_EQ(after({.drift = 0.5}), Need::kNothing);

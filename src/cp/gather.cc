@@ -9,11 +9,16 @@ bool worth_gathering(const Team& team, double pieces) {
 }
 
 void on_root(Context context, const Model& model, const tensor::Cells& cells,
-             absl::FunctionRef<void(Context, const Model&, const tensor::Cells&)> solve) {
+             absl::FunctionRef<void(Context, const Model&, const tensor::Cells&)> solve,
+             bool with_shown) {
   Team& team = context.team;
   const NodeId root = team.members().front();
   const auto placement = partition::Placement::even({&root, 1}, 1);
-  const Model whole{model.summary, factors::redeal(team, model.rows, placement)};
+  const auto gathered = [&](const Model& spread) {
+    return Model{spread.summary, factors::redeal(team, spread.rows, placement)};
+  };
+  Model whole = gathered(model);
+  if (with_shown) whole.shown = std::make_shared<const Model>(gathered(*model.shown));
 
   std::vector<Bytes> outgoing(team.size());
   if (!cells.empty()) outgoing[0] = wire::encode(cells);

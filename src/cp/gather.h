@@ -12,8 +12,10 @@ namespace tidecp::cp {
 // Whether a tensor of this many cells is worth gathering.
 bool worth_gathering(const Team& team, double pieces);
 
-// Brings all rows and cells to the root, and there calls `solve` with a team of one. Collective.
+// Brings all rows and cells to the root, and there calls `solve` with a team of one. With
+// `with_shown`, the model's `shown` comes too. Collective.
 void on_root(Context context, const Model& model, const tensor::Cells& cells,
-             absl::FunctionRef<void(Context, const Model&, const tensor::Cells&)> solve);
+             absl::FunctionRef<void(Context, const Model&, const tensor::Cells&)> solve,
+             bool with_shown = false);
 
 }  // namespace tidecp::cp

@@ -84,6 +84,9 @@ struct Model {
   // changes may wait so. Both may be null. See waiting.h.
   std::shared_ptr<const Waiting> waiting;
   std::shared_ptr<const Settled> settled;
+  // The last model before this one whose gate was open, with only its summary and rows. It is what
+  // readers know while rounds behind a closed gate bend the components. It may be null.
+  std::shared_ptr<const Model> shown;
   double patience = 1;  // Scales how much may wait. It is the same on every member.
 };
 

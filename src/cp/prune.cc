@@ -29,6 +29,7 @@ bool may_merge(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
 // Rank-1 ALS on the sum of components r and s, started at s.
 Merger merger(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
   constexpr int kSweeps = 4;
+  constexpr double kRounding = 1e-14;  // Else a huge component would swallow a small one for free.
   const size_t modes = grams.size();
   std::array<Eigen::Matrix2d, kMaxModes> pair;
   Eigen::Matrix2d overlap = Eigen::Matrix2d::Ones();
@@ -50,7 +51,8 @@ Merger merger(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
     }
     if (!(normal > 0)) return {};
     const Eigen::Vector2d& blend = best.blends[mode] = shared / normal;
-    best.loss = std::max(overlap.sum() - normal * blend.dot(pair[mode] * blend), 0.0);
+    best.loss = std::max(overlap.sum() - normal * blend.dot(pair[mode] * blend),
+                         kRounding * overlap.trace());
   }
   return best;
 }
@@ -172,11 +174,13 @@ class Narrow {
   size_t width() const { return mix_[0].cols(); }
 
   // Drops the least useful components down to `width`, and then those that are useless.
-  void drop(size_t width, double least_energy) {
+  void drop(size_t width, double least_share) {
     Dropper dropper(grams_);
     while (dropper.kept().size() > 1) {
       const Dropper::Choice choice = dropper.cheapest();
-      if (dropper.kept().size() <= width && choice.loss >= least_energy) break;
+      if (dropper.kept().size() <= width && choice.loss > 0 &&
+          choice.loss >= least_share * touched(choice.component))
+        break;
       dropper.drop(choice, mix_);
     }
     for (size_t mode = 0; mode < mix_.size(); ++mode) {
@@ -201,6 +205,16 @@ class Narrow {
   }
 
  private:
+  // The energy of the components that this one overlaps, itself included.
+  double touched(Eigen::Index r) const {
+    constexpr double kLeastCongruence = 1e-4;
+    const Small overlap = hadamard(grams_);
+    const Eigen::ArrayXd own = overlap.diagonal();
+    return (overlap.col(r).array().abs() > kLeastCongruence * (own * own[r]).sqrt())
+        .select(own, 0)
+        .sum();
+  }
+
   void set(size_t mode, Small mix) {
     mix_[mode] = std::move(mix);
     shared_[mode] = wide_[mode] * mix_[mode];
@@ -223,12 +237,12 @@ std::vector<double> losses(const PerMode& grams) {
   return all;
 }
 
-PerMode prune(const PerMode& grams, int rank, double least_energy) {
+PerMode prune(const PerMode& grams, int rank, double least_share) {
   // The last few to go are the close calls, so the rest are refitted before those are made.
   constexpr size_t kCloseCalls = 2;
   Narrow narrow(grams);
   for (const size_t width : {rank + kCloseCalls, size_t(rank)}) {
-    narrow.drop(width, least_energy);
+    narrow.drop(width, least_share);
     narrow.polish();
   }
   narrow.polish();

@@ -11,9 +11,10 @@ namespace tidecp::cp {
 std::vector<double> losses(const PerMode& grams);
 
 // Narrows a model to `rank` components. Returns a matrix T_n for each mode such that the factors
-// A_n T_n are close to the wide model, and balanced. Components that add under `least_energy` are
-// dropped even if there is room, which leaves columns of zeros.
-PerMode prune(const PerMode& grams, int rank, double least_energy);
+// A_n T_n are close to the wide model, and balanced. A component that adds under `least_share` of
+// the energy of those that it overlaps is dropped even if there is room, which leaves columns of
+// zeros.
+PerMode prune(const PerMode& grams, int rank, double least_share);
 
 // The same for the nearest model of equal width whose components do not cancel. See tangle.h.
 PerMode untangle(const PerMode& grams);

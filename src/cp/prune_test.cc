@@ -47,7 +47,7 @@ TEST(Prune, MergesTwoHalvesOfOnePattern) {
 TEST(Prune, MergesTwinsAndLeavesTheSpareColumnEmpty) {
   PerMode factors(3, Small{{1, 1}, {2, 2}});
   const double energy = hadamard(grams_of(factors)).sum();
-  const PerMode mix = prune(grams_of(factors), 2, 1e-6 * energy);
+  const PerMode mix = prune(grams_of(factors), 2, 1e-6);
   for (size_t mode = 0; mode < mix.size(); ++mode) factors[mode] *= mix[mode];
   const Small overlap = hadamard(grams_of(factors));
   EXPECT_NEAR(overlap(0, 0) / energy, 1, 1e-3);

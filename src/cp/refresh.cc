@@ -83,6 +83,16 @@ Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
       watch->members == team.members() && std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
 }
 
+// The model's `shown`, with its rows where the placement says, unless some member lacks it.
+std::shared_ptr<const Model> shown_on_all(Context context, const Model& model) {
+  if (context.settings.mixed) return nullptr;
+  double lacking = model.shown ? 0 : 1;
+  context.team.sum({&lacking, 1});
+  if (lacking > 0 || !model.shown) return nullptr;
+  return std::make_shared<const Model>(Model{
+      model.shown->summary, factors::redeal(context.team, model.shown->rows, context.placement)});
+}
+
 // The model's energy over that of a usual time bin.
 double bins_worth(const Summary& summary) {
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
@@ -266,11 +276,18 @@ void Refresher::appraise(const Als& als, Search& search, Report report) {
 Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all,
                             Report report) {
   Als als(context, all);
+  const auto pack = [&](const Factors& factors) {
+    std::vector<PackedRows> rows(context.settings.modes);
+    for (size_t mode = 0; mode < rows.size(); ++mode)
+      rows[mode] = packed(als.layout(), factors.rows, mode);
+    return rows;
+  };
+  // Ids pass on by resemblance to what readers have seen.
+  std::vector<PackedRows> start =
+      frozen.shown ? pack(als.warm_start(*frozen.shown)) : std::vector<PackedRows>();
   Search search(als, als.warm_start(frozen), seed_, std::move(miniature_));
   Factors& incumbent = search.incumbent();
-  std::vector<PackedRows> start(context.settings.modes);
-  for (size_t mode = 0; mode < start.size(); ++mode)
-    start[mode] = packed(als.layout(), incumbent.rows, mode);
+  if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
   const double gain = improve(als, search, effort_);
   als.complete(incumbent);
@@ -312,13 +329,18 @@ Refreshed Refresher::sweep(Report report) {
     effort_.pace = last->pace;
   }
   Swept swept{empty_model(context_.settings)};
+  Model frozen = frozen_;
+  frozen.shown = shown_on_all(context_, frozen_);
   if (worth_gathering(team_, census_.pieces)) {
-    on_root(context_, frozen_, all_, [&](Context solo, const Model& model, const auto& cells) {
-      swept = search_all(solo, model, cells, report);
-    });
+    on_root(
+        context_, frozen, all_,
+        [&](Context solo, const Model& model, const auto& cells) {
+          swept = search_all(solo, model, cells, report);
+        },
+        /*with_shown=*/frozen.shown != nullptr);
     swept.model.rows = factors::redeal(team_, swept.model.rows, context_.placement);
   } else {
-    swept = search_all(context_, frozen_, all_, report);
+    swept = search_all(context_, frozen, all_, report);
   }
 
   Summary& summary = swept.model.summary;
@@ -397,6 +419,7 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
     model.summary.accounts.swept.drift = live.summary.accounts.swept.drift;  // See correct().
   }
   model.watch = refreshed.watch;
+  if (need(model.summary) != Need::kRefreshNow) model.shown.reset();
   return model;
 }
 

@@ -37,6 +37,8 @@ constexpr double kLeastUnfamiliar = 0.2;
 // How much of the tensor's share of noise is taken for granted in new cells.
 constexpr double kUsualNoise = 0.8;
 
+constexpr double kLeastOpening = 0.25;  // Of a cell's energy.
+
 // Totals over the whole team's changes.
 struct Batch {
   double pieces = 0;
@@ -45,7 +47,25 @@ struct Batch {
   News news;
 };
 
-Batch weigh(const Layout& layout, const Shards& rows, const PerMode& grams) {
+// Whether this member's changes at least double some component in some time bin, and by more than
+// a stray cell would. `normal` turns a row of time into its energy.
+bool opens_a_component(const Layout& layout, const Shards& rows, const Small& normal, double unit) {
+  const int time = layout.modes() - 1;
+  const Matrix& bins = layout.for_cells(rows, time);
+  Matrix pulls;
+  tensor::mttkrp(layout.cells(), layout.for_cells(rows), time, pulls);
+  for (size_t i = 0; i < bins.rows(); ++i) {
+    for (size_t r = 0; r < bins.cols(); ++r) {
+      const double pull = std::abs(pulls(i, r));
+      if (pull > std::abs(bins(i, r)) * normal(r, r) &&
+          pull * pull > kLeastOpening * unit * normal(r, r))
+        return true;
+    }
+  }
+  return false;
+}
+
+Batch weigh(const Layout& layout, const Shards& rows, const PerMode& grams, double unit) {
   const int time = layout.modes() - 1;
   const Matrix& bins = layout.for_cells(rows, time);
   Matrix weighted;
@@ -67,9 +87,13 @@ Batch weigh(const Layout& layout, const Shards& rows, const PerMode& grams) {
     }
     openings[slot] += sum;
   });
+  double opening = std::reduce(openings.begin(), openings.end());
+  if (opening < 1 && !changes.empty() &&
+      opens_a_component(layout, rows, hadamard(grams, time), unit))
+    opening = 1;
   const Batch mine{
       .pieces = static_cast<double>(changes.pieces()),
-      .opening = std::reduce(openings.begin(), openings.end()),
+      .opening = opening,
       .raw = !changes.empty() && changes.values() == tensor::Values::kCount ? 1.0 : 0.0,
       .news = News::of(changes)};
   auto sums = std::bit_cast<std::array<double, sizeof(Batch) / sizeof(double)>>(mine);
@@ -100,7 +124,8 @@ class Round {
 
   // Given the residual that interim rounds left, it is a large one.
   Model run(std::optional<double> interim_residual) && {
-    Batch batch = weigh(layout_, rows_, cache_.grams());
+    Batch batch =
+        weigh(layout_, rows_, cache_.grams(), unit_energy(before_.energy, before_.nonzeros));
     if (batch.pieces == 0) return std::move(next_);
     const bool large = interim_residual.has_value();
     const std::vector<int> order = order_for(large, batch);
@@ -112,9 +137,9 @@ class Round {
   }
 
  private:
-  // A batch that opens a time bin solves time first, or the other modes would not see it. Otherwise
-  // sources come first: time would spread the batch over those that have sent nothing yet, and the
-  // cache would take that for data.
+  // A batch that opens a time bin, or a component in one, solves time first, or the other modes
+  // would not see it. Otherwise sources come first: time would spread the batch over those that
+  // have sent nothing yet, and the cache would take that for data.
   std::vector<int> order_for(bool large, const Batch& batch) const {
     std::vector<int> order(layout_.modes());
     std::iota(order.begin(), order.end(), 0);

@@ -325,9 +325,8 @@ Factors Search::narrowed(Factors wide) {
 }
 
 PerMode Search::agreed_pruning(const PerMode& wide) const {
-  return agreed(wide, [&](const PerMode& grams) {
-    return prune(grams, incumbent_.width(), kNegligible * als_.energy());
-  });
+  return agreed(
+      wide, [&](const PerMode& grams) { return prune(grams, incumbent_.width(), kNegligible); });
 }
 
 PerMode Search::agreed(const PerMode& grams, Remix remix) const {

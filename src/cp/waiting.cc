@@ -249,9 +249,7 @@ std::shared_ptr<const Watch> shared_watch(Team& team, const Watch* mine, double 
       Watch{.base = {base}, .rivals = rivals, .swept = swept - lost, .pace = pace});
 }
 
-}  // namespace
-
-Model absorb(Context context, const Model& model, const Cells& changes) {
+Model take_in(Context context, const Model& model, const Cells& changes) {
   const Summary& summary = model.summary;
   if (is_magnified(summary)) {
     double pieces = changes.pieces();
@@ -274,7 +272,7 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
   // Once some changes wait, all later ones must too. If those are few, this ends it.
   if (is_waiting(model) && !small && !pays &&
       is_small(context, model.waiting->books.pieces, kPolicy.quick_pieces)) {
-    return absorb(context, *join(context, flush(context, model), model), changes);
+    return take_in(context, *join(context, flush(context, model), model), changes);
   }
 
   Waiting waiting = model.waiting ? *model.waiting : Waiting();
@@ -299,6 +297,18 @@ Model absorb(Context context, const Model& model, const Cells& changes) {
     if (!changes.empty()) next.settled = Settled::with_times(*next.settled, changes);
   }
   next.waiting = std::make_shared<const Waiting>(std::move(waiting));
+  return next;
+}
+
+}  // namespace
+
+Model absorb(Context context, const Model& model, const Cells& changes) {
+  Model next = take_in(context, model, changes);
+  if (need(next.summary) != Need::kRefreshNow) {
+    next.shown.reset();
+  } else if (need(model.summary) != Need::kRefreshNow) {
+    next.shown = std::make_shared<const Model>(Model{model.summary, model.rows});
+  }
   return next;
 }
 

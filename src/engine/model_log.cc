@@ -56,13 +56,17 @@ std::optional<ModelLog::Entry> search(BytesView file, const ModelLog::Name& name
 }  // namespace
 
 ModelLog::ModelLog(Env& env, std::function<bool()> disk_has_room)
-    : env_(env), disk_has_room_(std::move(disk_has_room)), added_(env.make_signal()) {}
+    : env_(env),
+      disk_has_room_(std::move(disk_has_room)),
+      added_(env.make_signal()),
+      rested_(env.make_signal()) {}
 
 void ModelLog::start() {
   env_.spawn([this] {
     if (const auto files = list_files(); !files.empty()) number_ = files.back();
     for (;;) {
       added_->wait_until(kNever, [this] { return next_.has_value(); });
+      writing_ = true;
       try {
         if (!disk_has_room_()) throw Error(Code::kFull, "the disk is nearly full");
         write(*std::exchange(next_, {}));
@@ -73,6 +77,8 @@ void ModelLog::start() {
         written_ = {};
         remove_before(number_ + 1);
       }
+      writing_ = false;
+      rested_->notify();
     }
   });
 }
@@ -80,6 +86,10 @@ void ModelLog::start() {
 void ModelLog::add(Entry entry) {
   next_ = std::move(entry);
   added_->notify();
+}
+
+bool ModelLog::await_written(Time deadline) {
+  return rested_->wait_until(deadline, [this] { return !next_ && !writing_; });
 }
 
 void ModelLog::write(const Entry& entry) {

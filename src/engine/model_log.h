@@ -14,7 +14,7 @@ struct Remembered {
 
 // Writes the rows that this worker stages to its own disk, each time as a patch on the last. If all
 // nodes restart, the latest version is then readable at once, and rounds go on with no refresh.
-// Nothing waits for these files and they are never synced, so they may lack any version.
+// These files are never synced, so they may lack any version.
 // Use it under the node's lock. It lives as long as the node.
 class ModelLog {
  public:
@@ -43,6 +43,10 @@ class ModelLog {
   // Never waits. It replaces an entry that is not being written yet.
   void add(Entry entry);
 
+  // Waits until all that was added is written or has failed to be, or until `deadline`. Returns
+  // whether it is.
+  bool await_written(Time deadline);
+
   // The entry with that name, unless it or one before it is missing or damaged.
   std::optional<Entry> find(const Name& name);
 
@@ -55,6 +59,8 @@ class ModelLog {
   const std::function<bool()> disk_has_room_;
   const std::unique_ptr<Signal> added_;
   std::optional<Entry> next_;
+  const std::unique_ptr<Signal> rested_;
+  bool writing_ = false;
 
   uint64_t number_ = 0;         // Of the newest file.
   std::shared_ptr<File> file_;  // Null if the next entry must begin another.

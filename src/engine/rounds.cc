@@ -356,6 +356,9 @@ void Rounds::stage(Version version) {
     attempt_.site.holder.stage(version, attempt_.number, share_.model.rows,
                                location.backup_of(attempt_.self()),
                                [&] { return attempt_.abandoned() || team_.abandoned(); });
+    // With no backup, only the log brings these rows and their components' ids through a crash.
+    if (location.backup_of(attempt_.self())) return;
+    while (!attempt_.site.model_log.await_written(env_.now() + 100ms)) attempt_.insist_on_current();
   });
 }
 

@@ -234,7 +234,8 @@ std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among
   std::vector<serve::Cell> cells;
   cells.reserve(counts.size());
   for (const auto& [keys, count] : counts) cells.push_back({keys, count});
-  if (!after) std::ranges::stable_sort(cells, std::greater(), &serve::Cell::count);
+  const auto size = [](const serve::Cell& cell) { return std::abs(cell.count); };
+  if (!after) std::ranges::stable_sort(cells, std::greater(), size);
   if (cells.size() > limit) cells.resize(limit);
   return cells;
 }

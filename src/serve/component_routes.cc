@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <ranges>
 
@@ -15,15 +16,46 @@ namespace {
 constexpr size_t kDrilledSources = 64;
 constexpr float kDrilledShare = 0.05F;
 
-json::object profile_json(const flows::Schema& schema, const Component& component,
-                          const Profile& profile) {
-  json::object document = component_json(component);
+constexpr double kLeastLeft = 0.5;  // Of a component that does not count as cancelled.
+
+// Describes components. It keeps the rows that it reads, since components that cancel share labels.
+class Profiler {
+ public:
+  Profiler(const flows::Schema& schema, const View& view) : schema_(schema), view_(view) {}
+
+  json::object describe(size_t column, const Profile& profile);
+
+ private:
+  bool is_cancelled(size_t column, const Profile& profile);
+
+  const flows::Schema& schema_;
+  const View& view_;
+  std::map<std::pair<int, Key>, std::vector<float>> rows_;
+};
+
+// Whether the other components take back most of this one, at the cell where it is strongest.
+bool Profiler::is_cancelled(size_t column, const Profile& profile) {
+  std::vector<double> terms;
+  for (const Component& component : view_.info().components) terms.push_back(component.weight);
+  for (int mode = 0; mode < schema_.modes(); ++mode) {
+    if (profile[mode].empty()) return false;
+    const Key key = profile[mode].front().key;
+    std::vector<float>& row = rows_[{mode, key}];
+    if (row.empty()) row = view_.row(mode, key).value_or(std::vector<float>(terms.size()));
+    std::ranges::transform(terms, row, terms.begin(), std::multiplies());
+  }
+  return std::reduce(terms.begin(), terms.end()) / terms[column] < kLeastLeft;
+}
+
+json::object Profiler::describe(size_t column, const Profile& profile) {
+  json::object document = component_json(view_.info().components[column]);
+  document["cancelled"] = is_cancelled(column, profile);
   json::object& top = document["top"].emplace_object();
-  for (int mode = 0; mode < schema.modes(); ++mode) {
-    json::array& list = top[schema.mode_name(mode)].emplace_array();
+  for (int mode = 0; mode < schema_.modes(); ++mode) {
+    json::array& list = top[schema_.mode_name(mode)].emplace_array();
     for (const auto& [key, value] : profile[mode]) {
       list.push_back(
-          json::object{{"label", label_json(schema, mode, key)}, {"value", float_json(value)}});
+          json::object{{"label", label_json(schema_, mode, key)}, {"value", float_json(value)}});
     }
   }
   return document;
@@ -35,8 +67,8 @@ void get_component(Service& service, Call& call) {
   const auto view = service.view(call.query());
   const VersionInfo& info = view->info();
   const size_t column = column_of(info, id);
-  json::object document =
-      profile_json(service.settings().schema, info.components[column], view->top(column, top));
+  const flows::Schema schema = service.settings().schema;
+  json::object document = Profiler(schema, *view).describe(column, view->top(column, top));
   document["version"] = info.version;
   call.reply(*view, document);
 }
@@ -47,11 +79,17 @@ void get_components(Service& service, Call& call) {
   const auto view = service.view(call.query());
   const VersionInfo& info = view->info();
   const std::vector<Profile> profiles = view->top_of_all(top);
+  Profiler profiler(schema, *view);
   json::array list;
   for (size_t column = 0; column < profiles.size(); ++column) {
-    list.push_back(profile_json(schema, info.components[column], profiles[column]));
+    list.push_back(profiler.describe(column, profiles[column]));
   }
   call.reply(*view, json::object{{"version", info.version}, {"components", std::move(list)}});
+}
+
+// The kernels' limit on a raw count does not apply to the model, which is fitted at another scale.
+double value_of(tensor::Values values, const Cell& cell) {
+  return values == tensor::Values::kCount ? cell.count : tensor::value_of(values, cell.count);
 }
 
 struct ModelledCell {
@@ -79,7 +117,7 @@ std::vector<ModelledCell> strongest_cells(const View& view, size_t column, tenso
   for (Cell& cell : view.cells(among, kMaxTop, std::nullopt)) {
     double modelled = view.info().components[column].weight;
     for (size_t mode = 0; mode < among.size(); ++mode) modelled *= loadings[mode][cell.keys[mode]];
-    const double value = tensor::value_of(values, cell.count);
+    const double value = value_of(values, cell);
     cells.push_back({std::move(cell), value, modelled});
   }
   std::ranges::stable_sort(cells, std::greater(),
@@ -94,7 +132,7 @@ json::object cell_json(const Settings& settings, const Cell& cell) {
     item[settings.schema.mode_name(mode)] = label_json(settings.schema, mode, cell.keys[mode]);
   }
   item["count"] = cell.count;
-  item["value"] = float_json(static_cast<float>(tensor::value_of(settings.values, cell.count)));
+  item["value"] = float_json(static_cast<float>(value_of(settings.values, cell)));
   return item;
 }
 

@@ -49,7 +49,8 @@ class Strongest {
   }
 
   bool is_stronger(const Piece& a, const Piece& b) const {
-    if (!after_ && a.after != b.after) return a.after > b.after;
+    if (!after_ && std::abs(a.after) != std::abs(b.after))
+      return std::abs(a.after) > std::abs(b.after);
     for (size_t mode = 0; mode < labels_.size(); ++mode) {
       const Labels& keys = labels_[mode];
       if (a.cell[mode] != b.cell[mode]) return keys[a.cell[mode]] < keys[b.cell[mode]];

@@ -57,6 +57,7 @@ struct Trial {
     std::vector<Entries> batches(random()() % 3);
     const auto cells_before = std::ssize(counts);
     Counts added;
+    Counts named;
     for (Entries& batch : batches) {
       batch = random_entries(random(), store.modes(), 1 << random()() % 12, 1 << random()() % 12);
       if (random()() % 4 == 0) {
@@ -64,10 +65,17 @@ struct Trial {
       }
       add_counts(counts, batch);
       add_counts(added, batch);
+      Entries ones = batch;
+      std::ranges::fill(ones.counts, 1);
+      add_counts(named, ones);
     }
+    // A cell that stays at zero has a piece too.
+    std::erase_if(named, [&](const auto& it) {
+      return !added.contains(it.first) && counts.contains(it.first);
+    });
     const Cells changes = store.apply(batches);
     EXPECT_EQ(counts_of(changes.entries()), added);
-    EXPECT_EQ(changes.pieces(), added.size());
+    EXPECT_EQ(changes.pieces(), named.size());
     EXPECT_EQ(changes.nonzeros(), std::ssize(counts) - cells_before);
     store.compact(random()() % 5000);
   }
@@ -139,8 +147,9 @@ struct Trial {
       }
       if (allowed) expected.push_back({cell, count});
     }
-    std::ranges::sort(expected, {},
-                      [](const auto& found) { return std::pair(-found.count, found.keys); });
+    std::ranges::sort(expected, {}, [](const auto& found) {
+      return std::pair(-std::abs(found.count), found.keys);
+    });
     expected.resize(std::min<size_t>(expected.size(), 20));
     EXPECT_EQ(store.find(wanted, 20), expected);
   }

@@ -11,12 +11,13 @@ class RunBuilder {
   // `most_pieces` is only a hint, by which it sizes a filter.
   RunBuilder(Run::Kind kind, size_t most_pieces);
 
-  // Cells must ascend. A piece that changes nothing is left out.
+  // Cells must ascend. A piece that changes nothing is left out, unless it is zero: its labels have
+  // rows too.
   void add(const Piece& piece) {
     for (int mode = 0; mode < kMaxModes; ++mode) index_[mode][size_] = piece.cell[mode];
     before_[size_] = piece.before;
     after_[size_] = piece.after;
-    size_ += piece.before != piece.after;
+    size_ += piece.before != piece.after || piece.after == 0;
     if (size_ == kBlockCells) seal_block();
   }
 

@@ -39,13 +39,13 @@ void Table::gather(const Table& from, std::span<const uint32_t> rows) {
   resize(rows.size());
 }
 
-void Table::drop_unchanged() {
+void Table::drop_unchanged(bool keep_zeros) {
   size_t unchanged = 0;
   for (size_t row = 0; row < size(); ++row) unchanged += before[row] == after[row];
   if (unchanged == 0) return;
   std::vector<uint32_t> rows;
   for (size_t row = 0; row < size(); ++row) {
-    if (before[row] != after[row]) rows.push_back(row);
+    if (before[row] != after[row] || (keep_zeros && after[row] == 0)) rows.push_back(row);
   }
   gather(*this, rows);
 }

@@ -32,8 +32,9 @@ struct Table {
   // Becomes these rows of a table. If that is this table, they must ascend.
   void gather(const Table& from, std::span<const uint32_t> rows);
 
-  // Leaves out the pieces that change nothing.
-  void drop_unchanged();
+  // Leaves out the pieces that change nothing. One from zero to zero may be kept, since it gets its
+  // labels their rows.
+  void drop_unchanged(bool keep_zeros = false);
 };
 
 // Sets `out` to the pieces of `in` sorted by cell, with those of one cell joined in their order.

@@ -79,7 +79,7 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
     sorted_names.resize(order.size());
     gather(names.data(), order, sorted_names.data());
     slab->digest += digest_changes(sorted_names, sorted.before.data(), sorted.after.data());
-    if (how == Change::kAdd) sorted.drop_unchanged();
+    if (how == Change::kAdd) sorted.drop_unchanged(/*keep_zeros=*/true);
     slab->add(changes.emplace_back(build_run(kind, sorted)));
     slabs[named[i]] = std::move(slab);
   }

@@ -1,0 +1,84 @@
+// What readers rely on beside the fit: that labels have their rows, and patterns their ids.
+
+#include <gmock/gmock.h>
+
+#include "cp/fixtures_test.h"
+
+namespace tidecp::cp {
+namespace {
+
+using study::Replay;
+using tensor::Entries;
+
+class RowsAndIdsTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Members, RowsAndIdsTest, testing::Values(1, 3));
+
+// The id of the component in which a source is strongest.
+ComponentId holder_of(const Replay& replay, Key source) {
+  const std::vector<float> row = replay.rows().find(0, source).value();
+  const std::vector<Component> components = describe(replay.summary()).components;
+  const auto strength = [&](size_t r) { return std::abs(row[r] * components[r].scales[0]); };
+  return components[std::ranges::max(std::views::iota(size_t{0}, row.size()), {}, strength)].id;
+}
+
+TEST_P(RowsAndIdsTest, AServiceKeepsItsIdWhenAFloodHitsItsServer) {
+  Replay replay(setup(8, GetParam()));
+  Entries services(4);
+  for (int hour = 0; hour < 6; ++hour) {
+    for (int pattern = 1; pattern <= 3; ++pattern) services.append(block(pattern, hour));
+  }
+  replay.ingest(services);
+  const ComponentId id = holder_of(replay, key(102));
+  Entries flood(4);
+  for (uint64_t i = 0; i < 30'000; ++i)
+    flood.append({key(10'000 + i), key(102), key(1), key(5)}, 9);
+  replay.ingest(flood);
+  EXPECT_EQ(holder_of(replay, key(102)), id);
+  EXPECT_NE(holder_of(replay, key(10'000)), id);
+}
+
+TEST_P(RowsAndIdsTest, ANewHostGetsItsRowWithItsPatternsFirstCellsOfAnOpenHour) {
+  Replay replay(setup(6, GetParam()));
+  Entries before(4);
+  for (int hour = 0; hour < 10; ++hour) {
+    for (int pattern = hour < 9 ? 1 : 2; pattern <= 6; ++pattern)
+      before.append(block(pattern, hour));
+  }
+  replay.ingest(before);
+  Entries batch = block(1, 9);
+  for (uint64_t dst = 0; dst < 3; ++dst)
+    batch.append({key(9999), key(100 + dst), key(1), key(9)}, 1 + dst);
+  replay.round(batch);
+  // It sends what source 100 does, in one of the ten hours.
+  EXPECT_NEAR(predicted(replay, {key(9999), key(100), key(1), key(9)}), 0.1, 0.02);
+}
+
+TEST_P(RowsAndIdsTest, AHugeCountRetiresNoPatternThatItDoesNotTouch) {
+  for (const double count : {1e6, 1e15}) {
+    Replay replay(setup(8, GetParam()));
+    for (int pattern = 1; pattern <= 7; ++pattern) replay.ingest(block(pattern, 0));
+    const std::vector<ComponentId> ids = live_ids(replay.summary());
+    ASSERT_EQ(ids.size(), 7);
+    Entries huge(4);
+    huge.append({key(9999), key(9999), key(1), key(0)}, count);
+    replay.ingest(huge);
+    EXPECT_THAT(live_ids(replay.summary()), testing::IsSupersetOf(ids)) << count;
+    EXPECT_NEAR(predicted(replay, {key(300), key(300), key(1), key(0)}), 1, 0.01) << count;
+  }
+}
+
+TEST_P(RowsAndIdsTest, ALabelThatWasSentOnlyWithZeroHasARow) {
+  Replay replay(setup(4, GetParam()));
+  for (const int hour : {0, 1}) {
+    Entries batch = block(1, hour);
+    batch.append({key(9000 + hour), key(9000), key(1), key(hour)}, 0);
+    replay.round(batch);
+    EXPECT_TRUE(replay.rows().find(0, key(9000 + hour)));
+    refresh_now(replay);
+    EXPECT_TRUE(replay.rows().find(0, key(9000)));
+    EXPECT_TRUE(replay.rows().find(1, key(9000)));
+  }
+}
+
+}  // namespace
+}  // namespace tidecp::cp
