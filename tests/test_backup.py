@@ -32,9 +32,12 @@ def latest(cluster: Cluster, part: str = "") -> Json | None:
 def send(cluster: Cluster, producer: str, body: str | None = None) -> Json:
     """Returns a version that covers the batch."""
     deliver(Client(cluster.urls, cluster.transport), (producer, 0), body or Workload().batch(0))
-    return eventually(
-        f"a version with {producer}", lambda: (v := latest(cluster)) and producer in v["covers"] and v or None
-    )
+
+    def covering() -> Json | None:
+        version = latest(cluster)
+        return version if version and producer in version["covers"] else None
+
+    return eventually(f"a version with {producer}", covering)
 
 
 def await_complaint(cluster: Cluster) -> None:

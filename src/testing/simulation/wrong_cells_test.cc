@@ -17,7 +17,9 @@ class WrongCells : public Scenario {
   }
 
   static void forget_saved_cells(ledger::State& state) {
-    for (ledger::Saved& saved : state.catalog.checkpoints) saved.current.clear();
+    for (ledger::Saved& saved : state.catalog.checkpoints) {
+      for (ledger::Region& region : saved.current) region.ranges = {{0, 0}};
+    }
   }
 
   // Afterwards every bin is saved, and a recovery may leave any in arrears.

@@ -1,4 +1,4 @@
-"""A disk limit below what a folder already holds."""
+"""A node's folder that holds more than the node wrote, or more than its limit."""
 
 from promises.client import Client
 from promises.nemesis import eventually, kill, start
@@ -22,3 +22,17 @@ def test_reads_go_on_under_a_limit_below_the_folders_size(start_cluster: StartCl
         return cluster.transport.request("PUT", f"{node.url}/v1/batches/late/0", Workload().batch(0)).status == 429
 
     eventually("a refusal", is_refused)
+
+
+def test_a_node_leaves_other_files_alone(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1)
+    (node,) = cluster.nodes
+    kill([node])
+    others = [node.folder / name for name in ("log-2026-01.csv", "pinned-notes.txt", "sealed.tar", "generation-x")]
+    litter = node.folder / "pinned-99"
+    for path in (*others, litter):
+        path.write_text("notes")
+    start([node])
+    publish(Client(cluster.urls, cluster.transport), "late", [Workload().batch(0)])
+    eventually("the folder to be tidied", lambda: not litter.exists())
+    assert [path.read_text() for path in others] == ["notes"] * len(others)
