@@ -81,3 +81,7 @@ is 2.4% of the room a second. The expiry's sweep may start with 45% used, and to
 | Probe just before the sweep | Not built. It gives 42 s, for one more probe an hour |
 | Halve the fifth | It would halve the probes too, and so double the time that a thin campaign waits |
 | **Halve it only toward closing** | Kept. The part taken off is never more than the padding that the usual noise was given, so a campaign on top of the usual traffic counts at least nine tenths. That leaves about 55 s |
+
+## Replaced by a bound
+
+The credits above, for usual traffic and usual noise, let sudden events through. [The gate's bound](gate-bound.md) took their place.
