@@ -55,10 +55,10 @@ TEST(Connection, AnUploadThatMovesIsNotSilent) {
   boost::asio::io_context io;
   Tcp::acceptor acceptor(io, {boost::asio::ip::address_v4::loopback(), 0});
   acceptor.set_option(Tcp::socket::receive_buffer_size(64 << 10));
-  const std::string body = std::string(6 << 20, 'x') + '$';
+  const std::string body = std::string(16 << 20, 'x') + '$';
   const std::jthread node([&] {
     Tcp::socket socket = acceptor.accept();
-    std::array<char, 16 << 10> piece;
+    std::array<char, 32 << 10> piece;
     boost::system::error_code error;
     for (size_t size = 0; !error && (size == 0 || piece[size - 1] != '$');) {
       size = socket.read_some(boost::asio::buffer(piece), error);
