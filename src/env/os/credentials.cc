@@ -53,6 +53,12 @@ void require(int succeeded, const fs::path& path) {
     throw Error(Code::kInvalid, "cannot use {}: {}", path.native(), openssl_error());
 }
 
+// A clock that is behind must not part a node from its peers, so no certificate is too new.
+bool forgive_newness(bool verified, ssl::verify_context& context) {
+  return verified ||
+         X509_STORE_CTX_get_error(context.native_handle()) == X509_V_ERR_CERT_NOT_YET_VALID;
+}
+
 }  // namespace
 
 Credentials Credentials::load(const fs::path& dir) {
@@ -87,6 +93,7 @@ ssl::context Credentials::peer_context() const {
   const fs::path authority = dir_ / "ca.pem";
   require(SSL_CTX_load_verify_file(native, authority.c_str()), authority);
   context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  context.set_verify_callback(forgive_newness);
   SSL_CTX_set_min_proto_version(native, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(native, 0);  // Peers never resume a session.

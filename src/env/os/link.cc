@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -78,11 +77,9 @@ void Link::set_address(const std::string& address) {
   asio::post(context_, [this] {
     backoff_ = {};
     pause_.cancel();
-  });
-}
-
-void Link::hang_up() {
-  asio::post(context_, [this] {
+    if (!has_moved()) return;
+    refused_at_ = Time::min();
+    if (dialling_) dialling_->close();
     if (connection_) disconnect();
   });
 }
@@ -144,16 +141,24 @@ awaitable<void> Link::dial() {
   co_await pause_.async_wait(asio::redirect_error(use_awaitable, cut_short));
   backoff_ = std::clamp(2 * backoff_, kLeastBackoff, kMostBackoff);
 
-  const auto connection = std::make_shared<Connection>(tcp::socket(context_));
+  if (has_moved()) {
+    const std::lock_guard lock(mutex_);
+    dialled_ = Whereabouts(address_);
+  }
+  std::optional<std::string> failure;
   try {
-    co_await connect(*connection);
-    co_await greet(*connection);
+    co_await connect();
   } catch (const std::exception& error) {
-    const std::string cause = cause_of(error);
+    failure = cause_of(error);
+  }
+  const std::shared_ptr<Connection> connection = std::exchange(dialling_, nullptr);
+  if (has_moved()) co_return;  // The queue is whole, and waits for the next dial.
+  if (failure) {
     // A peer that is merely down is no news. One that is there and will not talk is.
-    const auto level = connection->socket().is_open() ? spdlog::level::warn : spdlog::level::debug;
-    if (std::exchange(last_failure_, cause) != cause) {
-      spdlog::log(level, "cannot reach node {}: {}", peer_, cause);
+    const bool is_there = connection && connection->socket().is_open();
+    if (std::exchange(last_failure_, *failure) != *failure) {
+      spdlog::log(is_there ? spdlog::level::warn : spdlog::level::debug, "cannot reach node {}: {}",
+                  peer_, *failure);
     }
     disconnect();
     co_return;
@@ -169,29 +174,45 @@ awaitable<void> Link::dial() {
   asio::co_spawn(context_, watch(connection), asio::detached);
 }
 
-awaitable<void> Link::connect(Connection& connection) {
-  const HostPort target = [this] {
-    const std::lock_guard lock(mutex_);
-    return HostPort::parse(address_);
-  }();
-  boost::system::error_code error;
-  std::vector<tcp::endpoint> endpoints = {
-      {asio::ip::make_address(target.host, error), target.port}};
-  if (error) {
-    tcp::resolver resolver(context_);
-    const auto found =
-        co_await resolver.async_resolve(target.host, std::to_string(target.port), use_awaitable);
-    endpoints.assign(found.begin(), found.end());
+// Leaves a greeted connection in `dialling_`, or throws. Each endpoint has its own deadlines.
+awaitable<void> Link::connect() {
+  const std::function<bool()> is_moot = std::bind_front(&Link::has_moved, this);
+  const Whereabouts::Endpoints endpoints = co_await dialled_.find(is_moot);
+  std::string cause;
+  std::shared_ptr<Connection> answered;  // Its failure says more than that of any other.
+  bool refused = false;
+  bool silent = false;
+  for (const tcp::endpoint& endpoint : endpoints) {
+    if (has_moved()) break;
+    dialling_ = std::make_shared<Connection>(tcp::socket(context_));
+    dialling_->close_after(kConnectTimeout + grace_);
+    boost::system::error_code error;
+    co_await dialling_->socket().async_connect(endpoint,
+                                               asio::redirect_error(use_awaitable, error));
+    if (error) {
+      refused |= error == asio::error::connection_refused;
+      silent |= error == asio::error::operation_aborted;
+      if (!answered) cause = error.message();
+      continue;
+    }
+    dialling_->tune(unacknowledged_limit(lane_, false) + grace_);
+    try {
+      co_await greet(*dialling_);
+      dialled_.prefer(endpoint);
+      co_return;
+    } catch (const std::exception& failure) {
+      cause = cause_of(failure);
+      answered = dialling_;
+    }
   }
-  connection.close_after(kConnectTimeout + grace_);
-  co_await asio::async_connect(connection.socket(), endpoints,
-                               asio::redirect_error(use_awaitable, error));
-  if (error) {
-    if (error == asio::error::connection_refused) refused_at_ = boot_time();
-    connection.close();
-    throw Error(Code::kUnavailable, "{}", error.message());
-  }
-  connection.tune(unacknowledged_limit(lane_, false) + grace_);
+  if (refused && !silent && !answered && !has_moved()) refused_at_ = boot_time();
+  dialling_ = answered;
+  throw Error(Code::kUnavailable, "{}", cause);
+}
+
+bool Link::has_moved() {
+  const std::lock_guard lock(mutex_);
+  return address_ != dialled_.address();
 }
 
 awaitable<void> Link::greet(Connection& connection) {

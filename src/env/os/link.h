@@ -6,6 +6,7 @@
 
 #include "env/os/connection.h"
 #include "env/os/transmissions.h"
+#include "env/os/whereabouts.h"
 
 namespace tidecp::os {
 
@@ -27,10 +28,9 @@ class Link {
   // Dials once, if there is no connection, even with nothing to send.
   void open();
 
-  // Sets where the next dial goes, and ends any wait before it.
+  // Sets where the next dial goes, and ends any wait before it. A connection to another address
+  // ends, as does a dial under way, since the machine there may no longer be the peer.
   void set_address(const std::string& address);
-
-  void hang_up();
 
   // See unacknowledged_limit(). It applies to data that has left already, too.
   void vouch(bool vouched);
@@ -53,7 +53,8 @@ class Link {
   // These run on the context's thread.
   awaitable<void> pump(Batch batch);
   awaitable<void> dial();
-  awaitable<void> connect(Connection& connection);
+  awaitable<void> connect();
+  bool has_moved();
   awaitable<void> greet(Connection& connection);
   awaitable<void> watch(std::shared_ptr<Connection> connection);
   void limit_silence();
@@ -76,6 +77,8 @@ class Link {
   std::shared_ptr<Connection> connection_;  // Only the context's thread changes it.
   TransmissionMeter meter_;                 // Of that connection.
 
+  Whereabouts dialled_{""};
+  std::shared_ptr<Connection> dialling_;
   asio::steady_timer pause_;
   Duration backoff_{};
   std::string last_failure_;

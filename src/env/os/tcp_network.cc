@@ -65,7 +65,7 @@ void TcpNetwork::set_receiver(Receiver receiver) {
 void TcpNetwork::set_address(NodeId peer, const std::string& address) {
   const std::lock_guard lock(mutex_);
   Peer& known = peers_[peer];
-  if (std::exchange(known.configured, address) != address) move(known, address);
+  if (std::exchange(known.configured, address) != address) redirect(known, address);
 }
 
 void TcpNetwork::set_badge(Badge own) {
@@ -116,14 +116,6 @@ void TcpNetwork::redirect(Peer& peer, const std::string& address) {
   }
 }
 
-void TcpNetwork::move(Peer& peer, const std::string& address) {
-  if (peer.address == address) return;
-  redirect(peer, address);
-  for (const auto& link : peer.links) {
-    if (link) link->hang_up();
-  }
-}
-
 // A replaced machine may have called before it was known to be one. The member at the listed
 // address has no cause to call again, so any message from it takes the address back.
 void TcpNetwork::reclaim(Peer& peer, Incarnation of_listed) {
@@ -131,7 +123,7 @@ void TcpNetwork::reclaim(Peer& peer, Incarnation of_listed) {
   const Incarnation of_caller = peer.caller->badge.incarnation;
   if (of_caller > of_listed && of_caller >= peer.committed) return;
   peer.caller.reset();
-  move(peer, peer.listed);
+  redirect(peer, peer.listed);
 }
 
 void TcpNetwork::send(NodeId to, Lane lane, Bytes message) {

@@ -51,7 +51,6 @@ class TcpNetwork final : public Network {
   bool is_foreign(const Hello& hello) const;
   std::string objection(const Hello& hello);
   void redirect(Peer& peer, const std::string& address);
-  void move(Peer& peer, const std::string& address);  // It also ends the present connections.
   void reclaim(Peer& peer, Incarnation of_listed);
   void deliver(NodeId from, Lane lane, std::vector<Bytes> messages);
 

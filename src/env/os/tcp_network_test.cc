@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <openssl/pem.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/read.hpp>
@@ -208,6 +209,38 @@ TEST_F(TcpNetworkTest, AReplacedMachineThatCalledLastDoesNotKeepTheAddress) {
   }
 }
 
+TEST_F(TcpNetworkTest, AConnectionToAReplacedMachineEndsWhenItsReplacementCalls) {
+  Peer node(options(0));
+  Peer old(options(1));
+  Peer replacement(options(1));
+  node.env.network().set_address(1, old.env.address());
+  node.env.network().send(1, Lane::kControl, "before");
+  ASSERT_EQ(old.await(1).size(), 1);
+
+  replacement.env.network().set_address(0, node.env.address());
+  replacement.env.network().send(0, Lane::kControl, "here");
+  ASSERT_EQ(node.await(1).size(), 1);
+  node.env.network().set_address(1, replacement.env.address());
+  for (int tries = 0; tries < 200 && replacement.await(1, Lane::kControl, 100ms).empty(); ++tries) {
+    node.env.network().send(1, Lane::kControl, "after");
+  }
+  EXPECT_FALSE(replacement.await(1, Lane::kControl, 0s).empty());
+}
+
+TEST_F(TcpNetworkTest, ADialUnderWayFollowsANewAddress) {
+  Peer node(options(0));
+  Peer replacement(options(1));
+  tcp::acceptor frozen(context_, {asio::ip::address_v4::loopback(), 0});
+  node.env.network().set_address(1, to_address(frozen.local_endpoint()));
+  node.env.network().send(1, Lane::kControl, "waiting");
+  tcp::socket old = frozen.accept();
+
+  node.env.network().set_address(1, replacement.env.address());
+  boost::system::error_code hung_up;
+  asio::write(old, asio::buffer(frame("")), hung_up);
+  EXPECT_EQ(replacement.await(1), std::vector<Bytes>{"waiting"});
+}
+
 TEST_F(TcpNetworkTest, ANodeReachesItselfAndAnyoneWhoCalled) {
   Peer first(options(0));
   Peer second(options(1));
@@ -324,6 +357,32 @@ TEST_F(TcpNetworkTest, OnlyTheRightNodeWithTheRightKeysIsHeard) {
   attempt(foreign, 1, "foreign keys");
   attempt(options(0, "keys"), 1, "right");
   EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"right"});
+}
+
+// Signs the node's certificate again, for these days from now.
+void redate(const std::filesystem::path& keys, long first_day, long last_day) {
+  const auto open = [&](const char* name, const char* mode) {
+    return std::unique_ptr<BIO, int (*)(BIO*)>(BIO_new_file((keys / name).c_str(), mode), BIO_free);
+  };
+  X509* certificate = PEM_read_bio_X509(open("node.pem", "r").get(), nullptr, nullptr, nullptr);
+  EVP_PKEY* key = PEM_read_bio_PrivateKey(open("ca.key", "r").get(), nullptr, nullptr, nullptr);
+  X509_gmtime_adj(X509_getm_notBefore(certificate), first_day * 86'400);
+  X509_gmtime_adj(X509_getm_notAfter(certificate), last_day * 86'400);
+  EXPECT_GT(X509_sign(certificate, key, EVP_sha256()), 0);
+  PEM_write_bio_X509(open("node.pem", "w").get(), certificate);
+  EVP_PKEY_free(key);
+  X509_free(certificate);
+}
+
+TEST_F(TcpNetworkTest, ACertificateMayBeAheadOfTheClockButNotBehindIt) {
+  Peer receiver(options(1, "keys"));
+  for (const long first_day : {-900, 7}) {
+    redate(scratch_ / "keys", first_day, first_day + 820);
+    Peer sender(options(0, "keys"));
+    sender.env.network().set_address(1, receiver.env.address());
+    sender.flush(1, std::to_string(first_day));
+  }
+  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"7"});
 }
 
 TEST_F(TcpNetworkTest, AnOlderConnectionDeliversNothingAfterANewerOne) {
