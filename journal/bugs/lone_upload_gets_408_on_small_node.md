@@ -11,5 +11,5 @@ for a download, as `lone_download_is_cut_on_small_node`.
 
 **Test:** `Http.ALoneTransferMayBeSlowAndLargerThanTheMemory` in `src/serve/connection_test.cc`.
 
-Two slow transfers that are each larger than the share can still cut each other. That belongs to
-`stalled_clients_block_others`.
+Two slow transfers that are each larger than the share can still cut each other. That is from the code, and was not
+shown on real nodes.

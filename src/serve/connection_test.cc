@@ -231,6 +231,23 @@ TEST_F(Http, StalledUploadsGiveWayWhenMemoryIsShort) {
   EXPECT_THAT(converse(stalled, ""), StartsWith("HTTP/1.1 408"));
 }
 
+TEST_F(Http, ANewcomerNeedNotWaitForAWholeLineOfStalledClients) {
+  policy_.slow_after = 500ms;
+  restart();
+  const std::string upload = upload_header(kMebibyte) + std::string(60'000, 'x');
+  for (const std::string& request : {upload, std::string("GET /endless HTTP/1.1\r\n\r\n")}) {
+    std::vector<Client> stalled;
+    std::generate_n(std::back_inserter(stalled), 200, [&] { return connect(request); });
+    while (listener_->connections() < stalled.size()) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(2 * policy_.slow_after);
+    const std::string healthy =
+        request == upload ? upload_header(2) + "ab" : "GET /size HTTP/1.1\r\n\r\n";
+    EXPECT_THAT(converse(healthy), StartsWith("HTTP/1.1 200"));
+    // A stalled client has heard something once its turn has come and gone.
+    EXPECT_GT(std::ranges::count(stalled, 0, [](Client& it) { return it.available(); }), 50);
+  }
+}
+
 TEST_F(Http, ALoneTransferMayBeSlowAndLargerThanTheMemory) {
   policy_.slow_after = 1ms;
   restart();

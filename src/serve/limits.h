@@ -71,6 +71,7 @@ struct ConnectionPolicy {
   static constexpr int kCallsInARow = 8;
   static constexpr int kAcceptsInARow = 64;
   static constexpr int kUnsentBytes = 128 << 10;  // That the kernel may hold for a connection.
+  static constexpr size_t kUnreadBytes = size_t{512} << 10;  // And the kernels of both ends.
 };
 
 inline constexpr size_t kMaxHeaderBytes = size_t{32} << 10;
