@@ -1,10 +1,11 @@
 """What a component's replies say about the traffic, and that its id lasts."""
 
 import itertools
+import time
 from typing import Any
 
 from promises.client import Client
-from promises.nemesis import Cluster, eventually, kill, start
+from promises.nemesis import PATIENCE, Cluster, eventually, kill, start
 from promises.workload import FIRST_HOUR, HEADER
 from trial import StartCluster, deliver, publish
 
@@ -52,8 +53,10 @@ def test_a_new_component_keeps_its_id_through_a_crash_of_the_only_node(start_clu
     publish(client, "service", [flows(service)])
     flood = [f"70.{n >> 16}.{n >> 8 & 255}.{n & 255},33.0.0.1,80,{FIRST_HOUR},1" for n in range(400_000)]
     version = deliver(client, ("flood", 0), flows(flood)).reply["version"]
+    # The crash must follow the version closely, so this does not sleep.
+    deadline = time.monotonic() + PATIENCE
     while (reply := cluster.transport.get(f"{cluster.urls[0]}/v1/versions/{version}")).status != 200:
-        assert not cluster.crashed()
+        assert time.monotonic() < deadline
     kill(cluster.nodes)
     start(cluster.nodes)
     later = deliver(client, ("service", 1), flows(service[:1])).reply["version"]

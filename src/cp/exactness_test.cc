@@ -15,6 +15,7 @@ double true_fit(const Replay& replay, const Entries& entries) {
   std::map<std::vector<Key>, long double> cells;
   for (size_t i = 0; i < entries.size(); ++i) {
     std::vector<Key> cell;
+    cell.reserve(entries.modes());
     for (const auto& keys : entries.keys) cell.push_back(keys[i]);
     cells[cell] += entries.counts[i];
   }
@@ -35,6 +36,7 @@ double true_fit(const Replay& replay, const Entries& entries) {
     }
   }
   std::vector<factors::Table> tables;
+  tables.reserve(rows.modes());
   for (int mode = 0; mode < rows.modes(); ++mode) tables.push_back(rows.all(mode));
   for (size_t r = 0; r < components.size(); ++r) {
     for (size_t s = 0; s < components.size(); ++s) {

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "cp/outsize.h"
+#include "cp/row_ops.h"
 
 namespace tidecp::cp {
 namespace {
@@ -28,12 +30,19 @@ constexpr double kLargestTotal = 1e4;
 // differences, so once one has fallen to this share of another's square, much of it is rounding.
 constexpr double kFaded = 1e-4;
 
+// All may fall at once. A component with under this share of a cell's energy has no entry left.
+constexpr double kVanished = 1e-8;
+
 bool has_faded_column(const Summary& summary) {
   const size_t rank = summary.ids.size();
   for (size_t r = 0; r < rank; ++r) {
-    const auto square = [&](const std::vector<double>& gram) { return gram[r * rank + r]; };
-    const auto [least, most] = std::ranges::minmax(summary.grams | std::views::transform(square));
-    if (least < kFaded * most) return true;
+    if (summary.ids[r] == kNoComponent) continue;
+    const auto squares =
+        summary.grams | std::views::transform([&](const auto& gram) { return gram[r * rank + r]; });
+    const auto [least, most] = std::ranges::minmax(squares);
+    const double energy = std::accumulate(squares.begin(), squares.end(), 1.0, std::multiplies());
+    if (least < kFaded * most || energy < kVanished * unit_energy(summary.energy, summary.nonzeros))
+      return true;
   }
   return false;
 }

@@ -85,11 +85,15 @@ TEST(Gate, ANegativeHugeOrUnknownFigureClosesItUntilTheBooksAreReopened) {
 TEST(Gate, AColumnThatRoundsHaveAllButZeroedClosesIt) {
   Summary summary = empty_model({.modes = 3, .rank = 2}).summary;
   summary.grams.assign(3, {9, 0, 0, 1});
+  summary.ids = {1, 2};
   summary.energy = 1000;
+  summary.nonzeros = 100;
   summary.inner = 730;
   summary.exact = false;
   EXPECT_EQ(need(summary), Need::kNothing);
-  summary.grams[1][3] = 1e-8;
+  summary.grams[1][3] = 1e-6;
+  EXPECT_EQ(need(summary), Need::kRefreshNow);
+  summary.grams.assign(3, {9, 0, 0, 1e-7});
   EXPECT_EQ(need(summary), Need::kRefreshNow);
 }
 

@@ -1,0 +1,15 @@
+# row_lags_for_good_after_restart
+
+**Found by:** a model testing the fit and the factors. It is K8.
+
+**How it showed:** Changes that waited at a crash never reached their rows in an idle cluster. One row was 93% off.
+
+**Cause:** Only more entries started the refresh that the recovery had called for.
+
+**Fix:** Once the stream has stopped, a model that is not exact gets a full refresh (`RefreshSchedule::is_owed`). A
+model with waiting changes is never exact. While a stream goes on, such rows still lag until the next full refresh.
+
+**Test:** `tests/test_idle.py` shows the refresh. No test in the project has the crash, which needs a million cells. The
+script passes.
+
+**Cost:** As for [the idle campaign](idle_cluster_never_models_small_campaign.md).
