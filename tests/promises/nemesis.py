@@ -226,12 +226,9 @@ class Cluster:
         return node
 
     def disown(self, node: Node) -> None:
-        """For a node that is leaving for good. The caller ends it. Those that joined through it get other contacts."""
+        """For a node that is leaving for good. The caller ends it."""
         self.nodes.remove(node)
         self.former_nodes.append(node)
-        for other in self.nodes:
-            if "--join" in other.argv:
-                other.set_flag("--join", ",".join(url for url in self.urls if url != other.url) or other.url)
 
     def running(self) -> list[Node]:
         return [node for node in self.nodes if node.pid is not None]
