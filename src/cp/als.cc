@@ -52,7 +52,7 @@ std::vector<int> time_near_last(int modes) {
 }  // namespace
 
 Als::Als(Context context, const tensor::Cells& all)
-    : layout_(context, all), mixed_(context.settings.mixed) {
+    : layout_(context, all), settings_(context.settings) {
   std::array<double, 3> totals{all.energy(), static_cast<double>(all.nonzeros())};
   for (int mode = 0; mode < layout_.modes(); ++mode) totals[2] += layout_.keys(mode).size();
   context.team.sum(totals);
@@ -182,14 +182,14 @@ Factors Als::random(int width, uint64_t seed, const Core& core) const {
 void Als::measure(Factors& factors) const {
   factors.inner = tensor::exact_inner(layout_.cells(), layout_.for_cells(factors.rows));
   layout_.team().sum({&factors.inner, 1});
-  for (int mode = 0; mode < layout_.modes() && !mixed_; ++mode) {
+  for (int mode = 0; mode < layout_.modes() && !mixed(); ++mode) {
     factors.grams[mode] = tensor::exact_gram(factors.rows.own[mode]);
     sum_over(layout_.team(), {&factors.grams[mode]});
   }
 }
 
 bool Als::measure_if_close(Factors& factors, double fit) const {
-  if (mixed_ || !layout_.team().agree(fit > kCloseFit)) return false;
+  if (mixed() || !layout_.team().agree(fit > kCloseFit)) return false;
   layout_.share(factors.rows);
   measure(factors);
   return true;

@@ -40,7 +40,8 @@ class Als {
   Als(Context context, const tensor::Cells& all);
 
   const Layout& layout() const { return layout_; }
-  bool mixed() const { return mixed_; }
+  bool mixed() const { return settings_.mixed; }
+  const Settings& settings() const { return settings_; }
   double energy() const { return energy_; }
   uint64_t nonzeros() const { return nonzeros_; }
   double unit() const;
@@ -106,7 +107,7 @@ class Als {
   Small inverse(const PerMode& grams, int mode, Restraint restraint) const;
 
   Layout layout_;
-  bool mixed_;  // As in Settings.
+  Settings settings_;
   double energy_ = 0;
   double faint_ = 0;  // The energy below which a row of mode 0 is faint.
   uint64_t nonzeros_ = 0;

@@ -53,7 +53,9 @@ struct Policy {
   // Escapes and wide contests hold five or six copies of the core's rows. In a flood of spoofed
   // sources nearly every cell has a row, and those would take many times the memory of all else.
   double most_rows_a_cell = 0.4;
+  // So few rows are allowed whatever the cells, if the memory has room for all that is then held.
   double few_rows = 150'000;
+  double copies_at_most = 12;
 
   // A model is tangled if it is inflated this much. ALS then creeps upward for long, so it gets
   // more sweeps while they gain. A crowded one gets still more, for each time that its tensor is
@@ -129,7 +131,11 @@ class Improver {
     double rows = 0;
     for (const tensor::Matrix& own : search_.incumbent().rows.own) rows += own.rows();
     als_.layout().team().sum({&rows, 1});
-    return agree(rows < std::max(kPolicy.few_rows, kPolicy.most_rows_a_cell * als_.nonzeros()));
+    const Settings& settings = als_.settings();
+    const double fitting = settings.search_bytes * als_.layout().team().size() /
+                           (kPolicy.copies_at_most * settings.rank * sizeof(float));
+    const double few = std::min(kPolicy.few_rows, fitting);
+    return agree(rows < std::max(few, kPolicy.most_rows_a_cell * als_.nonzeros()));
   }
 
   double clear_lead() const { return (kClearLead - 1) * losses(search_.incumbent().grams).front(); }

@@ -20,6 +20,8 @@ struct Settings {
   double effort = 1;
   // Some members may run release 0.4.0, so none may take a collective step that it lacks.
   bool mixed = false;
+  // What each member can spare for the moves of a search that hold many copies of the rows.
+  double search_bytes = 1e18;
 };
 
 // Borrows the team and the placement. Every owner in the placement is a member.

@@ -41,7 +41,7 @@ struct Attempt {
     return {team,
             placement,
             {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
-             mixed}};
+             mixed, site.options.search_bytes}};
   }
 
   // The rest need the lock.
