@@ -30,7 +30,7 @@ double failover(const ledger::State& state, uint64_t cells) {
 
 }  // namespace
 
-MemoryWatch::MemoryWatch(const engine::Site& site, engine::Worker& worker,
+MemoryWatch::MemoryWatch(const engine::Site& site, const engine::Worker& worker,
                          intake::Intake& intake, const Options& options)
     : site_(site),
       worker_(worker),
@@ -54,7 +54,6 @@ leader::Memory MemoryWatch::look() {
   if (options_.memory_limit_bytes == 0) return leader::Memory::kFree;
   const intake::MemorySample now = sample();
   headroom_.note(now);
-  worker_.note_memory({usable_bytes(options_), headroom_.needed_bytes()});
   steer_allocator(now);
   const bool recovering = now.phase == Phase::kRecovering;
   note_fewest_workers(recovering);
