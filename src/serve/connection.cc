@@ -65,8 +65,11 @@ awaitable<bool> Connection::serve_one() {
   const bool ends_by_closing = message.ends_by_closing();
   if (ends_by_closing) socket_.reset_if_closed(true);
   co_await send(message.take_output(), *memory);
-  while (message.has_more()) {
+  for (size_t sent = 0; message.has_more();) {
+    // The kernel takes the first bytes even from a client that reads none.
+    if (sent > ConnectionPolicy::kUnreadBytes) memory->note_alive();
     co_await run(plan.work, message, *memory, [&] { message.make_more(); });
+    sent += message.output_bytes();
     co_await send(message.take_output(), *memory);
   }
   if (ends_by_closing) socket_.reset_if_closed(false);
@@ -163,7 +166,7 @@ void Connection::parse(Message& message, BytesView fresh) {
 // A reply's size is unknown until it is made, so a job starts only while there is some room.
 awaitable<void> Connection::run(Work work, const Message& message, Quota::Lease& memory,
                                 std::function<void()> job) {
-  Quota::Lease thread(workers_.threads(work), socket_);
+  Quota::Lease thread(workers_.threads(work), memory);
   co_await thread.grow_to(1);
   co_await memory.grow_to(1);
   socket_.throw_if_cut();

@@ -52,6 +52,13 @@ void Quota::set(Lease& lease, size_t amount) {
   lease.amount_ = amount;
 }
 
+std::list<Quota::Waiter*>::iterator Quota::next_waiter() {
+  const Time stalled_until = (next_ != nullptr ? next_ : this)->stalled_until_;
+  if (std::chrono::steady_clock::now() > stalled_until) return waiters_.begin();
+  return std::ranges::max_element(waiters_, {},
+                                  [](const Waiter* it) { return it->lease.alive_at_; });
+}
+
 void Quota::grant_waiters() {
   const auto grant = [this](std::list<Waiter*>::iterator place) {
     Waiter& waiter = **place;
@@ -60,13 +67,14 @@ void Quota::grant_waiters() {
     waiter.is_granted = true;
     waiter.wake.cancel();
   };
-  while (!waiters_.empty() && fits(waiters_.front()->lease, waiters_.front()->amount)) {
-    grant(waiters_.begin());
-  }
-  // One that asks for more than there is would otherwise wait for room that nobody can free.
-  if (!waiters_.empty() && used_ == 0 && capacity_ > 0) {
-    overdrawn_ = &waiters_.front()->lease;
-    grant(waiters_.begin());
+  while (!waiters_.empty()) {
+    const auto next = next_waiter();
+    if (!fits((*next)->lease, (*next)->amount)) {
+      // One that asks for more than there is would otherwise wait for room that nobody can free.
+      if (used_ > 0 || capacity_ == 0) break;
+      overdrawn_ = &(*next)->lease;
+    }
+    grant(next);
   }
   // Threads are leased one each, and their waiters hold none, so their long queues need no search.
   const bool is_one_each = used_ == leases_.size();
@@ -108,6 +116,7 @@ void Quota::reclaim(Time now) {
     if (held <= capacity_ / 2 && !is_in_the_way) continue;
     held -= lease->amount_;
     lease->client_.expire();
+    stalled_until_ = now + 2 * policy_.slow_after + ConnectionPolicy::kTick;
   }
 }
 

@@ -12,13 +12,18 @@
 namespace tidecp::serve {
 
 // An amount of something, such as memory or threads, that connections share. It is Budget's
-// counterpart on the event loop, and only that thread may use it. Waiters are served in order.
+// counterpart on the event loop, and only that thread may use it. Waiters are served in order,
+// unless stalled clients hold up the line. Those that wait then may have stalled too, and each
+// would hold its room for a second before that shows. So the client that was last known to run goes
+// first.
 class Quota {
  public:
   // One connection's share, which starts empty. It borrows the quota and the socket.
   class Lease {
    public:
     Lease(Quota& quota, Socket& client) : quota_(quota), client_(client) {}
+    Lease(Quota& quota, const Lease& of_same_request)
+        : quota_(quota), client_(of_same_request.client_), alive_at_(of_same_request.alive_at_) {}
     Lease(const Lease&) = delete;
     Lease& operator=(const Lease&) = delete;
     ~Lease() { settle(0); }
@@ -33,18 +38,24 @@ class Quota {
     // Says how much of a transfer is done, which tells how soon the share will be given back.
     void note_progress(size_t done, size_t total);
 
+    // Says that the client has taken all that was sent to it.
+    void note_alive() { alive_at_ = std::chrono::steady_clock::now(); }
+
    private:
     friend Quota;
 
     Quota& quota_;
     Socket& client_;
+    Time alive_at_ = std::chrono::steady_clock::now();
     size_t amount_ = 0;
     double left_per_done_ = 1;
   };
 
-  // `holders` completes the error "this node is busy with too many ...". Borrows the policy.
-  Quota(std::string holders, size_t capacity, const ConnectionPolicy& policy)
-      : holders_(std::move(holders)), capacity_(capacity), policy_(policy) {}
+  // `holders` completes the error "this node is busy with too many ...". Borrows the policy,
+  // and `next`, which is a quota that its holders go on to wait for.
+  Quota(std::string holders, size_t capacity, const ConnectionPolicy& policy,
+        const Quota* next = nullptr)
+      : holders_(std::move(holders)), capacity_(capacity), policy_(policy), next_(next) {}
 
   // While room is short, slow clients may hold only half of it. This expires the sockets of those
   // that are furthest from finishing. Call it a few times a second.
@@ -63,15 +74,18 @@ class Quota {
 
   bool fits(const Lease& lease, size_t amount) const;
   void set(Lease& lease, size_t amount);
+  std::list<Waiter*>::iterator next_waiter();
   void grant_waiters();
 
   const std::string holders_;
   const size_t capacity_;
   const ConnectionPolicy& policy_;
+  const Quota* const next_;
   size_t used_ = 0;
   absl::flat_hash_set<Lease*> leases_;  // Those that are not empty.
   std::list<Waiter*> waiters_;
   Time reclaimed_at_;
+  Time stalled_until_;  // A little after a client last lost its room.
 
   // Bodies grow as they arrive, so half-read ones could fill the quota and wait for each other. To
   // prevent that, one lease at a time may go past the capacity, until it is given back.

@@ -13,7 +13,7 @@ Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
       prepare_batch_thread_(prepare_batch_thread) {
   for (const auto& [name, threads, mebibytes] : policy.work) {
     memory_.emplace_back(std::string(name), mebibytes << 20, policy);
-    threads_.emplace_back(std::string(name), threads, policy);
+    threads_.emplace_back(std::string(name), threads, policy, &memory_.back());
   }
 }
 
