@@ -13,7 +13,6 @@ import pytest
 
 from promises.checker import check
 from promises.record import (
-    JOINED,
     MODES,
     NO_ANSWER,
     NO_LONGER_ALONE,
@@ -244,6 +243,7 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("staleness_is_never_understated", lambda r: read(r, 24, 2, staleness=3.8)),
     ("staleness_is_never_understated", lambda r: read(r, 40, 1, asked=1, staleness=25)),
     ("staleness_is_never_understated", lambda r: read(r, 40, 3, staleness=None)),
+    ("batches_behind_is_never_understated", lambda r: read(r, 24, 2, batches_behind=0, min_version=1)),
     ("batches_behind_is_never_understated", lambda r: read(r, 24, 2, batches_behind=0)),
     ("nonzeros_are_exact", lambda r: read(r, 40, 4, {"nonzeros": len(X.values) - 1})),
     ("counts_are_exact", counted_twice),
@@ -281,11 +281,13 @@ def test_a_doctored_history_is_caught(name: str, doctor: Callable[[Record], None
         (factor_part("src"), {"a": 30, "b": 50}, False),
     ],
 )
-def test_a_pins_rows_may_be_lost_only_to_two_failures(part: str, failures: dict[str, float], is_excused: bool) -> None:
+def test_unpinned_rows_may_be_lost_only_to_two_failures(
+    part: str, failures: dict[str, float], is_excused: bool
+) -> None:
     record = true_history()
     read(record, 27, 3, node="a")
     record.faults = [Fault(node, moment, moment) for node, moment in failures.items()]
-    fail(record, 45, 410, asked=3, part=part)
+    fail(record, 45, 410, part=part)
     assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
 
 
@@ -296,29 +298,36 @@ def test_only_a_lone_nodes_rows_may_be_lost_to_one_failure(grown: float, failure
     read(record, 27, 3, node="a")
     record.notes.append((grown, NO_LONGER_ALONE))
     record.faults = [Fault("a", failure, failure)]
+    fail(record, 45, 410, part=factor_part("src"))
+    assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
+
+
+def test_no_failures_excuse_the_loss_of_a_pinned_version() -> None:
+    record = true_history()
+    read(record, 27, 3, node="a")
+    record.faults = [Fault("a", 30, 30), Fault("b", 40, 40)]
     fail(record, 45, 410, asked=3, part=factor_part("src"))
-    assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
+    assert "versions_stay_readable" in check(record, versions_may_be_lost=True).violations
 
 
-@pytest.mark.parametrize(("failed", "is_excused"), [("ab", True), ("b", False)])
-def test_staleness_may_be_unknown_only_after_most_nodes_failed(failed: str, is_excused: bool) -> None:
+@pytest.mark.parametrize(
+    ("failed", "min_version", "is_excused"), [("ab", None, False), ("a", 1, False), ("b", 1, True)]
+)
+def test_only_a_node_that_cannot_ask_may_not_know_its_staleness(
+    failed: str, min_version: int | None, is_excused: bool
+) -> None:
     record = true_history()
-    read(record, 27, 3, node="a")
-    read(record, 27, 3, node="c")
-    read(record, 24, 2, staleness=math.inf)
-    record.faults = [Fault(node, 22, 22) for node in failed]
+    read(record, 24, 2, staleness=math.inf, min_version=min_version)
+    record.faults = [Fault(node, 23.9, 23.9) for node in failed]
     assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
 
 
-@pytest.mark.parametrize(("joined_at", "is_excused"), [(22, True), (26, False), (1, False)])
-def test_only_a_join_between_the_batch_and_the_read_excuses_unknown_staleness(joined_at: int, is_excused: bool) -> None:
+@pytest.mark.parametrize(("stopped", "is_excused"), [("a", False), ("b", True)])
+def test_a_planned_stop_excuses_only_that_nodes_reads(stopped: str, is_excused: bool) -> None:
     record = true_history()
-    read(record, 27, 3, node="a")
-    read(record, 27, 3, node="c")
-    read(record, 24, 2, staleness=math.inf)
-    record.faults = [Fault("b", 22, 22)]
-    record.notes.append((joined_at, f"{JOINED}c"))
-    assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
+    record.faults = [Fault(stopped, 44.5, 44.5)]
+    fail(record, 45, 503)
+    assert (check(record, only_planned_stops=True).violations == {}) == is_excused
 
 
 def test_the_sparse_fit_equals_the_dense_one() -> None:

@@ -134,7 +134,7 @@ def test_covers_can_be_narrowed_and_timestamps_as_seq_reach_a_limit(start_cluste
     assert "covers" not in latest(cluster, query="?covers=false")
 
 
-def test_staleness_after_a_restart_of_all_is_a_bound_or_unknown(start_cluster: StartCluster) -> None:
+def test_staleness_after_a_restart_of_all_is_a_bound(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, rank=32)
     latest(cluster, put(cluster, "p/0", rows(1000, FIRST_HOUR)).json()["version"])
     ack = put(cluster, "p/1", rows(300_000, FIRST_HOUR, seed=1))
@@ -143,7 +143,7 @@ def test_staleness_after_a_restart_of_all_is_a_bound_or_unknown(start_cluster: S
     reply = ask(cluster, "GET", "/v1/versions/latest")
     staleness, header = reply.json()["staleness"], float(reply.headers["tidecp-staleness-seconds"])
     if staleness["batches_behind"]:
-        assert (staleness["seconds"], header) == (None, math.inf)
+        assert math.inf > staleness["seconds"] == header >= reply.start - ack.end
     assert latest(cluster, ack.json()["version"])["staleness"]["seconds"] < time.monotonic() - ack.start
 
 

@@ -20,7 +20,7 @@ function draw() {
   const bound = Number.isFinite(seconds) ? `at most ${Math.ceil(seconds)} s stale` : "staleness unknown";
   const parts = [`Version ${version}`, bound, trouble];
   element.textContent = parts.filter(Boolean).join(" · ");
-  element.title = staleness.refusal || `${staleness.batches_behind} batches behind`;
+  element.title = staleness.refusal || `${staleness.batches_behind ?? "An unknown number of"} batches behind`;
   element.className = trouble || seconds > LATE_SECONDS ? "late" : "fresh";
 }
 

@@ -14,6 +14,8 @@ namespace {
 // Merging runs may rewrite this many cells for each that a round changed.
 constexpr size_t kCompactionRatio = 10;
 
+constexpr Duration kLogPatience = 2s;
+
 void tally_store(const Share& share, bool is_root, Tally& tally) {
   const TileLoads loads = tile_loads(share.store);
   tally.load = total_load(loads);
@@ -351,13 +353,18 @@ void Rounds::stage(Version version) {
     ModelLog::Entry entry{{version, attempt_.number, share_.through, cp::describe(summary).fit}};
     entry.rows = share_.model.rows;
     if (team_.is_root()) entry.rest = {summary, cp::is_waiting(share_.model)};
+    const bool log_keeps_pace = attempt_.site.model_log.await_written(env_.now());
     attempt_.site.model_log.add(std::move(entry));
     const versions::Location location{.workers = attempt_.workers.pointer()};
     attempt_.site.holder.stage(version, attempt_.number, share_.model.rows,
                                location.backup_of(attempt_.self()),
                                [&] { return attempt_.abandoned() || team_.abandoned(); });
-    // With no backup, only the log brings these rows and their components' ids through a crash.
-    if (location.backup_of(attempt_.self())) return;
+    // Only the log brings these rows and their components' ids through a crash of all that hold
+    // them. One disk that hangs must not stop a whole team, though.
+    if (location.backup_of(attempt_.self())) {
+      if (log_keeps_pace) attempt_.site.model_log.await_written(env_.now() + kLogPatience);
+      return;
+    }
     while (!attempt_.site.model_log.await_written(env_.now() + 100ms)) attempt_.insist_on_current();
   });
 }

@@ -49,8 +49,12 @@ void Worker::recall_latest() {
 
 void Worker::work_forever() {
   const ledger::State& state = site_.ledger.state();
-  site_.ledger.wait_until(kNever,
-                          [&] { return site_.ledger.consensus().caught_up() || is_named(); });
+  const consensus::Consensus& consensus = site_.ledger.consensus();
+  const auto has_arrived = [&] { return consensus.caught_up() || is_named(); };
+  // While the cluster waits for a quorum, those who allow stale versions may read the rows.
+  for (Version tried = 0; !site_.ledger.wait_until(site_.rpc.env().now() + 1s, has_arrived);) {
+    if (std::exchange(tried, state.latest_version()) != state.latest_version()) recall_latest();
+  }
   recall_latest();
   for (ledger::AttemptNumber last = 0;;) {
     site_.ledger.wait_until(kNever, [&] { return state.attempt != last && is_named(); });
@@ -138,7 +142,7 @@ void Worker::collect_garbage_forever() {
   for (;;) {
     site_.ledger.wait_until(kNever, [&] { return site_.ledger.consensus().caught_up(); });
     std::vector<fragments::ObjectId> live;
-    for (const fragments::Receipt& receipt : state.catalog.receipts()) live.push_back(receipt.id);
+    for (const fragments::Receipt& receipt : state.receipts()) live.push_back(receipt.id);
     site_.log.keep_only(live, state.oldest_era);
     const auto collected = stage();
     site_.ledger.wait_until(site_.rpc.env().now() + 60s, [&] { return stage() != collected; });

@@ -175,6 +175,8 @@ class Env {
 
   virtual Time now() = 0;              // Needs no lock.
   virtual int64_t wall_seconds() = 0;  // May be wrong. No promise may depend on it.
+  // Two processes with the same id read the same clock in now(). It is 0 if that cannot be told.
+  virtual uint64_t clock_id() { return 0; }
   virtual uint64_t random() = 0;
   virtual uint64_t memory_bytes() = 0;  // What this node's process holds.
 

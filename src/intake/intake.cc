@@ -41,11 +41,6 @@ Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint
 
 Admission Intake::put(Batch batch) {
   if (const auto admission = outcome(batch.stub)) return *admission;
-  // Once it has left it hears nothing more, and would keep the batch waiting.
-  if (const ledger::Member* self = ledger_.state().roster.find(rpc_.self());
-      self && self->leaving) {
-    throw Error(Code::kUnavailable, "this node is leaving the cluster");
-  }
   return choose_writer(batch) == rpc_.self() ? write_here(std::move(batch))
                                              : forward(std::move(batch));
 }

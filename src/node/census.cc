@@ -12,29 +12,38 @@ constexpr size_t kAlwaysPolledNodes = 32;
 struct Census::Ask {
   static constexpr net::MessageKind kKind = 69;
   static constexpr Lane kLane = Lane::kControl;
-  using Reply = Answer;
+  struct Reply {
+    Answer answer;
+    wire::Added<std::vector<NodeId>> wanting;
+  };
   Version version = 0;  // The asker's latest, so that the nodes' counts add up to it.
 };
 
 struct Census::AskAll {
   static constexpr net::MessageKind kKind = 74;
   static constexpr Lane kLane = Lane::kControl;
-  using Reply = std::map<NodeId, Answer>;
+  struct Reply {
+    std::map<NodeId, Answer> answers;
+    wire::Added<std::set<NodeId>> wanting;
+  };
 };
 
 Census::Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
-               const MemoryWatch& memory, const Options& options, BootId boot)
+               const MemoryWatch& memory, const Copies& copies, const Bounds& bounds,
+               const Options& options, BootId boot)
     : site_(site), worker_(worker), intake_(intake), memory_(memory), options_(options) {
-  site.rpc.serve<Ask>([this, boot](NodeId, const Ask& ask) {
+  site.rpc.serve<Ask>([this, boot, &copies, &bounds](NodeId, const Ask& ask) {
     site_.ledger.wait_until(site_.rpc.env().now() + 200ms,
                             [&] { return site_.ledger.state().latest_version() >= ask.version; });
-    return Answer{boot, metrics()};
+    fragments::NodeSet wanting = copies.creditors();
+    if (!bounds.is_settled()) wanting.insert(site_.rpc.self());
+    return Ask::Reply{{boot, metrics()}, {wanting.list()}};
   });
   // One at a time, so that those that come during a poll get its answers.
   site.rpc.serve<AskAll>(
       [this](NodeId, AskAll) {
         poll();
-        return answers_;
+        return AskAll::Reply{answers_, {wanting_}};
       },
       /*tasks=*/1);
 }
@@ -86,11 +95,16 @@ void Census::poll() {
   const Time patient_until = env.now() + 1s + 3ms * nodes;
   size_t workers_left = state.workers->size();
   std::map<NodeId, Answer> answers;
+  std::set<NodeId> wanting;
   while (const auto answer = calls.next(workers_left > 0 ? patient_until : env.now() + 50ms)) {
-    if (answer->reply) answers[answer->from] = *answer->reply;
+    if (const auto& reply = answer->reply) {
+      answers[answer->from] = reply->answer;
+      wanting.insert(reply->wanting.value.begin(), reply->wanting.value.end());
+    }
     if (workers_left > 0 && state.is_worker(answer->from)) --workers_left;
   }
   answers_ = std::move(answers);
+  wanting_ = std::move(wanting);
 }
 
 bool Census::borrow_poll() {
@@ -98,11 +112,24 @@ bool Census::borrow_poll() {
   const size_t nodes = state.roster.members.size();
   if (nodes <= kAlwaysPolledNodes || state.workers->empty()) return false;
   try {
-    answers_ = site_.rpc.call(state.workers->back(), AskAll{}, 2s + 3ms * nodes);
+    AskAll::Reply reply = site_.rpc.call(state.workers->back(), AskAll{}, 2s + 3ms * nodes);
+    answers_ = std::move(reply.answers);
+    wanting_ = std::move(reply.wanting.value);
     return true;
   } catch (const Error&) {
     return false;
   }
+}
+
+bool Census::lacks_pinned_rows(NodeId node) const {
+  const ledger::State& state = site_.ledger.state();
+  const auto is_absent = [&](const ledger::Bundle& bundle) {
+    return !bundle.receipt.holders.contains(node);
+  };
+  return std::ranges::any_of(state.later.kept, [&](const auto& kept) {
+    return std::ranges::any_of(kept.second, is_absent) &&
+           state.must_rewrite(kept.second, std::array{state.roster.voters()});
+  });
 }
 
 std::string Census::state_of(NodeId node, const ledger::Member& member) const {
@@ -117,7 +144,8 @@ std::string Census::state_of(NodeId node, const ledger::Member& member) const {
   }
   if (!state.is_worker(node)) return "slow";
   if (state.latest() != nullptr && state.latest()->attempt < member.booted_at) return "joining";
-  return member.repairing ? "repairing" : "up";
+  return member.repairing || wanting_.contains(node) || lacks_pinned_rows(node) ? "repairing"
+                                                                                : "up";
 }
 
 serve::ClusterStatus Census::cluster() {

@@ -2,6 +2,8 @@
 
 #include "engine/worker.h"
 #include "intake/intake.h"
+#include "node/bounds.h"
+#include "node/copies.h"
 #include "node/memory_watch.h"
 #include "serve/service.h"
 
@@ -12,7 +14,8 @@ namespace tidecp::node {
 class Census {
  public:
   Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
-         const MemoryWatch& memory, const Options& options, BootId boot);
+         const MemoryWatch& memory, const Copies& copies, const Bounds& bounds,
+         const Options& options, BootId boot);
 
   serve::NodeMetrics metrics() const;
   serve::ClusterStatus cluster();
@@ -27,6 +30,7 @@ class Census {
 
   void poll();
   bool borrow_poll();
+  bool lacks_pinned_rows(NodeId node) const;
   std::string state_of(NodeId node, const ledger::Member& member) const;
 
   const engine::Site& site_;
@@ -35,6 +39,7 @@ class Census {
   const MemoryWatch& memory_;
   const Options& options_;
   std::map<NodeId, Answer> answers_;
+  std::set<NodeId> wanting_;  // Those that lack rows or bounds that they will be counted on for.
   Time answers_expire_at_;
 };
 

@@ -21,7 +21,7 @@ std::vector<Copies::Debt> Copies::debts() const {
   std::vector<Debt> debts;
   for (const versions::Holding& share : site_.holder.shares()) {
     const auto version = state.versions.find(share.version);
-    if (version == state.versions.end()) continue;
+    if (version == state.versions.end() || state.later.kept.contains(share.version)) continue;
     const ledger::Published& published = *version->second.published;
     const NodeId other =
         share.owner == self ? published.location().backup_of(self).value_or(self) : share.owner;
@@ -33,6 +33,12 @@ std::vector<Copies::Debt> Copies::debts() const {
     if (!has_it) debts.push_back({share, other, member.boot});
   }
   return debts;
+}
+
+fragments::NodeSet Copies::creditors() const {
+  fragments::NodeSet nodes;
+  for (const Debt& debt : debts()) nodes.insert(debt.to);
+  return nodes;
 }
 
 // The oldest go first, so that each of the others is only a patch on the one before.

@@ -5,8 +5,9 @@
 namespace tidecp::node {
 
 // A version's rows are on two nodes, and a node that restarts loses its copies. This sends them
-// back from the other holder, so that readable versions outlast one restart after another. Use it
-// under the node's lock. It lives as long as the node, and borrows the site.
+// back from the other holder, so that readable versions outlast one restart after another. The
+// Keeper sees to those that are pinned. Use it under the node's lock. It lives as long as the node,
+// and borrows the site.
 class Copies {
  public:
   explicit Copies(const engine::Site& site) : site_(site) {}
@@ -14,6 +15,7 @@ class Copies {
 
   // How many shares this node alone holds, although their other holder is back.
   size_t owed() const { return debts().size(); }
+  fragments::NodeSet creditors() const;  // Those other holders.
 
  private:
   struct Debt {

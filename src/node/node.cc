@@ -47,8 +47,8 @@ Node::Node(Env& env, Options options)
       membership_(rpc_, ledger_, supervisor_.reports()),
       memory_(site_, worker_, intake_, options_),
       presence_(site_, worker_, memory_, options_, boot_),
-      census_(site_, worker_, intake_, memory_, options_, boot_),
-      reads_(site_, worker_, intake_) {
+      census_(site_, worker_, intake_, memory_, copies_, bounds_, options_, boot_),
+      reads_(site_, worker_, intake_, bounds_) {
   rpc_.serve<AskVerify>([this](NodeId, const AskVerify& ask) {
     const engine::Verifying done = worker_.verify(ask.seed);
     const cp::Verification& fits = *done.result;
@@ -69,6 +69,7 @@ void Node::start() {
   membership_.start();
   memory_.start();
   presence_.start();
+  bounds_.start();
   reads_.start();
   copies_.start();
 }
@@ -98,6 +99,15 @@ void Node::await_quorum() {
   }
 }
 
+// Why this node turns every batch away, or null. A node that has left hears nothing more, and would
+// keep a batch waiting.
+const char* Node::hindrance() const {
+  const ledger::Member* self = ledger_.state().roster.find(options_.self);
+  if (self == nullptr || self->leaving) return "is leaving the cluster";
+  if (presence_.is_stopping()) return "is stopping";
+  return presence_.is_sidelined() ? "is losing packets" : nullptr;
+}
+
 serve::Settings Node::settings() {
   return locked(env_, [this] {
     if (!ledger_.state().settings) await_arrival();
@@ -117,11 +127,8 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
   packed(made.entries.size());
   return locked(env_, [&] {
     await_quorum();
-    if (presence_.is_stopping())
-      throw Error(Code::kUnavailable, "this node is stopping: use another");
-    if (presence_.is_sidelined()) {
-      throw Error(Code::kUnavailable, "this node is losing packets: use another");
-    }
+    if (const char* cause = hindrance())
+      throw Error(Code::kUnavailable, "this node {}: use another", cause);
     const ledger::Admission batch = intake_.put(std::move(made));
     const uint64_t late = window_.entries_before(times);
     return serve::Acknowledgement{batch.entries, batch.version,
@@ -192,8 +199,9 @@ void Node::hand_over() {
 
 bool Node::is_ready() {
   return locked(env_, [this] {
-    return presence_.has_arrived() && !presence_.is_stopping() && ledger_.consensus().leader() &&
-           ledger_.state().attempt != 0;
+    // A batch waits a little for the others, and fails if they do not come.
+    return hindrance() == nullptr && presence_.has_arrived() && ledger_.consensus().leader() &&
+           ledger_.is_in_touch() && ledger_.state().attempt != 0;
   });
 }
 

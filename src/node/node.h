@@ -52,6 +52,7 @@ class Node final : public serve::Service {
   Duration team_silence() const;
   void await_arrival();
   void await_quorum();
+  const char* hindrance() const;
 
   Env& env_;
   const Options options_;
@@ -77,6 +78,7 @@ class Node final : public serve::Service {
   MemoryWatch memory_;
   Presence presence_;
   Copies copies_{site_};
+  Bounds bounds_{rpc_, ledger_};
   Census census_;
   Reads reads_;
 };

@@ -105,7 +105,7 @@ void Presence::audit_disk() {
   if (audited && !damaged_ && !state.needs_repair) site_.log.give_up_unread();
   if (audited && !damaged_ && !site_.log.has_damage()) return;
 
-  ledger::Audit audit{options_.self, boot_, site_.log.audit(state.catalog.receipts())};
+  ledger::Audit audit{options_.self, boot_, site_.log.audit(state.receipts())};
   if (!audit.missing.empty()) {
     spdlog::warn("{} stored objects are missing or damaged here, and will be rewritten",
                  audit.missing.size());

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "node/version_view.h"
 
 namespace tidecp::node {
@@ -11,24 +9,7 @@ namespace {
 
 constexpr Duration kStartPatience = 2s;
 constexpr Duration kPeerPatience = 3s;
-
-struct AskStaleness {
-  static constexpr net::MessageKind kKind = 70;
-  static constexpr Lane kLane = Lane::kControl;
-  using Reply = std::optional<Duration>;
-  ledger::StripeNumber through = 0;
-};
-
-struct AskCells {
-  static constexpr net::MessageKind kKind = 71;
-  static constexpr Lane kLane = Lane::kBulk;
-  using Reply = std::vector<tensor::CellStore::Found>;
-  std::vector<std::vector<Key>> among;
-  size_t limit = 0;
-  std::optional<std::vector<Key>> after;
-  std::vector<Range> ranges;  // Those that the asker counts on this node for.
-  Version version = 0;        // The cells must be of this version or a later one.
-};
+constexpr Duration kStalePeerPatience = 300ms;
 
 serve::VersionInfo info_of(const ledger::Published& published) {
   const ledger::Figures& figures = published.figures;
@@ -49,38 +30,17 @@ serve::VersionInfo info_of(const ledger::Published& published) {
 
 }  // namespace
 
-Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake)
-    : site_(site), worker_(worker), intake_(intake) {
-  site.rpc.serve<AskStaleness>(
-      [this](NodeId, const AskStaleness& ask) { return site_.ledger.staleness(ask.through); });
-  site.rpc.serve<AskCells>([this](NodeId, const AskCells& ask) {
-    const auto is_current = [&] { return site_.ledger.state().latest_version() >= ask.version; };
-    if (!site_.ledger.wait_until(site_.rpc.env().now() + kPeerPatience, is_current)) {
-      throw Error(Code::kUnavailable, "node {} has not heard of version {} yet", site_.rpc.self(),
-                  ask.version);
-    }
-    const auto has_all = [&] {
-      const auto share = worker_.published_share();
-      const auto is_absent = [&](Range range) { return share->arrears->meets(range); };
-      return !share || !share->arrears || std::ranges::none_of(ask.ranges, is_absent);
-    };
-    if (!site_.ledger.wait_until(site_.rpc.env().now() + kPeerPatience, has_all)) {
-      throw Error(Code::kUnavailable, "node {} is still rebuilding these cells", site_.rpc.self());
-    }
-    const auto share = worker_.published_share();
-    if (!share) throw Error(Code::kUnavailable, "node {} has no cells now", site_.rpc.self());
-    for (const Range range : ask.ranges) {
-      for (auto [tile, end] = share->placement->tiles_in(range); tile < end; ++tile) {
-        if (share->placement->owner(tile) == site_.rpc.self()) continue;
-        throw Error(Code::kUnavailable, "these cells have just moved to another node");
-      }
-    }
-    return unlocked(site_.rpc.env(),
-                    [&] { return share->store.find(ask.among, ask.limit, ask.after); });
-  });
-}
+Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
+             Bounds& bounds)
+    : site_(site),
+      worker_(worker),
+      intake_(intake),
+      bounds_(bounds),
+      cells_(site, worker),
+      keeper_(site) {}
 
 void Reads::start() {
+  keeper_.start();
   site_.rpc.env().spawn([this] { archive_forever(); });
 }
 
@@ -100,7 +60,7 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   const consensus::Consensus& consensus = site_.ledger.consensus();
   site_.ledger.wait_until(site_.rpc.env().now() + kStartPatience,
                           [&] { return consensus.caught_up() || !consensus.obstacle().empty(); });
-  if (!consensus.caught_up()) {
+  if (!consensus.caught_up() && (!query.allow_stale || site_.ledger.state().versions.empty())) {
     throw consensus.unavailable("this node has not caught up with the cluster");
   }
   if (!query.allow_stale) {
@@ -108,6 +68,7 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
     site_.ledger.confirm();
     if (!query.version) await_first_after_resume();
   }
+  const bool confirmed = !query.allow_stale || try_to_confirm(query.try_to_confirm);
 
   const Version latest = site_.ledger.state().latest_version();
   const Version version = query.version.value_or(latest);
@@ -117,7 +78,18 @@ std::shared_ptr<const serve::View> Reads::view(const serve::Query& query) {
   if (latest == 0) throw Error(Code::kNotFound, "no version has been published yet");
   if (version == 0 || version > latest)
     throw Error(Code::kNotFound, "there is no version {}", version);
-  return open(version, !query.allow_stale);
+  return open(version, confirmed);
+}
+
+bool Reads::try_to_confirm(Duration patience) const {
+  const consensus::Consensus& consensus = site_.ledger.consensus();
+  if (patience == Duration::zero() || !consensus.caught_up() || !consensus.leader()) return false;
+  try {
+    site_.ledger.confirm_by(site_.rpc.env().now() + patience);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 // Clients may have read later versions than a restored cluster's latest.
@@ -133,18 +105,29 @@ void Reads::await_first_after_resume() const {
   }
 }
 
-std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::string& name) {
-  view({});
-  const ledger::State& state = site_.ledger.state();
-  if (!state.has_room_for_pin(name)) {
+void Reads::insist_on_room(Version version, const std::string& name) const {
+  if (!site_.ledger.state().has_room_for_pin(version, name)) {
     throw Error(Code::kBusy,
                 "the cluster has its limit of {} pins, of {} pinned versions, or of {} MiB for "
                 "their findings",
                 ledger::kPolicy.most_pins, ledger::kPolicy.most_pinned_versions,
                 ledger::kPolicy.most_pinned_bytes >> 20);
   }
+}
+
+// The rows are stored first, so that a request that fails leaves the name's old pin as it was.
+std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::string& name) {
+  view({});
+  const ledger::State& state = site_.ledger.state();
+  insist_on_room(state.latest_version(), name);
+  ledger::Record record = ledger::Pin{duration, name};
+  if (state.roster.protocol() >= kLevel5) {
+    const Version version = keeper_.keep(state.latest_version());
+    insist_on_room(version, name);
+    record = ledger::PinVersion{version, {duration, name}};
+  }
   const Time asked_at = site_.rpc.env().now();
-  const uint64_t index = site_.ledger.propose(ledger::Pin{duration, name});
+  const uint64_t index = site_.ledger.propose(record);
   if (site_.rpc.env().now() - asked_at > std::max(duration, ledger::kUnpinnedLife) * 9 / 10) {
     throw Error(Code::kUnavailable, "the pin ran out before this node learnt of it");
   }
@@ -173,24 +156,10 @@ std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) 
   }
   auto view = std::make_shared<const VersionView>(*this, published, last_info_,
                                                   site_.ledger.learnt_at(version), confirmed);
-  if (confirmed && !site_.ledger.staleness(published->through))
-    borrow_staleness(published->through);
-  return view;
-}
-
-// A node that started after this version was overtaken cannot tell how long ago that was. Most
-// others can, so it asks a few at first.
-void Reads::borrow_staleness(ledger::StripeNumber through) {
-  const std::vector<NodeId> workers = *site_.ledger.state().workers;
-  for (size_t next = 0, end = 5; next < workers.size(); end *= 8) {
-    const Time asked_at = site_.rpc.env().now();
-    net::Calls<AskStaleness> calls(site_.rpc);
-    for (; next < std::min(end, workers.size()); ++next) calls.add(workers[next], {through});
-    if (const std::optional<Duration> age = calls.first_useful(asked_at + kPeerPatience)) {
-      // Its clock may run slow.
-      return site_.ledger.note_complete(through, asked_at - *age - *age / 100);
-    }
+  if (confirmed || site_.ledger.consensus().leader()) {
+    bounds_.borrow(published->through, confirmed ? kPeerPatience : kStalePeerPatience);
   }
+  return view;
 }
 
 serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_at,
@@ -198,46 +167,16 @@ serve::Staleness Reads::staleness(const ledger::Published& version, Time learnt_
   Env& env = site_.rpc.env();
   const auto share = worker_.published_share();
   const bool recovering = worker_.progress().recovering || (share && share->arrears);
-  // When no node's clock spans a restart, there is no bound.
+  // When every machine has rebooted since, no clock gives a bound.
   const std::optional<Duration> bound = site_.ledger.staleness(version.through);
+  const uint64_t behind = site_.ledger.state().book.count - version.batches;
   return {.seconds = bound ? 1.001 * to_seconds(*bound) : serve::Staleness::kUnknown,
-          .batches_behind = site_.ledger.state().book.count - version.batches,
+          .batches_behind = confirmed ? std::optional(behind) : std::nullopt,
           .age_seconds = to_seconds(env.now() - learnt_at),
           .confirmed = confirmed,
           .refreshing = worker_.progress().gate_closed,
           .recovering = recovering && site_.ledger.state().is_worker(site_.rpc.self()),
           .refusing = intake_.refusing()};
-}
-
-std::vector<serve::Cell> Reads::cells(const std::vector<std::vector<Key>>& among, size_t limit,
-                                      const std::optional<std::vector<Key>>& after) const {
-  const partition::Placement& placement = *site_.ledger.state().latest()->placement;
-  std::map<NodeId, std::vector<Range>> owners;
-  for (const Key key : among.at(0)) {
-    const Position first = row_position(0, key);
-    for (auto [tile, end] = placement.tiles_in({first, first | ~kSliceMask}); tile < end; ++tile) {
-      owners[placement.owner(tile)].push_back(overlap(placement.range(tile), slice_of(key)));
-    }
-  }
-  const Version version = site_.ledger.state().latest_version();
-  net::Calls<AskCells> calls(site_.rpc);
-  for (const auto& [owner, ranges] : owners)
-    calls.add(owner, {among, limit, after, ranges, version});
-
-  std::map<std::vector<Key>, double> counts;  // A tile that is moving may answer twice.
-  for (const Time deadline = site_.rpc.env().now() + 10s; calls.outstanding() > 0;) {
-    const auto answer = calls.next(deadline);
-    if (!answer) throw Error(Code::kUnavailable, "a node that holds these cells did not answer");
-    if (answer->error) throw Error(*answer->error);
-    for (const auto& found : *answer->reply) counts[found.keys] = found.count;
-  }
-  std::vector<serve::Cell> cells;
-  cells.reserve(counts.size());
-  for (const auto& [keys, count] : counts) cells.push_back({keys, count});
-  const auto size = [](const serve::Cell& cell) { return std::abs(cell.count); };
-  if (!after) std::ranges::stable_sort(cells, std::greater(), size);
-  if (cells.size() > limit) cells.resize(limit);
-  return cells;
 }
 
 }  // namespace tidecp::node

@@ -2,6 +2,9 @@
 
 #include "engine/worker.h"
 #include "intake/intake.h"
+#include "node/bounds.h"
+#include "node/cell_reads.h"
+#include "node/keeper.h"
 #include "serve/service.h"
 
 namespace tidecp::node {
@@ -10,7 +13,8 @@ namespace tidecp::node {
 // take the lock themselves. It lives as long as the node, and borrows all that it is given.
 class Reads {
  public:
-  Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake);
+  Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
+        Bounds& bounds);
   void start();
 
   std::shared_ptr<const serve::View> view(const serve::Query& query);
@@ -20,19 +24,22 @@ class Reads {
   serve::Staleness staleness(const ledger::Published& version, Time learnt_at,
                              bool confirmed) const;
   ledger::Coverage coverage(Version version, Version known) const;
-  std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit,
-                                 const std::optional<std::vector<Key>>& after) const;
+  const CellReads& cells() const { return cells_; }
 
  private:
   std::shared_ptr<const serve::View> open(Version version, bool confirmed);
   const ledger::Retained& retained(Version version) const;
   void await_first_after_resume() const;
   void archive_forever();
-  void borrow_staleness(ledger::StripeNumber through);
+  bool try_to_confirm(Duration patience) const;
+  void insist_on_room(Version version, const std::string& name) const;
 
   const engine::Site& site_;
   const engine::Worker& worker_;
   const intake::Intake& intake_;
+  Bounds& bounds_;
+  CellReads cells_;
+  Keeper keeper_;
   std::shared_ptr<const serve::VersionInfo> last_info_;
 };
 

@@ -107,7 +107,7 @@ std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
 std::vector<serve::Cell> VersionView::cells(const std::vector<std::vector<Key>>& among,
                                             size_t limit,
                                             const std::optional<std::vector<Key>>& after) const {
-  return locked(env_, [&] { return reads_.cells(among, limit, after); });
+  return locked(env_, [&] { return reads_.cells().find(among, limit, after); });
 }
 
 }  // namespace tidecp::node

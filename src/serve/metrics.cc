@@ -91,7 +91,8 @@ void add_version(Families& families, const View& view) {
   add(families, "staleness_seconds", kGauge, "Age of the oldest acknowledged batch that it lacks",
       staleness.seconds);
   add(families, "batches_behind", kGauge, "Acknowledged batches that it lacks",
-      staleness.batches_behind);
+      staleness.batches_behind ? static_cast<double>(*staleness.batches_behind)
+                               : Staleness::kUnknown);
   add_findings(families, view);
   add(families, "gate_closed", kGauge, "1 while publishing awaits a refresh", staleness.refreshing);
   add(families, "recovering", kGauge, "1 while lost tiles are rebuilt", staleness.recovering);
@@ -152,7 +153,7 @@ std::string Metrics::scrape(Service& service, size_t connections) const {
     add(families, figure.name, figure.type, figure.help, std::visit(read, figure.member));
   }
   try {
-    add_version(families, *service.view({.allow_stale = true}));
+    add_version(families, *service.view({.allow_stale = true, .try_to_confirm = 500ms}));
   } catch (const Error&) {
     add(families, "version", kGauge, "The newest version that this node knows", 0);
   }

@@ -56,8 +56,8 @@ struct Staleness {
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
 
   double seconds = 0;
-  uint64_t batches_behind = 0;
-  double age_seconds = 0;   // Since this node learnt of the version.
+  std::optional<uint64_t> batches_behind = 0;  // Only a node that is current can count them.
+  double age_seconds = 0;                      // Since this node learnt of the version.
   bool confirmed = true;    // False if the node could not confirm that it is current.
   bool refreshing = false;  // The gate is closed, so the next version waits for a refresh.
   bool recovering = false;  // Lost tiles are being rebuilt.
@@ -133,6 +133,7 @@ struct Query {
   std::optional<Version> version;  // Latest if unset.
   bool allow_stale = false;
   Version min_version = 0;
+  Duration try_to_confirm{};  // With allow_stale, for this long.
 };
 
 // Counters run from the node's start.

@@ -12,8 +12,9 @@ namespace {
 constexpr double kDefaultPinSeconds = 60;
 
 json::object staleness_json(const Staleness& staleness) {
+  const std::optional<uint64_t> behind = staleness.batches_behind;
   return {{"seconds", staleness.seconds},
-          {"batches_behind", staleness.batches_behind},
+          {"batches_behind", behind ? json::value(*behind) : nullptr},
           {"age_seconds", staleness.age_seconds},
           {"confirmed", staleness.confirmed},
           {"refreshing", staleness.refreshing},

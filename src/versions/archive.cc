@@ -96,6 +96,9 @@ factors::Rows Archive::load(const std::shared_ptr<Entry>& entry) {
     trim();
     return rows;
   } catch (const Error& error) {
+    if (error.code() == Code::kIo) {
+      throw Error(Code::kUnavailable, "this pinned version cannot be read now: {}", error.what());
+    }
     throw Error(Code::kGone, "the rows of this pinned version are lost: {}", error.what());
   }
 }

@@ -8,7 +8,7 @@
 
 namespace tidecp::versions {
 
-// Keeps the rows of pinned versions on disk, so that pins cost a bounded amount of memory however
+// Caches the rows of pinned versions on disk, so that pins cost a bounded amount of memory however
 // many there are. Each file is a patch on an earlier one of the same owner, or stands alone. The
 // files are never synced, and mean nothing after a restart. Use it under the node's lock.
 class Archive {
@@ -25,12 +25,12 @@ class Archive {
 
   Archive(Env& env, Policy policy);
 
-  // Only one task may call these two. Without room on the disk, the pins give way to ingest: the
+  // Only one task may call these two. Without room on the disk, this cache gives way to ingest: the
   // files are removed, and only the rows that fit in memory are kept.
   std::shared_ptr<Entry> add(NodeId owner, const factors::Rows& rows, bool disk_has_room);
   void tidy(bool disk_has_room);
 
-  // Throws kGone if the rows were given up, or cannot be read back.
+  // Throws kGone if the rows were given up or are damaged, and kUnavailable if the disk fails.
   factors::Rows load(const std::shared_ptr<Entry>& entry);
 
  private:

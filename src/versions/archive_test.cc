@@ -82,6 +82,19 @@ TEST_F(ArchiveTest, AFullDiskIsGivenBackAndTheNewestRowsStay) {
   EXPECT_FALSE(reads_back(0));
 }
 
+TEST_F(ArchiveTest, AReadThatFailsDoesNotCallTheRowsGone) {
+  world_.machine(0).drive().conditions().failing_reads = 1;
+  run([&] {
+    try {
+      archive_->load(entries_[3]);
+      ADD_FAILURE();
+    } catch (const Error& error) {
+      EXPECT_EQ(error.code(), Code::kUnavailable);
+    }
+  });
+  EXPECT_TRUE(reads_back(3));
+}
+
 TEST_F(ArchiveTest, ADamagedFileGivesAnErrorAndNeverOtherRows) {
   run([&] { env_->disk().open("pinned-17")->write(30, "damage"); });
   EXPECT_FALSE(reads_back(18));

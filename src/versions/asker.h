@@ -18,12 +18,18 @@ struct Patience {
 inline constexpr Patience kInteractive{20ms, 500ms, 3s};
 inline constexpr Patience kBulk{300ms, 3s, 20s};
 
-// Gets each request answered by either of the two nodes that hold its share. Under the node's lock.
+// Gets each request answered by either of the two nodes that hold its share, or failing those from
+// the vault. Under the node's lock.
 class Asker {
  public:
   Asker(net::Rpc& rpc, Holder& holder) : rpc_(rpc), holder_(holder) {}
 
   Env& env() const { return rpc_.env(); }
+
+  // Whether that version can be read with none of its holders or mergers.
+  bool is_in_vault(const Location& location) const {
+    return holder_.vault().has(location.share_of(0));
+  }
 
   // Has the backup of `node` asked first, until `node` is heard from.
   void doubt(NodeId node) { overtaken_[node] = env().now(); }
@@ -42,6 +48,7 @@ class Asker {
   struct Holders {
     std::vector<NodeId> nodes;
     size_t asked = 0;
+    std::optional<Error> refusal;
   };
 
   Holders holders_of(const Location& location, NodeId owner) const;
@@ -57,12 +64,14 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
                                                 const std::vector<Request>& requests,
                                                 Patience patience) {
   // A message to this node would wait for four more threads to be scheduled.
-  if constexpr (!requires { &Request::workers; }) {
+  constexpr bool kMerges = requires { &Request::workers; };
+  if constexpr (!kMerges) {
     if (requests.size() == 1 && holder_.holds(requests[0].share)) {
       try {
         return {holder_.read(requests[0])};
       } catch (const Error& error) {
-        if (error.code() != Code::kGone) throw;  // The other holder's archive may have the rows.
+        // The other holder's archive may have the rows.
+        if (error.code() != Code::kGone && error.code() != Code::kUnavailable) throw;
       }
     }
   }
@@ -76,24 +85,41 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
     calls.add(holders.nodes[holders.asked++ % holders.nodes.size()], requests[request], route);
     request_of_call.push_back(request);
   };
-  for (size_t i = 0; i < requests.size(); ++i) {
-    ask_next(i, open[i] = holders_of(location, requests[i].share.owner));
-  }
-
   const Time start = env().now();
   const Time limit = start + patience.limit;
   const auto is_away = [&](NodeId node) {
-    return is_unreachable(node) ||
-           (location.is_away && location.is_away(node) && rpc_.last_heard(node) < start);
+    const auto& is_down = is_in_vault(location) ? holder_.vault().is_away : location.is_away;
+    return is_unreachable(node) || (is_down && is_down(node) && rpc_.last_heard(node) < start);
   };
   const auto is_deserted = [&](const auto& request) {
     return request.second.asked > 1 && std::ranges::all_of(request.second.nodes, is_away);
   };
+  // Returns whether the vault has answered.
+  const auto ask_vault = [&](size_t request) {
+    if constexpr (!kMerges) {
+      if (!is_in_vault(location)) return false;
+      replies[request] = holder_.read(requests[request]);
+    }
+    return !kMerges;
+  };
+  for (size_t i = 0; i < requests.size(); ++i) {
+    Holders holders = holders_of(location, requests[i].share.owner);
+    if (is_in_vault(location) && std::ranges::all_of(holders.nodes, is_away)) {
+      if (!ask_vault(i)) throw Error(Code::kUnavailable, "the nodes that merge are away");
+    } else {
+      ask_next(i, open[i] = std::move(holders));
+    }
+  }
+
   for (Time wake = env().now() + patience.hedge; !open.empty();) {
     auto answer = calls.next(std::min(wake, limit));
     if (!answer) {
-      if (env().now() >= limit || std::ranges::any_of(open, is_deserted)) break;
       if (location.is_unwanted && location.is_unwanted()) break;
+      const bool is_late = env().now() >= limit;
+      std::erase_if(open, [&](const auto& request) {
+        return (is_late || is_deserted(request)) && ask_vault(request.first);
+      });
+      if (is_late || std::ranges::any_of(open, is_deserted)) break;
       for (auto& [request, holders] : open) {
         if (holders.asked == 1) doubt(holders.nodes[0]);
         // A node that is alone is asked again only when its answer may have been lost.
@@ -110,8 +136,15 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
       replies[request] = *std::move(answer->reply);
       open.erase(found);
     } else if (std::erase(holders.nodes, answer->from) > 0) {
-      if (holders.nodes.empty()) throw Error(*answer->error);
-      if (holders.asked == 1) ask_next(request, holders);
+      // The rows are gone only if both say so.
+      if (!holders.refusal || holders.refusal->code() == Code::kGone)
+        holders.refusal = answer->error;
+      if (holders.nodes.empty()) {
+        if (!ask_vault(request)) throw Error(*holders.refusal);
+        open.erase(found);
+      } else if (holders.asked == 1) {
+        ask_next(request, holders);
+      }
     }
   }
   if (open.empty()) return replies;

@@ -11,12 +11,22 @@
 
 namespace tidecp::versions {
 
+// Where the rows of pinned versions outlast both of their holders.
+struct Vault {
+  std::function<bool(const Holding&)> has = [](const Holding&) { return false; };
+  std::function<factors::Rows(const Holding&)> read;  // Only for a share that it has. May wait.
+  std::function<bool(NodeId)> is_away;                // As in Location.
+};
+
 // Keeps in memory, for each recent version, this node's rows and the copy of its neighbour's, and
 // serves both to Readers. One per node, for the node's life. Use it under the node's lock.
 class Holder {
  public:
   explicit Holder(net::Rpc& rpc, Archive::Policy archiving = {});
   Holder(const Holder&) = delete;
+
+  void fall_back_on(Vault vault) { vault_ = std::move(vault); }
+  const Vault& vault() const { return vault_; }
 
   // Keeps `rows`, and returns once `backup` has them too. Only what changed since an earlier stage
   // to the same backup is sent. Throws kUnavailable if the backup goes silent, or soon after
@@ -56,7 +66,7 @@ class Holder {
   std::optional<factors::Rows> find(Version version, uint64_t attempt, NodeId owner) const;
 
   // What a Reader gets for a ReadRows, ReadPage, ReadRange or ReadTop. Releases the lock meanwhile.
-  // Throws kGone if the share is not held.
+  // Throws kGone if the share is neither held nor in the vault.
   template <class Request>
   typename Request::Reply read(const Request& request);
 
@@ -93,11 +103,15 @@ class Holder {
   void serve_reads();
   Held& held(const Holding& share);
   factors::Rows rows_of(const Holding& share);
+  factors::Rows restore(const Holding& share);
 
   net::Rpc& rpc_;
   Env& env_;
   uint64_t next_serial_;
   Archive archive_;
+  Vault vault_;
+  const std::unique_ptr<Signal> restored_ = env_.make_signal();
+  bool restoring_ = false;
   std::map<Holding, Held> held_;
   std::map<Holding, Arriving> arriving_;
 };

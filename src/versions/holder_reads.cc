@@ -1,5 +1,7 @@
 // A Holder's answers to Readers. Each works on a snapshot of the rows, without the lock.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "versions/holder.h"
 #include "versions/reader.h"
 
@@ -82,9 +84,31 @@ void Holder::serve_reads() {
 }
 
 factors::Rows Holder::rows_of(const Holding& share) {
-  const Held& found = held(share);
-  const std::shared_ptr<Archive::Entry> archived = found.archived;
-  return archived ? archive_.load(archived) : found.rows;
+  try {
+    const Held& found = held(share);
+    const std::shared_ptr<Archive::Entry> archived = found.archived;
+    return archived ? archive_.load(archived) : found.rows;
+  } catch (const Error&) {
+    if (!vault_.has(share)) throw;
+  }
+  return restore(share);
+}
+
+// One at a time, so that many readers of one share wait for one read, which takes bounded memory.
+factors::Rows Holder::restore(const Holding& share) {
+  restored_->wait_until(kNever, [this] { return !restoring_; });
+  if (auto rows = find(share.version, share.attempt, share.owner)) return *std::move(rows);
+  if (!vault_.has(share)) throw Error(Code::kGone, "version {} has expired", share.version);
+  restoring_ = true;
+  const absl::Cleanup done = [this] {
+    restoring_ = false;
+    restored_->notify();
+  };
+  factors::Rows rows = vault_.read(share);
+  Held& held = held_[share];
+  held.rows = rows;
+  held.archived.reset();
+  return rows;
 }
 
 Holder::Held& Holder::held(const Holding& share) {

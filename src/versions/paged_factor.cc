@@ -66,9 +66,14 @@ Page FirstPages::get(const Location& location, uint32_t mode, Length length) {
   const std::optional<NodeId> merger = location.merger();
   if (!merger || length == Length::kLong) return read_page(asker_, location, mode, std::nullopt);
   const MergePage request{location.share_of(*merger), mode, *location.workers};
-  const ReadPage::Reply reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
-  return {reply.rows_in_all,
-          unlocked(asker_.env(), [&] { return wire::decode<factors::Table>(reply.table); })};
+  try {
+    const ReadPage::Reply reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
+    return {reply.rows_in_all,
+            unlocked(asker_.env(), [&] { return wire::decode<factors::Table>(reply.table); })};
+  } catch (const Error&) {
+    if (!asker_.is_in_vault(location)) throw;
+  }
+  return read_page(asker_, location, mode, std::nullopt);
 }
 
 PagedFactor::PagedFactor(Asker& asker, Location location, int mode, Page first)

@@ -116,8 +116,13 @@ TopCache::Tops TopCache::get(const Location& location, TopQuery query) {
 
 std::vector<Top> TopCache::ask_merger(const Location& location, TopQuery query) {
   const MergeTop request{location.share_of(*location.merger()), query, *location.workers};
-  const Bytes reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
-  return unlocked(asker_.env(), [&] { return wire::decode<std::vector<Top>>(reply); });
+  try {
+    const Bytes reply = std::move(asker_.ask(location, std::vector{request}, kMerger)[0]);
+    return unlocked(asker_.env(), [&] { return wire::decode<std::vector<Top>>(reply); });
+  } catch (const Error&) {
+    if (!asker_.is_in_vault(location)) throw;
+  }
+  return merge_shares(location, *location.workers, query);
 }
 
 Bytes TopCache::serve(const Location& location, TopQuery query) {

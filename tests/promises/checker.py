@@ -25,7 +25,6 @@ PROTOCOL_CHECKS = (
     protocol.component_ids_are_never_reused,
     findings.finding_ids_last,
     protocol.identical_bytes,
-    protocol.reads_answer_or_fail_cleanly,
     protocol.staleness_is_never_understated,
     protocol.batches_behind_is_never_understated,
 )
@@ -82,13 +81,19 @@ class Report:
 
 
 def check(
-    record: Record, refits: int = 0, jobs: int = 1, versions_may_be_lost: bool = False, retain_hours: int | None = None
+    record: Record,
+    refits: int = 0,
+    jobs: int = 1,
+    versions_may_be_lost: bool = False,
+    retain_hours: int | None = None,
+    only_planned_stops: bool = False,
 ) -> Report:
     """`versions_may_be_lost` says that several nodes failed, after which a version's rows may be gone."""
     history = History(record)
     models = model.Models(history)
     refitted = models.refit(refits, jobs)
     verdicts = {check.__name__: list(check(history)) for check in PROTOCOL_CHECKS}
+    verdicts["reads_answer_or_fail_cleanly"] = list(protocol.reads_answer_or_fail_cleanly(history, only_planned_stops))
     verdicts["versions_stay_readable"] = list(protocol.versions_stay_readable(history, versions_may_be_lost))
     verdicts["staleness_is_known"] = list(protocol.staleness_is_known(history, versions_may_be_lost))
     verdicts["hosts_cells_are_those_sent"] = list(findings.hosts_cells_are_those_sent(history, models))

@@ -8,10 +8,10 @@ other started.
 import bisect
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from .history import History, RunningMax, may_have_stored
-from .record import JOINED, NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
+from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
 
 Verdicts = Iterator[str | None]
 
@@ -154,17 +154,21 @@ def identical_bytes(history: History) -> Verdicts:
             yield unless(earlier.content == read.content, "two answers differ:", earlier, read)
 
 
-def reads_answer_or_fail_cleanly(history: History) -> Verdicts:
+def reads_answer_or_fail_cleanly(history: History, only_planned_stops: bool = False) -> Verdicts:
+    """With `only_planned_stops`, a 503 may come only from a node that is starting, or lags behind `min_version`."""
+    has_returned = is_back(history)
     for read in history.record.reads:
         yield unless(read.status in (200, 404, 410, 503, NO_ANSWER), "a sound read got", read)
+        if only_planned_stops and read.min_version is None and has_returned(read):
+            yield unless(read.status != 503, "a healthy cluster failed", read)
 
 
 def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdicts:
     """No 410 for `latest`, during a pin, or within 10 s of a moment when no newer version was out.
 
-    `may_be_lost` excuses rows, never a document, once two nodes have failed since the version was published. If the
-    record does not list its faults, that is taken on trust. One failure is enough for a version that may be from
-    before the note `NO_LONGER_ALONE`, since a lone node's versions have one copy.
+    `may_be_lost` excuses rows, never a document or a pinned version, once two nodes have failed since the version was
+    published. If the record does not list its faults, that is taken on trust. One failure is enough for a version that
+    may be from before the note `NO_LONGER_ALONE`, since a lone node's versions have one copy.
     """
     faults = history.record.faults
     holders = min(2, len({read.node for read in history.answers}))
@@ -181,7 +185,8 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
         if read.status not in (200, 410) or read.min_version is not None:
             continue
         unpublished_at = last_older.below(read.asked or newest.below(read.start))
-        if read.status == 410 and read.part and may_be_lost:
+        pinned = any(since < read.start and read.end < until for since, until in pinned_until.get(read.asked, ()))
+        if read.status == 410 and read.part and may_be_lost and not pinned:
             since = unpublished_at - FAILOVER_SECONDS
             failed = {fault.node for fault in faults if fault.start < read.end and fault.end > since}
             if not faults or len(failed) >= (1 if unpublished_at < alone_until else holders):
@@ -191,7 +196,6 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
             continue
         if read.asked - max(0, seen.below(read.asked + 1)) > JUMP_PER_SECOND // 2:
             continue  # A resume skipped this number.
-        pinned = any(since < read.start and read.end < until for since, until in pinned_until.get(read.asked, ()))
         if pinned or read.end < last_older.below(read.asked + 1) + UNPINNED_SECONDS:
             yield unless(read.status == 200, "a pinned" if pinned else "a young", "version is gone:", read)
 
@@ -204,38 +208,40 @@ def staleness_is_never_understated(history: History) -> Verdicts:
         yield unless(held, f"it lacks a batch acknowledged {age:.3f} s before:", read)
 
 
-def staleness_is_known(history: History, several_failed: bool = False) -> Verdicts:
-    """A confirmed answer may call it unknown only if most nodes failed or joined after a batch that it lacks.
+def is_back(history: History) -> Callable[[Read], bool]:
+    """Whether a read's node had confirmed an answer since its last fault began."""
+    confirmed = {
+        node: RunningMax((read.end, read.start) for read in history.answers if read.node == node and read.wants_current)
+        for node in {read.node for read in history.record.reads}
+    }
 
-    If the record does not list its faults, `several_failed` is taken on trust.
+    def test(read: Read) -> bool:
+        began = [fault.start for fault in history.record.faults if fault.node == read.node and fault.start < read.end]
+        return confirmed[read.node].below(read.start) > max(began, default=-math.inf)
+
+    return test
+
+
+def staleness_is_known(history: History, several_failed: bool = False) -> Verdicts:
+    """No restart excuses an unknown staleness, unless the node cannot yet confirm anything, and so cannot ask.
+
+    Only a reboot of every machine does. A record that lists its faults is of one machine. For others,
+    `several_failed` is taken on trust.
     """
-    faults, last_answers = history.record.faults, {read.node: read.end for read in history.answers}
-    joins = {note.removeprefix(JOINED): at for at, note in history.record.notes if note.startswith(JOINED)}
-    oldest_lacked = RunningMax((-history.last_lacking(batch), -history.first_sent(batch)) for batch in history.attempts)
+    may_have_rebooted, has_returned = several_failed and not history.record.faults, is_back(history)
     for read in history.answers:
-        if read.min_version is not None:
-            continue
-        if read.staleness != math.inf:
-            yield None
-            continue
-        seen = history.versions[max(0, bisect.bisect_right(history.versions, read.version or 0) - 1)]
-        since = -oldest_lacked.below(1 - seen)
-        failed = {fault.node for fault in faults if fault.start < read.end and fault.end > since}
-        failed |= {node for node, moment in joins.items() if since < moment < read.end}
-        # The others had left, or were yet to join.
-        nodes = failed | {node for node, last in last_answers.items() if last > since and joins.get(node, 0) < read.end}
-        held = 2 * len(failed) > len(nodes) if faults else several_failed
-        yield unless(held, f"unknown, though only {len(failed)} nodes have failed since a batch that it lacks:", read)
+        is_excused = may_have_rebooted or (read.min_version is not None and not has_returned(read))
+        yield unless(read.staleness != math.inf or is_excused, "its staleness is unknown:", read)
 
 
 def batches_behind_is_never_understated(history: History) -> Verdicts:
-    """Only for confirmed answers: a node that is cut off cannot count what it has not heard of."""
+    """A node that cannot count them gives no number."""
     acks = sorted(history.acks.values(), key=lambda ack: ack.end, reverse=True)
     lacking: list[int] = []
     for read in sorted(history.answers, key=lambda read: read.start):
         while acks and acks[-1].end < read.start:
             bisect.insort(lacking, history.last_lacking(acks.pop().batch))
-        if read.wants_current and read.batches_behind is not None:
+        if read.batches_behind is not None:
             behind = len(lacking) - bisect.bisect_left(lacking, read.version or 0)
             yield unless(read.batches_behind >= behind, f"it lacks {behind} acknowledged batches:", read)
 

@@ -134,7 +134,7 @@ void Membership::finish(NodeId node) {
     cancelled_in_ = term;
     spdlog::info("too few nodes are up to change the vote of node {} now", node);
     ledger_.propose_as_leader(term, ledger::Prepare{});
-  } else if (!state.catalog.is_safe(state.roster.configurations())) {
+  } else if (!state.is_safe_to_change()) {
     unready_at_ = rpc_.env().now();
   } else {
     const bool leaves = member.voter;

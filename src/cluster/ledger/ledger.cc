@@ -40,8 +40,18 @@ uint64_t Ledger::propose_as_leader(uint64_t term, const Record& record) {
 }
 
 void Ledger::confirm() {
+  try {
+    confirm_by(deadline());
+    in_touch_ = true;
+  } catch (const Error&) {
+    in_touch_ = false;
+    throw;
+  }
+}
+
+void Ledger::confirm_by(Time deadline) {
   const Time asked_at = env_.now();
-  consensus_.barrier(deadline());
+  consensus_.barrier(deadline);
   note_complete(state_.catalog.last(), asked_at);
 }
 
@@ -137,7 +147,9 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
     times_[latest].learnt_at = env_.now();
     if (state_.versions.contains(before)) times_[before].keep_until = promised_until(kUnpinnedLife);
   }
-  if (const auto* pin = std::get_if<Pin>(&record); pin && state_.pins.contains(pin->name)) {
+  const auto* chosen = std::get_if<PinVersion>(&record);
+  const Pin* pin = chosen != nullptr ? &chosen->pin : std::get_if<Pin>(&record);
+  if (pin != nullptr && state_.pins.contains(pin->name)) {
     if (state_.pins.at(pin->name).index == index)
       pinned_until_[pin->name] = promised_until(pin->duration);
   }

@@ -22,6 +22,10 @@ class Ledger : private consensus::StateMachine {
 
   // Returns once this node has applied everything that was committed before the call.
   void confirm();
+  void confirm_by(Time deadline);
+
+  // Whether the last confirm() to end succeeded.
+  bool is_in_touch() const { return in_touch_; }
 
   // See Consensus::resume(). Version numbers then jump past any that the lost history gave out.
   std::optional<consensus::Shortfall> resume(bool only_copies);
@@ -79,6 +83,7 @@ class Ledger : private consensus::StateMachine {
   Env& env_;
   State state_;
   size_t snapshot_bytes_ = 0;  // Of the last one.
+  bool in_touch_ = true;
   std::map<Version, Times> times_;
   std::map<std::string, Time> pinned_until_;
   std::map<StripeNumber, Time> complete_at_;  // No later stripe had been admitted at that time.

@@ -210,7 +210,26 @@ struct Relieve {
   Relief relief = Relief::kNone;
 };
 
-using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
-                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve>;
+// As a Pin, for a version that may no longer be the latest.
+struct PinVersion {
+  Version version = 0;
+  Pin pin;
+};
+
+// One object with the rows of the workers after those of the bundle before, up to `last_owner`.
+struct Bundle {
+  NodeId last_owner = 0;
+  fragments::Receipt receipt;
+};
+
+// A version's rows are in the fragment store until it expires. It replaces an earlier copy.
+struct Keep {
+  Version version = 0;
+  std::vector<Bundle> bundles;
+};
+
+using Record =
+    std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
+                 Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep>;
 
 }  // namespace tidecp::ledger

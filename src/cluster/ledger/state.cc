@@ -67,14 +67,41 @@ bool State::is_saved_ahead() const {
                                  std::ranges::any_of(catalog.checkpoints, is_of_later_version));
 }
 
-bool State::has_room_for_pin(const std::string& name) const {
-  const auto is_pinned = [](const auto& version) { return version.second.pins > 0; };
-  if (versions.empty() || (pins.size() >= kPolicy.most_pins && !pins.contains(name))) return false;
-  if (roster.protocol() >= kLevel5 && pinned_bytes_with(*this, name) > kPolicy.most_pinned_bytes) {
+bool State::has_room_for_pin(Version version, const std::string& name) const {
+  const auto is_pinned = [](const auto& retained) { return retained.second.pins > 0; };
+  if (!versions.contains(version)) return false;
+  if (pins.size() >= kPolicy.most_pins && !pins.contains(name)) return false;
+  if (roster.protocol() >= kLevel5 &&
+      pinned_bytes_with(*this, version, name) > kPolicy.most_pinned_bytes) {
     return false;
   }
-  return is_pinned(*versions.rbegin()) ||
+  return versions.at(version).pins > 0 ||
          std::cmp_less(std::ranges::count_if(versions, is_pinned), kPolicy.most_pinned_versions);
+}
+
+bool State::must_rewrite(std::span<const Bundle> bundles,
+                         std::span<const fragments::NodeSet> configurations) const {
+  const auto safe = [&](const Bundle& bundle) { return is_safe(bundle.receipt, configurations); };
+  if (std::ranges::all_of(bundles, safe)) return false;
+  const fragments::NodeSet present(*workers);
+  return std::ranges::all_of(bundles, [&](const Bundle& bundle) {
+    return bundle.receipt.holders.count_in(present) >= bundle.receipt.k;
+  });
+}
+
+bool State::is_safe_to_change() const {
+  const std::vector<fragments::NodeSet> configurations = roster.configurations();
+  return catalog.is_safe(configurations) && std::ranges::none_of(later.kept, [&](const auto& kept) {
+           return must_rewrite(kept.second, configurations);
+         });
+}
+
+std::vector<fragments::Receipt> State::receipts() const {
+  std::vector<fragments::Receipt> all = catalog.receipts();
+  for (const Bundle& bundle : later.kept | std::views::values | std::views::join) {
+    all.push_back(bundle.receipt);
+  }
+  return all;
 }
 
 bool State::is_worker(NodeId node) const { return std::ranges::binary_search(*workers, node); }
@@ -101,7 +128,7 @@ size_t State::tiles_of(NodeId node) const {
 std::vector<fragments::ObjectId> State::inherited(NodeId node) const {
   const uint64_t booted_at = roster.members.at(node).booted_at;
   std::vector<fragments::ObjectId> objects;
-  for (const fragments::Receipt& receipt : catalog.receipts()) {
+  for (const fragments::Receipt& receipt : receipts()) {
     if (receipt.era < booted_at && receipt.holders.contains(node)) objects.push_back(receipt.id);
   }
   return objects;
@@ -128,7 +155,12 @@ void State::apply(uint64_t index, const Record& record) {
 }
 
 void State::set_members(const std::vector<consensus::Member>& members) {
-  for (const NodeId gone : roster.update(members)) catalog.remove_holder(gone);
+  for (const NodeId gone : roster.update(members)) {
+    catalog.remove_holder(gone);
+    for (Bundle& bundle : later.kept | std::views::values | std::views::join) {
+      bundle.receipt.holders.erase(gone);
+    }
+  }
   review_catalog();
 }
 
@@ -153,7 +185,13 @@ void State::on(uint64_t /*index*/, const Audit& audit) {
   const auto found = roster.members.find(audit.node);
   if (found == roster.members.end() || found->second.boot != audit.boot) return;
   found->second.audited = true;
-  if (catalog.mark_lost(audit.node, audit.emptied ? inherited(audit.node) : audit.missing)) {
+  std::vector<fragments::ObjectId> lost = audit.emptied ? inherited(audit.node) : audit.missing;
+  std::ranges::sort(lost);
+  for (Bundle& bundle : later.kept | std::views::values | std::views::join) {
+    if (std::ranges::binary_search(lost, bundle.receipt.id))
+      bundle.receipt.holders.erase(audit.node);
+  }
+  if (catalog.mark_lost(audit.node, lost)) {
     found->second.repairing = true;
     review_catalog();
   }
@@ -204,11 +242,24 @@ void State::on(uint64_t /*index*/, const Checkpoint& checkpoint) {
 
 void State::on(uint64_t index, const Discard& /*discard*/) { oldest_era = index; }
 
-void State::on(uint64_t index, const Pin& pin) {
-  if (!has_room_for_pin(pin.name)) return;
+void State::on(uint64_t index, const Pin& pin) { on(index, PinVersion{latest_version(), pin}); }
+
+void State::on(uint64_t index, const PinVersion& chosen) {
+  const auto& [version, pin] = chosen;
+  if (!has_room_for_pin(version, pin.name)) return;
   on(index, Unpin{pin.name});
-  pins[pin.name] = {latest_version(), pin.duration, index};
-  ++versions.rbegin()->second.pins;
+  pins[pin.name] = {version, pin.duration, index};
+  ++versions.at(version).pins;
+}
+
+void State::on(uint64_t /*index*/, const Keep& keep) {
+  const auto accepted = [this](const Bundle& bundle) { return accepts(bundle.receipt); };
+  if (!versions.contains(keep.version) || keep.bundles.empty() ||
+      !std::ranges::all_of(keep.bundles, accepted)) {
+    return;
+  }
+  std::vector<Bundle>& bundles = later.kept[keep.version] = keep.bundles;
+  for (Bundle& bundle : bundles) bundle.receipt = roster.vetted(bundle.receipt);
 }
 
 void State::on(uint64_t /*index*/, const Unpin& unpin) {
@@ -318,6 +369,7 @@ void State::expire(Version version) {
   const auto expired = versions.find(version);
   if (expired == versions.end() || version == latest_version() || expired->second.pins > 0) return;
   versions.erase(expired);
+  later.kept.erase(version);
 }
 
 void State::review_catalog() {

@@ -16,6 +16,9 @@ struct PinnedVersion {
   uint64_t index = 0;  // Of the Pin record.
 };
 
+// The versions whose rows are in the fragment store. Each is retained.
+using Kept = std::map<Version, std::vector<Bundle>>;
+
 // Whether a retention of so many bins keeps more than another. One of 0 keeps all.
 inline bool keeps_more(uint64_t bins, uint64_t other) {
   return other != 0 && (bins == 0 || bins > other);
@@ -29,6 +32,8 @@ struct State {
   struct Later {
     // Retention has been lengthened, and the window is still that of the shorter one.
     bool window_is_short = false;
+
+    Kept kept;
 
     static Later read(wire::Reader& reader);
   };
@@ -77,8 +82,18 @@ struct State {
   // publish one with none.
   bool must_open_window() const;
 
-  // Whether the latest version can take a pin of this name.
-  bool has_room_for_pin(const std::string& name) const;
+  // Whether that version is retained, and can take a pin of this name.
+  bool has_room_for_pin(Version version, const std::string& name) const;
+
+  // Whether a version's rows are unsafe, and the workers have enough of them to write them again.
+  bool must_rewrite(std::span<const Bundle> bundles,
+                    std::span<const fragments::NodeSet> configurations) const;
+
+  // Whether all that is stored, and can still be read, is safe under the present and next voters.
+  bool is_safe_to_change() const;
+
+  // Those of the catalog, and then those of the kept versions.
+  std::vector<fragments::Receipt> receipts() const;
 
   bool is_worker(NodeId node) const;
 
@@ -92,7 +107,7 @@ struct State {
   size_t tiles_of(NodeId node) const;
   bool is_drained(NodeId node) const { return !is_worker(node) || tiles_of(node) == 0; }
 
-  // The objects that a member is counted on for from before its latest boot, in catalog order.
+  // The objects that a member is counted on for from before its latest boot, as in receipts().
   std::vector<fragments::ObjectId> inherited(NodeId node) const;
 
   // Whether so many nodes are away that coding is much more wasteful than usual.
@@ -114,6 +129,8 @@ struct State {
   void on(uint64_t index, const Checkpoint& checkpoint);
   void on(uint64_t index, const Discard& discard);
   void on(uint64_t index, const Pin& pin);
+  void on(uint64_t index, const PinVersion& chosen);
+  void on(uint64_t index, const Keep& keep);
   void on(uint64_t index, const Unpin& unpin);
   void on(uint64_t index, const Survey& survey);
   void on(uint64_t index, const Trust& trust);

@@ -220,14 +220,14 @@ TEST_F(StateTest, PinsKeepOnlySoManyBytesOfFindings) {
   apply(Pin{1min, "a"});  // That frees the first version.
   EXPECT_EQ(state_.pins.at("a").version, 3);
   publish();  // It lists the same revision as the one before.
-  EXPECT_TRUE(state_.has_room_for_pin("c"));
+  EXPECT_TRUE(state_.has_room_for_pin(state_.latest_version(), "c"));
 }
 
 TEST_F(StateTest, OnlySoManyPinsAreHeld) {
   publish();
   for (size_t i = 0; i <= kPolicy.most_pins; ++i) apply(Pin{1min, std::to_string(i)});
   EXPECT_EQ(state_.pins.size(), kPolicy.most_pins);
-  EXPECT_TRUE(state_.has_room_for_pin("0"));
+  EXPECT_TRUE(state_.has_room_for_pin(state_.latest_version(), "0"));
 }
 
 TEST_F(StateTest, AVersionStaysUntilItsLastPinEnds) {

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 
+#include <fstream>
 #include <random>
 #include <sstream>
 
+#include "base/bytes.h"
 #include "base/key.h"
 #include "env/os/credentials.h"
 #include "env/os/die.h"
@@ -20,6 +22,17 @@ namespace {
 uint64_t random_seed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+// The clock starts with the kernel, and a container may shift it.
+uint64_t identify_clock() {
+  const auto text_of = [](const char* path) {
+    std::ostringstream text;
+    text << std::ifstream(path).rdbuf();
+    return text.str();
+  };
+  const std::string boot = text_of("/proc/sys/kernel/random/boot_id");
+  return boot.empty() ? 0 : checksum(boot + text_of("/proc/self/timens_offsets"));
 }
 
 }  // namespace
@@ -46,6 +59,7 @@ struct RealEnv::Parts {
   TcpNetwork network;
   ThreadCache threads;
   std::atomic<uint64_t> random_state = random_seed();
+  const uint64_t clock_id = identify_clock();
   const Descriptor memory{open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "/proc/self/statm"};
 };
 
@@ -61,6 +75,7 @@ void RealEnv::stop() {
 const std::string& RealEnv::address() const { return parts_->network.address(); }
 Time RealEnv::now() { return boot_time(); }
 int64_t RealEnv::wall_seconds() { return std::time(nullptr); }
+uint64_t RealEnv::clock_id() { return parts_->clock_id; }
 uint64_t RealEnv::random() { return mix(parts_->random_state += 0x9e3779b97f4a7c15); }
 
 uint64_t RealEnv::memory_bytes() {

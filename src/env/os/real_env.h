@@ -36,6 +36,7 @@ class RealEnv final : public Env {
 
   Time now() override;
   int64_t wall_seconds() override;
+  uint64_t clock_id() override;
   uint64_t random() override;
   uint64_t memory_bytes() override;
   void spawn(std::function<void()> task, Priority priority = Priority::kNormal) override;

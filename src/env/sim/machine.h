@@ -57,6 +57,7 @@ class Machine final : public Env, private Witness {
 
   Time now() override;
   int64_t wall_seconds() override;
+  uint64_t clock_id() override { return clock_offset_.count(); }
   uint64_t random() override { return scheduler_.random().next(); }
   uint64_t memory_bytes() override { return conditions_.memory_bytes; }
   void spawn(std::function<void()> task, Priority priority = Priority::kNormal) override;

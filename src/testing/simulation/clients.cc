@@ -173,8 +173,8 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
 
   const bool opened = read.info.version != 0;
   if (error->code() == Code::kGone) {
-    history_.losses.push_back(
-        {opened ? read.info.version : read.query.version.value_or(0), cluster_.now(), opened});
+    history_.losses.push_back({opened ? read.info.version : read.query.version.value_or(0),
+                               cluster_.now(), opened, read.began});
     cluster_.mark(opened ? "a version's rows were gone" : "a version had expired");
   } else {
     require(

@@ -67,6 +67,7 @@ struct Loss {
   Version version = 0;
   Time at;
   bool rows_only = false;
+  Time began;  // The read that found it gone.
 };
 
 struct History {

@@ -23,7 +23,7 @@ void demand(Cluster& cluster, Duration limit, absl::FunctionRef<std::string()> c
 std::string find_untidy_log(const ledger::State& state, const engine::Options& options) {
   const ledger::Catalog& catalog = state.catalog;
   if (state.roster.changing) return "a change of membership is still under way";
-  if (catalog.is_damaged() || !catalog.is_safe(state.roster.configurations())) {
+  if (catalog.is_damaged() || !state.is_safe_to_change()) {
     return "the log is not repaired";
   }
   if (catalog.has_degraded_checkpoint() || catalog.degraded_bytes_per_node > 0) {
@@ -39,7 +39,7 @@ std::string find_untidy_log(const ledger::State& state, const engine::Options& o
 
 // A log file is named after the newest era of its fragments, and has their objects' ids.
 std::string find_garbage(sim::Drive& drive, const ledger::State& state, size_t most_control_bytes) {
-  const std::vector<fragments::Receipt> live = state.catalog.receipts();
+  const std::vector<fragments::Receipt> live = state.receipts();
   for (const auto& [name, bytes] : drive.save()) {
     const auto is_here = [&](const fragments::Receipt& receipt) {
       return bytes.find(wire::encode(receipt.id)) != Bytes::npos;

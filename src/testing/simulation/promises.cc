@@ -158,6 +158,7 @@ void check_identical_factors(const History& history) {
 void check_versions_stay(const History& history, std::span<const Time> stops, bool has_copies) {
   for (const Loss& loss : history.losses) {
     Time promised_until;
+    Time pinned_until;
     Time staged_after;  // Work on a version starts once the one before it is published.
     for (const Read& read : history.reads) {
       if (!read.is_latest()) continue;
@@ -165,7 +166,11 @@ void check_versions_stay(const History& history, std::span<const Time> stops, bo
       if (read.info.version != loss.version) continue;
       promised_until =
           std::max(promised_until, read.began + std::max(read.pinned_for, kUnpinnedLife));
+      if (read.pinned_for > 0s && read.ended < loss.began) {
+        pinned_until = std::max(pinned_until, read.began + read.pinned_for);
+      }
     }
+    require(loss.at >= pinned_until, "version {} was gone while it was pinned", loss.version);
     const auto stopped = std::ranges::count_if(
         stops, [&](Time stop) { return staged_after <= stop && stop <= loss.at; });
     require(loss.at >= promised_until || (loss.rows_only && stopped >= (has_copies ? 2 : 1)),

@@ -307,6 +307,7 @@ TEST_F(Traps, APinThatRanOutDuringAPauseNamesNoOlderVersion) {
   for (int i = 0; i < 100; ++i) {
     ASSERT_TRUE(clients().pin(leader, 40s));
     demand_progress(cluster(), clients(), {leader});
+    ASSERT_TRUE(clients().pin(leader, 1s));  // So that the next needs only its record.
     for (const NodeId node : {0, 1, 2}) drive(node).conditions().sync_latency = 200ms;
     std::optional<std::optional<Document>> answer;
     world().spawn([&] { answer = clients().pin(paused, 1s); });

@@ -137,7 +137,7 @@ void Trial::check_fragments(NodeId id) {
   node::Node* node = cluster.node(id);
   if (node == nullptr || nemesis.is_rotten(id) || !node->is_ready()) return;
   const ledger::State& state = node->ledger().state();
-  require(!state.roster.find(id)->audited || node->log().audit(state.catalog.receipts()).empty(),
+  require(!state.roster.find(id)->audited || node->log().audit(state.receipts()).empty(),
           "node {} lacks a fragment that the ledger counts on", id);
 }
 

@@ -37,7 +37,9 @@ std::string describe_staleness(const json::value& staleness) {
   std::string text = fmt::format(
       "{}; batches behind: {}",
       seconds.is_null() ? "unknown" : fmt::format("{:.1f} s", seconds.to_number<double>()),
-      whole(staleness, "batches_behind"));
+      staleness.at("batches_behind").is_null()
+          ? "unknown"
+          : std::to_string(whole(staleness, "batches_behind")));
   if (!staleness.at("confirmed").as_bool()) text += "; this node cannot confirm that it is current";
   if (staleness.at("refreshing").as_bool()) text += "; waiting for a refresh";
   if (staleness.at("recovering").as_bool()) text += "; rebuilding lost tiles";

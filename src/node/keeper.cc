@@ -1,0 +1,240 @@
+#include "node/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/ledger/refusals.h"
+
+namespace tidecp::node {
+namespace {
+
+constexpr uint32_t kFormat = 1;
+
+// A reader of one share reads its whole bundle.
+constexpr size_t kBundleBytes = 8 << 20;
+constexpr size_t kSegmentBytes = 2 << 20;
+
+constexpr Duration kTick = 200ms;
+constexpr Duration kAskPatience = 2s;
+constexpr Duration kStallLimit = 10s;
+constexpr Duration kLongestWait = 10min;
+constexpr Duration kAfterFailure = 3s;
+constexpr Duration kHold = 30s;
+
+using Shares = std::map<NodeId, factors::Rows>;
+
+}  // namespace
+
+struct Keeper::Ask {
+  static constexpr net::MessageKind kKind = 80;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = uint64_t;  // Rises while that node writes.
+  Version least = 0;
+};
+
+Keeper::Keeper(const engine::Site& site)
+    : site_(site), env_(site.rpc.env()), state_(site.ledger.state()), asked_(env_.make_signal()) {
+  site.rpc.serve<Ask>([this](NodeId, const Ask& ask) { return answer(ask); });
+  site.holder.fall_back_on({.has =
+                                [this](const versions::Holding& share) {
+                                  return state_.later.kept.contains(share.version) &&
+                                         state_.versions.at(share.version).published->attempt ==
+                                             share.attempt;
+                                },
+                            .read = [this](const versions::Holding& share) { return read(share); },
+                            .is_away = [this](NodeId node) { return !state_.is_worker(node); }});
+}
+
+void Keeper::start() {
+  env_.spawn([this] { write_forever(); });
+  env_.spawn([this] { free_forever(); });
+}
+
+std::optional<Version> Keeper::kept_from(Version least) const {
+  const ledger::Kept& kept = state_.later.kept;
+  if (kept.empty() || kept.rbegin()->first < least) return std::nullopt;
+  return kept.rbegin()->first;
+}
+
+Version Keeper::keep(Version least) {
+  const Time began = env_.now();
+  Time progressed_at = began;
+  uint64_t progress = 0;
+  bool by_itself = false;
+  for (;;) {
+    if (env_.now() > std::min(progressed_at + kStallLimit, began + kLongestWait)) {
+      throw Error(Code::kUnavailable, "the rows of version {} could not be stored in time", least);
+    }
+    if (const std::optional<Version> version = kept_from(least)) return *version;
+    by_itself |= state_.workers->empty();
+    const NodeId writer = by_itself ? site_.rpc.self() : state_.workers->back();
+    try {
+      const uint64_t reported = site_.rpc.call(writer, Ask{least}, kAskPatience,
+                                               [&] { return kept_from(least).has_value(); });
+      if (std::exchange(progress, reported) != reported) progressed_at = env_.now();
+    } catch (const Error& error) {
+      if (error.code() == Code::kFull) throw Error(Code::kBusy, "{}", error.what());
+      by_itself = true;
+    }
+    site_.ledger.wait_until(env_.now() + kTick, [&] { return kept_from(least).has_value(); });
+  }
+}
+
+uint64_t Keeper::answer(const Ask& ask) {
+  if (refusal_ && env_.now() < refused_at_ + 3 * kTick) throw Error(*refusal_);
+  wanted_ = std::max(wanted_, ask.least);
+  wanted_until_ = env_.now() + kAskPatience;
+  asked_->notify();
+  return progress_;
+}
+
+// Those who wait come first, and the latest version serves them all.
+std::optional<Version> Keeper::next_task() {
+  const Time now = env_.now();
+  std::erase_if(put_off_, [&](const auto& version) { return version.second <= now; });
+  if (!site_.ledger.consensus().caught_up() || state_.roster.protocol() < kLevel5) return {};
+  const Version latest = state_.latest_version();
+  if (now < wanted_until_ && wanted_ <= latest && !kept_from(wanted_)) return latest;
+  if (state_.workers->empty() || state_.workers->back() != site_.rpc.self()) return {};
+  const std::vector<fragments::NodeSet> configurations = state_.roster.configurations();
+  for (const auto& [version, retained] : state_.versions | std::views::reverse) {
+    const auto kept = state_.later.kept.find(version);
+    // A pin from before the cluster spoke this protocol has no copy yet.
+    const bool is_due = kept == state_.later.kept.end()
+                            ? retained.pins > 0
+                            : state_.must_rewrite(kept->second, configurations);
+    if (is_due && !put_off_.contains(version)) return version;
+  }
+  return {};
+}
+
+void Keeper::write_forever() {
+  for (;;) {
+    const std::optional<Version> version = next_task();
+    if (!version) {
+      asked_->wait(env_.now() + (wanted_until_ > env_.now() ? kTick / 10 : kTick));
+      continue;
+    }
+    try {
+      insist_on_room(*version);
+      write(*version);
+    } catch (const Error& error) {
+      spdlog::debug("could not keep version {}: {}", *version, error.what());
+      put_off_[*version] = env_.now() + kAfterFailure;
+      if (error.code() == Code::kFull && !state_.later.kept.contains(*version) &&
+          *version >= wanted_) {
+        refusal_ =
+            Error(Code::kFull, "there is no room for another pinned version: {}", error.what());
+        refused_at_ = env_.now();
+        wanted_until_ = {};
+      }
+      env_.sleep(kTick);
+    }
+  }
+}
+
+// One version may use the room that batches leave free, so that a full cluster can be exported.
+void Keeper::insist_on_room(Version version) const {
+  const bool has_room = site_.log.has_room() && !state_.refusing.ends_with(ledger::kLacksDisk);
+  const auto is_pinned = [&](const auto& kept) { return state_.versions.at(kept.first).pins > 0; };
+  if (!has_room && !state_.later.kept.contains(version) &&
+      std::ranges::any_of(state_.later.kept, is_pinned)) {
+    throw Error(Code::kFull, "a disk is nearly full");
+  }
+}
+
+void Keeper::write(Version version) {
+  if (!state_.versions.contains(version)) return;
+  const versions::Location location = state_.versions.at(version).published->location();
+  writing_ = version;
+  hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
+  ledger::Keep record{version};
+  Shares shares;
+  size_t bytes = 0;
+  for (const NodeId owner : *location.workers) {
+    const std::optional<factors::Rows> here = site_.holder.find(version, location.attempt, owner);
+    const Range all{0, ~Position{0}};
+    shares[owner] = here ? *here : site_.reader.fetch(location, owner, {&all, 1});
+    bytes += shares[owner].bytes();
+    if (bytes >= kBundleBytes || owner == location.workers->back()) {
+      record.bundles.push_back(write_bundle(owner, std::exchange(shares, {})));
+      bytes = 0;
+    } else if (env_.now() >= hold_at_) {
+      note_progress();
+    }
+  }
+  site_.ledger.propose(record);
+  const auto kept = state_.later.kept.find(version);
+  if (kept == state_.later.kept.end() ||
+      state_.must_rewrite(kept->second, state_.roster.configurations())) {
+    throw Error(Code::kUnavailable, "the cluster changed while the rows were written");
+  }
+}
+
+ledger::Bundle Keeper::write_bundle(NodeId last_owner, const Shares& shares) {
+  const Bytes bytes = unlocked(env_, [&] { return wire::encode(std::pair(kFormat, shares)); });
+  const auto segment = [&](size_t number) {
+    if (number > 0 || env_.now() >= hold_at_) note_progress();
+    return bytes.substr(number * kSegmentBytes, kSegmentBytes);
+  };
+  const size_t segments = (bytes.size() + kSegmentBytes - 1) / kSegmentBytes;
+  return {last_owner, site_.log.write(site_.ledger.targets(), segments, segment,
+                                      fragments::Patience::kThorough)};
+}
+
+// No client's pin can have a space in its name.
+void Keeper::note_progress() {
+  ++progress_;
+  if (env_.now() < hold_at_) return;
+  hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
+  if (state_.later.kept.contains(writing_)) return;
+  site_.ledger.propose(ledger::PinVersion{writing_, {kHold, fmt::format("writing {}", writing_)}});
+}
+
+factors::Rows Keeper::read(const versions::Holding& share) const {
+  const std::vector<ledger::Bundle>& bundles = state_.later.kept.at(share.version);
+  const auto found =
+      std::ranges::lower_bound(bundles, share.owner, {}, &ledger::Bundle::last_owner);
+  if (found == bundles.end()) throw Error(Code::kGone, "node {} had no rows", share.owner);
+  const fragments::Receipt receipt = found->receipt;
+  for (const auto& [node, member] : state_.roster.members) {
+    if (!state_.is_worker(node)) site_.log.doubt(node);
+  }
+  Bytes bytes;
+  try {
+    for (size_t segment = 0; segment < receipt.segments; ++segment) {
+      bytes += site_.log.read(receipt, segment);
+    }
+  } catch (const Error& error) {
+    // The copy may have been replaced meanwhile, or its holders may be starting.
+    const auto kept = state_.later.kept.find(share.version);
+    if (kept == state_.later.kept.end()) throw;
+    const auto is_same_and_lost = [&](const ledger::Bundle& bundle) {
+      return bundle.receipt.id == receipt.id && bundle.receipt.holders.size() < receipt.k;
+    };
+    if (std::ranges::any_of(kept->second, is_same_and_lost)) throw;
+    throw Error(Code::kUnavailable, "version {} cannot be read now: {}", share.version,
+                error.what());
+  }
+  return unlocked(env_, [&] {
+    wire::Reader reader(bytes);
+    reader.format("the rows of a pinned version", kFormat, kFormat);
+    return wire::decode<Shares>(reader.rest())[share.owner];
+  });
+}
+
+// The worker's collection of garbage would wait for a checkpoint, which a full cluster may not
+// write.
+void Keeper::free_forever() {
+  for (std::set<fragments::ObjectId> before;; env_.sleep(1s)) {
+    std::set<fragments::ObjectId> now;
+    for (const auto& [version, bundles] : state_.later.kept) {
+      for (const ledger::Bundle& bundle : bundles) now.insert(bundle.receipt.id);
+    }
+    std::vector<fragments::ObjectId> gone;
+    std::ranges::set_difference(before, now, std::back_inserter(gone));
+    before = std::move(now);
+    if (!gone.empty()) site_.log.drop(gone);
+  }
+}
+
+}  // namespace tidecp::node

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+
+#include "engine/site.h"
+
+namespace tidecp::node {
+
+// Keeps the rows of pinned versions in the fragment store, where they are as safe as the batches,
+// and reads them back for the Holder. One worker writes for all, and writes again what a lost disk
+// or a new membership has left unsafe. Use it under the node's lock. It lives as long as the node,
+// and borrows the site.
+class Keeper {
+ public:
+  explicit Keeper(const engine::Site& site);
+  void start();
+
+  // Returns a version, `least` or a later one, whose rows are kept. Throws kBusy if the disks have
+  // no room for it, and kUnavailable if the writing makes no progress.
+  Version keep(Version least);
+
+ private:
+  struct Ask;
+
+  uint64_t answer(const Ask& ask);
+  std::optional<Version> kept_from(Version least) const;
+  std::optional<Version> next_task();
+  void write_forever();
+  void insist_on_room(Version version) const;
+  void write(Version version);
+  ledger::Bundle write_bundle(NodeId last_owner, const std::map<NodeId, factors::Rows>& shares);
+  void note_progress();
+  factors::Rows read(const versions::Holding& share) const;
+  void free_forever();
+
+  const engine::Site& site_;
+  Env& env_;
+  const ledger::State& state_;
+  const std::unique_ptr<Signal> asked_;
+
+  Version wanted_ = 0;  // The least that would serve all who have asked.
+  Time wanted_until_;
+  std::map<Version, Time> put_off_;  // Until when, after a write has failed.
+  std::optional<Error> refusal_;     // Why the last that was asked for found no room.
+  Time refused_at_;
+
+  Version writing_ = 0;
+  Time hold_at_;  // When that version must be pinned, lest it expire before it is written.
+  uint64_t progress_ = 0;
+};
+
+}  // namespace tidecp::node
