@@ -3,9 +3,10 @@
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event
 
-from machines import reboot
+from machines import machines_in, reboot
 from promises.checker import check
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.workload import FIRST_HOUR
@@ -39,23 +40,17 @@ def test_a_pin_and_its_staleness_outlast_a_restart_of_all(start_cluster: StartCl
         assert reply.start - overtaken <= float(reply.headers["tidecp-staleness-seconds"]) < 1000
 
 
-def test_stale_reads_go_on_while_the_cluster_waits(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(3)
-    first = publish(cluster, 0)
-    for seq in (1, 2):
-        publish(cluster, seq)
-    kill(cluster.nodes)
-    reboot(cluster.nodes)
-    start(cluster.nodes[:2])
-
-    def read(part: str) -> bytes | None:
-        replies = [
-            cluster.transport.get(f"{url}/v1/versions/latest{part}?allow_stale=true&min_version={first}")
-            for url in cluster.urls[:2]
-        ]
-        return next((reply.body for reply in replies if reply.status == 200), None)
-
-    assert b'"batches_behind": null' in eventually("a stale version", lambda: read(""), 30)
+def test_stale_reads_go_on_while_the_cluster_waits(tmp_path: Path) -> None:
+    with machines_in(tmp_path) as machines:
+        nodes = machines.found(3)
+        for producer in "abc":
+            machines.publish(nodes[0], producer)
+        reboot(nodes)
+        start(nodes[:1])
+        url = f"{nodes[0].url}/v1/versions/latest?allow_stale=true"
+        eventually("a stale version", lambda: machines.transport.get(url).status == 200, 30)
+        staleness = machines.transport.get(url).json()["staleness"]
+        assert (staleness["confirmed"], staleness["batches_behind"]) == (False, None)
 
 
 def test_the_latest_rows_are_written_before_they_are_published(start_cluster: StartCluster) -> None:

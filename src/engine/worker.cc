@@ -15,6 +15,7 @@ constexpr Duration kLeaderlessDetours = 5s;
 
 void Worker::start() {
   serve_forecasts(site_);
+  site_.holder.set_recalling(true);
   site_.rpc.env().spawn([this] { work_forever(); });
   site_.rpc.env().spawn([this] { tidy_forever(); });
   site_.rpc.env().spawn([this] { collect_garbage_forever(); });
@@ -56,6 +57,7 @@ void Worker::work_forever() {
     if (std::exchange(tried, state.latest_version()) != state.latest_version()) recall_latest();
   }
   recall_latest();
+  site_.holder.set_recalling(false);
   for (ledger::AttemptNumber last = 0;;) {
     site_.ledger.wait_until(kNever, [&] { return state.attempt != last && is_named(); });
     const Attempt attempt{site_, state.attempt, *state.settings, state.workers};
@@ -98,8 +100,9 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   progress_.recovering = true;
   if (recalled_ && recalled_->name.version != attempt.state().latest_version()) recalled_.reset();
   const std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
-  Share share =
-      unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept), remembered); });
+  Share share = unlocked(env, [&, memory = memory_] {
+    return recover(attempt, team, latest, std::move(kept), remembered, memory);
+  });
   progress_.recovering = false;
   attempt.wake();
   env.unlocked([&] { Rounds(attempt, team, progress_, std::move(share)).run(); });

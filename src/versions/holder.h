@@ -42,6 +42,9 @@ class Holder {
   // Keeps rows that this node staged before it restarted, unless it has them back already.
   void recall(Version version, uint64_t attempt, factors::Rows rows);
 
+  // Until the node has looked for such rows, readers are not told that any are gone.
+  void set_recalling(bool recalling) { recalling_ = recalling; }
+
   // The last rows of some owner that went to a node, for the next to be a patch on.
   struct Sent {
     std::optional<Stage> stage;
@@ -112,6 +115,7 @@ class Holder {
   Vault vault_;
   const std::unique_ptr<Signal> restored_ = env_.make_signal();
   bool restoring_ = false;
+  bool recalling_ = false;
   std::map<Holding, Held> held_;
   std::map<Holding, Arriving> arriving_;
 };

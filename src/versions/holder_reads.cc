@@ -66,6 +66,11 @@ typename Request::Reply Holder::read(const Request& request) {
       it->second.exported_until = env_.now() + kExportLease;
     }
   }
+  // A recovery has other sources, and does not wait for this one.
+  if (!std::is_same_v<Request, ReadRange> && recalling_ && !holds(request.share) &&
+      !vault_.has(request.share)) {
+    throw Error(Code::kUnavailable, "node {} has just started", rpc_.self());
+  }
   const factors::Rows rows = rows_of(request.share);
   return unlocked(env_, [&] { return answer(rows, request); });
 }
