@@ -7,8 +7,9 @@
 **Cause:** What its refreshes had needed was known only in memory, and a node that finds its rows on the disk recovers
 with no refresh.
 
-**Fix:** A node keeps those rises in the file `memory` (`node/memory_file.cc`).
+**Fix:** A node keeps those rises in the file `memory` (`node/memory_file.cc`), and also what it held at rest
+beyond its share. With the rises alone it still took 7% more, since a fresh process wastes less.
 
-**Test:** `HeadroomTest.ARestartDoesNotForgetTheRise`.
+**Test:** `HeadroomTest.ANodeNeedsAsMuchAfterARestart`.
 
 **Cost:** A small synced write, at most every 2 s, while the rises change.

@@ -1,6 +1,7 @@
 #include "intake/headroom.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "intake/policy.h"
 
@@ -15,6 +16,11 @@ double Headroom::Rise::scaled_to(const MemorySample& sample) const {
   const double seen = std::min(share, std::max(published, share_bytes));
   return bytes * std::min(seen / share_bytes, most_scaling) +
          (share - seen) * std::min(bytes / share_bytes, kPolicy.most_marginal_rise);
+}
+
+void Headroom::recall(const Lessons& lessons) {
+  rises_ = lessons.rises;
+  settled_overhead_ = recalled_overhead_ = lessons.overhead;
 }
 
 void Headroom::note(const MemorySample& sample) {
@@ -38,7 +44,12 @@ void Headroom::note(const MemorySample& sample) {
   } else {
     const bool refreshed =
         sample.phase == Phase::kRefreshing || (last_ && last_->phase == Phase::kRefreshing);
-    const double at_rest = sample.share_bytes + resting_overhead(sample);
+    double overhead = resting_overhead(sample);
+    if (recalled_overhead_.bytes > 0) {
+      overhead = std::max(overhead, fixed_ + recalled_overhead_.scaled_to(sample));
+    }
+    learn_overhead(sample, overhead);
+    const double at_rest = sample.share_bytes + overhead;
     if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
     const double rise = std::max(rises_[0].scaled_to(sample), rises_[1].scaled_to(sample));
@@ -68,6 +79,18 @@ double Headroom::resting_overhead(const MemorySample& sample) {
   return overhead_.front().second;
 }
 
+// While it works, it also holds old versions and freed pages, which a restart rightly ends. The
+// lesson is in whole megabytes, so that it seldom changes.
+void Headroom::learn_overhead(const MemorySample& sample, double overhead) {
+  if (!last_ || sample.phase != Phase::kRounds ||
+      sample.entries_applied != last_->entries_applied) {
+    worked_at_ = sample.at;
+  }
+  if (sample.share_bytes == 0 || sample.at < worked_at_ + kPolicy.rest_window) return;
+  settled_overhead_ = {1e6 * std::floor(std::max(overhead - fixed_, 0.0) / 1e6),
+                       sample.refreshed_bytes()};
+}
+
 // Time forgets nothing, because the next full refresh is as large however long it is in coming.
 // Only new entries do, once so many have come that they must have caused one. A load's need not.
 void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
@@ -75,6 +98,7 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   if (rises_[0].bytes > 0 &&
       sample.entries_applied - epoch_began_ > kPolicy.epoch_share * sample.cells) {
     rises_ = {Rise(), rises_[0]};
+    settled_overhead_ = recalled_overhead_ = {};
     epoch_began_ = sample.entries_applied;
   }
   const double share = sample.refreshed_bytes();

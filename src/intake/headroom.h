@@ -55,17 +55,22 @@ class Headroom {
     bool operator==(const Rise&) const = default;
   };
 
-  // What a node that starts cannot measure, since it recovers with no refresh. They are the
-  // greatest rises in this epoch, and in the one before.
-  using Lessons = std::array<Rise, 2>;
+  // What a node that starts cannot measure, since it recovers with no refresh and into fresh
+  // memory.
+  struct Lessons {
+    std::array<Rise, 2> rises;  // The greatest in this epoch, and in the one before.
+    Rise overhead;              // What it held beyond its share when it last came to rest.
+
+    bool operator==(const Lessons&) const = default;
+  };
 
   // `usable_bytes` is the part of the node's limit that this may plan with.
   explicit Headroom(uint64_t usable_bytes) : usable_(usable_bytes) {}
 
   void note(const MemorySample& sample);
 
-  const Lessons& lessons() const { return rises_; }
-  void recall(const Lessons& lessons) { rises_ = lessons; }
+  Lessons lessons() const { return {rises_, settled_overhead_}; }
+  void recall(const Lessons& lessons);
 
   // The most that the node would hold, if nothing more were admitted.
   uint64_t needed_bytes() const { return static_cast<uint64_t>(needed_); }
@@ -88,6 +93,7 @@ class Headroom {
  private:
   double entry_bytes(uint32_t rank) const;
   double resting_overhead(const MemorySample& sample);
+  void learn_overhead(const MemorySample& sample, double overhead);
   void learn_rise(const MemorySample& sample, double rise_bytes);
 
   const double usable_;
@@ -95,8 +101,12 @@ class Headroom {
   double fixed_ = 0;                              // What it held when it had no share.
   std::deque<std::pair<Time, double>> overhead_;  // Beyond its share. The least is at the front.
 
-  Lessons rises_;
-  uint64_t epoch_began_ = 0;  // In entries applied.
+  Rise settled_overhead_;
+  Rise recalled_overhead_;  // It holds no less until an epoch has passed.
+  Time worked_at_;
+
+  std::array<Rise, 2> rises_;  // The greatest in this epoch, and in the one before.
+  uint64_t epoch_began_ = 0;   // In entries applied.
 
   // A recovery may include a refresh. Its rise shows only once the node has come to rest.
   double recovery_peak_ = 0;

@@ -174,15 +174,16 @@ TEST_F(HeadroomTest, ItDoesNotFlutterAtTheLimit) {
   }
 }
 
-TEST_F(HeadroomTest, ARestartDoesNotForgetTheRise) {
-  see(Phase::kRounds, 600, 500);
-  see(Phase::kRefreshing, 950, 500);
-  see(Phase::kRounds, 600, 500);
-  ASSERT_TRUE(headroom_.is_full());
-  Headroom restarted(1000 * kMb);
-  restarted.recall(headroom_.lessons());
-  restarted.note(sample_);
-  EXPECT_TRUE(restarted.is_full());
+TEST_F(HeadroomTest, ANodeNeedsAsMuchAfterARestart) {
+  see(Phase::kRounds, 700, 500);
+  see(Phase::kRefreshing, 940, 500);
+  EXPECT_EQ(see(Phase::kRounds, 700, 500, 20s), 1000);
+  const Headroom::Lessons lessons = headroom_.lessons();
+  std::destroy_at(&headroom_);
+  std::construct_at(&headroom_, 1000 * kMb)->recall(lessons);
+  see(Phase::kRecovering, 50, 0);
+  EXPECT_EQ(see(Phase::kRounds, 560, 500), 1000);
+  EXPECT_TRUE(headroom_.is_full());
 }
 
 TEST_F(HeadroomTest, ARiseIsRememberedThoughTheRowsThatCausedItPackSmall) {
