@@ -243,8 +243,10 @@ TEST_F(Http, ANewcomerNeedNotWaitForAWholeLineOfStalledClients) {
     const std::string healthy =
         request == upload ? upload_header(2) + "ab" : "GET /size HTTP/1.1\r\n\r\n";
     EXPECT_THAT(converse(healthy), StartsWith("HTTP/1.1 200"));
-    // A stalled client has heard something once its turn has come and gone.
-    EXPECT_GT(std::ranges::count(stalled, 0, [](Client& it) { return it.available(); }), 50);
+    // Until its turn, an upload hears nothing, and a download no more than the header.
+    const size_t most = request == upload ? 0 : 1000;
+    EXPECT_GT(std::ranges::count_if(stalled, [&](Client& it) { return it.available() <= most; }),
+              50);
   }
 }
 
