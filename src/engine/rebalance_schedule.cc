@@ -138,6 +138,8 @@ std::vector<NodeId> RebalanceSchedule::hosts() const {
     return member != nullptr && !member->leaving &&
            attempt_.state().relief_of(node) == ledger::Relief::kNone;
   });
+  const auto is_small = [this](NodeId node) { return small_workers_.contains(node); };
+  if (!std::ranges::all_of(staying, is_small)) std::erase_if(staying, is_small);
   return staying.empty() ? *attempt_.workers : staying;
 }
 

@@ -30,8 +30,8 @@ double failover(const ledger::State& state, uint64_t cells) {
 
 }  // namespace
 
-MemoryWatch::MemoryWatch(const engine::Site& site, const engine::Worker& worker,
-                         intake::Intake& intake, const Options& options)
+MemoryWatch::MemoryWatch(const engine::Site& site, engine::Worker& worker, intake::Intake& intake,
+                         const Options& options)
     : site_(site),
       worker_(worker),
       intake_(intake),
@@ -54,6 +54,7 @@ leader::Memory MemoryWatch::look() {
   if (options_.memory_limit_bytes == 0) return leader::Memory::kFree;
   const intake::MemorySample now = sample();
   headroom_.note(now);
+  worker_.note_memory({usable_bytes(options_), headroom_.needed_bytes()});
   steer_allocator(now);
   const bool recovering = now.phase == Phase::kRecovering;
   note_fewest_workers(recovering);

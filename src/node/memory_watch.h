@@ -12,7 +12,7 @@ namespace tidecp::node {
 // under the node's lock. It borrows all that it is given.
 class MemoryWatch {
  public:
-  MemoryWatch(const engine::Site& site, const engine::Worker& worker, intake::Intake& intake,
+  MemoryWatch(const engine::Site& site, engine::Worker& worker, intake::Intake& intake,
               const Options& options);
 
   // Recalls what the last boot had learnt, and from then on keeps that for the next.
@@ -33,7 +33,7 @@ class MemoryWatch {
   void steer_allocator(const intake::MemorySample& now);
 
   const engine::Site& site_;
-  const engine::Worker& worker_;
+  engine::Worker& worker_;
   intake::Intake& intake_;
   const Options& options_;
   intake::Headroom headroom_;

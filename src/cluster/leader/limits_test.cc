@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/leader/removal.h"
+
 namespace tidecp::leader {
 namespace {
 
@@ -91,6 +93,17 @@ TEST_F(LimitsTest, NothingIsTakenWhileStoredDataCannotBeRead) {
 TEST_F(LimitsTest, AWorkerThatCannotComputeStopsIngest) {
   reports_[2].failure.value = "why";
   EXPECT_EQ(refusal(), "node 2 cannot compute (why)");
+}
+
+TEST_F(LimitsTest, ANodeIsRemovedOnlyIfTheOthersHaveRoomForItsTiles) {
+  const auto even = partition::Placement::even(*state_.workers, 2);
+  apply(ledger::Advance{{{state_.attempt, 1, 0, partition::Placement().edits_to(even)}}});
+  reports_[0].fewest_workers = 4;
+  EXPECT_TRUE(have_room_without(4, state_, reports_));
+  apply(ledger::Leave{4});
+  EXPECT_FALSE(have_room_without(3, state_, reports_));
+  apply(ledger::Attempt{{0, 1, 2, 4}});
+  EXPECT_TRUE(have_room_without(3, state_, reports_));  // It is down, so no tile moves.
 }
 
 class RetentionTest : public LimitsTest {

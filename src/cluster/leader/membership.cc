@@ -77,6 +77,7 @@ void Membership::remove(NodeId node) {
   if (ledger_.state().roster.find(node) == nullptr) {
     throw Error(Code::kNotFound, "there is no node {}", node);
   }
+  removal_check_.insist_on_room_without(node);
   ledger_.propose(ledger::Leave{node});
   const ledger::Member* member = ledger_.state().roster.find(node);
   if (member != nullptr && !member->leaving) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/leader/removal.h"
 #include "cluster/leader/report.h"
 #include "cluster/ledger/ledger.h"
 
@@ -25,6 +26,7 @@ class Membership {
   net::Rpc& rpc_;
   ledger::Ledger& ledger_;
   const Reports& reports_;
+  RemovalCheck removal_check_{rpc_, ledger_, reports_};
   Time unready_at_;                       // When a change last waited for more than a refresh.
   std::optional<uint64_t> cancelled_in_;  // The term in which the prepared change was given up.
 };

@@ -1,0 +1,61 @@
+#include "cluster/leader/removal.h"
+
+namespace tidecp::leader {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+struct AskRoom {
+  static constexpr net::MessageKind kKind = 91;
+  static constexpr Lane kLane = Lane::kControl;
+  using Reply = bool;
+  NodeId without = 0;
+};
+
+bool is_staying(NodeId node, const ledger::State& state) {
+  const ledger::Member* member = state.roster.find(node);
+  return member != nullptr && !member->leaving;
+}
+
+}  // namespace
+
+bool have_room_without(NodeId node, const ledger::State& state, const Reports& reports) {
+  if (state.is_drained(node) || !is_staying(node, state)) return true;
+  uint32_t staying = 0;
+  uint32_t fewest = 0;
+  for (const NodeId worker : *state.workers) {
+    if (worker == node || !is_staying(worker, state)) continue;
+    ++staying;
+    if (const auto report = reports.find(worker); report != reports.end()) {
+      fewest = std::max(fewest, report->second.fewest_workers);
+    }
+  }
+  return staying >= fewest;
+}
+
+RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports)
+    : rpc_(rpc), ledger_(ledger) {
+  rpc.serve<AskRoom>([this, &reports](NodeId, const AskRoom& ask) {
+    const ledger::State& state = ledger_.state();
+    const auto has_reported = [&](NodeId node) { return reports.contains(node); };
+    // A new leader hears from all that run within a moment.
+    ledger_.wait_until(rpc_.env().now() + silence_limit(0),
+                       [&] { return std::ranges::all_of(*state.workers, has_reported); });
+    return have_room_without(ask.without, state, reports);
+  });
+}
+
+void RemovalCheck::insist_on_room_without(NodeId node) {
+  const ledger::State& state = ledger_.state();
+  if (state.is_drained(node) || state.roster.protocol() < kLevel5) return;
+  const std::optional<NodeId> leader = ledger_.consensus().leader();
+  if (!leader) throw ledger_.consensus().unavailable("the cluster has no leader");
+  if (!rpc_.call(*leader, AskRoom{node}, kPatience)) {
+    throw Error(Code::kConflict,
+                "the other nodes lack the memory for the tiles of node {}: first add a node, or "
+                "raise their --memory-limit-mb",
+                node);
+  }
+}
+
+}  // namespace tidecp::leader
