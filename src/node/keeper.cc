@@ -18,6 +18,7 @@ constexpr Duration kAskPatience = 2s;
 constexpr Duration kStallLimit = 10s;
 constexpr Duration kLongestWait = 10min;
 constexpr Duration kAfterFailure = 3s;
+constexpr Duration kAfterLoss = 5min;
 constexpr Duration kHold = 30s;
 
 using Shares = std::map<NodeId, factors::Rows>;
@@ -52,7 +53,12 @@ void Keeper::start() {
 std::optional<Version> Keeper::kept_from(Version least) const {
   const ledger::Kept& kept = state_.later.kept;
   if (kept.empty() || kept.rbegin()->first < least) return std::nullopt;
-  return kept.rbegin()->first;
+  const std::array voters = {state_.roster.voters()};
+  const auto is_safe = [&](const ledger::Bundle& bundle) {
+    return ledger::is_safe(bundle.receipt, voters);
+  };
+  const auto& [version, bundles] = *kept.rbegin();
+  return std::ranges::all_of(bundles, is_safe) ? std::optional(version) : std::nullopt;
 }
 
 Version Keeper::keep(Version least) {
@@ -119,7 +125,7 @@ void Keeper::write_forever() {
       write(*version);
     } catch (const Error& error) {
       spdlog::debug("could not keep version {}: {}", *version, error.what());
-      put_off_[*version] = env_.now() + kAfterFailure;
+      put_off_[*version] = env_.now() + (error.code() == Code::kGone ? kAfterLoss : kAfterFailure);
       if (error.code() == Code::kFull && !state_.later.kept.contains(*version) &&
           *version >= wanted_) {
         refusal_ =
