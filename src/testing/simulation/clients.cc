@@ -176,6 +176,10 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
     history_.losses.push_back({opened ? read.info.version : read.query.version.value_or(0),
                                cluster_.now(), opened, read.began});
     cluster_.mark(opened ? "a version's rows were gone" : "a version had expired");
+  } else if (error->code() == Code::kBusy && read.pinned_for > 0s) {
+    require(std::string_view(error->what()).find("disk") != std::string_view::npos,
+            "a pin was refused with room to spare: {}", error->what());
+    cluster_.mark("a pin found no room");
   } else {
     require(
         error->code() == Code::kUnavailable || (error->code() == Code::kNotFound && published == 0),
