@@ -74,7 +74,10 @@ class Site:
         cells = self.cells()
         if cells is None:
             return None
-        return sum((Counter({int(cell["port"]): cell["count"]}) for cell in cells), Counter())
+        held: Counter[int] = Counter()
+        for cell in cells:
+            held[int(cell["port"])] += cell["count"]
+        return held
 
     def await_rows(self, *ports: Iterable[int]) -> None:
         wanted = Counter(itertools.chain(*ports))

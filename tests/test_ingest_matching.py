@@ -8,7 +8,7 @@ import pytest
 
 from promises.nemesis import Cluster, eventually
 from sensor import HEADER, Site
-from trial import StartCluster, tidecp
+from trial import StartCluster, run, tidecp
 
 
 @pytest.fixture
@@ -113,20 +113,19 @@ def json_rows(site: Site, ports: Iterable[int]) -> str:
     return "".join(json.dumps({"ts": 1767225600, "src": site.host, "dst": "::1", "port": it}) + "\n" for it in ports)
 
 
-@pytest.mark.parametrize("was_sent", [False, True])
-def test_a_log_that_is_joined_to_its_own_copy(site: Site, was_sent: bool) -> None:
+@pytest.mark.xfail(strict=True, reason="with no header between them, it is also a log whose flows repeat")
+def test_a_log_that_is_joined_to_its_own_copy(site: Site) -> None:
     text = json_rows(site, range(1, 40))
-    if was_sent:
-        site.ingest(site.write("a.json", text))
-    site.ingest(site.write("all.json", 3 * text + json_rows(site, [40])))
-    site.await_rows(range(1, 41))
+    site.ingest(site.write("a.json", text))
+    site.ingest(site.write("all.json", 2 * text))
+    site.await_rows(range(1, 40))
 
 
-def test_a_log_that_repeats_its_flows_is_no_such_join(site: Site) -> None:
-    for size in (20, 60):
-        site.ingest(site.write("a.json", json_rows(site, [1, 2] * size)))
-    site.ingest(site.write("b.json", json_rows(site, [*range(10, 40), 10, 11, 50])))
-    site.await_rows([1, 2] * 60, range(10, 40), [10, 11, 50])
+@pytest.mark.parametrize("period", [2, 40])
+def test_a_log_that_repeats_its_flows_counts_them_all(site: Site, period: int) -> None:
+    for rounds in (3, 5):
+        site.ingest(site.write("a.json", json_rows(site, range(1, period + 1)) * rounds))
+    site.await_rows(list(range(1, period + 1)) * 5)
 
 
 def test_printed_objects_are_told_apart_by_all_their_lines(site: Site) -> None:
@@ -165,3 +164,17 @@ def test_an_older_copy_that_ends_before_a_request_adds_nothing(site: Site) -> No
     site.ingest(site.write("a.csv", early + f"1767225600,{site.host},::1,123,123,udp\n"))
     site.ingest(site.write("copy.csv", early), status=1)
     site.await_rows(range(1, 9), [123])
+
+
+def test_hourly_logs_may_begin_with_the_same_caller(site: Site) -> None:
+    for hour in range(3):
+        site.ingest(site.write("a.csv", f"src,dst,port,ts\n{site.host},::1,1,{1767225600 + 3600 * hour}\n"))
+    site.await_rows([1, 1, 1])
+
+
+@pytest.mark.xfail(strict=True, reason="a receipt sums a whole batch, and so cannot show a piece of it")
+def test_a_piece_of_a_sent_log_is_not_sent_again_by_itself(site: Site) -> None:
+    site.ingest(site.write("a.json", json_rows(site, range(1, 40))))
+    (site.folder / "a.json").unlink()
+    run(*site.command, site.write("tail.json", json_rows(site, range(20, 40))))
+    assert eventually("the rows", site.held).total() == 39

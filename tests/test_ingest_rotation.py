@@ -93,9 +93,11 @@ class Writer:
         return stored
 
     def await_rows(self, lacking: int = 0) -> None:
-        stored = eventually("the rows", lambda: (it := self.stored()) and it.total() >= len(self.rows) - lacking and it)
-        assert stored
-        assert stored <= self.rows
+        def enough() -> Counter[tuple[str, int]] | None:
+            stored = self.stored()
+            return stored if stored and stored.total() >= len(self.rows) - lacking else None
+
+        assert not eventually("the rows", enough) - self.rows
 
 
 @pytest.mark.parametrize(
@@ -148,6 +150,31 @@ def test_a_log_is_filled_and_truncated_between_two_looks(site: Site) -> None:
                 shutil.copy(log, site.folder / f"flows.csv.{ports[0]}1")
                 log.write_text(HEADER)
             site.await_rows(range(1, ports[0] + 1))
+
+
+def test_halves_of_different_lines_are_not_joined(site: Site) -> None:
+    """Rows come between the copy and the truncation, and so are in neither file."""
+    start = f"1767225600,{site.host},198.51.100.7,"
+    log = site.write("flows.csv", f"ts,src,dst,port\n{start}1\n{start}44")
+    with site.following(log, status=1), log.open("ab", buffering=0) as writer:
+        site.await_rows([1])
+        shutil.copy(log, site.folder / "flows.csv.1")
+        writer.write(f"3\n{start}8".encode())
+        site.await_rows([1, 443])
+        writer.truncate(0)
+        writer.write(f"0\n{start}2\n".encode())
+        site.await_rows([1, 443, 2])
+    site.await_rows([1, 443, 2])
+
+
+def test_files_with_dates_in_their_names_are_not_taken_for_halves(site: Site) -> None:
+    for day in (1, 2):
+        row = json.dumps({"ts": 1767225600, "src": site.host, "dst": "::1", "port": day})
+        site.write(f"conn.2026-01-0{day}.log", f"\ufeff{row}")
+        site.write(f"conn-summary.2026-01-0{day}.log", f">== Total === day {day}\nmore words")
+        site.write(f"flows-2026010{day}.csv", f"Flows of day {day}\n{HEADER}{site.rows([10 + day])}".strip())
+    site.ingest(site.folder)
+    site.await_rows([1, 2, 11, 12])
 
 
 @pytest.mark.parametrize("follows", [False, True], ids=["a plain run", "a follower"])

@@ -1,6 +1,8 @@
 #include "tools/ingest/handle.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -14,6 +16,13 @@ namespace {
 
 constexpr time_t kRecentSeconds = 60;
 constexpr time_t kAbandonedSeconds = 24 * 3600;
+
+bool is_remote(int fd) {
+  struct statfs system{};
+  return fstatfs(fd, &system) == 0 &&
+         (system.f_type == NFS_SUPER_MAGIC || system.f_type == CIFS_SUPER_MAGIC ||
+          system.f_type == SMB2_SUPER_MAGIC);
+}
 
 }  // namespace
 
@@ -52,14 +61,14 @@ bool Handle::holds(const Mark& mark) const {
 }
 
 // Linux grants a lease only on a file that nobody has open for writing. It tells only the file's
-// owner, so another user's file is judged by how long it has been left alone.
+// owner, and only of a local file, so others are judged by how long they have been left alone.
 Writer Handle::writer() const {
   fcntl(fd_, F_SETSIG, SIGURG);  // A writer that came meanwhile would end this process with SIGIO.
   if (fcntl(fd_, F_SETLEASE, F_RDLCK) == 0) {
     fcntl(fd_, F_SETLEASE, F_UNLCK);
     return Writer::kNone;
   }
-  if (errno == EAGAIN) return Writer::kLikely;
+  if (errno == EAGAIN && !is_remote(fd_)) return Writer::kLikely;
   const time_t quiet = std::time(nullptr) - status().st_mtime;
   if (quiet < kRecentSeconds) return Writer::kLikely;
   return quiet < kAbandonedSeconds ? Writer::kUnknown : Writer::kNone;

@@ -140,8 +140,6 @@ void Matcher::begin_chain(Chain chain) {
   chain_ = std::move(chain);
   chain_start_ = held_.front();
   ++chains_;
-  placed_before_ = placed_;
-  namesakes_ = 0;
 }
 
 void Matcher::enter(Chain chain) {
@@ -158,19 +156,17 @@ Matcher::Step Matcher::place() {
     stop(fmt::format("a restore lost its rows from line {} on, and some later ones were sent since",
                      first.line));
   }
-  if (!is_placed_ && first.follows_header) {
+  // A join would not find a chain that is named after a cut line, so the rest gets one of its own.
+  const bool follows_cut_name = chain_.next_seq == 1 && chain_.matched == 1 &&
+                                chain_.name != chain_start_.name &&
+                                chain_.name != unended(chain_start_.name);
+  if (!is_placed_ && (first.follows_header || follows_cut_name)) {
     if (first.name != chain_.name && starts_.pending.contains(first.name)) return Step::kBlocked;
     enter(chain_for(first));
     return Step::kProgress;
   }
   for (const uint64_t name : {first.name, unended(first.name)}) {
-    if (is_placed_) break;
-    if (name == chain_.name && may_begin_again()) {
-      trial_ = fetched_ = fetch(name, chain_.rival);
-      if (!trial_->unchecked.empty()) return Step::kProgress;
-      trial_.reset();
-    }
-    if (name == chain_.name || !starts_.known.contains(name)) continue;
+    if (is_placed_ || name == chain_.name || !starts_.known.contains(name)) continue;
     if (starts_.pending.contains(name)) return Step::kBlocked;
     const auto seen = repeated_.find(name);
     fetched_ = seen == repeated_.end() ? fetch(name) : seen->second;
@@ -184,12 +180,6 @@ Matcher::Step Matcher::place() {
   pop_held();
   is_placed_ = false;
   return Step::kNew;
-}
-
-// A log may be joined to its own copy. But one that is short, or repeats its first flow, may repeat
-// all of them by chance. A tensor's duplicates add.
-bool Matcher::may_begin_again() const {
-  return namesakes_ == 1 && placed_ - placed_before_ > kFewEntries && chain_start_.seconds > 0;
 }
 
 // Compares one more entry. Returns false if that shows a receipt not to match.
@@ -278,7 +268,6 @@ bool Matcher::held_a_cut_row(const Receipt& receipt, uint64_t digest) {
 
 void Matcher::pop_held() {
   ++placed_;
-  namesakes_ += held_.front().name == chain_.name;
   held_.pop_front();
 }
 
@@ -297,10 +286,6 @@ void Matcher::accept_trial() {
 bool Matcher::trial_was_chance(bool complete) {
   const uint64_t name = trial_->name;
   const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
-  if (name == chain_.name && cursor_ <= kMaxHeldEntries) {
-    drop_trial();
-    return true;
-  }
   if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1) {
     refuse_other_reading(*trial_, held_.front(), 1, complete);
   }
@@ -316,19 +301,15 @@ bool Matcher::trial_was_chance(bool complete) {
   if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) || is_repeat_in_one_second() ||
       std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
     repeated_.try_emplace(name, std::move(fetched_));
-    drop_trial();
+    trial_.reset();
+    cursor_ = 0;
+    checked_ = {};
+    is_placed_ = true;
     return true;
   }
   accept_trial();
   for (uint64_t i = 0; i < chain_.matched; ++i, --cursor_) pop_held();
   return false;
-}
-
-void Matcher::drop_trial() {
-  trial_.reset();
-  cursor_ = 0;
-  checked_ = {};
-  is_placed_ = true;
 }
 
 // Whether the entries that agree with the trial are all of one second, and then the log ends or is

@@ -92,14 +92,12 @@ class Matcher {
   void drop_compared();
   void pop_held();
   void begin_chain(Chain chain);
-  bool may_begin_again() const;
   Step mismatch(bool complete);
   bool start_was_chance(bool complete);
   bool trial_was_chance(bool complete);
   bool is_repeat_in_one_second() const;
   void refuse_other_reading(const Chain& chain, const Entry& first, size_t second, bool complete);
   void accept_trial();
-  void drop_trial();
   bool resumes_later(bool complete);
   [[noreturn]] void stop(std::string_view how) const;
 
@@ -114,8 +112,6 @@ class Matcher {
   Chain chain_;
   Entry chain_start_;
   size_t chains_ = 0;
-  uint64_t placed_before_ = 0;  // When it began.
-  uint64_t namesakes_ = 0;      // Its entries so far that have its name.
   std::optional<Chain> trial_;  // A known log that may begin at the first held entry.
   Chain fetched_;               // The same, as it was before any of it was compared.
   absl::flat_hash_map<uint64_t, Chain> repeated_;  // Logs whose first entry came up by chance.

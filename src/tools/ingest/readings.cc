@@ -41,13 +41,23 @@ class Reader {
   std::unique_ptr<Format> json_;
 };
 
+// A name leaves that field out, so it would make another hour's flow pass for this one.
+bool ends_with_time(const Row& row, std::string line, Reader& reader) {
+  const size_t digit = line.find_first_of("0123456789", line.find_last_of("\t,;| ") + 1);
+  if (digit == line.npos) return false;
+  line[digit] = line[digit] == '1' ? '2' : '1';
+  const Row other = reader.parse(line);
+  return other.kind != Kind::kEntry || other.seconds != row.seconds;
+}
+
 // With the hosts swapped, in another zone, with day and month swapped, and by another time column.
-void add_moved_names(Row row, std::string_view line, const Options& options,
+void add_moved_names(Row row, std::string_view line, Reader& reader, const Options& options,
                      std::vector<uint64_t>& names) {
   const auto add = [&] { names.push_back(entry_of(row, line, options.schema.modes()).name); };
   std::swap(row.cell[flows::kSrc], row.cell[flows::kDst]);
   add();
   std::swap(row.cell[flows::kSrc], row.cell[flows::kDst]);
+  if (ends_with_time(row, std::string(line), reader)) return;
   const auto add_at = [&](int64_t time) {
     if (time < 0) return;
     row.seconds = time;
@@ -156,7 +166,7 @@ std::vector<uint64_t> other_names(const Excerpt& start, const Options& options) 
       if (row.kind != Kind::kEntry) continue;
       names.push_back(entry_of(row, line, options.schema.modes()).name);
       if (&way == ways.data() && &line == &start.lines.back()) {
-        add_moved_names(row, line, way, names);
+        add_moved_names(row, line, reader, way, names);
       }
     }
   }

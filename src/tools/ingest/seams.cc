@@ -50,7 +50,7 @@ bool is_replaced(const Watched& file, const Watched& live) try {
 
 std::map<FileId, Edges> Seams::join(std::span<const Watched> files) {
   for (auto& [log, parts] : logs_) {
-    for (auto& [key, part] : parts) part.is_there = false;
+    for (auto& [key, part] : parts) part.is_there = part.file.awaits_copy = false;
   }
   for (const Watched& file : files) {
     if (!file.is_regular || (file.head.empty() && !file.is_live)) continue;
@@ -67,7 +67,15 @@ std::map<FileId, Edges> Seams::join(std::span<const Watched> files) {
       return !part.is_there && !part.file.is_lost && (!part.end || part.file.is_live);
     });
     const std::vector<Copies> lives = in_order(parts);
-    if (lives.size() > 1) join(lives, edges);
+    const auto awaits_copy = [](const auto& it) { return it.second.file.awaits_copy; };
+    if (std::ranges::any_of(parts, awaits_copy)) {
+      // Some text may be missing between any two of them.
+      for (const auto& [key, part] : parts) {
+        edges[key.first] = {.is_ready = false, .is_cut = true, .awaits_rest = true};
+      }
+    } else if (lives.size() > 1) {
+      join(lives, edges);
+    }
     for (const Part* const part : lives.empty() ? Copies() : lives.back()) {
       if (part->is_there && is_replaced(part->file, lives.back().back()->file)) {
         edges[part->file.id].is_replaced = true;
@@ -125,6 +133,7 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
       if (is_whole) it->suffix = fmt::format("{}{}", rest, before.ending);
     }
   };
+  const auto is_log = [&](const End& end) { return is_sound(end.last_line, end); };
   std::string between;  // The text of the lives since then, if none of them ended the line.
 
   for (size_t i = 0; i < lives.size(); ++i) {
@@ -137,6 +146,9 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
       const bool is_split = !before.rest.empty();
       const bool joins = is_split && before.is_sure && is_sound(line, before);
       const bool is_row = is_sound(first, before) && (before.is_sure || !is_split) && !head.empty();
+      const bool has_live = lives.back().back()->file.is_live;
+      const bool is_torn = is_row ? has_live && is_split && !is_sound(trimmed(before.rest), before)
+                                  : has_live || is_split;
       own.lead = {.header = before.header, .skips_line = joins || !is_row};
       if (is_split && first == head && (joins || !is_row)) {
         settle_owners({}, true, true);
@@ -152,9 +164,10 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
       } else if (joins) {
         settle_owners(between + std::string(first), false, false);
         if (is_header(line, options_)) own.lead.header = line;
-      } else if (!is_row && first != head && (is_split || !starts_with_title(head, options_))) {
+      } else if (is_torn && first != head && is_log(before) && !starts_with_title(head, options_)) {
+        own.lead.skips_line = true;
         settle_owners({}, true, false);
-        own.fault = "line 1 is the end of a line whose start was lost in a rotation";
+        own.fault = "line 1 does not go on from the file before it, so rows may be missing";
       } else {
         own.lead.skips_line = false;
         if (is_split) settle_owners({}, true, false);

@@ -43,9 +43,10 @@ void read_head(const SharedHandle& handle, Watched& file) {
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt) throw;  // Its reader reports the damage.
   }
+  text.erase(0, text.size() - Block::without_mark(text).size());
   const size_t line = std::min(text.find_first_of("\r\n"), text.size());
   file.head = text.substr(0, std::max(line + 1, kHeadBytes));
-  file.text_bytes = input.text_bytes();
+  file.text_bytes = input.is_gzip() ? input.text_bytes() : file.stamp.bytes;
 }
 
 bool is_copy(const Watched& file, const Watched& life) {
@@ -77,6 +78,7 @@ SharedHandle Watched::open() const {
 
 Watcher::Watcher(const Plan& plan, Report& report)
     : plan_(plan), report_(report), max_handles_(half_of_file_limit()) {
+  if (plan_.follow) last_marks_.emplace();
   look(false);
   if (!plan_.follow) return;
   thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -211,7 +213,7 @@ Watcher::Item& Watcher::note(const Found& file) {
   if (is_new || item.path != file.path) {
     if (!item.is_adopted) item.log = log_of(file.path);
   }
-  const Stamp seen = is_new ? file.stamp : item.stamp;
+  const Stamp seen = is_new || !file.is_regular ? file.stamp : item.stamp;
   const bool has_changed = seen != file.stamp;
   static_cast<Found&>(item) = file;
   item.stamp = seen;
@@ -237,10 +239,19 @@ bool Watcher::refresh(Item& item) try {
   next.mark = handle->mark(next.stamp.bytes);
   const bool was_truncated = !handle->holds(item.mark);
   if (was_truncated && !plan_.follow) return false;  // Its reader finds that out.
-  read_head(handle, next);
+  const bool is_plain = item.text_bytes == item.stamp.bytes;
+  next.text_bytes = next.stamp.bytes;
+  if (was_truncated || !is_plain || !is_whole_head(next.head)) read_head(handle, next);
   if (!handle->holds(next.mark)) return true;
 
   const bool is_news = was_truncated || (item.head.empty() && !next.head.empty());
+  if (last_marks_ && item.handle && item.is_live) {
+    Mark last = last_marks_->exchange(handle, next.mark);
+    if (was_truncated && is_plain && last.end > item.mark.end) {
+      item.text_bytes = last.end;
+      item.mark = std::move(last);
+    }
+  }
   if (was_truncated) {
     const bool may_have_had_more = item.is_live || item.caught_up_at != item.stamp;
     if (item.is_wanted && may_have_had_more && !item.head.empty() &&

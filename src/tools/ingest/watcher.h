@@ -8,6 +8,7 @@
 
 #include "tools/ingest/files.h"
 #include "tools/ingest/ingest.h"
+#include "tools/ingest/last_marks.h"
 
 namespace tidecp::ingest {
 
@@ -85,6 +86,7 @@ class Watcher {
   std::vector<Truncated> truncated_;
   std::vector<Watched> lost_;
   std::set<std::string> unreadable_;
+  std::optional<LastMarks> last_marks_;
   std::jthread thread_;
 };
 
