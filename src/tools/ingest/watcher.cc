@@ -135,7 +135,7 @@ void Watcher::look(bool is_last) {
   let_go();
 }
 
-// Returns whether a file has come, begun or been truncated.
+// Returns whether a file has begun, been truncated, or gone before it was opened.
 bool Watcher::list() {
   ++listings_;
   std::vector<Found> listed;
@@ -266,7 +266,7 @@ bool Watcher::refresh(Item& item) try {
   item.changed_at = now();
   return is_news;
 } catch (const Error&) {
-  return false;  // Its reader meets the same fault, and reports it.
+  return !find_file(item.path);  // Its reader meets any other fault too, and reports it.
 }
 
 // A copy may have any name that begins like the log's.
