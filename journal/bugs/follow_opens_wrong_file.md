@@ -1,0 +1,13 @@
+# follow_opens_wrong_file
+
+**Found by:** a model testing the clients and connectors.
+
+**How it showed:** A follower skipped a log that was renamed between its listing and its opening.
+
+**Cause:** Files were listed by inode and opened by path.
+
+**Fix:** A file is opened when it is listed. See [Rotation](../rotation.md).
+
+**Test:** `tests/test_ingest_rotation.py`, `test_a_file_is_renamed_while_it_waits_for_its_turn`.
+
+**Cost:** A descriptor for each file, up to half of the limit.

@@ -1,0 +1,13 @@
+# joined_one_way_logs_count_twice
+
+**Found by:** a model testing the clients and connectors.
+
+**How it showed:** A join of two one-way logs that were sent was sent in part again.
+
+**Cause:** The second log's first row was dropped as a reply to the first log.
+
+**Fix:** Pairing starts over at each row that names a known log, as it does at a header.
+
+**Test:** `tests/test_ingest_matching.py`, `test_joined_one_way_logs_of_which_one_answers_the_other`.
+
+**Cost:** One more look-up for each row.
