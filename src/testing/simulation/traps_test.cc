@@ -385,6 +385,7 @@ TEST_F(Traps, ANodeThatLagsGivesNoCellsOfAnOlderVersion) {
     const std::optional<Error> error = compare_cells(cluster(), asked, clients().history());
     if (error) EXPECT_EQ(error->code(), Code::kUnavailable) << error->what();
     world().fabric().heal();
+    world().run_for(15s);  // Cuts of both its links in a row would rightly sideline the leader.
     demand_convergence(cluster(), clients());
   }
 }
