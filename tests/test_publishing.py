@@ -85,14 +85,3 @@ def test_many_large_reads_at_once_stay_within_the_memory_limit(start_cluster: St
         replies = pool.map(lambda _: ask(cluster, "GET", "/v1/versions/latest/components?top=1000").status, range(100))
         assert set(replies) == {200}
     assert cluster.entry_of(cluster.nodes[0])["peak_memory_bytes"] < 200 << 20
-
-
-def test_the_first_search_stays_within_the_memory_limit(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, "--memory-limit-mb", 250, rank=128)
-    rng = random.Random(1)
-    lines = "".join(
-        f"2001:db8::{i:x},10.0.{rng.randrange(8)}.{rng.randrange(256)},{rng.randrange(64)},{FIRST_HOUR},{1 + i % 9}\n"
-        for i in range(50_000)
-    )
-    latest(cluster, put(cluster, "p/0", lines).json()["version"])
-    assert cluster.entry_of(cluster.nodes[0])["peak_memory_bytes"] < 250 << 20

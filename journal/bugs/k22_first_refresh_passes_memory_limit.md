@@ -12,7 +12,7 @@ share, whose rows are packed, and capped it at 16 times that. A refresh unpacks 
 **Fix:** Those moves are made only if twelve copies fit 40% of the limit, or the rows are few beside the cells. A rise
 goes by the rows unpacked. The script's node now peaks at 237 MB.
 
-**Test:** `test_the_first_search_stays_within_the_memory_limit` in `tests/test_publishing.py`, and
+**Test:** `Effort.TheWidestMovesAreLeftOutIfTheirRowsDoNotFitTheMemory`, and
 `HeadroomTest.ARiseIsRememberedThoughTheRowsThatCausedItPackSmall`.
 
 **Cost:** A node of under 580 MB at rank 32, or 2.3 GB at rank 128, may search a flood less widely. Small nodes also
