@@ -25,17 +25,28 @@ std::vector<findings::Component> read_components(const Attempt& attempt) {
   return components;
 }
 
+std::vector<std::string> known_good(const Attempt& attempt) {
+  const std::set<std::string>& hosts = attempt.state().known_good;
+  return {hosts.begin(), hosts.end()};
+}
+
+// Collective. Another worker's ledger may be behind the root's.
+findings::Terms agree_on_terms(Team& team, bool is_mixed, const std::vector<std::string>& good) {
+  return {is_mixed, findings::Networks(is_mixed ? good : team.agree(good))};
+}
+
 // On the root, without the lock.
-void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batches) {
+void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batches, bool is_mixed) {
   Env& env = attempt.env();
-  const auto [book, known_good] = locked(env, [&] {
-    const std::set<std::string>& hosts = attempt.state().known_good;
-    return std::pair(attempt.state().findings, std::vector(hosts.begin(), hosts.end()));
-  });
-  const findings::Networks hidden(known_good);
+  const auto [book, good] =
+      locked(env, [&] { return std::pair(attempt.state().findings, known_good(attempt)); });
+  // The list may have grown during the survey.
+  surveyed.scope.known_good = findings::Networks(good);
   std::vector<findings::Finding> found;
   for (findings::Finding& finding : surveyed.findings) {
-    if (findings::hide(finding, hidden)) found.push_back(std::move(finding));
+    if (!findings::hide(finding, surveyed.scope.known_good) || finding.src.empty()) continue;
+    if (is_mixed) finding.detail = {};
+    found.push_back(std::move(finding));
   }
   if (surveyed.scope.is_full() && !found.empty()) {
     try {
@@ -49,24 +60,30 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
   update.batches = batches;
   const uint64_t batches_before = book->surveyed_batches(findings::Book::kStill);
   for (findings::Update& part : findings::split(std::move(update), batches_before)) {
-    env.locked(
-        [&] { attempt.site.ledger.propose(ledger::Survey{attempt.number, std::move(part)}); });
+    findings::Details details = findings::details_of(part.put);
+    ledger::Survey survey{attempt.number, std::move(part)};
+    const ledger::Record record =
+        is_mixed ? ledger::Record(std::move(survey))
+                 : ledger::DetailedSurvey{std::move(survey), std::move(details)};
+    env.locked([&] { attempt.site.ledger.propose(record); });
   }
 }
 
 }  // namespace
 
 void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart start,
-                    const Share& share) {
+                    const Share& share, bool is_mixed) {
   // Only the root uses these. The share may hold more batches, which the next version will cover.
   uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
   const Shared<findings::Book> book = attempt.state().findings;
+  const std::vector<std::string> good = known_good(attempt);
   if (start.deep) {
     if (!deeply_)
       deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());
     deep_.emplace(attempt, job_number,
                   [=, store = share.store, surveyor = deeply_](const Attempt&, Team& team) {
-                    Deep deep{surveyor->survey(team, *start.deep, store, *book), batches};
+                    const findings::Terms terms = agree_on_terms(team, is_mixed, good);
+Deep deep{surveyor->survey(team, *start.deep, store, *book, terms), batches};
                     // The next survey must not start while any worker still uses its surveyor.
                     team.gather(true);
                     return deep;
@@ -84,15 +101,17 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
     deep = std::move(done.surveyed);
     batches = std::max(done.batches, book->surveyed_batches(attempt.state().next_version()));
   }
-  auto survey = [batches, book, deep = std::move(deep), store = share.store,
+  auto survey = [batches, book, good, is_mixed, deep = std::move(deep), store = share.store,
                  changes = std::exchange(changes_, {}),
                  surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
     findings::Surveyed surveyed =
-        surveyor->survey(team, store, changes.sum(attempt.settings), *book, std::move(deep));
+        surveyor->survey(team, store, changes.sum(attempt.settings), *book, std::move(deep), agree_on_terms(team, is_mixed, good));
+    if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
+      surveyed.scope.oldest_bin = by_time.begin()->first;
     const bool has_suspects_left = surveyor->has_suspects_left();
     team.gather(true);
     try {
-      if (team.is_root()) record(attempt, std::move(surveyed), batches);
+      if (team.is_root()) record(attempt, std::move(surveyed), batches, is_mixed);
     } catch (const Error& error) {
       spdlog::warn("could not record the findings: {}", error.what());
       return true;

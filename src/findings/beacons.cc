@@ -1,6 +1,6 @@
 #include "findings/beacons.h"
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -19,95 +19,90 @@ double strength(const Caller& caller) {
   return caller.bins * std::log1p(caller.level) * exactness;
 }
 
-bool is_stronger(const Caller& a, const Caller& b) {
-  return std::pair(strength(b), a.source) < std::pair(strength(a), b.source);
-}
-
-Finding beacon(Key destination, Key port, const Flock& flock, bool rare, uint64_t bin_seconds) {
-  const Caller& best = flock.callers.front();
-  // Twelve flows a bin score 0.49 after 3 bins, and 0.88 after 24.
-  const double score = (rare ? 1 : 0.9) * strength(best) / (strength(best) + 8);
-  Finding finding{.kind = Kind::kBeacon,
-                  .score = static_cast<float>(score),
-                  .dst = {destination},
-                  .port = {port},
-                  .sources = flock.size,
-                  .destinations = 1,
-                  .ports = 1};
-  std::set<Key> bins;
-  for (const Caller& caller : flock.callers) {
-    finding.src.push_back(caller.source);
-    finding.flows += caller.flows;
-    bins.insert({0, caller.first_bin});
-    const uint64_t span = (caller.last_bin - caller.first_bin) / bin_seconds;
-    for (uint64_t age = 0; age < std::min(span, kPolicy.listed_hours); ++age) {
-      bins.insert({0, caller.last_bin - age * bin_seconds});
+// The newest bins in which any of them called, and the first.
+std::vector<Key> hours_of(std::span<const Caller> callers, uint64_t bin_seconds) {
+  std::set<KeyRange> ranges;
+  std::set<Key> hours;
+  for (const Caller& caller : callers) {
+    hours.insert({0, caller.first_bin});
+    const std::vector<KeyRange> own = caller.trace.value.bins.ranges();
+    ranges.insert(own.begin(), own.end());
+    // A worker of level 4 tells only the first and the last.
+    if (own.empty())
+      ranges.insert({{0, caller.first_bin / bin_seconds}, {0, caller.last_bin / bin_seconds}});
+  }
+  for (const auto& [first, last] : ranges) {
+    for (uint64_t age = 0; age <= std::min(last.low - first.low, kPolicy.listed_hours); ++age) {
+      hours.insert({0, (last.low - age) * bin_seconds});
     }
   }
-  set_hours(finding, {bins.begin(), bins.end()});
+  return {hours.begin(), hours.end()};
+}
+
+// Sets all that follows from a beacon's callers, which are the strongest first. `sources` and
+// `flows` must be set, since there may be more callers.
+void sum_up(Finding& finding, std::span<const Caller> callers, const Detail& detail) {
+  const Caller& best = callers.front();
+  // Twelve flows a bin score 0.49 after 3 bins, and 0.88 after 24.
+  finding.score =
+      static_cast<float>((detail.is_rare ? 1 : 0.9) * strength(best) / (strength(best) + 8));
+  finding.src.clear();
+  for (const Caller& caller : callers.first(std::min(callers.size(), kPolicy.listed_sources))) {
+    finding.src.push_back(caller.source);
+  }
+  set_hours(finding, hours_of(callers, detail.bin_seconds));
   finding.reason = fmt::format(
       "{} about {} flow{} a bin, give or take {:.0f}%, for {} bins. {}",
-      flock.size == 1 ? "Sent" : grouped(flock.size) + " steady callers. The steadiest sent",
+      finding.sources == 1 ? "Sent"
+                           : grouped(finding.sources) + " steady callers. The steadiest sent",
       grouped(best.level), best.level < 2 ? "" : "s", 100 * best.wobble, best.bins,
-      rare ? "Hardly anyone else calls this destination."
-           : "The destination has other callers too.");
-  return finding;
+      detail.is_rare ? "Hardly anyone else calls this destination."
+                     : "The destination has other callers too.");
 }
 
-bool is_part_of(const Finding& scan, const Finding& beacon) {
-  const Key host = beacon.dst.front();
-  return scan.kind == Kind::kPortScan ? std::ranges::count(scan.dst, host) > 0
-                                      : std::ranges::count(scan.port, beacon.port.front()) > 0 &&
-                                            std::ranges::count(scan.networks, network_of(host)) > 0;
+Bytes pack(std::span<const Caller> callers) {
+  wire::Writer writer;
+  for (const Caller& caller : callers) {
+    writer.put(caller);
+    writer.put(caller.trace.value);
+  }
+  return writer.take();
 }
+
+std::vector<Caller> unpack(BytesView bytes) {
+  std::vector<Caller> callers;
+  for (wire::Reader reader(bytes); !reader.rest().empty();) {
+    callers.push_back(reader.get<Caller>());
+    callers.back().trace.value = reader.get<Caller::Trace>();
+  }
+  return callers;
+}
+
+// What a scan tried.
+class Reach {
+ public:
+  explicit Reach(const Finding& scan)
+      : kind_(scan.kind),
+        hosts_(Networks::of(unlisted_hosts(scan), scan.dst)),
+        ports_(Networks::of(scan.detail.value->ports.ranges(), scan.port)) {}
+
+  bool has(const Beacon& beacon, const Caller& caller) const {
+    return hosts_.contains(beacon.destination) &&
+           (kind_ == Kind::kPortScan ||
+            (caller.trace.value.is_probe && ports_.contains(beacon.port)));
+  }
+
+ private:
+  Kind kind_;
+  Networks hosts_;
+  Networks ports_;
+};
 
 }  // namespace
-
-std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins,
-                                 uint64_t bin_seconds) {
-  if (fibre.cells.size() < kPolicy.steady_bins) return std::nullopt;
-  Caller caller;
-  absl::InlinedVector<double, 32> counts;
-  uint64_t first = ~uint64_t{0};
-  uint64_t last = 0;
-  for (const Fibre::Cell& cell : fibre.cells) {
-    caller.flows += cell.flows;
-    counts.push_back(cell.flows);
-    first = std::min(first, bins[cell.bin].low);
-    last = std::max(last, bins[cell.bin].low);
-  }
-  if (caller.flows < kPolicy.steady_flows) return std::nullopt;
-
-  std::ranges::nth_element(counts, counts.begin() + counts.size() / 2);
-  const double level = counts[counts.size() / 2];
-  const double tolerance = kPolicy.steady_tolerance * level + (level >= 4 ? 1 : 0);
-  // It may have started in its first bin, and its last may still be filling.
-  uint64_t span = (last - first) / bin_seconds + 1;
-  double distance = 0;
-  for (const Fibre::Cell& cell : fibre.cells) {
-    if (std::abs(cell.flows - level) <= tolerance) {
-      ++caller.bins;
-      distance += std::abs(cell.flows - level);
-    } else if (cell.flows < level && (bins[cell.bin].low == first || bins[cell.bin].low == last)) {
-      --span;
-    }
-  }
-  if (caller.bins + 1 < kPolicy.steady_bins || caller.bins < kPolicy.steady_share * span) {
-    return std::nullopt;
-  }
-  caller.first_bin = first;
-  caller.last_bin = last;
-  caller.level = static_cast<float>(level);
-  caller.wobble = static_cast<float>(distance / caller.bins / level);
-  return caller;
-}
 
 void Flock::add(const Flock& other) {
   size += other.size;
   callers.insert(callers.end(), other.callers.begin(), other.callers.end());
-  if (callers.size() < 2 * kPolicy.listed_sources) return;
-  std::ranges::sort(callers, is_stronger);
-  callers.resize(kPolicy.listed_sources);
 }
 
 void TargetCounts::add(const TargetCounts& other) {
@@ -117,64 +112,125 @@ void TargetCounts::add(const TargetCounts& other) {
 }
 
 bool is_rare(uint64_t strangers, uint64_t steady_callers) {
-  return strangers <= kPolicy.most_strangers &&
-         strangers <= kPolicy.strangers + kPolicy.strangers_per_caller * steady_callers;
+  return strangers <= kPolicy.strangers + kPolicy.strangers_per_caller * steady_callers;
 }
 
-std::vector<Finding> find_beacons(Key destination, const TargetCounts& counts,
-                                  uint64_t bin_seconds) {
+std::vector<Beacon> find_beacons(Key destination, TargetCounts counts) {
   uint64_t steady = 0;
   for (const auto& [port, flock] : counts.by_port) steady += flock.size;
   const bool rare = !counts.passed_over && is_rare(counts.strangers, steady);
-  std::vector<Finding> found;
-  for (auto [port, flock] : counts.by_port) {
-    if (!rare) {
-      std::erase_if(flock.callers,
-                    [](const Caller& it) { return it.bins < kPolicy.popular_target_bins; });
-      flock.size = flock.callers.size();
-    }
-    if (flock.callers.empty()) continue;
-    std::ranges::sort(flock.callers, is_stronger);
-    flock.callers.resize(std::min(flock.callers.size(), kPolicy.listed_sources));
-    found.push_back(beacon(destination, port, flock, rare, bin_seconds));
+  std::vector<Beacon> found;
+  for (auto& [port, flock] : counts.by_port) {
+    std::erase_if(flock.callers,
+                  [&](const Caller& it) { return !rare && it.bins < kPolicy.popular_target_bins; });
+    if (!flock.callers.empty())
+      found.push_back({destination, port, rare, std::move(flock.callers)});
   }
   return found;
 }
 
-void drop_sweeps(std::vector<Finding>& found, const Book& book) {
-  // A source's beacons are counted by host, by network and port, and by port alone.
-  using Fan = std::tuple<Key, std::optional<Key>, std::optional<Key>>;
-  const auto fans_of = [](Key source, const Finding& it) {
-    const Key port = it.port.front();
-    return std::array<std::pair<Fan, uint64_t>, 3>{
-        {{{source, it.dst.front(), std::nullopt}, kPolicy.steady_targets_of_sweep},
-         {{source, network_of(it.dst.front()), port}, kPolicy.steady_targets_of_sweep},
-         {{source, std::nullopt, port},
-          kPolicy.is_everyday(port) ? UINT64_MAX : kPolicy.scattered_hosts}}};
+void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Finding* const> scans) {
+  std::multimap<Key, const Finding*> scans_by_source;
+  for (const Finding* scan : scans) scans_by_source.emplace(scan->src.front(), scan);
+  std::map<const Finding*, Reach> reaches;
+  const auto is_scanning = [&](const Beacon& beacon, const Caller& caller) {
+    const auto [first, end] = scans_by_source.equal_range(caller.source);
+    return std::any_of(first, end, [&](const auto& it) {
+      return reaches.try_emplace(it.second, *it.second).first->second.has(beacon, caller);
+    });
   };
-  std::map<Fan, uint64_t> widths;
-  std::map<Key, std::vector<Finding>> scans;
-  for (const Finding& it : found) {
-    if (it.kind != Kind::kBeacon) {
-      scans[it.src.front()].push_back(it);
-      continue;
+
+  // A source's fibres are counted by host, by network and port, and by port alone.
+  using Group = std::tuple<uint8_t, Key, Key>;
+  const auto groups_of = [](const Beacon& it) {
+    return std::array<std::pair<Group, uint64_t>, 3>{
+        {{{0, it.destination, {}}, kPolicy.steady_targets_of_sweep},
+         {{1, network_of(it.destination), it.port}, kPolicy.steady_targets_of_sweep},
+         {{2, {}, it.port}, kPolicy.is_everyday(it.port) ? UINT64_MAX : kPolicy.scattered_hosts}}};
+  };
+  absl::flat_hash_map<Key, std::vector<const Beacon*>> by_source;
+  for (const Beacon& beacon : beacons) {
+    for (const Caller& caller : beacon.callers) by_source[caller.source].push_back(&beacon);
+  }
+  std::set<std::pair<const Beacon*, Key>> swept;
+  for (const auto& [source, called] : by_source) {
+    if (called.size() < kPolicy.steady_targets_of_sweep) continue;
+    absl::flat_hash_map<Group, uint64_t> widths;
+    for (const Beacon* beacon : called) {
+      for (const auto& [group, bar] : groups_of(*beacon)) ++widths[group];
     }
-    for (const Key source : it.src) {
-      for (const auto& [fan, bar] : fans_of(source, it)) ++widths[fan];
+    const auto is_wide = [&](const auto& it) { return widths.at(it.first) >= it.second; };
+    for (const Beacon* beacon : called) {
+      if (std::ranges::any_of(groups_of(*beacon), is_wide)) swept.emplace(beacon, source);
     }
   }
-  for (const Book::Revision& it : book.revisions) {
-    if (it.until == Book::kStill && it.finding->kind != Kind::kBeacon)
-      scans[it.finding->src.front()].push_back(*it.finding);
+  for (Beacon& beacon : beacons) {
+    std::erase_if(beacon.callers, [&](const Caller& it) {
+      return swept.contains({&beacon, it.source}) || is_scanning(beacon, it);
+    });
   }
-  const auto is_wide = [&](const auto& fan) { return widths.at(fan.first) >= fan.second; };
-  std::erase_if(found, [&](const Finding& it) {
-    return it.kind == Kind::kBeacon && std::ranges::all_of(it.src, [&](Key source) {
-             return std::ranges::any_of(fans_of(source, it), is_wide) ||
-                    std::ranges::any_of(scans[source],
-                                        [&](const Finding& scan) { return is_part_of(scan, it); });
-           });
+  std::erase_if(beacons, [](const Beacon& it) { return it.callers.empty(); });
+}
+
+Finding describe(Beacon beacon, uint64_t bin_seconds) {
+  std::ranges::sort(beacon.callers, {},
+                    [](const Caller& it) { return std::pair(-strength(it), it.source); });
+  Finding finding{.kind = Kind::kBeacon,
+                  .dst = {beacon.destination},
+                  .port = {beacon.port},
+                  .sources = beacon.callers.size(),
+                  .destinations = 1,
+                  .ports = 1};
+  std::vector<Key> sources;
+  for (const Caller& caller : beacon.callers) {
+    finding.flows += caller.flows;
+    sources.push_back(caller.source);
+  }
+  std::ranges::sort(sources);
+  const size_t kept = std::min(sources.size(), kPolicy.kept_callers);
+  Detail detail{.hosts = sources.size() > kPolicy.listed_sources ? KeySet::of(sources) : KeySet(),
+                .ports = KeySet::of(finding.port),
+                .callers = pack(std::span(beacon.callers).first(kept)),
+                .is_rare = beacon.is_rare,
+                .bin_seconds = bin_seconds};
+  sum_up(finding, beacon.callers, detail);
+  finding.detail.value = Shared(std::move(detail));
+  return finding;
+}
+
+bool hide(Finding& finding, const Networks& known_good) {
+  if (finding.kind != Kind::kBeacon) return !known_good.contains(finding.src.front());
+  if (known_good.contains(finding.dst.front())) return false;
+  if (!known_good.is_named_by(finding)) return true;
+  const auto is_good = [&](Key host) { return known_good.contains(host); };
+  const Detail& detail = *finding.detail.value;
+  if (detail.callers.empty()) {
+    finding.sources -= std::erase_if(finding.src, is_good);
+    return !finding.src.empty();
+  }
+
+  std::vector<Caller> callers = unpack(detail.callers);
+  const bool has_all = callers.size() == finding.sources;
+  finding.sources -= std::erase_if(callers, [&](const Caller& it) {
+    if (is_good(it.source)) finding.flows -= it.flows;
+    return is_good(it.source);
   });
+  if (has_all) {
+    if (callers.empty()) return false;
+    Finding rest =
+        describe({finding.dst.front(), finding.port.front(), detail.is_rare, std::move(callers)},
+                 detail.bin_seconds);
+    rest.id = finding.id;
+    rest.born = finding.born;
+    rest.components = std::move(finding.components);
+    finding = std::move(rest);
+    return true;
+  }
+  // Of the weakest callers, only the addresses are known.
+  finding.src.clear();
+  if (!callers.empty()) sum_up(finding, callers, detail);
+  return !std::ranges::all_of(detail.hosts.ranges(),
+                              [&](KeyRange it) { return known_good.covers(it); });
 }
 
 }  // namespace tidecp::findings

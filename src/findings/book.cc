@@ -11,7 +11,8 @@ namespace {
 
 bool differs_much(const Finding& before, const Finding& now) {
   const auto size = [](const Finding& it) { return it.sources * it.destinations * it.ports; };
-  return size(now) >= kPolicy.least_growth * size(before) || now.hours != before.hours;
+  return size(now) >= kPolicy.least_growth * size(before) || now.sources < before.sources ||
+         now.hours != before.hours;
 }
 
 bool is_whole(const Finding& finding) {
@@ -23,6 +24,33 @@ bool is_whole(const Finding& finding) {
 bool any_within(std::span<const Version> versions, Version from, Version until) {
   const auto first = std::ranges::lower_bound(versions, from);
   return first != versions.end() && *first < until;
+}
+
+// Whether a finding's detail fits in so many bytes, which it then takes.
+bool take_room(const Finding& finding, size_t& room) {
+  const size_t bytes = finding.detail.value->bytes();
+  if (bytes > room) return false;
+  room -= bytes;
+  return true;
+}
+
+void set_detail(Book::Revision& revision, const Shared<Detail>& detail) {
+  Finding finding = *revision.finding;
+  finding.detail.value = detail;
+  revision.finding = Shared(std::move(finding));
+}
+
+// Of the findings that only the history has, those that ended last keep their details.
+void forget_details(Book& book, std::span<const Version> readable) {
+  std::vector<Book::Revision*> ended;
+  for (Book::Revision& it : book.revisions) {
+    if (it.until != Book::kStill && !any_within(readable, it.from, it.until)) ended.push_back(&it);
+  }
+  std::ranges::stable_sort(ended, std::greater(), &Book::Revision::until);
+  size_t room = kPolicy.most_ended_detail_bytes;
+  for (Book::Revision* revision : ended) {
+    if (!take_room(*revision->finding, room)) set_detail(*revision, {});
+  }
 }
 
 // Drops what no readable version lists, apart from the newest findings that have ended.
@@ -65,10 +93,22 @@ std::vector<const Book::Revision*> Book::history() const {
   return last;
 }
 
+Details Book::details() const {
+  Details details;
+  for (const Revision& revision : revisions) details.push_back(revision.finding->detail.value);
+  return details;
+}
+
+void Book::attach(const Details& details) {
+  if (details.size() != revisions.size()) return;
+  for (size_t i = 0; i < details.size(); ++i) set_detail(revisions[i], details[i]);
+}
+
 Update Book::compare(std::vector<Finding> found, const Scope& scope) const {
   std::map<Finding::Subject, const Revision*> known;
   std::set<uint64_t> unseen;
   size_t room = kPolicy.most_current;
+  size_t detail_room = kPolicy.most_current_detail_bytes;
   for (const Revision* revision : history()) {
     const Finding& finding = *revision->finding;
     known[finding.subject()] = revision;
@@ -77,12 +117,16 @@ Update Book::compare(std::vector<Finding> found, const Scope& scope) const {
       unseen.insert(finding.id);
     } else {
       room -= room > 0;
+      take_room(finding, detail_room);
     }
   }
   std::ranges::sort(found, [](const Finding& a, const Finding& b) {
     return a.score != b.score ? a.score > b.score : a.subject() < b.subject();
   });
   found.resize(std::min(found.size(), room));
+  for (Finding& finding : found) {
+    if (!take_room(finding, detail_room)) finding.detail = {};
+  }
 
   Update update;
   for (Finding& finding : found) {
@@ -93,7 +137,9 @@ Update Book::compare(std::vector<Finding> found, const Scope& scope) const {
       const Finding& before = *match->second->finding;
       finding.id = before.id;
       finding.born = before.born;
-      finding.first_seen = std::min(finding.first_seen, before.first_seen);
+      const auto is_good = [&](Key host) { return scope.known_good.contains(host); };
+      if (before.first_seen < scope.oldest_bin && std::ranges::none_of(before.src, is_good))
+        finding.first_seen = std::min(finding.first_seen, before.first_seen);
       if (!scope.is_full()) finding.components = before.components;
       const bool is_listed = unseen.erase(before.id) > 0;
       if (is_listed && (scope.is_full() ? before == finding : !differs_much(before, finding)))
@@ -130,6 +176,7 @@ void Book::apply(const Update& update, Version from, std::span<const Version> re
   for (const uint64_t id : update.ended) end(id, true);
   surveyed[from] = update.batches;
   forget(*this, readable);
+  forget_details(*this, readable);
   std::ranges::stable_sort(revisions, {}, [](const Revision& it) {
     return std::pair(-it.finding->score, it.finding->id);
   });

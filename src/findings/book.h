@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/shared.h"
-#include "findings/finding.h"
+#include "findings/networks.h"
 
 namespace tidecp::findings {
 
@@ -14,6 +14,11 @@ struct Scope {
   std::optional<std::vector<Key>> sources;  // The scans of these, ascending, or else of all.
   bool beacons = true;
   std::vector<Key> passed_over;  // But not those to these destinations, ascending.
+
+  // A finding keeps an earlier `first_seen` only if that bin has expired, so lies before this one,
+  // and if it has lost no source to the known-good hosts.
+  Key oldest_bin{~uint64_t{0}, 0};
+  Networks known_good = Networks::of({});
 
   bool is_full() const { return !sources; }
   bool contains(const Finding& finding) const;
@@ -56,6 +61,10 @@ struct Book {
 
   // The last revision of each finding that is remembered, by id.
   std::vector<const Revision*> history() const;
+
+  // Those of the revisions, which the encoding of a book lacks.
+  Details details() const;
+  void attach(const Details& details);
 
   // What to change so that the book lists what a survey found. Small changes wait for a full one.
   Update compare(std::vector<Finding> found, const Scope& scope) const;

@@ -1,25 +1,16 @@
 #include "findings/caller_counter.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
-#include <ranges>
-
+#include "findings/pace.h"
 #include "findings/policy.h"
 
 namespace tidecp::findings {
 
 using flows::kDst;
 using flows::kHour;
-using tensor::Index;
 
 CallerCounter::CallerCounter(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
                              uint64_t bin_seconds)
-    : store_(store),
-      labels_(labels),
-      bin_seconds_(bin_seconds),
-      strangers_(labels[kDst].size()),
-      steady_(store.tiles().size()) {
+    : labels_(labels), bin_seconds_(bin_seconds), counts_(labels[kDst].size()) {
   // A few stray rows from the future must not make every young beacon look as if it had stopped.
   const std::map<Key, int64_t> by_time = store.nonzeros_by_time();
   for (const auto& [bin, nonzeros] : by_time) {
@@ -31,83 +22,55 @@ CallerCounter::CallerCounter(const tensor::CellStore& store, std::span<const ten
 // Of a fibre that is not steady: whether it has shown enough of itself, or has missed too many
 // bins.
 bool CallerCounter::is_hopeless(const Fibre& fibre) const {
-  double flows = 0;
   uint64_t first = newest_bin_;
-  for (const Fibre::Cell& cell : fibre.cells) {
-    flows += cell.flows;
-    first = std::min(first, labels_[kHour][cell.bin].low);
-  }
-  return (fibre.cells.size() > kPolicy.steady_bins && flows >= kPolicy.steady_flows) ||
+  for (const Fibre::Cell& cell : fibre.cells) first = std::min(first, labels_[kHour][cell.bin].low);
+  return (fibre.cells.size() > kPolicy.steady_bins && fibre.flows() >= kPolicy.steady_flows) ||
          fibre.cells.size() * bin_seconds_ < kPolicy.steady_share * (newest_bin_ - first);
 }
 
-void CallerCounter::add(size_t tile, const Fibre& fibre) {
-  Strangers strangers = strangers_[fibre.dst].load(std::memory_order_relaxed);
-  const bool popular = strangers.all > kPolicy.most_strangers;
-  if (popular && fibre.cells.size() < kPolicy.popular_target_bins) return;
+CallerCounter::Intake::~Intake() {
+  for (Pending& pending : pending_) flush(pending);
+}
 
-  std::optional<Caller> caller = steadiness(fibre, labels_[kHour], bin_seconds_);
-  if (!caller) {
-    if (popular) return;
-    ++strangers.all;
-    strangers.for_good += is_hopeless(fibre);
-    return strangers_[fibre.dst].store(strangers, std::memory_order_relaxed);
+void CallerCounter::Intake::flush(Pending& pending) {
+  if (pending.strangers == 0) return;
+  counter_.counts_[pending.destination].strangers.fetch_add(std::exchange(pending.strangers, 0),
+                                                            std::memory_order_relaxed);
+}
+
+void CallerCounter::Intake::add(const Fibre& fibre) {
+  Counts& counts = counter_.counts_[fibre.dst];
+  if (const std::optional<Caller> caller = steadiness(fibre, counter_.labels_[kHour])) {
+    counts.steady.fetch_add(1, std::memory_order_relaxed);
+    if (caller->bins >= kPolicy.popular_target_bins) counts.has_lasting = true;
+    return;
   }
-  caller->source = labels_[flows::kSrc][fibre.src];
-  steady_[tile].push_back({fibre.dst, fibre.port, *caller});
+  Pending& pending = pending_[fibre.dst & (pending_.size() - 1)];
+  if (pending.destination != fibre.dst) flush(pending);
+  pending = {fibre.dst, pending.strangers + 1};
+  const uint8_t hopeless = counts.hopeless.load(std::memory_order_relaxed);
+  if (hopeless < UINT8_MAX && counter_.is_hopeless(fibre))
+    counts.hopeless.store(hopeless + 1, std::memory_order_relaxed);
 }
 
 // If every worker had too many strangers for its steady callers, so would all of them together.
 std::vector<Key> CallerCounter::suspects() const {
-  struct Promise {
-    uint64_t callers = 0;
-    uint32_t bins = 0;
-  };
-  absl::flat_hash_map<Index, Promise> by_destination;
-  for (const Steady& steady : std::views::join(steady_)) {
-    Promise& promise = by_destination[steady.dst];
-    ++promise.callers;
-    promise.bins = std::max(promise.bins, steady.caller.bins);
-  }
   std::vector<Key> keys;
-  for (const auto& [index, promise] : by_destination) {
-    if (is_rare(strangers_[index].load().all, promise.callers) ||
-        promise.bins >= kPolicy.popular_target_bins) {
+  for (size_t index = 0; index < counts_.size(); ++index) {
+    const Counts& it = counts_[index];
+    if (it.steady > 0 && (it.has_lasting || is_rare(it.strangers, it.steady)))
       keys.push_back(labels_[kDst][index]);
-    }
   }
   std::ranges::sort(keys);
   return keys;
 }
 
 void CallerCounter::mark_popular(tensor::LabelSet& popular) const {
-  absl::flat_hash_map<Index, uint64_t> callers;
-  for (const Steady& steady : std::views::join(steady_)) ++callers[steady.dst];
-  for (size_t index = 0; index < strangers_.size(); ++index) {
-    const uint8_t strangers = strangers_[index].load(std::memory_order_relaxed).for_good;
-    if (strangers < kPolicy.strangers_of_popular) continue;
-    const auto steady = callers.find(index);
-    if (steady == callers.end() || !is_rare(strangers, steady->second)) popular.insert(index);
+  for (size_t index = 0; index < counts_.size(); ++index) {
+    const Counts& it = counts_[index];
+    const uint64_t lost = it.hopeless == UINT8_MAX ? it.strangers.load() : it.hopeless.load();
+    if (lost >= kPolicy.strangers_of_popular && !is_rare(lost, it.steady)) popular.insert(index);
   }
-}
-
-std::map<Key, TargetCounts> CallerCounter::count(std::span<const Key> destinations,
-                                                 const tensor::LabelSet& passed_over) const {
-  std::map<Key, TargetCounts> counts;
-  const std::vector<Index> indexes = store_.indexes_of(kDst, destinations);
-  absl::flat_hash_set<Index> wanted;
-  for (size_t i = 0; i < indexes.size(); ++i) {
-    if (indexes[i] >= strangers_.size()) continue;
-    wanted.insert(indexes[i]);
-    counts[destinations[i]] = {.strangers = strangers_[indexes[i]].load().all,
-                               .passed_over = passed_over.contains(indexes[i])};
-  }
-  for (const Steady& steady : std::views::join(steady_)) {
-    if (!wanted.contains(steady.dst)) continue;
-    counts[labels_[kDst][steady.dst]].by_port[labels_[flows::kPort][steady.port]].add(
-        {1, {steady.caller}});
-  }
-  return counts;
 }
 
 }  // namespace tidecp::findings

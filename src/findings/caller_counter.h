@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "findings/beacons.h"
+#include "findings/fibres.h"
 #include "tensor/cell_store.h"
 #include "tensor/label_set.h"
 
@@ -14,43 +15,55 @@ class CallerCounter {
   CallerCounter(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
                 uint64_t bin_seconds);
 
-  // Threads may add at once, each for a tile of its own.
-  void add(size_t tile, const Fibre& fibre);
+  // Takes the fibres of one thread. They are counted once it is destroyed.
+  class Intake {
+   public:
+    explicit Intake(CallerCounter& counter) : counter_(counter) {}
+    Intake(const Intake&) = delete;
+    Intake& operator=(const Intake&) = delete;
+    ~Intake();
+
+    void add(const Fibre& fibre);
+
+   private:
+    // Threads would contend for the counts of the destinations that most fibres name.
+    struct Pending {
+      tensor::Index destination = 0;
+      uint32_t strangers = 0;
+    };
+
+    void flush(Pending& pending);
+
+    CallerCounter& counter_;
+    std::vector<Pending> pending_ = std::vector<Pending>(4096);
+  };
 
   // The destinations that might have a beacon, as far as this worker can tell. If one has, then at
   // least one worker names it.
   std::vector<Key> suspects() const;
 
-  // The counts of those of `destinations` that this worker's cells name. It was not given
-  // all fibres of those that are `passed_over`.
-  std::map<Key, TargetCounts> count(std::span<const Key> destinations,
-                                    const tensor::LabelSet& passed_over) const;
+  // The fibres to a destination that are not steady.
+  uint64_t strangers(tensor::Index destination) const { return counts_[destination].strangers; }
+  bool has_steady(tensor::Index destination) const { return counts_[destination].steady > 0; }
 
-  // Adds the destinations that cannot become rare until their present callers have expired.
+  // Adds the destinations that are unlikely to become rare until their callers have expired.
   void mark_popular(tensor::LabelSet& popular) const;
 
  private:
-  struct Steady {
-    tensor::Index dst;
-    tensor::Index port;
-    Caller caller;
-  };
-
-  // Fibres that are not steady, and those of them that never will be. Threads that race may lose a
-  // count, which is much cheaper than to prevent it.
-  struct Strangers {
-    uint8_t all = 0;
-    uint8_t for_good = 0;
+  struct Counts {
+    std::atomic<uint32_t> strangers;
+    std::atomic<uint32_t> steady;
+    // Strangers that will hardly become steady, up to a limit. A race may lose one.
+    std::atomic<uint8_t> hopeless;
+    std::atomic<bool> has_lasting;  // A caller that is steady enough for a popular destination.
   };
 
   bool is_hopeless(const Fibre& fibre) const;
 
-  const tensor::CellStore& store_;
   std::span<const tensor::Labels> labels_;
   uint64_t bin_seconds_;
   uint64_t newest_bin_ = 0;
-  std::vector<std::atomic<Strangers>> strangers_;  // By destination.
-  std::vector<std::vector<Steady>> steady_;        // By tile.
+  std::vector<Counts> counts_;  // By destination.
 };
 
 }  // namespace tidecp::findings

@@ -2,9 +2,27 @@
 
 #include <algorithm>
 
+#include "findings/key_set.h"
 #include "findings/policy.h"
 
 namespace tidecp::findings {
+namespace {
+
+void unite(std::vector<Key>& keys, const std::vector<Key>& others) {
+  std::vector<Key> both;
+  std::ranges::set_union(keys, others, std::back_inserter(both));
+  keys = std::move(both);
+}
+
+}  // namespace
+
+void Targets::add(const Targets& other) {
+  destinations.insert(other.destinations.begin(), other.destinations.end());
+  for (const auto& [port, sweep] : other.ports) {
+    ports[port].networks.insert(sweep.networks.begin(), sweep.networks.end());
+    ports[port].is_anywhere |= sweep.is_anywhere;
+  }
+}
 
 void Fan::add(const Fan& other) {
   width += other.width;
@@ -16,17 +34,8 @@ void Fan::add(const Fan& other) {
   for (const auto& [bin, count] : other.by_bin) by_bin[bin] += count;
   for (const auto& [network, count] : other.by_network) by_network[network] += count;
   labels.insert(labels.end(), other.labels.begin(), other.labels.end());
-  trim(kPolicy.listed_hosts);
-}
-
-void Fan::trim(size_t most) {
-  std::ranges::sort(labels);
-  labels.erase(std::unique(labels.begin(), labels.end()), labels.end());
-  labels.resize(std::min(labels.size(), most));
-  if (by_network.size() <= most) return;
-  std::vector<std::pair<Key, uint64_t>> networks(by_network.begin(), by_network.end());
-  std::ranges::stable_sort(networks, std::greater(), [](const auto& it) { return it.second; });
-  by_network = {networks.begin(), networks.begin() + static_cast<ptrdiff_t>(most)};
+  make_distinct(labels);
+  labels.resize(std::min(labels.size(), kPolicy.listed_hosts));
 }
 
 void SourceCounts::add(const SourceCounts& other) {
@@ -35,6 +44,12 @@ void SourceCounts::add(const SourceCounts& other) {
   for (const auto& [port, fan] : other.by_port) by_port[port].add(fan);
   has_more_destinations |= other.has_more_destinations;
   abandoned |= other.abandoned;
+}
+
+void Tally::add(const Tally& other) {
+  counts.add(other.counts);
+  unite(ports, other.ports);
+  unite(hosts, other.hosts);
 }
 
 }  // namespace tidecp::findings

@@ -4,6 +4,7 @@
 // add.
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/key.h"
@@ -11,8 +12,23 @@
 
 namespace tidecp::findings {
 
-// A source's fibres to one destination, whose labels are then ports, or on one port, whose labels
-// are then destinations.
+// Which of a source's fibres to count.
+struct Targets {
+  // The probes on one port.
+  struct Sweep {
+    std::set<Key> networks;
+    bool is_anywhere = false;  // Also those outside these networks.
+  };
+
+  std::set<Key> destinations;
+  std::map<Key, Sweep> ports;
+
+  bool empty() const { return destinations.empty() && ports.empty(); }
+  void add(const Targets& other);
+};
+
+// A source's fibres to one destination, whose labels are then ports, or its probes on one port,
+// whose labels are then destinations.
 struct Fan {
   uint64_t width = 0;  // Distinct labels.
   uint64_t cells = 0;
@@ -21,23 +37,30 @@ struct Fan {
   uint64_t busy = 0;         // Destinations that many others call.
   uint64_t reply_ports = 0;  // Labels in the range from which clients take their ports.
   std::map<Key, uint64_t> by_bin;
-  std::map<Key, uint64_t> by_network;  // Destinations, in the networks that have most.
-  std::vector<Key> labels;             // The lowest few.
+  std::map<Key, uint64_t> by_network;  // Destinations, in the networks that the targets name.
+  std::vector<Key> labels;             // A few, and only at protocol level 4.
 
   void add(const Fan& other);
-
-  // Keeps only the first `most` labels and as many networks.
-  void trim(size_t most);
 };
 
+// Workers of protocol level 4 read and write this too.
 struct SourceCounts {
   uint64_t fibres = 0;
-  std::map<Key, Fan> by_destination;   // Only those that might be scans,
-  std::map<Key, Fan> by_port;          // and likewise.
-  bool has_more_destinations = false;  // That might be, too.
+  std::map<Key, Fan> by_destination;
+  std::map<Key, Fan> by_port;
+  bool has_more_destinations = false;  // That might be scanned. Only at level 4.
   bool abandoned = false;              // The source is too large for a quick survey.
 
   void add(const SourceCounts& other);
+};
+
+// Counts, with all the labels of their fans.
+struct Tally {
+  SourceCounts counts;
+  std::vector<Key> ports;  // Of `by_destination`, ascending.
+  std::vector<Key> hosts;  // Of `by_port`, likewise.
+
+  void add(const Tally& other);
 };
 
 }  // namespace tidecp::findings

@@ -2,8 +2,9 @@
 
 #include "base/parallel.h"
 #include "findings/caller_counter.h"
+#include "findings/pace.h"
 #include "findings/policy.h"
-#include "findings/source_counter.h"
+#include "findings/scan_survey.h"
 #include "tensor/block_kernels.h"
 #include "tensor/run_builder.h"
 
@@ -14,42 +15,46 @@ using flows::kDst;
 using flows::kSrc;
 using tensor::Index;
 
-// Most destinations prove popular within the first tiles, and later tiles then pass over them.
-void in_waves(size_t tiles, tensor::LabelSet& popular, const CallerCounter& callers,
-              absl::FunctionRef<void(size_t tile)> count) {
-  for (size_t first = 0, end = 0; first < tiles; first = end) {
-    end = std::min(std::max(2 * first, tiles / 8 + 1), tiles);
-    parallel_for(end - first, [&](size_t i, int /*slot*/) { count(first + i); });
-    callers.mark_popular(popular);
-  }
+// Calls visit(fibre) for the fibres whose source is not known to be good.
+template <class Visit>
+void for_each_doubtful(const tensor::Runs& runs, const tensor::Labels& sources, const Terms& terms,
+                       Visit visit) {
+  std::optional<Index> source;
+  bool is_good = false;
+  for_each_fibre(runs, std::nullopt, [&](const Fibre& fibre) {
+    if (!terms.known_good.empty() && std::exchange(source, fibre.src) != fibre.src)
+      is_good = terms.known_good.contains(sources[fibre.src]);
+    if (!is_good) visit(fibre);
+    return true;
+  });
 }
 
-std::vector<Report> count_everything(const tensor::CellStore& store,
-                                     std::span<const tensor::Labels> labels,
-                                     tensor::LabelSet& popular, CallerCounter& callers) {
+// Counts the callers of every destination, and returns the scans.
+std::vector<Finding> count_everything(Team& team, const tensor::CellStore& store,
+                                      std::span<const tensor::Labels> labels, const Terms& terms,
+                                      CallerCounter& callers) {
   Crowds crowds;
   crowds.update(labels[kDst]);
   BusyHosts busy;
   busy.update(store, {});
-  std::vector<Report> by_tile(store.tiles().size());
-  in_waves(store.tiles().size(), popular, callers, [&](size_t i) {
+  ScanSurvey scans(store, labels, busy);
+  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
-    SourceCounter counter(tile, labels, tile.nonzeros(), crowds, busy);
+    Screen screen(labels, tile.nonzeros(), crowds);
+    CallerCounter::Intake intake(callers);
     std::optional<Index> source;
     const auto finish = [&] {
-      if (source) by_tile[i].add_source(tile, labels[kSrc][*source], counter.finish());
+      if (source) scans.add(i, *source, screen.finish());
     };
-    for_each_fibre(tile.runs(), std::nullopt, [&](const Fibre& fibre) {
+    for_each_doubtful(tile.runs(), labels[kSrc], terms, [&](const Fibre& fibre) {
       if (fibre.src != source) finish();
       source = fibre.src;
-      counter.add(fibre);
-      if (!popular.contains(fibre.dst) || fibre.cells.size() >= kPolicy.popular_target_bins)
-        callers.add(i, fibre);
-      return true;
+      screen.add(fibre);
+      intake.add(fibre);
     });
     finish();
   });
-  return by_tile;
+  return scans.finish(team, terms).scans;
 }
 
 // Null if nothing is left. Most blocks are left after a look at one column.
@@ -77,59 +82,129 @@ tensor::RunPointer without(const tensor::Run& run, const tensor::LabelSet& desti
   return builder.finish();
 }
 
-void count_callers(const tensor::CellStore& store, tensor::LabelSet& popular,
-                   CallerCounter& callers) {
-  in_waves(store.tiles().size(), popular, callers, [&](size_t i) {
-    tensor::Runs runs = store.tiles()[i].runs();
-    for (tensor::RunPointer& run : runs) run = without(*run, popular);
-    std::erase(runs, nullptr);
-    for_each_fibre(runs, std::nullopt, [&](const Fibre& fibre) {
-      callers.add(i, fibre);
-      return true;
-    });
-  });
+tensor::Runs without(const tensor::Tile& tile, const tensor::LabelSet& destinations) {
+  tensor::Runs runs = tile.runs();
+  for (tensor::RunPointer& run : runs) run = without(*run, destinations);
+  std::erase(runs, nullptr);
+  return runs;
 }
 
+// Most destinations prove popular within the first tiles, and later tiles then pass over them.
+void count_unpopular(const tensor::CellStore& store, const tensor::Labels& sources,
+                     const Terms& terms, tensor::LabelSet& popular, CallerCounter& callers) {
+  const size_t tiles = store.tiles().size();
+  for (size_t first = 0, end = 0; first < tiles; first = end) {
+    end = std::min(std::max(2 * first, tiles / 8 + 1), tiles);
+    parallel_for(end - first, [&](size_t i, int /*slot*/) {
+      CallerCounter::Intake intake(callers);
+      for_each_doubtful(without(store.tiles()[first + i], popular), sources, terms,
+                        [&](const Fibre& fibre) { intake.add(fibre); });
+    });
+    callers.mark_popular(popular);
+  }
+}
+
+// Reads the cells of a few destinations again, for their steady callers. It borrows its fields.
+struct FlockReader {
+  const tensor::CellStore& store;
+  std::span<const tensor::Labels> labels;
+  const Terms& terms;
+  const CallerCounter& callers;
+  const tensor::LabelSet& passed_over;
+  uint64_t bin_seconds;
+
+  Caller::Trace trace_of(const Fibre& fibre) const {
+    const tensor::Labels& hours = labels[flows::kHour];
+    std::vector<Key> bins;
+    bins.reserve(fibre.cells.size());
+    for (const Fibre::Cell& it : fibre.cells) bins.push_back({0, hours[it.bin].low / bin_seconds});
+    make_distinct(bins);
+    return {KeySet::of(bins), is_probe(fibre, hours)};
+  }
+
+  Report read(std::span<const Key> destinations) const {
+    Report report;
+    tensor::LabelSet others;
+    others.words.assign(passed_over.words.size(), ~0U);
+    bool has_steady = false;
+    for (const Index index : store.indexes_of(kDst, destinations)) {
+      if (index >= labels[kDst].size()) continue;
+      report.targets[labels[kDst][index]] = {.strangers = callers.strangers(index),
+                                             .passed_over = passed_over.contains(index)};
+      if (passed_over.contains(index) || !callers.has_steady(index)) continue;
+      others.erase(index);
+      has_steady = true;
+    }
+    std::vector<Report> by_tile(has_steady ? store.tiles().size() : 0);
+    parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
+      const tensor::Runs runs = without(store.tiles()[i], others);
+      for_each_doubtful(runs, labels[kSrc], terms, [&](const Fibre& fibre) {
+        std::optional<Caller> caller = steadiness(fibre, labels[flows::kHour]);
+        if (!caller) return;
+        caller->source = labels[kSrc][fibre.src];
+        caller->trace.value = trace_of(fibre);
+        TargetCounts& target = by_tile[i].targets[labels[kDst][fibre.dst]];
+        target.by_port[labels[flows::kPort][fibre.port]].add({1, {*std::move(caller)}});
+      });
+    });
+    for (Report& part : by_tile) report.add(std::move(part));
+    return report;
+  }
+};
+
 // The suspects go to the root in turns, so that no message is large.
-void add_beacons(Team& team, const CallerCounter& callers, const tensor::LabelSet& popular,
-                 std::set<Key> listed, uint64_t bin_seconds, Surveyed& surveyed) {
-  std::vector<Key> waiting = callers.suspects();
+std::vector<Beacon> gather_beacons(Team& team, const FlockReader& flocks, std::set<Key> listed,
+                                   Scope& scope) {
+  const Terms& terms = flocks.terms;
+  std::vector<Beacon> beacons;
+  std::vector<Key> waiting = flocks.callers.suspects();
   for (bool is_last = false; !is_last;) {
-    const Turn turn = take_turn(team, waiting, kPolicy.most_targets, std::exchange(listed, {}));
+    Turn turn = take_turn(team, waiting, kPolicy.most_targets, std::exchange(listed, {}));
     is_last = turn.is_last;
     std::erase_if(waiting, [&](Key it) { return std::ranges::binary_search(turn.hosts, it); });
-    const Report all = sum(team, {{.targets = callers.count(turn.hosts, popular)}});
-    for (const auto& [destination, counts] : all.targets) {
-      if (counts.passed_over && !surveyed.scope.is_full()) {
-        surveyed.scope.passed_over.push_back(destination);
-      } else {
-        std::ranges::move(find_beacons(destination, counts, bin_seconds),
-                          std::back_inserter(surveyed.findings));
+    std::erase_if(turn.hosts, [&](Key it) { return terms.known_good.contains(it); });
+    for (auto& [destination, counts] : sum_reports(team, flocks.read(turn.hosts), terms).targets) {
+      if (counts.passed_over && !scope.is_full()) {
+        scope.passed_over.push_back(destination);
+        continue;
       }
+      counts.passed_over |= terms.is_mixed && counts.strangers > kPolicy.most_strangers_of_level4;
+      std::ranges::move(find_beacons(destination, std::move(counts)), std::back_inserter(beacons));
     }
   }
-  std::ranges::sort(surveyed.scope.passed_over);
+  std::ranges::sort(scope.passed_over);
+  return beacons;
 }
 
 }  // namespace
 
 Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& store,
-                              const Book& book) {
+                              const Book& book, const Terms& terms) {
   const std::vector<tensor::Labels> labels = store.labels();
-  // A full survey learns anew which destinations are popular.
+  // A full survey passes over nothing, and learns anew which destinations are popular.
   if (depth == Depth::kFull || !labels[kDst].agrees_with(destinations_)) popular_ = {};
   destinations_ = labels[kDst];
   popular_.words.resize(destinations_.size() / 32 + 1);
   CallerCounter callers(store, labels, bin_seconds_);
   Surveyed surveyed;
+  std::vector<const Finding*> scans;
   if (depth == Depth::kFull) {
-    surveyed.findings = sum(team, count_everything(store, labels, popular_, callers)).all_scans();
+    surveyed.findings = count_everything(team, store, labels, terms, callers);
+    for (const Finding& scan : surveyed.findings) scans.push_back(&scan);
   } else {
     surveyed.scope.sources.emplace();
-    count_callers(store, popular_, callers);
+    count_unpopular(store, labels[kSrc], terms, popular_, callers);
+    for (const Book::Revision& it : book.revisions) {
+      if (it.until == Book::kStill && it.finding->kind != Kind::kBeacon)
+        scans.push_back(&*it.finding);
+    }
   }
-  add_beacons(team, callers, popular_, listed_hosts(book, true), bin_seconds_, surveyed);
-  drop_sweeps(surveyed.findings, book);
+  std::vector<Beacon> beacons =
+      gather_beacons(team, {store, labels, terms, callers, popular_, bin_seconds_},
+                     listed_hosts(book, true), surveyed.scope);
+  if (depth == Depth::kFull) callers.mark_popular(popular_);
+  drop_sweeps(beacons, scans);
+  for (Beacon& it : beacons) surveyed.findings.push_back(describe(std::move(it), bin_seconds_));
   return surveyed;
 }
 

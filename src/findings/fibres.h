@@ -20,6 +20,28 @@ struct Fibre {
   tensor::Index dst = 0;
   tensor::Index port = 0;
   std::span<const Cell> cells;  // In no order of time.
+
+  double flows() const {
+    double sum = 0;
+    for (const Cell& cell : cells) sum += cell.flows;
+    return sum;
+  }
+};
+
+// Boyer and Moore's vote, which finds the label that most fibres have, if there is one.
+struct Majority {
+  tensor::Index leader = 0;
+  uint64_t lead = 0;
+  uint64_t votes = 0;
+
+  void add(tensor::Index label) {
+    if (lead == 0) leader = label;
+    lead += label == leader ? 1 : -1;
+    ++votes;
+  }
+
+  // False if no label has this share of the votes, which is over a half.
+  bool may_have(double share) const { return votes > 0 && lead >= (2 * share - 1) * votes; }
 };
 
 // Calls visit(fibre) for the fibres of one tile's runs, or of one source in them, in the order of

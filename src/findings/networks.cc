@@ -24,39 +24,69 @@ std::optional<int> prefix_bits(std::string_view text, bool is_ipv6) {
 
 }  // namespace
 
+KeyRange parse_network(std::string_view text) {
+  const size_t slash = text.find('/');
+  const std::optional<Key> address = flows::parse_address(text.substr(0, slash));
+  const std::optional<int> bits =
+      slash == text.npos ? 128 : prefix_bits(text.substr(slash + 1), text.find(':') < slash);
+  if (!address || !bits) {
+    throw Error(Code::kInvalid, "'{:.60}' is neither an address nor a CIDR network", text);
+  }
+  const Key mask{leading_ones(*bits), leading_ones(*bits - 64)};
+  return {{address->high & mask.high, address->low & mask.low},
+          {address->high | ~mask.high, address->low | ~mask.low}};
+}
+
 Networks::Networks(std::span<const std::string> texts) {
-  for (const std::string_view text : texts) {
-    const size_t slash = text.find('/');
-    const std::optional<Key> address = flows::parse_address(text.substr(0, slash));
-    const std::optional<int> bits =
-        slash == text.npos ? 128 : prefix_bits(text.substr(slash + 1), text.find(':') < slash);
-    if (!address || !bits) {
-      throw Error(Code::kInvalid, "'{:.60}' is neither an address nor a CIDR network", text);
+  std::vector<KeyRange> ranges;
+  for (const std::string& text : texts) ranges.push_back(parse_network(text));
+  assign(std::move(ranges));
+}
+
+Networks Networks::of(std::vector<KeyRange> ranges, std::span<const Key> keys) {
+  for (const Key key : keys) ranges.push_back({key, key});
+  Networks networks(std::span<const std::string>{});
+  networks.assign(std::move(ranges));
+  return networks;
+}
+
+void Networks::assign(std::vector<KeyRange> ranges) {
+  std::ranges::sort(ranges);
+  for (const KeyRange range : ranges) {
+    const Key end = ranges_.empty() ? Key() : ranges_.back().last;
+    if (!ranges_.empty() && range.first <= std::max(end, Key{end.high, end.low + 1})) {
+      ranges_.back().last = std::max(end, range.last);
+    } else {
+      ranges_.push_back(range);
     }
-    networks_.push_back({*address, {leading_ones(*bits), leading_ones(*bits - 64)}});
   }
 }
 
-bool Networks::meets(Key address, uint64_t low_mask) const {
-  return std::ranges::any_of(networks_, [&](const Network& network) {
-    return ((address.high ^ network.address.high) & network.mask.high) == 0 &&
-           ((address.low ^ network.address.low) & network.mask.low & low_mask) == 0;
-  });
+bool Networks::meets(KeyRange hosts) const {
+  const auto next = std::ranges::lower_bound(ranges_, hosts.first, {}, &KeyRange::last);
+  return next != ranges_.end() && next->first <= hosts.last;
+}
+
+bool Networks::covers(KeyRange hosts) const {
+  const auto next = std::ranges::lower_bound(ranges_, hosts.last, {}, &KeyRange::last);
+  return next != ranges_.end() && next->first <= hosts.first;
 }
 
 bool Networks::is_named_by(const Finding& finding) const {
+  if (empty()) return false;
   const auto has = [&](Key host) { return contains(host); };
-  const auto was_swept = [&](Key network) { return meets(network, network_of({0, ~0ULL}).low); };
   return std::ranges::any_of(finding.src, has) || std::ranges::any_of(finding.dst, has) ||
-         (finding.destinations > finding.dst.size() &&
-          std::ranges::any_of(finding.networks, was_swept));
+         std::ranges::any_of(unlisted_hosts(finding), [&](KeyRange it) { return meets(it); });
 }
 
-bool hide(Finding& finding, const Networks& known_good) {
-  const auto is_good = [&](Key host) { return known_good.contains(host); };
-  finding.sources -= std::erase_if(finding.src, is_good);
-  if (finding.kind == Kind::kBeacon) std::erase_if(finding.dst, is_good);
-  return !finding.src.empty() && !finding.dst.empty();
+std::vector<KeyRange> unlisted_hosts(const Finding& finding) {
+  if (!finding.detail.value->is_missing()) return finding.detail.value->hosts.ranges();
+  std::vector<KeyRange> ranges;
+  if (finding.destinations <= finding.dst.size()) return ranges;
+  for (const Key first : finding.networks) {
+    ranges.push_back({first, {first.high, first.low + kNetworkHosts - 1}});
+  }
+  return ranges;
 }
 
 }  // namespace tidecp::findings

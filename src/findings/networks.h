@@ -9,32 +9,33 @@
 
 namespace tidecp::findings {
 
+// The hosts of an address or a CIDR network, of IPv4 or IPv6. Throws kInvalid.
+KeyRange parse_network(std::string_view text);
+
 // A set of hosts, such as those known to be good. An immutable value.
 class Networks {
  public:
-  // Each is an address or a CIDR network, of IPv4 or IPv6. Throws kInvalid.
+  // Each is as for parse_network().
   explicit Networks(std::span<const std::string> texts);
 
-  bool empty() const { return networks_.empty(); }
-  bool contains(Key host) const { return meets(host, ~uint64_t{0}); }
+  static Networks of(std::vector<KeyRange> ranges, std::span<const Key> keys = {});
 
-  // Whether a finding names any of these hosts, or swept a network that has one.
+  bool empty() const { return ranges_.empty(); }
+  bool contains(Key host) const { return meets({host, host}); }
+  bool covers(KeyRange hosts) const;
+
+  // Whether any of these hosts is a source or a destination of a finding, listed or not.
   bool is_named_by(const Finding& finding) const;
 
  private:
-  struct Network {
-    Key address;
-    Key mask;
-  };
+  void assign(std::vector<KeyRange> ranges);
+  bool meets(KeyRange hosts) const;
 
-  // Whether it has an address that agrees with `address` in the upper half, and under `low_mask`.
-  bool meets(Key address, uint64_t low_mask) const;
-
-  std::vector<Network> networks_;
+  std::vector<KeyRange> ranges_;  // Ascending, and apart.
 };
 
-// Takes these hosts out of a finding, and returns whether it still has a source and a destination.
-// The targets of a scan stay: a good host that is scanned is still news.
-bool hide(Finding& finding, const Networks& known_good);
+// Ranges that hold the hosts for which a finding's lists have no room. For a scan without its
+// detail they are whole networks.
+std::vector<KeyRange> unlisted_hosts(const Finding& finding);
 
 }  // namespace tidecp::findings

@@ -26,19 +26,21 @@ struct Policy {
   double scattered_fresh_share = 0.8;  // Of its hosts, that are called in one bin only.
   double scattered_busy_share = 0.5;   // At most, or it is a new client of some service.
   uint8_t cells_of_busy_host = 16;     // On one worker.
-  double most_flows_per_cell = 8;
+  double most_flows_per_cell = 8;      // Of a probe, which is a fibre that a host scan counts.
+  size_t polled_bins = 12;  // A fibre is a monitor's, and no probe, if it is steady for so long
+  double polls_in_bin = 4;  // with so many flows.
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
 
   // A steady caller.
   size_t steady_bins = 3;
   double steady_flows = 24;
   double steady_tolerance = 0.25;  // Of the median count, plus one flow.
-  double steady_share = 0.75;      // Of the bins from its first to its last.
+  double steady_share = 0.75;      // Of the bins in which it has flows.
 
   // A beacon's destination has next to no other callers, or is called steadily for very long.
   uint64_t strangers = 2;
   double strangers_per_caller = 0.25;
-  uint64_t most_strangers = 50;
+  uint64_t most_strangers_of_level4 = 50;  // Such a worker stops counting after these.
   uint64_t strangers_of_popular = 6;  // With so many, only full surveys look at it again.
   size_t popular_target_bins = 48;
   uint64_t steady_targets_of_sweep = 8;  // Of one source, on one host or in one network.
@@ -53,10 +55,17 @@ struct Policy {
   size_t most_known_good = 4096;
   double least_growth = 1.25;  // Between full surveys, a finding is revised only by this much.
 
-  // The victims or ports of one source that a tile reports. The tiles of a split source all report
-  // to the root, whatever they found.
-  size_t widest_fans = 256;
-  size_t widest_fans_if_split = 32;
+  // The details of findings, which filters read.
+  size_t most_ranges = 1 << 17;  // Of the addresses of one.
+  size_t kept_callers = 1 << 14;
+  size_t most_current_detail_bytes = 64 << 20;
+  size_t most_ended_detail_bytes = 16 << 20;
+
+  // The destinations, and the networks with a port, that workers name for a source that they share.
+  // A worker names all that it has so many fibres of, and of the others its share of the most.
+  uint8_t fibres_of_sure_nominee = 8;
+  size_t most_nominees = 1 << 16;
+  size_t least_nominees = 256;
 
   // Quick surveys recount the sources that set off the tripwire, unless they are very large.
   uint8_t trip_count = 20;
@@ -89,6 +98,5 @@ struct Policy {
 
 inline constexpr Policy kPolicy;
 static_assert(kPolicy.trip_count <= kPolicy.ports_of_quiet_source);
-static_assert(kPolicy.most_strangers < 255, "strangers are counted in a byte");
 
 }  // namespace tidecp::findings

@@ -2,7 +2,6 @@
 
 #include "base/parallel.h"
 #include "findings/policy.h"
-#include "findings/source_counter.h"
 
 namespace tidecp::findings {
 namespace {
@@ -10,16 +9,15 @@ namespace {
 using flows::kSrc;
 using tensor::Index;
 
-SourceCounts count_quickly(const tensor::Runs& runs, Index source, SourceCounter& counter) {
+// Returns false if the source is too large.
+bool screen_quickly(const tensor::Runs& runs, Index source, Screen& screen) {
   uint64_t cells = 0;
   for_each_fibre(runs, source, [&](const Fibre& fibre) {
-    counter.add(fibre);
+    screen.add(fibre);
     cells += fibre.cells.size();
     return cells <= kPolicy.most_quickly_counted_cells;
   });
-  if (cells <= kPolicy.most_quickly_counted_cells) return counter.finish();
-  counter.abandon();
-  return {.abandoned = true};
+  return cells <= kPolicy.most_quickly_counted_cells;
 }
 
 // The later survey has the last word on the sources that it counted.
@@ -40,47 +38,43 @@ void QuickSurveyor::enqueue(std::span<const Key> suspects) {
   }
 }
 
-std::vector<Report> QuickSurveyor::count(const tensor::CellStore& store,
-                                         std::span<const Key> sources) {
-  if (sources.empty()) return {};
+ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& store, std::span<const Key> sources, const Terms& terms) {
+  if (sources.empty() && !terms.is_mixed) return {};
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();
-  std::vector<Report> by_tile(store.tiles().size());
+  ScanSurvey scans(store, labels, tripwire_.busy());
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
-    std::optional<SourceCounter> counter;
+    std::optional<Screen> screen;
     for (size_t s = 0; s < sources.size(); ++s) {
       const Range slice = slice_of(sources[s]);
       if (indexes[s] == tensor::Dictionary::kAbsent || slice.last < tile.range.first ||
-          slice.first > tile.range.last) {
+          slice.first > tile.range.last || terms.known_good.contains(sources[s])) {
         continue;
       }
-      if (!counter)
-        counter.emplace(tile, labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds(),
-                        tripwire_.busy());
-      by_tile[i].add_source(tile, sources[s], count_quickly(tile.runs(), indexes[s], *counter));
+      if (!screen) screen.emplace(labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds());
+      const bool is_done = screen_quickly(tile.runs(), indexes[s], *screen);
+      const Screen::Result screened = screen->finish();
+      if (screened.fibres > 0) scans.add(i, indexes[s], screened, !is_done);
     }
   });
-  return by_tile;
+  return scans.finish(team, terms);
 }
 
 Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
                                const tensor::Cells& changes, const Book& book,
-                               std::optional<Surveyed> deep) {
+                               std::optional<Surveyed> deep, const Terms& terms) {
   enqueue(tripwire_.watch(changes, store));
   // All members count each suspect, since any may hold a part of it.
   Turn turn = take_turn(team, waiting_, kPolicy.most_tripped,
                         deep ? listed_hosts(book, false) : std::set<Key>());
   has_suspects_left_ = !turn.is_last;
-  const Report all = sum(team, count(store, turn.hosts));
+  ScanSurvey::Result counted = count(team, store, turn.hosts, terms);
 
-  std::vector<Key> too_large;
-  for (const auto& [source, counts] : all.sources) {
-    if (counts.abandoned) too_large.push_back(source);
-  }
+  const std::vector<Key>& too_large = counted.abandoned;
   tripwire_.ignore(team.agree(too_large));
   std::erase_if(turn.hosts, [&](Key it) { return std::ranges::binary_search(too_large, it); });
-  Surveyed quick{all.all_scans(), {.sources = std::move(turn.hosts), .beacons = false}};
+  Surveyed quick{std::move(counted.scans), {.sources = std::move(turn.hosts), .beacons = false}};
   return deep ? updated(*std::move(deep), std::move(quick)) : quick;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "findings/report.h"
+#include "findings/scan_survey.h"
 #include "findings/tripwire.h"
 
 namespace tidecp::findings {
@@ -13,14 +13,14 @@ class QuickSurveyor {
   // read. A deep survey's cells are older, so its result is brought up to date, by counting the
   // listed scans again, and becomes a part of this one.
   Surveyed survey(Team& team, const tensor::CellStore& store, const tensor::Cells& changes,
-                  const Book& book, std::optional<Surveyed> deep = {});
+                  const Book& book, std::optional<Surveyed> deep = {}, const Terms& terms = {});
 
   // Whether the last survey had no room for some suspects, on any worker.
   bool has_suspects_left() const { return has_suspects_left_; }
 
  private:
   void enqueue(std::span<const Key> suspects);
-  std::vector<Report> count(const tensor::CellStore& store, std::span<const Key> sources);
+  ScanSurvey::Result count(Team& team, const tensor::CellStore& store, std::span<const Key> sources, const Terms& terms);
 
   Tripwire tripwire_;
   std::vector<Key> waiting_;

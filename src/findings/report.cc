@@ -1,15 +1,40 @@
 #include "findings/report.h"
 
 #include "findings/policy.h"
-#include "findings/scans.h"
-#include "findings/source_counter.h"
 
 namespace tidecp::findings {
+namespace {
 
-void Report::add_source(const tensor::Tile& tile, Key source, SourceCounts counts) {
-  if (counts.abandoned || is_split(tile, source)) return sources[source].add(counts);
-  std::ranges::move(find_scans(source, counts), std::back_inserter(scans));
-}
+// A report whose encoding has the fields that level 4 lacks.
+struct WholeReport {
+  Report report;
+
+  template <class Targets, class Visit>
+  static void for_each_trace(Targets& targets, Visit visit) {
+    for (auto& [destination, counts] : targets) {
+      for (auto& [port, flock] : counts.by_port) {
+        for (auto& caller : flock.callers) visit(caller.trace.value);
+      }
+    }
+  }
+
+  void write(wire::Writer& writer) const {
+    writer.put(report);
+    writer.put(details_of(report.scans));
+    for_each_trace(report.targets, [&](const Caller::Trace& it) { writer.put(it); });
+  }
+
+  static WholeReport read(wire::Reader& reader) {
+    auto report = reader.get<Report>();
+    attach(reader.get<Details>(), report.scans);
+    for_each_trace(report.targets, [&](Caller::Trace& it) { it = reader.get<Caller::Trace>(); });
+    return {std::move(report)};
+  }
+
+  void add(WholeReport other) { report.add(std::move(other.report)); }
+};
+
+}  // namespace
 
 void Report::add(Report other) {
   std::ranges::move(other.scans, std::back_inserter(scans));
@@ -20,23 +45,8 @@ void Report::add(Report other) {
   scans.resize(kPolicy.most_current);
 }
 
-std::vector<Finding> Report::all_scans() const {
-  std::vector<Finding> found = scans;
-  for (const auto& [source, counts] : sources) {
-    if (!counts.abandoned) std::ranges::move(find_scans(source, counts), std::back_inserter(found));
-  }
-  return found;
-}
-
-Report sum(Team& team, std::vector<Report> reports) {
-  Report mine;
-  for (Report& report : reports) mine.add(std::move(report));
-  const Bytes all = team.reduce(wire::encode(mine), [](BytesView earlier, BytesView later) {
-    auto report = wire::decode<Report>(earlier);
-    report.add(wire::decode<Report>(later));
-    return wire::encode(report);
-  });
-  return team.is_root() ? wire::decode<Report>(all) : Report();
+Report sum_reports(Team& team, Report mine, const Terms& terms) {
+  return terms.is_mixed ? sum(team, mine) : sum(team, WholeReport{std::move(mine)}).report;
 }
 
 Turn take_turn(Team& team, std::vector<Key>& waiting, size_t most, std::set<Key> listed) {

@@ -10,9 +10,14 @@
 #include "findings/beacons.h"
 #include "findings/book.h"
 #include "findings/counts.h"
-#include "tensor/tile.h"
 
 namespace tidecp::findings {
+
+// What all workers of a survey must have alike.
+struct Terms {
+  bool is_mixed = false;  // Some may speak only protocol level 4.
+  Networks known_good = Networks::of({});
+};
 
 // The result of a survey. Only the root's means anything.
 struct Surveyed {
@@ -23,18 +28,25 @@ struct Surveyed {
 // What some tiles tell the root. The reports of disjoint tiles add up.
 struct Report {
   std::vector<Finding> scans;           // Of sources that lie in one tile.
-  std::map<Key, SourceCounts> sources;  // Those that the root must judge.
+  std::map<Key, SourceCounts> sources;  // At level 4, those that the root must judge.
   std::map<Key, TargetCounts> targets;
 
-  void add_source(const tensor::Tile& tile, Key source, SourceCounts counts);
   void add(Report other);
-
-  // The scans of all sources that were counted to the end.
-  std::vector<Finding> all_scans() const;
 };
 
-// Collective. The sum of every member's reports, on the root.
-Report sum(Team& team, std::vector<Report> reports);
+// Collective. The sum of every member's value, on the root.
+template <class T>
+T sum(Team& team, const T& mine) {
+  const Bytes all = team.reduce(wire::encode(mine), [](BytesView earlier, BytesView later) {
+    auto value = wire::decode<T>(earlier);
+    value.add(wire::decode<T>(later));
+    return wire::encode(value);
+  });
+  return team.is_root() ? wire::decode<T>(all) : T();
+}
+
+// The same, in the form that every member reads.
+Report sum_reports(Team& team, Report mine, const Terms& terms);
 
 // The hosts that all members count next.
 struct Turn {

@@ -21,80 +21,100 @@ bool is_port_scan(const Fan& fan, uint64_t fibres_of_source) {
           fan.width >= kPolicy.quiet_source_share * fibres_of_source);
 }
 
-// A monitor also calls a whole network, but calls each host again and again.
-bool is_host_scan(Key port, const Fan& fan, uint64_t fibres_of_source) {
-  if (fan.flows > kPolicy.most_flows_per_cell * fan.cells) return false;
-  if (most_of(fan.by_network) >= kPolicy.hosts_in_network) return true;
+bool is_scattered(Key port, const Fan& fan, uint64_t fibres_of_source) {
   return fan.width >= kPolicy.scattered_hosts && !kPolicy.is_everyday(port) &&
          fan.width >= kPolicy.scattered_source_share * fibres_of_source &&
          fan.seen_once >= kPolicy.scattered_fresh_share * fan.width &&
          fan.busy <= kPolicy.scattered_busy_share * fan.width;
 }
 
-// The fans of one scan, taken together.
-struct Scan {
-  std::vector<Key> pivots;  // What each fan has fixed, the widest first.
-  Fan widest;
-  Fan all;
-};
-
-template <class IsScan>
-Scan gather(const std::map<Key, Fan>& fans, IsScan is_scan) {
-  Scan scan;
-  for (const auto& [pivot, fan] : fans) {
-    if (fan.labels.empty() || fan.by_bin.empty() || !is_scan(pivot, fan)) continue;
-    scan.pivots.push_back(pivot);
-    scan.all.add(fan);
+Targets::Sweep sweep_of(Key port, const Fan& fan, uint64_t fibres_of_source) {
+  Targets::Sweep sweep;
+  // Workers of level 4 count every fibre, and not only probes.
+  if (fan.flows > kPolicy.most_flows_per_cell * fan.cells) return sweep;
+  const bool scattered = is_scattered(port, fan, fibres_of_source);
+  uint64_t outside = fan.width;
+  for (const auto& [network, hosts] : fan.by_network) {
+    if (hosts < kPolicy.hosts_in_network) continue;
+    outside -= hosts;
+    sweep.networks.insert(network);
+    // A sweep may begin or end in the middle of the next network.
+    if (scattered) {
+      sweep.networks.insert({network.high, network.low - kNetworkHosts});
+      sweep.networks.insert({network.high, network.low + kNetworkHosts});
+    }
   }
-  std::ranges::stable_sort(scan.pivots, std::greater(), [&](Key it) { return fans.at(it).width; });
-  if (!scan.pivots.empty()) scan.widest = fans.at(scan.pivots.front());
-  return scan;
+  sweep.is_anywhere = scattered && outside >= kPolicy.scattered_hosts;
+  return sweep;
 }
 
-Finding describe(Kind kind, Key source, const Scan& scan) {
+// What each fan has fixed, the widest first.
+std::vector<Key> pivots_of(const std::map<Key, Fan>& fans) {
+  const auto keys = std::views::keys(fans);
+  std::vector<Key> pivots(keys.begin(), keys.end());
+  std::ranges::stable_sort(pivots, std::greater(), [&](Key it) { return fans.at(it).width; });
+  return pivots;
+}
+
+std::vector<Key> first_of(std::span<const Key> keys, size_t most) {
+  keys = keys.first(std::min(keys.size(), most));
+  return {keys.begin(), keys.end()};
+}
+
+Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vector<Key> hosts,
+                 std::vector<Key> ports) {
+  Fan all;
+  for (const auto& [pivot, fan] : fans) all.add(fan);
   // 20 targets score 0.39, a thousand 0.8, and 65,535 score 0.88.
-  const double decades = std::log10(std::max<double>(scan.all.width, 10) / 10);
+  const double decades = std::log10(std::max<double>(all.width, 10) / 10);
   Finding finding{.kind = kind,
                   .score = static_cast<float>(decades / (decades + 0.5)),
                   .src = {source},
+                  .dst = first_of(hosts, kPolicy.listed_hosts),
+                  .port = first_of(ports, kPolicy.listed_ports),
                   .sources = 1,
-                  .flows = scan.all.flows};
-  const auto bins = std::views::keys(scan.all.by_bin);
+                  .destinations = hosts.size(),
+                  .ports = ports.size(),
+                  .flows = all.flows};
+  const auto bins = std::views::keys(all.by_bin);
   set_hours(finding, {bins.begin(), bins.end()});
+  std::ranges::sort(hosts);
+  std::ranges::sort(ports);
+  finding.detail.value = Shared(Detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)});
   return finding;
 }
 
-std::vector<Key> first_of(std::vector<Key> keys, size_t most) {
-  keys.resize(std::min(keys.size(), most));
-  return keys;
-}
-
-Finding port_scan(Key source, const Scan& scan, bool has_more) {
-  Finding finding = describe(Kind::kPortScan, source, scan);
-  finding.dst = first_of(scan.pivots, kPolicy.listed_hosts);
-  finding.port = first_of(scan.all.labels, kPolicy.listed_ports);
-  finding.destinations = scan.pivots.size();
-  finding.ports = scan.widest.width;
-  const std::string others = fmt::format(
-      " It scanned {}{} hosts in all.", has_more ? "at least " : "", grouped(finding.destinations));
+Finding port_scan(Key source, const Tally& tally) {
+  const std::map<Key, Fan>& fans = tally.counts.by_destination;
+  Finding finding = describe(Kind::kPortScan, source, fans, pivots_of(fans), tally.ports);
+  const Fan& widest = fans.at(finding.dst.front());
+  finding.ports = std::max(finding.ports, widest.width);
+  const std::string others =
+      fmt::format(" It scanned {}{} hosts in all.",
+                  tally.counts.has_more_destinations ? "at least " : "", grouped(fans.size()));
   finding.reason =
-      fmt::format("Tried {} ports of one host, up to {} in a bin.{}", grouped(finding.ports),
-                  grouped(most_of(scan.widest.by_bin)), finding.destinations > 1 ? others : "");
+      fmt::format("Tried {} ports of one host, up to {} in a bin.{}", grouped(widest.width),
+                  grouped(most_of(widest.by_bin)), fans.size() > 1 ? others : "");
   return finding;
 }
 
-Finding host_scan(Key source, const Scan& scan) {
-  Finding finding = describe(Kind::kHostScan, source, scan);
-  finding.dst = scan.all.labels;
-  finding.port = first_of(scan.pivots, kPolicy.listed_ports);
-  finding.destinations = scan.widest.width;
-  finding.ports = scan.pivots.size();
-  for (const auto& [network, hosts] : scan.all.by_network) finding.networks.push_back(network);
-  const std::string others = fmt::format(" It swept {} ports in all.", grouped(finding.ports));
+Finding host_scan(Key source, const Tally& tally) {
+  const std::map<Key, Fan>& fans = tally.counts.by_port;
+  Finding finding = describe(Kind::kHostScan, source, fans, tally.hosts, pivots_of(fans));
+  const Fan& widest = fans.at(finding.port.front());
+  finding.destinations = std::max(finding.destinations, widest.width);
+  std::map<Key, uint64_t> by_network;
+  for (const Key host : tally.hosts) ++by_network[network_of(host)];
+  for (const auto& [network, hosts] : by_network) {
+    if (hosts > 1 && finding.networks.size() < kPolicy.listed_hosts)
+      finding.networks.push_back(network);
+  }
+  const std::string others = fmt::format(" It swept {} ports in all.", grouped(fans.size()));
   finding.reason = fmt::format(
       "Tried one port of {} hosts, up to {} in a bin and {} in a block of 256 addresses.{}",
-      grouped(finding.destinations), grouped(most_of(scan.widest.by_bin)),
-      std::max<uint64_t>(most_of(scan.widest.by_network), 1), finding.ports > 1 ? others : "");
+      grouped(widest.width), grouped(most_of(widest.by_bin)),
+      most_of(widest.by_network.empty() ? by_network : widest.by_network),
+      fans.size() > 1 ? others : "");
   return finding;
 }
 
@@ -108,19 +128,37 @@ void set_hours(Finding& finding, std::vector<Key> bins) {
   finding.hours = std::move(bins);
 }
 
-std::vector<Finding> find_scans(Key source, const SourceCounts& counts) {
-  std::vector<Finding> found;
-  if (counts.by_destination.empty() && counts.by_port.empty()) return found;
-  const Scan of_ports = gather(
-      counts.by_destination, [&](Key, const Fan& fan) { return is_port_scan(fan, counts.fibres); });
-  if (!of_ports.pivots.empty()) {
-    found.push_back(port_scan(source, of_ports, counts.has_more_destinations));
+Targets judge(const SourceCounts& counts) {
+  Targets targets;
+  for (const auto& [destination, fan] : counts.by_destination) {
+    if (is_port_scan(fan, counts.fibres)) targets.destinations.insert(destination);
   }
-  const Scan of_hosts = gather(counts.by_port, [&](Key port, const Fan& fan) {
-    return is_host_scan(port, fan, counts.fibres);
-  });
-  if (!of_hosts.pivots.empty()) found.push_back(host_scan(source, of_hosts));
+  for (const auto& [port, fan] : counts.by_port) {
+    Targets::Sweep sweep = sweep_of(port, fan, counts.fibres);
+    if (sweep.is_anywhere || !sweep.networks.empty()) targets.ports[port] = std::move(sweep);
+  }
+  return targets;
+}
+
+std::vector<Finding> describe_scans(Key source, const Tally& tally) {
+  std::vector<Finding> found;
+  if (!tally.ports.empty()) found.push_back(port_scan(source, tally));
+  if (!tally.hosts.empty()) found.push_back(host_scan(source, tally));
   return found;
+}
+
+std::vector<Finding> estimate_scans(Key source, SourceCounts counts) {
+  const Targets targets = judge(counts);
+  std::erase_if(counts.by_destination,
+                [&](const auto& it) { return !targets.destinations.contains(it.first); });
+  std::erase_if(counts.by_port, [&](const auto& it) { return !targets.ports.contains(it.first); });
+  const auto labels_of = [](const std::map<Key, Fan>& fans) {
+    Fan all;
+    for (const auto& [pivot, fan] : fans) all.add(fan);
+    return all.labels;
+  };
+  return describe_scans(source,
+                        {counts, labels_of(counts.by_destination), labels_of(counts.by_port)});
 }
 
 }  // namespace tidecp::findings

@@ -5,8 +5,14 @@
 
 namespace tidecp::findings {
 
-// The port scan and the host scan, if any, that all of a source's counts show.
-std::vector<Finding> find_scans(Key source, const SourceCounts& counts);
+// Those of a source's fans that meet the rule of a scan.
+Targets judge(const SourceCounts& counts);
+
+// The port scan and the host scan, if any. The tally is of what judge() chose.
+std::vector<Finding> describe_scans(Key source, const Tally& tally);
+
+// The same from a single count, as at protocol level 4. It may fall short of the truth.
+std::vector<Finding> estimate_scans(Key source, SourceCounts counts);
 
 // A number with commas between its thousands, for a reason.
 std::string grouped(double number);

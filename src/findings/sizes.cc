@@ -12,7 +12,7 @@ constexpr size_t kMostUpdateBytes = 8 << 20;  // A record may have 32 MiB.
 }  // namespace
 
 size_t bytes_of(const Finding& finding) {
-  return kFixedBytes +
+  return kFixedBytes + finding.detail.value->bytes() +
          kLabelBytes * (finding.src.size() + finding.dst.size() + finding.port.size() +
                         finding.networks.size() + finding.hours.size());
 }

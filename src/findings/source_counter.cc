@@ -1,149 +1,168 @@
 #include "findings/source_counter.h"
 
-#include <bit>
+#include <absl/container/flat_hash_set.h>
 
-#include "findings/finding.h"
+#include <atomic>
+#include <bit>
+#include <cmath>
+
+#include "base/parallel.h"
+#include "findings/pace.h"
 #include "findings/policy.h"
 
 namespace tidecp::findings {
+namespace {
 
 using flows::kDst;
 using flows::kHour;
 using flows::kPort;
-using flows::kSrc;
 using tensor::Index;
 
-bool is_split(const tensor::Tile& tile, Key source) {
-  const Range slice = slice_of(source);
-  return !tile.range.contains(slice.first) || !tile.range.contains(slice.last);
-}
+// Finds the pairs of labels that many fibres have. It counts under hashes, so it misses none, and
+// may name a few more.
+class Nominees {
+ public:
+  using Pair = std::pair<Key, Key>;
 
-SourceCounter::SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
-                             size_t fibres, const Crowds& crowds, const BusyHosts& busy)
-    : tile_(tile),
-      labels_(labels),
-      crowds_(crowds),
-      busy_(busy),
-      density_(std::bit_ceil(fibres / 8 + 64)) {}
+  Nominees(const Part& part, double bar)
+      : bar_(static_cast<uint8_t>(std::max(std::floor(bar), 1.0))),
+        counts_(std::bit_ceil(part.fibres / 2 + 64)),
+        by_tile_(part.tiles.size()) {}
 
-void SourceCounter::begin(Index source) {
-  source_ = source;
-  split_ = is_split(tile_, labels_[kSrc][source]);
-}
-
-void SourceCounter::add(const Fibre& fibre) {
-  if (counts_.fibres++ == 0) begin(fibre.src);
-  if (fibre.dst != destination_) end_destination();
-  destination_ = fibre.dst;
-  for (const Fibre::Cell& cell : fibre.cells) cells_.push_back(cell);
-  ports_.emplace_back(fibre.port, cells_.size());
-  screen_port(fibre);
-}
-
-void SourceCounter::add_to(Fan& fan, Key label, std::span<const Fibre::Cell> cells) const {
-  ++fan.width;
-  fan.cells += cells.size();
-  fan.seen_once += cells.size() == 1;
-  fan.labels.push_back(label);
-  for (const Fibre::Cell& cell : cells) {
-    fan.flows += cell.flows;
-    ++fan.by_bin[labels_[kHour][cell.bin]];
-  }
-}
-
-// Keeps the widest fans. Part of a scan can be of any width, so a split source has no lower bar.
-void SourceCounter::end_destination() {
-  const size_t most = split_ ? kPolicy.widest_fans_if_split : kPolicy.widest_fans;
-  const bool suspect = ports_.size() >= (split_ ? 1 : kPolicy.ports_of_quiet_source);
-  const bool full = widths_.size() == most;
-  counts_.has_more_destinations |=
-      suspect && full && std::min<uint64_t>(ports_.size(), widths_.begin()->first) > 1;
-  if (suspect && (!full || ports_.size() > widths_.begin()->first)) {
-    if (full) counts_.by_destination.erase(widths_.extract(widths_.begin()).value().second);
-    const Key destination = labels_[kDst][destination_];
-    Fan& fan = counts_.by_destination[destination];
-    for (size_t first = 0; const auto [index, end] : ports_) {
-      const Key port = labels_[kPort][index];
-      add_to(fan, port, std::span(cells_).subspan(first, end - first));
-      fan.reply_ports += port.low >= kPolicy.first_reply_port;
-      first = end;
+  // Threads may add at once, each for a tile of its own.
+  void add(size_t tile, const Pair& pair) {
+    std::atomic<uint8_t>& count = count_of(pair);
+    uint8_t before = count.load(std::memory_order_relaxed);
+    while (before < UINT8_MAX &&
+           !count.compare_exchange_weak(before, before + 1, std::memory_order_relaxed)) {
     }
-    fan.trim(kPolicy.listed_ports);
-    widths_.emplace(fan.width, destination);
+    if (before + 1 >= bar_) by_tile_[tile].insert(pair);
   }
-  ports_.clear();
-  cells_.clear();
+
+  // A small part of a large source has so low a bar that ordinary traffic meets it. So of the pairs
+  // with few fibres, this gives only the `most` that have most.
+  std::vector<Pair> take(size_t most) {
+    std::set<std::pair<uint8_t, Pair>, std::greater<>> ranked;
+    for (const auto& pairs : by_tile_) {
+      for (const Pair& pair : pairs) {
+        ranked.emplace(count_of(pair).load(), pair);
+        const auto last = std::prev(ranked.end());
+        if (ranked.size() > most && last->first < kPolicy.fibres_of_sure_nominee)
+          ranked.erase(last);
+      }
+    }
+    std::vector<Pair> pairs;
+    pairs.reserve(ranked.size());
+    for (const auto& [count, pair] : ranked) pairs.push_back(pair);
+    return pairs;
+  }
+
+ private:
+  std::atomic<uint8_t>& count_of(const Pair& pair) {
+    return counts_[hash(pair.first, pair.second.low) & (counts_.size() - 1)];
+  }
+
+  uint8_t bar_;
+  std::vector<std::atomic<uint8_t>> counts_;
+  std::vector<absl::flat_hash_set<Pair>> by_tile_;
+};
+
+std::vector<Key> sorted(const absl::flat_hash_set<Key>& set) {
+  std::vector<Key> keys(set.begin(), set.end());
+  std::ranges::sort(keys);
+  return keys;
 }
 
-void SourceCounter::screen_port(const Fibre& fibre) {
-  if (split_) {
-    ++fibres_by_port_[fibre.port];
-    return;
-  }
-  if (lead_ == 0) leading_port_ = fibre.port;
-  lead_ += fibre.port == leading_port_ ? 1 : -1;
-  if (!crowds_.contains(fibre.dst)) return;
+}  // namespace
 
-  const uint64_t spot =
-      hash(network_of(labels_[kDst][fibre.dst]), uint64_t{source_} << 32 | fibre.port);
-  uint8_t& density = density_[spot & (density_.size() - 1)];
-  if (density < kPolicy.hosts_in_network - Crowds::kUnmarked) ++density;
-  if (density == kPolicy.hosts_in_network - Crowds::kUnmarked) suspect_ports_.insert(fibre.port);
+double Part::share() const {
+  double positions = 0;
+  for (const tensor::Tile* tile : tiles) {
+    const Range held = overlap(tile->range, slice_of(source));
+    positions += static_cast<double>(held.last - held.first + 1);
+  }
+  return positions / static_cast<double>(~kSliceMask + 1);
 }
 
-// Reads the source again, for the few ports that the first reading made suspect.
-void SourceCounter::count_ports() {
-  if (split_) {
-    std::vector<std::pair<uint64_t, Index>> busiest;
-    for (const auto [port, fibres] : fibres_by_port_) busiest.emplace_back(fibres, port);
-    std::ranges::sort(busiest, std::greater());
-    busiest.resize(std::min(busiest.size(), kPolicy.widest_fans_if_split));
-    for (const auto& [fibres, port] : busiest) suspect_ports_.insert(port);
-  } else if (counts_.fibres >= kPolicy.scattered_hosts &&
-             lead_ >= (2 * kPolicy.scattered_source_share - 1) * counts_.fibres &&
-             !kPolicy.is_everyday(labels_[kPort][leading_port_])) {
-    suspect_ports_.insert(leading_port_);
+Targets SourceCounter::nominate(const Part& part, double share) const {
+  Nominees destinations(part, share * static_cast<double>(kPolicy.ports_of_quiet_source));
+  Nominees networks(part, share * static_cast<double>(kPolicy.hosts_in_network));
+  std::vector<Majority> ports(part.tiles.size());
+  parallel_for(part.tiles.size(), [&](size_t i, int /*slot*/) {
+    for_each_fibre(part.tiles[i]->runs(), part.index, [&](const Fibre& fibre) {
+      const Key host = labels_[kDst][fibre.dst];
+      destinations.add(i, {host, {}});
+      networks.add(i, {network_of(host), labels_[kPort][fibre.port]});
+      ports[i].add(fibre.port);
+      return true;
+    });
+  });
+  Targets targets;
+  const auto most = static_cast<size_t>(share * static_cast<double>(kPolicy.most_nominees)) +
+                    kPolicy.least_nominees;
+  for (const auto& [host, none] : destinations.take(most)) targets.destinations.insert(host);
+  for (const auto& [network, port] : networks.take(most))
+    targets.ports[port].networks.insert(network);
+  for (const Majority& port : ports) {
+    if (port.may_have(kPolicy.scattered_source_share) &&
+        !kPolicy.is_everyday(labels_[kPort][port.leader])) {
+      targets.ports.try_emplace(labels_[kPort][port.leader]);
+    }
   }
-  if (suspect_ports_.empty() || (!split_ && counts_.fibres < kPolicy.hosts_in_network)) return;
+  for (auto& [port, sweep] : targets.ports) sweep.is_anywhere = true;
+  return targets;
+}
 
-  absl::flat_hash_map<Index, Fan> fans;
-  for (const Index port : suspect_ports_) fans[port];
-  for_each_fibre(tile_.runs(), source_, [&](const Fibre& fibre) {
-    const auto fan = fans.find(fibre.port);
-    if (fan == fans.end()) return true;
-    add_to(fan->second, labels_[kDst][fibre.dst], fibre.cells);
-    fan->second.busy += busy_.contains(fibre.dst);
+Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets& targets,
+                           Keep keep) const {
+  Tally tally;
+  absl::flat_hash_set<Key> ports;
+  absl::flat_hash_set<Key> hosts;
+  const auto add = [&](Fan& fan, const Fibre& fibre, Key label, absl::flat_hash_set<Key>& all) {
+    ++fan.width;
+    fan.cells += fibre.cells.size();
+    fan.seen_once += fibre.cells.size() == 1;
+    for (const Fibre::Cell& cell : fibre.cells) {
+      fan.flows += cell.flows;
+      ++fan.by_bin[labels_[kHour][cell.bin]];
+    }
+    if (keep == Keep::kAll) all.insert(label);
+    if (keep == Keep::kFewOfEachFan && fan.labels.size() < kPolicy.listed_hosts)
+      fan.labels.push_back(label);
+  };
+  for_each_fibre(tile.runs(), source, [&](const Fibre& fibre) {
+    ++tally.counts.fibres;
+    const Key host = labels_[kDst][fibre.dst];
+    const Key port = labels_[kPort][fibre.port];
+    if (targets.destinations.contains(host)) {
+      Fan& fan = tally.counts.by_destination[host];
+      add(fan, fibre, port, ports);
+      fan.reply_ports += port.low >= kPolicy.first_reply_port;
+    }
+    const auto sweep = targets.ports.find(port);
+    if (sweep == targets.ports.end() || !is_probe(fibre, labels_[kHour])) return true;
+    const bool is_named = sweep->second.networks.contains(network_of(host));
+    if (is_named || sweep->second.is_anywhere) {
+      Fan& fan = tally.counts.by_port[port];
+      add(fan, fibre, host, hosts);
+      fan.busy += busy_.contains(fibre.dst);
+      if (is_named) ++fan.by_network[network_of(host)];
+    }
     return true;
   });
-  for (auto& [port, fan] : fans) {
-    std::ranges::sort(fan.labels);
-    for (auto first = fan.labels.begin(), end = first; first != fan.labels.end(); first = end) {
-      const Key network = network_of(*first);
-      while (end != fan.labels.end() && network_of(*end) == network) ++end;
-      if (end - first > 1) fan.by_network.emplace_hint(fan.by_network.end(), network, end - first);
-    }
-    fan.trim(kPolicy.listed_hosts);
-    fan.labels.shrink_to_fit();
-    counts_.by_port[labels_[kPort][port]] = std::move(fan);
-  }
+  tally.ports = sorted(ports);
+  tally.hosts = sorted(hosts);
+  return tally;
 }
 
-SourceCounts SourceCounter::finish() {
-  end_destination();
-  count_ports();
-  SourceCounts counts = std::move(counts_);
-  abandon();
-  return counts;
-}
-
-void SourceCounter::abandon() {
-  counts_ = {};
-  widths_.clear();
-  ports_.clear();
-  cells_.clear();
-  suspect_ports_.clear();
-  fibres_by_port_.clear();
-  lead_ = 0;
+Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep) const {
+  std::vector<Tally> by_tile(part.tiles.size());
+  parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
+    by_tile[i] = count(*part.tiles[i], part.index, targets, keep);
+  });
+  Tally all = std::move(by_tile.at(0));
+  for (size_t i = 1; i < by_tile.size(); ++i) all.add(by_tile[i]);
+  return all;
 }
 
 }  // namespace tidecp::findings

@@ -1,64 +1,44 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <set>
-
 #include "findings/busy_hosts.h"
 #include "findings/counts.h"
-#include "findings/crowds.h"
 #include "findings/fibres.h"
 
 namespace tidecp::findings {
 
-// Whether the tile has only some of a source's fibres, and other tiles the rest.
-bool is_split(const tensor::Tile& tile, Key source);
+// The fibres of one source that one worker has.
+struct Part {
+  Key source;
+  tensor::Index index = 0;
+  std::vector<const tensor::Tile*> tiles;
+  uint64_t fibres = 0;
+  bool abandoned = false;  // It is too large for a quick survey.
 
-// Counts the sources of one tile, one after another. An ordinary fibre costs a few nanoseconds: a
-// fan is made only for a destination or a port that might be scanned. It borrows its arguments.
+  // Of the source's positions: 1 if no other tile can have any of its fibres.
+  double share() const;
+};
+
+// Reads the parts of sources. Any thread may use it. It borrows its arguments.
 class SourceCounter {
  public:
-  // It will be given about `fibres` in all.
-  SourceCounter(const tensor::Tile& tile, std::span<const tensor::Labels> labels, size_t fibres,
-                const Crowds& crowds, const BusyHosts& busy);
+  // The labels that a count keeps.
+  enum class Keep : uint8_t { kNone, kFewOfEachFan, kAll };
 
-  // Takes the next fibre of one source, in their order.
-  void add(const Fibre& fibre);
+  SourceCounter(std::span<const tensor::Labels> labels, const BusyHosts& busy)
+      : labels_(labels), busy_(busy) {}
 
-  // The counts of the fibres since the last call.
-  SourceCounts finish();
+  // What has at least `share` of the fibres that a scan needs. The shares of a source's parts add
+  // up to 1 at most, so whatever it scanned is named by one of them.
+  Targets nominate(const Part& part, double share) const;
 
-  // Forgets those fibres instead.
-  void abandon();
+  Tally count(const Part& part, const Targets& targets, Keep keep) const;
 
  private:
-  void begin(tensor::Index source);
-  void end_destination();
-  void screen_port(const Fibre& fibre);
-  void count_ports();
-  void add_to(Fan& fan, Key label, std::span<const Fibre::Cell> cells) const;
+  Tally count(const tensor::Tile& tile, tensor::Index source, const Targets& targets,
+              Keep keep) const;
 
-  const tensor::Tile& tile_;
   std::span<const tensor::Labels> labels_;
-  const Crowds& crowds_;
   const BusyHosts& busy_;
-  // Counts fibres by a hash of their source, port and network. Collisions only cost time.
-  std::vector<uint8_t> density_;
-
-  tensor::Index source_ = 0;
-  bool split_ = false;
-  SourceCounts counts_;
-  std::set<std::pair<uint64_t, Key>> widths_;  // Of counts_.by_destination.
-
-  // The fibres to the current destination: each port, and where its cells end.
-  tensor::Index destination_ = 0;
-  std::vector<std::pair<tensor::Index, size_t>> ports_;
-  std::vector<Fibre::Cell> cells_;
-
-  std::set<tensor::Index> suspect_ports_;
-  absl::flat_hash_map<tensor::Index, uint64_t> fibres_by_port_;  // Only if split.
-  tensor::Index leading_port_ = 0;  // The candidate of Boyer and Moore's majority vote,
-  uint64_t lead_ = 0;               // and its lead.
 };
 
 }  // namespace tidecp::findings

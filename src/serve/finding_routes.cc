@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "findings/networks.h"
+#include "findings/beacons.h"
 #include "findings/policy.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
@@ -20,6 +20,7 @@ class Selection {
       : hidden_(call.list("hide")),
         hosts_(call.list("host")),
         kind_(call.text("kind")),
+        port_(call.integer("port", 0, UINT16_MAX)),
         since_(call.integer("since")),
         component_(call.integer("component")) {
     if (kind_ && std::ranges::count(findings::kKindNames, *kind_) == 0) {
@@ -34,23 +35,50 @@ class Selection {
 
   // The finding less the hidden hosts, if it passes every filter but that of kind.
   std::optional<Shared<Finding>> pass(const Shared<Finding>& finding) const {
-    if ((since_ && finding->born <= *since_) ||
-        (!hosts_.empty() && !hosts_.is_named_by(*finding)) ||
+    if ((since_ && finding->born <= *since_) || !has_port(*finding) || !has_host(*finding) ||
         (component_ && std::ranges::count(finding->components, *component_) == 0)) {
       return std::nullopt;
     }
     if (!hidden_.is_named_by(*finding)) return finding;
     Finding rest = *finding;
-    return findings::hide(rest, hidden_) ? std::optional(Shared(std::move(rest))) : std::nullopt;
+    if (!findings::hide(rest, hidden_) || !has_host(rest)) return std::nullopt;
+    return Shared(std::move(rest));
   }
 
  private:
+  bool has_host(const Finding& finding) const {
+    return hosts_.empty() || hosts_.is_named_by(finding);
+  }
+
+  bool has_port(const Finding& finding) const {
+    return !port_ || std::ranges::count(finding.port, Key{0, *port_}) > 0 ||
+           finding.detail.value->ports.contains({0, *port_});
+  }
+
   findings::Networks hidden_;
   findings::Networks hosts_;
   std::optional<std::string> kind_;
+  std::optional<uint64_t> port_;
   std::optional<Version> since_;
   std::optional<uint64_t> component_;
 };
+
+// The lists that lack some of a finding's labels.
+json::array cut_lists(const Finding& finding, size_t top) {
+  json::array names;
+  if (std::min(top, finding.src.size()) < finding.sources) names.emplace_back("src");
+  if (std::min(top, finding.dst.size()) < finding.destinations) names.emplace_back("dst");
+  if (std::min(top, finding.port.size()) < finding.ports) names.emplace_back("port");
+  if (finding.first_seen < finding.hours.front()) names.emplace_back("hours");
+  return names;
+}
+
+// Whether filters know all that a finding counted.
+bool filters_are_exact(const Finding& finding) {
+  const findings::Detail& detail = *finding.detail.value;
+  return !detail.is_missing() && detail.hosts.is_exact &&
+         finding.sources <= findings::kPolicy.kept_callers;
+}
 
 json::object finding_json(const VersionInfo& info, const Finding& finding, size_t top) {
   const flows::Schema schema;
@@ -77,7 +105,9 @@ json::object finding_json(const VersionInfo& info, const Finding& finding, size_
                                   {"flows", finding.flows}}},
           {"hours", labels_json(schema, flows::kHour, finding.hours)},
           {"first_seen", finding.first_seen.low},
-          {"last_seen", finding.hours.back().low}};
+          {"last_seen", finding.hours.back().low},
+          {"cut", cut_lists(finding, top)},
+          {"filters_exact", filters_are_exact(finding)}};
 }
 
 json::object history_json(const VersionInfo& info, const Book::Revision& revision,
@@ -100,17 +130,23 @@ void get_findings(Service& service, Call& call) {
   const uint64_t offset = call.integer("offset", 0, findings::kPolicy.most_current).value_or(0);
   const auto view = service.view(call.query());
   const VersionInfo& info = view->info();
-  json::array list;
-  uint64_t total = 0;
+  std::vector<Shared<Finding>> passed;
+  size_t listed = 0;
   std::array<uint64_t, findings::kKindNames.size()> by_kind{};
   for (const Book::Revision& revision : view->findings().revisions) {
-    const auto finding =
-        revision.is_in(info.version) ? selection.pass(revision.finding) : std::nullopt;
+    if (!revision.is_in(info.version)) continue;
+    ++listed;
+    const auto finding = selection.pass(revision.finding);
     if (!finding) continue;
     ++by_kind.at(static_cast<size_t>((*finding)->kind));
-    if (!selection.has_kind(**finding)) continue;
-    if (total++ >= offset && list.size() < limit)
-      list.push_back(finding_json(info, **finding, top));
+    if (selection.has_kind(**finding)) passed.push_back(*finding);
+  }
+  // To hide a caller may lower a score.
+  std::ranges::stable_sort(passed, std::greater(), [](const auto& it) { return it->score; });
+  const uint64_t total = passed.size();
+  json::array list;
+  for (uint64_t i = offset; i < std::min(offset + limit, total); ++i) {
+    list.push_back(finding_json(info, *passed[i], top));
   }
   json::object kinds;
   for (size_t kind = 0; kind < by_kind.size(); ++kind)
@@ -122,6 +158,7 @@ void get_findings(Service& service, Call& call) {
                                  {"batches", info.batches},
                                  {"surveyed_batches", surveyed},
                                  {"total", total},
+{"is_full", listed >= findings::kPolicy.most_current},
                                  {"kinds", std::move(kinds)},
                                  {"next", offset + limit < total ? json::value(offset + limit)
                                                                  : json::value()},
@@ -144,7 +181,7 @@ void get_history(Service& service, Call& call) {
       list.push_back(history_json(view->info(), *revision, **finding, top));
     }
   }
-  call.reply(*view, json::object{{"after", after}, {"findings", std::move(list)}});
+  call.reply(*view, json::object{{"version", view->info().version}, {"after", after}, {"findings", std::move(list)}});
 }
 
 void get_finding(Service& service, Call& call) {
@@ -152,7 +189,9 @@ void get_finding(Service& service, Call& call) {
   const auto view = service.view(call.query());
   for (const Book::Revision& revision : view->findings().revisions) {
     if (!revision.is_last || revision.finding->id != id) continue;
-    return call.reply(*view, history_json(view->info(), revision, *revision.finding, SIZE_MAX));
+    json::object item = history_json(view->info(), revision, *revision.finding, SIZE_MAX);
+    item["version"] = view->info().version;
+    return call.reply(*view, std::move(item));
   }
   call.stamp(*view);
   if (id == 0 || id >= view->findings().next_id)
@@ -165,9 +204,16 @@ void reply_known_good(Call& call, const std::set<std::string>& hosts) {
 }
 
 void change_known_good(Service& service, Call& call) {
-  const ledger::Trust change{call.list("add"), call.list("remove")};
-  for (const auto* hosts : {&change.add, &change.remove}) {
-    const findings::Networks checked(*hosts);
+  // An entry is one network however it is written, and is listed as it was last added.
+  ledger::Trust change{.remove = call.list("remove")};
+  std::map<findings::KeyRange, std::string> added;
+  std::set<findings::KeyRange> removed;
+  for (const std::string& host : call.list("add")) added[findings::parse_network(host)] = host;
+  for (const std::string& host : change.remove) removed.insert(findings::parse_network(host));
+  for (const auto& [network, host] : added) change.add.push_back(host);
+  for (const std::string& host : service.known_good({})) {
+    const findings::KeyRange network = findings::parse_network(host);
+    if (removed.contains(network) || added.contains(network)) change.remove.push_back(host);
   }
   const std::set<std::string> hosts = service.known_good(change);
   const auto is_listed = [&](const std::string& host) { return hosts.contains(host); };

@@ -1,0 +1,50 @@
+#include "findings/pace.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <cmath>
+
+#include "findings/policy.h"
+
+namespace tidecp::findings {
+
+std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins) {
+  if (fibre.cells.size() < kPolicy.steady_bins) return std::nullopt;
+  Caller caller{.flows = fibre.flows(), .first_bin = ~uint64_t{0}};
+  if (caller.flows < kPolicy.steady_flows) return std::nullopt;
+  absl::InlinedVector<double, 32> counts;
+  for (const Fibre::Cell& cell : fibre.cells) {
+    counts.push_back(cell.flows);
+    caller.first_bin = std::min(caller.first_bin, bins[cell.bin].low);
+    caller.last_bin = std::max(caller.last_bin, bins[cell.bin].low);
+  }
+
+  std::ranges::nth_element(counts, counts.begin() + counts.size() / 2);
+  const double level = counts[counts.size() / 2];
+  const double tolerance = kPolicy.steady_tolerance * level + (level >= 4 ? 1 : 0);
+  size_t judged = counts.size();
+  double distance = 0;
+  for (const Fibre::Cell& cell : fibre.cells) {
+    if (std::abs(cell.flows - level) <= tolerance) {
+      ++caller.bins;
+      distance += std::abs(cell.flows - level);
+    } else if (cell.flows < level && bins[cell.bin].low == caller.last_bin) {
+      --judged;  // It may still be filling.
+    }
+  }
+  if (caller.bins < kPolicy.steady_bins || caller.bins < kPolicy.steady_share * judged) {
+    return std::nullopt;
+  }
+  caller.level = static_cast<float>(level);
+  caller.wobble = static_cast<float>(distance / caller.bins / level);
+  return caller;
+}
+
+bool is_probe(const Fibre& fibre, const tensor::Labels& bins) {
+  if (fibre.flows() > kPolicy.most_flows_per_cell * fibre.cells.size()) return false;
+  if (fibre.cells.size() < kPolicy.polled_bins) return true;
+  const std::optional<Caller> caller = steadiness(fibre, bins);
+  return !caller || caller->bins < kPolicy.polled_bins || caller->level < kPolicy.polls_in_bin;
+}
+
+}  // namespace tidecp::findings

@@ -1,0 +1,18 @@
+#pragma once
+
+// What the counts of one fibre say of it.
+
+#include <optional>
+
+#include "findings/fibres.h"
+#include "findings/finding.h"
+
+namespace tidecp::findings {
+
+// Nothing if the fibre is not steady. It leaves the caller's `source` and `trace` unset.
+std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins);
+
+// Whether it could be part of a host scan: it has few flows, and is not a monitor's.
+bool is_probe(const Fibre& fibre, const tensor::Labels& bins);
+
+}  // namespace tidecp::findings

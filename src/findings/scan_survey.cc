@@ -1,0 +1,133 @@
+#include "findings/scan_survey.h"
+
+#include <ranges>
+
+#include "findings/scans.h"
+
+namespace tidecp::findings {
+namespace {
+
+using Keep = SourceCounter::Keep;
+
+// Something that adds up, for each of some sources.
+template <class T>
+struct BySource {
+  std::map<Key, T> values;
+
+  void add(const BySource& other) {
+    for (const auto& [source, value] : other.values) values[source].add(value);
+  }
+};
+
+struct Nomination {
+  Targets targets;
+  bool abandoned = false;
+
+  void add(const Nomination& other) {
+    targets.add(other.targets);
+    abandoned |= other.abandoned;
+  }
+};
+
+void append(std::vector<Finding>& all, std::vector<Finding> more) {
+  std::ranges::move(more, std::back_inserter(all));
+}
+
+}  // namespace
+
+ScanSurvey::ScanSurvey(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
+                       const BusyHosts& busy)
+    : store_(store),
+      labels_(labels),
+      counter_(labels, busy),
+      reports_(store.tiles().size()),
+      parts_(store.tiles().size()) {}
+
+void ScanSurvey::add(size_t tile, tensor::Index source, Screen::Result screened, bool abandoned) {
+  const Key key = labels_[flows::kSrc][source];
+  const Range held = store_.tiles()[tile].range;
+  const bool is_whole = !abandoned && overlap(held, slice_of(key)) == slice_of(key);
+  if (is_whole && !screened.is_suspect) return;
+  Part part{key, source, {&store_.tiles()[tile]}, screened.fibres, abandoned};
+  if (!is_whole) return parts_[tile].push_back(std::move(part));
+
+  Targets targets = counter_.nominate(part, 1);
+  if (!targets.empty()) targets = judge(counter_.count(part, targets, Keep::kNone).counts);
+  if (targets.empty()) return;
+  append(reports_[tile].scans, describe_scans(key, counter_.count(part, targets, Keep::kAll)));
+}
+
+std::map<Key, Part> ScanSurvey::split_parts() const {
+  std::map<Key, Part> parts;
+  for (const Part& piece : std::views::join(parts_)) {
+    const auto [place, is_new] = parts.emplace(piece.source, piece);
+    if (is_new) continue;
+    place->second.tiles.push_back(piece.tiles.front());
+    place->second.fibres += piece.fibres;
+    place->second.abandoned |= piece.abandoned;
+  }
+  return parts;
+}
+
+ScanSurvey::Result ScanSurvey::count_together(Team& team, const std::map<Key, Part>& parts) const {
+  std::map<Key, Targets> wanted;
+  const auto count_wanted = [&](Keep keep) {
+    wanted = team.agree(wanted);
+    BySource<Tally> mine;
+    if (wanted.empty()) return mine;
+    for (const auto& [source, targets] : std::exchange(wanted, {})) {
+      if (parts.contains(source))
+        mine.values[source] = counter_.count(parts.at(source), targets, keep);
+    }
+    return sum(team, mine);
+  };
+
+  BySource<Nomination> mine;
+  for (const auto& [source, part] : parts) {
+    mine.values[source] = {part.abandoned ? Targets() : counter_.nominate(part, part.share()),
+                           part.abandoned};
+  }
+  Result result;
+  for (auto& [source, nomination] : sum(team, mine).values) {
+    if (nomination.abandoned) {
+      result.abandoned.push_back(source);
+    } else if (!nomination.targets.empty()) {
+      wanted[source] = std::move(nomination.targets);
+    }
+  }
+  for (const auto& [source, tally] : count_wanted(Keep::kNone).values) {
+    if (Targets scanned = judge(tally.counts); !scanned.empty())
+      wanted[source] = std::move(scanned);
+  }
+  for (const auto& [source, tally] : count_wanted(Keep::kAll).values) {
+    append(result.scans, describe_scans(source, tally));
+  }
+  return result;
+}
+
+ScanSurvey::Result ScanSurvey::finish(Team& team, const Terms& terms) {
+  const std::map<Key, Part> parts = split_parts();
+  Report mine;
+  for (Report& report : reports_) mine.add(std::move(report));
+  Result result;
+  if (terms.is_mixed) {
+    // There is one message, so each worker counts its own widest fans.
+    for (const auto& [source, part] : parts) {
+      mine.sources[source] =
+          part.abandoned
+              ? SourceCounts{.abandoned = true}
+              : counter_.count(part, counter_.nominate(part, 0), Keep::kFewOfEachFan).counts;
+    }
+  } else {
+    result = count_together(team, parts);
+  }
+  Report all = sum_reports(team, std::move(mine), terms);
+  append(result.scans, std::move(all.scans));
+  for (auto& [source, counts] : all.sources) {
+    counts.abandoned ? result.abandoned.push_back(source)
+                     : append(result.scans, estimate_scans(source, std::move(counts)));
+  }
+  return result;
+}
+
+}  // namespace tidecp::findings

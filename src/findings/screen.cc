@@ -1,0 +1,39 @@
+#include "findings/screen.h"
+
+#include <bit>
+
+#include "findings/finding.h"
+#include "findings/policy.h"
+
+namespace tidecp::findings {
+
+Screen::Screen(std::span<const tensor::Labels> labels, size_t fibres, const Crowds& crowds)
+    : labels_(labels), crowds_(crowds), density_(std::bit_ceil(fibres / 8 + 64)) {}
+
+void Screen::add(const Fibre& fibre) {
+  if (fibres_++ == 0 || fibre.dst != destination_) ports_ = 0;
+  destination_ = fibre.dst;
+  is_wide_ |= ++ports_ >= kPolicy.ports_of_quiet_source;
+  port_.add(fibre.port);
+  if (!crowds_.contains(fibre.dst)) return;
+
+  const uint64_t spot =
+      hash(network_of(labels_[flows::kDst][fibre.dst]), uint64_t{fibre.src} << 32 | fibre.port);
+  uint8_t& density = density_[spot & (density_.size() - 1)];
+  if (density < kPolicy.hosts_in_network - Crowds::kUnmarked) ++density;
+  is_dense_ |= density == kPolicy.hosts_in_network - Crowds::kUnmarked;
+}
+
+Screen::Result Screen::finish() {
+  const bool scatters = fibres_ >= kPolicy.scattered_hosts &&
+                        port_.may_have(kPolicy.scattered_source_share) &&
+                        !kPolicy.is_everyday(labels_[flows::kPort][port_.leader]);
+  const Result result{fibres_,
+                      is_wide_ || scatters || (is_dense_ && fibres_ >= kPolicy.hosts_in_network)};
+  fibres_ = 0;
+  is_wide_ = is_dense_ = false;
+  port_ = {};
+  return result;
+}
+
+}  // namespace tidecp::findings

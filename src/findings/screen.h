@@ -1,0 +1,40 @@
+#pragma once
+
+#include "findings/crowds.h"
+#include "findings/fibres.h"
+
+namespace tidecp::findings {
+
+// Tells which sources of one tile are worth counting, if the tile has all their fibres. It clears
+// no scanner, and a fibre costs it a few nanoseconds. It borrows its arguments.
+class Screen {
+ public:
+  struct Result {
+    uint64_t fibres = 0;
+    bool is_suspect = false;
+  };
+
+  // It will be given about `fibres` in all.
+  Screen(std::span<const tensor::Labels> labels, size_t fibres, const Crowds& crowds);
+
+  // Takes the next fibre of one source, in their order.
+  void add(const Fibre& fibre);
+
+  // For the fibres since the last call.
+  Result finish();
+
+ private:
+  std::span<const tensor::Labels> labels_;
+  const Crowds& crowds_;
+  // Counts fibres by a hash of their source, port and network. Collisions only cost time.
+  std::vector<uint8_t> density_;
+
+  uint64_t fibres_ = 0;
+  tensor::Index destination_ = 0;
+  uint64_t ports_ = 0;  // Of that destination.
+  bool is_wide_ = false;
+  bool is_dense_ = false;
+  Majority port_;
+};
+
+}  // namespace tidecp::findings
