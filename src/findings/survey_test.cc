@@ -181,13 +181,62 @@ TEST(Survey, ComesBackToSuspectsForWhichItHadNoRoom) {
   EXPECT_FALSE(surveyor.has_suspects_left());
 }
 
-TEST(Survey, FindsABeaconAsItsFourthBinBegins) {
+TEST(Survey, FindsABeaconThatBeganInMidBinByItsFourth) {
   Traffic traffic;
-  traffic.add_calls(kVictim, kAttacker, {4, 13, 11});
+  traffic.add_calls(kVictim, kAttacker, {4, 13, 11, 9});
+  traffic.add_calls(ipv4(4), ipv4(5), {1, 20, 20, 1});
+  traffic.add_calls(ipv4(6), ipv4(7), {1, 20, 20});
   traffic.add_calls(ipv4(2), ipv4(3), {4, 30, 11, 60, 2});
   const std::vector<Finding> found = traffic.survey();
   ASSERT_EQ(found.size(), 1);
   EXPECT_EQ(found[0].subject(), Finding::Subject(Kind::kBeacon, kAttacker, Key{0, 8443}));
+}
+
+TEST(Survey, KeepsABeaconWhileItsLastBinFills) {
+  Traffic traffic;
+  traffic.add_calls(kVictim, kAttacker, {4, 13, 11, 12, 1});
+  EXPECT_EQ(traffic.survey().size(), 1);
+}
+
+TEST(Survey, TakesHalfADayOfPollsForAMonitorButNotARepeatedScan) {
+  Traffic traffic;
+  for (uint32_t host = 0; host < 100; ++host) {
+    for (uint64_t hour = 0; hour < 12; ++hour) {
+      traffic.add(kVictim, ipv4(0x0a010100 + host), 161, hour, 6);
+      traffic.add(kAttacker, ipv4(0x0a010200 + host), 161, hour, 2);
+    }
+  }
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
+}
+
+TEST(Survey, CountsKnownGoodSourcesForNothing) {
+  Traffic traffic;
+  traffic.add_calls(ipv4(1), kVictim, {12, 12, 12});
+  traffic.add_port_scan(kVictim, 1, 100, 0);
+  SoloTeam team;
+  const Terms terms{.known_good = Networks::of({}, std::array{kAttacker})};
+  for (const Depth depth : {Depth::kFull, Depth::kBeacons}) {
+    const Surveyed surveyed = DeepSurveyor(3600).survey(team, depth, traffic.store(), {}, terms);
+    ASSERT_EQ(surveyed.findings.size(), 1);
+    EXPECT_EQ(surveyed.findings[0].kind, Kind::kBeacon);
+  }
+}
+
+TEST(Survey, KeepsABeaconWhoseOnlyCallerLeftIsOneOfTheWeakest) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < kPolicy.kept_callers + 10; ++i)
+    traffic.add_calls(ipv4(0x0a080000 + i), kVictim, {12, 12, 12});
+  traffic.add_calls(kAttacker, kVictim, {10, 10, 10});
+  const Finding beacon = traffic.survey().at(0);
+  EXPECT_EQ(beacon.flows, 36 * (kPolicy.kept_callers + 10) + 30);
+  EXPECT_TRUE(Networks::of({}, std::array{kAttacker}).is_named_by(beacon));
+  const KeyRange managed = parse_network("10.8.0.0/16");
+  Finding rest = beacon;
+  EXPECT_TRUE(hide(rest, Networks::of({managed})));
+  rest = beacon;
+  EXPECT_FALSE(hide(rest, Networks::of({managed}, std::array{kAttacker})));
 }
 
 TEST(Survey, ListsAPollerOfAPopularServerOnlyAfterTwoDays) {
@@ -239,12 +288,37 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
       const Surveyed quick = QuickSurveyor().survey(team, store, {}, {});
       const Surveyed beacons = DeepSurveyor(3600).survey(team, Depth::kBeacons, store, book);
       const Surveyed recount = QuickSurveyor().survey(team, store, {}, book, beacons);
+      const Surveyed mixed =
+          DeepSurveyor(3600).survey(team, Depth::kFull, store, {}, {.is_mixed = true});
       if (!team.is_root()) return;
+      EXPECT_TRUE(std::ranges::equal(sorted(mixed.findings), whole, {}, &Finding::flows,
+                                     &Finding::flows)) << seed;
       EXPECT_EQ(sorted(full.findings), whole) << seed;
       EXPECT_EQ(sorted(recount.findings), whole) << seed;
       EXPECT_THAT(quick.findings, IsEmpty());
     });
   }
+}
+
+TEST(Survey, CountsAWideScanAndAHiddenSweepOverManyWorkers) {
+  Traffic traffic;
+  for (uint32_t host = 0; host < 100; ++host) traffic.add_port_scan(ipv4(mix(host)), 1, 40, 0);
+  for (uint32_t i = 0; i < 30'000; ++i) traffic.add(kAttacker, ipv4(mix(~i)), 8000 + i % 60, 0);
+  for (uint32_t host = 0; host < 64; ++host) traffic.add(kAttacker, ipv4(host), 445, 0);
+  study::run_team(8, [&](Team& team) {
+    tensor::CellStore store = traffic.store();
+    std::vector<Range> ranges;
+    for (uint64_t tile = team.seat(); tile < 32; tile += team.size()) {
+      const Position first = slice_of(kAttacker).first + (tile << 27);
+      ranges.push_back({first, first + (1 << 27) - 1});
+    }
+    store.recut(ranges);
+    const std::vector<Finding> found = full_survey(team, store).findings;
+    if (!team.is_root()) return;
+    ASSERT_EQ(found.size(), 2);
+    EXPECT_EQ(found[0].flows, 4000);
+    EXPECT_EQ(found[1].flows, 64);
+  });
 }
 
 // A young botnet's destination has many callers that are not steady yet, and must not pass for

@@ -1,0 +1,194 @@
+"""Every finding, count, hour and filter on seeded random traffic, against the rules of the manual."""
+
+import random
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from ipaddress import IPv4Address, IPv4Network
+from pathlib import Path
+
+import pytest
+
+import finding_rules as rules
+from finding_rules import Cells, Fibre, Subject
+from local_cluster import tidecp
+from promises.nemesis import eventually, kill, start
+from promises.record import Json
+from trial import StartCluster
+
+START = 1_700_002_800
+GOOD, HIDDEN = IPv4Network("10.200.0.0/16"), IPv4Network("10.201.0.0/16")
+TOTALS = {"src": "sources", "dst": "destinations", "port": "ports"}
+LISTED = {"src": 1024, "dst": 256, "port": 64}
+
+
+class Traffic:
+    def __init__(self, seed: int) -> None:
+        self.dice = random.Random(seed)
+        self.cells: Cells = defaultdict(lambda: defaultdict(int))
+
+    def host(self) -> int:
+        return self.dice.randrange(11 << 24, 200 << 24)
+
+    def source(self) -> int:
+        network = self.dice.choice([GOOD, HIDDEN, None, None, None, None])
+        return int(network[self.dice.randrange(1 << 16)]) if network else self.host()
+
+    def call(self, fibre: Fibre, hours: range | list[int], least: int = 1, most: int = 0) -> None:
+        for hour in hours:
+            self.cells[fibre][START + 3600 * hour] += self.dice.randint(least, max(least, most))
+
+    def browse(self, source: int, count: int, ports: list[int] | range) -> None:
+        for _ in range(count):
+            self.call((source, self.host(), self.dice.choice(ports)), [self.dice.randrange(24)], 1, 4)
+
+    def scan_ports(self, source: int, hosts: int, widths: list[int]) -> None:
+        for _ in range(hosts):
+            victim, first, hours = self.host(), self.dice.choice([1, 500, 32700, 40000]), self.dice.choice([1, 5])
+            for port in range(self.dice.choice(widths)):
+                self.call((source, victim, first + port), [3 + port % hours])
+
+    def sweep(self, source: int) -> None:
+        dice = self.dice
+        first, port = self.host() & ~255 | dice.choice([0, 0, 200]), dice.choice([22, 443, 445])
+        hosts = dice.choice([63, 64, 100, 300])
+        hours, flows = dice.choice([(1, 1), (1, 1), (1, 8), (1, 9), (5, 6), (13, 2), (13, 6)])
+        for host in range(first, first + hosts):
+            self.call((source, host, port), range(7, 7 + hours), flows)
+        self.browse(source, dice.choice([0, 10, 40]), [port])
+        if dice.random() < 0.5:
+            self.call((source, first + hosts, port), range(24), *dice.choice([(12, 12), (40, 900)]))
+
+    def beacon(self, callers: int) -> None:
+        dice, target = self.dice, self.host()
+        for _ in range(callers):
+            level = dice.choice([1, 6, 12, 600]) if callers < 1000 else dice.randint(8, 20)
+            hours = dice.sample(range(60), dice.choice([3, 4, 8, 30, 55]) if callers < 1000 else 3)
+            fibre = (self.source() if callers < 1000 else self.host(), target, 443)
+            self.call(fibre, hours, level, level * dice.choice([4, 4, 5, 9]) // 4 if callers < 1000 else 0)
+        for _ in range(dice.choice([0, 2, 3, callers // 5])):
+            self.call((self.source(), target, 80), [1])
+        if dice.random() < 0.3:
+            monitor = self.host()
+            for port in range(443, 443 + dice.choice([7, 8])):
+                self.call((monitor, target, port), range(12), 60)
+
+    def fill(self) -> Cells:
+        for _ in range(200):
+            self.browse(self.source(), 40, [53, 80, 443, 8080])
+        for _ in range(30):
+            source = self.source()
+            self.scan_ports(source, self.dice.randint(0, 3), [19, 20, 31, 32, 63, 64, 90])
+            self.browse(source, self.dice.choice([0, 300]), [443])
+            for _ in range(self.dice.randint(0, 2)):
+                self.sweep(source)
+            self.sweep(self.source())
+        for hosts in (63, 64, 700):
+            self.browse(self.host(), hosts, [23])
+        for callers in [1200, 400, *self.dice.choices([1, 2, 5, 40], k=50)]:
+            self.beacon(callers)
+        # These two are large enough to span tiles.
+        self.scan_ports(self.host(), 300, [31, 64, 600])
+        gateway = self.host()
+        self.browse(gateway, 80_000, range(8000, 8060))
+        for _ in range(6):
+            self.sweep(gateway)
+        return self.cells
+
+
+def labels_of(finding: Json, mode: str) -> set[int]:
+    return {it if mode == "port" else int(IPv4Address(it)) for it in finding[mode]}
+
+
+def subject_of(finding: Json) -> Subject:
+    if finding["kind"] == "beacon":
+        return "beacon", min(labels_of(finding, "dst")), finding["port"][0]
+    return finding["kind"], min(labels_of(finding, "src")), 0
+
+
+def check(listed: list[Json], cells: Cells, expected: dict[Subject, list[Fibre]]) -> None:
+    assert sorted(map(subject_of, listed)) == sorted(expected)
+    assert [it["score"] for it in listed] == sorted((it["score"] for it in listed), reverse=True)
+    for finding in listed:
+        truth = rules.figures(cells, expected[subject_of(finding)])
+        assert (finding["counts"]["flows"], finding["hours"]) == (truth.flows, truth.hours), finding
+        assert (finding["first_seen"], finding["last_seen"]) == (truth.hours[0], truth.hours[-1])
+        assert finding["filters_exact"]
+        for mode, total in TOTALS.items():
+            labels = getattr(truth, mode)
+            assert finding["counts"][total] == len(labels), finding
+            assert labels_of(finding, mode) <= labels
+            assert len(finding[mode]) == min(len(labels), LISTED[mode])
+            assert (mode in finding["cut"]) == (len(labels) > LISTED[mode])
+
+
+def within(network: IPv4Network) -> Callable[[int], bool]:
+    first, last = int(network[0]), int(network[-1])
+    return lambda host: first <= host <= last
+
+
+@pytest.mark.parametrize(("nodes", "seed"), [(1, 1), (3, 2)])
+def test_findings_are_what_the_rules_give(start_cluster: StartCluster, tmp_path: Path, nodes: int, seed: int) -> None:
+    traffic = Traffic(seed)
+    cells = traffic.fill()
+    cluster = start_cluster(nodes, rank=2)
+    url = cluster.urls[-1]
+
+    def get(path: str) -> Json:
+        return eventually(path, lambda: it if (it := cluster.transport.get(url + path)).status == 200 else None).json()
+
+    def listed(query: str = "") -> list[Json]:
+        return list(get(f"/v1/versions/latest/findings?top=1024&{query}")["findings"])
+
+    def await_rules(expected: dict[Subject, list[Fibre]]) -> None:
+        def holds() -> bool:
+            with suppress(AssertionError):
+                check(listed(), cells, expected)
+                return True
+            return False
+
+        try:
+            eventually("the findings of the rules", holds)
+        finally:
+            check(listed(), cells, expected)
+
+    rows = [
+        f"{IPv4Address(src)},{IPv4Address(dst)},{port},{hour},{flows}\n"
+        for (src, dst, port), bins in cells.items()
+        for hour, flows in bins.items()
+    ]
+    (tmp_path / "flows.csv").write_text("src,dst,port,ts,count\n" + "".join(rows))
+    tidecp("ingest", "--url", url, tmp_path / "flows.csv")
+    await_rules(rules.findings(cells, lambda _: False))
+
+    tidecp("known-good", "--url", url, "--add", GOOD)
+    expected = rules.findings(cells, within(GOOD))
+    await_rules(expected)
+
+    # What the filters read must outlast the processes.
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    is_hidden = within(HIDDEN)
+    rest = {subject: [it for it in fibres if not is_hidden(it[0])] for subject, fibres in expected.items()}
+    check(listed(f"hide={HIDDEN}"), cells, {subject: fibres for subject, fibres in rest.items() if fibres})
+
+    truths = {subject: rules.figures(cells, fibres) for subject, fibres in expected.items()}
+    for fibres in expected.values():
+        src, dst, port = traffic.dice.choice(fibres)
+        for host in (src, dst, max(it[1] for it in fibres) + 1):
+            naming = {subject for subject, it in truths.items() if host in it.src or host in it.dst}
+            assert set(map(subject_of, listed(f"host={IPv4Address(host)}"))) == naming
+        if port != 443:
+            naming = {subject for subject, it in truths.items() if port in it.port}
+            assert set(map(subject_of, listed(f"port={port}"))) == naming
+
+    for path in ("/v1/findings", f"/v1/findings/{listed()[0]['id']}"):
+        reply = cluster.transport.get(url + path)
+        assert reply.json()["version"] == int(reply.headers["Tidecp-Version"])
+
+
+def test_a_known_good_entry_is_one_network_however_it_is_written(start_cluster: StartCluster) -> None:
+    url = start_cluster(1).urls[0]
+    tidecp("known-good", "--url", url, "--add", "2001:DB8:0::7,10.0.0.9/32,10.1.0.5/24")
+    assert len(tidecp("known-good", "--url", url, "--add", "::ffff:10.1.0.0/120").split()) == 3
+    assert tidecp("known-good", "--url", url, "--remove", "2001:db8::7,10.0.0.9,10.1.0.0/24").split() == []
