@@ -160,3 +160,34 @@ def test_asks_for_a_token(browser: Browser, tmp_path: Path) -> None:
         browser.wait_for("dialog[open]", "not one of this cluster's")
         browser.enter("[name=token]", (tmp_path / "read.token").read_text().strip())
         browser.wait_for("dd", "1 of 1")
+
+
+def test_shows_all_of_an_answer_or_says_what_is_missing(browser: Browser, tmp_path: Path) -> None:
+    rows = [f"192.0.2.1,10.0.0.1,{port},{START},1" for port in range(1, 1201)]
+    rows += [f"10.8.0.{i},203.0.113.1,443,{START + 3600 * hour},12" for i in range(99) for hour in range(6)]
+    rows += [f"10.8.1.1,203.0.113.1,443,{START + 3600 * hour},{n}" for hour, n in enumerate((8, 8, 77777, 8, 8))]
+    (flows := tmp_path / "flows.csv").write_text("\n".join(["src,dst,port,ts,count", *rows, ""]))
+    with local_cluster(1, "--rank", 2, "--threads", 1) as url:
+        tidecp("ingest", "--url", url, flows)
+        browser.open(url)
+        browser.wait_for(".tabs button", "All2")
+        browser.enter("[name=hide]", "10.99.0/16")
+        browser.wait_for(".fault:not([hidden])", "10.99.0/16")
+        browser.click(".tabs button:nth-child(4)")
+        browser.wait_for(".tabs [aria-pressed=true]", "Beacon")
+        assert browser.texts("tbody .badge") == ["Beacon"]
+        browser.click("tbody a[href^='#/findings/']")
+        browser.wait_for("tbody td", "77,777")
+
+        browser.enter("#search input", "1100")
+        browser.wait_for("tbody tr", "Tried 1,200 ports")
+        browser.click("tbody a[href^='#/findings/']")
+        browser.wait_for(".caveat", "Only the largest 1,000")
+        browser.click("nav [data-page=components]")
+        browser.click("tbody a[href^='#/components/']")
+        browser.wait_for("dt", "As of version")
+        browser.click(".heading button")
+        browser.wait_for("p", "Read at version")
+
+        browser.open(f"{url}/#/lookup/100%")
+        browser.wait_for("#notice", "100%")

@@ -51,3 +51,14 @@ export function read(version, path, query = {}) {
 export async function readJson(version, path, query) {
   return (await read(version, path, query)).json();
 }
+
+// All pages of a version's findings.
+export async function readAllFindings(version, query) {
+  const all = [];
+  for (let offset = 0; offset !== null; ) {
+    const { findings, next } = await readJson(version, "findings", { ...query, offset });
+    all.push(...findings);
+    offset = next;
+  }
+  return all;
+}

@@ -1,17 +1,18 @@
 // A card of stored cells. Reading them takes work on many nodes, so it is done once, and again only
 // when asked for.
 
-import { card, el, empty, show, table } from "./dom.js";
+import { card, caveat, el, empty, show, table } from "./dom.js";
 import { count, label, modeTitle } from "./format.js";
 
-// `read(version, after)` gives `cells`, and `next` if there is a further page.
+// `read(version, after)` gives `cells`, `next` if there is a further page, and a `note` if it
+// leaves any out.
 export function cellsCard(title, refresh, read) {
   const element = el("div");
   let wanted = {};
 
   async function update(version, cluster) {
     if (!wanted) return;
-    const { cells, next } = await read(version, wanted.after);
+    const { cells, next, note, version: readAt = version.version } = await read(version, wanted.after);
     wanted = null;
     const button = (text, after) => {
       const onclick = () => {
@@ -28,7 +29,7 @@ export function cellsCard(title, refresh, read) {
       ? table([...cluster.modes.map(modeTitle), ">Count"], cells.map(row))
       : empty("No such cell is stored.");
     const buttons = el("span", { class: "labels" }, button("Read again"), next && button("Next", next));
-    show(element, card(`${title}, read at version ${count(version.version)}`, buttons, body));
+    show(element, card(`${title}, read at version ${count(readAt)}`, buttons, note ? caveat(note) : null, body));
   }
 
   return { element, update };

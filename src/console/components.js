@@ -1,7 +1,7 @@
-import { read, readJson } from "./api.js";
-import { card, el, empty, figures, show, table } from "./dom.js";
+import { read, readAllFindings, readJson } from "./api.js";
+import { card, caveat, el, empty, figures, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { badgesOf, componentLink, count, label, labels, modeTitle, real } from "./format.js";
+import { badgesOf, cancelledBadge, componentLink, count, label, labels, modeTitle, real } from "./format.js";
 import { loadingPlot, meter, timePlot } from "./plots.js";
 
 // Labels that are far weaker than the strongest of their column are the fit's noise.
@@ -18,9 +18,9 @@ export function componentsPage() {
   const element = el("div");
 
   async function update(version, cluster) {
-    const [{ components }, { findings }] = await Promise.all([
+    const [{ components }, findings] = await Promise.all([
       readJson(version, "components", { top: 3 }),
-      readJson(version, "findings"),
+      readAllFindings(version, { top: 1 }),
     ]);
     components.sort((a, b) => a.cancelled - b.cancelled || b.weight - a.weight);
     const modes = cluster.modes.filter((mode) => mode !== "hour");
@@ -36,7 +36,7 @@ export function componentsPage() {
           2,
         ),
       ),
-      badgesOf(it.id, findings),
+      [cancelledBadge(it), badgesOf(it.id, findings)],
       count(it.born),
     ];
     const titles = ["Component", "Weight", ...modes.map(modeTitle), "Finding", ">Born in version"];
@@ -93,12 +93,11 @@ export function componentPage(refresh, id) {
 
   async function update(version, cluster) {
     const path = `components/${encodeURIComponent(id)}`;
-    const [component, { findings }, hours] = await Promise.all([
+    const [component, hours] = await Promise.all([
       readJson(version, path, { top: 10 }),
-      readJson(version, "findings"),
       cluster.bin_seconds ? readTimeColumn(version, id) : null,
     ]);
-    const own = findings.filter((it) => it.components.includes(component.id));
+    const own = await readAllFindings(version, { component: component.id });
     const modes = cluster.modes.filter((mode) => mode !== "hour");
     const page = [
       figures([
@@ -108,6 +107,7 @@ export function componentPage(refresh, id) {
         ["As of version", count(version.version)],
       ]),
       component.cancelled && empty(CANCELLED),
+      component.cancelled && caveat("Other components cancel this one, so it describes no traffic."),
       own.length > 0 && el("section", { class: "card" }, findingsTable(own, cluster)),
       hours && card(modeTitle("hour"), "", timePlot(hours)),
       el(
@@ -120,9 +120,9 @@ export function componentPage(refresh, id) {
     drillDown.hidden = false;
     if (!drill) return;
     drill = false;
-    show(
-      cells, cellsTable((await readJson(version, `${path}/cells`)).cells, cluster.modes),
-    );
+    const reply = await readJson(version, `${path}/cells`);
+    const heading = el("p", { class: "empty" }, `Read at version ${count(reply.version)}.`);
+    show(cells, heading, cellsTable(reply.cells, cluster.modes));
   }
 
   return { element: el("div", {}, live, drillDown), update };

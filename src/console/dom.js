@@ -66,6 +66,11 @@ export function empty(text) {
   return el("p", { class: "empty" }, text);
 }
 
+// Says that what follows is not the whole truth.
+export function caveat(text) {
+  return el("p", { class: "caveat" }, text);
+}
+
 // A title that starts with ">" heads a column of numbers. `keys` tell rows apart across updates.
 export function table(titles, rows, keys = []) {
   const style = (column) => ({ class: titles[column].startsWith(">") ? "number" : "" });

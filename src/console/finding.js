@@ -1,7 +1,7 @@
 // One finding, by its id: every host that it names, and the stored cells at its own labels. The page
 // outlasts the finding, for as long as the cluster's history has it.
 
-import { getJson, readJson } from "./api.js";
+import { getJson, readAllFindings, readJson } from "./api.js";
 import { cellsCard } from "./cells.js";
 import { card, el, figures, show } from "./dom.js";
 import { findingsTable } from "./findings.js";
@@ -9,16 +9,33 @@ import { KINDS, componentLink, count, labels, modeTitle, time } from "./format.j
 
 // This keeps the request for the cells within the limit of a header.
 const MOST_LABELS = 64;
+const MOST_CELLS = 1000;
 const TOTALS = { src: "sources", dst: "destinations", port: "ports" };
 
-// The mode that a scan ranges over is left open, since the finding lists only some of it.
-function readCells(version, finding) {
+function inTurns(labels) {
+  const turn = (_, i) => labels.slice(i * MOST_LABELS, (i + 1) * MOST_LABELS);
+  return Array.from({ length: Math.ceil(labels.length / MOST_LABELS) }, turn);
+}
+
+// The mode that a scan ranges over is left open if the finding lists only some of it.
+async function readCells(version, finding) {
   const wide = { port_scan: "port", host_scan: "dst" }[finding.kind];
-  const query = { top: 1000 };
-  for (const mode of Object.keys(TOTALS)) {
-    if (mode !== wide) query[mode] = finding[mode].slice(0, MOST_LABELS);
+  const notes = [];
+  let queries = [{ top: MOST_CELLS }];
+  for (const [mode, name] of Object.entries(TOTALS)) {
+    const isCut = finding.cut.includes(mode);
+    if (isCut && mode === wide) {
+      notes.push(`Cells of other ${name} than the scan's may be among these.`);
+      continue;
+    }
+    if (isCut) notes.push(`Only the first ${count(finding[mode].length)} ${name} were read.`);
+    queries = queries.flatMap((query) => inTurns(finding[mode]).map((turn) => ({ ...query, [mode]: turn })));
   }
-  return readJson(version, "cells", query);
+  const cells = [];
+  for (const query of queries) cells.push(...(await readJson(version, "cells", query)).cells);
+  cells.sort((a, b) => Math.abs(b.count) - Math.abs(a.count));
+  if (cells.length >= MOST_CELLS) notes.unshift(`Only the largest ${count(MOST_CELLS)} are shown.`);
+  return { cells: cells.slice(0, MOST_CELLS), note: notes.join(" ") };
 }
 
 function labelsCard(finding, mode) {
@@ -35,8 +52,7 @@ export function findingPage(refresh, id) {
   async function update(version, cluster) {
     finding = await getJson(`findings/${encodeURIComponent(id)}`);
     const component = finding.component;
-    const others =
-      component === null ? [] : (await readJson(version, "findings", { component })).findings;
+    const others = component === null ? [] : await readAllFindings(version, { component });
     const campaign = others.filter((it) => it.id !== finding.id);
     const shownBy =
       component === null

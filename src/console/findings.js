@@ -1,5 +1,5 @@
 import { readJson } from "./api.js";
-import { el, empty, figures, show, table } from "./dom.js";
+import { caveat, el, empty, figures, show, table } from "./dom.js";
 import { KINDS, badge, count, labels, time } from "./format.js";
 import { activityStrip, meter, timeAxis } from "./plots.js";
 
@@ -65,34 +65,44 @@ export function findingsPage(refresh) {
     field("hide", "Hide hosts or networks, as 10.0.0.0/8"),
   );
 
-  // A mistyped filter must not stop the list. It goes on with no filter, and says so.
+  // A mistyped filter must not stop the list. It goes on with the other filters, and says so.
   async function readFindings(version) {
-    try {
-      const reply = await readJson(version, "findings", { ...Object.fromEntries(filters), limit: PAGE });
-      fault.hidden = true;
-      return reply;
-    } catch (error) {
-      if (error.status !== 400) throw error;
-      fault.textContent = `The list is not filtered: ${error.message}.`;
-      fault.hidden = false;
-      return readJson(version, "findings", { limit: PAGE });
+    const faults = [];
+    const attempt = (query) =>
+      readJson(version, "findings", query).catch((error) => {
+        if (error.status !== 400) throw error;
+        return { error: error.message };
+      });
+    let reply = await attempt({ ...Object.fromEntries(filters), limit: PAGE });
+    const sound = new URLSearchParams(filters);
+    if (reply.error) {
+      for (const [name, value] of filters) {
+        const { error } = await attempt({ limit: 1, [name]: value });
+        if (!error) continue;
+        sound.delete(name);
+        faults.push(`The filter "${name}" is not used: ${error}.`);
+      }
+      reply = await readJson(version, "findings", { ...Object.fromEntries(sound), limit: PAGE });
     }
+    fault.textContent = faults.join(" ");
+    fault.hidden = !faults.length;
+    return { ...reply, offset: Number(sound.get("offset")) };
   }
 
-  function pager(total, next) {
-    const offset = Number(filters.get("offset"));
+  function pager({ offset, total, next }) {
     const button = (text, to) => el("button", { onclick: () => set("offset", to) }, text);
     return el(
       "div",
       { class: "toolbar" },
-      `${count(offset + 1)} to ${count(next ?? total)} of ${count(total)}`,
-      offset > 0 && button("Previous", Math.max(offset - PAGE, 0)),
+      offset < total ? `${count(offset + 1)} to ${count(next ?? total)} of ${count(total)}` : `${count(total)} in all`,
+      offset > 0 && button("Previous", Math.max(Math.min(offset, total) - PAGE, 0)),
       next && button("Next", next),
     );
   }
 
   async function update(version, cluster) {
-    const { findings, kinds, total, next } = await readFindings(version);
+    const reply = await readFindings(version);
+    const { findings, kinds, total, batches, surveyed_batches: surveyed } = reply;
     show(top, summary(version, cluster));
     const tab = ([name, title]) => {
       const listed = name ? kinds[name] : Object.values(kinds).reduce((sum, it) => sum + it);
@@ -100,13 +110,15 @@ export function findingsPage(refresh) {
       return el("button", state, title, el("span", { class: "faint" }, count(listed)));
     };
     show(tabs, Object.entries({ "": "All", ...KINDS }).map(tab));
-    const none = cluster.bin_seconds
-      ? "No scan or beacon matches."
-      : "This tensor is not of flows.";
+    let none = total > 0 ? "This page is past the end of the list." : "No scan or beacon matches.";
+    if (surveyed === 0 && batches > 0) none = "Nothing has been surveyed yet.";
+    if (!cluster.bin_seconds) none = "This tensor is not of flows.";
     show(
       list,
       findings.length ? findingsTable(findings, cluster) : empty(none),
-      (total > PAGE || filters.has("offset")) && pager(total, next),
+      (total > PAGE || reply.offset > 0) && pager(reply),
+      reply.is_full && caveat("The list is full, so weaker findings may be missing."),
+      surveyed < batches && empty(`Surveys have counted ${count(surveyed)} of ${count(batches)} batches.`),
     );
   }
 

@@ -45,6 +45,11 @@ export function badge(kind) {
   return el("span", { class: `badge ${kind}` }, KINDS[kind] ?? kind);
 }
 
+export function cancelledBadge(component) {
+  const title = "Other components take back most of it, so it describes no traffic";
+  return component.cancelled && el("span", { class: "badge cancelled", title }, "Cancelled out");
+}
+
 export function badgesOf(id, findings) {
   const kinds = findings.filter((it) => it.components.includes(id)).map((it) => it.kind);
   return [...new Set(kinds)].map(badge);

@@ -1,16 +1,17 @@
-import { getJson, readJson } from "./api.js";
+import { getJson, readAllFindings, readJson } from "./api.js";
 import { cellsCard } from "./cells.js";
 import { NOISE_SHARE } from "./components.js";
-import { card, el, empty, show, table } from "./dom.js";
+import { card, caveat, el, empty, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { badgesOf, componentLink, labels, modeTitle, real } from "./format.js";
+import { badgesOf, cancelledBadge, componentLink, labels, modeTitle, real } from "./format.js";
 import { meter } from "./plots.js";
 
 // A bar compares the label with the strongest label of that component, and never with the label's
 // other loadings, which may all be noise. `findings` are those that name the label in this mode.
 function membershipCard(mode, memberships, components, findings, cluster) {
   const others = cluster.modes.filter((other) => other !== mode && other !== "hour");
-  const topOf = (it) => components.find((component) => component.id === it.id).top;
+  const componentOf = (it) => components.find((component) => component.id === it.id);
+  const topOf = (it) => componentOf(it).top;
   const share = (it) => it.value / topOf(it)[mode][0].value;
   const isNamed = (it) => badgesOf(it.id, findings).length > 0;
   const shown = memberships.filter((it) => Math.abs(share(it)) > NOISE_SHARE || isNamed(it));
@@ -26,7 +27,7 @@ function membershipCard(mode, memberships, components, findings, cluster) {
           1,
         ),
       ),
-      badgesOf(it.id, findings),
+      [cancelledBadge(componentOf(it)), badgesOf(it.id, findings)],
       real(it.value),
     ];
   };
@@ -51,17 +52,17 @@ export function lookupPage(refresh, wanted) {
 
   async function update(version, cluster) {
     const { label, modes } = await readJson(version, `lookup/${encodeURIComponent(wanted)}`);
-    const [{ components }, { findings }] = await Promise.all([
+    const [{ components }, own] = await Promise.all([
       readJson(version, "components", { top: 1 }),
-      readJson(version, "findings", { top: 1024, ...(!isPort && { host: label }) }),
+      readAllFindings(version, { top: 1024, [isPort ? "port" : "host"]: label }),
     ]);
-    const own = findings.filter((it) => !isPort || it.port.includes(label));
     const cards = Object.entries(modes).map(([mode, memberships]) => {
-      const naming = own.filter((it) => it[mode].includes(label));
+      const naming = own.filter((it) => it[mode].includes(label) || it.cut.includes(mode));
       return membershipCard(mode, memberships, components, naming, cluster);
     });
     if (own.length) cards.unshift(card("Findings that name it", "", findingsTable(own, cluster)));
-    show(results, cards);
+    const isRough = own.some((it) => !it.filters_exact);
+    show(results, isRough && caveat("A finding here is known only roughly, and may not have touched it."), cards);
     if (modes.src) await cells.update(version, cluster);
   }
 

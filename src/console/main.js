@@ -26,9 +26,18 @@ function refresh() {
   wake();
 }
 
+// Text with a stray percent sign is taken as it is, and the node then says what is wrong with it.
+function decode(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
 function route() {
   const [, name, ...rest] = location.hash.split("?")[0].split("/");
-  const argument = rest.length ? decodeURIComponent(rest.join("/")) : "";
+  const argument = decode(rest.join("/"));
   const pages = new Map([
     ["components", argument ? componentPage : componentsPage],
     ["findings", argument ? findingPage : findingsPage],
