@@ -63,6 +63,8 @@ The standard stream has no such scan, and its monitors call busy servers, so no 
 network or many ports, or if they lie inside a scan (416d92a). Asking only the book for scans left 6 false ones of 18: a scan that was listed from half of its first bin lacked its last network.
 We did not drop a source with many steady targets on port 443, since that is any proxy, and a real beacon may be behind it.
 
+[Counting by the rules](exact-findings.md) later changed how steadiness, strangers and sweeps are counted.
+
 ## Quick surveys beside deep ones
 
 One survey ran at a time, in spare processor time. A full one takes 40 s of a core for a billion cells, so on a small or busy machine a scan was listed after 66 s, and the changes
