@@ -83,7 +83,7 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
     deep_.emplace(attempt, job_number,
                   [=, store = share.store, surveyor = deeply_](const Attempt&, Team& team) {
                     const findings::Terms terms = agree_on_terms(team, is_mixed, good);
-Deep deep{surveyor->survey(team, *start.deep, store, *book, terms), batches};
+                    Deep deep{surveyor->survey(team, *start.deep, store, *book, terms), batches};
                     // The next survey must not start while any worker still uses its surveyor.
                     team.gather(true);
                     return deep;
@@ -105,7 +105,8 @@ Deep deep{surveyor->survey(team, *start.deep, store, *book, terms), batches};
                  changes = std::exchange(changes_, {}),
                  surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
     findings::Surveyed surveyed =
-        surveyor->survey(team, store, changes.sum(attempt.settings), *book, std::move(deep), agree_on_terms(team, is_mixed, good));
+        surveyor->survey(team, store, changes.sum(attempt.settings), *book, std::move(deep),
+                         agree_on_terms(team, is_mixed, good));
     if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
       surveyed.scope.oldest_bin = by_time.begin()->first;
     const bool has_suspects_left = surveyor->has_suspects_left();

@@ -15,7 +15,8 @@ class Surveys {
 
   // These need the lock. Every worker starts the same surveys, each with its own share.
   // `is_mixed` says that some may speak only protocol level 4.
-  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share, bool is_mixed);
+  void start(const Attempt& attempt, uint32_t job_number, SurveyStart start, const Share& share,
+             bool is_mixed);
   SurveyState state() const;
 
   // Throws what a survey threw. Says whether one has ended and left work: suspects for which it had

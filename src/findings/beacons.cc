@@ -29,7 +29,8 @@ std::vector<Key> hours_of(std::span<const Caller> callers, uint64_t bin_seconds)
     ranges.insert(own.begin(), own.end());
     // A worker of level 4 tells only the first and the last.
     if (own.empty())
-      ranges.insert(KeyRange{{0, caller.first_bin / bin_seconds}, {0, caller.last_bin / bin_seconds}});
+      ranges.insert(
+          KeyRange{{0, caller.first_bin / bin_seconds}, {0, caller.last_bin / bin_seconds}});
   }
   for (const auto& [first, last] : ranges) {
     for (uint64_t age = 0; age <= std::min(last.low - first.low, kPolicy.listed_hours); ++age) {

@@ -18,7 +18,8 @@ class DeepSurveyor {
   explicit DeepSurveyor(uint64_t bin_seconds) : bin_seconds_(bin_seconds) {}
 
   // Collective. Only the root's `book` is read.
-  Surveyed survey(Team& team, Depth depth, const tensor::CellStore& store, const Book& book, const Terms& terms = {});
+  Surveyed survey(Team& team, Depth depth, const tensor::CellStore& store, const Book& book,
+                  const Terms& terms = {});
 
  private:
   uint64_t bin_seconds_;

@@ -41,7 +41,7 @@ struct Policy {
   uint64_t strangers = 2;
   double strangers_per_caller = 0.25;
   uint64_t most_strangers_of_level4 = 50;  // Such a worker stops counting after these.
-  uint64_t strangers_of_popular = 6;  // With so many, only full surveys look at it again.
+  uint64_t strangers_of_popular = 6;       // With so many, only full surveys look at it again.
   size_t popular_target_bins = 48;
   uint64_t steady_targets_of_sweep = 8;  // Of one source, on one host or in one network.
 

@@ -38,7 +38,8 @@ void QuickSurveyor::enqueue(std::span<const Key> suspects) {
   }
 }
 
-ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& store, std::span<const Key> sources, const Terms& terms) {
+ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& store,
+                                        std::span<const Key> sources, const Terms& terms) {
   if (sources.empty() && !terms.is_mixed) return {};
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();

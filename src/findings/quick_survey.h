@@ -20,7 +20,8 @@ class QuickSurveyor {
 
  private:
   void enqueue(std::span<const Key> suspects);
-  ScanSurvey::Result count(Team& team, const tensor::CellStore& store, std::span<const Key> sources, const Terms& terms);
+  ScanSurvey::Result count(Team& team, const tensor::CellStore& store, std::span<const Key> sources,
+                           const Terms& terms);
 
   Tripwire tripwire_;
   std::vector<Key> waiting_;

@@ -291,8 +291,9 @@ TEST(Survey, FindsTheSameHoweverTheCellsAreDivided) {
       const Surveyed mixed =
           DeepSurveyor(3600).survey(team, Depth::kFull, store, {}, {.is_mixed = true});
       if (!team.is_root()) return;
-      EXPECT_TRUE(std::ranges::equal(sorted(mixed.findings), whole, {}, &Finding::flows,
-                                     &Finding::flows)) << seed;
+      EXPECT_TRUE(
+          std::ranges::equal(sorted(mixed.findings), whole, {}, &Finding::flows, &Finding::flows))
+          << seed;
       EXPECT_EQ(sorted(full.findings), whole) << seed;
       EXPECT_EQ(sorted(recount.findings), whole) << seed;
       EXPECT_THAT(quick.findings, IsEmpty());
@@ -304,7 +305,8 @@ TEST(Survey, CountsAWideScanAndAHiddenSweepOverManyWorkers) {
   Traffic traffic;
   for (uint32_t host = 0; host < 100; ++host) traffic.add_port_scan(ipv4(mix(host)), 1, 40, 0);
   for (uint32_t i = 0; i < 30'000; ++i) traffic.add(kAttacker, ipv4(mix(~i)), 8000 + i % 60, 0);
-  for (uint32_t host = 0; host < 64; ++host) traffic.add(kAttacker, ipv4(0x0a010100 + host), 445, 0);
+  for (uint32_t host = 0; host < 64; ++host)
+    traffic.add(kAttacker, ipv4(0x0a010100 + host), 445, 0);
   study::run_team(8, [&](Team& team) {
     tensor::CellStore store = traffic.store();
     std::vector<Range> ranges;

@@ -158,7 +158,7 @@ void get_findings(Service& service, Call& call) {
                                  {"batches", info.batches},
                                  {"surveyed_batches", surveyed},
                                  {"total", total},
-{"is_full", listed >= findings::kPolicy.most_current},
+                                 {"is_full", listed >= findings::kPolicy.most_current},
                                  {"kinds", std::move(kinds)},
                                  {"next", offset + limit < total ? json::value(offset + limit)
                                                                  : json::value()},
@@ -181,7 +181,9 @@ void get_history(Service& service, Call& call) {
       list.push_back(history_json(view->info(), *revision, **finding, top));
     }
   }
-  call.reply(*view, json::object{{"version", view->info().version}, {"after", after}, {"findings", std::move(list)}});
+  call.reply(*view, json::object{{"version", view->info().version},
+                                 {"after", after},
+                                 {"findings", std::move(list)}});
 }
 
 void get_finding(Service& service, Call& call) {
