@@ -29,13 +29,15 @@ bool CallerCounter::is_hopeless(const Fibre& fibre) const {
 }
 
 CallerCounter::Intake::~Intake() {
-  for (Pending& pending : pending_) flush(pending);
+  for (const Pending& pending : pending_) flush(pending);
+  for (const Pending& pending : evicted_) flush(pending);
 }
 
-void CallerCounter::Intake::flush(Pending& pending) {
+void CallerCounter::Intake::flush(const Pending& pending) {
   if (pending.strangers == 0) return;
-  counter_.counts_[pending.destination].strangers.fetch_add(std::exchange(pending.strangers, 0),
-                                                            std::memory_order_relaxed);
+  Counts& counts = counter_.counts_[pending.destination];
+  counts.strangers.fetch_add(pending.strangers, std::memory_order_relaxed);
+  counts.hopeless.store(counts.hopeless + pending.hopeless, std::memory_order_relaxed);
 }
 
 void CallerCounter::Intake::add(const Fibre& fibre) {
@@ -46,11 +48,13 @@ void CallerCounter::Intake::add(const Fibre& fibre) {
     return;
   }
   Pending& pending = pending_[fibre.dst & (pending_.size() - 1)];
-  if (pending.destination != fibre.dst) flush(pending);
-  pending = {fibre.dst, pending.strangers + 1};
-  const uint8_t hopeless = counts.hopeless.load(std::memory_order_relaxed);
-  if (hopeless < UINT8_MAX && counter_.is_hopeless(fibre))
-    counts.hopeless.store(hopeless + 1, std::memory_order_relaxed);
+  if (pending.destination != fibre.dst) {
+    __builtin_prefetch(&counter_.counts_[pending.destination], 1);
+    Pending& place = evicted_[evictions_++ % evicted_.size()];
+    flush(std::exchange(place, std::exchange(pending, {fibre.dst})));
+  }
+  ++pending.strangers;
+  pending.hopeless += counter_.is_hopeless(fibre);
 }
 
 // If every worker had too many strangers for its steady callers, so would all of them together.
@@ -68,8 +72,8 @@ std::vector<Key> CallerCounter::suspects() const {
 void CallerCounter::mark_popular(tensor::LabelSet& popular) const {
   for (size_t index = 0; index < counts_.size(); ++index) {
     const Counts& it = counts_[index];
-    const uint64_t lost = it.hopeless == UINT8_MAX ? it.strangers.load() : it.hopeless.load();
-    if (lost >= kPolicy.strangers_of_popular && !is_rare(lost, it.steady)) popular.insert(index);
+    if (it.hopeless >= kPolicy.strangers_of_popular && !is_rare(it.hopeless, it.steady))
+      popular.insert(index);
   }
 }
 

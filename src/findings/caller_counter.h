@@ -30,12 +30,15 @@ class CallerCounter {
     struct Pending {
       tensor::Index destination = 0;
       uint32_t strangers = 0;
+      uint32_t hopeless = 0;
     };
 
-    void flush(Pending& pending);
+    void flush(const Pending& pending);
 
     CallerCounter& counter_;
     std::vector<Pending> pending_ = std::vector<Pending>(4096);
+    std::array<Pending, 16> evicted_{};  // These wait while their counts are fetched.
+    size_t evictions_ = 0;
   };
 
   // The destinations that might have a beacon, as far as this worker can tell. If one has, then at
@@ -53,8 +56,8 @@ class CallerCounter {
   struct Counts {
     std::atomic<uint32_t> strangers;
     std::atomic<uint32_t> steady;
-    // Strangers that will hardly become steady, up to a limit. A race may lose one.
-    std::atomic<uint8_t> hopeless;
+    // Strangers that will hardly become steady. They are only a hint, so a race may lose some.
+    std::atomic<uint32_t> hopeless;
     std::atomic<bool> has_lasting;  // A caller that is steady enough for a popular destination.
   };
 
