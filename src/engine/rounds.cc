@@ -177,7 +177,8 @@ void Rounds::start_jobs(const Step& step) {
                           return write_checkpoints(attempt, team, std::move(share), version, model);
                         });
   }
-  if (step.start_survey.any()) surveys_.start(attempt_, ++jobs_started_, step.start_survey, share_);
+  if (step.start_survey.any())
+    surveys_.start(attempt_, ++jobs_started_, step.start_survey, share_, mixed_);
   if (step.start_verify) {
     if (team_.is_root() && progress_.verifying) {
       progress_.verifying->version = step.version - 1;

@@ -180,6 +180,9 @@ Bytes Ledger::snapshot() {
 
 void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {
   state_ = decode<State>(snapshot, upgrade_snapshot);
+  findings::Book book = *state_.findings;
+  book.attach(*state_.later.finding_details);
+  state_.findings = Shared(std::move(book));
   snapshot_bytes_ = snapshot.size();
   times_.clear();
   for (const Version version : std::views::keys(state_.versions)) {

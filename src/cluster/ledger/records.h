@@ -194,6 +194,12 @@ struct Survey {
   findings::Update update;
 };
 
+// The same from protocol level 5 on, with the detail of each finding that it puts.
+struct DetailedSurvey {
+  Survey survey;
+  findings::Details details;
+};
+
 // Changes the list of known-good hosts and networks, unless it would grow too long.
 struct Trust {
   std::vector<std::string> add;
@@ -228,8 +234,8 @@ struct Keep {
   std::vector<Bundle> bundles;
 };
 
-using Record =
-    std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
-                 Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep>;
+using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
+                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
+                            Keep, DetailedSurvey>;
 
 }  // namespace tidecp::ledger

@@ -303,7 +303,14 @@ void State::on(uint64_t /*index*/, const Survey& survey) {
   findings::Book next = *findings;
   if (roster.protocol() >= kLevel5) next.next_id = std::max(next.next_id, least_version);
   next.apply(survey.update, next_version(), readable);
+  if (roster.protocol() >= kLevel5) later.finding_details = Shared(next.details());
   findings = Shared(std::move(next));
+}
+
+void State::on(uint64_t index, const DetailedSurvey& detailed) {
+  Survey survey = detailed.survey;
+  findings::attach(detailed.details, survey.update.put);
+  on(index, survey);
 }
 
 void State::on(uint64_t /*index*/, const Trust& trust) {

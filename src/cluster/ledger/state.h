@@ -35,6 +35,9 @@ struct State {
 
     Kept kept;
 
+    // Those of the book's revisions, which share them.
+    Shared<findings::Details> finding_details;
+
     static Later read(wire::Reader& reader);
   };
 
@@ -133,6 +136,7 @@ struct State {
   void on(uint64_t index, const Keep& keep);
   void on(uint64_t index, const Unpin& unpin);
   void on(uint64_t index, const Survey& survey);
+  void on(uint64_t index, const DetailedSurvey& detailed);
   void on(uint64_t index, const Trust& trust);
   void on(uint64_t index, const Refuse& refuse);
   void on(uint64_t index, const Leave& leave);
