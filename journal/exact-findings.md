@@ -26,4 +26,5 @@ A scan that comes back up to three times an hour stays listed for good. The manu
 
 ## Cost
 
-@@COST
+In three runs of `survey_bench 30000000` on a busy machine, a full survey took 56 to 68 ns a cell, against 49 to 70 before. Quick surveys took 23 to 31 ns an entry, against 21 to 22.
+The accuracy at a billion nonzeros was not measured again. A split source with a scan is read three times, and details may add 80 MiB to the ledger.

@@ -184,7 +184,7 @@ def test_findings_are_what_the_rules_give(start_cluster: StartCluster, tmp_path:
 
     for path in ("/v1/findings", f"/v1/findings/{listed()[0]['id']}"):
         reply = cluster.transport.get(url + path)
-        assert reply.json()["version"] == int(reply.headers["Tidecp-Version"])
+        assert reply.json()["version"] == int(reply.headers["tidecp-version"])
 
 
 def test_a_known_good_entry_is_one_network_however_it_is_written(start_cluster: StartCluster) -> None:
