@@ -12,4 +12,7 @@ beyond its share. With the rises alone it still took 7% more, since a fresh proc
 
 **Test:** `HeadroomTest.ANodeNeedsAsMuchAfterARestart`.
 
+**Wrong guess:** Remembering all that it held at rest made a node refuse for good if its memory had been hogged just
+before a restart (simulation seed 34000609). What is remembered is now bounded by the share.
+
 **Cost:** A small synced write, at most every 2 s, while the rises change.

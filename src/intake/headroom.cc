@@ -87,7 +87,9 @@ void Headroom::learn_overhead(const MemorySample& sample, double overhead) {
     worked_at_ = sample.at;
   }
   if (sample.share_bytes == 0 || sample.at < worked_at_ + kPolicy.rest_window) return;
-  settled_overhead_ = {1e6 * std::floor(std::max(overhead - fixed_, 0.0) / 1e6),
+  const double most = std::min(kPolicy.most_overhead_by_share * sample.refreshed_bytes(),
+                               kPolicy.most_overhead_of_usable * usable_);
+  settled_overhead_ = {1e6 * std::floor(std::clamp(overhead - fixed_, 0.0, most) / 1e6),
                        sample.refreshed_bytes()};
 }
 

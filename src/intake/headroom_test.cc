@@ -29,6 +29,13 @@ class HeadroomTest : public testing::Test {
     return std::round(static_cast<double>(headroom_.needed_bytes()) / kMb);
   }
 
+  void restart() {
+    const Headroom::Lessons lessons = headroom_.lessons();
+    std::destroy_at(&headroom_);
+    std::construct_at(&headroom_, 1000 * kMb)->recall(lessons);
+    see(Phase::kRecovering, 50, 0);
+  }
+
   bool loading_ = false;
   MemorySample sample_;
   Headroom headroom_{1000 * kMb};
@@ -178,10 +185,7 @@ TEST_F(HeadroomTest, ANodeNeedsAsMuchAfterARestart) {
   see(Phase::kRounds, 700, 500);
   see(Phase::kRefreshing, 940, 500);
   EXPECT_EQ(see(Phase::kRounds, 700, 500, 20s), 1000);
-  const Headroom::Lessons lessons = headroom_.lessons();
-  std::destroy_at(&headroom_);
-  std::construct_at(&headroom_, 1000 * kMb)->recall(lessons);
-  see(Phase::kRecovering, 50, 0);
+  restart();
   EXPECT_EQ(see(Phase::kRounds, 560, 500), 1000);
   EXPECT_TRUE(headroom_.is_full());
 }
@@ -192,6 +196,13 @@ TEST_F(HeadroomTest, ARiseIsRememberedThoughTheRowsThatCausedItPackSmall) {
   see(Phase::kRefreshing, 700, 10);
   sample_.unpacked_row_bytes = std::exchange(sample_.owed_row_bytes, 0);
   EXPECT_EQ(see(Phase::kRounds, 100, 10), 850);
+}
+
+TEST_F(HeadroomTest, ARestartCuresANodeThatHadWastedItsMemory) {
+  see(Phase::kRounds, 1000, 10);
+  EXPECT_EQ(see(Phase::kRounds, 1000, 10, 20s), 1000);
+  restart();
+  EXPECT_EQ(see(Phase::kRounds, 60, 10), 80);
 }
 
 }  // namespace

@@ -43,6 +43,11 @@ struct Policy {
   double epoch_share = 0.25;
   double most_rise = 16;
 
+  // What a node held at rest beyond its share is remembered over a restart, up to these. More than
+  // that is waste which the restart has cured, and must not keep it refusing.
+  double most_overhead_by_share = 2;
+  double most_overhead_of_usable = 0.2;
+
   // The next refresh may search harder than those that were seen, above all after a restart.
   double rise_margin = 1.25;
 
