@@ -32,6 +32,7 @@ constexpr int kSplitSweeps = 2;  // Of the wide model, in a split contest.
 
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
+constexpr double kSplitPromise = 0.3;  // Beyond what the weakest component holds.
 
 // An escape's ALS stops once a sweep moves the fit by under this share of itself.
 constexpr double kEscapeTolerance = 3e-4;
@@ -169,8 +170,8 @@ double Search::split_contest() {
   if (als_.mixed()) return 0;
   std::vector<Split> splits = find_splits(scouted(), explained(), incumbent_.grams, tried_, ++seed_,
                                           als_.mean_energy(), weights());
-  const double least = layout.team().agree(
-      std::max(kRival * losses(incumbent_.grams).front(), kClearWin * allowance()));
+  const double least =
+      layout.team().agree(losses(incumbent_.grams).front() + kSplitPromise * allowance());
   std::erase_if(splits, [&](const Split& split) { return split.gain <= least; });
   if (splits.empty()) return 0;
 

@@ -47,7 +47,7 @@ class Search {
   double wide_contest();
 
   // The same for components whose members drift: each becomes two, one before a time and one from
-  // it on. Only those that promise about as much as the weakest component holds are tried.
+  // it on. Only those that promise clearly more than the weakest component holds are tried.
   double split_contest();
 
   // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win

@@ -151,9 +151,13 @@ void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& 
   const bool loading = refreshes_.is_loading();
   step.through = take_round(now.share.through);
   const uint64_t entries = attempt_.state().catalog.entries(now.share.through, step.through);
-  if (rules.may_run_ahead(loading, entries >= kNearlyFull * attempt_.version_entries())) {
+  const bool full = entries >= kNearlyFull * attempt_.version_entries();
+  if (rules.may_run_ahead(loading, full)) {
     ask_for_more(step.through);
     step.cells_only = loading || cp::sweep_due(summary);
+  } else if (full && rules.is_between_refreshes() &&
+             refreshes_.wants_more_first(summary, entries)) {
+    ask_for_more(step.through);
   }
 }
 

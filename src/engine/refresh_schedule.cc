@@ -29,6 +29,9 @@ constexpr double kMostRestShare = 0.75;
 constexpr double kDwarfing = 8;
 constexpr Duration kFirstRest = 30s;
 
+// Outside a backlog, about this many may share the refresh that opens the gate.
+constexpr double kAdmissionsForARefresh = 3.5;
+
 // The stream has stopped once it has paused for all of these, so that a feed with short pauses does
 // not keep a large tensor refreshing. The last is in seconds, for each nonzero of a worker.
 constexpr Duration kLeastPause = 2s;
@@ -52,6 +55,14 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
          to_seconds(attempt_.env().now() - last_round_at_) > pause;
 }
 
+bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {
+  if (!are_dear()) return false;
+  const double turnover = entries * summary.energy / std::max<double>(summary.nonzeros, 1);
+  const bool closes = cp::need(summary) == cp::Need::kRefreshNow ||
+                      cp::kLeadPerTurnover * turnover > cp::allowance(summary);
+  return closes && entries_ < kAdmissionsForARefresh * attempt_.version_entries();
+}
+
 std::optional<uint64_t> RefreshSchedule::take_start(const cp::Summary& summary) {
   if (!is_due(summary)) return std::nullopt;
   entries_ = 0;
@@ -64,7 +75,7 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const Time now = attempt_.env().now();
   const Duration age = backlog_.age(now).value_or(0s);
   const Duration longest_rest = attempt_.site.options.refresh_rest * took_;
-  if (longest_rest < kLeastBacklog) return false;  // Such refreshes cost too little to put off.
+  if (!are_dear()) return false;
   if (attempt_.state().latest_version() <= finished_in_) return false;
   if (dwarfs_the_tensor()) return true;
   // The next refresh will take longer than the last by as much as the tensor has grown.
@@ -75,6 +86,11 @@ bool RefreshSchedule::yields_to_backlog(const cp::Summary& summary) const {
   const bool lasts = backlog_.entries() > kLeastBacklogShare * summary.nonzeros ||
                      backlog_.stalls() >= kLeastStalls || age > std::max(kLongBacklog, 2 * took_);
   return age >= kLeastBacklog && lasts && to_seconds(now - finished_at_) < rest && may_grow;
+}
+
+// Whether refreshes cost enough to be worth putting off.
+bool RefreshSchedule::are_dear() const {
+  return attempt_.site.options.refresh_rest * took_ >= kLeastBacklog;
 }
 
 bool RefreshSchedule::dwarfs_the_tensor() const {

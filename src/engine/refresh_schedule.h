@@ -20,6 +20,10 @@ class RefreshSchedule {
   // full refresh then does all that was put off for more cells to come.
   bool is_owed(const cp::Summary& summary) const;
 
+  // Whether a round of this many entries will leave the gate closed, and more should be admitted
+  // before the refresh. Otherwise each admission would wait for one, which caps the stream's rate.
+  bool wants_more_first(const cp::Summary& summary, uint64_t entries) const;
+
   // Whether refreshes are put off for now, even behind a closed gate.
   bool yields_to_backlog(const cp::Summary& summary) const;
 
@@ -44,6 +48,7 @@ class RefreshSchedule {
   void note_none_running();  // Though this step may start one.
 
  private:
+  bool are_dear() const;
   bool dwarfs_the_tensor() const;
 
   const Attempt& attempt_;
