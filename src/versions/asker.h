@@ -18,6 +18,10 @@ struct Patience {
 inline constexpr Patience kInteractive{20ms, 500ms, 3s};
 inline constexpr Patience kBulk{300ms, 3s, 20s};
 
+// A request that a worker answers from the shares of many.
+template <class Request>
+concept Merges = requires { &Request::workers; };
+
 // Gets each request answered by either of the two nodes that hold its share, or failing those from
 // the vault. Under the node's lock.
 class Asker {
@@ -53,29 +57,49 @@ class Asker {
 
   Holders holders_of(const Location& location, NodeId owner) const;
   bool in_doubt(NodeId node) const;
+  bool are_away(const Location& location, const Holders& holders, Time since) const;
+
+  template <class Request>
+  std::optional<typename Request::Reply> ask_here(const Request& request);
+
+  // Returns whether the vault has answered.
+  template <class Request>
+  bool read_vault(const Location& location, const Request& request, Request::Reply& reply) {
+    if constexpr (!Merges<Request>) {
+      if (!is_in_vault(location)) return false;
+      reply = holder_.read(request);
+    }
+    return !Merges<Request>;
+  }
 
   net::Rpc& rpc_;
   Holder& holder_;
   std::map<NodeId, Time> overtaken_;  // When each was last slower than a hedge.
 };
 
+// A message to this node would wait for four more threads to be scheduled.
+template <class Request>
+std::optional<typename Request::Reply> Asker::ask_here(const Request& request) {
+  if constexpr (!Merges<Request>) {
+    try {
+      if (holder_.holds(request.share)) return holder_.read(request);
+    } catch (const Error& error) {
+      // The other holder's archive may have the rows.
+      if (error.code() != Code::kGone && error.code() != Code::kUnavailable) throw;
+    }
+  }
+  return std::nullopt;
+}
+
 template <class Request>
 std::vector<typename Request::Reply> Asker::ask(const Location& location,
                                                 const std::vector<Request>& requests,
                                                 Patience patience) {
-  // A message to this node would wait for four more threads to be scheduled.
-  constexpr bool kMerges = requires { &Request::workers; };
-  if constexpr (!kMerges) {
-    if (requests.size() == 1 && holder_.holds(requests[0].share)) {
-      try {
-        return {holder_.read(requests[0])};
-      } catch (const Error& error) {
-        // The other holder's archive may have the rows.
-        if (error.code() != Code::kGone && error.code() != Code::kUnavailable) throw;
-      }
-    }
-  }
   std::vector<typename Request::Reply> replies(requests.size());
+  if (auto reply = requests.size() == 1 ? ask_here(requests[0]) : std::nullopt) {
+    replies[0] = *std::move(reply);
+    return replies;
+  }
   std::map<size_t, Holders> open;
   net::Calls<Request> calls(rpc_);
   std::vector<size_t> request_of_call;
@@ -87,24 +111,13 @@ std::vector<typename Request::Reply> Asker::ask(const Location& location,
   };
   const Time start = env().now();
   const Time limit = start + patience.limit;
-  const auto is_away = [&](NodeId node) {
-    const auto& is_down = is_in_vault(location) ? holder_.vault().is_away : location.is_away;
-    return is_unreachable(node) || (is_down && is_down(node) && rpc_.last_heard(node) < start);
-  };
   const auto is_deserted = [&](const auto& request) {
-    return request.second.asked > 1 && std::ranges::all_of(request.second.nodes, is_away);
+    return request.second.asked > 1 && are_away(location, request.second, start);
   };
-  // Returns whether the vault has answered.
-  const auto ask_vault = [&](size_t request) {
-    if constexpr (!kMerges) {
-      if (!is_in_vault(location)) return false;
-      replies[request] = holder_.read(requests[request]);
-    }
-    return !kMerges;
-  };
+  const auto ask_vault = [&](size_t i) { return read_vault(location, requests[i], replies[i]); };
   for (size_t i = 0; i < requests.size(); ++i) {
     Holders holders = holders_of(location, requests[i].share.owner);
-    if (is_in_vault(location) && std::ranges::all_of(holders.nodes, is_away)) {
+    if (is_in_vault(location) && are_away(location, holders, start)) {
       if (!ask_vault(i)) throw Error(Code::kUnavailable, "the nodes that merge are away");
     } else {
       ask_next(i, open[i] = std::move(holders));

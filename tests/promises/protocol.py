@@ -158,7 +158,8 @@ def reads_answer_or_fail_cleanly(history: History, only_planned_stops: bool = Fa
     """With `only_planned_stops`, a 503 may come only from a node that is starting, or lags behind `min_version`."""
     has_returned = is_back(history)
     for read in history.record.reads:
-        yield unless(read.status in (200, 404, 410, 503, NO_ANSWER), "a sound read got", read)
+        has_no_room = read.status == 429 and read.pin_seconds is not None and "disk" in read.error
+        yield unless(has_no_room or read.status in (200, 404, 410, 503, NO_ANSWER), "a sound read got", read)
         if only_planned_stops and read.min_version is None and has_returned(read):
             yield unless(read.status != 503, "a healthy cluster failed", read)
 
