@@ -137,6 +137,14 @@ def test_a_cut_first_line_does_not_hide_its_log_in_a_join(site: Site, port: int,
     site.await_rows([1, 2, 3, 4, port], sent_cut)
 
 
+def test_a_last_line_that_was_sent_may_be_left_by_a_later_run(site: Site) -> None:
+    log = site.write("a.csv", "src,dst,port,ts,count\n" + site.rows(range(1, 9)).strip())
+    site.ingest(log)
+    with log.open("a"):
+        assert "still being written" in site.ingest(log)
+    site.await_rows(range(1, 9))
+
+
 def one_way(site: Site) -> tuple[str, str]:
     """The first part ends with a reply, and the second has its request."""
     start = f"ts,sa,da,sp,dp,pr\n1767225600,{site.host},198.51.100.7,40000,53,udp\n"

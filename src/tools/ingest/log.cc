@@ -36,6 +36,7 @@ void Log::rewind() {
   complaints_.clear();
   excerpt_ = {};
   first_name_.reset();
+  unfinished_.reset();
   begin();
 }
 
@@ -44,6 +45,12 @@ void Log::begin() {
   header_ = lead_.header;
   format_ = format_for({}, header_, options_);
   start_ = {.header = header_};
+}
+
+std::vector<Entry> Log::left() const {
+  std::vector<Entry> entries = waiting();
+  if (unfinished_) entries.push_back(*unfinished_);
+  return entries;
 }
 
 Tally Log::tally() const {
@@ -108,12 +115,13 @@ bool Log::has_lost_digits(const Row& row) const {
 bool Log::is_unfinished(std::string_view line) {
   const Block& block = lines_->block();
   if (trimmed(line).empty() || block.text.ends_with('\r')) return false;
+  const Row row = format_->clone()->parse(line);
   std::string_view cause;
   if (input_.is_cut_off() || is_cut_ || (header_.starts_with("#fields") && line[0] != '#')) {
     cause = "it is cut short, and is left for a run that finds it whole";
   } else if (input_.writer() == Writer::kLikely) {
     cause = "it is still being written, and is left for the next run";
-  } else if (!has_lost_digits(format_->clone()->parse(line)) &&
+  } else if (!has_lost_digits(row) &&
              seems_cut(line, block.before, *format_, input_.writer() == Writer::kUnknown)) {
     cause = "it may be cut short, and is left for a run that finds a line end after it";
   } else {
@@ -121,6 +129,7 @@ bool Log::is_unfinished(std::string_view line) {
   }
   unclosed_lines_ = 0;
   ++tally_.left;
+  if (row.kind == Kind::kEntry) unfinished_ = entry_of(row, line, modes_);
   if (tally_.broken + 1 < tally_.rows()) flush_complaints();
   if (lines_->number() > complained_up_to_) complain_(complained_up_to_ = lines_->number(), cause);
   return true;

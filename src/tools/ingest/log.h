@@ -77,6 +77,9 @@ class Log {
   // The entries that have been read, and wait to see whether they are replies.
   std::vector<Entry> waiting() const { return replies_.waiting(); }
 
+  // Those, and the entry that an unfinished last line would give.
+  std::vector<Entry> left() const;
+
   Tally tally() const;
 
  private:
@@ -113,6 +116,7 @@ class Log {
   std::string released_line_;
   Excerpt start_;    // Up to the first entry, if that comes early.
   Excerpt excerpt_;  // From an entry that has the name of a known log.
+  std::optional<Entry> unfinished_;
   std::optional<uint64_t> first_name_;
   std::array<std::string, 8> left_out_;  // A ring of the last such lines.
   size_t left_out_count_ = 0;            // Since the entry before the last.

@@ -1,7 +1,6 @@
 #include "tools/ingest/matcher.h"
 
 #include <algorithm>
-#include <charconv>
 #include <ranges>
 
 namespace tidecp::ingest {
@@ -24,8 +23,6 @@ constexpr size_t kFewEntries = 16;
 // How long a pipe may be quiet while entries are read ahead to settle a doubt.
 constexpr Duration kPipePatience = 10s;
 
-constexpr size_t kNameDigits = 16;
-
 // A first line that may have been cut short gets a name apart, so that the whole line can later
 // find it, and never takes another log's first line for a part of itself.
 uint64_t unended(uint64_t name) { return mix(name); }
@@ -42,15 +39,6 @@ bool holds_run(const std::deque<Entry>& entries, const Receipt& receipt) {
 
 }  // namespace
 
-void Starts::learn(Destination& destination, const std::string& sensor) {
-  for (const std::string& producer : destination.producers(sensor + '-')) {
-    const std::string_view digits = std::string_view(producer).substr(sensor.size() + 1);
-    uint64_t name = 0;
-    const auto parsed = std::from_chars(digits.data(), digits.data() + digits.size(), name, 16);
-    if (parsed.ptr == digits.data() + kNameDigits) known.insert(name);
-  }
-}
-
 Matcher::Matcher(Log& log, const Starts& starts, std::string sensor, size_t rival, LookUp look_up,
                  Note note)
     : log_(log),
@@ -64,7 +52,7 @@ Matcher::Matcher(Log& log, const Starts& starts, std::string sensor, size_t riva
 Matcher::Step Matcher::next(bool complete) {
   if (cursor_ == held_.size() && !read(complete)) {
     if (log_.ended() && cursor_ > 0 && !trial_ &&
-        held_a_cut_row(chain_.unchecked.front(), checked_.digest)) {
+        (held_a_cut_row(checked_.digest) || held_left_rows())) {
       drop_compared();
       return Step::kProgress;
     }
@@ -95,8 +83,7 @@ void Matcher::read_ahead(size_t entries, bool complete) {
 }
 
 Matcher::Chain Matcher::fetch(uint64_t name, size_t rival) {
-  Chain chain{name, rival, fmt::format("{}-{:0{}x}", sensor_, name, kNameDigits)};
-  if (rival > 0) chain.producer += fmt::format("-{}", rival);
+  Chain chain{name, rival, producer_of(sensor_, name, rival)};
   for (const Receipt& receipt : look_up_(chain.producer)) {
     chain.has_gap = receipt.first != chain.next_seq;
     if (chain.has_gap) break;
@@ -202,7 +189,7 @@ bool Matcher::check(bool complete) {
   }
   if (checked_.digest != receipt.digest && !was_cut(entry, receipt)) {
     --checked_.entries;
-    if (trial_ || !held_a_cut_row(receipt, checked_.digest - entry.digest)) {
+    if (trial_ || !held_a_cut_row(checked_.digest - entry.digest)) {
       ++checked_.entries;
       return false;
     }
@@ -252,18 +239,35 @@ bool Matcher::was_cut(const Entry& last, const Receipt& receipt) {
 
 // Whether the next receipt has the entries that were compared, which add up to `digest`, and the
 // start of a row that is left out when it is whole. If so, it is done with.
-bool Matcher::held_a_cut_row(const Receipt& receipt, uint64_t digest) {
+bool Matcher::held_a_cut_row(uint64_t digest) {
+  const Receipt& receipt = chain_.unchecked.front();
   const auto fits = [&](const Entry& cut) { return digest + cut.digest == receipt.digest; };
   if (checked_.entries + 1 != receipt.entries ||
       std::ranges::none_of(log_.left_out_forms(), fits)) {
     return false;
   }
   note_(fmt::format("a row above line {} was sent before it was whole", log_.line_number() + 1));
-  chain_.matched += receipt.entries;
+  pass_receipt();
+  return true;
+}
+
+// The same for rows that are now left for later, and that an earlier run took for finished.
+bool Matcher::held_left_rows() {
+  Receipt sum = checked_;
+  for (const Entry& entry : log_.left()) {
+    sum.digest += entry.digest;
+    if (++sum.entries == chain_.unchecked.front().entries) break;
+  }
+  if (sum.digest != chain_.unchecked.front().digest) return false;
+  pass_receipt();
+  return true;
+}
+
+void Matcher::pass_receipt() {
+  chain_.matched += chain_.unchecked.front().entries;
   matched_ += checked_.entries;
   chain_.unchecked.pop_front();
   checked_ = {};
-  return true;
 }
 
 void Matcher::pop_held() {

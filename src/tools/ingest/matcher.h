@@ -1,28 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
 
-#include "tools/ingest/destination.h"
 #include "tools/ingest/log.h"
-#include "tools/ingest/pieces.h"
+#include "tools/ingest/starts.h"
 
 namespace tidecp::ingest {
-
-// The names of the logs that are known, any of which may turn up inside another.
-struct Starts {
-  absl::flat_hash_set<uint64_t> known;
-  absl::flat_hash_set<uint64_t> pending;     // Those of them that this ingest has yet to send.
-  absl::flat_hash_set<uint64_t> unfinished;  // Those that it has sent only the start of.
-  std::multimap<uint64_t, std::vector<Entry>> openings;  // Of the logs that are at hand.
-  Pieces pieces;
-
-  // Adds the logs that `destination` has from `sensor`.
-  void learn(Destination& destination, const std::string& sensor);
-};
 
 // Finds the entries of a log that the cluster lacks, with no state but the cluster's receipts.
 //
@@ -87,7 +73,9 @@ class Matcher {
   void enter(Chain chain);
   Step place();
   bool check(bool complete);
-  bool held_a_cut_row(const Receipt& receipt, uint64_t digest);
+  bool held_a_cut_row(uint64_t digest);
+  bool held_left_rows();
+  void pass_receipt();
   bool was_cut(const Entry& last, const Receipt& receipt);
   void drop_compared();
   void pop_held();
