@@ -60,6 +60,7 @@ constexpr Duration unacknowledged_limit(Lane lane, bool vouched) {
 struct Transmissions {
   uint32_t sent = 0;
   uint32_t resent = 0;
+  bool jammed = false;  // Some packet has been repeated twice, and is still not acknowledged.
 };
 
 // What a node shows of itself to its peers, beside its id.

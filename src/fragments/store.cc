@@ -10,18 +10,23 @@
 namespace tidecp::fragments {
 namespace {
 
+// By then its writer has most likely gone on without this node.
+constexpr Duration kStripeOverdue = 5s;
+
 template <Patience kPatience>
 void serve_puts(net::Rpc& rpc, BootId boot, Shelf& shelf) {
-  rpc.serve_together<Put<kPatience>>([boot, &shelf](std::vector<Put<kPatience>> puts) {
-    std::vector<bool> stored;
-    std::vector<Record> records;
-    for (Put<kPatience>& put : puts) {
-      stored.push_back(put.boot == boot);
-      if (stored.back()) std::ranges::move(put.records, std::back_inserter(records));
-    }
-    shelf.put(records, kPatience);
-    return stored;
-  });
+  rpc.serve_together<Put<kPatience>>(
+      [boot, &shelf](std::vector<Put<kPatience>> puts) {
+        std::vector<bool> stored;
+        std::vector<Record> records;
+        for (Put<kPatience>& put : puts) {
+          stored.push_back(put.boot == boot);
+          if (stored.back()) std::ranges::move(put.records, std::back_inserter(records));
+        }
+        shelf.put(records, kPatience);
+        return stored;
+      },
+      kPatience == Patience::kQuick ? kStripeOverdue : Duration::max());
 }
 
 void serve_gets(net::Rpc& rpc, Shelf& shelf) {
@@ -95,6 +100,10 @@ std::vector<ObjectId> Store::audit(std::span<const Receipt> receipts) const {
     }
   }
   return lacking;
+}
+
+Duration Store::storing_for() const {
+  return parts_->rpc.oldest_wait(Put<Patience::kQuick>::kKind);
 }
 
 void Store::doubt(NodeId node) { parts_->slow_to_read.add(node); }

@@ -65,6 +65,9 @@ class Store {
 
   uint64_t used_bytes() const;
 
+  // How long ago the oldest fragment of a stripe came that is not synced yet. Zero if none.
+  Duration storing_for() const;
+
   // Whether this node's disk would take a stripe. It may release the lock.
   bool has_room();
 

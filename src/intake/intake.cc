@@ -108,13 +108,17 @@ NodeId Intake::choose_writer(const Batch& batch) const {
   }
   // The nodes at the end of the list are leaves of the teams' trees, so they have time to spare.
   const size_t turn = checksum(batch.stub.id.producer, batch.stub.id.seq) % writers;
-  return workers[workers.size() - 1 - turn * (workers.size() / 2 / writers + 1) % workers.size()];
+  const NodeId writer =
+      workers[workers.size() - 1 - turn * (workers.size() / 2 / writers + 1) % workers.size()];
+  return rpc_.is_unreachable(writer) ? rpc_.self() : writer;
 }
 
 Admission Intake::forward(Batch batch) {
   const NodeId writer = choose_writer(batch);
   const ledger::BatchStub stub = batch.stub;
-  const auto pointless = [&] { return is_admitted(stub) || !ledger_.state().is_worker(writer); };
+  const auto pointless = [&] {
+    return is_admitted(stub) || !ledger_.state().is_worker(writer) || rpc_.is_unreachable(writer);
+  };
   try {
     return rpc_.call(writer, Deposit{std::move(batch)}, kPatience, pointless);
   } catch (const Error& error) {

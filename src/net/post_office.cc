@@ -31,6 +31,9 @@ PostOffice::PostOffice(Rpc& rpc, size_t most_early_bytes)
   rpc.on<Finished>([this](NodeId from, const Finished& finished) {
     Box* box = find(finished.team);
     if (box != nullptr && box->awaited_step == finished.step && box->awaited.contains(from)) {
+      if (finished.sent.value && !box->ended) {
+        note_failure({.attempt = finished.team.attempt, .lost_from = from});
+      }
       box->end(fmt::format("node {} gave up, or a message from it was lost", from));
     }
   });
@@ -70,9 +73,10 @@ void PostOffice::drop_before(uint64_t attempt) {
 }
 
 void PostOffice::note_failure(Failure failure) {
-  const bool known = failure_ && std::pair(failure_->attempt, failure_->suspect.has_value()) >=
-                                     std::pair(failure.attempt, failure.suspect.has_value());
-  if (!known) failure_ = failure;
+  if (!failure_ || failure_->attempt < failure.attempt) failure_ = failure;
+  if (failure_->attempt != failure.attempt) return;
+  if (!failure_->suspect) failure_->suspect = failure.suspect;
+  if (!failure_->lost_from) failure_->lost_from = failure.lost_from;
 }
 
 Box* PostOffice::find(TeamId team) {
@@ -107,9 +111,10 @@ void PostOffice::answer(NodeId from, const Ping& ping) {
   const Box* box = find(ping.team);
   const bool joined = box != nullptr && box->joined;
   rpc_.send(from, Alive{ping.team, joined});
-  const bool finished = joined ? box->ended || ping.step < box->sent_before
-                               : ping.seen_in_team || ping.team.attempt < first_attempt_;
-  if (finished) rpc_.router().send(from, {ping.lane}, pack(Finished{ping.team, ping.step}));
+  const bool sent = joined && ping.step < box->sent_before;
+  const bool finished =
+      joined ? box->ended || sent : ping.seen_in_team || ping.team.attempt < first_attempt_;
+  if (finished) rpc_.router().send(from, {ping.lane}, pack(Finished{ping.team, ping.step, {sent}}));
 }
 
 }  // namespace tidecp::net

@@ -55,6 +55,7 @@ struct Finished {
   static constexpr MessageKind kKind = 11;
   TeamId team;
   Step step;
+  wire::Added<bool> sent;  // It did send its parcel of that step.
 };
 
 struct Parcel {

@@ -48,10 +48,13 @@ void Rpc::add_handler(MessageKind kind, RawHandler handler) {
 
 void Rpc::add_service(MessageKind kind, size_t tasks, size_t at_once, RawService run) {
   const auto service = std::make_shared<Service>(Service{std::move(run), tasks, at_once});
-  add_handler(kind, [this, service](NodeId from, Path path, Payload body) {
+  add_handler(kind, [this, kind, service](NodeId from, Path path, Payload body) {
     const auto call = body.take<uint64_t>();
-    Incoming incoming{from, path, call, std::move(body)};
-    if (service->requests >= kMostRequests || service->bytes > kMostBytes) {
+    Incoming incoming{from, path, call, std::move(body), env_.now()};
+    const auto backlog = backlogs_.find(kind);
+    const bool overdue = backlog != backlogs_.end() && oldest_wait(kind) > backlog->second.overdue;
+    if (service->requests >= kMostRequests ||
+        service->bytes > (overdue ? kMostBytesAtOnce : kMostBytes)) {
       return fail(incoming, Error(Code::kBusy, "node {} has too many requests", self_));
     }
     ++service->requests;
@@ -59,12 +62,21 @@ void Rpc::add_service(MessageKind kind, size_t tasks, size_t at_once, RawService
     service->queue.push_back(std::move(incoming));
     if (service->idle_tasks == 0) return;
     --service->idle_tasks;
-    env_.spawn([this, service] { drain(*service); });
+    env_.spawn([this, kind, service] { drain(kind, *service); });
   });
 }
 
-void Rpc::drain(Service& service) {
+Duration Rpc::oldest_wait(MessageKind kind) const {
+  const auto backlog = backlogs_.find(kind);
+  if (backlog == backlogs_.end()) return {};
+  const Time now = env_.now();
+  return now - backlog->second.since.value_or(now);
+}
+
+void Rpc::drain(MessageKind kind, Service& service) {
+  const auto backlog = backlogs_.find(kind);
   while (!service.queue.empty()) {
+    if (backlog != backlogs_.end()) backlog->second.since = service.queue.front().came_at;
     std::vector<Incoming> taken;
     size_t bytes = 0;
     while (!service.queue.empty() && taken.size() < service.at_once && bytes < kMostBytesAtOnce) {
@@ -80,6 +92,7 @@ void Rpc::drain(Service& service) {
     service.requests -= taken.size();
     service.bytes -= bytes;
   }
+  if (backlog != backlogs_.end()) backlog->second.since.reset();
   ++service.idle_tasks;
 }
 

@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 
 #include "base/wire.h"
 #include "env/env.h"
@@ -102,9 +103,9 @@ class Rpc {
 
   // For work that is cheaper in bulk, such as a sync. One task gives `handler` all the requests
   // that have queued, and it returns their replies in order. An Error that it throws reaches them
-  // all.
+  // all. While a request has waited for longer than `overdue`, the queue's bound is small.
   template <class Request, class Handler>
-  void serve_together(Handler handler) {
+  void serve_together(Handler handler, Duration overdue = Duration::max()) {
     add_service(Request::kKind, 1, kMaxNodes, [this, handler](std::span<const Incoming> all) {
       std::vector<Request> requests;
       requests.reserve(all.size());
@@ -119,7 +120,11 @@ class Rpc {
         }
       });
     });
+    backlogs_[Request::kKind].overdue = overdue;
   }
+
+  // How long ago the oldest request came that serve_together() has not answered. Zero if none.
+  Duration oldest_wait(MessageKind kind) const;
 
   template <class Message>
   void send(NodeId to, const Message& message) {
@@ -134,6 +139,12 @@ class Rpc {
 
   Time last_heard(NodeId peer) const { return router_.last_heard(peer); }
 
+  // Whether probes have shown that calls to that peer get no answer.
+  bool is_unreachable(NodeId peer) const { return is_unreachable_ && is_unreachable_(peer); }
+  void heed_links(std::function<bool(NodeId)> is_unreachable) {
+    is_unreachable_ = std::move(is_unreachable);
+  }
+
  private:
   template <class Request>
   friend class Calls;
@@ -146,13 +157,18 @@ class Rpc {
     Path path;  // The reply retraces it.
     uint64_t call;
     Payload request;
+    Time came_at;
+  };
+  struct Backlog {
+    Duration overdue{};
+    std::optional<Time> since;
   };
   using RawService = std::function<void(std::span<const Incoming>)>;
   struct Service;
 
   void add_handler(MessageKind kind, RawHandler handler);
   void add_service(MessageKind kind, size_t tasks, size_t at_once, RawService run);
-  void drain(Service& service);
+  void drain(MessageKind kind, Service& service);
   void answer(const Incoming& incoming, const Bytes& reply);
   void fail(const Incoming& incoming, const Error& error);
   void send_back(const Incoming& incoming, MessageKind kind, BytesView body);
@@ -163,6 +179,8 @@ class Rpc {
   uint64_t next_call_;
   Router router_;
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
+  std::map<MessageKind, Backlog> backlogs_;  // Of serve_together().
+  std::function<bool(NodeId)> is_unreachable_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
 };
 

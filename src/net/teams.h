@@ -19,6 +19,7 @@ struct TeamOptions {
 struct Failure {
   uint64_t attempt = 0;
   std::optional<NodeId> suspect;
+  std::optional<NodeId> lost_from;  // A member that sent a parcel which never came.
 };
 
 class Mailbox;

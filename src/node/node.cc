@@ -209,8 +209,14 @@ serve::Verification Node::verify(uint64_t seed) {
   return locked(env_, [&] {
     reads_.view({});
     const ledger::AttemptNumber attempt = ledger_.state().attempt;
-    return rpc_.call(ledger_.state().workers->front(), AskVerify{seed}, 24h,
-                     [&] { return ledger_.state().attempt != attempt; });
+    const NodeId root = ledger_.state().workers->front();
+    // A node that is cut off hears of no new attempt.
+    Time led_at = env_.now();
+    return rpc_.call(root, AskVerify{seed}, 24h, [&] {
+      if (ledger_.consensus().leader()) led_at = env_.now();
+      return ledger_.state().attempt != attempt || rpc_.is_unreachable(root) ||
+             env_.now() - led_at > leader::silence_limit(ledger_.state().roster.members.size());
+    });
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/setbacks.h"
+
 namespace tidecp::node {
 namespace {
 
@@ -21,6 +23,7 @@ Presence::Presence(const engine::Site& site, const engine::Worker& worker, Memor
       boot_(boot),
       prober_(site.rpc, [this] { return company(); }) {
   site.log.on_damage([this](fragments::ObjectId) { damaged_ = true; });
+  site.rpc.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
   site.reader.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
 }
 
@@ -127,7 +130,9 @@ void Presence::report_forever() {
     const auto before = urgent();
     look_into_failure();
     const leader::Report report = compose_report();
-    consensus.set_reluctant(stopping_ || report.loss >= health::kSomeLoss || report.worse_linked);
+    consensus.set_reluctant(
+        stopping_ || report.loss >= health::kSomeLoss || report.worse_linked ||
+        leader::is_sluggish(report, site_.ledger.state().roster.members.size()));
     if (const auto leader = consensus.leader()) site_.rpc.send(*leader, report);
     site_.ledger.wait_until(env_.now() + period(), [&] { return urgent() != before; });
   }
@@ -171,7 +176,10 @@ leader::Report Presence::compose_report() {
           .entries_routed = progress.entries_routed,
           .busy_time = progress.busy_time,
           .team_work_time = site_.teams.worked(),
-          .failure = {worker_.failure()}};
+          .failure = {worker_.failure()},
+          .delay = {prober_.delay()},
+          .storing_for = {site_.log.storing_for()},
+          .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from}};
 }
 
 }  // namespace tidecp::node

@@ -41,7 +41,10 @@ struct Report {
   Duration busy_time{};       // In rounds.
   Duration team_work_time{};  // See net::Teams::worked().
 
-  wire::Added<std::string> failure;  // See engine::Worker::failure().
+  wire::Added<std::string> failure;              // See engine::Worker::failure().
+  wire::Added<Duration> delay;                   // See health::Prober::delay().
+  wire::Added<Duration> storing_for;             // See fragments::Store::storing_for().
+  wire::Added<std::optional<NodeId>> lost_from;  // In `stuck_in`. See net::Failure.
 };
 
 // The newest from each node.

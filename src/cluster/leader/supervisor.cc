@@ -1,5 +1,6 @@
 #include "cluster/leader/supervisor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -96,7 +97,8 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (!state_.settings) return std::nullopt;
   watch_workers();
   choose();
-  if (!lossy_.contains(roll_.self) && !is_held_back_by_own_links(roll_, choice_)) {
+  if (!lossy_.contains(roll_.self) && !setbacks_.keeps_out(roll_.self) &&
+      !is_held_back_by_own_links(roll_, choice_)) {
     unhindered_at_ = env_.now();
   }
   if (env_.now() - unhindered_at_ > kLinkPatience) {
@@ -119,6 +121,7 @@ void Supervisor::watch_workers() {
   if (awaited.second != awaited_.second || is_up_to_date(state_)) flowed_at_ = now;
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(reports_, *state_.workers, unchanged && !is_up_to_date(state_), now);
+  setbacks_.watch(now - std::max(flowed_at_, elected_at_), now);
 
   // A machine that keeps pausing does little work, and still delays every step. It is borne with
   // for as long as versions flow, and then for as long as its tiles would take to rebuild.
@@ -134,8 +137,8 @@ void Supervisor::watch_workers() {
 
 // A bar ends only while versions flow, or two slow nodes could take turns to hold them up.
 bool Supervisor::is_barred(NodeId node) const {
-  return flowed_at_ < suspicion_.barred_until(node) ||
-         (starved_.contains(node) && !state_.is_worker(node));
+  return flowed_at_ < suspicion_.barred_until(node) || setbacks_.keeps_out(node) ||
+         ((shrinks_ || starved_.contains(node)) && !state_.is_worker(node));
 }
 
 // A node that is about to stop still makes up a majority. It then stops without a hand-over.
@@ -185,13 +188,16 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
           state_.workers->empty() ? 0s : rebuilding_time(state_, state_.workers->front()),
       .fruitless_attempts = fruitless_attempts_};
   if (!is_due(occasion)) return std::nullopt;
+  const absl::Cleanup chosen = [this] { shrinks_ = false; };
   if (is_failure(cause)) {
-    weigh_accusations();
+    weigh_failure();
     choose();
     if (is_cornered(roll_, choice_, fruitless_attempts_, now - flowed_at_)) {
       step_down();
       return std::nullopt;
     }
+    // Nodes that come and go could otherwise take turns to end each attempt before it publishes.
+    shrinks_ = !is_fruitful(state_) && fruitless_attempts_ > 1;
   }
   bar_badly_linked_workers();
   choose();
@@ -204,16 +210,20 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
 }
 
 // An attempt that a new leader finds broken says nothing of who is at fault now.
-void Supervisor::weigh_accusations() {
+void Supervisor::weigh_failure() {
   if (wanted_since_ < elected_at_ + silence_limit(roll_.size())) return;
+  const bool fruitless = !is_fruitful(state_);
   std::vector<std::pair<NodeId, NodeId>> accusations;
   for (const auto& [node, report] : reports_) {
-    if (report.stuck_in == state_.attempt && report.suspect && !roll_.is_lost(*report.suspect) &&
+    // Any link may lose a message now and then, which is borne with while attempts publish.
+    const auto suspect = report.suspect || !fruitless ? report.suspect : report.lost_from.value;
+    if (report.stuck_in == state_.attempt && suspect && !roll_.is_lost(*suspect) &&
         !roll_.is_lost(node)) {
-      accusations.emplace_back(node, *report.suspect);
+      accusations.emplace_back(node, *suspect);
     }
   }
-  suspicion_.weigh_accusations(accusations, env_.now());
+  const bool barred_any = suspicion_.weigh_accusations(accusations, env_.now());
+  if (fruitless) setbacks_.note_fruitless_attempt(fruitless_attempts_ - 1, barred_any, env_.now());
 }
 
 // Without a bar, a link that comes and goes would end an attempt each time.

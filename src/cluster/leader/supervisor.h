@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/leader/occasion.h"
-#include "cluster/leader/suspicion.h"
+#include "cluster/leader/setbacks.h"
 #include "cluster/ledger/ledger.h"
 
 namespace tidecp::leader {
@@ -27,7 +27,7 @@ class Supervisor {
   void choose_among(absl::FunctionRef<bool(NodeId)> is_eligible);
 
   std::optional<ledger::Attempt> next_attempt();
-  void weigh_accusations();
+  void weigh_failure();
   void bar_badly_linked_workers();
   void explain_departures() const;
   void step_down();
@@ -43,6 +43,7 @@ class Supervisor {
   Reports reports_;
   const Roll roll_;
   Suspicion suspicion_;
+  Setbacks setbacks_{roll_, suspicion_};
   std::optional<NodeId> predecessor_;  // The last other node that this one saw lead.
   fragments::NodeSet starved_;
   fragments::NodeSet lossy_;
@@ -54,6 +55,7 @@ class Supervisor {
   Time flowed_at_;       // When a version last appeared, or none was awaited.
   Time unhindered_at_;   // When its own links last did not hold this leader back.
   int fruitless_attempts_ = 0;
+  bool shrinks_ = false;  // While the successor of a fruitless attempt is chosen.
 };
 
 }  // namespace tidecp::leader

@@ -31,12 +31,6 @@ constexpr int kSometimesLate = health::kProbeWindow / 4;
 // Of a lost node's cell, in all: journal/write-once.md measured 50 to 160 ns.
 constexpr Duration kRebuildingPerCell = 100ns;
 
-template <class T>
-T median(std::vector<T> values) {
-  std::ranges::nth_element(values, values.begin() + (values.size() - 1) / 2);
-  return values[(values.size() - 1) / 2];
-}
-
 // For any node, how far its count is above twice that of the median voter.
 auto excess_of(int Report::* count, const Reports& reports, const fragments::NodeSet& voters) {
   const auto count_of = [count, &reports](NodeId node) {
@@ -118,7 +112,7 @@ bool Suspicion::should_shed(NodeId node) const {
          (stall_ && stall_->laggard == node);
 }
 
-void Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations,
+bool Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations,
                                   Time now) {
   std::map<NodeId, int> blame;
   for (const auto& [accuser, suspect] : accusations) {
@@ -137,9 +131,9 @@ void Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> acc
     history.blamed_at = now;
     if (!worst || rank(node) > rank(*worst)) worst = node;
   }
-  if (worst && nodes_[*worst].blame > kSuspectBlame + kAccuserBlame) {
-    bar(*worst, "cannot exchange messages with other nodes", now);
-  }
+  if (!worst || nodes_[*worst].blame <= kSuspectBlame + kAccuserBlame) return false;
+  bar(*worst, "cannot exchange messages with other nodes", now);
+  return true;
 }
 
 void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> workers,

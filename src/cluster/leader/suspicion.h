@@ -6,6 +6,13 @@
 
 namespace tidecp::leader {
 
+// The lower one, of an even number.
+template <class T>
+T median(std::vector<T> values) {
+  std::ranges::nth_element(values, values.begin() + (values.size() - 1) / 2);
+  return values[(values.size() - 1) / 2];
+}
+
 // The nodes whose links lose far more packets than those of most `voters`. A worker gets the
 // benefit of the doubt, until any does not.
 fragments::NodeSet find_lossy(const Reports& reports, const fragments::NodeSet& voters,
@@ -35,8 +42,9 @@ class Suspicion {
   bool should_shed(NodeId node) const;
 
   // An attempt broke with these (accuser, suspect) pairs. Either side of a bad link may be at
-  // fault, so the node most often involved is barred, but only if it happens twice.
-  void weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations, Time now);
+  // fault, so the node most often involved is barred, but only if it happens twice. Returns
+  // whether one was.
+  bool weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations, Time now);
 
   // Call it often. `committed` is the leader's applied index.
   void watch_pace(const Reports& reports, std::span<const NodeId> workers, uint64_t committed,

@@ -30,12 +30,13 @@ constexpr Duration kMostBackoff = 500ms;
 }  // namespace
 
 Link::Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane,
-           Duration grace)
+           Duration grace, Whereabouts::LookUp look_up)
     : context_(context),
       identity_(identity),
       peer_(peer),
       lane_(lane),
       grace_(grace),
+      look_up_(std::move(look_up)),
       pause_(context) {}
 
 bool Link::push(Bytes message) {
@@ -92,9 +93,11 @@ void Link::vouch(bool vouched) {
 void Link::take_transmissions(Transmissions& total) {
   const std::lock_guard lock(mutex_);
   if (!connection_) return;
-  const auto [sent, resent] = meter_.take(packet_counts_of(connection_->socket().native_handle()));
+  const auto [sent, resent, jammed] =
+      meter_.take(packet_counts_of(connection_->socket().native_handle()));
   total.sent += sent;
   total.resent += resent;
+  total.jammed |= jammed;
 }
 
 void Link::enqueue(BytesView bytes) {
@@ -143,7 +146,7 @@ awaitable<void> Link::dial() {
 
   if (has_moved()) {
     const std::lock_guard lock(mutex_);
-    dialled_ = Whereabouts(address_);
+    dialled_ = Whereabouts(address_, look_up_);
   }
   std::optional<std::string> failure;
   try {

@@ -16,7 +16,8 @@ namespace tidecp::os {
 class Link {
  public:
   // A peer that answers nothing gets `grace` more than usual before messages are dropped.
-  Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane, Duration grace);
+  Link(asio::io_context& context, const Identity& identity, NodeId peer, Lane lane, Duration grace,
+       Whereabouts::LookUp look_up = Whereabouts::ask_system);
 
   // Queues the message, or drops it if too much is queued. If it returns true, the caller must call
   // flush() soon. That writes a little on the calling thread, and leaves more to the lane's.
@@ -65,6 +66,7 @@ class Link {
   const NodeId peer_;
   const Lane lane_;
   const Duration grace_;
+  const Whereabouts::LookUp look_up_;
   std::atomic<bool> vouched_ = false;
   std::atomic<Time> refused_at_ = Time::min();
 
@@ -77,7 +79,7 @@ class Link {
   std::shared_ptr<Connection> connection_;  // Only the context's thread changes it.
   TransmissionMeter meter_;                 // Of that connection.
 
-  Whereabouts dialled_{""};
+  Whereabouts dialled_{"", look_up_};
   std::shared_ptr<Connection> dialling_;
   asio::steady_timer pause_;
   Duration backoff_{};

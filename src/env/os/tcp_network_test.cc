@@ -9,6 +9,7 @@
 #include "base/wire.h"
 #include "env/os/connection.h"
 #include "env/os/credentials.h"
+#include "env/os/link.h"
 #include "env/os/real_env.h"
 #include "env/os/scratch_folder.h"
 
@@ -239,6 +240,27 @@ TEST_F(TcpNetworkTest, ADialUnderWayFollowsANewAddress) {
   boost::system::error_code hung_up;
   asio::write(old, asio::buffer(frame("")), hung_up);
   EXPECT_EQ(replacement.await(1), std::vector<Bytes>{"waiting"});
+}
+
+TEST_F(TcpNetworkTest, ANamesSecondEndpointIsTriedIfItsFirstIsSilent) {
+  Peer receiver(options(1));
+  tcp::acceptor full(context_, {asio::ip::address_v4::loopback(), 0});
+  full.listen(0);
+  tcp::socket queued(context_);
+  queued.connect(full.local_endpoint());
+  const Whereabouts::Endpoints both = {
+      full.local_endpoint(),
+      {asio::ip::address_v4::loopback(), HostPort::parse(receiver.env.address()).port}};
+
+  const Identity identity{.cluster = "test", .address = "127.0.0.1:1"};
+  Link link(context_, identity, 1, Lane::kControl, 0s, [both](const HostPort&) { return both; });
+  link.set_address("name:1");
+  link.push("hello");
+  link.flush();
+  std::thread lane([this] { context_.run(); });
+  EXPECT_EQ(receiver.await(1), std::vector<Bytes>{"hello"});
+  context_.stop();
+  lane.join();
 }
 
 TEST_F(TcpNetworkTest, ANodeReachesItselfAndAnyoneWhoCalled) {

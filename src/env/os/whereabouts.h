@@ -15,7 +15,7 @@ class Whereabouts {
   using LookUp = std::function<Endpoints(const HostPort&)>;
   static Endpoints ask_system(const HostPort& target);
 
-  explicit Whereabouts(std::string address, LookUp look_up = ask_system)
+  Whereabouts(std::string address, LookUp look_up)
       : address_(std::move(address)), look_up_(std::move(look_up)) {}
 
   const std::string& address() const { return address_; }

@@ -72,6 +72,7 @@ void Fabric::lose_packets(NodeId one, NodeId other, double chance) {
 
 void Fabric::heal() {
   packet_loss_.clear();
+  delays_.clear();
   for (Port& port : ports_) port.cut_to_.reset();
 }
 
@@ -109,8 +110,10 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
   Time& busy_until = sender.busy_until_[size_t(lane)];
   busy_until = std::max(busy_until, scheduler_.now()) +
                from_seconds(message.size() / conditions_.bytes_per_second);
-  const Duration flight =
-      scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
+  Duration flight = scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
+  if (const auto delay = delays_.find(to); delay != delays_.end() && to != sender.self_) {
+    flight += delay->second;
+  }
   link.queued_bytes += message.size();
 
   if (free_packets_.empty()) {

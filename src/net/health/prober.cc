@@ -1,6 +1,7 @@
 #include "net/health/prober.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 namespace tidecp::health {
@@ -20,6 +21,10 @@ constexpr int kRoundsAfterStall = 3;
 
 constexpr size_t kSampledPeers = 8;
 
+// A link may pass small packets and no full ones. So the probes of a jammed link fill a packet,
+// even a jumbo frame.
+constexpr size_t kPaddingBytes = 9'216;
+
 // Congestion alone makes TCP resend fewer packets than one in this many.
 constexpr uint32_t kTolerableResendOdds = 16;
 
@@ -30,7 +35,9 @@ struct Probe {
   static constexpr net::MessageKind kKind = 12;
   static constexpr Lane kLane = Lane::kControl;
   bool is_echo;
-  Prober::Outlook outlook;  // In an echo, its sender's.
+  Prober::Outlook outlook;                       // In an echo, its sender's.
+  wire::Added<std::optional<Duration>> sent_at;  // By the prober's clock. The echo repeats it.
+  wire::Added<Bytes> padding;
 };
 
 // Follows a probe that went unanswered, on another connection.
@@ -38,6 +45,7 @@ struct ProbeAside {
   static constexpr net::MessageKind kKind = 13;
   static constexpr Lane kLane = Lane::kRead;
   bool is_echo;
+  wire::Added<Bytes> padding;
 };
 
 // It is spread over the cluster, and mutual, so that probes and echoes share connections.
@@ -62,12 +70,16 @@ bool has(const std::vector<NodeId>& ascending, NodeId node) {
 Prober::Prober(net::Rpc& rpc, std::function<Company()> company)
     : rpc_(rpc), ask_company_(std::move(company)) {
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
-    if (!probe.is_echo) return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_});
+    if (!probe.is_echo) {
+      return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_, .sent_at = probe.sent_at});
+    }
     const auto link = links_.find(from);
     if (link == links_.end()) return;
     if (is_stalled(from, link->second)) link->second.catching_up = kRoundsAfterStall;
     link->second.unanswered = 0;
-    link->second.missed = link->second.accused = false;
+    link->second.missed = link->second.accused = link->second.jammed = false;
+    if (probe.sent_at.value)
+      link->second.round_trips.add(rpc_.env().now() - Time(*probe.sent_at.value));
     link->second.unanswered_aside.reset();
     link->second.peers_outlook = probe.outlook;
     if (!link->second.watched) links_.erase(link);
@@ -168,19 +180,39 @@ bool Prober::is_worse_linked_than_most() const {
   return votes > 0;
 }
 
+Duration Prober::Delays::usual() const {
+  return (std::reduce(latest_.begin(), latest_.end()) - std::ranges::max(latest_)) /
+         static_cast<int>(kProbeWindow - 1);
+}
+
+Duration Prober::delay() const {
+  std::vector<Duration> trips;
+  for (const auto& [peer, link] : links_) {
+    if (link.watched && has(company_.voters, peer)) trips.push_back(link.round_trips.usual());
+  }
+  if (trips.empty()) return overslept_.usual();
+  std::ranges::sort(trips, std::greater());
+  // Most of a sample may fall among the faulty.
+  const size_t excused = is_fully_probed() ? largest_minority(company_.voters.size()) : kMaxNodes;
+  return std::max(overslept_.usual(), trips[std::min(excused, trips.size() - 1)]);
+}
+
 void Prober::probe_forever() {
   for (;;) {
     company_ = ask_company_();
     choose_links();
     measure_loss();
     for (auto& [peer, link] : links_) {
+      const Bytes padding(link.jammed ? kPaddingBytes : 0, '\0');
       if (link.unanswered > 0 && link.unanswered < kMostStalled && is_fully_probed()) {
-        rpc_.send(peer, ProbeAside{.is_echo = false});
+        rpc_.send(peer, ProbeAside{.is_echo = false, .padding = {padding}});
       }
       if (link.unanswered_aside) ++*link.unanswered_aside;
       if (link.catching_up > 0) --link.catching_up;
       ++link.unanswered;
-      rpc_.send(peer, Probe{.is_echo = false});
+      rpc_.send(peer, Probe{.is_echo = false,
+                            .sent_at = {rpc_.env().now().time_since_epoch()},
+                            .padding = {padding}});
     }
     update_outlook();
     vouch();
@@ -215,6 +247,7 @@ void Prober::rest() {
   const Duration gap = usual * 7 / 8 + Duration(env.random() % (usual / 4).count());
   const Time due = env.now() + gap;
   env.sleep(gap);
+  overslept_.add(env.now() - due);
   (woke_late_ <<= 1)[0] = env.now() - due > tolerable_lateness(company_.members.size());
 }
 
@@ -240,7 +273,8 @@ void Prober::measure_loss() {
   std::vector<const Link*> telling;
   for (auto& [peer, link] : links_) {
     if (!link.watched || !has(company_.voters, peer)) continue;
-    const auto [sent, resent] = rpc_.env().network().take_transmissions(peer);
+    const auto [sent, resent, jammed] = rpc_.env().network().take_transmissions(peer);
+    link.jammed |= jammed;
     // TCP resends at ever longer gaps, so a link stays lossy until it answers.
     const bool lossy =
         resent * kTolerableResendOdds > sent || (link.lossy[0] && link.unanswered > 0);

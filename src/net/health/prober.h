@@ -63,16 +63,34 @@ class Prober {
   // How often it woke late, as a machine does that is starved or keeps pausing.
   int lateness() const { return woke_late_.count(); }
 
+  // How long an exchange with this node usually waits, for its links or for the node to run at all.
+  // Like loss(), it leaves out the links that a faulty minority explains.
+  Duration delay() const;
+
  private:
+  // The latest kProbeWindow durations.
+  class Delays {
+   public:
+    void add(Duration delay) { latest_[count_++ % kProbeWindow] = delay; }
+    Duration usual()
+        const;  // Their mean without the longest, so that one pause counts for nothing.
+
+   private:
+    std::array<Duration, kProbeWindow> latest_{};
+    size_t count_ = 0;
+  };
+
   struct Link {
     bool watched = false;  // Probed even while it answers.
     bool missed = false;   // See net::Detours::missing().
     bool accused = false;
+    bool jammed = false;  // A packet would not get through, and no probe has since.
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     int catching_up = 0;                  // Rounds for which it is still reported as stalled.
     std::bitset<kProbeWindow> lossy;      // After each of the latest probes, the newest first.
     std::bitset<kProbeWindow> unsound;    // Likewise.
+    Delays round_trips;
     Outlook peers_outlook;
   };
 
@@ -100,6 +118,7 @@ class Prober {
   Outlook outlook_;
   int loss_ = 0;
   std::bitset<kProbeWindow> woke_late_;
+  Delays overslept_;
 };
 
 }  // namespace tidecp::health

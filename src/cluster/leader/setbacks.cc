@@ -1,0 +1,94 @@
+#include "cluster/leader/setbacks.h"
+
+#include "cluster/leader/limits.h"
+
+namespace tidecp::leader {
+namespace {
+
+constexpr Duration kMemory = 60s;
+constexpr int kOverdueSilences = 4;
+constexpr int kAttemptsBeforeTurns = 3;
+
+// What slows most nodes is load, and nobody's fault. So the limits come on top of this many times
+// the median voter's figure.
+constexpr int kTimesUsual = 4;
+constexpr Duration kLongestStoring = 10s;
+Duration longest_delay(size_t nodes) { return 100ms + nodes * 1ms; }
+
+using Figure = wire::Added<Duration> Report::*;
+
+Duration figure_of(const Reports& reports, NodeId node, Figure figure) {
+  const auto report = reports.find(node);
+  return report == reports.end() ? Duration() : (report->second.*figure).value;
+}
+
+Duration allowance(const Roll& roll, Figure figure) {
+  std::vector<Duration> all;
+  for (const NodeId voter : roll.state.roster.voters().list()) {
+    all.push_back(figure_of(roll.reports, voter, figure));
+  }
+  return all.empty() ? Duration() : kTimesUsual * median(std::move(all));
+}
+
+}  // namespace
+
+bool is_sluggish(const Report& report, size_t nodes) {
+  return report.delay.value > longest_delay(nodes) || report.storing_for.value > kLongestStoring;
+}
+
+void Setbacks::watch(Duration awaited, Time now) {
+  const Duration usual_delay = allowance(roll_, &Report::delay);
+  const Duration usual_storing = allowance(roll_, &Report::storing_for);
+  for (const auto& [node, member] : roll_.state.roster.members) {
+    if (!roll_.is_available(node)) continue;
+    const Duration delay = figure_of(roll_.reports, node, &Report::delay) - usual_delay;
+    const Duration storing = figure_of(roll_.reports, node, &Report::storing_for) - usual_storing;
+    if (delay < longest_delay(roll_.size()) / 2 && storing < kLongestStoring / 2) {
+      kept_out_.erase(node);
+    }
+    if (keeps_out(node) || !roll_.state.is_worker(node)) continue;
+    const bool hangs = storing > kLongestStoring;
+    const bool holds_up = delay > longest_delay(roll_.size()) &&
+                          awaited > kOverdueSilences * silence_limit(roll_.size()) +
+                                        rebuilding_time(roll_.state, node);
+    if (!hangs && !holds_up) continue;
+    kept_out_.insert(node);
+    suspicion_.bar(node, hangs ? "does not finish its writes" : "answers late", now);
+  }
+}
+
+void Setbacks::note_fruitless_attempt(int earlier, bool barred_any, Time now) {
+  if (bar_repeated_losses(now) || barred_any || earlier < kAttemptsBeforeTurns) return;
+  // No other choice of workers would mend data that is out of reach, or wrong.
+  const bool data_fails = std::ranges::any_of(
+      roll_.reports, [](const auto& report) { return !report.second.failure.value.empty(); });
+  if (!data_fails && can_rebuild_cells(roll_.state)) bar_next_in_turn(now);
+}
+
+// Returns whether any worker is lost. More than a minority at once is the fault of none.
+bool Setbacks::bar_repeated_losses(Time now) {
+  std::vector<NodeId> lost = *roll_.state.workers;
+  std::erase_if(lost, [this](NodeId node) { return !roll_.is_lost(node); });
+  if (lost.size() > largest_minority(roll_.size())) return true;
+  for (const NodeId node : lost) {
+    const auto [last, is_first] = lost_at_.try_emplace(node, now);
+    const Time before = std::max(std::exchange(last->second, now), suspicion_.barred_until(node));
+    if (!is_first && before <= now && now - before < kMemory) {
+      suspicion_.bar(node, "keeps dropping out", now);
+    }
+  }
+  return !lost.empty();
+}
+
+// The last resort. If versions came after the last turn and that node is back, it goes first.
+void Setbacks::bar_next_in_turn(Time now) {
+  const std::vector<NodeId>& workers = *roll_.state.workers;
+  const bool is_back = roll_.state.is_worker(turn_) && suspicion_.barred_until(turn_) < now;
+  if (!is_back) {
+    const auto next = std::ranges::upper_bound(workers, turn_);
+    turn_ = next == workers.end() ? workers.front() : *next;
+  }
+  suspicion_.bar(turn_, "may be why attempts keep failing", now);
+}
+
+}  // namespace tidecp::leader

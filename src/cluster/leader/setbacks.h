@@ -1,0 +1,40 @@
+#pragma once
+
+// Judges workers by what the cluster gets done with them, where each still answers the leader.
+
+#include "cluster/leader/roll.h"
+#include "cluster/leader/suspicion.h"
+
+namespace tidecp::leader {
+
+// Whether a node's own figures are bad enough for another to lead better.
+bool is_sluggish(const Report& report, size_t nodes);
+
+// It bars through `suspicion`, and borrows that and the roll.
+class Setbacks {
+ public:
+  Setbacks(const Roll& roll, Suspicion& suspicion) : roll_(roll), suspicion_(suspicion) {}
+
+  // Call it often. It bars a worker whose disk has stopped storing, and one whose messages are late
+  // while versions are. `awaited` is how long no version has appeared.
+  void watch(Duration awaited, Time now);
+
+  // Whether the cause of such a bar is still there.
+  bool keeps_out(NodeId node) const { return kept_out_.contains(node); }
+
+  // The present attempt has failed before it published, and so had the `earlier` before it.
+  // `barred_any` says that an accusation has just taken a worker out.
+  void note_fruitless_attempt(int earlier, bool barred_any, Time now);
+
+ private:
+  bool bar_repeated_losses(Time now);
+  void bar_next_in_turn(Time now);
+
+  const Roll& roll_;
+  Suspicion& suspicion_;
+  fragments::NodeSet kept_out_;
+  std::map<NodeId, Time> lost_at_;  // In an attempt that had not published.
+  NodeId turn_ = kMaxNodes;         // The last that was barred with no evidence.
+};
+
+}  // namespace tidecp::leader
