@@ -69,9 +69,14 @@ bool Campaign::expired() const {
   return !hopeful || replica_.now >= deadline_ + timing_.patience;
 }
 
-bool Campaign::yields_to(NodeId rival, const Canvass& canvass) const {
+// Where every voter is needed, the answers are slow to gather, and an equal rival may have worse
+// links. So both go on, and the one that would have yielded rests afterwards.
+bool Campaign::yields_to(NodeId rival, const Canvass& canvass) {
+  const EntryId last = replica_.log.last();
   if (voting_ || replica_.mandate) return false;
-  return std::tuple(canvass.last, replica_.self) > std::tuple(replica_.log.last(), rival);
+  if (std::tuple(canvass.last, replica_.self) <= std::tuple(last, rival)) return false;
+  owes_a_rest_ = canvass.last == last && replica_.shortfall && is_backed();
+  return !owes_a_rest_;
 }
 
 std::optional<Shortfall> Campaign::shortfall() const {

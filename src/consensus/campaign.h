@@ -22,7 +22,8 @@ class Campaign {
   bool voting() const { return voting_; }
   bool won() const { return voting_ && has_quorum(); }
   bool expired() const;
-  bool yields_to(NodeId rival, const Canvass& canvass) const;
+  bool yields_to(NodeId rival, const Canvass& canvass);
+  bool owes_a_rest() const { return owes_a_rest_; }
 
   // Nothing if those who answered the canvass would be a quorum, were they all willing.
   std::optional<Shortfall> shortfall() const;
@@ -50,6 +51,7 @@ class Campaign {
   Time asked_at_;
   Time asked_all_at_;
   bool voting_ = false;
+  bool owes_a_rest_ = false;
   Term highest_term_;
   Answers opinions_;
   Answers votes_;

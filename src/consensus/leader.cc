@@ -128,12 +128,17 @@ bool Leader::step() {
 }
 
 // While seats await every voter, one bad link must not cost the election, which needed them all
-// too.
+// too. A leader that is not sound yet bears with stalls on all its links: its entries have made its
+// log the best, so it would only be elected again.
 bool Leader::keeps_its_quorum() const {
   if (agreed([this](const Peer& peer) { return is_responsive(peer); }, 0) > 0) return true;
-  const size_t responsive = std::ranges::count_if(
-      replica_.log.members(),
-      [&](const Member& member) { return member.voter && is_responsive(peers_.at(member.id)); });
+  const bool is_patient = replica_.soundness != Soundness::kSound;
+  const size_t responsive =
+      std::ranges::count_if(replica_.log.members(), [&](const Member& member) {
+        if (!member.voter) return false;
+        const Peer& peer = peers_.at(member.id);
+        return is_responsive(peer) || (is_patient && replica_.now < peer.heard + timing_.patience);
+      });
   return !established() && responsive > count_voters(replica_.log.members()) / 2 &&
          replica_.now < elected_at_ + kPatiencesToSeat * timing_.patience;
 }

@@ -131,7 +131,7 @@ void Raft::handle(NodeId from, const Canvass& canvass) {
       std::exchange(made_way_for_[from], canvass.campaign) != canvass.campaign) {
     if (canvass.shortfall) replica_.shortfall = canvass.shortfall;
     // Making way keeps a thousand nodes from all asking each other.
-    const auto* campaign = std::get_if<Campaign>(&role_);
+    auto* campaign = std::get_if<Campaign>(&role_);
     if (campaign == nullptr) {
       make_way();
     } else if (campaign->yields_to(from, canvass)) {
@@ -277,7 +277,7 @@ void Raft::step_election() {
     // stands. An empty node never does, so that it founds nothing by itself.
     const bool needed =
         std::exchange(drafted_, false) || is_voter(replica_.log.members(), replica_.self);
-    const bool rests = campaign != nullptr && reluctant_;
+    const bool rests = campaign != nullptr && (reluctant_ || campaign->owes_a_rest());
     if (!needed || rests || replica_.log.last().index == 0) return stand_back();
   }
   role_.emplace<Campaign>(replica_);
