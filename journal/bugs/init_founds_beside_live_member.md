@@ -17,3 +17,7 @@ everybody again once a timeout.
 **A wrong step:** at first the others made way again at each repeated canvass, which favoured the candidate with the
 worst links. The test of a power loss with lossy nodes then failed on 15 of 40 seeds. Now they make way once for each
 canvass, and it failed on 3 of 40. With no repeats it had failed on 5 of 30.
+
+That test's own seed then failed after other changes had shifted its timing. Its traces showed candidates that had nearly
+every answer yielding to rivals, and new leaders giving up at their first stall. Both now hold on while every voter is
+needed. That took it from 4 of 30 seeds to 1 of 64, each with 30 power losses. The rest is K18.
