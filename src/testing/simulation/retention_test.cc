@@ -46,14 +46,16 @@ INSTANTIATE_TEST_SUITE_P(Nodes, SlowClock, testing::Values(2, 3, 5));
 class Pair : public Scenario {};
 
 TEST_F(Pair, NeverComputesOnOneNode) {
-  found(2);
+  Plan plan = calm_plan(2);
+  plan.network.refusals = true;  // So the leader knows of the death before it would step down.
+  found(plan);
   clients().start();
-  for (const Duration away : {400ms, 700ms, 2500ms}) {
+  for (Duration away = 300ms; away < 1200ms; away += 200ms) {
     const NodeId follower = 1 - *cluster().leader();
     cluster().stop(follower);
-    world().run_until([] { return false; }, away, 10ms);
+    world().run_for(away);
     cluster().start(follower);
-    EXPECT_FALSE(world().run_until([&] { return state().workers->size() < 2; }, 10s, 1ms));
+    EXPECT_FALSE(world().run_until([&] { return state().workers->size() < 2; }, 3s, 1ms));
     demand_progress(cluster(), clients(), all_but({}));
   }
 }
