@@ -1,0 +1,84 @@
+# The gate's bound
+
+[The first gate](gate.md) booked the net growth of the residual, less what usual traffic and usual noise would bring. It
+was calibrated on streams with no sudden events. Six such events got past it, to as little as 0.37 of a refit's fit.
+
+## The argument
+
+Let M be the model, N any refit of the same rank, and D a change that turns the cells X into X'. N's *lead* is
+|X - M|^2 - |X - N|^2. The change adds exactly
+
+    2 <N - M, D> = 2 sum over the changed cells of (N - M) (X' - X)
+
+Assume that at each changed cell both models lie within the range of 0, X and X'. Then |N - M| is at most |X| + |X'|, and
+the lead grows by at most
+
+    2 sum of |X' - X| (|X'| + |X|)
+
+That sum is the change's *turnover*. For a value that keeps its sign it is the rise or fall of the square, so the steps
+of a cell that grows add up to the turnover of the whole change. The bound has no term that can be negative, and needs
+nothing from the cache's estimates. The factor 2 is reached: a cell that fills the last hole of a block gains the block's
+component twice its own energy.
+
+The gate closes once the bound, plus what the last refresh left owed, reaches the allowance. That is 70% of the lead at
+which the promise breaks.
+
+Three things are not proved.
+
+- **The assumption.** A least-squares model can overshoot a cell. Components that cancel do so most.
+- **The round's own step.** It is meant to lower the residual. If the estimated residual grows by more than the bound,
+  that growth counts instead.
+- **What a refresh leaves.** It is a randomised search. The other 30% is for that.
+
+A residual below zero, totals that dwarf the tensor, and a figure that is not a number all close the gate until a full
+refresh, which starts the books afresh.
+
+## What a probe may clear
+
+The bound is far too high for noise, and only a search can tell. A probe now reads all changes since the last look. Taken
+one at a time, the thin slices of a dense block each pass for noise.
+
+The best pattern in a sum of two tensors has at most the sum of their best patterns' norms. So the k-th rival of the last
+look and the probe's k-th find are added by their norms, and set against the k-th weakest component. The first gate had
+rejected that rule, since it added the norms of many probes. With two terms, probes cleared about 2% of growth on the
+standard stream at 20M cells before a look was needed.
+
+The discount for finds that resemble a component is gone. In that run no find had earned it.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Credit what the model predicts, cell by cell | An interim round predicts only a sample, so the credit would be for cells that it has not seen |
+| Keep the credit for noise, but by the rate seen | A campaign that replaces the noise would still pass |
+| Let only looks clear the gate | A look cost about ten probes |
+| Probe beside a full refresh | Not built. It would end the pause during a long one |
+
+## What it costs
+
+At a fit of 0.33 the gate closes after 0.5% of growth. So under a fast stream nearly every version waits for a probe or
+a look, and none comes during a full refresh.
+
+At first that capped the rate. A version has at most 250,000 entries for each node, and each now took a refresh:
+`bench --quick` fell to 500,000-930,000 entries a second. Now up to four admissions share the refresh that opens the gate.
+
+`tidecp bench --quick --threads 2`, in turns, on 32 cores that other programs kept busy:
+
+| Load average | Build | Entries/s | Freshness p50 / p99 | Entries/s per core | Versions |
+|---|---|---|---|---|---|
+| Falling from 63 to 45 | This gate | 985,000 | 0.9 / 2.6 s | 228,000 | 33 |
+| 45 and falling | 0.4.0 | 982,000 | 0.65 / 1.1 s | 281,000 | 65 |
+| Rising from 42 to 64 | This gate | 439,000 | 8.7 / 31.7 s | 207,000 | 9 |
+| 63 | 0.4.0 | 737,000 | 3.8 / 9.8 s | 333,000 | 23 |
+
+It was not measured on a quiet machine, or at a billion nonzeros, where a full refresh takes 10 to 28 s.
+
+## Checks
+
+- `bench/pinned_fit.py` on `drift` and `standard` above 2M cells, seeds 901 and 907: the worst of 48 versions had 0.993.
+- A throwaway replay of 72 random streams of small tensors, half of them with probes forced on, at ranks 4 to 16 and with all
+  three kinds of values. Scans, floods, late fills, huge counts, corrections, drift and expiry were mixed in. Of the 1,352
+  versions that first covered an event, the worst had 0.9865 of the best refit, and the worst reported fit was off by
+  0.0019. The refits were short ones of `verify`, with one random start.
+
+Both ran before splits had to promise 30% of the allowance, and before admissions shared a refresh.
