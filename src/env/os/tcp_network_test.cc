@@ -248,12 +248,12 @@ TEST_F(TcpNetworkTest, ANamesSecondEndpointIsTriedIfItsFirstIsSilent) {
   full.listen(0);
   tcp::socket queued(context_);
   queued.connect(full.local_endpoint());
-  const Whereabouts::Endpoints both = {
+  Whereabouts::Endpoints both = {
       full.local_endpoint(),
       {asio::ip::address_v4::loopback(), HostPort::parse(receiver.env.address()).port}};
 
   const Identity identity{.cluster = "test", .address = "127.0.0.1:1"};
-  Link link(context_, identity, 1, Lane::kControl, 0s, [both](const HostPort&) { return both; });
+  Link link(context_, identity, 1, Lane::kControl, 0s, [&both](const HostPort&) { return both; });
   link.set_address("name:1");
   link.push("hello");
   link.flush();
