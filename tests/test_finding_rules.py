@@ -4,7 +4,7 @@ import random
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from ipaddress import IPv4Address, IPv4Network
+from ipaddress import IPv4Address, IPv4Network, IPv6Address
 from pathlib import Path
 
 import pytest
@@ -192,3 +192,25 @@ def test_a_known_good_entry_is_one_network_however_it_is_written(start_cluster: 
     tidecp("known-good", "--url", url, "--add", "2001:DB8:0::7,10.0.0.9/32,10.1.0.5/24")
     assert len(tidecp("known-good", "--url", url, "--add", "::ffff:10.1.0.0/120").split()) == 3
     assert tidecp("known-good", "--url", url, "--remove", "2001:db8::7,10.0.0.9,10.1.0.0/24").split() == []
+
+
+def test_a_snapshot_of_the_ledger_keeps_a_scans_victims(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """So many addresses make the control log long enough for a snapshot. No survey mends a pinned version."""
+    dice = random.Random(3)
+    victims = sorted(IPv6Address(0x2 << 124 | dice.getrandbits(124)) for _ in range(100_000))
+    rows = "".join(f"10.0.0.1,{host},23,{START}\n" for host in victims)
+    (tmp_path / "flows.csv").write_text("src,dst,port,ts\n" + rows)
+    cluster = start_cluster(1, rank=1)
+    url = cluster.urls[0]
+    tidecp("ingest", "--url", url, tmp_path / "flows.csv")
+
+    def total(version: object, host: IPv6Address) -> int | None:
+        reply = cluster.transport.get(f"{url}/v1/versions/{version}/findings?host={host}")
+        return int(reply.json()["total"]) if reply.status == 200 else None
+
+    eventually("the scan", lambda: total("latest", victims[-1]))
+    version = cluster.transport.request("POST", f"{url}/v1/versions/latest/pin?seconds=300").json()["version"]
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    eventually("the pinned version", lambda: total(version, victims[0]))
+    assert (total(version, victims[-1]), total(version, victims[-1] + 1)) == (1, 0)

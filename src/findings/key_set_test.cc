@@ -18,8 +18,8 @@ TEST(KeySet, HoldsExactlyItsKeys) {
 }
 
 TEST(KeySet, LosesNoKeyWhenItHasTooManyRanges) {
-  std::vector<Key> keys;
-  for (uint64_t i = 0; i < 2 * kPolicy.most_ranges; ++i) keys.push_back({0, mix(i)});
+  std::vector<Key> keys(2 * kPolicy.most_ranges);
+  for (uint64_t i = 0; i < keys.size(); ++i) keys[i] = {0, mix(i)};
   make_distinct(keys);
   const KeySet set = KeySet::of(keys);
   EXPECT_FALSE(set.is_exact);
