@@ -26,5 +26,8 @@ A scan that comes back up to three times an hour stays listed for good. The manu
 
 ## Cost
 
+The unstated cap of 50 strangers had kept large, ordinary fleets off the list. Without it, one seed of the standard stream at 100 million nonzeros lists two of them beside its six beacons.
+We keep the manual's rule, because the cap also hid any botnet whose server had 51 other fibres, and a fleet's server is easily marked as known good.
+
 In three runs of `survey_bench 30000000` on a busy machine, a full survey took 56 to 68 ns a cell, against 49 to 70 before. Quick surveys took 23 to 31 ns an entry, against 21 to 22.
 The accuracy at a billion nonzeros was not measured again. A split source with a scan is read three times, and details may add 80 MiB to the ledger.

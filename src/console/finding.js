@@ -23,7 +23,7 @@ async function readCells(version, finding) {
   const notes = [];
   let queries = [{ top: MOST_CELLS }];
   for (const [mode, name] of Object.entries(TOTALS)) {
-    const isCut = finding.cut.includes(mode);
+    const isCut = finding[mode].length < finding.counts[name];
     if (isCut && mode === wide) {
       notes.push(`Cells of other ${name} than the scan's may be among these.`);
       continue;

@@ -57,7 +57,7 @@ export function lookupPage(refresh, wanted) {
       readAllFindings(version, { top: 1024, [isPort ? "port" : "host"]: label }),
     ]);
     const cards = Object.entries(modes).map(([mode, memberships]) => {
-      const naming = own.filter((it) => it[mode].includes(label) || it.cut.includes(mode));
+      const naming = own.filter((it) => it[mode].includes(label) || it.cut?.includes(mode));
       return membershipCard(mode, memberships, components, naming, cluster);
     });
     if (own.length) cards.unshift(card("Findings that name it", "", findingsTable(own, cluster)));

@@ -75,9 +75,7 @@ json::array cut_lists(const Finding& finding, size_t top) {
 
 // Whether filters know all that a finding counted.
 bool filters_are_exact(const Finding& finding) {
-  const findings::Detail& detail = *finding.detail.value;
-  return !detail.is_missing() && detail.hosts.is_exact &&
-         finding.sources <= findings::kPolicy.kept_callers;
+  return finding.detail.value->hosts.is_exact && finding.sources <= findings::kPolicy.kept_callers;
 }
 
 json::object finding_json(const VersionInfo& info, const Finding& finding, size_t top) {
@@ -89,25 +87,29 @@ json::object finding_json(const VersionInfo& info, const Finding& finding, size_
   for (const uint64_t id : finding.components) {
     if (std::ranges::count(info.components, id, &Component::id) > 0) components.push_back(id);
   }
-  return {{"id", finding.id},
-          {"kind", findings::name_of(finding.kind)},
-          {"component", components.empty() ? json::value() : components.front()},
-          {"components", components},
-          {"born", finding.born},
-          {"score", float_json(finding.score)},
-          {"reason", finding.reason},
-          {"src", first(flows::kSrc, finding.src)},
-          {"dst", first(flows::kDst, finding.dst)},
-          {"port", first(flows::kPort, finding.port)},
-          {"counts", json::object{{"sources", finding.sources},
-                                  {"destinations", finding.destinations},
-                                  {"ports", finding.ports},
-                                  {"flows", finding.flows}}},
-          {"hours", labels_json(schema, flows::kHour, finding.hours)},
-          {"first_seen", finding.first_seen.low},
-          {"last_seen", finding.hours.back().low},
-          {"cut", cut_lists(finding, top)},
-          {"filters_exact", filters_are_exact(finding)}};
+  json::object item{{"id", finding.id},
+                    {"kind", findings::name_of(finding.kind)},
+                    {"component", components.empty() ? json::value() : components.front()},
+                    {"components", components},
+                    {"born", finding.born},
+                    {"score", float_json(finding.score)},
+                    {"reason", finding.reason},
+                    {"src", first(flows::kSrc, finding.src)},
+                    {"dst", first(flows::kDst, finding.dst)},
+                    {"port", first(flows::kPort, finding.port)},
+                    {"counts", json::object{{"sources", finding.sources},
+                                            {"destinations", finding.destinations},
+                                            {"ports", finding.ports},
+                                            {"flows", finding.flows}}},
+                    {"hours", labels_json(schema, flows::kHour, finding.hours)},
+                    {"first_seen", finding.first_seen.low},
+                    {"last_seen", finding.hours.back().low}};
+  // Every node gives the same bytes for a version, also while some are of release 0.4.0.
+  if (!finding.detail.value->is_missing()) {
+    item["cut"] = cut_lists(finding, top);
+    item["filters_exact"] = filters_are_exact(finding);
+  }
+  return item;
 }
 
 json::object history_json(const VersionInfo& info, const Book::Revision& revision,
@@ -132,10 +134,12 @@ void get_findings(Service& service, Call& call) {
   const VersionInfo& info = view->info();
   std::vector<Shared<Finding>> passed;
   size_t listed = 0;
+  bool has_details = false;
   std::array<uint64_t, findings::kKindNames.size()> by_kind{};
   for (const Book::Revision& revision : view->findings().revisions) {
     if (!revision.is_in(info.version)) continue;
     ++listed;
+    has_details |= !revision.finding->detail.value->is_missing();
     const auto finding = selection.pass(revision.finding);
     if (!finding) continue;
     ++by_kind.at(static_cast<size_t>((*finding)->kind));
@@ -154,15 +158,15 @@ void get_findings(Service& service, Call& call) {
   const uint64_t surveyed = service.settings().schema.is_flows()
                                 ? view->findings().surveyed_batches(info.version)
                                 : info.batches;
-  call.reply(*view, json::object{{"version", info.version},
-                                 {"batches", info.batches},
-                                 {"surveyed_batches", surveyed},
-                                 {"total", total},
-                                 {"is_full", listed >= findings::kPolicy.most_current},
-                                 {"kinds", std::move(kinds)},
-                                 {"next", offset + limit < total ? json::value(offset + limit)
-                                                                 : json::value()},
-                                 {"findings", std::move(list)}});
+  json::object reply{{"version", info.version},
+                     {"batches", info.batches},
+                     {"surveyed_batches", surveyed},
+                     {"total", total},
+                     {"kinds", std::move(kinds)},
+                     {"next", offset + limit < total ? json::value(offset + limit) : json::value()},
+                     {"findings", std::move(list)}};
+  if (has_details && listed >= findings::kPolicy.most_current) reply["is_full"] = true;
+  call.reply(*view, std::move(reply));
 }
 
 void get_history(Service& service, Call& call) {
