@@ -6,6 +6,8 @@ A pin is now granted only once the rows are in the fragment store, under the rul
 
 - The ledger lists the objects of each kept version (`Keep`). Audits, removals and the collection of garbage treat them as they do the catalog's.
   A vote changes only once they are safe under both memberships, and a node that lost them is `repairing` until they are written again.
+- A node that reports any damage is doubted for all the pinned rows that it had when it started, and those are written again. Without that,
+  `test_damaged_files_are_repaired` lost a pin: two rotten nodes were `up` a moment before the scrub reached its fragments, and two more then lost their disks.
 - The last worker writes for all, and always the latest version, so any number of requests share one write and none queues behind old versions.
   A node that cannot reach it writes for itself. A long write pins its version meanwhile.
 - The pin's record comes after the write, and names the version (`PinVersion`). So a request that fails leaves the name's old pin alone.

@@ -124,7 +124,7 @@ bool Census::borrow_poll() {
 bool Census::lacks_pinned_rows(NodeId node) const {
   const ledger::State& state = site_.ledger.state();
   const auto is_absent = [&](const ledger::Bundle& bundle) {
-    return !bundle.receipt.holders.contains(node);
+    return !bundle.receipt.holders.contains(node) || bundle.doubted.contains(node);
   };
   return std::ranges::any_of(state.later.kept, [&](const auto& kept) {
     return std::ranges::any_of(kept.second, is_absent) &&

@@ -55,7 +55,7 @@ std::optional<Version> Keeper::kept_from(Version least) const {
   if (kept.empty() || kept.rbegin()->first < least) return std::nullopt;
   const std::array voters = {state_.roster.voters()};
   const auto is_safe = [&](const ledger::Bundle& bundle) {
-    return ledger::is_safe(bundle.receipt, voters);
+    return ledger::is_safe(bundle.trusted(), voters);
   };
   const auto& [version, bundles] = *kept.rbegin();
   return std::ranges::all_of(bundles, is_safe) ? std::optional(version) : std::nullopt;

@@ -226,6 +226,14 @@ struct PinVersion {
 struct Bundle {
   NodeId last_owner = 0;
   fragments::Receipt receipt;
+  fragments::NodeSet doubted;  // Holders that have lost other fragments, and may have rot here.
+
+  // The receipt without those.
+  fragments::Receipt trusted() const {
+    fragments::Receipt rest = receipt;
+    for (const NodeId node : doubted.list()) rest.holders.erase(node);
+    return rest;
+  }
 };
 
 // A version's rows are in the fragment store until it expires. It replaces an earlier copy.

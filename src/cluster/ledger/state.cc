@@ -81,7 +81,7 @@ bool State::has_room_for_pin(Version version, const std::string& name) const {
 
 bool State::must_rewrite(std::span<const Bundle> bundles,
                          std::span<const fragments::NodeSet> configurations) const {
-  const auto safe = [&](const Bundle& bundle) { return is_safe(bundle.receipt, configurations); };
+  const auto safe = [&](const Bundle& bundle) { return is_safe(bundle.trusted(), configurations); };
   if (std::ranges::all_of(bundles, safe)) return false;
   const fragments::NodeSet present(*workers);
   return std::ranges::all_of(bundles, [&](const Bundle& bundle) {
@@ -188,6 +188,9 @@ void State::on(uint64_t /*index*/, const Audit& audit) {
   std::vector<fragments::ObjectId> lost = audit.emptied ? inherited(audit.node) : audit.missing;
   std::ranges::sort(lost);
   for (Bundle& bundle : later.kept | std::views::values | std::views::join) {
+    // Only those from before this boot, or a rotting disk would have all rewritten again and again.
+    if (!lost.empty() && bundle.receipt.era < found->second.booted_at)
+      bundle.doubted.insert(audit.node);
     if (std::ranges::binary_search(lost, bundle.receipt.id))
       bundle.receipt.holders.erase(audit.node);
   }

@@ -72,6 +72,24 @@ TEST_F(Pins, OutlastTheLossOfEveryDiskInTurn) {
   expect_readable(0);
 }
 
+TEST_F(Pins, AreWrittenAgainWhenHoldersReturnWithOtherDamage) {
+  pin_on(3);
+  const auto copy = [&] { return state().later.kept.at(pinned_).front().receipt.id; };
+  const fragments::ObjectId before = copy();
+  for (const NodeId id : {1, 2}) {
+    cluster().stop(id);
+    cluster().start(id);
+    await_up();
+    cluster().ask(id, [&](node::Node& node) {
+      const ledger::State& known = node.ledger().state();
+      node.ledger().propose(
+          ledger::Audit{id, known.roster.find(id)->boot, {known.catalog.receipts().front().id}});
+    });
+    await_up();
+  }
+  EXPECT_NE(copy(), before);
+}
+
 TEST_F(Pins, OutlastRemovalsAndThenAFailure) {
   pin_on(5);
   for (const NodeId node : {4, 3}) {
