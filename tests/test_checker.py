@@ -322,6 +322,14 @@ def test_only_a_node_that_cannot_ask_may_not_know_its_staleness(
     assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
 
 
+@pytest.mark.parametrize(("unpowered", "is_excused"), [("ab", True), ("a", False)])
+def test_only_a_blackout_of_all_excuses_a_confirmed_unknown_staleness(unpowered: str, is_excused: bool) -> None:
+    record = true_history()
+    read(record, 24, 2, staleness=math.inf)
+    record.faults = [Fault(node, 23.9, 23.9, lost_power=True) for node in unpowered]
+    assert (check(record).violations == {}) == is_excused
+
+
 @pytest.mark.parametrize(("stopped", "is_excused"), [("a", False), ("b", True)])
 def test_a_planned_stop_excuses_only_that_nodes_reads(stopped: str, is_excused: bool) -> None:
     record = true_history()

@@ -83,6 +83,7 @@ def print_logs(folder: Path) -> None:
 def save(cluster: Cluster, record: Record) -> None:
     nodes = cluster.nodes + cluster.former_nodes
     record.faults = [Fault(node.url, start, end) for node in nodes for start, end in node.faults]
+    record.faults += [Fault(node.url, at, at, lost_power=True) for node in nodes for at in node.power_losses]
     record.save(cluster.folder / "record.gz")
 
 

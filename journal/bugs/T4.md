@@ -12,3 +12,6 @@ See [Staleness across restarts](../staleness-across-restarts.md).
 **Test:** `tests/test_checker.py`, `test_only_a_node_that_cannot_ask_may_not_know_its_staleness`.
 
 **Cost:** None.
+
+Our first form forgot the test hosts, whose power cuts are real for their files, and `test_the_power_and_disks_fail` failed. A record now lists its losses of power, and one of
+every node at once excuses the versions up to the first after it.

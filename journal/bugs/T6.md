@@ -12,3 +12,5 @@ excuses 410 for a pinned version, here or in the simulation.
 **Test:** `tests/test_checker.py`, `test_a_planned_stop_excuses_only_that_nodes_reads`.
 
 **Cost:** None.
+
+The checker takes 429 for a pin if it names a full disk, since a pin that cannot be kept must be refused.

@@ -9,6 +9,7 @@ import secrets
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -198,8 +199,10 @@ def cut_power(hosts: list[Host]) -> None:
     for host in hosts:
         host.snapshot("power")
     kill(hosts)
+    now = time.monotonic()
     for host in hosts:
         host.revert("power")
+        host.power_losses.append(now)
 
 
 class HostCluster(Cluster):

@@ -56,6 +56,7 @@ class Node:
         self.log = folder.with_suffix(".log")
         self.pid = pid  # None while the node is meant to be down.
         self.faults: list[list[float]] = []  # When each began and ended. A kill takes an instant.
+        self.power_losses: list[float] = []
         self._process: subprocess.Popen[bytes] | None = None
 
     def __repr__(self) -> str:

@@ -223,15 +223,27 @@ def is_back(history: History) -> Callable[[Read], bool]:
     return test
 
 
+def last_version_from_before_a_blackout(history: History) -> int:
+    """The first confirmed version after every node last lost power at once, or 0 if they never did."""
+    losses = [fault for fault in history.record.faults if fault.lost_power]
+    for at in sorted({fault.start for fault in losses}, reverse=True):
+        after = [read for read in history.answers if read.end > at]
+        nodes = {read.node for read in history.answers if read.end < at} & {read.node for read in after}
+        if nodes <= {fault.node for fault in losses if fault.start == at}:
+            return min((read.version or 0 for read in after if read.wants_current and read.start > at), default=0)
+    return 0
+
+
 def staleness_is_known(history: History, several_failed: bool = False) -> Verdicts:
     """No restart excuses an unknown staleness, unless the node cannot yet confirm anything, and so cannot ask.
 
-    Only a reboot of every machine does. A record that lists its faults is of one machine. For others,
-    `several_failed` is taken on trust.
+    Only a loss of power on every node does. If the record does not list its faults, `several_failed` is taken on trust.
     """
     may_have_rebooted, has_returned = several_failed and not history.record.faults, is_back(history)
+    blacked_out = last_version_from_before_a_blackout(history)
     for read in history.answers:
-        is_excused = may_have_rebooted or (read.min_version is not None and not has_returned(read))
+        cannot_ask = read.min_version is not None and not has_returned(read)
+        is_excused = may_have_rebooted or cannot_ask or (read.version or 0) <= blacked_out
         yield unless(read.staleness != math.inf or is_excused, "its staleness is unknown:", read)
 
 

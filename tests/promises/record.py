@@ -69,6 +69,7 @@ class Fault:
     node: str
     start: float
     end: float
+    lost_power: bool = False  # Those that lose it together have the same start.
 
 
 @dataclass(frozen=True)
