@@ -4,6 +4,7 @@ import filecmp
 import re
 import shutil
 import subprocess
+import tarfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -203,3 +204,28 @@ def test_every_number_rises_whichever_backup_is_restored(start_cluster: StartClu
         numbers = scan(cluster, number)
         assert all(now > before for now, before in zip(numbers, seen, strict=True))
         seen = numbers
+
+
+def test_a_backup_of_a_release_follows_the_clock_with_a_node_away(start_cluster: StartCluster, tmp_path: Path) -> None:
+    for name in ("cluster-0", "backup"):
+        with tarfile.open(ROOT / "tests" / "released" / "0.4.0.tar.xz") as packed:
+            packed.extractall(tmp_path / name)
+    cluster = start_cluster(3)
+    kill(cluster.nodes)
+    present = cluster.nodes[:2]
+    for node in present:
+        shutil.rmtree(node.folder)
+        (tmp_path / "backup" / node.folder.name).rename(node.folder)
+    for _ in range(2):
+        kill(present)
+        for node in present:
+            back_up(node)
+            restore(node)
+        start(present)
+        began = int(time.time()) * 10**6
+        eventually("the nodes to answer", lambda: cluster.transport.get(f"{cluster.urls[1]}/v1/cluster").status)
+        eventually(
+            "a resume", lambda: cluster.transport.request("POST", f"{cluster.urls[0]}/v1/cluster/resume").status == 200
+        )
+        assert began <= eventually("a version", lambda: latest(cluster))["version"] <= (time.time() + 1) * 10**6
+    assert min(scan(cluster, 0)) >= began

@@ -6,8 +6,8 @@
 
 **Cause:** The empty folder's start overwrote the witness.
 
-**Fix:** A damaged folder leaves the witness alone until it stores a new term or entry. See
+**Fix:** A damaged folder leaves the witness alone until it is welcomed. See
 [restores.md](../restores.md).
 
-**Test:** `Storage.TheTrueFolderCountsAgainUnlessAnotherTookPart`, `test_folders_that_are_put_back_count_again` in
+**Test:** `Storage.TheTrueFolderCountsAgainUnlessAnotherWasWelcomed`, `test_folders_that_are_put_back_count_again` in
 `tests/test_backup.py`.

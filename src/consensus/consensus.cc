@@ -56,8 +56,9 @@ void Consensus::start() { driver_->start(); }
 
 void Consensus::found() { mandates_->found(); }
 
-std::optional<Shortfall> Consensus::resume(BytesView record, bool only_copies) {
-  return mandates_->resume(pack_record(record), only_copies);
+std::optional<Shortfall> Consensus::resume(BytesView record, BytesView old_record,
+                                           bool only_copies) {
+  return mandates_->resume(pack_record(record), pack_record(old_record), only_copies);
 }
 
 std::string Consensus::obstacle() const {

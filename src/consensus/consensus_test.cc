@@ -126,7 +126,8 @@ TEST(Consensus, AnyNodeProposesAndReadsAtAnySize) {
     if (size == 1) {
       EXPECT_EQ(cluster.read(0), std::nullopt);
       expected.emplace_back("resumed");
-      EXPECT_TRUE(cluster.on(0, [](Node& node) { node.consensus.resume("resumed", false); }));
+      EXPECT_TRUE(
+          cluster.on(0, [](Node& node) { node.consensus.resume("resumed", "old", false); }));
     }
     EXPECT_EQ(cluster.read(0), expected);
     EXPECT_TRUE(cluster.world().run_until([&] { return cluster[0].consensus.caught_up(); }, 1s));
@@ -292,7 +293,8 @@ TEST(Consensus, AResumeTakesTheBestLogPresentAndTheAbsentRejoin) {
   Cluster cluster(1, 5);
   const auto resume = [&](NodeId id, bool only_copies) {
     std::optional<Shortfall> risk;
-    cluster.on(id, [&](Node& node) { risk = node.consensus.resume("resumed", only_copies); });
+    cluster.on(id,
+               [&](Node& node) { risk = node.consensus.resume("resumed", "old", only_copies); });
     return risk;
   };
   EXPECT_FALSE(resume(1, false));

@@ -19,6 +19,7 @@ struct Mandates::Order {
 
   std::optional<Bytes> record;  // As in Mandate.
   bool only_copies = false;
+  wire::Added<std::optional<Bytes>> renaming_record;  // Takes its place if the mandate renames.
 };
 
 Mandates::Mandates(net::Rpc& rpc, Driver& driver) : rpc_(rpc), driver_(driver) {
@@ -28,8 +29,9 @@ Mandates::Mandates(net::Rpc& rpc, Driver& driver) : rpc_(rpc), driver_(driver) {
 
 void Mandates::found() { carry_out({}); }
 
-std::optional<Shortfall> Mandates::resume(Bytes packed_record, bool only_copies) {
-  return carry_out({std::move(packed_record), only_copies});
+std::optional<Shortfall> Mandates::resume(Bytes packed_record, Bytes packed_old_record,
+                                          bool only_copies) {
+  return carry_out({std::move(packed_old_record), only_copies, {std::move(packed_record)}});
 }
 
 Mandates::Account Mandates::own_account() const {
@@ -167,6 +169,8 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     mandate.addresses = gather_addresses(accounts);
     mandate.renames = std::ranges::all_of(
         accounts, [](const auto& one) { return one.second.background.value.has_value(); });
+    if (mandate.renames && order.renaming_record.value)
+      mandate.record = order.renaming_record.value;
     if (stranger) mandate.overruled = stranger->last;
     check_resumable(accounts, sorted, mandate, order);
   }

@@ -15,7 +15,7 @@ class Mandates {
 
   // These are described in Consensus.
   void found();
-  std::optional<Shortfall> resume(Bytes packed_record, bool only_copies);
+  std::optional<Shortfall> resume(Bytes packed_record, Bytes packed_old_record, bool only_copies);
 
  private:
   struct Inquiry;

@@ -110,14 +110,6 @@ std::vector<uint64_t> marked_generations(Disk& disk) {
   return generations;
 }
 
-// Of a write with a snapshot.
-std::pair<Term, EntryId> position_of(const Write& write) {
-  const Update& update = write.update;
-  if (update.entries.empty())
-    return {update.term, write.snapshot ? write.snapshot->last : EntryId()};
-  return {update.term, {update.entries.back().term, update.first + update.entries.size() - 1}};
-}
-
 // Running out of room is no reason to fail a write that is durable.
 void unless_full(absl::FunctionRef<void()> body) {
   try {
@@ -171,22 +163,13 @@ Write Storage::load() {
   }
   // The next file supersedes whatever was lost.
   generation_ = std::max({generation_, rotten_generation, marked_generation, testified_generation});
-  if (soundness == Soundness::kDamaged) {
-    untouched_ = position_of(stored);
-  } else {
-    testify(soundness);
-  }
+  testify(soundness);
   return stored;
 }
 
 void Storage::write(const Write& write) {
   write.snapshot ? start_file(write) : append(write.update);
-  const bool is_as_loaded = write.snapshot && write.update.soundness == Soundness::kDamaged &&
-                            untouched_ == position_of(write);
-  if (!is_as_loaded) {
-    untouched_.reset();
-    testify(write.update.soundness);
-  }
+  testify(write.update.soundness);
   mark_end();
   if (sealed_) return;
   // The log itself now says whether this disk is damaged, so the sign of a copy can go.
@@ -213,7 +196,10 @@ bool Storage::is_intact() {
   return generation_ != generation;  // A newer file has taken over meanwhile.
 }
 
+// A damaged disk leaves the witness to the true folder, which may yet be put back. That forgets
+// nothing that counted: whatever a damaged disk helps to agree, a majority of others holds too.
 void Storage::testify(Soundness soundness) {
+  if (soundness == Soundness::kDamaged) return;
   env_.witness().write(wire::encode(Testimony{chain_, soundness, {generation_}}));
 }
 

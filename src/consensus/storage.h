@@ -56,10 +56,6 @@ class Storage {
   uint64_t chain_ = 0;
   uint64_t reserved_ = 0;
   bool sealed_ = false;
-
-  // The term and last entry that a damaged disk was loaded with. Until it stores others it has
-  // promised nothing, so it leaves the witness to the true folder, which may yet be put back.
-  std::optional<std::pair<Term, EntryId>> untouched_;
 };
 
 }  // namespace tidecp::consensus

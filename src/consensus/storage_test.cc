@@ -165,6 +165,21 @@ TEST(Storage, ARestartNeverImprovesTheSoundness) {
   EXPECT_EQ(restart(true, true), Soundness::kDamaged);
 }
 
+// The mark after the last write is not synced, so a power loss may take it.
+TEST(Storage, RotBeforeTheLastWriteShowsWithNoWitness) {
+  size_t seen = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Bench bench(seed);
+    bench.write(20);
+    bench.machine().lose_power();
+    bench.machine().drive().flip_byte("control-");
+    const size_t lost = bench.states().size() - 1 - bench.boot();
+    if (lost != 1) EXPECT_EQ(bench.soundness() == Soundness::kDamaged, lost > 1) << "seed " << seed;
+    seen += lost > 1;
+  }
+  EXPECT_GT(seen, 20);
+}
+
 TEST(Storage, RotShowsWithNoWitness) {
   size_t seen = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {
@@ -215,15 +230,18 @@ TEST(Storage, TheScrubSeesWhatAStartWould) {
   EXPECT_GT(seen, 10);
 }
 
-TEST(Storage, TheTrueFolderCountsAgainUnlessAnotherTookPart) {
-  for (const bool takes_part : {false, true}) {
+TEST(Storage, TheTrueFolderCountsAgainUnlessAnotherWasWelcomed) {
+  for (const bool welcomed : {false, true}) {
     Bench bench(1);
     bench.write(5);
     const sim::Drive::Image true_folder = bench.machine().drive().save();
     ASSERT_EQ(bench.boot_from({}, false), Soundness::kDamaged);
-    takes_part ? bench.write(1, Soundness::kDamaged) : bench.write_as_loaded();
+    bench.write_as_loaded();
+    bench.write(20, Soundness::kDamaged);
+    ASSERT_EQ(bench.boot_from(bench.machine().drive().save(), false), Soundness::kDamaged);
+    if (welcomed) bench.write(1, Soundness::kSound);
     EXPECT_EQ(bench.boot_from(true_folder, false),
-              takes_part ? Soundness::kDamaged : Soundness::kSound);
+              welcomed ? Soundness::kDamaged : Soundness::kSound);
   }
 }
 

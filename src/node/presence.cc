@@ -105,7 +105,7 @@ void Presence::register_once() {
 void Presence::audit_disk() {
   const ledger::State& state = site_.ledger.state();
   const bool audited = state.roster.find(options_.self)->audited;
-  if (audited && !damaged_ && !state.needs_repair) site_.log.give_up_unread();
+  if (audited && !damaged_ && state.is_all_safe()) site_.log.give_up_unread();
   if (audited && !damaged_ && !site_.log.has_damage()) return;
 
   ledger::Audit audit{options_.self, boot_, site_.log.audit(state.receipts())};

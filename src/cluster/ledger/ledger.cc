@@ -57,7 +57,9 @@ void Ledger::confirm_by(Time deadline) {
 
 std::optional<consensus::Shortfall> Ledger::resume(bool only_copies) {
   const int64_t second = env_.wall_seconds();
-  auto shortfall = consensus_.resume(encode(Record(skip_at(second, env_.random()))), only_copies);
+  const uint64_t random = env_.random();
+  auto shortfall = consensus_.resume(encode(Record(renumber_at(second, random))),
+                                     encode(Record(skip_at(second, random))), only_copies);
   // The next resumption must read a later time, however soon it comes.
   if (shortfall && env_.wall_seconds() == second) env_.sleep(1s);
   return shortfall;

@@ -182,8 +182,15 @@ struct Retain {
 };
 
 // The cluster was resumed, and a history that is now lost may have used the next version numbers.
-// The next version is `least` if that lies ahead, and otherwise `gap` further on. See skip.h.
+// The next version is `gap` further on, and at least `least`. See skip.h.
 struct Skip {
+  uint64_t gap = 0;
+  Version least = 0;
+};
+
+// The same for a resume that gives the cluster a new id. No node of release 0.4.0 follows that, so
+// it waits for no level of the protocol. The next version is `least` if that lies ahead at all.
+struct Renumber {
   uint64_t gap = 0;
   Version least = 0;
 };
@@ -244,6 +251,6 @@ struct Keep {
 
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
                             Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
-                            Keep, DetailedSurvey>;
+                            Keep, DetailedSurvey, Renumber>;
 
 }  // namespace tidecp::ledger

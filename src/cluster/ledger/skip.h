@@ -10,9 +10,13 @@
 namespace tidecp::ledger {
 
 // For a resume at that wall time, which may be wrong.
+Renumber renumber_at(int64_t wall_seconds, uint64_t random);
+
+// The same if a node of release 0.4.0 takes part. It always adds the gap, so that is kept small.
 Skip skip_at(int64_t wall_seconds, uint64_t random);
 
-// The number that takes the place of `next`, in a cluster at that level of the protocol.
-Version number_after(const Skip& skip, Version next, uint32_t protocol);
+// The number that takes the place of `next`.
+Version number_after(const Renumber& renumber, Version next);
+Version number_after(const Skip& skip, Version next);
 
 }  // namespace tidecp::ledger

@@ -10,7 +10,7 @@ namespace {
 constexpr int64_t kNow = 1'800'000'000;
 
 Version resumed(Version next, int64_t wall_seconds, uint64_t random = 0) {
-  return number_after(skip_at(wall_seconds, random), next, kLevel5);
+  return number_after(renumber_at(wall_seconds, random), next);
 }
 
 TEST(Skip, RestoresAscendWhicheverBackupEachTakes) {
@@ -35,6 +35,25 @@ TEST(Skip, AWrongClockStillJumps) {
   EXPECT_GT(resumed(next, kNow - 500, 1), resumed(next, kNow - 501, 999'999'999));
 }
 
+TEST(Skip, AnAbsentMemberOfAnOlderReleaseHoldsNoNumberBack) {
+  State state;
+  state.set_members({{0, "a"}, {1, "b"}});
+  state.apply(1, Boot{0, 100});
+  ASSERT_LT(state.roster.protocol(), kLevel5);
+  for (const int64_t second : {kNow, kNow + 1}) {
+    state.apply(2, renumber_at(second, 0));
+    EXPECT_EQ(state.next_version(), second * 1'000'000);
+    EXPECT_EQ(state.findings->next_id, state.next_version());
+  }
+}
+
+TEST(Skip, BesideAnOlderReleaseTheNumbersStayNearTheClock) {
+  const Version first = number_after(skip_at(kNow, 0), 5);
+  const Version second = number_after(skip_at(kNow, ~uint64_t{0}), first);
+  EXPECT_GE(second, first + 1'000'000'000);
+  EXPECT_LT(second, resumed(5, kNow + 2000));
+}
+
 TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
   State state;
   uint64_t index = 0;
@@ -57,7 +76,7 @@ TEST(Skip, WhatWaitsIsGivenToTheFirstVersionAfterIt) {
   state.apply(++index, Survey{state.attempt, {.put = {finding}}});
   state.apply(++index, Skip{100, 5000});
   admit(2);
-  state.apply(++index, Skip{100, 9000});
+  state.apply(++index, Renumber{100, 9000});
   publish();
   EXPECT_EQ(state.book.find({"p", 0})->version, 1);
   EXPECT_EQ(state.book.find({"p", 1})->version, 9000);

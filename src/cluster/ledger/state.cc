@@ -96,6 +96,13 @@ bool State::is_safe_to_change() const {
          });
 }
 
+bool State::is_all_safe() const {
+  const std::vector<fragments::NodeSet> configurations = roster.configurations();
+  const auto safe = [&](const Bundle& bundle) { return is_safe(bundle.trusted(), configurations); };
+  return !needs_repair &&
+         std::ranges::all_of(later.kept | std::views::values | std::views::join, safe);
+}
+
 std::vector<fragments::Receipt> State::receipts() const {
   std::vector<fragments::Receipt> all = catalog.receipts();
   for (const Bundle& bundle : later.kept | std::views::values | std::views::join) {
@@ -294,7 +301,18 @@ void State::on(uint64_t /*index*/, const Retain& retain) {
 }
 
 void State::on(uint64_t index, const Skip& skip) {
-  least_version = number_after(skip, next_version(), roster.protocol());
+  go_on_from(index, number_after(skip, next_version()));
+}
+
+void State::on(uint64_t index, const Renumber& renumber) {
+  go_on_from(index, number_after(renumber, next_version()));
+  findings::Book next = *findings;
+  next.next_id = std::max(next.next_id, least_version);
+  findings = Shared(std::move(next));
+}
+
+void State::go_on_from(uint64_t index, Version version) {
+  least_version = version;
   // The workers may have staged rows under the number that is now skipped.
   if (attempt != 0) on(index, Attempt{*workers});
 }

@@ -95,6 +95,9 @@ struct State {
   // Whether all that is stored, and can still be read, is safe under the present and next voters.
   bool is_safe_to_change() const;
 
+  // Whether all that is stored is safe without the fragments that were reported lost.
+  bool is_all_safe() const;
+
   // Those of the catalog, and then those of the kept versions.
   std::vector<fragments::Receipt> receipts() const;
 
@@ -143,11 +146,13 @@ struct State {
   void on(uint64_t index, const Prepare& prepare);
   void on(uint64_t index, const Retain& retain);
   void on(uint64_t index, const Skip& skip);
+  void on(uint64_t index, const Renumber& renumber);
   void on(uint64_t index, const Relieve& relieve);
 
   void publish(uint64_t index, const Publication& publication);
   void admit(const Offer& offer);
   void expire(Version version);
+  void go_on_from(uint64_t index, Version version);
   void review_catalog();
 };
 

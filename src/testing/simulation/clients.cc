@@ -77,6 +77,7 @@ const Put& Clients::put(NodeId node, const ledger::BatchId& id, size_t content) 
   put.ended = cluster_.now();
   put.error = error ? std::optional(error->code()) : std::nullopt;
   put.next_by_then = cluster_.next_version();
+  put.resumed_by_then = cluster_.resumed_version();
   spdlog::trace("put {}/{} on node {}: {}", id.producer, id.seq, node,
                 error ? error->what() : fmt::format("version {}", put.version));
   require(!error || put.error == Code::kBusy || put.error == Code::kConflict ||

@@ -37,6 +37,42 @@ TEST_F(Disks, ReadErrorsInARecoveryLoseNothing) {
   demand_progress(cluster(), clients(), {0, 1});
 }
 
+TEST_F(Disks, AFileThatCouldNotBeReadIsKeptForAPinnedVersion) {
+  found(1);
+  world().run_for(20s);
+  sim::Drive::Image before = drive(0).save();
+  const Version pinned = clients().pin(0, 1h).value().version;
+  std::map<std::string, size_t> appended_at;
+  for (const auto& [name, bytes] : drive(0).save()) {
+    if (name.starts_with("log-") && bytes.size() > before[name].size())
+      appended_at[name] = before[name].size();
+  }
+  ASSERT_EQ(appended_at.size(), 1);
+  const auto& [name, offset] = *appended_at.begin();
+  restart_all();
+  demand_progress(cluster(), clients(), {0});
+  world().run_for(30s);
+
+  cluster().stop(0);
+  trial_->nemesis.note_rot(0);
+  const Bytes whole = drive(0).save().at(name);
+  drive(0).rot(name, offset + 20);
+  drive(0).drop_caches();
+  cluster().start(0);
+  demand_progress(cluster(), clients(), {0});
+  world().run_for(20s);
+
+  cluster().stop(0);
+  sim::Drive::Image image = drive(0).save();
+  ASSERT_TRUE(image.contains(name));
+  image[name] = whole;
+  drive(0).restore(image);
+  cluster().start(0);
+  demand_progress(cluster(), clients(), {0});
+  EXPECT_TRUE(clients().read_factors(0, pinned));
+  cluster().ask(0, [](node::Node& node) { node.unpin("1"); });
+}
+
 TEST_F(Disks, TheScrubMendsWhatTheNextStartWouldMiss) {
   found(1);
   world().run_for(20s);

@@ -13,8 +13,9 @@ struct Put {
   Time began;
   Time ended = Time::max();
   std::optional<Code> error = Code::kUnavailable;
-  Version version = 0;       // As acknowledged,
-  Version next_by_then = 0;  // and the one after all that any node had applied at that moment.
+  Version version = 0;          // As acknowledged,
+  Version next_by_then = 0;     // and the one after all that any node had applied at that moment.
+  Version resumed_by_then = 0;  // The first after the latest resume that any had applied, or 0.
 };
 
 struct Batch {

@@ -32,16 +32,22 @@ void check_cells(const History& history, const Document& version) {
           version.version, version.nonzeros, cells.size());
 }
 
+// A resume skips the version that a batch awaits, and then a later one is the first to have it.
+bool is_moved_by_resume(const Put& lower, const Put& higher) {
+  return lower.began <= higher.ended && higher.version - lower.version > kLeastJump &&
+         higher.version <= higher.resumed_by_then;
+}
+
 void check_one_content_counts(const ledger::BatchId& id, const Batch& batch) {
   const Put* first = batch.acknowledged();
   for (const Put& put : batch.puts) {
     if (!put.error) {
       require(put.content == first->content, "{} was acknowledged with two contents", name(id));
-      // A resume skips the version that a batch awaits, and then a later one is the first to have
-      // it.
-      const auto [earlier, later] = std::minmax(first->version, put.version);
-      require(earlier == later || later - earlier > kLeastJump,
-              "{} was promised to versions {} and {}", name(id), earlier, later);
+      for (const Put& other : batch.puts) {
+        if (other.error || other.version >= put.version) continue;
+        require(is_moved_by_resume(other, put), "{} was promised to versions {} and {}", name(id),
+                other.version, put.version);
+      }
     } else if (put.error == Code::kConflict) {
       require(first != nullptr && put.content != first->content, "{} conflicted with itself",
               name(id));
