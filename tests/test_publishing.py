@@ -46,7 +46,7 @@ def test_a_batch_is_priced_by_its_labels(start_cluster: StartCluster) -> None:
     def batch(labels: int) -> str:
         return "mode1,mode2,mode3,mode4,mode5,value\n" + "".join(f"{i % labels}," * 5 + "1\n" for i in range(50_000))
 
-    assert ask(cluster, "PUT", "/v1/batches/many/0", batch(50_000)).status == 429
+    assert ask(cluster, "PUT", "/v1/batches/many/0", batch(50_000)).status == 413
     eventually("a 200", lambda: ask(cluster, "PUT", "/v1/batches/few/0", batch(3)).status == 200)
 
 
@@ -55,7 +55,7 @@ def test_a_new_bin_does_not_take_a_node_past_its_memory(start_cluster: StartClus
     put(cluster, "p/0", rows(100, FIRST_HOUR))
     eventually("a window", lambda: bool(latest(cluster)["window_start"]))
     lines = "".join(f"2001:db8::{i >> 16:x}:{i & 65535:x},10.0.0.1,80,{FIRST_HOUR + 3600},1\n" for i in range(300_000))
-    assert put(cluster, "p/1", lines).status == 429
+    assert put(cluster, "p/1", lines).status == 413
     assert put(cluster, "q/0", rows(100, FIRST_HOUR + 3600)).status == 200
 
 

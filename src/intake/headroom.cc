@@ -9,6 +9,14 @@ namespace tidecp::intake {
 
 using Phase = MemorySample::Phase;
 
+namespace {
+
+double with_new_label(uint32_t rank) {
+  return kPolicy.least_entry_bytes + kPolicy.row_copies * rank * sizeof(float);
+}
+
+}  // namespace
+
 // No refresh has seen what a load has stored since the latest version, so that counts in full.
 double Headroom::Rise::scaled_to(const MemorySample& sample) const {
   const double share = sample.refreshed_bytes();
@@ -113,20 +121,24 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
 
 // Nobody knows what the next entries are, so each counts at least as a cell with a new label.
 double Headroom::entry_bytes(uint32_t rank) const {
-  const double with_new_label =
-      kPolicy.least_entry_bytes + kPolicy.row_copies * rank * sizeof(float);
   const double measured = (needed_ - fixed_) / ((last_ ? last_->cells : 0) + kPolicy.least_cells);
-  return std::max(with_new_label * (last_ ? last_->failover : 1), measured);
+  return std::max(with_new_label(rank) * (last_ ? last_->failover : 1), measured);
 }
 
 uint64_t Headroom::spare_entries(uint32_t rank) const {
   return static_cast<uint64_t>(kPolicy.reserve_memory * usable_ / entry_bytes(rank));
 }
 
+bool Headroom::is_blind() const { return !known_ && last_ && last_->phase == Phase::kRecovering; }
+
+uint64_t Headroom::entries_if_empty(uint32_t rank) const {
+  const double room = kPolicy.unmeasured_room * std::max(usable_ - fixed_, 0.0);
+  return static_cast<uint64_t>(room / with_new_label(rank) / (last_ ? last_->failover : 1));
+}
+
 uint64_t Headroom::entries(uint32_t rank) const {
   double room = std::max(usable_ - needed_, 0.0);
-  const bool blind = !known_ && last_ && last_->phase == Phase::kRecovering;
-  if (blind) room = std::min(room, kPolicy.blind_room * usable_);
+  if (is_blind()) room = std::min(room, kPolicy.blind_room * usable_);
   const double entries = room / entry_bytes(rank);
 
   // What a node has seen says little about a share that is much larger, so it grows to that in

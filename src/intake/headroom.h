@@ -87,6 +87,12 @@ class Headroom {
   // How many entries may be on their way to its tiles, from the queues until a round stores them.
   uint64_t entries(uint32_t rank) const;
 
+  // The same for a node of this size that holds nothing yet.
+  uint64_t entries_if_empty(uint32_t rank) const;
+
+  // Whether it takes only a little, because it is recovering and has not had its share yet.
+  bool is_blind() const;
+
   // How many more it can take from the memory that it does not plan with.
   uint64_t spare_entries(uint32_t rank) const;
 

@@ -14,6 +14,7 @@ constexpr const char* kQueueIsFull = "batches arrive faster than they are publis
 
 constexpr Duration kPatience = 20s;
 constexpr Duration kLeaderlessPatience = 5s;
+constexpr Duration kAllowanceGap = 50ms;
 constexpr size_t kQueueBatches = 4096;
 
 // In a large cluster only a few nodes write stripes, so that fragments stay large. A batch that
@@ -41,6 +42,12 @@ Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint
 
 Admission Intake::put(Batch batch) {
   if (const auto admission = outcome(batch.stub)) return *admission;
+  if (!writer_.find(batch.stub.id) && room_.never_fits(batch)) {
+    return refuse(batch.stub, Error(Code::kTooLarge,
+                                    "a batch of {} entries and about {} labels is too large for "
+                                    "the memory limit of node {}: send it in smaller batches",
+                                    batch.stub.entries, batch.labels.value, rpc_.self()));
+  }
   return choose_writer(batch) == rpc_.self() ? write_here(std::move(batch))
                                              : forward(std::move(batch));
 }
@@ -72,6 +79,12 @@ bool Intake::has_room_in_queue(uint64_t entries) const {
 
 bool Intake::fits_in_memory(const Batch& batch) {
   if (room_.fits(batch)) return true;
+  // A large batch must not shut out those that fit, unless counting as full would make room for it
+  // by moving the window.
+  if (room_.is_provisional() || room_.never_fits(batch) ||
+      (room_.is_large(batch) && ledger_.state().retained_bins == 0)) {
+    return false;
+  }
   // A refusal that has another cause must end with that cause.
   if (room_.on_its_way() == 0 && (ledger_.state().refusing.empty() || lacks_room_for_a_batch())) {
     lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
@@ -96,6 +109,13 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   if (has_room && (!full || reserve_.take(state, batch, room_))) return std::nullopt;
   if (!state.refusing.empty()) return Error(Code::kBusy, "{}", state.refusing);
   if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
+  if (room_.is_provisional()) {
+    return Error(Code::kBusy, "node {} takes few batches until it has recovered its tiles",
+                 rpc_.self());
+  }
+  if (room_.on_its_way() == 0 && room_.is_large(batch)) {
+    return Error(Code::kBusy, "node {} has memory only for smaller batches now", rpc_.self());
+  }
   return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
 }
 
@@ -132,7 +152,8 @@ bool Intake::is_admitted(const ledger::BatchStub& stub) const {
   return covers(ledger_.state().book.admitted, stub.id);
 }
 
-void Intake::wait_for_queue(uint64_t entries) {
+void Intake::wait_for_queue(const Batch& batch) {
+  const uint64_t entries = batch.stub.entries;
   if (batches_in_line_ >= kPolicy.least_batches_in_line &&
       entries_in_line_ + entries > kPolicy.queues_in_line * queue_entries_) {
     return;
@@ -143,9 +164,14 @@ void Intake::wait_for_queue(uint64_t entries) {
     --batches_in_line_;
     entries_in_line_ -= entries;
   };
-  writer_.wait_until(rpc_.env().now() + kPolicy.wait_for_queue, [&] {
-    return has_room_in_queue(entries) || !ledger_.state().refusing.empty();
-  });
+  const Time deadline = rpc_.env().now() + kPolicy.wait_for_queue;
+  // A node that has just started will soon know its room.
+  while (room_.is_provisional() && !room_.fits(batch) && ledger_.state().refusing.empty() &&
+         rpc_.env().now() + kAllowanceGap < deadline) {
+    rpc_.env().sleep(kAllowanceGap);
+  }
+  writer_.wait_until(
+      deadline, [&] { return has_room_in_queue(entries) || !ledger_.state().refusing.empty(); });
 }
 
 Admission Intake::write_here(Batch batch) {
@@ -155,7 +181,7 @@ Admission Intake::write_here(Batch batch) {
     throw Error(Code::kUnavailable, "this node cannot reach a majority of the cluster");
   }
 
-  if (!writer_.find(stub.id)) wait_for_queue(stub.entries);
+  if (!writer_.find(stub.id)) wait_for_queue(batch);
 
   auto ticket = writer_.find(stub.id);
   if (!ticket && !is_admitted(stub)) {

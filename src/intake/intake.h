@@ -12,8 +12,9 @@ class Intake {
   Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries);
 
   // Returns once the batch is admitted. Throws kConflict if its id has other content, kGone if that
-  // can no longer be told, kInvalid if the ledger may not grow by its id, kBusy if this attempt had
-  // no effect, or kUnavailable if the outcome is unknown.
+  // can no longer be told, kInvalid if the ledger may not grow by its id, kTooLarge if the memory
+  // could never hold it, kBusy if this attempt had no effect, or kUnavailable if the outcome is
+  // unknown.
   ledger::Admission put(Batch batch);
 
   // Why a new batch would be refused here, or empty.
@@ -33,7 +34,7 @@ class Intake {
   std::optional<Error> refusal(const Batch& batch);
   NodeId choose_writer(const Batch& batch) const;
   ledger::Admission forward(Batch batch);
-  void wait_for_queue(uint64_t entries);
+  void wait_for_queue(const Batch& batch);
   ledger::Admission write_here(Batch batch);
   ledger::Admission refuse(const ledger::BatchStub& stub, const Error& cause);
 

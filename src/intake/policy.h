@@ -77,6 +77,11 @@ struct Policy {
   Duration thrifty_delay =
       12s;  // That lasts this long, and so does the idleness that also starts it.
 
+  // A batch is large if it would take more than this share of an empty node's allowance, and weighs
+  // more than this. A limit that has no room for less is at fault, and not the batch.
+  double large_batch_share = 0.25;
+  uint64_t least_large_batch = 20'000;
+
   // A batch that does not fit by itself makes the cluster count as full for this long.
   Duration full_after_large_batch = 3s;
 };

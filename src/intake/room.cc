@@ -1,9 +1,26 @@
 #include "intake/room.h"
 
+#include <cmath>
+
+#include "intake/policy.h"
+
 namespace tidecp::intake {
 namespace {
 
 uint64_t excess_of(const Batch& batch) { return batch.weight() - batch.stub.entries; }
+
+// The share of a limit that a batch takes, with the weight that is `ahead` of it. One with few
+// labels is priced by those and its bare entries. These are not divided among the workers, since
+// each of them may take such a batch at the same moment.
+double share_of(const Allowance::Limit& limit, size_t workers, const Batch& batch,
+                uint64_t ahead = 0) {
+  if (limit.weight == 0) return ahead + batch.weight() == 0 ? 0 : HUGE_VAL;
+  const double all = static_cast<double>(limit.weight) * workers;
+  const double by_weight = (ahead + batch.weight()) / all;
+  if (batch.labels.value == 0 || limit.bare_entries == 0) return by_weight;
+  const double bare = static_cast<double>(batch.stub.entries) / limit.bare_entries;
+  return std::min(by_weight, (ahead + batch.labels.value) / all + bare);
+}
 
 }  // namespace
 
@@ -17,12 +34,26 @@ uint64_t Room::on_its_way() {
 }
 
 bool Room::fits(const Batch& batch) {
-  return !allowance_ || on_its_way() + batch.weight() <= allowance_->usual * workers();
+  return !allowance_ || share_of(allowance_->usual, workers(), batch, on_its_way()) <= 1;
+}
+
+bool Room::is_large(const Batch& batch) const {
+  return allowance_ && batch.weight() > kPolicy.least_large_batch &&
+         share_of(allowance_->if_empty, workers(), batch) > kPolicy.large_batch_share;
+}
+
+// The answer is final, so the members that are away count too.
+bool Room::never_fits(const Batch& batch) const {
+  if (!allowance_ || !is_large(batch)) return false;
+  const size_t nodes = std::max(workers(), state_.roster.members.size());
+  return share_of(allowance_->if_empty, nodes, batch) > 1 &&
+         share_of(allowance_->usual, nodes, batch) > 1;
 }
 
 bool Room::fits_with_spare(const Batch& batch) {
   if (!allowance_) return true;
-  const auto [usual, spare] = *allowance_;
+  const uint64_t usual = allowance_->usual.weight;
+  const uint64_t spare = allowance_->spare;
   return usual > 0 && on_its_way() + batch.weight() <= (usual + spare) * workers();
 }
 

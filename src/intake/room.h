@@ -8,8 +8,16 @@ namespace tidecp::intake {
 
 // What this node's memory allows each worker, in units of Batch::weight().
 struct Allowance {
-  uint64_t usual = 0;  // On its way, between a queue and a published version.
-  uint64_t spare = 0;  // Beyond that, and only to move the window of a full cluster.
+  // On its way, between a queue and a published version.
+  struct Limit {
+    uint64_t weight = 0;
+    uint64_t bare_entries = 0;  // What the same memory holds if they bring no label.
+  };
+
+  Limit usual;
+  Limit if_empty;
+  uint64_t spare = 0;           // Beyond the usual, and only to move the window of a full cluster.
+  bool is_provisional = false;  // The node has started, and cannot tell yet what it will hold.
 };
 
 // Keeps account of the memory that the batches on their way will take. Use it under the node's
@@ -26,7 +34,15 @@ class Room {
   // The weight that is on its way to all workers, as far as this node can tell.
   uint64_t on_its_way();
 
+  bool is_provisional() const { return allowance_ && allowance_->is_provisional; }
+
   bool fits(const Batch& batch);
+
+  // Whether it is so large that its not fitting says little about how full the node is.
+  bool is_large(const Batch& batch) const;
+
+  // Whether it would fit neither if it were alone, nor if the cluster were empty.
+  bool never_fits(const Batch& batch) const;
 
   // Whether it fits if the spare memory is used too. That cannot be told of a node with no usual
   // room left, which may be using the spare already.

@@ -59,8 +59,12 @@ leader::Memory MemoryWatch::look() {
   const bool recovering = now.phase == Phase::kRecovering;
   note_fewest_workers(recovering);
   const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
-  intake_.set_allowance({headroom_.entries(rank) + (recovering ? 0 : stored_entries()),
-                         headroom_.spare_entries(rank)});
+  intake_.set_allowance(
+      {.usual = {headroom_.entries(rank) + (recovering ? 0 : stored_entries()),
+                 headroom_.entries(0)},
+       .if_empty = {headroom_.entries_if_empty(rank), headroom_.entries_if_empty(0)},
+       .spare = headroom_.spare_entries(rank),
+       .is_provisional = headroom_.is_blind()});
   if (headroom_.is_full() || intake_.lacks_room_for_a_batch()) return leader::Memory::kFull;
   return recovering && !headroom_.is_known() ? leader::Memory::kUnknown : leader::Memory::kFree;
 }

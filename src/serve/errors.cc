@@ -21,6 +21,8 @@ int status_of(Code code) {
       return 409;
     case Code::kGone:
       return 410;
+    case Code::kTooLarge:
+      return 413;
     case Code::kBusy:
       return 429;
     default:

@@ -56,6 +56,7 @@ Code code_of(int status) {
   if (status == 404) return Code::kNotFound;
   if (status == 409) return Code::kConflict;
   if (status == 410) return Code::kGone;
+  if (status == 413) return Code::kTooLarge;
   if (status == 429) return Code::kBusy;
   return status >= 500 || status == 408 ? Code::kUnavailable : Code::kInvalid;
 }

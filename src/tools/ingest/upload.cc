@@ -12,6 +12,9 @@ using Step = Matcher::Step;
 
 constexpr size_t kMaxConflictsInARow = 100;
 
+// Halves of a batch that would not fit an empty cluster would seldom fit the actual one.
+constexpr size_t kParts = 8;
+
 // The longest that an entry of a pipe waits for its batch to fill.
 constexpr Duration kLinger = 1s;
 
@@ -119,12 +122,33 @@ void Upload::send(std::launch launch) {
           --chains_in_flight;
           if (--unlanded_ == 0) --uploads_in_flight;
         };
-        for (size_t i = 0; i < batches.size(); ++i) {
-          outside_window_ += destination_.put(producer, first + i, batches[i]);
-          sent_ += batches[i].size();
-        }
+        uint64_t seq = first;
+        for (const tensor::Entries& batch : batches) put(producer, seq, batch);
+        return seq;
       });
   flights_.push_back(std::move(flight));
+}
+
+// A batch that is too large for the cluster goes in parts, which take a seq each.
+void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch) {
+  try {
+    outside_window_ += destination_.put(producer, seq, batch);
+    sent_ += batch.size();
+    ++seq;
+    return;
+  } catch (const Error& error) {
+    if (error.code() != Code::kTooLarge || batch.size() < kParts) throw;
+  }
+  for (size_t part = 0; part < kParts; ++part) {
+    const auto cut = [&](const auto& all, auto& some) {
+      some.assign(all.begin() + all.size() * part / kParts,
+                  all.begin() + all.size() * (part + 1) / kParts);
+    };
+    tensor::Entries some(batch.modes());
+    for (int mode = 0; mode < batch.modes(); ++mode) cut(batch.keys[mode], some.keys[mode]);
+    cut(batch.counts, some.counts);
+    put(producer, seq, some);
+  }
 }
 
 void Upload::flush() {
@@ -152,7 +176,8 @@ bool Upload::is_crowded() const {
 void Upload::await_oldest() {
   Flight flight = std::move(flights_.front());
   flights_.pop_front();
-  flight.landed.get();
+  const uint64_t next = flight.landed.get();
+  if (flight.producer == producer_) next_seq_ = std::max(next_seq_, next);
   conflicts_ = 0;
   if (lone_entries_ == 0) input_.forget();
 }

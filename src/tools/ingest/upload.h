@@ -53,7 +53,7 @@ class Upload {
   struct Flight {
     std::string producer;
     size_t entries = 0;
-    std::future<void> landed;
+    std::future<uint64_t> landed;  // With the seq that follows them.
   };
 
   bool advance(bool complete);
@@ -61,6 +61,7 @@ class Upload {
   bool may_grow() const;
   size_t share() const;
   void send(std::launch launch = std::launch::async);
+  void put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch);
   void flush();
   bool is_flying(const std::string& producer) const;
   bool has_landed() const;

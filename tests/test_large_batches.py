@@ -1,0 +1,40 @@
+"""A batch that is large for the memory limit is taken or told so, and shuts out nobody."""
+
+from pathlib import Path
+
+from promises.nemesis import eventually
+from promises.workload import FIRST_HOUR, HEADER
+from test_ledger import latest, put, rows
+from trial import StartCluster, tidecp
+
+
+def new_hosts(count: int) -> str:
+    return "".join(f"10.{i >> 16}.{i >> 8 & 255}.{i & 255},11.0.0.1,80,{FIRST_HOUR},1\n" for i in range(count))
+
+
+def test_a_batch_that_never_fits_gets_a_final_answer(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--memory-limit-mb", 300, rank=128)
+    latest(cluster, put(cluster, "small/0", rows(10, FIRST_HOUR)).json()["version"])
+    reply = put(cluster, "large/0", new_hosts(200_000))
+    assert reply.status == 413
+    assert "smaller batches" in reply.json()["error"]
+    assert put(cluster, "large/0", rows(10, FIRST_HOUR)).status == 200
+
+
+def test_a_large_batch_with_few_labels_is_taken(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--memory-limit-mb", 300, rank=128)
+    assert put(cluster, "large/0", new_hosts(100) * 2000).status == 200
+
+
+def test_ingest_splits_a_batch_that_never_fits(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """All rows but the first ten have expired when they come, so they take no room once they are in."""
+    cluster, log = start_cluster(1, "--memory-limit-mb", 300, "--retain-hours", 1, rank=128), tmp_path / "flows.csv"
+    put(cluster, "now/0", rows(10, FIRST_HOUR + 36_000))
+    eventually("a window", lambda: bool(latest(cluster)["window_start"]))
+    log.write_text(f"{HEADER}\n{new_hosts(150_000)}")
+    for _ in range(2):
+        tidecp("ingest", "--url", cluster.urls[0], log)
+    get = cluster.transport.get
+    (producer,) = (name for name in get(f"{cluster.urls[0]}/v1/producers").json()["producers"] if name != "now")
+    receipts = get(f"{cluster.urls[0]}/v1/producers/{producer}").json()["receipts"]
+    assert sum(receipt["entries"] for receipt in receipts) == 150_000
