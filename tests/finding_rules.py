@@ -8,6 +8,7 @@ Fibre = tuple[int, int, int]  # A source, a destination and a port. Hosts are IP
 Cells = dict[Fibre, dict[int, int]]  # The flows in each bin.
 Subject = tuple[str, int, int]  # A kind with a scan's source and 0, or with a beacon's destination and port.
 EVERYDAY = {53, 80, 123, 443}
+ATTACKED = {22, 23, 135, 139, 445, 1433, 2323, 3306, 3389, 5555, 5900, 6379}
 
 
 @dataclass
@@ -45,8 +46,9 @@ def steady_bins(bins: dict[int, int]) -> int:
     return near if near >= 3 and sum(bins.values()) >= 24 and near >= 0.75 * judged else 0
 
 
-def is_probe(bins: dict[int, int]) -> bool:
-    return sum(bins.values()) <= 8 * len(bins) and not (steady_bins(bins) >= 12 and median(bins) >= 4)
+def is_probe(bins: dict[int, int], port: int) -> bool:
+    is_poll = port not in ATTACKED and steady_bins(bins) >= 12 and median(bins) >= 4
+    return sum(bins.values()) <= 8 * len(bins) and not is_poll
 
 
 def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
@@ -61,7 +63,7 @@ def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
 
 def host_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
     found = []
-    for fan in grouped((it for it in own if is_probe(cells[it])), lambda it: it[2]):
+    for fan in grouped((it for it in own if is_probe(cells[it], it[2])), lambda it: it[2]):
         blocks = {block for block, hosts in Counter(it[1] >> 8 for it in fan).items() if hosts >= 64}
         fresh = sum(len(cells[it]) == 1 for it in fan)
         if len(fan) >= max(64, 0.75 * len(own)) and fresh >= 0.8 * len(fan) and fan[0][2] not in EVERYDAY:
@@ -91,7 +93,7 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
         for rule in (port_scan, host_scan):
             if scan := rule(cells, own):
                 found[rule.__name__, own[0][0], 0] = scan
-    steady = callers(cells, [it for it in fibres if not is_good(it[1])]).difference(*found.values())
+    steady = {it for it in callers(cells, fibres) if not is_good(it[1])}.difference(*found.values())
     for flock in grouped(steady, lambda it: it[1:]):
         found["beacon", flock[0][1], flock[0][2]] = flock
     return found

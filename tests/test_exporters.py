@@ -163,6 +163,42 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
         for form in ("%H:%M:%S", "%T")
     },
     "a time with an exponent and all digits": (AT_TIME.format("1.767225605e+09"), [entry()], []),
+    **{time: (AT_TIME.format(time), [entry()], []) for time in ("1.7672256E9", "1.7672256e+09")},
+    "a first field that ends with a line break": (f'note,src,dst,port,ts\n"a\n",{A},{B},443,{T}\n', [entry()], []),
+    "titles, units and a footer": (
+        2 * text("A,title,of,words", "src,dst,port,ts", "client,server,number,seconds", f"{A},{B},443,{T}")
+        + "End,of,the,report\n",
+        [entry()] * 2,
+        [],
+    ),
+    "names like those of other records": (
+        {
+            "open_connections.csv": text("src,dst,port,ts", f"{A},{B},443,{T}"),
+            "firewall.csv": text("src,dst,port,ts,event_type,in_iface", f"{A},{B},22,{T},allow,eth0"),
+            "nfs.csv": text("time,src_addr,dst_addr,sport,dport,instance_id", f"{T},{A},{B},900,2049,i-1"),
+        },
+        [entry(), entry(22), entry(2049)],
+        ["--strict"],
+    ),
+    "a lasting udp flow": (
+        "".join(
+            f"2 1 eni-1 {way} 17 9 900 {T + 60 * minute} {T + 60 * minute} ACCEPT OK\n"
+            for minute in range(4)
+            for way in (f"{A} {B} 45000 51820", f"{B} {A} 51820 45000")[:: (-1) ** minute]
+        ),
+        [entry(51820)] * 4,
+        ["--strict"],
+    ),
+    "a small count with no line end": (
+        "src,dst,port,ts,count\n" + "\n".join(f"{A},{B},443,{T},{count}" for count in (125, 7, 40, 981, 33, 12)),
+        [f"{A},{B},443,{HOUR},{count}" for count in (125, 7, 40, 981, 33, 12)],
+        ["--strict"],
+    ),
+    "a log that begins in the hour that repeats": (
+        text("time,src,dst,port", *[f"2025-10-26 02:30,{A},{B},22"] * 1100, f"2026-01-01 01:00,{A},{B},443"),
+        [entry()],
+        ["--time-zone", "Europe/Prague"],
+    ),
     "matrix market": (
         2 * "%%MatrixMarket tensor coordinate real general\n%\n20 30 40 1\n1 2 3 4.5\n",
         ["1,2,3,4.5"] * 2,
@@ -198,7 +234,7 @@ REFUSED: dict[str, tuple[str, str, list[str]]] = {
         "does not know",
         [],
     ),
-    **{time: (AT_TIME.format(time), "rounded", []) for time in ("1.76723e+09", "1.767226e+09", "1.7672E9")},
+    **{time: (AT_TIME.format(time), "rounded", []) for time in ("1.76723e+09", "1.767226e+09", "1.7672e+09")},
     "a comma before three digits": ("1\t1\t1\t2,375\n", "thousands", ["--modes", "3"]),
     "infinity from windows": ("1 1 1 1.#INF\n", "not a number", ["--modes", "3"]),
     "the hour that repeats": (AT_TIME.format("2026-10-25 02:30"), "comes twice", ["--time-zone", "Europe/Prague"]),

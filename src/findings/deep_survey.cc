@@ -119,7 +119,7 @@ struct FlockReader {
     bins.reserve(fibre.cells.size());
     for (const Fibre::Cell& it : fibre.cells) bins.push_back({0, hours[it.bin].low / bin_seconds});
     make_distinct(bins);
-    return {KeySet::of(bins), is_probe(fibre, hours)};
+    return {KeySet::of(bins), is_probe(fibre, labels[flows::kPort][fibre.port], hours)};
   }
 
   Report read(std::span<const Key> destinations) const {
@@ -162,7 +162,6 @@ std::vector<Beacon> gather_beacons(Team& team, const FlockReader& flocks, std::s
     Turn turn = take_turn(team, waiting, kPolicy.most_targets, std::exchange(listed, {}));
     is_last = turn.is_last;
     std::erase_if(waiting, [&](Key it) { return std::ranges::binary_search(turn.hosts, it); });
-    std::erase_if(turn.hosts, [&](Key it) { return terms.known_good.contains(it); });
     for (auto& [destination, counts] : sum_reports(team, flocks.read(turn.hosts), terms).targets) {
       if (counts.passed_over && !scope.is_full()) {
         scope.passed_over.push_back(destination);
@@ -204,6 +203,9 @@ Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& 
                      listed_hosts(book, true), surveyed.scope);
   if (depth == Depth::kFull) callers.mark_popular(popular_);
   drop_sweeps(beacons, scans);
+  // Only now, since a monitor's polls of a known-good host show that it is one.
+  std::erase_if(beacons,
+                [&](const Beacon& it) { return terms.known_good.contains(it.destination); });
   for (Beacon& it : beacons) surveyed.findings.push_back(describe(std::move(it), bin_seconds_));
   return surveyed;
 }

@@ -40,9 +40,9 @@ std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins)
   return caller;
 }
 
-bool is_probe(const Fibre& fibre, const tensor::Labels& bins) {
+bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins) {
   if (fibre.flows() > kPolicy.most_flows_per_cell * fibre.cells.size()) return false;
-  if (fibre.cells.size() < kPolicy.polled_bins) return true;
+  if (fibre.cells.size() < kPolicy.polled_bins || kPolicy.is_attacked(port)) return true;
   const std::optional<Caller> caller = steadiness(fibre, bins);
   return !caller || caller->bins < kPolicy.polled_bins || caller->level < kPolicy.polls_in_bin;
 }

@@ -29,6 +29,9 @@ struct Policy {
   double most_flows_per_cell = 8;      // Of a probe, which is a fibre that a host scan counts.
   size_t polled_bins = 12;  // A fibre is a monitor's, and no probe, if it is steady for so long
   double polls_in_bin = 4;  // with so many flows.
+  // Worms keep a pace too, so on the ports by which they spread nothing passes for a monitor.
+  std::array<uint64_t, 12> attacked_ports{22,   23,   135,  139,  445,  1433,
+                                          2323, 3306, 3389, 5555, 5900, 6379};
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
 
   // A steady caller.
@@ -93,6 +96,7 @@ struct Policy {
   int beacon_haste = 4;
   double beacon_survey_growth = 0.0625;
 
+  bool is_attacked(Key port) const { return std::ranges::count(attacked_ports, port.low) > 0; }
   bool is_everyday(Key port) const { return std::ranges::count(everyday_ports, port.low) > 0; }
 };
 

@@ -105,6 +105,11 @@ Finding host_scan(Key source, const Tally& tally) {
   finding.destinations = std::max(finding.destinations, widest.width);
   std::map<Key, uint64_t> by_network;
   for (const Key host : tally.hosts) ++by_network[network_of(host)];
+  // At protocol level 4 those are only a few of the hosts.
+  for (const auto& [port, fan] : fans) {
+    for (const auto& [network, hosts] : fan.by_network)
+      by_network[network] = std::max(by_network[network], hosts);
+  }
   for (const auto& [network, hosts] : by_network) {
     if (hosts > 1 && finding.networks.size() < kPolicy.listed_hosts)
       finding.networks.push_back(network);

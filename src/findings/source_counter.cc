@@ -140,7 +140,7 @@ Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets
       fan.reply_ports += port.low >= kPolicy.first_reply_port;
     }
     const auto sweep = targets.ports.find(port);
-    if (sweep == targets.ports.end() || !is_probe(fibre, labels_[kHour])) return true;
+    if (sweep == targets.ports.end() || !is_probe(fibre, port, labels_[kHour])) return true;
     const bool is_named = sweep->second.networks.contains(network_of(host));
     if (is_named || sweep->second.is_anywhere) {
       Fan& fan = tally.counts.by_port[port];

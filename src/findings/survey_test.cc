@@ -211,6 +211,36 @@ TEST(Survey, TakesHalfADayOfPollsForAMonitorButNotARepeatedScan) {
   EXPECT_THAT(found[0].src, ElementsAre(kAttacker));
 }
 
+TEST(Survey, NeverTakesAWormForAMonitor) {
+  Traffic traffic;
+  for (uint32_t host = 0; host < 100; ++host) {
+    for (uint64_t hour = 0; hour < 20; ++hour)
+      traffic.add(kAttacker, ipv4(0x0a010100 + host), 445, hour, 4);
+  }
+  const std::vector<Finding> found = traffic.survey();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0].kind, Kind::kHostScan);
+}
+
+TEST(Survey, KnowsAMonitorOneOfWhoseHostsIsKnownGood) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 8; ++i) traffic.add_calls(kAttacker, ipv4(0x0a010100 + i), {12, 12, 12});
+  SoloTeam team;
+  const Terms terms{.known_good = Networks::of({}, std::array{ipv4(0x0a010100)})};
+  EXPECT_THAT(DeepSurveyor(3600).survey(team, Depth::kFull, traffic.store(), {}, terms).findings,
+              IsEmpty());
+}
+
+TEST(Survey, NamesEverySweptBlockDuringAnUpgrade) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 2560; ++i) traffic.add(kAttacker, ipv4(0x0a010000 + i), 445, 0);
+  SoloTeam team;
+  const Surveyed mixed =
+      DeepSurveyor(3600).survey(team, Depth::kFull, traffic.store(), {}, {.is_mixed = true});
+  ASSERT_EQ(mixed.findings.size(), 1);
+  EXPECT_EQ(mixed.findings[0].networks.size(), 10);
+}
+
 TEST(Survey, CountsKnownGoodSourcesForNothing) {
   Traffic traffic;
   traffic.add_calls(ipv4(1), kVictim, {12, 12, 12});

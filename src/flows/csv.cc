@@ -1,5 +1,7 @@
 #include "flows/csv.h"
 
+#include <algorithm>
+
 #include "flows/scan.h"
 #include "flows/text.h"
 
@@ -80,6 +82,18 @@ Csv::Outcome Csv::split_quoted(std::string_view row) {
     fields_[size_++] = field;
   }
   return Outcome::kWhole;
+}
+
+bool Csv::ends_in_row(std::string_view lines) const {
+  const size_t last = lines.find_last_of("\r\n") + 1;
+  const auto separators =
+      static_cast<size_t>(std::ranges::count(lines.substr(0, last), separator_));
+  if (lines.substr(last).starts_with(std::string{'"', separator_}) && separators + 1 < width_) {
+    return false;
+  }
+  Csv unquoted(separator_, /*quoting=*/false);
+  unquoted.set_width(width_);
+  return unquoted.split(lines.substr(last)) == Outcome::kWhole;
 }
 
 void Csv::take_as_header() {

@@ -32,6 +32,10 @@ class Csv {
   // doubled ones are left as they are.
   Outcome split(std::string_view row);
 
+  // Whether the last of the lines that quotes have joined would be a row without them. The rest of
+  // a row whose first field ends with a line break is none.
+  bool ends_in_row(std::string_view lines) const;
+
   // Later rows must have this many fields. Empty ones beyond those are dropped.
   void set_width(size_t width) { width_ = width; }
 

@@ -86,8 +86,6 @@ class CsvDecoder {
         header_has_number_ = std::ranges::any_of(csv_.fields(), [](std::string_view name) {
           return !name.empty() && absl::ascii_isdigit(name[0]);
         });
-        unquoted_ = Csv(separator, false);
-        unquoted_.set_width(csv_.width());
         return;
       }
       if (missing.empty() || columns_[0]) missing = lacks;
@@ -118,7 +116,7 @@ class CsvDecoder {
     for (size_t lines = 1; outcome == Csv::Outcome::kUnclosed; ++lines) {
       const std::string_view next = take_line();
       if (lines == kMaxLinesOfRow || csv_.split(next) == Csv::Outcome::kWhole ||
-          unquoted_.split(next) == Csv::Outcome::kWhole) {
+          csv_.ends_in_row(std::string_view(row.begin(), next.end()))) {
         throw Error(Code::kInvalid, "a quote is not closed");
       }
       outcome = csv_.split(std::string_view(row.begin(), next.end()));
@@ -177,7 +175,6 @@ class CsvDecoder {
   size_t header_line_ = 0;
   bool header_has_number_ = false;
   Csv csv_;
-  Csv unquoted_;
   std::array<std::optional<size_t>, kMaxModes + 1> columns_;
   tensor::Entries entries_{schema_.modes()};
 };

@@ -17,8 +17,7 @@ namespace {
 constexpr size_t kLongestNumber = 64;
 constexpr const char* kNotATime = "is not a time from 1970 to 9999, in epoch seconds or ISO 8601";
 
-constexpr const char* kRepeated =
-    "comes twice in that time zone, as the clocks go back; export that night in UTC";
+constexpr const char* kRounded = "has been rounded, as by a spreadsheet or by awk";
 
 // No log that counts from the epoch is as old as this, which is in 1973.
 constexpr uint64_t kEarliestLikelyTime = 100'000'000;
@@ -72,11 +71,11 @@ template <class ReadPlain>
 bool was_rounded(std::string_view text) { return text.size() < 14 && contains(text, "E+"); }
 
 // Awk, printf and others print a real number with six or seven digits, which puts a time out by
-// many minutes.
+// many minutes. They sign the exponent. Java does not, and leaves out nothing but zeros.
 bool is_rough_time(std::string_view text) {
-  const size_t exponent = text.find_first_of("eE");
+  const size_t exponent = text.find('+', 1);
   return exponent != text.npos && parse_number<double>(text) >= kEarliestLikelyTime &&
-         std::ranges::count_if(text.substr(0, exponent), absl::ascii_isdigit) < 9;
+         std::ranges::count_if(text.substr(0, exponent), absl::ascii_isdigit) < 8;
 }
 
 std::optional<uint64_t> parse_whole(std::string_view text) {
@@ -104,7 +103,7 @@ Reading<uint64_t> read_epoch(std::string_view text, Epoch epoch) {
     return {*parse_number<uint64_t>(text.substr(0, 10))};
   }
   if ((digits == 1 && was_rounded(text)) || is_rough_time(text)) {
-    return {.fault = "has been rounded, as by a spreadsheet or by awk"};
+    return {.fault = kRounded};
   }
   const auto seconds = in_seconds || digits <= 10 ? parse_epoch_seconds(text) : std::nullopt;
   if (!seconds) return {.fault = kNotATime};
@@ -211,10 +210,13 @@ Reading<uint64_t> TimeReader::read(std::string_view text, DecimalMark mark, Epoc
     if (seconds) return {*seconds};
     // That it is a time at the zone's highest offset rules out a fault of its syntax or its range.
     const bool is_repeated = parse_iso_time(text, absl::FixedTimeZone(14 * 3600)).has_value();
-    return {.fault = is_repeated ? kRepeated : kNotATime};
+    if (!is_repeated || !guesses_) return {.fault = is_repeated ? kRepeatedTime : kNotATime};
+    const auto local = static_cast<int64_t>(parse_iso_time(text, absl::UTCTimeZone()).value_or(0));
+    return {static_cast<uint64_t>(absl::ToUnixSeconds(zone_.At(absl::CivilSecond() + local).pre))};
   }
   Reading<uint64_t> time =
       read_number(text, mark, [epoch](std::string_view plain) { return read_epoch(plain, epoch); });
+  if (guesses_ && time.fault == kRounded) return {parse_epoch_seconds(text).value_or(0)};
   if (time && time.value < kEarliestLikelyTime && format_.empty()) {
     time.fault = doubt_of_early(text, time.value, epoch);
   }
@@ -243,8 +245,9 @@ Reading<uint64_t> TimeReader::read_formatted(std::string_view text) const {
     if (!names(zone_.At(*time).zone_abbr)) return {.fault = "names another time zone"};
   }
   const bool is_local = !named && !contains(format_, "z") && !contains(format_, "%s");
-  if (is_local && zone_.At(zone_.At(*time).cs).kind == absl::TimeZone::TimeInfo::REPEATED) {
-    return {.fault = kRepeated};
+  if (is_local && !guesses_ &&
+      zone_.At(zone_.At(*time).cs).kind == absl::TimeZone::TimeInfo::REPEATED) {
+    return {.fault = kRepeatedTime};
   }
   const int64_t seconds = absl::ToUnixSeconds(*time);
   if (seconds < 0 || seconds > kMaxTimestamp) return {.fault = "is not from 1970 to 9999"};

@@ -47,6 +47,9 @@ enum class Epoch : uint8_t {
   kUnsure,   // It may instead count from the start of a capture, so a small one is refused.
 };
 
+inline constexpr const char* kRepeatedTime =
+    "comes twice in that time zone, as the clocks go back; export that night in UTC";
+
 // Reads times as whole epoch seconds, rounded down. An immutable value.
 class TimeReader {
  public:
@@ -60,12 +63,21 @@ class TimeReader {
   // With the format "%s", every number is believed to count from the epoch.
   Reading<uint64_t> read(std::string_view text, DecimalMark mark, Epoch epoch) const;
 
+  // One that guesses at a time that is in doubt, as release 0.4.0 did.
+  TimeReader guessing() const {
+    TimeReader other = *this;
+    other.guesses_ = true;
+    return other;
+  }
+  bool guesses() const { return guesses_; }
+
  private:
   Reading<uint64_t> read_formatted(std::string_view text) const;
 
   std::string format_;
   std::string twelve_hour_format_;  // Tried first, if the format has AM or PM.
   absl::TimeZone zone_;
+  bool guesses_ = false;
 };
 
 }  // namespace tidecp::flows

@@ -26,8 +26,7 @@ constexpr Exporter kUsual = {
 
 constexpr Exporter kExporters[] = {
     // Zeek. Its other logs describe the same connections again. Some rows belong to none, and have
-    // no
-    // `uid`. Signatures name no `id`.
+    // no `uid`. Signatures name no `id`.
     {.marks = {"uid id.orig_h", "_path id.orig_h", "_path ts uid", "ts note sig_id",
                "id.orig_h tunnel_type action", "id.orig_h name notice", "id.orig_h note msg",
                "id.orig_h seen.indicator", "id.orig_h analyzer_name", "id.orig_h fuid"},
@@ -36,8 +35,8 @@ constexpr Exporter kExporters[] = {
 
     // Suricata's EVE. A flow is logged when it ends, and is one event among many.
     {.marks = {"event_type flow_id", "event_type alert.signature_id", "event_type anomaly.type",
-               "event_type drop.len", "event_type netflow.pkts", "event_type in_iface",
-               "event_type pcap_cnt", "event_type pkt_src"},
+               "event_type drop.len", "event_type netflow.pkts",
+               "event_type in_iface src_ip dest_ip", "event_type pcap_cnt", "event_type pkt_src"},
      .ts = "flow.start timestamp",
      .kind = "event_type",
      .kinds = Kinds::kSuricataEvent,
@@ -54,7 +53,7 @@ constexpr Exporter kExporters[] = {
 
     // AWS VPC flow logs. Of the TCP flags, they report an ACK only with a SYN.
     {.marks = {"srcaddr log-status", "srcaddr interface-id", "srcaddr dstaddr start end action",
-               "srcaddr vpc-id", "srcaddr instance-id", "srcaddr account-id start",
+               "srcaddr vpc-id start", "srcaddr instance-id start", "srcaddr account-id start",
                "srcaddr flow-direction start", "pkt-srcaddr"},
      .spelled = "srcaddr dstaddr srcport dstport start",
      .src = "srcaddr pkt-srcaddr",

@@ -180,7 +180,8 @@ bool is_unset(std::string_view text) {
 bool is_address(std::string_view text) { return static_cast<bool>(flows::read_address(text)); }
 
 bool repeats_connections(std::string_view name) {
-  return contains(name, "conn_long") || contains(name, "open_conn");
+  return contains(name, "conn_long") ||
+         (contains(name, "open_conn") && !contains(name, "open_conne"));
 }
 
 // A site may write its connections under any path.
@@ -210,7 +211,8 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   if (!port) return broken(fields, kPort, port.fault);
   row.cell[flows::kPort].low = port.value;
 
-  if (columns.exporter->one_way && is_in_1970(fields[kTs]) && options.mapping[kTs].empty()) {
+  if (columns.exporter->one_way && is_in_1970(fields[kTs]) && options.mapping[kTs].empty() &&
+      !options.times.guesses()) {
     return broken(fields, kTs, "is what the exporter writes for a time that it does not know",
                   "; --column ts=NAME takes a column as it is");
   }

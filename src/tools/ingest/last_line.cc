@@ -63,6 +63,10 @@ bool seems_cut(std::string_view line, std::string_view before, const Format& for
 
   size_t cut = 0;
   for (const auto& [rest, count] : rests) cut += differs(longer_by(rest)) ? count : 0;
+  // In a column of varied counts, most small ones are the start of a few others.
+  if (!is_suspect && probe.kind == Kind::kEntry && probe.count != row.count &&
+      2 * cut < lines.size())
+    return false;
   return cut > whole || (is_suspect && cut == whole && differs(probe));
 }
 

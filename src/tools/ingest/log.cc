@@ -73,11 +73,8 @@ const Entry* Log::search(bool complete) {
   while (!release(false)) {
     const auto line = lines_->next(complete, tally_.entries > 0 ? format_.get() : nullptr);
     if (!line) return at_end(complete);
-    if (lead_.skips_line && lines_->number() == 1) {
-      start_.add({});
-      continue;
-    }
     if (tally_.entries == 0) start_.add(*line);
+    if (lead_.skips_line && lines_->number() == 1) continue;
     if (!excerpt_.lines.empty()) excerpt_.add(*line);
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
@@ -255,7 +252,8 @@ bool Log::count(const Row& row) {
 void Log::count_broken(uint64_t line, std::string_view fault) {
   ++tally_.broken;
   last_complaint_ = complaints_.emplace_back(line, fault);
-  if (tally_.broken < tally_.rows()) {
+  // A time that comes twice is a sign of a log, whose later hours can be read.
+  if (tally_.broken < tally_.rows() || contains(fault, flows::kRepeatedTime)) {
     flush_complaints();
   } else if (tally_.broken == kMaxBrokenAtStart) {
     refuse();

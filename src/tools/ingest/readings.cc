@@ -155,6 +155,7 @@ std::vector<uint64_t> other_names(const Excerpt& start, const Options& options) 
   Options widest = options;
   widest.all_records = widest.portless = true;
   widest.one_way = false;
+  widest.times = options.times.guessing();
   widest.mapping[kCount].clear();
   std::vector<Options> ways = {widest};
   if (options.fields.empty()) ways.emplace_back(widest).mapping[kTs] = "timestamp";

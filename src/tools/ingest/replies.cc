@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kSlots = 1 << 18;
 constexpr uint64_t kRowsOfDoubt = 256;
 constexpr uint64_t kMaxAnswerMicroseconds = 30'000'000;
+// Exporters cut a lasting flow into records of up to half an hour.
+constexpr uint64_t kMaxRecordMicroseconds = 1'900'000'000;
 constexpr uint8_t kTcp = 6;
 constexpr uint8_t kSyn = 2;
 constexpr uint8_t kRst = 4;
@@ -67,7 +69,8 @@ bool Replies::was_request(uint64_t flow, bool lately) const {
   const auto slot = requests_.find(flow % kSlots);
   if (slot == requests_.end() || slot->second.flow != flow) return false;
   const auto [earlier, later] = std::minmax(slot->second.start, next_.start);
-  return !lately || later - earlier <= kMaxAnswerMicroseconds;
+  return !lately || later - earlier <= (slot->second.was_answered ? kMaxRecordMicroseconds
+                                                                  : kMaxAnswerMicroseconds);
 }
 
 bool Replies::is_reply(const Row& row) {
@@ -93,10 +96,13 @@ bool Replies::is_reply(const Row& row) {
     requests_.erase(opposite % kSlots);
   } else if (!opens) {
     const bool refusal = alike && (flags & (kSyn | kRst | kPush | kAck)) == (kRst | kAck);
+    if (answers) requests_[opposite % kSlots].was_answered = true;
     if (answers || refusal || tier(src_port) < tier(dst_port)) return true;
     if (alike && !was_request(next_.flow, lately)) next_.until = rows_ + kRowsOfDoubt;
   }
-  requests_[next_.flow % kSlots] = {next_.flow, next_.start};
+  const bool goes_on = lately && was_request(next_.flow, true);
+  Request& request = requests_[next_.flow % kSlots];
+  request = {next_.flow, next_.start, overturned_ != nullptr || (goes_on && request.was_answered)};
   return false;
 }
 

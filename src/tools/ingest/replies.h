@@ -53,6 +53,7 @@ class Replies {
   struct Request {
     uint64_t flow = 0;
     uint64_t start = 0;
+    bool was_answered = false;
   };
 
   bool is_reply(const Row& row);

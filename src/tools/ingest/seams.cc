@@ -141,14 +141,15 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
     const std::string_view head = part.file.head;
     const std::string_view first = first_line(head);
     Edges own;
-    if (i > 0 && !stands_alone(part)) {
+    if (i > 0 && !stands_alone(part) && !needs_no_header(first, before)) {
       const std::string line(first_line(fmt::format("{}{}{}", before.rest, between, first)));
       const bool is_split = !before.rest.empty();
       const bool joins = is_split && before.is_sure && is_sound(line, before);
       const bool is_row = is_sound(first, before) && (before.is_sure || !is_split) && !head.empty();
       const bool has_live = lives.back().back()->file.is_live;
+      const bool is_banner = first == first_line(longest(lives[i - 1]).file.head);
       const bool is_torn = is_row ? has_live && is_split && !is_sound(trimmed(before.rest), before)
-                                  : has_live || is_split;
+                                  : (has_live && !is_banner) || is_split;
       own.lead = {.header = before.header, .skips_line = joins || !is_row};
       if (is_split && first == head && (joins || !is_row)) {
         settle_owners({}, true, true);
@@ -165,7 +166,8 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
         settle_owners(between + std::string(first), false, false);
         if (is_header(line, options_)) own.lead.header = line;
       } else if (is_torn && first != head && is_log(before) && !starts_with_title(head, options_)) {
-        own.lead.skips_line = true;
+        // A sound row is sent, or the log's name would depend on its neighbours.
+        own.lead.skips_line = !is_row;
         settle_owners({}, true, false);
         own.fault = "line 1 does not go on from the file before it, so rows may be missing";
       } else {
@@ -197,6 +199,14 @@ bool Seams::stands_alone(Part& part) const {
                                                         is_header(first, options_)));
   }
   return *part.stands_alone;
+}
+
+// As AWS's default record, after a log in another format.
+bool Seams::needs_no_header(std::string_view line, const End& before) const try {
+  return !before.header.empty() && !is_sound(line, before) &&
+         format_for(line, {}, options_)->parse(line).kind == Row::Kind::kEntry;
+} catch (const Error&) {
+  return false;
 }
 
 // That of the longest copy. `header` is the one that the life began under.

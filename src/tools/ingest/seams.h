@@ -58,6 +58,7 @@ class Seams {
   static std::vector<Copies> in_order(Parts& parts);
   void join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edges) const;
   bool stands_alone(Part& part) const;
+  bool needs_no_header(std::string_view line, const End& before) const;
   End end_of(const Copies& copies, const std::string& header) const;
   End read_end(const Watched& file, const std::string& header) const;
   bool is_sound(std::string_view line, const End& before) const;

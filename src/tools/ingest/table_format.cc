@@ -23,13 +23,15 @@ class TableFormat final : public Format {
     if (!columns_ && !is_filler(line)) assume_header(line);
 
     Row row = columns_ ? parse_data(line) : Row::broken("this is above the header");
+    if (row.kind == Row::Kind::kEntry && !unknown_header_.empty()) {
+      throw Error(Code::kInvalid, "{}; send that part as a file of its own", unknown_header_);
+    }
     has_rows_ |= row.kind == Row::Kind::kEntry;
     if (row.kind == Row::Kind::kEntry || row.kind == Row::Kind::kUnclosed) return row;
     // A repeated header seems to be broken, or to be another kind of row. But it has no address.
     if (columns_ && std::ranges::any_of(csv_.fields(), is_address)) return row;
     if (row.kind == Row::Kind::kZero) return row;
-    if (is_filler(line) || take_header(line)) return {};
-    refuse_unknown_header(line);
+    if (is_filler(line) || take_header(line) || take_unknown_header(line)) return {};
     return row;
   }
 
@@ -48,7 +50,8 @@ class TableFormat final : public Format {
   std::unique_ptr<Format> clone() const override { return std::make_unique<TableFormat>(*this); }
 
   uint64_t state() const override {
-    return header_hash_ + 3 * path_hash_ + 2 * uint64_t{is_other_zeek_log_} + summary_follows_;
+    return header_hash_ + 3 * path_hash_ + 2 * uint64_t{is_other_zeek_log_} + summary_follows_ +
+           4 * uint64_t{unknown_header_.size()};
   }
 
  private:
@@ -62,25 +65,23 @@ class TableFormat final : public Format {
            parse_data(line.substr(line.find_first_not_of('#'))).kind == Row::Kind::kBroken;
   }
 
-  // The rows under it would be read by the header before, and a row that is sent stays.
-  void refuse_unknown_header(std::string_view line) {
-    if (!columns_ || csv_.split(line) != Csv::Outcome::kWhole) return;
+  // The rows under it would be read by the header before, and a row that is sent stays. With
+  // no row under it, it is a title or a footer.
+  bool take_unknown_header(std::string_view line) {
+    if (!columns_ || line == units_ || csv_.split(line) != Csv::Outcome::kWhole) return false;
     const std::set<std::string_view> names(csv_.fields().begin(), csv_.fields().end());
     const auto is_name = [](std::string_view field) {
       return !field.empty() && !absl::ascii_isdigit(field[0]);
     };
-    if (names.size() < csv_.width() || !std::ranges::all_of(names, is_name)) return;
+    if (names.size() < csv_.width() || !std::ranges::all_of(names, is_name)) return false;
     const Columns columns = Columns::find(csv_.fields(), options_.mapping);
-    if (!has_rows_ && columns.found() == 0) return;  // It may give the units of the header.
-    throw Error(Code::kInvalid, "its further header {} has {}; send that part as a file of its own",
-                flows::excerpt(line), columns.fault);
-  }
-
-  // Whether the last of the lines that quotes have joined would be a row without them.
-  bool ends_in_row(std::string_view lines) const {
-    Csv unquoted(csv_.separator(), /*quoting=*/false);
-    unquoted.set_width(csv_.width());
-    return unquoted.split(lines.substr(lines.rfind('\n') + 1)) == Csv::Outcome::kWhole;
+    if (!has_rows_ && columns.found() == 0) {
+      units_ = line;
+      return false;
+    }
+    unknown_header_ =
+        fmt::format("its further header {} has {}", flows::excerpt(line), columns.fault);
+    return true;
   }
 
   Row parse_data(std::string_view line) {
@@ -91,7 +92,7 @@ class TableFormat final : public Format {
     if (outcome == Csv::Outcome::kWrongWidth) {
       return Row::broken("it has {} fields, and the header {}", csv_.fields().size(), csv_.width());
     }
-    if (contains(line, "\n") && ends_in_row(line)) return Row::broken("a quote is not closed");
+    if (contains(line, "\n") && csv_.ends_in_row(line)) return Row::broken("a quote is not closed");
     Fields fields = gather(*columns_, [&](size_t at) { return csv_.fields()[at]; });
     if (!zeek_path_.empty()) fields[kKind] = zeek_path_;
     return parse_flow(fields, csv_.decimal_mark(), *columns_, options_);
@@ -158,6 +159,7 @@ class TableFormat final : public Format {
         columns_ = std::move(columns);
         csv_ = std::move(csv);
         header_hash_ = hash_of(line, quoting);
+        unknown_header_.clear();
         return true;
       }
       if (columns.found() > nearest_.found() && (separator != ' ' || columns.found() > 2)) {
@@ -188,6 +190,8 @@ class TableFormat final : public Format {
   std::optional<Columns> columns_;
   Csv csv_;
   uint64_t header_hash_ = 0;  // It stands for the two above.
+  std::string units_;  // A line of words between the header and the first row. It may repeat.
+  std::string unknown_header_;  // What is wrong with the one that the next rows would be under.
   std::string zeek_path_;
   uint64_t path_hash_ = 0;
   bool is_other_zeek_log_ = false;
