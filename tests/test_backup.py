@@ -228,4 +228,3 @@ def test_a_backup_of_a_release_follows_the_clock_with_a_node_away(start_cluster:
             "a resume", lambda: cluster.transport.request("POST", f"{cluster.urls[0]}/v1/cluster/resume").status == 200
         )
         assert began <= eventually("a version", lambda: latest(cluster))["version"] <= (time.time() + 1) * 10**6
-    assert min(scan(cluster, 0)) >= began

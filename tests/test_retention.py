@@ -77,6 +77,8 @@ def test_old_rows_are_stored_again_once_retention_is_ended_or_lengthened(
 
     restart(cluster, cluster.nodes, retain_hours)
     assert store(cluster, "p/2", hours(5, 10))["nonzeros"] == 300
+    assert put(cluster, "p/1", hours(7)).json()["outside_window"] == 100, "a resend stores nothing"
+    assert put(cluster, "p/2", hours(5, 10)).json()["outside_window"] == 0
     restart(cluster, cluster.nodes, retain_hours)
     document = store(cluster, "p/3", hours(11))
     assert document["nonzeros"] == 400

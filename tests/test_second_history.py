@@ -109,3 +109,20 @@ def test_join_stops_in_the_folder_of_another_cluster(machines: Machines) -> None
     trial.start()
     eventually("it to stop", lambda: not trial.is_running(), 40)
     assert "holds another cluster" in said(trial)
+
+
+def test_a_member_that_has_caught_up_outlives_its_contact(machines: Machines) -> None:
+    nodes, (stranger,) = machines.found(1), machines.found(1)
+    member = machines.grow(nodes)
+    machines.publish(member, "early")
+    kill([member, stranger])
+    for confirmation in member.folder.glob("joined-*"):
+        confirmation.unlink()
+    member.set_flag("--join", stranger.url)
+    member.start()
+    eventually("it to stop asking", lambda: any(member.folder.glob("joined-*")))
+    kill([member])
+    stranger.start()
+    machines.publish(stranger, "other")
+    member.start()
+    assert machines.publish(member, "late") == {"early", "late"}

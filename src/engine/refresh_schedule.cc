@@ -51,8 +51,10 @@ bool RefreshSchedule::is_due(const cp::Summary& summary) const {
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
   const double pause = std::max({to_seconds(kLeastPause), kPauseInRefreshes * to_seconds(took_),
                                  kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
+  // A worker of release 0.4.0 cannot be told to make the refresh a full one.
   return !summary.exact && attempt_.state().pending_entries == 0 &&
-         to_seconds(attempt_.env().now() - last_round_at_) > pause;
+         to_seconds(attempt_.env().now() - last_round_at_) > pause &&
+         attempt_.state().roster.protocol() >= kLevel5;
 }
 
 bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {

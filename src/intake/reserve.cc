@@ -28,7 +28,8 @@ bool Reserve::is_wanted(const ledger::State& state, const Batch& batch) const {
 }
 
 // Even the first batch of a bin must not take a node past its memory limit, or leave a disk without
-// room for the checkpoint that would free it.
+// room for the checkpoint that would free it. A bin's further batches leave half of the
+// reserve to the first batches of the bins that follow.
 bool Reserve::is_affordable(const ledger::State& state, const Batch& batch, Room& room) const {
   uint64_t weight = batch.weight();
   uint64_t bytes = batch.entries.size();
@@ -36,11 +37,16 @@ bool Reserve::is_affordable(const ledger::State& state, const Batch& batch, Room
     weight += taken.weight;
     bytes += taken.bytes;
   }
+  const bool is_further = taken_.contains(batch.time);
+  if (is_further) {
+    weight *= 2;
+    bytes *= 2;
+  }
   const double saved_each = static_cast<double>(state.catalog.checkpoint_bytes()) /
                             std::max<size_t>(state.workers->size(), 1);
   const double most_bytes = kPolicy.reserve_bytes + kPolicy.reserve_share_of_saved * saved_each;
   if (state.refusing.ends_with(ledger::kLacksDisk) && bytes > most_bytes) return false;
-  return weight <= room.spare() || room.fits_with_spare(batch);
+  return weight <= room.spare() || (is_further ? room.fits(batch) : room.fits_with_spare(batch));
 }
 
 }  // namespace tidecp::intake

@@ -24,6 +24,7 @@ Window::Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds)
 
 bool Window::matters() const {
   return retain_seconds_ != 0 || state_.retained_bins != 0 ||
+         !state_.later.opened_windows.empty() ||
          (state_.latest() != nullptr && state_.latest()->figures.window_start);
 }
 
@@ -51,9 +52,8 @@ std::optional<uint64_t> Window::horizon(const TimeCounts& times) {
   return horizon_at(latest_clock());
 }
 
-uint64_t Window::entries_before(const TimeCounts& times) const {
-  const ledger::Published* latest = state_.latest();
-  const uint64_t start = latest == nullptr ? 0 : latest->figures.window_start.value_or(Key()).low;
+uint64_t Window::entries_before(const TimeCounts& times, Version version) const {
+  const uint64_t start = state_.dropped_before(version);
   uint64_t entries = 0;
   for (auto bin = times.begin(); bin != times.end() && bin->first < start; ++bin) {
     entries += bin->second;

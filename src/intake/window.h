@@ -21,8 +21,8 @@ class Window {
   // kUnavailable if it cannot tell in time which rows to keep.
   std::optional<uint64_t> horizon(const TimeCounts& times);
 
-  // How many of them lie before the latest version's window.
-  uint64_t entries_before(const TimeCounts& times) const;
+  // How many of them lie before the latest version's window, or before any since `version`.
+  uint64_t entries_before(const TimeCounts& times, Version version = ~Version{0}) const;
 
  private:
   bool is_about_to_grow() const;

@@ -131,6 +131,15 @@ std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::stri
   if (site_.rpc.env().now() - asked_at > std::max(duration, ledger::kUnpinnedLife) * 9 / 10) {
     throw Error(Code::kUnavailable, "the pin ran out before this node learnt of it");
   }
+  // The end of another pin may just have freed the rows, which are then written again.
+  const auto is_stored = [&] {
+    const auto made = state.pins.find(name);
+    return made == state.pins.end() || state.later.kept.contains(made->second.version);
+  };
+  if (std::holds_alternative<ledger::PinVersion>(record) &&
+      !site_.ledger.wait_until(site_.rpc.env().now() + ledger::kUnpinnedLife / 2, is_stored)) {
+    throw Error(Code::kUnavailable, "the rows of the version could not be stored in time");
+  }
   const auto pin = state.pins.find(name);
   if (pin == state.pins.end() || pin->second.index < index) {
     throw Error(Code::kUnavailable, "the pin has ended already, or another took the last room");

@@ -57,6 +57,12 @@ bool State::must_open_window() const {
          (retained_bins == 0 || later.window_is_short) && roster.protocol() >= kLevel5;
 }
 
+uint64_t State::dropped_before(Version version) const {
+  const uint64_t start = versions.empty() ? 0 : latest()->figures.window_start.value_or(Key()).low;
+  const auto opened = later.opened_windows.lower_bound(version);
+  return opened == later.opened_windows.end() ? start : std::max(start, opened->second);
+}
+
 bool State::is_saved_ahead() const {
   const Checkpoint& newest = catalog.newest();
   const auto is_of_later_version = [this](const Saved& saved) {
@@ -257,9 +263,9 @@ void State::on(uint64_t index, const Pin& pin) { on(index, PinVersion{latest_ver
 void State::on(uint64_t index, const PinVersion& chosen) {
   const auto& [version, pin] = chosen;
   if (!has_room_for_pin(version, pin.name)) return;
+  ++versions.at(version).pins;
   on(index, Unpin{pin.name});
   pins[pin.name] = {version, pin.duration, index};
-  ++versions.at(version).pins;
 }
 
 void State::on(uint64_t /*index*/, const Keep& keep) {
@@ -273,7 +279,12 @@ void State::on(uint64_t /*index*/, const Keep& keep) {
 }
 
 void State::on(uint64_t /*index*/, const Unpin& unpin) {
-  if (const auto pin = pins.extract(unpin.name)) --versions.at(pin.mapped().version).pins;
+  const auto pin = pins.extract(unpin.name);
+  if (!pin || --versions.at(pin.mapped().version).pins > 0) return;
+  // The workers hold the latest version's rows. It does not expire while a full disk refuses all
+  // batches, and its copy may be what fills that disk.
+  if (pin.mapped().version == latest_version() && latest()->attempt == attempt)
+    later.kept.erase(latest_version());
 }
 
 void State::on(uint64_t /*index*/, const Refuse& refuse) { refusing = refuse.cause; }
@@ -370,7 +381,14 @@ void State::publish(uint64_t index, const Publication& publication) {
   }
   versions[publication.version] = {.published = Shared(std::move(next))};
   pending_entries = 0;
-  if (!publication.figures.window_start) later.window_is_short = false;
+  if (publication.figures.window_start) return;
+  later.window_is_short = false;
+  if (const std::optional<Key> start = before.figures.window_start;
+      start && roster.protocol() >= kLevel5) {
+    std::erase_if(later.opened_windows,
+                  [&](const auto& opened) { return opened.second <= start->low; });
+    later.opened_windows[publication.version] = start->low;
+  }
 }
 
 void State::admit(const Offer& offer) {

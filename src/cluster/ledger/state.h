@@ -38,6 +38,10 @@ struct State {
     // Those of the book's revisions, which share them.
     Shared<findings::Details> finding_details;
 
+    // Where windows began that have been opened, by the first version without each. The starts
+    // descend, since a later window that began no earlier stands for both.
+    std::map<Version, uint64_t> opened_windows;
+
     static Later read(wire::Reader& reader);
   };
 
@@ -84,6 +88,9 @@ struct State {
   // Whether the latest version has a window that retention no longer calls for. The workers then
   // publish one with none.
   bool must_open_window() const;
+
+  // The rows before this time, of a batch that was given to that version, are no longer stored.
+  uint64_t dropped_before(Version version) const;
 
   // Whether that version is retained, and can take a pin of this name.
   bool has_room_for_pin(Version version, const std::string& name) const;

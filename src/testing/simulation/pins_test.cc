@@ -90,6 +90,20 @@ TEST_F(Pins, AreWrittenAgainWhenHoldersReturnWithOtherDamage) {
   EXPECT_NE(copy(), before);
 }
 
+TEST_F(Pins, TheLatestVersionKeepsNoCopyOnceItsLastPinHasEnded) {
+  found(3);
+  world().run_for(30s);
+  cluster().ask(0, [](node::Node& node) {
+    const ledger::State& known = node.ledger().state();
+    for (const std::string name : {"a", "a", "b"}) node.pin(1h, name);
+    ASSERT_EQ(known.versions.at(known.latest_version()).pins, 2);
+    node.unpin("a");
+    EXPECT_TRUE(known.later.kept.contains(known.latest_version()));
+    node.unpin("b");
+    EXPECT_TRUE(known.later.kept.empty());
+  });
+}
+
 TEST_F(Pins, OutlastRemovalsAndThenAFailure) {
   pin_on(5);
   for (const NodeId node : {4, 3}) {

@@ -34,6 +34,10 @@ std::filesystem::path confirmation(const Join& join) {
 
 bool is_confirmed(const Join& join) { return std::filesystem::exists(confirmation(join)); }
 
+void note_confirmed(const Join& join) {
+  if (!is_confirmed(join)) os::write_new_file(confirmation(join), "");
+}
+
 bool has_history(const Join& join, NodeId id) {
   if (is_confirmed(join)) return true;
   os::Options options = join.machine;
@@ -167,7 +171,7 @@ bool try_to_confirm(const Join& join, NodeId self, const Origin& own) {
       in_its_own_place.replaces = self;
       ask_for_seat(in_its_own_place, [] { return std::nullopt; });
     }
-    if (!is_confirmed(join)) os::write_new_file(confirmation(join), "");
+    note_confirmed(join);
     return true;
   }
   if (foreign.empty()) return false;
@@ -182,6 +186,9 @@ void keep_asking(const Join& join, Seat seat, consensus::Consensus& consensus, E
     std::this_thread::sleep_for(pause);
     try {
       const Origin own = origin_of(seat.id, consensus, env);
+      // Its own cluster runs, and the contacts' addresses may go to another at any time.
+      if (!own.is_lone_founder && locked(env, [&] { return consensus.caught_up(); }))
+        return note_confirmed(join);
       if (seat.is_hearsay && own.lineage.empty()) check_hearsay(join, seat);
       if (try_to_confirm(join, seat.id, own)) return;
     } catch (const Error& error) {

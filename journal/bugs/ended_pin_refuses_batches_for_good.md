@@ -1,0 +1,15 @@
+# ended_pin_refuses_batches_for_good
+
+**Found by:** a model testing the fixes to pins
+
+**How it showed:** One pin of `latest` on a fairly full disk gave 429 for good, also after it had ended.
+
+**Cause:** The pin's copy was freed when its version expired. The latest never expires, and no other comes while batches are refused.
+
+**Fix:** The end of the latest version's last pin frees its copy. A pin that races with that waits until the rows are written again.
+
+**Test:** `Pins.TheLatestVersionKeepsNoCopyOnceItsLastPinHasEnded`.
+
+**Cost:** Exports of an idle cluster write the copy each time.
+
+**Still open:** If the node that makes a pin dies between the copy and the pin, the copy stays until the next version, or the end of another pin.
