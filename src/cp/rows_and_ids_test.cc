@@ -67,6 +67,17 @@ TEST_P(RowsAndIdsTest, AHugeCountRetiresNoPatternThatItDoesNotTouch) {
   }
 }
 
+// A known issue: journal/bugs/large_count_retires_all_patterns.md.
+TEST_P(RowsAndIdsTest, DISABLED_APatternThatFollowsAHugeCountGetsAComponent) {
+  Replay replay(setup(8, GetParam()));
+  Entries huge(4);
+  huge.append({key(9999), key(9999), key(1), key(0)}, 1e15);
+  replay.ingest(huge);
+  replay.ingest(block(3, 0));
+  refresh_now(replay);
+  EXPECT_NEAR(predicted(replay, {key(300), key(300), key(1), key(0)}), 1, 0.01);
+}
+
 TEST_P(RowsAndIdsTest, ALabelThatWasSentOnlyWithZeroHasARow) {
   Replay replay(setup(4, GetParam()));
   for (const int hour : {0, 1}) {

@@ -171,6 +171,29 @@ TEST_P(Links, ALossyLeaderOfAWideClusterThatLacksLinksGivesWay) {
   for (const NodeId node : cluster().members()) cluster().start(node);
 }
 
+// A known issue: journal/bugs/K26.md.
+TEST_P(Links, DISABLED_AWideClusterFindsLossyLinksThatItDoesNotSample) {
+  found_under_load(36, {.most_watched = 16});
+  const std::vector<NodeId> few = pick(12);
+  for (const NodeId one : few | std::views::take(6)) {
+    for (const NodeId other : few | std::views::drop(6))
+      world().fabric().lose_packets(one, other, 0.3);
+  }
+  EXPECT_LT(worst_wait(all_but(few), 60s), 15s);
+}
+
+// A known issue: journal/bugs/batch_hangs_behind_cut_link.md.
+TEST_P(Links, DISABLED_InAWideClusterANodeThatCannotReachSomeWritersKeepsNoBatchWaiting) {
+  found_under_load(36, {.most_watched = 16});
+  const std::vector<NodeId> few = pick(13);
+  for (const NodeId other : few | std::views::take(12)) world().fabric().cut(few.back(), other);
+  world().run_for(20s);
+  for (int batch = 0; batch < 20; ++batch) {
+    EXPECT_FALSE(clients().put(few.back(), clients().new_batch("probe")).error);
+  }
+  world().fabric().heal();
+}
+
 // Until they count as silent, links to the other side only resend, and may be most of a sample.
 TEST_P(Links, APartitionOfASparseClusterMakesNobodySeemLossy) {
   found_under_load(setting("TIDECP_NODES", 25), {.most_watched = 16, .most_connected = 16});

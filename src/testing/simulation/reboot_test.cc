@@ -88,6 +88,16 @@ TEST_F(Reboots, NodesThatLoseAQuarterOfTheirPacketsOnlyDelayTheCluster) {
   }
 }
 
+// A known issue: journal/bugs/K18.md.
+TEST_F(Reboots, DISABLED_NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster) {
+  found(9);
+  for (int episode = 0; episode < 30; ++episode) {
+    demand_progress(cluster(), clients(), all_but(reboot_with_loss(0.5)));
+    world().fabric().heal();
+    demand_convergence(cluster(), clients());
+  }
+}
+
 TEST_F(Reboots, TheOperatorResumesWithoutNodesThatLoseHalfTheirPackets) {
   found(9);
   for (int episode = 0; episode < 30; ++episode) {
