@@ -37,8 +37,8 @@ struct Step {
   bool finish_rebalance = false;
   std::optional<partition::Limits> start_rebalance;
   wire::Added<bool> open_window;  // Let the share have none. Such a step does nothing else.
-  wire::Added<bool> level5;   // No worker is of a release before that level.
-  wire::Added<bool> in_full;  // The refresh that starts is a full one.
+  wire::Added<bool> level5;       // No worker is of a release before that level.
+  wire::Added<bool> in_full;      // The refresh that starts is a full one.
 };
 
 // What each worker tells the root after a step.

@@ -90,7 +90,7 @@ TEST(CsvBody, AStrayQuoteSwallowsNoRow) {
 TEST(CsvBody, TwoStrayQuotesSwallowNoRow) {
   const std::string row = "10.0.0.1,10.0.0.2,80,1700000000,";
   for (const char* second : {"\"cut", "\"", "\"cut, too", "x,\"cut"}) {
-    EXPECT_EQ(fault("src,dst,port,ts,note\n" + row + "\"cut\n" + row + second + "\n" + row + "\n"),
+    EXPECT_EQ(fault(fmt::format("src,dst,port,ts,note\n{0}\"cut\n{0}{1}\n{0}\n", row, second)),
               "line 2: a quote is not closed")
         << second;
   }

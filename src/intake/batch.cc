@@ -14,7 +14,8 @@ ledger::CountKinds kinds_of(std::span<const double> counts) {
   return kinds;
 }
 
-// By linear counting: each label sets one of m bits, and n different ones leave m exp(-n / m) unset.
+// By linear counting: each label sets one of m bits, and n different ones leave m exp(-n / m)
+// unset.
 uint64_t count_labels(const tensor::Entries& entries) {
   std::vector<uint64_t> words(std::bit_ceil(entries.size() * entries.modes() / 64 + 1));
   const double bits = 64.0 * words.size();

@@ -10,8 +10,8 @@ namespace tidecp::intake {
 // A batch on its way into the log.
 struct Batch {
   ledger::BatchStub stub;
-  Bytes entries;      // Encoded. Those that are ahead of the clock are left out.
-  uint64_t time = 0;  // With retention, the median time of those that are left.
+  Bytes entries;                 // Encoded. Those that are ahead of the clock are left out.
+  uint64_t time = 0;             // With retention, the median time of those that are left.
   wire::Added<uint64_t> labels;  // About how many different ones they name, in all modes.
 
   // Memory is planned in entries that each bring one new label, but an entry can bring one in every

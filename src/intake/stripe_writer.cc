@@ -29,7 +29,8 @@ void StripeWriter::start() {
 }
 
 std::shared_ptr<const StripeWriter::Ticket> StripeWriter::submit(Batch batch) {
-  const auto ticket = std::make_shared<Ticket>(Ticket{std::move(batch), ledger_.state().refusing.ends_with(ledger::kLacksDisk)});
+  const auto ticket = std::make_shared<Ticket>(
+      Ticket{std::move(batch), ledger_.state().refusing.ends_with(ledger::kLacksDisk)});
   check(waiting_.emplace(ticket->batch.stub.id, ticket).second, "a batch waits only once");
   waiting_entries_ += ticket->batch.stub.entries;
   unpacked_.push_back(ticket);

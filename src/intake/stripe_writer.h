@@ -18,7 +18,7 @@ class StripeWriter {
   struct Ticket {
     Batch batch;
     bool may_use_headroom = false;  // Of disks that count as full.
-    std::optional<Error> failure;  // kBusy if the batch can never be admitted from this ticket.
+    std::optional<Error> failure;   // kBusy if the batch can never be admitted from this ticket.
   };
 
   StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store);

@@ -1,0 +1,114 @@
+"""The README's known issues, each expected to fail. `./dev test` runs them last, since they disturb other tests.
+
+Some rest on a race, so one may pass now and then. A fix replaces its script with an ordinary test.
+"""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import Node, eventually, kill, start
+from trial import ROOT, TIDECP, StartCluster, tidecp
+
+pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
+
+SCRIPTS = sorted(path for path in (ROOT / "tests" / "known_issues").glob("*/*.py") if path.stem != "kit")
+DISABLED = re.compile(r"TEST_[FP]\(\s*\w+,\s*(DISABLED_\w+)")
+UNIT_TESTS = [
+    (f"{path.parent.name}_test", name)
+    for path in sorted((ROOT / "src").rglob("*_test.cc"))
+    for name in DISABLED.findall(path.read_text())
+]
+FIRST_PORT, PORTS_A_SCRIPT = 11_000, 500
+LIMIT_SECONDS = 420
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
+def test_script(script: Path, tmp_path: Path, worker_id: str) -> None:
+    """A script starts real nodes, and exits with 0 if the promise held, 1 if not, and 2 if it lacks something."""
+    port = FIRST_PORT + PORTS_A_SCRIPT * int(worker_id.strip("abcdefghijklmnopqrstuvwxyz") or 0)
+    environment = os.environ | {"TIDECP": str(TIDECP), "PORT": str(port), "PYTHONDONTWRITEBYTECODE": "1"}
+    with (log := tmp_path / "log").open("w") as output:
+        process = subprocess.Popen(
+            [sys.executable, script], cwd=ROOT, env=environment, stdout=output, stderr=output, start_new_session=True
+        )
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(LIMIT_SECONDS)
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    status, said = process.wait(), log.read_text(errors="replace")
+    if status != 0 and "BUG:" not in said:
+        pytest.skip(f"{script.stem} could not tell: {said[-200:]}")
+    assert status == 0, said
+
+
+@pytest.mark.parametrize(("program", "name"), UNIT_TESTS)
+def test_disabled_unit_test(program: str, name: str) -> None:
+    command = [str(TIDECP.with_name(program)), "--gtest_also_run_disabled_tests", f"--gtest_filter=*.{name}*"]
+    assert subprocess.run(command, check=False).returncode == 0
+
+
+@pytest.fixture
+def at_scale(pytestconfig: pytest.Config) -> None:
+    if not pytestconfig.getoption("issues_at_scale"):
+        pytest.skip("give --issues-at-scale")
+
+
+def output_of(*command: object) -> str:
+    return subprocess.run([*map(str, command)], cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
+def memory_mb(node: Node, field: str) -> float:
+    return int(Path(f"/proc/{node.pid}/status").read_text().split(f"{field}:")[1].split()[0]) / 1024
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_hosts_rows_keep_up_with_a_stream() -> None:
+    stream = ("--scenario", "classic", "--seed", 913, "--entries", 16_500_000, "--hours", 11, "--retain-bins", 8)
+    study = ("--batch-entries", 25_000, "--preload", 11_500_000, "--lag-rounds", 3, "--checks", 6)
+    refits = ("--random-starts", 0, "--most-sweeps", 15, "--contests", 10)
+    text = output_of(TIDECP.with_name("fit_study"), *stream, *study, *refits, "--measure-rows")
+    assert float(re.findall(r"within 10%: ([\d.]+)", text)[0]) >= 0.99, text
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros() -> None:
+    load = ("--entries", 2_900_000_000, "--nodes", 1, "--threads", 7, "--rate", 2_500_000)
+    text = output_of(sys.executable, "bench/findings_accuracy.py", "--seeds", 333, 334, *load)
+    assert float(re.findall(r"worst ([\d.]+) s", text)[0]) <= 60, text
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_refresh_is_balanced_on_nine_nodes(tmp_path: Path) -> None:
+    output_of(TIDECP, "bench", "--window", "1G", "--nodes", 9, "--threads", 3, "--json", tmp_path / "figures")
+    assert json.loads((tmp_path / "figures").read_text())["server"]["background_balance"] <= 1.25
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_resident_memory_stays_level_with_no_restarts() -> None:
+    soak = ("--soak-seconds", 2400, "--soak-scale", "bulk", "--soak-episodes", "lossy_network")
+    command = [sys.executable, "-m", "pytest", "tests/test_partitions.py", "-k", "soak", *map(str, soak)]
+    assert subprocess.run(command, cwd=ROOT, check=False).returncode == 0
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_full_cluster_that_restarts_without_two_nodes_stays_within_its_limits(start_cluster: StartCluster) -> None:
+    limit_mb = 600
+    cluster = start_cluster(5, "--memory-limit-mb", limit_mb, rank=32)
+    stream = [str(TIDECP), "generate", "--url", ",".join(cluster.urls), "--entries", "2G", "--hours", "8"]
+    with subprocess.Popen(stream) as feed:
+        try:
+            eventually("a full cluster", lambda: "memory" in cluster.describe().get("refusal", ""), 1800)
+        finally:
+            feed.kill()
+    kill(cluster.nodes)
+    start(survivors := cluster.nodes[:3])
+    tidecp("verify", "--url", ",".join(node.url for node in survivors))
+    assert max(memory_mb(node, "VmHWM") for node in survivors) <= limit_mb
