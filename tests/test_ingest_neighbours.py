@@ -1,13 +1,14 @@
 """A log's rows and name depend neither on a sound neighbour nor on the release that first read it."""
 
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from promises.nemesis import Cluster
 from sensor import Site
-from trial import run
+from trial import TIDECP, run
 
 FIELDS = ("--fields", "src,dst,port,ts,count")
 
@@ -52,3 +53,10 @@ def test_a_log_was_sent_with_a_first_row_that_is_now_broken(site: Site) -> None:
     log = site.write("a.csv", "ts,sa,da,sp,dp,pr\n" + "".join(rows))
     site.ingest("--column", "ts=ts", log)
     assert "an earlier release" in site.ingest(log, status=1)
+
+
+def test_many_logs_share_few_descriptors(site: Site) -> None:
+    for port in range(1, 301):
+        site.log(f"{port}.csv", [port])
+    subprocess.run(["sh", "-c", 'ulimit -n 256; exec "$@"', "sh", TIDECP, *site.command, site.folder], check=True)
+    site.await_rows(range(1, 301))

@@ -211,11 +211,14 @@ bool hide(Finding& finding, const Networks& known_good) {
   }
 
   std::vector<Caller> callers = unpack(detail.callers);
+  const double flows_of_all = finding.flows;
   const bool has_all = callers.size() == finding.sources;
   finding.sources -= std::erase_if(callers, [&](const Caller& it) {
     if (is_good(it.source)) finding.flows -= it.flows;
     return is_good(it.source);
   });
+  // The model shows a beacon by the bulk of its flows.
+  if (2 * finding.flows < flows_of_all) finding.components.clear();
   if (has_all) {
     if (callers.empty()) return false;
     Finding rest =

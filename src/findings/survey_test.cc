@@ -269,6 +269,18 @@ TEST(Survey, KeepsABeaconWhoseOnlyCallerLeftIsOneOfTheWeakest) {
   EXPECT_FALSE(hide(rest, Networks::of({managed}, std::array{kAttacker})));
 }
 
+TEST(Survey, HidesTheComponentWithTheCallerThatMadeIt) {
+  Traffic traffic;
+  traffic.add_calls(ipv4(1), kVictim, {5000, 5000, 5000});
+  traffic.add_calls(ipv4(2), kVictim, {10, 10, 10});
+  for (const uint32_t hidden : {1, 2}) {
+    Finding beacon = traffic.survey().at(0);
+    beacon.components = {7};
+    ASSERT_TRUE(hide(beacon, Networks::of({}, std::array{ipv4(hidden)})));
+    EXPECT_EQ(beacon.components.empty(), hidden == 1);
+  }
+}
+
 TEST(Survey, ListsAPollerOfAPopularServerOnlyAfterTwoDays) {
   Traffic traffic;
   for (uint32_t i = 0; i < 100; ++i) traffic.add(ipv4(mix(i)), kAttacker, 443, i % 8);

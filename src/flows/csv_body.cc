@@ -47,7 +47,7 @@ class CsvDecoder {
     }
     if (header_.empty())
       throw Error(Code::kInvalid, "line 1: the header {} is missing", header_of(schema_));
-    if (entries_.size() == 0 && header_has_number_) {
+    if (entries_.empty() && header_has_number_) {
       throw Error(Code::kInvalid,
                   "line {}: the header holds data, and no row follows it. The line ends may have "
                   "been dropped, as curl -d does: use --data-binary or -T",

@@ -106,6 +106,9 @@ void run(Flags& flags) {
   if (flags.client.urls.empty() && !flags.dry_run) {
     throw Error(Code::kInvalid, "--url is required, except with --dry-run");
   }
+  constexpr size_t kDescriptorsOfJob = 10;  // Its file, and connections with their event loops.
+  plan.upload.jobs = std::clamp<size_t>(ingest::half_of_file_limit() / kDescriptorsOfJob, 1,
+                                        std::max<size_t>(plan.upload.jobs, 1));
   if (flags.dry_run) {
     plan.upload.jobs = 1;
     std::signal(SIGPIPE, SIG_DFL);  // As other programs do whose output goes to `head`.

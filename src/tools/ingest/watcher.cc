@@ -18,12 +18,6 @@ constexpr Duration kTimeStampSlack = 2s;  // Some file systems and packers round
 
 Time now() { return std::chrono::steady_clock::now(); }
 
-// The other half is for connections.
-size_t half_of_file_limit() {
-  rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur / 2 : 0;
-}
-
 bool is_whole_head(std::string_view head) {
   return head.size() >= Lines::kMaxBytes ||
          (head.size() >= kHeadBytes && head.find_first_of("\r\n") != head.npos);
@@ -56,6 +50,11 @@ bool is_copy(const Watched& file, const Watched& life) {
 }
 
 }  // namespace
+
+size_t half_of_file_limit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur / 2 : 0;
+}
 
 SharedHandle Watched::open() const {
   if (handle) return handle;

@@ -12,6 +12,9 @@
 
 namespace tidecp::ingest {
 
+// A watcher keeps up to this many files open. The other half is for the jobs.
+size_t half_of_file_limit();
+
 // A file as it was at the last look.
 struct Watched : Found {
   SharedHandle handle;  // Null for a pipe, and where descriptors are short.

@@ -1,0 +1,13 @@
+# large_batch_starves_all_senders
+
+**Found by:** a model testing the stored tensor.
+
+**How it showed:** A batch of a million flows among 200 hosts got 429 for ever from an empty node of 1,000 MB, and its resends shut out all other senders.
+
+**Cause:** Each entry was priced as a new label, and a batch that did not fit alone made the cluster count as full.
+
+**Fix:** A batch is priced by its labels and its bare entries. One that would not fit an empty cluster gets 413, and `ingest` sends it in eighths. A large batch that does not fit now gets 429, and the cluster does not count as full. We did not make that answer final, since the room changes with every refresh.
+
+**Test:** `tests/test_large_batches.py`. Two tests in `tests/test_publishing.py` expected 429 for a batch that can never fit, and now expect 413.
+
+**What is left:** With retention, a large batch that would fit an empty cluster still makes it count as full, since only that moves the window for it. `ingest` waits for such a batch to fit, and does not split it. The Python client raises the 413, since an id names one batch.
