@@ -30,7 +30,7 @@ FIRST_PORT, PORTS_A_SCRIPT = 11_000, 500
 LIMIT_SECONDS = 420
 
 
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
+@pytest.mark.parametrize("script", SCRIPTS, ids=[path.stem for path in SCRIPTS])
 def test_script(script: Path, tmp_path: Path, worker_id: str) -> None:
     """A script starts real nodes, and exits with 0 if the promise held, 1 if not, and 2 if it lacks something."""
     port = FIRST_PORT + PORTS_A_SCRIPT * int(worker_id.strip("abcdefghijklmnopqrstuvwxyz") or 0)
