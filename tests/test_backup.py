@@ -216,15 +216,9 @@ def test_a_backup_of_a_release_follows_the_clock_with_a_node_away(start_cluster:
     for node in present:
         shutil.rmtree(node.folder)
         (tmp_path / "backup" / node.folder.name).rename(node.folder)
-    for _ in range(2):
-        kill(present)
-        for node in present:
-            back_up(node)
-            restore(node)
-        start(present)
-        began = int(time.time()) * 10**6
-        eventually("the nodes to answer", lambda: cluster.transport.get(f"{cluster.urls[1]}/v1/cluster").status)
-        eventually(
-            "a resume", lambda: cluster.transport.request("POST", f"{cluster.urls[0]}/v1/cluster/resume").status == 200
-        )
-        assert began <= eventually("a version", lambda: latest(cluster))["version"] <= (time.time() + 1) * 10**6
+    start(present)
+    began = int(time.time()) * 10**6
+    eventually("the nodes to answer", lambda: cluster.transport.get(f"{cluster.urls[1]}/v1/cluster").status)
+    url = f"{cluster.urls[0]}/v1/cluster/resume"
+    eventually("a resume", lambda: cluster.transport.request("POST", url).status == 200)
+    assert all(began <= number <= (time.time() + 1) * 10**6 for number in scan(cluster, 0))

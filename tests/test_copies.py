@@ -145,3 +145,17 @@ def test_a_copy_of_one_folder_takes_its_members_place_only_once_that_has_stopped
     kill([joined, clone])
     clone.start()
     machines.await_up([*nodes[:2], clone])
+
+
+def test_trust_in_reboots_does_not_hide_a_disk_that_has_moved(machines: Machines) -> None:
+    """A clone of a whole disk has the seal of its original, as a folder that is renamed does."""
+    original = machines.found(3)
+    machines.publish(original[0], "early")
+    kill(original)
+    clones = machines.peers(3, "--moved", "--trust-rebooted-disks")
+    for node, clone in zip(original, clones, strict=True):
+        node.folder.rename(clone.folder)
+    start(clones)
+    machines.await_complaint(clones[0], "copied or restored")
+    machines.resume(clones)
+    assert machines.publish(clones[0], "late") == {"early", "late"}

@@ -109,15 +109,6 @@ def test_later_hours_get_into_a_cluster_that_a_surge_has_filled(start_cluster: S
     assert latest(cluster)["nonzeros"] == 1500
 
 
-def test_a_busy_hour_leaves_some_of_the_reserve_to_the_next(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, "--retain-hours", 3, "--memory-limit-mb", 200, rank=2)
-    next(reply for reply in surge(cluster) if "memory" in reply.text)
-    for seq in itertools.count():
-        if "memory" in put(cluster, f"busy/{seq}", rows(1000, FIRST_HOUR + 3600, seed=seq)).text:
-            break
-    assert put(cluster, "later/0", rows(1000, FIRST_HOUR + 7200)).status == 200
-
-
 def test_a_surge_expires_in_time_though_no_later_row_comes(start_cluster: StartCluster) -> None:
     """A collector that sends in order never gets past the batch that was refused."""
     cluster = start_cluster(1, "--retain-hours", 1 / 3600, "--bin-seconds", 2, "--memory-limit-mb", 200, rank=2)

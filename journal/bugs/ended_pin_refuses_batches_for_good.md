@@ -12,4 +12,5 @@
 
 **Cost:** Exports of an idle cluster write the copy each time.
 
-**Still open:** If the node that makes a pin dies between the copy and the pin, the copy stays until the next version, or the end of another pin.
+**Wrong guess:** That alone was not enough. The request that asked for the copy stayed in force for 2 s, so the copy was written again with no pin.
+A request now ends when it is met, and a copy that has no pin is freed once batches are refused for disk.

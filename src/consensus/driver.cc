@@ -58,7 +58,10 @@ void Driver::weigh_disk(Write& stored) {
   const Log log(stored, {});
   const Members& members = log.electorate(stored.update.commit).widest();
   Soundness& soundness = stored.update.soundness;
-  addresses_.emplace(env_.network(), rpc_.self(), options_, members, soundness);
+  // Trust in a reboot says that a disk is current, and not that it is no clone.
+  const Soundness proven =
+      storage_.has_witness() ? soundness : std::min(soundness, Soundness::kUnproven);
+  addresses_.emplace(env_.network(), rpc_.self(), options_, members, proven);
   if (addresses_->is_copy()) {
     soundness = Soundness::kDamaged;
     spdlog::info("this folder was not at {} before, so the node calls only its --peers or --join",

@@ -149,14 +149,14 @@ Write Storage::load() {
   const uint64_t testified_generation = testimony ? testimony->generation.value : 0;
   const bool outlived =
       !witnessed && 0 < testified_generation && testified_generation < generation_;
-  const bool has_witness = testimony && !outlived;
-  const bool went_back = has_witness ? !witnessed : rotten_generation >= generation_;
+  has_witness_ = testimony && !outlived;
+  const bool went_back = has_witness_ ? !witnessed : rotten_generation >= generation_;
 
   // Only a welcome improves the soundness. A restart that did would launder a rollback.
   Soundness& soundness = stored.update.soundness;
   if (went_back || marked_generation > generation_ || env_.disk().is_copy()) {
     soundness = Soundness::kDamaged;
-  } else if (has_witness) {
+  } else if (has_witness_) {
     soundness = std::min(soundness, testimony->soundness);
   } else if (!trusts_reboots_) {
     soundness = std::min(soundness, Soundness::kUnproven);

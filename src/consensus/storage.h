@@ -36,6 +36,9 @@ class Storage {
   // write. If not, a write with a snapshot mends the log.
   bool is_intact();
 
+  // Whether load() found a witness of this folder, and did not just trust a reboot.
+  bool has_witness() const { return has_witness_; }
+
   uint64_t bytes() const { return end_; }
 
  private:
@@ -56,6 +59,7 @@ class Storage {
   uint64_t chain_ = 0;
   uint64_t reserved_ = 0;
   bool sealed_ = false;
+  bool has_witness_ = false;
 };
 
 }  // namespace tidecp::consensus

@@ -99,7 +99,8 @@ std::optional<Version> Keeper::next_task() {
   std::erase_if(put_off_, [&](const auto& version) { return version.second <= now; });
   if (!site_.ledger.consensus().caught_up() || state_.roster.protocol() < kLevel5) return {};
   const Version latest = state_.latest_version();
-  if (now < wanted_until_ && wanted_ <= latest && !kept_from(wanted_)) return latest;
+  if (now < wanted_until_ && kept_from(wanted_)) wanted_until_ = {};
+  if (now < wanted_until_ && wanted_ <= latest) return latest;
   if (state_.workers->empty() || state_.workers->back() != site_.rpc.self()) return {};
   const std::vector<fragments::NodeSet> configurations = state_.roster.configurations();
   for (const auto& [version, retained] : state_.versions | std::views::reverse) {
@@ -240,6 +241,24 @@ void Keeper::free_forever() {
     std::ranges::set_difference(before, now, std::back_inserter(gone));
     before = std::move(now);
     if (!gone.empty()) site_.log.drop(gone);
+    free_unclaimed();
+  }
+}
+
+// A copy of the latest version goes with its last pin, so one that got no pin is given one.
+void Keeper::free_unclaimed() {
+  const Version latest = state_.latest_version();
+  const bool is_in_the_way = state_.refusing.ends_with(ledger::kLacksDisk) &&
+                             state_.later.kept.contains(latest) &&
+                             state_.versions.at(latest).pins == 0 && !state_.workers->empty() &&
+                             state_.workers->back() == site_.rpc.self();
+  if (!is_in_the_way) claimed_at_ = env_.now();
+  if (env_.now() - claimed_at_ < kAfterFailure) return;
+  claimed_at_ = env_.now();
+  try {
+    site_.ledger.propose(ledger::PinVersion{latest, {kTick, "freeing a copy"}});
+  } catch (const Error& error) {
+    spdlog::debug("could not free the copy of version {}: {}", latest, error.what());
   }
 }
 

@@ -32,6 +32,7 @@ class Keeper {
   void note_progress();
   factors::Rows read(const versions::Holding& share) const;
   void free_forever();
+  void free_unclaimed();
 
   const engine::Site& site_;
   Env& env_;
@@ -43,6 +44,7 @@ class Keeper {
   std::map<Version, Time> put_off_;  // Until when, after a write has failed.
   std::optional<Error> refusal_;     // Why the last that was asked for found no room.
   Time refused_at_;
+  Time claimed_at_ = env_.now();  // When no copy without a pin was last in the way of batches.
 
   Version writing_ = 0;
   Time hold_at_;  // When that version must be pinned, lest it expire before it is written.
