@@ -8,4 +8,4 @@
 
 **Fix:** A bin's further batches may use only half of the reserve.
 
-**Test:** `test_a_busy_hour_leaves_some_of_the_reserve_to_the_next` in `tests/test_ledger.py`.
+**Test:** `Reserve.ABusyBinLeavesSomeToThoseThatFollow`.
