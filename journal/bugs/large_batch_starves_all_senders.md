@@ -8,6 +8,8 @@
 
 **Fix:** A batch is priced by its labels and its bare entries. One that would not fit an empty cluster gets 413, and `ingest` sends it in eighths. A large batch that does not fit now gets 429, and the cluster does not count as full. We did not make that answer final, since the room changes with every refresh.
 
+**A wrong guess:** Our first fix passed one run, and in the next the large batch still got 429 throughout. We take the cause to be the measured cost of a cell, which is mostly fixed cost while a share is small. Bare entries no longer pay that, and a cluster that holds far less than the batch answers 413 by the room that it has.
+
 **Test:** `tests/test_large_batches.py`. Two tests in `tests/test_publishing.py` expected 429 for a batch that can never fit, and now expect 413.
 
 **What is left:** With retention, a large batch that would fit an empty cluster still makes it count as full, since only that moves the window for it. `ingest` waits for such a batch to fit, and does not split it. The Python client raises the 413, since an id names one batch.

@@ -136,10 +136,18 @@ uint64_t Headroom::entries_if_empty(uint32_t rank) const {
   return static_cast<uint64_t>(room / with_new_label(rank) / (last_ ? last_->failover : 1));
 }
 
-uint64_t Headroom::entries(uint32_t rank) const {
+uint64_t Headroom::entries(uint32_t rank) const { return entries_at(entry_bytes(rank)); }
+
+// What a small share holds is mostly fixed, and says nothing of what a cell costs.
+uint64_t Headroom::bare_entries() const {
+  const bool is_small = last_ && last_->cells < kPolicy.least_cells;
+  return entries_at(is_small ? with_new_label(0) * last_->failover : entry_bytes(0));
+}
+
+uint64_t Headroom::entries_at(double bytes_each) const {
   double room = std::max(usable_ - needed_, 0.0);
   if (is_blind()) room = std::min(room, kPolicy.blind_room * usable_);
-  const double entries = room / entry_bytes(rank);
+  const double entries = room / bytes_each;
 
   // What a node has seen says little about a share that is much larger, so it grows to that in
   // steps.

@@ -87,6 +87,9 @@ class Headroom {
   // How many entries may be on their way to its tiles, from the queues until a round stores them.
   uint64_t entries(uint32_t rank) const;
 
+  // The same, if they bring no label.
+  uint64_t bare_entries() const;
+
   // The same for a node of this size that holds nothing yet.
   uint64_t entries_if_empty(uint32_t rank) const;
 
@@ -98,6 +101,7 @@ class Headroom {
 
  private:
   double entry_bytes(uint32_t rank) const;
+  uint64_t entries_at(double bytes_each) const;
   double resting_overhead(const MemorySample& sample);
   void learn_overhead(const MemorySample& sample, double overhead);
   void learn_rise(const MemorySample& sample, double rise_bytes);

@@ -46,7 +46,12 @@ bool Room::is_large(const Batch& batch) const {
 bool Room::never_fits(const Batch& batch) const {
   if (!allowance_ || !is_large(batch)) return false;
   const size_t nodes = std::max(workers(), state_.roster.members.size());
-  return share_of(allowance_->if_empty, nodes, batch) > 1 &&
+  // A cluster that holds far less than the batch will never have more room than now.
+  const uint64_t held =
+      state_.pending_entries + (state_.latest() ? state_.latest()->figures.nonzeros : 0);
+  const bool is_empty = held < kPolicy.large_batch_share * batch.stub.entries &&
+                        !is_provisional() && state_.refusing.empty();
+  return (is_empty || share_of(allowance_->if_empty, nodes, batch) > 1) &&
          share_of(allowance_->usual, nodes, batch) > 1;
 }
 

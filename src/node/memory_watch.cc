@@ -61,7 +61,7 @@ leader::Memory MemoryWatch::look() {
   const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
   intake_.set_allowance(
       {.usual = {headroom_.entries(rank) + (recovering ? 0 : stored_entries()),
-                 headroom_.entries(0)},
+                 headroom_.bare_entries()},
        .if_empty = {headroom_.entries_if_empty(rank), headroom_.entries_if_empty(0)},
        .spare = headroom_.spare_entries(rank),
        .is_provisional = headroom_.is_blind()});
