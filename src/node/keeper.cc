@@ -232,7 +232,12 @@ factors::Rows Keeper::read(const versions::Holding& share) const {
 // The worker's collection of garbage would wait for a checkpoint, which a full cluster may not
 // write.
 void Keeper::free_forever() {
+  std::vector<fragments::ObjectId> freed;
   for (std::set<fragments::ObjectId> before;; env_.sleep(1s)) {
+    if (freed != state_.later.freed) {
+      freed = state_.later.freed;
+      before.insert(freed.begin(), freed.end());
+    }
     std::set<fragments::ObjectId> now;
     for (const auto& [version, bundles] : state_.later.kept) {
       for (const ledger::Bundle& bundle : bundles) now.insert(bundle.receipt.id);

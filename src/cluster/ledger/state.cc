@@ -10,6 +10,7 @@ namespace tidecp::ledger {
 namespace {
 
 constexpr size_t kRememberedRetirements = 256;
+constexpr size_t kRememberedCopies = 64;
 
 // Carries each component's birth over from `before`, and notes the components that are gone.
 void trace_components(const Published& before, Published& next) {
@@ -283,8 +284,12 @@ void State::on(uint64_t /*index*/, const Unpin& unpin) {
   if (!pin || --versions.at(pin.mapped().version).pins > 0) return;
   // The workers hold the latest version's rows. It does not expire while a full disk refuses all
   // batches, and its copy may be what fills that disk.
-  if (pin.mapped().version == latest_version() && latest()->attempt == attempt)
-    later.kept.erase(latest_version());
+  if (pin.mapped().version != latest_version() || latest()->attempt != attempt) return;
+  const auto kept = later.kept.extract(latest_version());
+  if (!kept) return;
+  std::vector<fragments::ObjectId>& freed = later.freed;
+  if (freed.size() > kRememberedCopies) freed.erase(freed.begin(), freed.end() - kRememberedCopies);
+  for (const Bundle& bundle : kept.mapped()) freed.push_back(bundle.receipt.id);
 }
 
 void State::on(uint64_t /*index*/, const Refuse& refuse) { refusing = refuse.cause; }

@@ -42,6 +42,9 @@ struct State {
     // descend, since a later window that began no earlier stands for both.
     std::map<Version, uint64_t> opened_windows;
 
+    // The last objects to have gone with a pin, which may have been too brief for a node to see.
+    std::vector<fragments::ObjectId> freed;
+
     static Later read(wire::Reader& reader);
   };
 

@@ -93,6 +93,11 @@ TEST_F(Pins, AreWrittenAgainWhenHoldersReturnWithOtherDamage) {
 TEST_F(Pins, TheLatestVersionKeepsNoCopyOnceItsLastPinHasEnded) {
   found(3);
   world().run_for(30s);
+  const auto logs = [&] {
+    return std::ranges::count_if(drive(1).save(),
+                                 [](const auto& file) { return file.first.starts_with("log-"); });
+  };
+  const auto before = logs();
   cluster().ask(0, [](node::Node& node) {
     const ledger::State& known = node.ledger().state();
     for (const std::string name : {"a", "a", "b"}) node.pin(1h, name);
@@ -102,6 +107,8 @@ TEST_F(Pins, TheLatestVersionKeepsNoCopyOnceItsLastPinHasEnded) {
     node.unpin("b");
     EXPECT_TRUE(known.later.kept.empty());
   });
+  world().run_for(3s);
+  EXPECT_LE(logs(), before);
 }
 
 TEST_F(Pins, OutlastRemovalsAndThenAFailure) {
