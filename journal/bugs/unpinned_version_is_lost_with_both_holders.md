@@ -1,0 +1,5 @@
+# unpinned_version_is_lost_with_both_holders
+
+**Found by:** a model that recorded and checked histories
+
+**Open.** An unpinned version, `latest` too, gets 410 when both holders of some of its rows fail, though they are a minority. Only a pinned version is in the fragment store. 0.4.0 has it too.
