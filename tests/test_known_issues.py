@@ -55,6 +55,23 @@ def test_disabled_unit_test(program: str, name: str) -> None:
     assert subprocess.run(command, check=False).returncode == 0
 
 
+def test_a_version_that_is_not_pinned_outlasts_any_minority(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(5, rank=2)
+    tidecp("generate", "--url", cluster.urls[0], "--entries", "20k")
+    url = f"{cluster.urls[0]}/v1/versions"
+    eventually("a version", lambda: cluster.transport.get(f"{url}/latest").status == 200)
+    version = cluster.transport.get(f"{url}/latest").json()["version"]
+    kill(cluster.nodes[1:3])
+    statuses = []
+
+    def is_settled() -> bool:
+        statuses.append(cluster.transport.get(f"{url}/{version}/factors/src").status)
+        return statuses[-1] in (200, 410)
+
+    eventually("a final answer", is_settled)
+    assert statuses[-1] == 200
+
+
 @pytest.fixture
 def at_scale(pytestconfig: pytest.Config) -> None:
     if not pytestconfig.getoption("issues_at_scale"):

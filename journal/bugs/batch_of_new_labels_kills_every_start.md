@@ -16,3 +16,6 @@ is more, until it is published (`intake/room.cc`).
 
 **Wrong guesses and what is left:** A folder that has such a batch already needs the memory for its rows. Nothing in it
 is damaged, but its node must be given a higher limit.
+
+Since [large_batch_starves_all_senders](large_batch_starves_all_senders.md), this batch gets 413, as it could never fit. The finder's script knows only 200 and
+429, and so cannot judge that. The test in `tests/test_publishing.py` expects the 413.

@@ -12,3 +12,6 @@
 
 **Notes:** The script that showed it reboots a cluster of one, which now waits for `tidecp resume` whatever its disk
 holds. It passes with `--trust-rebooted-disks`.
+
+The finder's script reboots a cluster of one, which now waits for `tidecp resume` ([K1](founder_snapshot_starts_second_history.md)), so it fails even with no rot.
+A model that tested this fix added the resume: the script and its control then pass, and 0.4.0 still fails.
