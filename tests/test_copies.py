@@ -159,3 +159,30 @@ def test_trust_in_reboots_does_not_hide_a_disk_that_has_moved(machines: Machines
     machines.await_complaint(clones[0], "copied or restored")
     machines.resume(clones)
     assert machines.publish(clones[0], "late") == {"early", "late"}
+
+
+def test_a_copy_at_the_former_addresses_is_turned_away_by_a_later_member(machines: Machines) -> None:
+    founders = machines.found(3)
+    original = [*founders]
+    joined = machines.grow(original)
+    machines.publish(joined, "early")
+    kill(original)
+    copies = [machines.make("--peers", flag(node, "--peers")) for node in founders]
+    for node, copy in zip(founders, copies, strict=True):
+        shutil.copytree(node.folder, copy.folder)
+        copy.set_flag("--peer-port", flag(node, "--peer-port"))
+        machines.readdress(node)
+    for node in founders:
+        node.set_flag("--peers", ",".join(map(address, founders)))
+        node.argv.append("--moved")
+    start(original)
+    machines.await_up(original)
+    moved = dict(enumerate(map(address, original)))
+    eventually("the new addresses", lambda: addresses(machines, joined) == moved)
+
+    start(copies)
+    machines.resume(copies)
+    assert machines.publish(copies[0], "copied") == {"early", "copied"}
+    eventually("a refusal", lambda: "is running at" in said(joined) or "different clusters" in said(joined), 20)
+    assert machines.publish(joined, "late") == {"early", "late"}
+    machines.await_up(original)

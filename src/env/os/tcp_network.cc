@@ -12,6 +12,9 @@ namespace {
 // end the attempt, whose successor dials again.
 constexpr Duration kGracePerPeer = 10ms;
 
+// A member counts as running for this long after a message.
+constexpr Duration kSignOfLife = 3s;
+
 }  // namespace
 
 TcpNetwork::TcpNetwork(Env& env, NodeLock& lock, Identity identity, const std::string& listen)
@@ -82,7 +85,10 @@ void TcpNetwork::expect(NodeId peer, const std::string& address, Incarnation com
                         Incarnation newest) {
   const std::lock_guard lock(mutex_);
   Peer& known = peers_[peer];
-  known.listed = address;
+  if (std::exchange(known.listed, address) != address) {
+    known.heard_at = Time::min();
+    known.double_of = 0;
+  }
   known.committed = committed;
   known.newest = newest;
 }
@@ -92,10 +98,37 @@ void TcpNetwork::expect(NodeId peer, const std::string& address, Incarnation com
 // copy.
 bool TcpNetwork::is_foreign(const Hello& hello) const {
   if (!badge_.is_foreign(hello.badge.cluster)) return false;
-  if (std::ranges::count(hello.lineage.value, badge_.cluster) > 0) return false;
+  const Lineage& theirs = hello.lineage.value;
+  if (std::ranges::count(theirs, badge_.cluster) > 0) {
+    return std::ranges::any_of(theirs, [this](ClusterId id) {
+      return copies_.contains(id) && std::ranges::count(lineage_, id) == 0;
+    });
+  }
   const auto peer = peers_.find(hello.from);
   return std::ranges::count(lineage_, hello.badge.cluster) == 0 || peer == peers_.end() ||
          peer->second.listed != hello.address;
+}
+
+// A member that runs on, well after it has called from a resumed cluster, exists twice. So that
+// cluster is a copy, and must not catch this node up when the member stops.
+void TcpNetwork::hear_listed(Peer& peer, Badge badge) {
+  peer.heard_at = env_.now();
+  peer.heard = badge;
+  if (peer.double_of != 0 && badge.cluster == badge_.cluster &&
+      peer.heard_at > peer.doubled_at + kSignOfLife) {
+    copies_.insert(std::exchange(peer.double_of, 0));
+  }
+  reclaim(peer, badge.incarnation);
+}
+
+// Whether a caller from another address stands for a member that is running, and is no successor.
+bool TcpNetwork::is_double(Peer& peer, Badge badge) {
+  const Time now = env_.now();
+  if (peer.heard_at < now - kSignOfLife) return false;
+  if (!peer.heard.is_foreign(badge.cluster)) return badge.incarnation <= peer.heard.incarnation;
+  if (badge.cluster == badge_.cluster) return false;  // The listed one has missed a resume.
+  if (std::exchange(peer.double_of, badge.cluster) != badge.cluster) peer.doubled_at = now;
+  return true;
 }
 
 std::string TcpNetwork::objection(const Hello& hello) {
@@ -104,9 +137,14 @@ std::string TcpNetwork::objection(const Hello& hello) {
   const auto found = peers_.find(hello.from);
   if (found == peers_.end()) return "";
   Peer& peer = found->second;
-  if (hello.address == peer.listed) reclaim(peer, hello.badge.incarnation);
-  if (hello.badge.incarnation >= peer.committed || hello.address == peer.listed) return "";
-  return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.listed);
+  if (hello.address == peer.listed) {
+    hear_listed(peer, hello.badge);
+  } else if (hello.badge.incarnation < peer.committed) {
+    return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.listed);
+  } else if (is_double(peer, hello.badge)) {
+    return fmt::format("node {} is running at {}", hello.from, peer.listed);
+  }
+  return "";
 }
 
 void TcpNetwork::redirect(Peer& peer, const std::string& address) {

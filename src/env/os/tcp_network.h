@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <thread>
 
 #include "env/os/link.h"
@@ -43,12 +44,18 @@ class TcpNetwork final : public Network {
     std::string listed;           // From expect(), as are the next two.
     Incarnation committed = 0;
     Incarnation newest = 0;
+    Time heard_at = Time::min();  // From the listed address,
+    Badge heard;                  // under this badge.
+    ClusterId double_of = 0;      // The resumed cluster whose node last called in its name,
+    Time doubled_at;              // first at this time.
     bool vouched = false;
     std::array<std::unique_ptr<Link>, kLanes> links;
   };
 
   Link* link(NodeId to, Lane lane);
   bool is_foreign(const Hello& hello) const;
+  void hear_listed(Peer& peer, Badge badge);
+  bool is_double(Peer& peer, Badge badge);
   std::string objection(const Hello& hello);
   void redirect(Peer& peer, const std::string& address);
   void reclaim(Peer& peer, Incarnation of_listed);
@@ -66,6 +73,7 @@ class TcpNetwork final : public Network {
   absl::flat_hash_map<NodeId, Peer> peers_;
   Badge badge_;
   Lineage lineage_;
+  std::set<ClusterId> copies_;  // Resumed from this cluster, which was seen to run beside them.
 
   std::array<std::atomic<uint64_t>, kLanes> sent_{};
   std::array<std::atomic<uint64_t>, kLanes> received_{};
