@@ -14,6 +14,8 @@ After a restore in place, the undone history could also outvote the restored one
 3. **A resume commits a new id.** The log keeps the last 48, its *lineage*. A node takes requests only under its committed id or a later one of the same lineage.
    So a node that missed the resume can be caught up, and cannot stand or lead against it. It is admitted only from its listed address.
 4. **Any other new address is committed by the leader**, which learns it from that node's acks.
+5. **A node that is heard at its listed address keeps its place** (`env/os/tcp_network.cc`). Another caller in its name is turned away, unless it is a later incarnation.
+   A copy at the original's former addresses learns so that it is one, and its resume clears the address of the member that told it.
 
 ## Choices
 

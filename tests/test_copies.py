@@ -181,8 +181,9 @@ def test_a_copy_at_the_former_addresses_is_turned_away_by_a_later_member(machine
     eventually("the new addresses", lambda: addresses(machines, joined) == moved)
 
     start(copies)
+    eventually("a refusal", lambda: "original is running at" in said(joined))
     machines.resume(copies)
     assert machines.publish(copies[0], "copied") == {"early", "copied"}
-    eventually("a refusal", lambda: "is running at" in said(joined) or "different clusters" in said(joined), 20)
+    assert addresses(machines, copies[0])[3] == ""
     assert machines.publish(joined, "late") == {"early", "late"}
     machines.await_up(original)

@@ -7,3 +7,5 @@
 **Cause:** A lone voter waits for the operator's word after a reboot, and `up` gives that word itself.
 
 Without that, `up` with one node would need an operator after every reboot.
+
+A mark in DIR that the cluster has grown was considered, and not built: a snapshot of the disk would undo the mark too.

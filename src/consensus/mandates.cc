@@ -119,7 +119,7 @@ std::optional<Stranger> Mandates::find_stranger(const Accounts& accounts,
 }
 
 // Those present say where they are. An absent member keeps the address that this node uses for it,
-// unless another has that now.
+// unless another has that now, or the member runs on with the original of this copy.
 std::map<NodeId, std::string> Mandates::gather_addresses(const Accounts& accounts) const {
   std::map<NodeId, std::string> addresses;
   std::set<std::string> taken;
@@ -128,7 +128,9 @@ std::map<NodeId, std::string> Mandates::gather_addresses(const Accounts& account
     if (known && !known->address.empty()) taken.insert(addresses[id] = known->address);
   }
   for (const Member& member : driver_.locate(driver_.raft().log().members())) {
-    addresses.emplace(member.id, taken.contains(member.address) ? "" : member.address);
+    const bool lost =
+        taken.contains(member.address) || rpc_.env().network().hears_original(member.id);
+    addresses.emplace(member.id, lost ? "" : member.address);
   }
   return addresses;
 }

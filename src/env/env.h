@@ -110,6 +110,10 @@ class Network {
   // address.
   virtual bool has_refused(NodeId peer, Duration within) const = 0;
 
+  // Whether that peer has just turned this node away, since it hears the same node at another
+  // address. A network on which no node can run twice never says so.
+  virtual bool hears_original(NodeId /*peer*/) const { return false; }
+
   // Bytes that were handed to send() and have not left yet. Bulk senders pace themselves by it.
   virtual size_t queued_bytes(NodeId to, Lane lane) const = 0;
 

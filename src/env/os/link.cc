@@ -231,6 +231,7 @@ awaitable<void> Link::greet(Connection& connection) {
                                                      identity_.badge(),
                                                      {identity_.lineage()}}));
   const Bytes refusal = co_await connection.read_greeting();
+  if (refusal.starts_with(kOriginalRuns)) told_of_original_at_ = boot_time();
   if (!refusal.empty()) throw Error(Code::kInvalid, "{}", refusal);
   connection.keep_open();
 }

@@ -10,6 +10,9 @@
 
 namespace tidecp::os {
 
+// Begins the refusal of a caller whose original is running. The original's address follows.
+inline constexpr std::string_view kOriginalRuns = "the caller's original is running at ";
+
 // The sending end of one lane to one peer. It dials when it has something to send, and drops what
 // is queued whenever a dial or its connection fails. Any thread may use it. Destroy it only once
 // `context` has stopped.
@@ -25,6 +28,7 @@ class Link {
   void flush();
   size_t queued_bytes() const { return queued_bytes_; }
   Time refused_at() const { return refused_at_; }
+  Time told_of_original_at() const { return told_of_original_at_; }
 
   // Dials once, if there is no connection, even with nothing to send.
   void open();
@@ -69,6 +73,7 @@ class Link {
   const Whereabouts::LookUp look_up_;
   std::atomic<bool> vouched_ = false;
   std::atomic<Time> refused_at_ = Time::min();
+  std::atomic<Time> told_of_original_at_ = Time::min();
 
   std::mutex mutex_;  // Guards this group.
   std::string address_;

@@ -142,7 +142,7 @@ std::string TcpNetwork::objection(const Hello& hello) {
   } else if (hello.badge.incarnation < peer.committed) {
     return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.listed);
   } else if (is_double(peer, hello.badge)) {
-    return fmt::format("node {} is running at {}", hello.from, peer.listed);
+    return fmt::format("{}{}", kOriginalRuns, peer.listed);
   }
   return "";
 }
@@ -204,6 +204,15 @@ bool TcpNetwork::has_refused(NodeId peer, Duration within) const {
     return link && link->refused_at() > since;
   };
   return found != peers_.end() && std::ranges::any_of(found->second.links, refused);
+}
+
+bool TcpNetwork::hears_original(NodeId peer) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = peers_.find(peer);
+  const auto told = [since = env_.now() - kSignOfLife](const std::unique_ptr<Link>& link) {
+    return link && link->told_of_original_at() > since;
+  };
+  return found != peers_.end() && std::ranges::any_of(found->second.links, told);
 }
 
 size_t TcpNetwork::queued_bytes(NodeId to, Lane lane) const {
