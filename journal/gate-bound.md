@@ -23,9 +23,14 @@ component twice its own energy.
 The gate closes once the bound, plus what the last refresh left owed, reaches the allowance. That is 70% of the lead at
 which the promise breaks.
 
+The assumption fails for a light new cell in a hole of a heavy pattern. So a batch is booked at its *reach*, if that is
+more: the root of its new cells, times its turnover, times the tensor's mean energy. That bounds the sum of |X' - X| over
+those cells, times the tensor's root mean square. For a batch of usual cells it is the turnover.
+
 Three things are not proved.
 
-- **The assumption.** A least-squares model can overshoot a cell. Components that cancel do so most.
+- **The assumption.** A least-squares model can overshoot a cell. Components that cancel do so most. A pattern may also
+  be far heavier than the root mean square, and light changes to cells that exist have no reach.
 - **The round's own step.** It is meant to lower the residual. If the estimated residual grows by more than the bound,
   that growth counts instead.
 - **What a refresh leaves.** It is a randomised search. The other 30% is for that.

@@ -1,9 +1,16 @@
 # light_flows_in_heavy_holes_pass_the_gate
 
-**Found by:** a model testing the fixes to the fit
+**Found by:** a model testing the fixes to the fit. 0.4.0 has it too.
 
-**Open.** Single flows in the empty cells of heavy patterns that have no component were published at 0.935 of a refit's fit.
+**How it showed:** Single flows in the empty cells of heavy patterns that have no component were published at 0.935 of a refit's fit.
 
-**Cause:** The gate assumes that a refit predicts little more in a new cell than its value. See [gate-bound.md](../gate-bound.md).
+**Cause:** The gate assumed that a refit predicts little more in a new cell than its value.
 
-0.4.0 has it too.
+**Fix:** It books a batch's *reach*, which allows for a prediction of the tensor's root mean square. The total has the stored
+place of one that was no longer used. [gate-bound.md](../gate-bound.md) has the argument, and what it leaves unproved.
+
+**Test:** `src/cp/sudden_events_test.cc`, `LightFlowsInTheHolesOfHeavyPatternsGetThemAComponent`.
+
+**Cost:** The gate closes sooner if new cells are lighter than the tensor's.
+
+**Wrong guesses:** The first attempt used `unit_energy`, which is capped at 1. It passed on log1p values and failed on raw counts.

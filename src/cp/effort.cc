@@ -33,6 +33,9 @@ struct Policy {
   double least_saved_sweeps = 8;
   int most_free_escapes = 10;
   int most_idle_escapes = 2;  // In a row, unless the model is crowded.
+  // This much work takes a tiny, new tensor of poor fit. It makes every escape, most from nothing.
+  double sweeps_for_restarts = 5000;
+  int most_restarts = 30;
 
   // Only crowded models have been seen to lose by more than contests can find. Their optima shift
   // as cells come. So at any size they get this many escapes, evenly spaced, while the tensor
@@ -167,16 +170,19 @@ class Improver {
 
   double make_free_escapes() {
     if (sweeps_ < kPolicy.least_saved_sweeps) return 0;
+    const bool restarts = !als_.mixed() && sweeps_ >= kPolicy.sweeps_for_restarts;
     const int count =
-        std::min<double>(sweeps_ / kPolicy.escape_sweeps + effort_.luck, kPolicy.most_free_escapes);
-    const int most_idle = agree(crowded()) ? count : kPolicy.most_idle_escapes;
+        std::min<double>(sweeps_ / kPolicy.escape_sweeps + effort_.luck,
+                         restarts ? kPolicy.most_restarts : kPolicy.most_free_escapes);
+    const int most_idle = agree(crowded()) || restarts ? count : kPolicy.most_idle_escapes;
     double gain = 0;
     for (int made = 0, idle = 0; made < count && idle < most_idle; ++made) {
       const int length = std::min(sweeps_ / count / 2, kPolicy.long_run);
-      const double won = search_.escape(
-          {.from_nothing = made == 0 && effort_.small() && sweeps_ >= kPolicy.sweeps_from_nothing,
-           .random_sweeps = std::max(length, kPolicy.random_sweeps),
-           .most_sweeps = std::max(length, kPolicy.settling_sweeps)});
+      const double won =
+          search_.escape({.from_nothing = (made == 0 || (restarts && made % 3 != 1)) &&
+                                          effort_.small() && sweeps_ >= kPolicy.sweeps_from_nothing,
+                          .random_sweeps = std::max(length, kPolicy.random_sweeps),
+                          .most_sweeps = std::max(length, kPolicy.settling_sweeps)});
       idle = agree(won > 0) ? 0 : idle + 1;
       gain += won;
     }

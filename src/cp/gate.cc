@@ -62,6 +62,16 @@ double allowance(double fit, double energy) {
 
 double allowance(const Summary& summary) { return allowance(fit(summary), summary.energy); }
 
+double reach(double turnover, double new_cells, double mean_energy) {
+  // The sizes of n changes add up to at most the root of n times their turnover.
+  return std::max(turnover, std::sqrt(std::abs(new_cells) * turnover * mean_energy));
+}
+
+double lead_between(const Accounts::Totals& before, const Accounts::Totals& now) {
+  // The books of an older release have no reach.
+  return kLeadPerTurnover * std::max(now.changed - before.changed, now.reach - before.reach);
+}
+
 double uncertainty(const Summary& summary) {
   return fit(residual_energy(summary) - 2 * drift(summary.accounts), summary.energy) - fit(summary);
 }
@@ -105,7 +115,7 @@ Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double room = std::max(allowance(summary) - std::max(accounts.owed, 0.0), 0.0);
   // The second term is the larger only if the rounds' own steps have done harm.
-  const double lead = std::max(kLeadPerTurnover * (accounts.now.changed - accounts.checked.changed),
+  const double lead = std::max(lead_between(accounts.checked, accounts.now),
                                accounts.now.unexplained - accounts.checked.unexplained);
   if (!accounts.trusted() || is_doubtful(summary) || lead > room ||
       unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {

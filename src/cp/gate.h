@@ -23,6 +23,13 @@ double allowance(const Summary& summary);
 // the model overshoots the cell. journal/gate-bound.md has the argument.
 inline constexpr double kLeadPerTurnover = 2;
 
+// A refit may predict a usual value in a new cell, however light that is: the cell may be a hole in
+// a heavy pattern. This is what then takes the turnover's place, given the cells' mean energy.
+double reach(double turnover, double new_cells, double mean_energy);
+
+// The most that the changes between two states of the books add to a refit's lead.
+double lead_between(const Accounts::Totals& before, const Accounts::Totals& now);
+
 // Whether the books are past believing. That closes the gate, and only a full refresh opens it.
 bool is_doubtful(const Summary& summary);
 

@@ -40,7 +40,7 @@ struct Accounts {
   struct Totals {
     double unexplained = 0;  // What rounds have added to the residual.
     double unfamiliar = 0;   // The same, less what a usual time bin would bring. It times flushes.
-    double unused = 0;       // Keeps its place in the stored form.
+    double reach = 0;        // See reach() in gate.h.
     double changed = 0;      // The changes' turnover. See tensor::Cells.
     double drift = 0;        // How far they may have led `inner` from its exact value.
     uint64_t doubts = 0;     // Calls of distrust().

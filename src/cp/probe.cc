@@ -54,7 +54,7 @@ double owed(const Summary& summary, const Watch& watch, std::span<const double> 
   if (watch.probed.values() == tensor::Values::kCount) {
     total += kAbsorbedCounts * (now.unexplained - before.unexplained);
   }
-  return std::min(total, before_changes + kLeadPerTurnover * (now.changed - before.changed));
+  return std::min(total, before_changes + lead_between(before, now));
 }
 
 std::vector<double> probe(Context context, const Model& frozen, const tensor::Cells& recent,

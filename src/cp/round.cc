@@ -210,6 +210,7 @@ News News::of(const tensor::Cells& changes) {
 void book(Summary& summary, const Cache& cache, News news, double inner) {
   const double residual_before = residual_energy(summary);
   const double previous_energy = hadamard(unflattened(summary.grams, summary.ids.size())).sum();
+  const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   summary.grams = flattened(cache.grams());
   summary.energy = std::max(summary.energy + news.energy, 0.0);
   summary.nonzeros += static_cast<int64_t>(news.nonzeros);
@@ -228,6 +229,7 @@ void book(Summary& summary, const Cache& cache, News news, double inner) {
   totals.unexplained += unexplained;
   totals.unfamiliar += std::clamp(unusual, kLeastUnfamiliar * unexplained, unexplained);
   totals.changed += news.size();
+  totals.reach += reach(news.size(), news.nonzeros, mean_energy);
 }
 
 Model round(Context context, const Model& model, const tensor::Cells& changes) {

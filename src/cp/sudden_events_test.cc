@@ -115,6 +115,22 @@ TEST_P(SuddenEventTest, LateFlowsThatCompletePatternsWithNoComponentGetThemOne) 
   }
 }
 
+TEST_P(SuddenEventTest, LightFlowsInTheHolesOfHeavyPatternsGetThemAComponent) {
+  Replay replay(given(8, Values::kCount));
+  Entries before(4);
+  Entries late(4);
+  for (uint64_t service = 0; service < 16; ++service) {
+    before.append(calls(service, 40, 0, 4, {0, service < 8 ? 0.505 : 0.495}));
+    if (service >= 8) late.append(calls(service, 40, 0, 4, {0.495, 1}));
+  }
+  std::ranges::fill(before.counts, 60);
+  replay.ingest(before);
+  replay.round(late);
+  EXPECT_EQ(need(replay.summary()), Need::kRefreshNow);
+  replay.ingest(Entries(4));
+  expect_the_promise(replay);
+}
+
 TEST_P(SuddenEventTest, ABlockThatComesInThinSlicesIsNotTakenForNoise) {
   Replay replay(given(4));
   Entries day(4);

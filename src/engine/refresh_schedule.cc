@@ -38,6 +38,9 @@ constexpr Duration kLeastPause = 2s;
 constexpr double kPauseInRefreshes = 3;
 constexpr double kPauseForANonzero = 1e-7;
 
+// A trickle never pauses, and hardly grows the tensor. Its flows wait as long as this many pauses.
+constexpr double kLongestWaitInPauses = 5;
+
 }  // namespace
 
 bool RefreshSchedule::is_due(const cp::Summary& summary) const {
@@ -51,10 +54,13 @@ bool RefreshSchedule::is_due(const cp::Summary& summary) const {
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
   const double pause = std::max({to_seconds(kLeastPause), kPauseInRefreshes * to_seconds(took_),
                                  kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
+  const Time now = attempt_.env().now();
+  const bool stopped =
+      attempt_.state().pending_entries == 0 && to_seconds(now - last_round_at_) > pause;
+  const bool overdue = !is_backlogged() && to_seconds(now - unswept_since_.value_or(now)) >
+                                               kLongestWaitInPauses * pause;
   // A worker of release 0.4.0 cannot be told to make the refresh a full one.
-  return !summary.exact && attempt_.state().pending_entries == 0 &&
-         to_seconds(attempt_.env().now() - last_round_at_) > pause &&
-         attempt_.state().roster.protocol() >= kLevel5;
+  return !summary.exact && (stopped || overdue) && attempt_.state().roster.protocol() >= kLevel5;
 }
 
 bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {
@@ -125,6 +131,7 @@ void RefreshSchedule::note_finish(bool swept, bool stalled) {
   finished_at_ = attempt_.env().now();
   // A probe says nothing about the full refresh that a backlog puts off.
   if (swept) took_ = finished_at_ - started_at_;
+  if (swept) unswept_since_.reset();
   if (swept && stalled && took_ > kLongRefresh) backlog_.note_stall();
   longest_ = std::max(longest_, finished_at_ - started_at_);
   finished_in_ = attempt_.state().latest_version();

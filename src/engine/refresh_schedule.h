@@ -16,8 +16,8 @@ class RefreshSchedule {
   bool is_due(const cp::Summary& summary) const;
   std::optional<uint64_t> take_start(const cp::Summary& summary);
 
-  // Whether the stream has stopped, and left a model that only rounds have brought up to date. One
-  // full refresh then does all that was put off for more cells to come.
+  // Whether the stream has stopped or only trickles, and has left a model that only rounds have
+  // brought up to date. One full refresh then does all that was put off for more cells to come.
   bool is_owed(const cp::Summary& summary) const;
 
   // Whether a round of this many entries will leave the gate closed, and more should be admitted
@@ -38,7 +38,9 @@ class RefreshSchedule {
   void note_entries(uint64_t entries) {
     entries_ += entries;
     missed_ += entries;
-    if (entries > 0) last_round_at_ = attempt_.env().now();
+    if (entries == 0) return;
+    last_round_at_ = attempt_.env().now();
+    if (!unswept_since_) unswept_since_ = last_round_at_;
   }
 
   void note_admissions();
@@ -57,6 +59,7 @@ class RefreshSchedule {
   uint64_t last_replay_ = 0;  // and before its last replay.
 
   Time last_round_at_ = attempt_.env().now();
+  std::optional<Time> unswept_since_;  // The first round after the last full refresh.
   Time started_at_;
   Time finished_at_ = Time::min();  // Of the last refresh,
   Version finished_in_ = 0;         // and the latest version then.
