@@ -8,10 +8,11 @@ spare.
 **Cause:** Pruning dropped what had under 3e-7 of the whole tensor's energy. Beside a still larger count, the loss of a
 merger was also lost in rounding.
 
-**Fix:** A component is measured only against those that it overlaps, and a merger costs at least its rounding. **Still
-open:** a new pattern below that share gets no component while the huge count is in the tensor. Contests are judged in
-floats, and cannot see its gain.
+A new pattern below that share got no component either. Contests are judged by fits that are summed in floats, and cannot see its gain.
 
-**Test:** `src/cp/rows_and_ids_test.cc`, `AHugeCountRetiresNoPatternThatItDoesNotTouch`.
+**Fix:** A component is measured only against those that it overlaps, and a merger costs at least its rounding. While the weakest
+component is lost in the fit's rounding, a refresh ends with *faint contests*. Those are judged by pruning, which needs only Gram matrices.
 
-**Cost:** None.
+**Test:** `src/cp/rows_and_ids_test.cc`, the tests with `HugeCount` in their names.
+
+**Cost:** One more scouting in a full refresh, if a column is unused or nearly so.

@@ -56,9 +56,11 @@ Als::Als(Context context, const tensor::Cells& all)
   std::array<double, 3> totals{all.energy(), static_cast<double>(all.nonzeros())};
   for (int mode = 0; mode < layout_.modes(); ++mode) totals[2] += layout_.keys(mode).size();
   context.team.sum(totals);
-  if (totals[1] >= kLeastCellsForFaint) faint_ = kFaintShare * totals[0] / totals[2];
   nonzeros_ = static_cast<uint64_t>(totals[1]);
   energy_ = nonzeros_ > 0 ? totals[0] : 0;
+  // A row that holds a whole cell is never faint, or all would be beside one huge count.
+  if (nonzeros_ >= kLeastCellsForFaint)
+    faint_ = std::min(kFaintShare * energy_ / totals[2], unit());
 }
 
 double Als::unit() const { return unit_energy(energy_, nonzeros_); }

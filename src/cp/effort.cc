@@ -89,6 +89,7 @@ struct Policy {
   double most_growth_to_follow_up = 0.25;
 
   int most_contests = 60;
+  int most_faint_contests = 8;
   double most_idle_contests = 4;
   double growth_for_a_contest = 0.1;  // Each such share of new energy allows another idle one.
   double contest_sweeps = 6;          // About what one takes.
@@ -111,6 +112,7 @@ class Improver {
     const double residual = als_.residual_energy(search_.incumbent());
     const double freely = roomy ? make_free_escapes() : 0;
     if (!roomy || !agree(make_paid_escapes(gain) > 0)) settle(gain + freely);
+    for (int held = 0; held < kPolicy.most_faint_contests && search_.faint_contest();) ++held;
     // A crowded model gains most by the later moves, and looks cannot see that coming.
     return crowded() ? gain + std::max(residual - als_.residual_energy(search_.incumbent()), 0.0)
                      : gain;

@@ -57,6 +57,16 @@ Merger merger(const PerMode& grams, Eigen::Index r, Eigen::Index s) {
   return best;
 }
 
+// For each component, the energy of those that it overlaps, itself included.
+Eigen::VectorXd touched(const PerMode& grams) {
+  constexpr double kLeastCongruence = 1e-4;
+  const Small overlap = hadamard(grams);
+  const Eigen::VectorXd own = overlap.diagonal();
+  const Eigen::VectorXd norms = own.cwiseMax(0).cwiseSqrt();
+  const Small least = kLeastCongruence * norms * norms.transpose();
+  return (overlap.array().abs() > least.array()).cast<double>().matrix() * own;
+}
+
 // Gives up the cheapest components of a model, one after another.
 class Dropper {
  public:
@@ -65,6 +75,10 @@ class Dropper {
     Eigen::Index component = 0;
     size_t mode = 0;                      // The mode that is solved again,
     std::optional<Eigen::Index> partner;  // unless the component merges into this one.
+
+    bool is_useless(const Eigen::VectorXd& least) const {
+      return loss <= 0 || loss < least[component];
+    }
   };
 
   explicit Dropper(PerMode grams) : grams_(std::move(grams)), kept_(grams_[0].cols()) {
@@ -89,8 +103,13 @@ class Dropper {
     return best;
   }
 
-  Choice cheapest() const {
-    return cheapest_for(std::ranges::min(kept_, {}, [&](auto r) { return cheapest_for(r).loss; }));
+  // One that is useless comes first. The rounding of a huge component's twin can exceed all that a
+  // small pattern holds.
+  Choice cheapest(const Eigen::VectorXd& least) const {
+    return cheapest_for(std::ranges::min(kept_, {}, [&](auto r) {
+      const Choice choice = cheapest_for(r);
+      return std::pair(!choice.is_useless(least), choice.loss);
+    }));
   }
 
   // Makes the same change to the columns of `mix` as to those of the model.
@@ -173,14 +192,13 @@ class Narrow {
 
   size_t width() const { return mix_[0].cols(); }
 
-  // Drops the least useful components down to `width`, and then those that are useless.
+  // Drops the components that are useless, and the least useful others down to `width`.
   void drop(size_t width, double least_share) {
     Dropper dropper(grams_);
+    const Eigen::VectorXd least = least_share * touched(grams_);
     while (dropper.kept().size() > 1) {
-      const Dropper::Choice choice = dropper.cheapest();
-      if (dropper.kept().size() <= width && choice.loss > 0 &&
-          choice.loss >= least_share * touched(choice.component))
-        break;
+      const Dropper::Choice choice = dropper.cheapest(least);
+      if (dropper.kept().size() <= width && !choice.is_useless(least)) break;
       dropper.drop(choice, mix_);
     }
     for (size_t mode = 0; mode < mix_.size(); ++mode) {
@@ -205,16 +223,6 @@ class Narrow {
   }
 
  private:
-  // The energy of the components that this one overlaps, itself included.
-  double touched(Eigen::Index r) const {
-    constexpr double kLeastCongruence = 1e-4;
-    const Small overlap = hadamard(grams_);
-    const Eigen::ArrayXd own = overlap.diagonal();
-    return (overlap.col(r).array().abs() > kLeastCongruence * (own * own[r]).sqrt())
-        .select(own, 0)
-        .sum();
-  }
-
   void set(size_t mode, Small mix) {
     mix_[mode] = std::move(mix);
     shared_[mode] = wide_[mode] * mix_[mode];
@@ -229,10 +237,14 @@ class Narrow {
 
 }  // namespace
 
-std::vector<double> losses(const PerMode& grams) {
+std::vector<double> losses(const PerMode& grams, double least_share) {
   const Dropper dropper(grams);
+  const Eigen::VectorXd least = least_share * touched(grams);
   std::vector<double> all;
-  for (const Eigen::Index r : dropper.kept()) all.push_back(dropper.cheapest_for(r).loss);
+  for (const Eigen::Index r : dropper.kept()) {
+    const Dropper::Choice choice = dropper.cheapest_for(r);
+    all.push_back(choice.is_useless(least) ? 0 : choice.loss);
+  }
   std::ranges::sort(all);
   return all;
 }

@@ -8,7 +8,8 @@ namespace tidecp::cp {
 
 // For each component, weakest first, the energy lost if it is given up. Either the others take over
 // what they can of it, by solving again whichever mode loses least, or it merges with one of them.
-std::vector<double> losses(const PerMode& grams);
+// It is 0 for one that prune() would drop at this `least_share`.
+std::vector<double> losses(const PerMode& grams, double least_share = 0);
 
 // Narrows a model to `rank` components. Returns a matrix T_n for each mode such that the factors
 // A_n T_n are close to the wide model, and balanced. A component that adds under `least_share` of

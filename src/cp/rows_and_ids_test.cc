@@ -67,15 +67,60 @@ TEST_P(RowsAndIdsTest, AHugeCountRetiresNoPatternThatItDoesNotTouch) {
   }
 }
 
-// A known issue: journal/bugs/large_count_retires_all_patterns.md.
-TEST_P(RowsAndIdsTest, DISABLED_APatternThatFollowsAHugeCountGetsAComponent) {
-  Replay replay(setup(8, GetParam()));
-  Entries huge(4);
-  huge.append({key(9999), key(9999), key(1), key(0)}, 1e15);
-  replay.ingest(huge);
-  replay.ingest(block(3, 0));
-  refresh_now(replay);
+TEST_P(RowsAndIdsTest, AHugeCountThatKeepsGrowingRetiresNoPatternThatItDoesNotTouch) {
+  Replay replay({.settings = {.rank = 8}, .values = tensor::Values::kCount, .members = GetParam()});
+  Entries services = noise(500, 0, 5000, 1);
+  for (int pattern = 1; pattern <= 6; ++pattern) services.append(block(pattern, 0));
+  replay.ingest(services);
+  std::vector<ComponentId> ids;
+  for (int pattern = 2; pattern <= 6; ++pattern)
+    ids.push_back(holder_of(replay, key(100 * pattern)));
+  for (int batch = 0; batch < 30; ++batch) {
+    Entries huge(4);
+    huge.append({key(100), key(100), key(80), key(0)}, 4'294'967'295);
+    replay.ingest(huge);
+    ASSERT_THAT(live_ids(replay.summary()), testing::IsSupersetOf(ids)) << batch;
+  }
   EXPECT_NEAR(predicted(replay, {key(300), key(300), key(1), key(0)}), 1, 0.01);
+}
+
+TEST(CoreTest, AHugeCountRetiresNoPatternOfALargeTensor) {
+  Replay replay(setup(4));
+  Entries before = noise(2'100'000, 0, 20'000, 1);
+  for (int pattern = 1; pattern <= 3; ++pattern) before.append(block(pattern, 1, 10));
+  replay.load(before);
+  refresh_now(replay);
+  const ComponentId id = holder_of(replay, key(300));
+  Entries huge(4);
+  huge.append({key(99'999), key(99'999), key(1), key(0)}, 1e12);
+  replay.ingest(huge);
+  EXPECT_EQ(holder_of(replay, key(300)), id);
+  EXPECT_NEAR(predicted(replay, {key(300), key(300), key(1), key(1)}), 10, 0.1);
+}
+
+TEST_P(RowsAndIdsTest, APatternThatFollowsAHugeCountGetsAComponent) {
+  for (const double count : {1e6, 1e10, 1e15}) {
+    Replay replay(setup(8, GetParam()));
+    Entries huge(4);
+    huge.append({key(9999), key(9999), key(1), key(0)}, count);
+    replay.ingest(huge);
+    replay.ingest(block(3, 0));
+    refresh_now(replay);
+    EXPECT_NEAR(predicted(replay, {key(300), key(300), key(1), key(0)}), 1, 0.01) << count;
+    EXPECT_EQ(live_ids(replay.summary()).size(), 2) << count;
+  }
+}
+
+TEST_P(RowsAndIdsTest, BesideAHugeCountAPatternTakesThePlaceOfAWeakerOne) {
+  Replay replay(setup(3, GetParam()));
+  Entries before = block(1, 0, 2);
+  before.append(block(2, 0));
+  before.append({key(9999), key(9999), key(1), key(0)}, 1e12);
+  replay.ingest(before);
+  replay.ingest(block(3, 0, 3));
+  refresh_now(replay);
+  EXPECT_NEAR(predicted(replay, {key(100), key(100), key(1), key(0)}), 2, 0.01);
+  EXPECT_NEAR(predicted(replay, {key(300), key(300), key(1), key(0)}), 3, 0.01);
 }
 
 TEST_P(RowsAndIdsTest, ALabelThatWasSentOnlyWithZeroHasARow) {

@@ -14,9 +14,13 @@ namespace {
 
 // Shares of the tensor's energy below this are lost in the rounding of floats.
 constexpr double kNegligible = 3e-7;
+constexpr double kMostRounding = 1e-5;  // Of a fit that a sweep has summed.
 
 // A scout grows once the incumbent makes way for it, so it need not beat the weakest outright.
 constexpr double kRival = 0.8;
+
+// A faint contest is won if, in the order of their worth, some component has this many times more.
+constexpr double kFaintLead = 1.1;
 
 // A search sends this many times the scouts of a probe. A pass over the cells costs little more for
 // them, and they often make another contest needless.
@@ -94,7 +98,8 @@ double Search::quick_contest(double least) {
 }
 
 double Search::hopeful_contest(double least) {
-  std::optional<Factors> challenger = quick_challenger(least);
+  const double rival = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
+  std::optional<Factors> challenger = quick_challenger(least, rival);
   if (!challenger) return 0;
   als_.quick_sweep(*challenger);
   const double lead = als_.cost(incumbent_) - als_.cost(*challenger);
@@ -108,15 +113,32 @@ double Search::hopeful_contest(double least) {
   return gain;
 }
 
-std::optional<Factors> Search::quick_challenger(double least_promise) {
+bool Search::faint_contest() {
+  Team& team = als_.layout().team();
+  const double rounding = kMostRounding * als_.energy();
+  const std::vector<double> before = losses(incumbent_.grams, kNegligible);
+  if (als_.mixed() || !team.agree(before.front() < rounding)) return false;
+  std::optional<Factors> challenger = quick_challenger(0, kClearLead * before.front());
+  if (!challenger) return false;
+  als_.quick_sweep(*challenger);
+  const auto no_better = [](double now, double then) { return now <= kFaintLead * then; };
+  if (team.agree(als_.cost(*challenger) > als_.cost(incumbent_) + rounding ||
+                 std::ranges::equal(losses(challenger->grams, kNegligible), before, no_better))) {
+    als_.layout().share(incumbent_.rows);
+    return false;
+  }
+  incumbent_ = *std::move(challenger);
+  return true;
+}
+
+std::optional<Factors> Search::quick_challenger(double least_promise, double least_find) {
   PerMode grams = incumbent_.grams;
   Scouts scouts = miniature_ ? scout_miniature(grams) : scout_all_cells();
   scouts.rows.copies.clear();
   const std::vector<double> weakest = losses(incumbent_.grams);
-  const double bar = kRival * weakest.front() + kNegligible * als_.energy();
   size_t joining = 0;
   double promise = 0;
-  for (; joining < scouts.finds.size() && scouts.finds[joining].energy > bar; ++joining) {
+  for (; joining < scouts.finds.size() && scouts.finds[joining].energy > least_find; ++joining) {
     if (joining < weakest.size()) {
       promise += std::max(scouts.finds[joining].energy - weakest[joining], 0.0);
     }

@@ -18,7 +18,7 @@ tensor::Cells search_sample(const Layout& layout, uint64_t seed);
 
 // The search for a better model of all cells. An incumbent meets challengers, and is replaced only
 // by one whose exact fit is better than its own, or well above an estimate of that. Methods are
-// collective, and return the energy gained.
+// collective, and most return the energy gained.
 class Search {
  public:
   // `start` is the first incumbent. Borrows `als`. Quick contests scout the miniature, if given.
@@ -50,6 +50,10 @@ class Search {
   // it on. Only those that promise clearly more than the weakest component holds are tried.
   double split_contest();
 
+  // A contest among patterns whose gain is lost in the rounding of the fit, as beside a huge count.
+  // Pruning still tells their worth, so it is the judge. Returns whether the incumbent has changed.
+  bool faint_contest();
+
   // A challenger that leaves the incumbent's local optimum, in up to four steps. It must win
   // clearly: where the best model is not unique, its components are arbitrary blends of patterns
   // that scouts keep apart.
@@ -74,7 +78,7 @@ class Search {
   Scouts scout_all_cells();
   Scouts scout_miniature(PerMode& grams);
   Shards explained() const;
-  std::optional<Factors> quick_challenger(double least_promise);
+  std::optional<Factors> quick_challenger(double least_promise, double least_find);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
