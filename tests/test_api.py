@@ -170,14 +170,18 @@ def test_resends_count_once_and_gaps_show(api: Api) -> None:
 def test_every_spelling_of_a_batch_is_the_same_batch(api: Api) -> None:
     hosts = [ipaddress.IPv6Address(text).packed for text in ("::ffff:10.7.0.1", "2001:db8::7:1")]
     binary = struct.pack("<4s3B5BI", b"\x89TCB", 1, 0, 4, 16, 16, 2, 4, 0, 1)
-    binary += b"".join(hosts) + struct.pack("<HI", 53, FIRST_HOUR)
+    binary += b"".join(hosts) + struct.pack("<HI", 53, FIRST_HOUR + 600)
     published = api.publish("spelling/0", binary, "application/x-tidecp-batch")
     for body in (
-        csv(f"10.7.0.1,2001:db8::7:1,53,{FIRST_HOUR},1"),
-        csv(f"::ffff:10.7.0.1,2001:0DB8:0:0:0:0:7:1,53,{FIRST_HOUR + 3599}.5,"),
+        csv(f"10.7.0.1,2001:db8::7:1,53,{FIRST_HOUR + 600},1"),
+        csv(f"::ffff:10.7.0.1,2001:0DB8:0:0:0:0:7:1,53,{FIRST_HOUR + 600}.5,"),
         '\ufeff\r\nTS,note,Port,dst,src\r\n\r\n2023-11-14T23:10:00Z,"a,b", 53 ,2001:db8::7:1,"10.7.0.1"',
     ):
         assert api.put("spelling/0", body.encode()).status == 200, body
+    for seq, second in enumerate((FIRST_HOUR, f"{FIRST_HOUR + 3599}.5"), 1):
+        assert api.put(f"spelling/{seq}", csv(f"10.7.0.1,2001:db8::7:1,53,{second},1").encode()).status == 200
+    receipts = api.get("/v1/producers/spelling").json()["receipts"]
+    assert [receipt["digest"] for receipt in receipts] == [receipts[0]["digest"]] * 3  # All are of one cell.
     for row in ("src/10.7.0.1", "dst/2001:db8::7:1"):
         assert api.get(f"/v1/versions/{published['version']}/rows/{row}").json()["label"] == row.partition("/")[2]
 

@@ -203,3 +203,27 @@ def test_fractions_pass_the_check_of_a_recovery(start_cluster: StartCluster, val
             kill(cluster.nodes)
             start(cluster.nodes)
     assert not any("differ" in node.log.read_text() for node in cluster.nodes)
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        pytest.param([(1, 1800, 2), (2, 1801, 1)], id="later in the hour"),
+        pytest.param([(1, 1, 2), (2, 0, 1)], id="times swapped"),
+        pytest.param([(1, 0, 1), (1, 0, 1), (2, 1, 1)], id="a count split"),
+    ],
+)
+def test_other_flows_that_add_up_to_the_same_cells_are_no_resend(
+    other: list[tuple[int, int, int]], start_cluster: StartCluster
+) -> None:
+    def lines(flows: list[tuple[int, int, int]]) -> str:
+        return "".join(f"10.0.0.{host},192.0.2.1,443,{FIRST_HOUR + second},{count}\n" for host, second, count in flows)
+
+    cluster = start_cluster(3, rank=2)
+    first = [(1, 0, 2), (2, 1, 1)]
+    ack = put(cluster, "p/0", lines(first)).json()
+    for _ in ("before", "after a replay of the log"):
+        assert put(cluster, "p/0", lines(other)).status == 409
+        assert put(cluster, "p/0", lines(first[::-1])).json() == ack
+        kill(cluster.nodes)
+        start(cluster.nodes)

@@ -60,7 +60,7 @@ def test_every_form_of_a_batch_is_the_same_batch(cluster: Cluster) -> None:
     forms: list[dict[str, Any]] = [
         {"src": np.array([0x0A000001]), "count": [1]},
         {"dst": ["::ffff:10.0.0.2"], "port": [443.0]},
-        {"ts": np.array(["2026-01-01T00:59:59.9"], "datetime64[ms]")},
+        {"ts": np.array(["2026-01-01T00:00:00.9"], "datetime64[ms]")},
         {"ts": pd.Series([pd.Timestamp("2026-01-01T05:30+05:30")]), "src": pd.Series(["10.0.0.1"], dtype="category")},
         {"port": pd.array([443], "UInt16"), "ts": pd.Series([HOUR], dtype="Int64"), "count": pd.array([1], "Int8")},
         {"src": pd.array([0x0A000001], "UInt32"), "dst": pd.array(["10.0.0.2"], "string")},

@@ -2,8 +2,21 @@
 
 **Found by:** a model testing the clients
 
-**Open.** A batch's digest is a sum over its cells, taken after times are binned. So other flows that add up to the same
-cells pass for a resend, get 200, and are not stored. A fix needs a second digest of the rows as sent, beside the one
-that `ingest` compares. None was tried.
+**How it showed:** A collector that had lost its count sent seq 0 again, with the same hosts' flows of half an hour
+later. It got 200, and the flows were not stored.
 
-**Test:** Its script in `tests/known_issues/`.
+**Cause:** A batch's digest is a sum over its cells, taken after times are binned, and is linear in the counts. The
+number of entries was not compared.
+
+**Fix:** The node that takes a batch also hashes each row as it was sent, and the ledger keeps 28 bits of the sum
+(`SentRows`). The number of entries is compared too. The old digest stays, since receipts show it and `ingest` adds it
+up. The new one shares a stored number with `ahead_of_clock`, so no layout changes, and is written only from protocol 5
+on.
+
+**Test:** `test_other_flows_that_add_up_to_the_same_cells_are_no_resend` in `tests/test_ledger.py`.
+
+**Cost:** Six bytes of the ledger for each remembered batch, and one more pass over a batch's rows.
+
+Two tests of spellings sent another second of the same hour as a resend, to show that it fell into the same bin. They
+now spell one second in every way, and the receipts' digests show the binning. A program that changes its rows' times
+between tries now gets 409. A batch that 0.4.0 admitted has no such digest, and none can be made later.

@@ -120,7 +120,6 @@ void read_counts(uint8_t bytes, const char* column, std::vector<double>& counts)
 }
 
 void check_ports_and_bin_times(const Schema& schema, tensor::Entries& entries) {
-  Key bin;
   for (size_t i = 0; i < entries.size(); ++i) {
     const uint64_t port = entries.keys[kPort][i].low;
     const uint64_t seconds = entries.keys[kHour][i].low;
@@ -128,9 +127,8 @@ void check_ports_and_bin_times(const Schema& schema, tensor::Entries& entries) {
     if (seconds > kMaxTimestamp) {
       throw Error(Code::kInvalid, "entry {}: ts {} is beyond the year 9999", i + 1, seconds);
     }
-    if (seconds - bin.low >= schema.bin_seconds()) bin = schema.bin_of(seconds);
-    entries.keys[kHour][i] = bin;
   }
+  schema.bin_times(entries.keys[kHour]);
 }
 
 uint8_t bytes_for(uint64_t largest) {

@@ -44,6 +44,15 @@ Schema Schema::tensor(int modes) {
   return schema;
 }
 
+void Schema::bin_times(std::span<Key> times) const {
+  if (!is_flows()) return;
+  Key bin;
+  for (Key& time : times) {
+    if (time.low - bin.low >= bin_seconds_) bin = bin_of(time.low);
+    time = bin;
+  }
+}
+
 Schema Schema::described(const std::vector<std::string>& mode_names, uint64_t bin_seconds) {
   if (mode_names == Schema().mode_names()) return flows(bin_seconds);
   const Schema schema = tensor(mode_names.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,6 +42,12 @@ class Schema {
 
   // The label of the bin that holds a time. Flows only.
   Key bin_of(uint64_t seconds) const { return {0, seconds - seconds % bin_seconds_}; }
+
+  // Rounds each time down to its bin. A generic tensor's labels stay as they are.
+  void bin_times(std::span<Key> times) const;
+
+  // The same modes, with times kept to the second.
+  Schema unbinned() const { return is_flows() ? flows(1) : *this; }
 
   // Any time within a bin names that bin. The first throws kInvalid, with the cause.
   Key parse_label(int mode, std::string_view text) const;

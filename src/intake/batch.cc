@@ -1,5 +1,7 @@
 #include "intake/batch.h"
 
+#include "flows/batch.h"
+
 namespace tidecp::intake {
 namespace {
 
@@ -41,6 +43,17 @@ uint64_t median(const TimeCounts& times, uint64_t entries) {
 
 }  // namespace
 
+uint32_t digest_rows(const tensor::Entries& entries) {
+  static_assert(flows::kMaxBatchEntries < size_t{1} << ledger::SentRows::kCountBits);
+  uint64_t sum = 0;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    auto row = std::bit_cast<uint64_t>(entries.counts[i] + 0.0);  // Either zero is the same.
+    for (const std::vector<Key>& keys : entries.keys) row = hash(keys[i], row);
+    sum += row;
+  }
+  return std::max<uint32_t>(sum >> (64 - ledger::SentRows::kDigestBits), 1);
+}
+
 TimeCounts count_times(const tensor::Entries& entries) {
   TimeCounts times;
   auto bin = times.end();
@@ -54,11 +67,11 @@ TimeCounts count_times(const tensor::Entries& entries) {
 
 Batch make_batch(ledger::BatchId id, tensor::Entries entries, TimeCounts& times,
                  std::optional<uint64_t> horizon) {
-  Batch batch{{std::move(id), entries.digest(), entries.size(), 0, kinds_of(entries.counts)}};
+  Batch batch{{std::move(id), entries.digest(), entries.size(), {}, kinds_of(entries.counts)}};
   if (horizon) {
     times.erase(times.upper_bound(*horizon), times.end());
     entries.keep_times({}, {0, *horizon});
-    batch.stub.ahead_of_clock = batch.stub.entries - entries.size();
+    batch.stub.rows.ahead_of_clock = batch.stub.entries - entries.size();
   }
   batch.time = median(times, entries.size());
   batch.labels = {count_labels(entries)};

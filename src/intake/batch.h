@@ -19,6 +19,9 @@ struct Batch {
   uint64_t weight() const { return std::max(stub.entries, labels.value); }
 };
 
+// For SentRows. The order of the entries plays no part.
+uint32_t digest_rows(const tensor::Entries& entries);
+
 // How many entries a batch has in each time bin.
 using TimeCounts = std::map<uint64_t, uint64_t>;
 

@@ -42,6 +42,7 @@ Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint
 
 Admission Intake::put(Batch batch) {
   if (const auto admission = outcome(batch.stub)) return *admission;
+  if (ledger_.state().roster.protocol() < kLevel5) batch.stub.rows.digest = 0;
   if (!writer_.find(batch.stub.id) && room_.never_fits(batch)) {
     return refuse(batch.stub, Error(Code::kTooLarge,
                                     "a batch of {} entries and about {} labels is too large for "
@@ -61,7 +62,10 @@ std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
   if (admission && admission->version > ledger_.state().latest_version()) {
     admission->version = ledger_.state().next_version();
   }
-  if (admission && admission->digest == stub.digest) return admission;
+  if (admission && admission->digest == stub.digest && admission->entries == stub.entries &&
+      !admission->rows.differ_from(stub.rows)) {
+    return admission;
+  }
   throw Error(admission ? Code::kConflict : Code::kGone,
               "batch {} of {} was already sent{}; new rows need an unused seq, such as {}",
               stub.id.seq, stub.id.producer,

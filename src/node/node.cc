@@ -121,9 +121,12 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
     await_arrival();
     return window_.matters();
   });
+  const uint32_t rows_digest = intake::digest_rows(entries);
+  settings().schema.bin_times(entries.keys.back());
   intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
   const auto horizon = locked(env_, [&] { return window_.horizon(times); });
   intake::Batch made = intake::make_batch({producer, seq}, std::move(entries), times, horizon);
+  made.stub.rows.digest = rows_digest;
   packed(made.entries.size());
   return locked(env_, [&] {
     await_quorum();
@@ -132,8 +135,8 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
     const ledger::Admission batch = intake_.put(std::move(made));
     const uint64_t late = window_.entries_before(times, batch.version);
     return serve::Acknowledgement{batch.entries, batch.version,
-                                  std::min(late + batch.ahead_of_clock, batch.entries),
-                                  batch.ahead_of_clock};
+                                  std::min(late + batch.rows.ahead_of_clock, batch.entries),
+                                  batch.rows.ahead_of_clock};
   });
 }
 

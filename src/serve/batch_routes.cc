@@ -29,8 +29,8 @@ tensor::Entries read_entries(Exchange& exchange, const Settings& settings,
   // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
   const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
   entry_memory.grow_to(std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes);
-  tensor::Entries entries =
-      flows::decode_batch(settings.schema, settings.values, exchange.header("Content-Type"), body);
+  tensor::Entries entries = flows::decode_batch(settings.schema.unbinned(), settings.values,
+                                                exchange.header("Content-Type"), body);
   entry_memory.settle(entries.size() * entry_bytes);
   Bytes().swap(body);
   exchange.note_body_freed();

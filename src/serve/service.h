@@ -203,6 +203,7 @@ class Service {
   // Throws kUnavailable until the node knows them.
   virtual Settings settings() = 0;
 
+  // The times are as they were sent, not yet binned.
   // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
   virtual Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
                               Packed packed) = 0;

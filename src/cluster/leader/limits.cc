@@ -78,7 +78,13 @@ uint64_t retention(const ledger::State& state, const Reports& reports) {
   }
   const bool agreed = !wishes.empty() && std::cmp_equal(std::ranges::count(wishes, wishes.front()),
                                                         state.roster.members.size());
-  return agreed ? wishes.front() : most;
+  const uint64_t bins = agreed ? wishes.front() : most;
+  // Below level 5 the state cannot note that a window is too short, other than by having no
+  // retention. So expiry rests until then.
+  const bool outgrows_window =
+      state.has_window() &&
+      (state.retained_bins == 0 || ledger::keeps_more(bins, state.retained_bins));
+  return outgrows_window && state.roster.protocol() < kLevel5 ? 0 : bins;
 }
 
 }  // namespace tidecp::leader

@@ -154,5 +154,21 @@ TEST_F(RetentionTest, AllMustAgreeToShortenItAndOneCanLengthenIt) {
   EXPECT_EQ(kept(), 0);
 }
 
+TEST_F(RetentionTest, WhenItIsLengthenedDuringAnUpgradeTheWindowOpensAfterIt) {
+  state_.roster.members[4].protocol = kLevel5 - 1;
+  apply(ledger::Retain{2});
+  apply(ledger::Advance{{{state_.attempt, 1, 0, {}, {.window_start = Key{0, 7200}}}}});
+  wish({2, 2, 2, 2, 2});
+  EXPECT_EQ(kept(), 2);
+  for (const uint64_t last : {2, 48}) {
+    wish({48, 48, 48, 48, last});
+    apply(ledger::Retain{kept()});
+  }
+  state_.roster.members[4].protocol = kLevel5;
+  apply(ledger::Retain{kept()});
+  EXPECT_EQ(state_.retained_bins, 48);
+  EXPECT_TRUE(state_.must_open_window());
+}
+
 }  // namespace
 }  // namespace tidecp::leader

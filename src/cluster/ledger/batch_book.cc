@@ -140,8 +140,8 @@ bool BatchBook::admit(const BatchStub& batch, Version version, Version oldest,
   ranges -= seqs.size();
   insert(seqs, batch.id.seq);
   ranges += seqs.size();
-  remember(batch.id.producer,
-           {batch.id.seq, version, batch.digest, batch.entries, batch.ahead_of_clock}, policy);
+  remember(batch.id.producer, {batch.id.seq, version, batch.digest, batch.entries, batch.rows},
+           policy);
   note_sender(version, batch.id.producer);
   if (count % period_length(policy) == 0) forget_old(oldest, policy);
   return true;

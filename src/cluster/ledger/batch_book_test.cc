@@ -21,10 +21,10 @@ bool admit(BatchBook& book, const BatchId& id, const Policy& policy = kSmall) {
 TEST(BatchBook, AdmitsAnIdOnce) {
   BatchBook book;
   EXPECT_FALSE(book.find({"a", 0}));
-  EXPECT_TRUE(book.admit({{"a", 0}, 11, 5, 2}, 3, 0));
+  EXPECT_TRUE(book.admit({{"a", 0}, 11, 5, {2, 7}}, 3, 0));
   EXPECT_FALSE(book.admit({{"a", 0}, 22, 6}, 4, 0));
   EXPECT_EQ(book.count, 1);
-  EXPECT_EQ(book.find({"a", 0}), (Admission{0, 3, 11, 5, 2}));
+  EXPECT_EQ(book.find({"a", 0}), (Admission{0, 3, 11, 5, {2, 7}}));
   EXPECT_EQ(book.accounts("a"), (std::vector<Account>{{0, 0, 5, 11}}));
   EXPECT_TRUE(book.accounts("b").empty());
 }

@@ -19,7 +19,7 @@ void BatchPage::append(const Admission& batch) {
   writer.put(static_cast<int64_t>(batch.seq - first_seq));
   writer.put(batch.version - first_version);
   writer.put(batch.entries);
-  writer.put(batch.ahead_of_clock);
+  writer.put(batch.rows);
   writer.raw(&batch.digest, sizeof batch.digest);
   encoded += writer.take();
 }
@@ -32,7 +32,7 @@ std::vector<Admission> BatchPage::batches() const {
     batch.seq = first_seq + static_cast<uint64_t>(reader.get<int64_t>());
     batch.version = first_version + reader.varint();
     batch.entries = reader.varint();
-    batch.ahead_of_clock = reader.varint();
+    batch.rows = reader.get<SentRows>();
     std::memcpy(&batch.digest, reader.raw(sizeof batch.digest).data(), sizeof batch.digest);
   }
   return all;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "cluster/ledger/sent_rows.h"
 
 namespace tidecp::ledger {
 
@@ -12,12 +13,12 @@ struct Admission {
   Version version = 0;  // The first to cover it.
   uint64_t digest = 0;
   uint64_t entries = 0;
-  uint64_t ahead_of_clock = 0;
+  SentRows rows;
 
   bool operator==(const Admission&) const = default;
 };
 
-// A few dozen batches of one producer, in order of admission. They stay encoded, at about 13 bytes
+// A few dozen batches of one producer, in order of admission. They stay encoded, at about 19 bytes
 // each, so a snapshot only copies them.
 struct BatchPage {
   static constexpr uint32_t kMostBatches = 64;

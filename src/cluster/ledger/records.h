@@ -7,6 +7,7 @@
 #include "base/key.h"
 #include "base/protocol.h"
 #include "cluster/ledger/coverage.h"
+#include "cluster/ledger/sent_rows.h"
 #include "cluster/ledger/settings.h"
 #include "findings/book.h"
 #include "fragments/receipt.h"
@@ -62,7 +63,7 @@ struct BatchStub {
   BatchId id;
   uint64_t digest = 0;  // This and `entries` are of the batch as it was sent.
   uint64_t entries = 0;
-  uint64_t ahead_of_clock = 0;  // Entries that were left out, as too far in the future.
+  SentRows rows;
   CountKinds counts;
 };
 

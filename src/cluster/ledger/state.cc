@@ -54,8 +54,8 @@ std::optional<uint64_t> State::window_end() const {
 }
 
 bool State::must_open_window() const {
-  return latest() != nullptr && latest()->figures.window_start &&
-         (retained_bins == 0 || later.window_is_short) && roster.protocol() >= kLevel5;
+  return has_window() && (retained_bins == 0 || later.window_is_short) &&
+         roster.protocol() >= kLevel5;
 }
 
 uint64_t State::dropped_before(Version version) const {
@@ -310,7 +310,8 @@ void State::on(uint64_t /*index*/, const Prepare& prepare) {
 }
 
 void State::on(uint64_t /*index*/, const Retain& retain) {
-  if (roster.protocol() >= kLevel5 && keeps_more(retain.bins, retained_bins) && window_end()) {
+  if (roster.protocol() >= kLevel5 && has_window() &&
+      (retained_bins == 0 || keeps_more(retain.bins, retained_bins))) {
     later.window_is_short = true;
   }
   retained_bins = retain.bins;

@@ -85,6 +85,8 @@ struct State {
   // not be rebuilt.
   bool is_saved_ahead() const;
 
+  bool has_window() const { return latest() != nullptr && latest()->figures.window_start; }
+
   // With retention, the first time after the latest version's window.
   std::optional<uint64_t> window_end() const;
 

@@ -165,7 +165,7 @@ Advance upgrade(const old::Advance& before) {
     advance.admit.push_back({offer.receipt, offer.writer});
     for (const old::BatchStub& batch : offer.batches) {
       advance.admit.back().batches.push_back(
-          {batch.id, batch.digest, batch.entries, 0, {.unknown = true}});
+          {batch.id, batch.digest, batch.entries, {}, {.unknown = true}});
     }
   }
   return advance;
