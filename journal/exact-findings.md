@@ -21,8 +21,8 @@ and lies beside the book in a snapshot. While some worker may be of 0.4.0, surve
 
 ## Monitor or repeated scan
 
-The cells cannot tell them apart for certain, and a missed scan is the worse mistake. So only a fibre that has been steady for 12 bins, at 4 flows or more, is taken for a monitor's.
-A scan that comes back up to three times an hour stays listed for good. The manual had promised that any second round ends the finding, which would let a scanner hide by scanning twice.
+The cells cannot tell them apart for certain, and a missed scan is the worse mistake. So only a fibre on the port of a monitoring protocol that has been steady for 12 bins, at 4 flows or more, is taken for a monitor's.
+Any other scan that comes back stays listed for good. The manual had promised that any second round ends the finding, which would let a scanner hide by scanning twice.
 
 ## Cost
 

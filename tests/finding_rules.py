@@ -1,4 +1,7 @@
-"""The rules of docs/findings.md, by brute force. No destination of a scattered scan may be busy."""
+"""The rules of docs/findings.md, by brute force, for a cluster that retains all bins.
+
+No destination of a scattered scan may be busy.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
@@ -8,7 +11,7 @@ Fibre = tuple[int, int, int]  # A source, a destination and a port. Hosts are IP
 Cells = dict[Fibre, dict[int, int]]  # The flows in each bin.
 Subject = tuple[str, int, int]  # A kind with a scan's source and 0, or with a beacon's destination and port.
 EVERYDAY = {53, 80, 123, 443}
-ATTACKED = {22, 23, 135, 139, 445, 1433, 2323, 3306, 3389, 5555, 5900, 6379}
+MONITORING = {161, 4949, 5666, 6556, 9100, 9182, 10050, 12489}
 
 
 @dataclass
@@ -47,7 +50,7 @@ def steady_bins(bins: dict[int, int]) -> int:
 
 
 def is_probe(bins: dict[int, int], port: int) -> bool:
-    is_poll = port not in ATTACKED and steady_bins(bins) >= 12 and median(bins) >= 4
+    is_poll = port in MONITORING and steady_bins(bins) >= 12 and median(bins) >= 4
     return sum(bins.values()) <= 8 * len(bins) and not is_poll
 
 
@@ -57,7 +60,10 @@ def port_scan(cells: Cells, own: list[Fibre]) -> list[Fibre]:
         in_a_bin = max(Counter(hour for it in fan for hour in cells[it]).values())
         is_wide = len(fan) >= 64 or in_a_bin >= 32 or len(fan) >= max(20, len(own) / 10)
         if is_wide and sum(it[2] >= 32768 for it in fan) < 0.95 * len(fan):
-            found += fan
+            flows = {it: sum(cells[it].values()) for it in fan}
+            most = 8 * sorted(flows.values())[-20]
+            tried = [it for it in fan if flows[it] <= most]
+            found += tried if len(tried) >= 20 else fan
     return found
 
 

@@ -1,5 +1,6 @@
 """Every finding, count, hour and filter on seeded random traffic, against the rules of the manual."""
 
+import json
 import random
 from collections import defaultdict
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from trial import StartCluster
 START = 1_700_002_800
 GOOD, HIDDEN = IPv4Network("10.200.0.0/16"), IPv4Network("10.201.0.0/16")
 TOTALS = {"src": "sources", "dst": "destinations", "port": "ports"}
+USES = [(1, 1), (8, 9), (12, 12), (40, 900)]  # The fewest and the most flows in a bin.
 LISTED = {"src": 1024, "dst": 256, "port": 64}
 
 
@@ -47,15 +49,18 @@ class Traffic:
             victim, first, hours = self.host(), self.dice.choice([1, 500, 32700, 40000]), self.dice.choice([1, 5])
             for port in range(self.dice.choice(widths)):
                 self.call((source, victim, first + port), [3 + port % hours])
+            for port in range(self.dice.choice([0, 0, 1, 3, 19, 20])):
+                self.call((source, victim, 490 + port), range(self.dice.choice([1, 9, 50])), *self.dice.choice(USES))
 
     def sweep(self, source: int) -> None:
         dice = self.dice
-        first, port = self.host() & ~255 | dice.choice([0, 0, 200]), dice.choice([22, 443, 445])
+        first, port = self.host() & ~255 | dice.choice([0, 0, 200]), dice.choice([161, 161, 443, 445, 8443])
         hosts = dice.choice([63, 64, 100, 300])
         hours, flows = dice.choice([(1, 1), (1, 1), (1, 8), (1, 9), (5, 6), (13, 2), (13, 6)])
         for host in range(first, first + hosts):
             self.call((source, host, port), range(7, 7 + hours), flows)
         self.browse(source, dice.choice([0, 10, 40]), [port])
+        self.call((source, first + 1, dice.choice([443, 445])), range(8), 6)
         if dice.random() < 0.5:
             self.call((source, first + hosts, port), range(24), *dice.choice([(12, 12), (40, 900)]))
 
@@ -214,3 +219,22 @@ def test_a_snapshot_of_the_ledger_keeps_a_scans_victims(start_cluster: StartClus
     start(cluster.nodes)
     eventually("the pinned version", lambda: total(version, victims[0]))
     assert (total(version, victims[-1]), total(version, victims[-1] + 1)) == (1, 0)
+
+
+def test_a_monitor_is_known_in_a_short_window_and_a_repeated_sweep_stays(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    rows = [
+        f"10.0.0.{source},10.5.{source}.{host},{port},{START + 3600 * hour},6\n"
+        for source, port in ((1, 161), (2, 8080))
+        for host in range(100)
+        for hour in range(8)
+    ]
+    (tmp_path / "flows.csv").write_text("src,dst,port,ts,count\n" + "".join(rows))
+    url = start_cluster(1, "--retain-hours", 8, rank=1).urls[0]
+    tidecp("ingest", "--url", url, tmp_path / "flows.csv")
+
+    def sources() -> list[list[str]]:
+        return [it["src"] for it in json.loads(tidecp("findings", "--url", url, "--json"))["findings"]]
+
+    eventually("the sweep alone", lambda: sources() == [["10.0.0.2"]])

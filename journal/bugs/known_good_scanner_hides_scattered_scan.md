@@ -6,4 +6,8 @@
 
 **Cause:** `BusyHosts` counts the cells of known-good sources too.
 
-**Still open.** Release 0.4.0 has it too. We have not tried a fix.
+**Fix:** It leaves their cells out, and counts anew when the list changes.
+
+**Test:** `Lookalikes.AKnownGoodScannerMakesNoHostBusy`.
+
+**Cost:** With a known-good list, the count also reads each cell's source. We did not time that.

@@ -6,4 +6,9 @@
 
 **Cause:** A survey of beacons passes over popular destinations, so it counts fewer of the monitor's fibres than a full one.
 
-**Still open.** Release 0.4.0 has it too. We have not tried a fix.
+**Fix:** A survey of beacons now counts the other steady fibres of each caller that it would list. If they could make a sweep, it leaves that caller to the next full survey, and its destination too if that is listed.
+To remember the last full survey's callers would have been cheaper, but wrong after each restart.
+
+**Test:** `Lookalikes.ASurveyOfBeaconsAgreesWithAFullOneOnAMonitorOfPopularHosts`.
+
+**Cost:** One more broadcast and sum, and a pass over the column of sources. Level 4 has no such message, so polls may still come and go during an upgrade from 0.4.0.

@@ -6,7 +6,7 @@
 
 **Cause:** Only a mean of over 8 flows a cell told a monitor of a block.
 
-**Fix:** A fibre that is steady for 12 bins at 4 flows or more is no probe. Slower monitors stay listed on purpose.
+**Fix:** A fibre on a monitoring port that is steady for 12 bins at 4 flows or more is no probe. Slower monitors stay listed on purpose.
 
 **Test:** `Survey.TakesHalfADayOfPollsForAMonitorButNotARepeatedScan`.
 

@@ -6,4 +6,6 @@
 
 **Cause:** `is_probe` wants 12 stored bins.
 
-**Still open.** Release 0.4.0 has it too. We have not tried a fix.
+**Fix:** Three quarters of the retained bins are enough, from 3 to 12. A quarter is spared because the last bin is still filling and a poll may be lost. The workers take the retention from the root.
+
+**Test:** `Lookalikes.AMonitorIsKnownInAShortWindow`, and `test_a_monitor_is_known_in_a_short_window_and_a_repeated_sweep_stays`.

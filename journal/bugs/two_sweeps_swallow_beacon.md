@@ -6,4 +6,8 @@
 
 **Cause:** `Reach::has` tests a scan's hosts and ports apart, and not as pairs.
 
-**Still open.** Release 0.4.0 has it too. We have not tried a fix.
+**Fix:** A scan's detail keeps the targets by which its fibres were counted, and a beacon's caller is held against the same targets.
+
+**Test:** `Lookalikes.OnlyAFibreThatAScanCountsIsNoBeacon`, and `tests/test_finding_rules.py`.
+
+**What is left:** A scan without its detail, as during an upgrade from 0.4.0, or with over 1 MiB of targets, is still judged by hosts and ports apart.

@@ -30,9 +30,16 @@ std::vector<std::string> known_good(const Attempt& attempt) {
   return {hosts.begin(), hosts.end()};
 }
 
+// What a worker's ledger says of the terms of a survey.
+struct Proposal {
+  std::vector<std::string> known_good;
+  uint64_t retained_bins = 0;
+};
+
 // Collective. Another worker's ledger may be behind the root's.
-findings::Terms agree_on_terms(Team& team, bool is_mixed, const std::vector<std::string>& good) {
-  return {is_mixed, findings::Networks(is_mixed ? good : team.agree(good))};
+findings::Terms agree_on_terms(Team& team, bool is_mixed, const Proposal& own) {
+  const Proposal agreed = is_mixed ? own : team.agree(own);
+  return {is_mixed, findings::Networks(agreed.known_good), agreed.retained_bins};
 }
 
 // On the root, without the lock.
@@ -76,13 +83,13 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
   // Only the root uses these. The share may hold more batches, which the next version will cover.
   uint64_t batches = attempt.state().latest() ? attempt.state().latest()->batches : 0;
   const Shared<findings::Book> book = attempt.state().findings;
-  const std::vector<std::string> good = known_good(attempt);
+  const Proposal proposal{known_good(attempt), attempt.state().retained_bins};
   if (start.deep) {
     if (!deeply_)
       deeply_ = std::make_shared<findings::DeepSurveyor>(attempt.settings.schema.bin_seconds());
     deep_.emplace(attempt, job_number,
                   [=, store = share.store, surveyor = deeply_](const Attempt&, Team& team) {
-                    const findings::Terms terms = agree_on_terms(team, is_mixed, good);
+                    const findings::Terms terms = agree_on_terms(team, is_mixed, proposal);
                     Deep deep{surveyor->survey(team, *start.deep, store, *book, terms), batches};
                     // The next survey must not start while any worker still uses its surveyor.
                     team.gather(true);
@@ -101,12 +108,12 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
     deep = std::move(done.surveyed);
     batches = std::max(done.batches, book->surveyed_batches(attempt.state().next_version()));
   }
-  auto survey = [batches, book, good, is_mixed, deep = std::move(deep), store = share.store,
+  auto survey = [batches, book, proposal, is_mixed, deep = std::move(deep), store = share.store,
                  changes = std::exchange(changes_, {}),
                  surveyor = quickly_](const Attempt& attempt, Team& team) mutable {
     findings::Surveyed surveyed =
         surveyor->survey(team, store, changes.sum(attempt.settings), *book, std::move(deep),
-                         agree_on_terms(team, is_mixed, good));
+                         agree_on_terms(team, is_mixed, proposal));
     if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
       surveyed.scope.oldest_bin = by_time.begin()->first;
     const bool has_suspects_left = surveyor->has_suspects_left();

@@ -1,6 +1,5 @@
 #include "findings/beacons.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -79,26 +78,6 @@ std::vector<Caller> unpack(BytesView bytes) {
   return callers;
 }
 
-// What a scan tried.
-class Reach {
- public:
-  explicit Reach(const Finding& scan)
-      : kind_(scan.kind),
-        hosts_(Networks::of(unlisted_hosts(scan), scan.dst)),
-        ports_(Networks::of(scan.detail.value->ports.ranges(), scan.port)) {}
-
-  bool has(const Beacon& beacon, const Caller& caller) const {
-    return hosts_.contains(beacon.destination) &&
-           (kind_ == Kind::kPortScan ||
-            (caller.trace.value.is_probe && ports_.contains(beacon.port)));
-  }
-
- private:
-  Kind kind_;
-  Networks hosts_;
-  Networks ports_;
-};
-
 }  // namespace
 
 void Flock::add(const Flock& other) {
@@ -128,49 +107,6 @@ std::vector<Beacon> find_beacons(Key destination, TargetCounts counts) {
       found.push_back({destination, port, rare, std::move(flock.callers)});
   }
   return found;
-}
-
-void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Finding* const> scans) {
-  std::multimap<Key, const Finding*> scans_by_source;
-  for (const Finding* scan : scans) scans_by_source.emplace(scan->src.front(), scan);
-  std::map<const Finding*, Reach> reaches;
-  const auto is_scanning = [&](const Beacon& beacon, const Caller& caller) {
-    const auto [first, end] = scans_by_source.equal_range(caller.source);
-    return std::any_of(first, end, [&](const auto& it) {
-      return reaches.try_emplace(it.second, *it.second).first->second.has(beacon, caller);
-    });
-  };
-
-  // A source's fibres are counted by host, by network and port, and by port alone.
-  using Group = std::tuple<uint8_t, Key, Key>;
-  const auto groups_of = [](const Beacon& it) {
-    return std::array<std::pair<Group, uint64_t>, 3>{
-        {{{0, it.destination, {}}, kPolicy.steady_targets_of_sweep},
-         {{1, network_of(it.destination), it.port}, kPolicy.steady_targets_of_sweep},
-         {{2, {}, it.port}, kPolicy.is_everyday(it.port) ? UINT64_MAX : kPolicy.scattered_hosts}}};
-  };
-  absl::flat_hash_map<Key, std::vector<const Beacon*>> by_source;
-  for (const Beacon& beacon : beacons) {
-    for (const Caller& caller : beacon.callers) by_source[caller.source].push_back(&beacon);
-  }
-  std::set<std::pair<const Beacon*, Key>> swept;
-  for (const auto& [source, called] : by_source) {
-    if (called.size() < kPolicy.steady_targets_of_sweep) continue;
-    absl::flat_hash_map<Group, uint64_t> widths;
-    for (const Beacon* beacon : called) {
-      for (const auto& [group, bar] : groups_of(*beacon)) ++widths[group];
-    }
-    const auto is_wide = [&](const auto& it) { return widths.at(it.first) >= it.second; };
-    for (const Beacon* beacon : called) {
-      if (std::ranges::any_of(groups_of(*beacon), is_wide)) swept.emplace(beacon, source);
-    }
-  }
-  for (Beacon& beacon : beacons) {
-    std::erase_if(beacon.callers, [&](const Caller& it) {
-      return swept.contains({&beacon, it.source}) || is_scanning(beacon, it);
-    });
-  }
-  std::erase_if(beacons, [](const Beacon& it) { return it.callers.empty(); });
 }
 
 Finding describe(Beacon beacon, uint64_t bin_seconds) {

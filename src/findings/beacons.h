@@ -40,10 +40,6 @@ struct Beacon {
 
 std::vector<Beacon> find_beacons(Key destination, TargetCounts counts);
 
-// A monitor, or a scan that is repeated, calls many targets steadily. This takes out such callers,
-// those whose fibre is part of one of `scans`, and then the beacons that have none left.
-void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Finding* const> scans);
-
 Finding describe(Beacon beacon, uint64_t bin_seconds);
 
 // Takes these hosts out of a finding, and returns whether it still has a source and a destination.

@@ -10,14 +10,22 @@
 namespace tidecp::findings {
 
 using flows::kDst;
+using flows::kSrc;
 
 // Threads that race may lose a count, which is much cheaper than to prevent it.
-void BusyHosts::count(const tensor::Run& run) {
+void BusyHosts::count(const tensor::Run& run, const tensor::Labels& sources) {
   tensor::Block block{};
+  std::optional<tensor::Index> source;
+  bool is_good = false;
   for (size_t b = 0; b < run.blocks(); ++b) {
     run.read_ahead(b);
     run.decode(b, kDst, block.index[kDst]);
+    if (!known_good_.empty()) run.decode(b, kSrc, block.index[kSrc]);
     for (size_t i = 0; i < run.block_size(b); ++i) {
+      if (!known_good_.empty() &&
+          std::exchange(source, block.index[kSrc][i]) != block.index[kSrc][i])
+        is_good = known_good_.contains(sources[block.index[kSrc][i]]);
+      if (is_good) continue;
       const std::atomic_ref cells(cells_[block.index[kDst][i]]);
       const uint8_t before = cells.load(std::memory_order_relaxed);
       if (before < kPolicy.cells_of_busy_host) cells.store(before + 1, std::memory_order_relaxed);
@@ -25,24 +33,27 @@ void BusyHosts::count(const tensor::Run& run) {
   }
 }
 
-void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& changes) {
+void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& changes,
+                       const Networks& known_good) {
   const tensor::Labels destinations = store.labels()[kDst];
   const auto stored = static_cast<uint64_t>(store.nonzeros());
   counted_ += changes.pieces();
   // Tiles that move in bring cells that were not counted, and counted cells expire.
   const bool is_current = destinations.agrees_with(known_) && counted_ >= stored - stored / 4 &&
-                          counted_ <= 3 * stored &&
+                          counted_ <= 3 * stored && known_good == known_good_ &&
                           (changes.empty() || changes.labels(kDst).agrees_with(destinations));
   if (!is_current) cells_.clear();
   cells_.resize(destinations.size());
   known_ = destinations;
+  known_good_ = known_good;
   if (is_current) {
-    for (const tensor::RunPointer& run : changes.runs()) count(*run);
+    for (const tensor::RunPointer& run : changes.runs()) count(*run, changes.labels(kSrc));
     return;
   }
   counted_ = stored;
+  const tensor::Labels sources = store.labels()[kSrc];
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
-    for (const tensor::RunPointer& run : store.tiles()[i].runs()) count(*run);
+    for (const tensor::RunPointer& run : store.tiles()[i].runs()) count(*run, sources);
   });
 }
 

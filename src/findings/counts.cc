@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "findings/finding.h"
 #include "findings/key_set.h"
 #include "findings/policy.h"
 
@@ -15,6 +16,17 @@ void unite(std::vector<Key>& keys, const std::vector<Key>& others) {
 }
 
 }  // namespace
+
+bool Targets::has_fibre_to(Key host, double flows) const {
+  const auto found = destinations.find(host);
+  return found != destinations.end() && flows <= found->second;
+}
+
+bool Targets::has_probe(Key host, Key port) const {
+  const auto found = ports.find(port);
+  return found != ports.end() &&
+         (found->second.is_anywhere || found->second.networks.contains(network_of(host)));
+}
 
 void Targets::add(const Targets& other) {
   destinations.insert(other.destinations.begin(), other.destinations.end());
@@ -46,7 +58,19 @@ void SourceCounts::add(const SourceCounts& other) {
   abandoned |= other.abandoned;
 }
 
+void Busiest::add(double more) {
+  if (flows.size() == kPolicy.ports_of_quiet_source) {
+    if (more <= flows.back()) return;
+    flows.pop_back();
+  }
+  flows.insert(std::ranges::upper_bound(flows, more, std::greater()), more);
+}
+
 void Tally::add(const Tally& other) {
+  for (const auto& [destination, others] : other.busiest) {
+    Busiest& own = busiest[destination];
+    for (const double flows : others.flows) own.add(flows);
+  }
   counts.add(other.counts);
   unite(ports, other.ports);
   unite(hosts, other.hosts);

@@ -3,6 +3,7 @@
 // What is counted about one source. Tiles divide a source's fibres between them, so their counts
 // add.
 
+#include <limits>
 #include <map>
 #include <set>
 #include <vector>
@@ -20,8 +21,13 @@ struct Targets {
     bool is_anywhere = false;  // Also those outside these networks.
   };
 
-  std::set<Key> destinations;
+  static constexpr double kAnyFlows = std::numeric_limits<double>::infinity();
+
+  std::map<Key, double> destinations;  // With the most flows that a fibre may have.
   std::map<Key, Sweep> ports;
+
+  bool has_fibre_to(Key host, double flows) const;
+  bool has_probe(Key host, Key port) const;
 
   bool empty() const { return destinations.empty() && ports.empty(); }
   void add(const Targets& other);
@@ -54,11 +60,19 @@ struct SourceCounts {
   void add(const SourceCounts& other);
 };
 
+// The flows of a fan's busiest fibres, as many as make the narrowest port scan.
+struct Busiest {
+  std::vector<double> flows;  // Descending.
+
+  void add(double more);
+};
+
 // Counts, with all the labels of their fans.
 struct Tally {
   SourceCounts counts;
-  std::vector<Key> ports;  // Of `by_destination`, ascending.
-  std::vector<Key> hosts;  // Of `by_port`, likewise.
+  std::vector<Key> ports;          // Of `by_destination`, ascending.
+  std::vector<Key> hosts;          // Of `by_port`, likewise.
+  std::map<Key, Busiest> busiest;  // Of `by_destination`.
 
   void add(const Tally& other);
 };

@@ -5,6 +5,7 @@
 #include "findings/pace.h"
 #include "findings/policy.h"
 #include "findings/scan_survey.h"
+#include "findings/sweeps.h"
 #include "tensor/block_kernels.h"
 #include "tensor/run_builder.h"
 
@@ -36,8 +37,8 @@ std::vector<Finding> count_everything(Team& team, const tensor::CellStore& store
   Crowds crowds;
   crowds.update(labels[kDst]);
   BusyHosts busy;
-  busy.update(store, {});
-  ScanSurvey scans(store, labels, busy);
+  busy.update(store, {}, terms.known_good);
+  ScanSurvey scans(store, labels, busy, terms);
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
     Screen screen(labels, tile.nonzeros(), crowds);
@@ -54,19 +55,19 @@ std::vector<Finding> count_everything(Team& team, const tensor::CellStore& store
     });
     finish();
   });
-  return scans.finish(team, terms).scans;
+  return scans.finish(team).scans;
 }
 
 // Null if nothing is left. Most blocks are left after a look at one column.
-tensor::RunPointer without(const tensor::Run& run, const tensor::LabelSet& destinations) {
+tensor::RunPointer without(const tensor::Run& run, int of_mode, const tensor::LabelSet& labels) {
   tensor::RunBuilder builder(run.kind().as(tensor::Run::Role::kPassing, 0), 0);
   tensor::Block block{};
   tensor::Run::Pieces pieces;
   for (size_t b = 0; b < run.blocks(); ++b) {
     run.read_ahead(b);
     block.size = run.block_size(b);
-    run.decode(b, kDst, block.index[kDst]);
-    const tensor::Marks passed = tensor::cells_in(block, kDst, destinations.words.data());
+    run.decode(b, of_mode, block.index[of_mode]);
+    const tensor::Marks passed = tensor::cells_in(block, of_mode, labels.words.data());
     tensor::Marks kept = tensor::Marks::first(block.size);
     for (size_t word = 0; word < kept.words.size(); ++word) kept.words[word] &= ~passed.words[word];
     if (kept.empty()) continue;
@@ -82,9 +83,9 @@ tensor::RunPointer without(const tensor::Run& run, const tensor::LabelSet& desti
   return builder.finish();
 }
 
-tensor::Runs without(const tensor::Tile& tile, const tensor::LabelSet& destinations) {
+tensor::Runs without(const tensor::Tile& tile, int mode, const tensor::LabelSet& labels) {
   tensor::Runs runs = tile.runs();
-  for (tensor::RunPointer& run : runs) run = without(*run, destinations);
+  for (tensor::RunPointer& run : runs) run = without(*run, mode, labels);
   std::erase(runs, nullptr);
   return runs;
 }
@@ -97,7 +98,7 @@ void count_unpopular(const tensor::CellStore& store, const tensor::Labels& sourc
     end = std::min(std::max(2 * first, tiles / 8 + 1), tiles);
     parallel_for(end - first, [&](size_t i, int /*slot*/) {
       CallerCounter::Intake intake(callers);
-      for_each_doubtful(without(store.tiles()[first + i], popular), sources, terms,
+      for_each_doubtful(without(store.tiles()[first + i], kDst, popular), sources, terms,
                         [&](const Fibre& fibre) { intake.add(fibre); });
     });
     callers.mark_popular(popular);
@@ -119,7 +120,8 @@ struct FlockReader {
     bins.reserve(fibre.cells.size());
     for (const Fibre::Cell& it : fibre.cells) bins.push_back({0, hours[it.bin].low / bin_seconds});
     make_distinct(bins);
-    return {KeySet::of(bins), is_probe(fibre, labels[flows::kPort][fibre.port], hours)};
+    return {KeySet::of(bins),
+            is_probe(fibre, labels[flows::kPort][fibre.port], hours, terms.retained_bins)};
   }
 
   Report read(std::span<const Key> destinations) const {
@@ -137,7 +139,7 @@ struct FlockReader {
     }
     std::vector<Report> by_tile(has_steady ? store.tiles().size() : 0);
     parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
-      const tensor::Runs runs = without(store.tiles()[i], others);
+      const tensor::Runs runs = without(store.tiles()[i], kDst, others);
       for_each_doubtful(runs, labels[kSrc], terms, [&](const Fibre& fibre) {
         std::optional<Caller> caller = steadiness(fibre, labels[flows::kHour]);
         if (!caller) return;
@@ -175,6 +177,50 @@ std::vector<Beacon> gather_beacons(Team& team, const FlockReader& flocks, std::s
   return beacons;
 }
 
+// Collective. The steady fibres of the root's rays, to whatever destination.
+RayWidths count_steady(Team& team, const tensor::CellStore& store,
+                       std::span<const tensor::Labels> labels, const std::set<Ray>& of_root) {
+  const std::set<Ray> rays = team.agree(of_root);
+  if (rays.empty()) return {};
+  std::vector<Key> sources;
+  for (const Ray& ray : rays) sources.push_back(ray.source);
+  make_distinct(sources);
+  tensor::LabelSet others = tensor::LabelSet::all(labels[kSrc].size());
+  for (const Index index : store.indexes_of(kSrc, sources)) {
+    if (index < labels[kSrc].size()) others.erase(index);
+  }
+  std::vector<RayWidths> by_tile(store.tiles().size());
+  parallel_for(by_tile.size(), [&](size_t i, int /*slot*/) {
+    for_each_fibre(without(store.tiles()[i], kSrc, others), std::nullopt, [&](const Fibre& fibre) {
+      if (!steadiness(fibre, labels[flows::kHour])) return true;
+      for (const Ray& ray : rays_of(labels[kSrc][fibre.src], labels[kDst][fibre.dst],
+                                    labels[flows::kPort][fibre.port])) {
+        if (rays.contains(ray)) ++by_tile[i].widths[ray];
+      }
+      return true;
+    });
+  });
+  RayWidths mine;
+  for (const RayWidths& part : by_tile) mine.add(part);
+  return sum(team, mine);
+}
+
+// Collective. A survey of beacons has not seen the fibres to popular destinations, and those may
+// show a caller to be a monitor. So it leaves such callers, and the listed beacons that have one,
+// to a full survey.
+void put_off_doubtful(Team& team, const tensor::CellStore& store,
+                      std::span<const tensor::Labels> labels, const std::set<Key>& listed,
+                      std::vector<Beacon>& beacons, Scope& scope) {
+  const RayWidths widths = count_steady(team, store, labels, rays_across_hosts(beacons));
+  for (const Key destination : drop_callers_on(widths, beacons)) {
+    if (listed.contains(destination)) scope.passed_over.push_back(destination);
+  }
+  make_distinct(scope.passed_over);
+  std::erase_if(beacons, [&](const Beacon& it) {
+    return std::ranges::binary_search(scope.passed_over, it.destination);
+  });
+}
+
 }  // namespace
 
 Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& store,
@@ -198,14 +244,16 @@ Surveyed DeepSurveyor::survey(Team& team, Depth depth, const tensor::CellStore& 
         scans.push_back(&*it.finding);
     }
   }
-  std::vector<Beacon> beacons =
-      gather_beacons(team, {store, labels, terms, callers, popular_, bin_seconds_},
-                     listed_hosts(book, true), surveyed.scope);
+  const std::set<Key> listed = listed_hosts(book, true);
+  std::vector<Beacon> beacons = gather_beacons(
+      team, {store, labels, terms, callers, popular_, bin_seconds_}, listed, surveyed.scope);
   if (depth == Depth::kFull) callers.mark_popular(popular_);
   drop_sweeps(beacons, scans);
   // Only now, since a monitor's polls of a known-good host show that it is one.
   std::erase_if(beacons,
                 [&](const Beacon& it) { return terms.known_good.contains(it.destination); });
+  if (depth == Depth::kBeacons && !terms.is_mixed)
+    put_off_doubtful(team, store, labels, listed, beacons, surveyed.scope);
   for (Beacon& it : beacons) surveyed.findings.push_back(describe(std::move(it), bin_seconds_));
   return surveyed;
 }

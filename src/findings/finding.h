@@ -51,6 +51,8 @@ struct Detail {
   KeySet hosts;  // A scan's destinations, or a beacon's sources if `src` lacks any.
   KeySet ports;
 
+  Bytes targets;  // Of a scan: its encoded Targets, unless they are too large.
+
   // Of a beacon.
   Bytes callers;  // The strongest first, each with its trace.
   bool is_rare = false;
@@ -58,7 +60,9 @@ struct Detail {
 
   // As for a finding that was recorded at protocol level 4, or that the ledger had no room for.
   bool is_missing() const { return ports.packed.empty(); }
-  size_t bytes() const { return hosts.packed.size() + ports.packed.size() + callers.size(); }
+  size_t bytes() const {
+    return hosts.packed.size() + ports.packed.size() + targets.size() + callers.size();
+  }
   bool operator==(const Detail&) const = default;
 };
 

@@ -27,6 +27,8 @@ class Networks {
   // Whether any of these hosts is a source or a destination of a finding, listed or not.
   bool is_named_by(const Finding& finding) const;
 
+  bool operator==(const Networks&) const = default;
+
  private:
   void assign(std::vector<KeyRange> ranges);
   bool meets(KeyRange hosts) const;

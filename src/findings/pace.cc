@@ -7,11 +7,11 @@
 #include "findings/policy.h"
 
 namespace tidecp::findings {
+namespace {
 
-std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins) {
-  if (fibre.cells.size() < kPolicy.steady_bins) return std::nullopt;
+// Nothing if the fibre does not keep a pace, with however few flows.
+std::optional<Caller> pace_of(const Fibre& fibre, const tensor::Labels& bins) {
   Caller caller{.flows = fibre.flows(), .first_bin = ~uint64_t{0}};
-  if (caller.flows < kPolicy.steady_flows) return std::nullopt;
   absl::InlinedVector<double, 32> counts;
   for (const Fibre::Cell& cell : fibre.cells) {
     counts.push_back(cell.flows);
@@ -40,11 +40,20 @@ std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins)
   return caller;
 }
 
-bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins) {
+}  // namespace
+
+std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins) {
+  if (fibre.cells.size() < kPolicy.steady_bins || fibre.flows() < kPolicy.steady_flows)
+    return std::nullopt;
+  return pace_of(fibre, bins);
+}
+
+bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins) {
   if (fibre.flows() > kPolicy.most_flows_per_cell * fibre.cells.size()) return false;
-  if (fibre.cells.size() < kPolicy.polled_bins || kPolicy.is_attacked(port)) return true;
-  const std::optional<Caller> caller = steadiness(fibre, bins);
-  return !caller || caller->bins < kPolicy.polled_bins || caller->level < kPolicy.polls_in_bin;
+  if (!kPolicy.is_monitoring(port)) return true;
+  const std::optional<Caller> caller = pace_of(fibre, bins);
+  return !caller || caller->bins < kPolicy.polled_bins_of(retained_bins) ||
+         caller->level < kPolicy.polls_in_bin;
 }
 
 }  // namespace tidecp::findings

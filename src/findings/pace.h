@@ -13,6 +13,6 @@ namespace tidecp::findings {
 std::optional<Caller> steadiness(const Fibre& fibre, const tensor::Labels& bins);
 
 // Whether it could be part of a host scan: it has few flows, and is not a monitor's.
-bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins);
+bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins);
 
 }  // namespace tidecp::findings

@@ -18,6 +18,9 @@ struct Policy {
   double quiet_source_share = 0.1;  // Of the source's fibres, that go to the victim.
   uint64_t first_reply_port = 32768;
   double most_reply_share = 0.95;
+  // A port is in ordinary use if it has this many times the flows of the narrowest scan that could
+  // be made of the host's busiest ports.
+  double used_port_ratio = 8;
 
   // A host scan is dense in one network, or else is most of what its source does.
   uint64_t hosts_in_network = 64;
@@ -27,11 +30,11 @@ struct Policy {
   double scattered_busy_share = 0.5;   // At most, or it is a new client of some service.
   uint8_t cells_of_busy_host = 16;     // On one worker.
   double most_flows_per_cell = 8;      // Of a probe, which is a fibre that a host scan counts.
-  size_t polled_bins = 12;  // A fibre is a monitor's, and no probe, if it is steady for so long
+  // A repeated scan has the counts of a monitor, so only the port can speak for one: those of SNMP,
+  // Munin, NRPE, Checkmk, Prometheus's exporters for Unix and Windows, Zabbix and NSClient++.
+  std::array<uint64_t, 8> monitoring_ports{161, 4949, 5666, 6556, 9100, 9182, 10050, 12489};
+  size_t polled_bins = 12;  // A fibre there is no probe if it keeps its pace for so long
   double polls_in_bin = 4;  // with so many flows.
-  // Worms keep a pace too, so on the ports by which they spread nothing passes for a monitor.
-  std::array<uint64_t, 12> attacked_ports{22,   23,   135,  139,  445,  1433,
-                                          2323, 3306, 3389, 5555, 5900, 6379};
   std::array<uint64_t, 4> everyday_ports{53, 80, 123, 443};
 
   // A steady caller.
@@ -61,6 +64,7 @@ struct Policy {
   // The details of findings, which filters read.
   size_t most_ranges = 1 << 17;  // Of the addresses of one.
   size_t kept_callers = 1 << 14;
+  size_t most_target_bytes = 1 << 20;
   size_t most_current_detail_bytes = 64 << 20;
   size_t most_ended_detail_bytes = 16 << 20;
 
@@ -96,8 +100,14 @@ struct Policy {
   int beacon_haste = 4;
   double beacon_survey_growth = 0.0625;
 
-  bool is_attacked(Key port) const { return std::ranges::count(attacked_ports, port.low) > 0; }
+  bool is_monitoring(Key port) const { return std::ranges::count(monitoring_ports, port.low) > 0; }
   bool is_everyday(Key port) const { return std::ranges::count(everyday_ports, port.low) > 0; }
+
+  // What takes the place of `polled_bins` if so many bins are retained, or with 0 all.
+  size_t polled_bins_of(uint64_t retained) const {
+    const auto share = static_cast<size_t>(steady_share * static_cast<double>(retained));
+    return retained == 0 ? polled_bins : std::clamp(share, steady_bins, polled_bins);
+  }
 };
 
 inline constexpr Policy kPolicy;

@@ -43,7 +43,7 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
   if (sources.empty() && !terms.is_mixed) return {};
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const std::vector<tensor::Labels> labels = store.labels();
-  ScanSurvey scans(store, labels, tripwire_.busy());
+  ScanSurvey scans(store, labels, tripwire_.busy(), terms);
   parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
     const tensor::Tile& tile = store.tiles()[i];
     std::optional<Screen> screen;
@@ -59,13 +59,13 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
       if (screened.fibres > 0) scans.add(i, indexes[s], screened, !is_done);
     }
   });
-  return scans.finish(team, terms);
+  return scans.finish(team);
 }
 
 Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
                                const tensor::Cells& changes, const Book& book,
                                std::optional<Surveyed> deep, const Terms& terms) {
-  enqueue(tripwire_.watch(changes, store));
+  enqueue(tripwire_.watch(changes, store, terms.known_good));
   // All members count each suspect, since any may hold a part of it.
   Turn turn = take_turn(team, waiting_, kPolicy.most_tripped,
                         deep ? listed_hosts(book, false) : std::set<Key>());

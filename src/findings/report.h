@@ -17,6 +17,7 @@ namespace tidecp::findings {
 struct Terms {
   bool is_mixed = false;  // Some may speak only protocol level 4.
   Networks known_good = Networks::of({});
+  uint64_t retained_bins = 0;  // Or all.
 };
 
 // The result of a survey. Only the root's means anything.

@@ -36,10 +36,11 @@ void append(std::vector<Finding>& all, std::vector<Finding> more) {
 }  // namespace
 
 ScanSurvey::ScanSurvey(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
-                       const BusyHosts& busy)
+                       const BusyHosts& busy, const Terms& terms)
     : store_(store),
       labels_(labels),
-      counter_(labels, busy),
+      terms_(terms),
+      counter_(labels, busy, terms.retained_bins),
       reports_(store.tiles().size()),
       parts_(store.tiles().size()) {}
 
@@ -52,9 +53,10 @@ void ScanSurvey::add(size_t tile, tensor::Index source, Screen::Result screened,
   if (!is_whole) return parts_[tile].push_back(std::move(part));
 
   Targets targets = counter_.nominate(part, 1);
-  if (!targets.empty()) targets = judge(counter_.count(part, targets, Keep::kNone).counts);
+  if (!targets.empty()) targets = judge(counter_.count(part, targets, Keep::kNone));
   if (targets.empty()) return;
-  append(reports_[tile].scans, describe_scans(key, counter_.count(part, targets, Keep::kAll)));
+  append(reports_[tile].scans,
+         describe_scans(key, targets, counter_.count(part, targets, Keep::kAll)));
 }
 
 std::map<Key, Part> ScanSurvey::split_parts() const {
@@ -70,12 +72,11 @@ std::map<Key, Part> ScanSurvey::split_parts() const {
 }
 
 ScanSurvey::Result ScanSurvey::count_together(Team& team, const std::map<Key, Part>& parts) const {
-  std::map<Key, Targets> wanted;
-  const auto count_wanted = [&](Keep keep) {
-    wanted = team.agree(wanted);
+  const auto count = [&](const std::map<Key, Targets>& of_root, Keep keep) {
+    const std::map<Key, Targets> wanted = team.agree(of_root);
     BySource<Tally> mine;
     if (wanted.empty()) return mine;
-    for (const auto& [source, targets] : std::exchange(wanted, {})) {
+    for (const auto& [source, targets] : wanted) {
       if (parts.contains(source))
         mine.values[source] = counter_.count(parts.at(source), targets, keep);
     }
@@ -88,29 +89,30 @@ ScanSurvey::Result ScanSurvey::count_together(Team& team, const std::map<Key, Pa
                            part.abandoned};
   }
   Result result;
+  std::map<Key, Targets> named;
   for (auto& [source, nomination] : sum(team, mine).values) {
     if (nomination.abandoned) {
       result.abandoned.push_back(source);
     } else if (!nomination.targets.empty()) {
-      wanted[source] = std::move(nomination.targets);
+      named[source] = std::move(nomination.targets);
     }
   }
-  for (const auto& [source, tally] : count_wanted(Keep::kNone).values) {
-    if (Targets scanned = judge(tally.counts); !scanned.empty())
-      wanted[source] = std::move(scanned);
+  std::map<Key, Targets> scanned;
+  for (const auto& [source, tally] : count(named, Keep::kNone).values) {
+    if (Targets targets = judge(tally); !targets.empty()) scanned[source] = std::move(targets);
   }
-  for (const auto& [source, tally] : count_wanted(Keep::kAll).values) {
-    append(result.scans, describe_scans(source, tally));
+  for (const auto& [source, tally] : count(scanned, Keep::kAll).values) {
+    append(result.scans, describe_scans(source, scanned.at(source), tally));
   }
   return result;
 }
 
-ScanSurvey::Result ScanSurvey::finish(Team& team, const Terms& terms) {
+ScanSurvey::Result ScanSurvey::finish(Team& team) {
   const std::map<Key, Part> parts = split_parts();
   Report mine;
   for (Report& report : reports_) mine.add(std::move(report));
   Result result;
-  if (terms.is_mixed) {
+  if (terms_.is_mixed) {
     // There is one message, so each worker counts its own widest fans.
     for (const auto& [source, part] : parts) {
       mine.sources[source] =
@@ -121,7 +123,7 @@ ScanSurvey::Result ScanSurvey::finish(Team& team, const Terms& terms) {
   } else {
     result = count_together(team, parts);
   }
-  Report all = sum_reports(team, std::move(mine), terms);
+  Report all = sum_reports(team, std::move(mine), terms_);
   append(result.scans, std::move(all.scans));
   for (auto& [source, counts] : all.sources) {
     counts.abandoned ? result.abandoned.push_back(source)

@@ -18,13 +18,13 @@ class ScanSurvey {
   };
 
   ScanSurvey(const tensor::CellStore& store, std::span<const tensor::Labels> labels,
-             const BusyHosts& busy);
+             const BusyHosts& busy, const Terms& terms);
 
   // Takes a source that has fibres in a tile. Threads may add at once, each for a tile of its own.
   void add(size_t tile, tensor::Index source, Screen::Result screened, bool abandoned = false);
 
   // Collective. Only the root's result means anything.
-  Result finish(Team& team, const Terms& terms);
+  Result finish(Team& team);
 
  private:
   std::map<Key, Part> split_parts() const;
@@ -32,6 +32,7 @@ class ScanSurvey {
 
   const tensor::CellStore& store_;
   std::span<const tensor::Labels> labels_;
+  const Terms& terms_;
   SourceCounter counter_;
   std::vector<Report> reports_;           // By tile,
   std::vector<std::vector<Part>> parts_;  // and likewise.

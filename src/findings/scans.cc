@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/wire.h"
 #include "findings/policy.h"
 
 namespace tidecp::findings {
@@ -19,6 +20,14 @@ bool is_port_scan(const Fan& fan, uint64_t fibres_of_source) {
   return fan.width >= kPolicy.ports_in_window || most_of(fan.by_bin) >= kPolicy.ports_in_bin ||
          (fan.width >= kPolicy.ports_of_quiet_source &&
           fan.width >= kPolicy.quiet_source_share * fibres_of_source);
+}
+
+// The few ports that the source uses far more than the others are no part of its scan.
+double most_flows_of_scanned_port(const Fan& fan, const Busiest& busiest) {
+  const double most = kPolicy.used_port_ratio * std::max(busiest.flows.back(), 1.0);
+  const uint64_t used = std::ranges::count_if(busiest.flows, [&](double it) { return it > most; });
+  const bool is_scan_left = fan.width - used >= kPolicy.ports_of_quiet_source;
+  return used > 0 && is_scan_left ? most : Targets::kAnyFlows;
 }
 
 bool is_scattered(Key port, const Fan& fan, uint64_t fibres_of_source) {
@@ -62,7 +71,7 @@ std::vector<Key> first_of(std::span<const Key> keys, size_t most) {
 }
 
 Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vector<Key> hosts,
-                 std::vector<Key> ports) {
+                 std::vector<Key> ports, const Targets& targets) {
   Fan all;
   for (const auto& [pivot, fan] : fans) all.add(fan);
   // 20 targets score 0.39, a thousand 0.8, and 65,535 score 0.88.
@@ -80,13 +89,17 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
   set_hours(finding, {bins.begin(), bins.end()});
   std::ranges::sort(hosts);
   std::ranges::sort(ports);
-  finding.detail.value = Shared(Detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)});
+  Detail detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)};
+  if (Bytes encoded = wire::encode(targets); encoded.size() <= kPolicy.most_target_bytes)
+    detail.targets = std::move(encoded);
+  finding.detail.value = Shared(std::move(detail));
   return finding;
 }
 
-Finding port_scan(Key source, const Tally& tally) {
+Finding port_scan(Key source, const Targets& targets, const Tally& tally) {
   const std::map<Key, Fan>& fans = tally.counts.by_destination;
-  Finding finding = describe(Kind::kPortScan, source, fans, pivots_of(fans), tally.ports);
+  Finding finding = describe(Kind::kPortScan, source, fans, pivots_of(fans), tally.ports,
+                             {.destinations = targets.destinations});
   const Fan& widest = fans.at(finding.dst.front());
   finding.ports = std::max(finding.ports, widest.width);
   const std::string others =
@@ -98,9 +111,10 @@ Finding port_scan(Key source, const Tally& tally) {
   return finding;
 }
 
-Finding host_scan(Key source, const Tally& tally) {
+Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
   const std::map<Key, Fan>& fans = tally.counts.by_port;
-  Finding finding = describe(Kind::kHostScan, source, fans, tally.hosts, pivots_of(fans));
+  Finding finding = describe(Kind::kHostScan, source, fans, tally.hosts, pivots_of(fans),
+                             {.ports = targets.ports});
   const Fan& widest = fans.at(finding.port.front());
   finding.destinations = std::max(finding.destinations, widest.width);
   std::map<Key, uint64_t> by_network;
@@ -133,10 +147,15 @@ void set_hours(Finding& finding, std::vector<Key> bins) {
   finding.hours = std::move(bins);
 }
 
-Targets judge(const SourceCounts& counts) {
+Targets judge(const Tally& tally) {
+  const SourceCounts& counts = tally.counts;
   Targets targets;
   for (const auto& [destination, fan] : counts.by_destination) {
-    if (is_port_scan(fan, counts.fibres)) targets.destinations.insert(destination);
+    if (!is_port_scan(fan, counts.fibres)) continue;
+    const auto busiest = tally.busiest.find(destination);  // Workers of level 4 do not tell.
+    targets.destinations[destination] = busiest == tally.busiest.end()
+                                            ? Targets::kAnyFlows
+                                            : most_flows_of_scanned_port(fan, busiest->second);
   }
   for (const auto& [port, fan] : counts.by_port) {
     Targets::Sweep sweep = sweep_of(port, fan, counts.fibres);
@@ -145,15 +164,15 @@ Targets judge(const SourceCounts& counts) {
   return targets;
 }
 
-std::vector<Finding> describe_scans(Key source, const Tally& tally) {
+std::vector<Finding> describe_scans(Key source, const Targets& targets, const Tally& tally) {
   std::vector<Finding> found;
-  if (!tally.ports.empty()) found.push_back(port_scan(source, tally));
-  if (!tally.hosts.empty()) found.push_back(host_scan(source, tally));
+  if (!tally.ports.empty()) found.push_back(port_scan(source, targets, tally));
+  if (!tally.hosts.empty()) found.push_back(host_scan(source, targets, tally));
   return found;
 }
 
 std::vector<Finding> estimate_scans(Key source, SourceCounts counts) {
-  const Targets targets = judge(counts);
+  const Targets targets = judge({counts});
   std::erase_if(counts.by_destination,
                 [&](const auto& it) { return !targets.destinations.contains(it.first); });
   std::erase_if(counts.by_port, [&](const auto& it) { return !targets.ports.contains(it.first); });
@@ -162,7 +181,7 @@ std::vector<Finding> estimate_scans(Key source, SourceCounts counts) {
     for (const auto& [pivot, fan] : fans) all.add(fan);
     return all.labels;
   };
-  return describe_scans(source,
+  return describe_scans(source, targets,
                         {counts, labels_of(counts.by_destination), labels_of(counts.by_port)});
 }
 

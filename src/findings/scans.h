@@ -6,10 +6,10 @@
 namespace tidecp::findings {
 
 // Those of a source's fans that meet the rule of a scan.
-Targets judge(const SourceCounts& counts);
+Targets judge(const Tally& tally);
 
-// The port scan and the host scan, if any. The tally is of what judge() chose.
-std::vector<Finding> describe_scans(Key source, const Tally& tally);
+// The port scan and the host scan, if any. The tally is of the targets that judge() chose.
+std::vector<Finding> describe_scans(Key source, const Targets& targets, const Tally& tally);
 
 // The same from a single count, as at protocol level 4. It may fall short of the truth.
 std::vector<Finding> estimate_scans(Key source, SourceCounts counts);

@@ -100,7 +100,8 @@ Targets SourceCounter::nominate(const Part& part, double share) const {
   Targets targets;
   const auto most = static_cast<size_t>(share * static_cast<double>(kPolicy.most_nominees)) +
                     kPolicy.least_nominees;
-  for (const auto& [host, none] : destinations.take(most)) targets.destinations.insert(host);
+  for (const auto& [host, none] : destinations.take(most))
+    targets.destinations[host] = Targets::kAnyFlows;
   for (const auto& [network, port] : networks.take(most))
     targets.ports[port].networks.insert(network);
   for (const Majority& port : ports) {
@@ -134,19 +135,18 @@ Tally SourceCounter::count(const tensor::Tile& tile, Index source, const Targets
     ++tally.counts.fibres;
     const Key host = labels_[kDst][fibre.dst];
     const Key port = labels_[kPort][fibre.port];
-    if (targets.destinations.contains(host)) {
+    if (const double flows = fibre.flows(); targets.has_fibre_to(host, flows)) {
+      if (keep == Keep::kNone) tally.busiest[host].add(flows);
       Fan& fan = tally.counts.by_destination[host];
       add(fan, fibre, port, ports);
       fan.reply_ports += port.low >= kPolicy.first_reply_port;
     }
-    const auto sweep = targets.ports.find(port);
-    if (sweep == targets.ports.end() || !is_probe(fibre, port, labels_[kHour])) return true;
-    const bool is_named = sweep->second.networks.contains(network_of(host));
-    if (is_named || sweep->second.is_anywhere) {
+    if (targets.has_probe(host, port) && is_probe(fibre, port, labels_[kHour], retained_bins_)) {
       Fan& fan = tally.counts.by_port[port];
       add(fan, fibre, host, hosts);
       fan.busy += busy_.contains(fibre.dst);
-      if (is_named) ++fan.by_network[network_of(host)];
+      if (targets.ports.at(port).networks.contains(network_of(host)))
+        ++fan.by_network[network_of(host)];
     }
     return true;
   });

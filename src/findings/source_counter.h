@@ -24,8 +24,9 @@ class SourceCounter {
   // The labels that a count keeps.
   enum class Keep : uint8_t { kNone, kFewOfEachFan, kAll };
 
-  SourceCounter(std::span<const tensor::Labels> labels, const BusyHosts& busy)
-      : labels_(labels), busy_(busy) {}
+  SourceCounter(std::span<const tensor::Labels> labels, const BusyHosts& busy,
+                uint64_t retained_bins)
+      : labels_(labels), busy_(busy), retained_bins_(retained_bins) {}
 
   // What has at least `share` of the fibres that a scan needs. The shares of a source's parts add
   // up to 1 at most, so whatever it scanned is named by one of them.
@@ -39,6 +40,7 @@ class SourceCounter {
 
   std::span<const tensor::Labels> labels_;
   const BusyHosts& busy_;
+  uint64_t retained_bins_;
 };
 
 }  // namespace tidecp::findings

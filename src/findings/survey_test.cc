@@ -3,63 +3,17 @@
 
 #include <random>
 
-#include "findings/deep_survey.h"
 #include "findings/policy.h"
 #include "findings/quick_survey.h"
+#include "findings/traffic_test.h"
 #include "findings/tripwire.h"
-#include "flows/address.h"
-#include "flows/schema.h"
 #include "tools/study/thread_team.h"
 
 namespace tidecp::findings {
 namespace {
 
-using flows::ipv4;
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr Key kAttacker = ipv4(0xc6336401);
-constexpr Key kVictim = ipv4(0x0a000001);
-
-Surveyed full_survey(Team& team, const tensor::CellStore& store) {
-  return DeepSurveyor(3600).survey(team, Depth::kFull, store, {});
-}
-
-struct Traffic {
-  tensor::Entries entries{flows::kFlowModes};
-
-  void add(Key src, Key dst, uint64_t port, uint64_t hour, double flows = 1) {
-    entries.append({src, dst, Key{0, port}, Key{0, 3600 * hour}}, flows);
-  }
-
-  // Scattered hosts that call scattered servers on a few ports.
-  void add_noise(uint64_t seed, size_t count, uint64_t hours) {
-    std::mt19937_64 random(seed);
-    for (size_t i = 0; i < count; ++i) {
-      add(ipv4(mix(random() % 200)), ipv4(mix(1000 + random() % 2000)), 440 + random() % 6,
-          random() % hours, 1 + random() % 3);
-    }
-  }
-
-  void add_port_scan(Key victim, uint64_t first, uint64_t ports, uint64_t hour) {
-    for (uint64_t port = first; port < first + ports; ++port) add(kAttacker, victim, port, hour);
-  }
-
-  void add_calls(Key src, Key dst, std::initializer_list<double> by_hour) {
-    for (uint64_t hour = 0; const double flows : by_hour) add(src, dst, 8443, hour++, flows);
-  }
-
-  tensor::CellStore store() const {
-    tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
-    store.apply(entries);
-    return store;
-  }
-
-  std::vector<Finding> survey() const {
-    SoloTeam team;
-    return full_survey(team, store()).findings;
-  }
-};
 
 TEST(Survey, CountsASlowScanExactlyAmongNoise) {
   Traffic traffic;

@@ -70,11 +70,12 @@ void Tripwire::watch(std::span<const tensor::Piece> pieces, std::span<const tens
   }
 }
 
-std::vector<Key> Tripwire::watch(const tensor::Cells& changes, const tensor::CellStore& store) {
+std::vector<Key> Tripwire::watch(const tensor::Cells& changes, const tensor::CellStore& store,
+                                 const Networks& known_good) {
   const auto stored_cells = static_cast<size_t>(store.nonzeros());
   fans_.reserve(stored_cells / kCellsPerCounter);
   samples_.reserve(stored_cells / kCellsPerCounter / 4);
-  busy_.update(store, changes);
+  busy_.update(store, changes, known_good);
   if (!changes.empty()) crowds_.update(changes.labels(flows::kDst));
   absl::flat_hash_set<Key> tripped;
   tensor::Run::Pieces buffer;

@@ -19,7 +19,8 @@ namespace tidecp::findings {
 class Tripwire {
  public:
   // The sources that these changes make suspect. They are in `store` already.
-  std::vector<Key> watch(const tensor::Cells& changes, const tensor::CellStore& store);
+  std::vector<Key> watch(const tensor::Cells& changes, const tensor::CellStore& store,
+                         const Networks& known_good = Networks::of({}));
 
   // These sources are left to full surveys from now on.
   void ignore(std::span<const Key> sources) { ignored_.insert(sources.begin(), sources.end()); }

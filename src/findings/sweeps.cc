@@ -1,0 +1,121 @@
+#include "findings/sweeps.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/wire.h"
+#include "findings/counts.h"
+#include "findings/policy.h"
+
+namespace tidecp::findings {
+namespace {
+
+// The fewest fibres of a sweep.
+uint64_t bar_of(const Ray& ray) {
+  if (ray.kind != Ray::Kind::kPort) return kPolicy.steady_targets_of_sweep;
+  return kPolicy.is_everyday(ray.port) ? UINT64_MAX : kPolicy.scattered_hosts;
+}
+
+// The fibres that a scan counts.
+class Reach {
+ public:
+  explicit Reach(const Finding& scan)
+      : kind_(scan.kind),
+        hosts_(Networks::of(unlisted_hosts(scan), scan.dst)),
+        ports_(Networks::of(scan.detail.value->ports.ranges(), scan.port)) {
+    const Bytes& encoded = scan.detail.value->targets;
+    if (!encoded.empty()) targets_ = wire::decode<Targets>(encoded);
+  }
+
+  bool has(const Beacon& beacon, const Caller& caller) const {
+    if (kind_ == Kind::kPortScan) {
+      return targets_ ? targets_->has_fibre_to(beacon.destination, caller.flows)
+                      : hosts_.contains(beacon.destination);
+    }
+    return caller.trace.value.is_probe &&
+           (targets_ ? targets_->has_probe(beacon.destination, beacon.port)
+                     : hosts_.contains(beacon.destination) && ports_.contains(beacon.port));
+  }
+
+ private:
+  Kind kind_;
+  std::optional<Targets> targets_;
+  Networks hosts_;  // Without those, any of these hosts
+  Networks ports_;  // stands for all of these ports.
+};
+
+// Returns the destinations that lost a caller.
+template <class Test>
+std::set<Key> drop_callers_if(std::vector<Beacon>& beacons, Test test) {
+  std::set<Key> destinations;
+  for (Beacon& beacon : beacons) {
+    if (std::erase_if(beacon.callers, [&](const Caller& it) { return test(beacon, it); }) > 0)
+      destinations.insert(beacon.destination);
+  }
+  std::erase_if(beacons, [](const Beacon& it) { return it.callers.empty(); });
+  return destinations;
+}
+
+// Only of the sources that have callers enough for a sweep.
+RayWidths widths_of(std::span<const Beacon> beacons) {
+  absl::flat_hash_map<Key, std::vector<const Beacon*>> by_source;
+  for (const Beacon& beacon : beacons) {
+    for (const Caller& caller : beacon.callers) by_source[caller.source].push_back(&beacon);
+  }
+  RayWidths rays;
+  for (const auto& [source, called] : by_source) {
+    if (called.size() < kPolicy.steady_targets_of_sweep) continue;
+    for (const Beacon* beacon : called) {
+      for (const Ray& ray : rays_of(source, beacon->destination, beacon->port)) ++rays.widths[ray];
+    }
+  }
+  return rays;
+}
+
+}  // namespace
+
+std::array<Ray, 3> rays_of(Key source, Key destination, Key port) {
+  return {{{source, Ray::Kind::kHost, destination, {}},
+           {source, Ray::Kind::kPortOfNetwork, network_of(destination), port},
+           {source, Ray::Kind::kPort, {}, port}}};
+}
+
+std::set<Ray> rays_across_hosts(std::span<const Beacon> beacons) {
+  std::set<Ray> rays;
+  for (const Beacon& beacon : beacons) {
+    for (const Caller& caller : beacon.callers) {
+      for (const Ray& ray : rays_of(caller.source, beacon.destination, beacon.port)) {
+        if (ray.kind != Ray::Kind::kHost && bar_of(ray) != UINT64_MAX) rays.insert(ray);
+      }
+    }
+  }
+  return rays;
+}
+
+void RayWidths::add(const RayWidths& other) {
+  for (const auto& [ray, width] : other.widths) widths[ray] += width;
+}
+
+std::set<Key> drop_callers_on(const RayWidths& rays, std::vector<Beacon>& beacons) {
+  const auto is_sweep = [&](const Ray& ray) {
+    const auto found = rays.widths.find(ray);
+    return found != rays.widths.end() && found->second >= bar_of(ray);
+  };
+  return drop_callers_if(beacons, [&](const Beacon& beacon, const Caller& caller) {
+    return std::ranges::any_of(rays_of(caller.source, beacon.destination, beacon.port), is_sweep);
+  });
+}
+
+void drop_sweeps(std::vector<Beacon>& beacons, std::span<const Finding* const> scans) {
+  drop_callers_on(widths_of(beacons), beacons);
+  std::multimap<Key, const Finding*> scans_by_source;
+  for (const Finding* scan : scans) scans_by_source.emplace(scan->src.front(), scan);
+  std::map<const Finding*, Reach> reaches;
+  drop_callers_if(beacons, [&](const Beacon& beacon, const Caller& caller) {
+    const auto [first, end] = scans_by_source.equal_range(caller.source);
+    return std::any_of(first, end, [&](const auto& it) {
+      return reaches.try_emplace(it.second, *it.second).first->second.has(beacon, caller);
+    });
+  });
+}
+
+}  // namespace tidecp::findings
