@@ -8,9 +8,11 @@ from pathlib import Path
 import pytest
 
 from machines import Machines, address, flag, machines_in, reboot, said
+from promises.client import Client
 from promises.nemesis import Node, eventually, kill, start
 from promises.transport import Reply
-from trial import tidecp
+from promises.workload import Workload
+from trial import StartCluster, publish, tidecp
 
 
 @pytest.fixture
@@ -161,7 +163,8 @@ def test_trust_in_reboots_does_not_hide_a_disk_that_has_moved(machines: Machines
     assert machines.publish(clones[0], "late") == {"early", "late"}
 
 
-def test_a_copy_at_the_former_addresses_is_turned_away_by_a_later_member(machines: Machines) -> None:
+def move_and_leave_copies(machines: Machines, reboots: bool) -> tuple[list[Node], list[Node]]:
+    """Three founders that have moved and a fourth member, all running, and stopped copies at the former addresses."""
     founders = machines.found(3)
     original = [*founders]
     joined = machines.grow(original)
@@ -179,7 +182,17 @@ def test_a_copy_at_the_former_addresses_is_turned_away_by_a_later_member(machine
     machines.await_up(original)
     moved = dict(enumerate(map(address, original)))
     eventually("the new addresses", lambda: addresses(machines, joined) == moved)
+    for node in founders if reboots else []:
+        reboot([node])
+        node.start()
+        machines.publish(node, "early")
+        machines.await_up(original)
+    return original, copies
 
+
+def test_a_copy_at_the_former_addresses_is_turned_away_by_a_later_member(machines: Machines) -> None:
+    original, copies = move_and_leave_copies(machines, reboots=False)
+    joined = original[-1]
     start(copies)
     eventually("a refusal", lambda: "original is running at" in said(joined))
     machines.resume(copies)
@@ -187,3 +200,52 @@ def test_a_copy_at_the_former_addresses_is_turned_away_by_a_later_member(machine
     assert addresses(machines, copies[0])[3] == ""
     assert machines.publish(joined, "late") == {"early", "late"}
     machines.await_up(original)
+
+
+@pytest.mark.parametrize("reboots", [False, True], ids=["restarted", "rebooted"])
+def test_a_copy_at_the_former_addresses_is_turned_away_while_the_founders_are_stopped(
+    machines: Machines, reboots: bool
+) -> None:
+    original, copies = move_and_leave_copies(machines, reboots)
+    *founders, joined = original
+    kill(original)
+    start([joined, *copies])
+    machines.resume(copies)
+    assert machines.publish(copies[0], "copied") == {"early", "copied"}
+    assert addresses(machines, copies[0])[3] == ""
+    start(founders)
+    assert machines.publish(joined, "late") == {"early", "late"}
+    machines.await_up(original)
+
+
+@pytest.mark.parametrize("contacts", ["--peers", "--join"])
+def test_a_node_that_missed_a_resume_returns_at_a_new_address(machines: Machines, contacts: str) -> None:
+    *two, absent = nodes = machines.found(3)
+    machines.publish(absent, "early")
+    reboot(nodes)
+    start(two)
+    machines.resume(two)
+    machines.readdress(absent)
+    absent.argv[absent.argv.index("--peers")] = contacts
+    absent.set_flag(contacts, ",".join(map(address, nodes)) if contacts == "--peers" else two[0].url)
+    absent.start()
+    machines.await_up(nodes)
+    eventually("its new address", lambda: addresses(machines, two[0]) == dict(enumerate(map(address, nodes))))
+    kill(two[:1])
+    assert machines.publish(absent, "late") == {"early", "late"}
+
+
+def test_up_resumes_a_copy_whose_cluster_gained_one_node_and_lost_another(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    original = start_cluster(3)
+    original.join()
+    original.await_repair()
+    tidecp("members", "--url", original.urls[0], "remove", 2)
+    before = publish(Client(original.urls[:2], original.transport), "early", [Workload().batch(0)])
+    original.down()
+    kill(original.nodes)
+    shutil.copytree(original.folder, tmp_path / "cluster-1")
+    copy = start_cluster(3)
+    assert len(copy.nodes) == 2
+    assert publish(Client(copy.urls, copy.transport), "late", [Workload().batch(1)]) > before

@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -61,8 +62,17 @@ def test_a_lone_node_goes_on_after_a_reboot_on_the_operators_word(machines: Mach
     assert machines.publish(node, "late") == {"early", "late"}
 
 
-def test_up_with_one_node_needs_no_operator_after_a_reboot(start_cluster: StartCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_shrunk", [False, True])
+def test_up_with_one_node_needs_no_operator_after_a_reboot(
+    start_cluster: StartCluster, tmp_path: Path, has_shrunk: bool
+) -> None:
     cluster = start_cluster(1, "--witness-dir", tmp_path / "memory")
+    if has_shrunk:
+        joined = cluster.join()
+        cluster.await_repair()
+        tidecp("members", "--url", cluster.urls[0], "remove", 1)
+        kill([joined])
+        cluster.disown(joined)
     client = Client(cluster.urls, cluster.transport)
     before = publish(client, "early", [Workload().batch(0)])
     cluster.down()
@@ -126,3 +136,36 @@ def test_a_member_that_has_caught_up_outlives_its_contact(machines: Machines) ->
     machines.publish(stranger, "other")
     member.start()
     assert machines.publish(member, "late") == {"early", "late"}
+
+
+@pytest.mark.parametrize("how", ["snapshot", "copy"])
+def test_up_does_not_resume_a_lone_folder_from_before_its_cluster_grew(
+    start_cluster: StartCluster, tmp_path: Path, how: str
+) -> None:
+    cluster = start_cluster(1, "--witness-dir", tmp_path / "memory")
+    (founder,) = cluster.nodes
+    founder.back_up()
+    others = []
+    for _ in range(2):
+        others.append(cluster.join())
+        cluster.await_repair()
+    client = Client(cluster.urls, cluster.transport)
+    publish(client, "grown", [Workload().batch(0)])
+    cluster.down()
+    kill(cluster.nodes)
+    founder.roll_back() if how == "snapshot" else founder.restore()
+    shutil.rmtree(tmp_path / "memory")
+
+    def answer_to_up() -> str | None:
+        reply = cluster.transport.request("POST", f"{founder.url}/v1/cluster/resume?only_copies=true")
+        assert reply.status != 200
+        return reply.text if "is from before the cluster grew" in reply.text else None
+
+    with ThreadPoolExecutor() as pool:
+        up = pool.submit(cluster.up)
+        eventually("a refusal", answer_to_up)
+        start(others)
+        up.result()
+    cluster.nodes += others
+    publish(client, "late", [Workload().batch(1)])
+    assert set(cluster.transport.get(f"{founder.url}/v1/versions/latest").json()["covers"]) == {"grown", "late"}

@@ -2,8 +2,13 @@
 
 **Found by:** a model testing the fixes to agreement
 
-**Open.** A node that missed a resume, and returns with its folder at a new address, is turned away.
+**How it showed:** A node that had missed a resume, and returned with its folder at a new address, was turned away for good.
 
-**Cause:** `TcpNetwork::is_foreign` admits a caller from before a resume only from its listed address, which keeps out the original of a copy.
+**Cause:** A caller from before a resume was admitted only from its listed address, which keeps out the original of a copy.
 
-It returns at its old address, or can be replaced.
+**Fix:** The greeting says where the caller's own log has it. If the resumed cluster still lists that address, the caller is that member. A copy lists its own addresses, or none,
+so its original stays out. The node counts only once it has a new incarnation, as any absent one does.
+
+**Test:** `tests/test_copies.py`, `test_a_node_that_missed_a_resume_returns_at_a_new_address`.
+
+**Cost:** None.

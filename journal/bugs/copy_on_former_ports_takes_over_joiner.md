@@ -7,13 +7,18 @@ The original then lacked acknowledged batches, and stopped publishing.
 
 **Cause:** At its own addresses a copy looks like a restore in place, which must call every member. The member took any such caller for a peer that had moved.
 
-**Fix:** The member decides. It turns away a caller from an unlisted address while it hears that node at the listed one, and says why.
-The copy then counts the member as left behind, so its resume clears that address, and it never calls again.
+**Fix:** The member decides. It turns away a caller from an unlisted address in two cases:
 
-**Test:** `tests/test_copies.py`, `test_a_copy_at_the_former_addresses_is_turned_away_by_a_later_member`.
+- It hears that node at the listed address.
+- The caller's log has it at the address that it calls from, and the member's own log, committed further, has it elsewhere. A node that really moves brings a log
+  with the address that it has left. So the greeting now says where the caller's log has it, and as of which index.
 
-**Cost:** A node that restarts at a new address waits up to 3 s.
+The copy then counts the member as left behind, so its resume clears that address, and it never calls again. It does the same if it is told that it has been replaced.
 
-**What remains:** The member must be hearing the original's nodes. If the copy starts while they are stopped, it cannot be told from them.
+**Tests:** `tests/test_copies.py`, the two `test_a_copy_at_the_former_addresses_is_turned_away_*`.
 
-**Wrong guess:** The refusal alone lost no batch, but `up` on the copy awaited the member for ever.
+**Cost:** A node that restarts at a new address waits up to 3 s. An old folder cannot take its seat back at an address that the member has left: use `--replace`.
+
+A member that is stopped while the copy is resumed cannot object. The copy calls it later, and it then refuses a log that contradicts the committed move, and keeps its folder.
+
+**Wrong guesses:** The refusal alone lost no batch, but `up` on the copy awaited the member for ever. The first case alone failed while the original's founders were stopped.

@@ -2,10 +2,16 @@
 
 **Found by:** a model testing the fixes to agreement
 
-**Open.** `tidecp up --nodes 1` resumes a founder whose disk is a snapshot of before its cluster grew, if the others start later. Two clusters then take batches.
+**How it showed:** `tidecp up --nodes 1` resumed a founder whose folder was a snapshot of before its cluster grew, if the others started later. Two clusters then took batches.
 
-**Cause:** A lone voter waits for the operator's word after a reboot, and `up` gives that word itself.
+**Cause:** A lone voter waits for the operator's word after a reboot, and `up` gave that word itself.
 
-Without that, `up` with one node would need an operator after every reboot.
+**Fix:** A node of `up` keeps a mark beside its folder, `node-N.company`. The mark is durable before the log names another voter, and goes once the node is
+caught up and alone again. While it is there, `up` does not resume a lone voter, and says why.
 
-A mark in DIR that the cluster has grown was considered, and not built: a snapshot of the disk would undo the mark too.
+**Test:** `tests/test_second_history.py`, `test_up_does_not_resume_a_lone_folder_from_before_its_cluster_grew`.
+
+**Cost:** A backup of the lone time that is copied over DIR, without emptying it first, waits for `tidecp resume`.
+
+**What the mark does not cover:** All of DIR put back to its lone time. That is byte for byte a backup of DIR, which `up` promises to resume as another cluster,
+also beside its original. Only a wait for the operator after every restore and reboot would tell the two apart.

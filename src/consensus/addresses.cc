@@ -34,7 +34,7 @@ Members identify(Members peers, const Members& stored, NodeId self, const std::s
 }  // namespace
 
 Addresses::Addresses(Network& network, NodeId self, const Options& options, const Members& stored,
-                     Soundness soundness)
+                     Soundness soundness, bool has_run_here)
     : network_(network), self_(self), own_(options.address) {
   if (own_.empty() || stored.empty()) return;
   const Members& given = options.founders;
@@ -42,10 +42,12 @@ Addresses::Addresses(Network& network, NodeId self, const Options& options, cons
   const bool damaged = soundness == Soundness::kDamaged;
   const bool moved = options.moved || (given.size() > 1 && !share_an_address(given, stored));
   // Only a witness shows that the folder is the very one that ran at the other address.
-  is_copy_ = displaced && (damaged || (moved && soundness != Soundness::kSound));
+  const bool may_be_clone = moved && soundness != Soundness::kSound && !has_run_here;
+  is_copy_ = displaced && (damaged || may_be_clone);
   if (!is_copy_ && !(moved && (displaced || damaged))) return;
 
-  const Members peers = identify(given, stored, self, own_);
+  const Members peers =
+      options.founders_have_their_ids ? given : identify(given, stored, self, own_);
   for (const Member& member : stored) {
     const Member* peer = find_member(peers, member.id);
     if (peer == nullptr && !is_copy_) continue;
@@ -102,6 +104,10 @@ void Addresses::set_expectations(const Raft& raft) {
     const Member* before = find_member(committed, member.id);
     network_.expect(member.id, member.address, before != nullptr ? before->incarnation : 0,
                     member.incarnation);
+  }
+  for (const Member& member : log.members()) {
+    const bool settled = lists(committed, member.id, member.address);
+    network_.set_home(member.id, member.address, settled ? raft.commit() : 0);
   }
 }
 

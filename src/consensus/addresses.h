@@ -15,9 +15,10 @@ namespace tidecp::consensus {
 class Addresses {
  public:
   // `stored` are the members that the disk names, with any that is being removed. Throws kInvalid
-  // if the list cannot be theirs.
+  // if the list cannot be theirs. With `has_run_here`, the cluster has had this node as a member in
+  // its present place, whatever address `stored` has for it.
   Addresses(Network& network, NodeId self, const Options& options, const Members& stored,
-            Soundness soundness);
+            Soundness soundness, bool has_run_here);
 
   // Whether the folder is not where its log says, and may have left an original behind.
   bool is_copy() const { return is_copy_; }

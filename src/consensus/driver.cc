@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kScrubPause = 60s;
 constexpr double kScrubBytesPerSecond = 2 << 20;
 
+bool is_lone_voter(const Members& members, NodeId node) {
+  return count_voters(members) == 1 && is_voter(members, node);
+}
+
 }  // namespace
 
 Driver::Driver(net::Rpc& rpc, StateMachine& machine, Options options)
@@ -29,6 +33,7 @@ Driver::Driver(net::Rpc& rpc, StateMachine& machine, Options options)
 void Driver::start() {
   Write stored = storage_.load();
   saved_stranger_ = load_stranger(env_.disk());
+  if (options_.company) had_company_ = unlocked(env_, [&] { return options_.company->is_set(); });
   weigh_disk(stored);
   clock_read_at_ = env_.now();
   raft_.emplace(rpc_.self(), env_.random(), stored, options_.founders, clock_);
@@ -61,16 +66,19 @@ void Driver::weigh_disk(Write& stored) {
   // Trust in a reboot says that a disk is current, and not that it is no clone.
   const Soundness proven =
       storage_.has_witness() ? soundness : std::min(soundness, Soundness::kUnproven);
-  addresses_.emplace(env_.network(), rpc_.self(), options_, members, proven);
+  // Until protocol 5 a move is not logged, and only the member's last boot shows it.
+  applier_.apply(log, std::min(stored.update.commit, log.last().index));
+  const bool has_run_here = machine_.protocol() < kLevel5 && !options_.url.empty() &&
+                            machine_.url_of(rpc_.self()) == options_.url;
+  addresses_.emplace(env_.network(), rpc_.self(), options_, members, proven, has_run_here);
   if (addresses_->is_copy()) {
     soundness = Soundness::kDamaged;
     spdlog::info("this folder was not at {} before, so the node calls only its --peers or --join",
                  options_.address);
   }
   // The flag also ends the wait of a lone voter that was first started without it.
-  const bool lone = count_voters(members) == 1 && is_voter(members, rpc_.self());
-  if (options_.trusts_rebooted_disks && lone && soundness == Soundness::kUnproven &&
-      !saved_stranger_) {
+  if (options_.trusts_rebooted_disks && is_lone_voter(members, rpc_.self()) &&
+      soundness == Soundness::kUnproven && !saved_stranger_) {
     soundness = Soundness::kSound;
   }
 }
@@ -202,8 +210,10 @@ void Driver::write_forever() {
       Bytes packed = unlocked(env_, [&] { return pack(state); });
       raft_->compact(index, std::move(packed));
     }
+    const bool has_company = !is_lone_voter(raft_->electorate().widest(), rpc_.self()) ||
+                             (had_company_ && !raft_->caught_up());
     const Write write = raft_->take_write();
-    while (!try_write(write)) env_.sleep(1s);
+    while (!try_write(write, has_company)) env_.sleep(1s);
     raft_->finish_write();
     hurry();
   }
@@ -230,8 +240,15 @@ void Driver::save_stranger() {
   }
 }
 
-bool Driver::try_write(const Write& write) {
+void Driver::mark_company(bool has_company) {
+  if (!options_.company || has_company == had_company_) return;
+  env_.unlocked([&] { options_.company->set(has_company); });
+  had_company_ = has_company;
+}
+
+bool Driver::try_write(const Write& write, bool has_company) {
   try {
+    mark_company(has_company);
     storage_.write(write);
     return true;
   } catch (const Error& error) {

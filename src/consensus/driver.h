@@ -32,6 +32,8 @@ class Driver {
   bool is_copy() const { return addresses_->is_copy(); }
   Members locate(Members members) const { return addresses_->locate(std::move(members)); }
 
+  bool had_company() const { return had_company_; }  // See Options::company.
+
   Index applied() const { return applier_.applied(); }
   bool caught_up() const { return caught_up_; }
   uint64_t passed_ticket() const { return passed_ticket_; }  // Its entries are applied.
@@ -56,7 +58,8 @@ class Driver {
   void write_forever();
   void save_stranger();
   void scrub_forever();
-  bool try_write(const Write& write);
+  void mark_company(bool has_company);
+  bool try_write(const Write& write, bool has_company);
   bool wants_snapshot() const;
 
   net::Rpc& rpc_;
@@ -79,6 +82,7 @@ class Driver {
   std::unique_ptr<Signal> changed_;
   std::unique_ptr<Signal> barrier_passed_;
 
+  bool had_company_ = false;
   bool caught_up_ = false;
   std::optional<Term> serving_term_;
   std::tuple<std::optional<NodeId>, Term, Index, bool, std::optional<Term>, bool> announced_;

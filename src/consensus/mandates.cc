@@ -193,6 +193,12 @@ void Mandates::check_resumable(const Accounts& accounts, const Shortfall& sorted
     left_behind += mandate.addresses.at(id).empty();
   }
   const bool lone = voters == 1 && absent == 0 && driver_.raft().electorate().before == nullptr;
+  if (order.only_copies && lone && driver_.had_company() && log.last().index > 0) {
+    throw Error(Code::kUnavailable,
+                "the folder of node {} is from before the cluster grew: start the other members, "
+                "or if their history is not wanted, stop them all and run `tidecp resume`",
+                rpc_.self());
+  }
   // An empty folder is no copy. Its own may yet arrive, and more than a minority cannot be spared.
   const size_t empty =
       std::ranges::count_if(accounts, [](const auto& one) { return one.second.last.index == 0; });

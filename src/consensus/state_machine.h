@@ -34,6 +34,9 @@ class StateMachine {
   // The newest level of the protocol that every member is known to speak.
   virtual uint32_t protocol() const { return kProtocol.newest; }
 
+  // Where that member last said that it serves clients, or empty.
+  virtual std::string url_of(NodeId /*member*/) const { return {}; }
+
   virtual Bytes snapshot() = 0;
 
   // Replaces the whole state.

@@ -97,6 +97,10 @@ class Network {
   virtual void expect(NodeId /*peer*/, const std::string& /*address*/, Incarnation /*committed*/,
                       Incarnation /*newest*/) {}
 
+  // The committed log had that address for the member, which may be this node, at index `as_of`.
+  // That is 0 while the address is being changed.
+  virtual void set_home(NodeId /*member*/, const std::string& /*address*/, uint64_t /*as_of*/) {}
+
   // Never waits. A message to this node itself is delivered later, like any other.
   virtual void send(NodeId to, Lane lane, Bytes message) = 0;
 
@@ -110,8 +114,8 @@ class Network {
   // address.
   virtual bool has_refused(NodeId peer, Duration within) const = 0;
 
-  // Whether that peer has just turned this node away, since it hears the same node at another
-  // address. A network on which no node can run twice never says so.
+  // Whether that peer has just turned this node away, since it hears or knows the same node at
+  // another address. A network on which no node can run twice never says so.
   virtual bool hears_original(NodeId /*peer*/) const { return false; }
 
   // Bytes that were handed to send() and have not left yet. Bulk senders pace themselves by it.

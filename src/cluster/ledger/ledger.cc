@@ -171,6 +171,11 @@ void Ledger::set_members(uint64_t /*index*/, const std::vector<consensus::Member
   state_.set_members(members);
 }
 
+std::string Ledger::url_of(NodeId member) const {
+  const Member* found = state_.roster.find(member);
+  return found != nullptr ? found->url : "";
+}
+
 // The node's lock is held meanwhile, and growing the buffer would take most of the time.
 Bytes Ledger::snapshot() {
   const bool upgraded = state_.roster.protocol() >= kLevel5;

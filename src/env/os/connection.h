@@ -14,6 +14,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/bytes.h"
 #include "base/lineage.h"
 #include "base/protocol.h"
 #include "base/wire.h"
@@ -34,6 +35,14 @@ struct Preamble {
   uint8_t lane = 0;
 };
 
+// Where a control log has a member. See Network::set_home().
+struct Home {
+  uint64_t address = 0;  // Its checksum, since a greeting is short.
+  uint64_t as_of = 0;
+
+  bool is_at(std::string_view place) const { return as_of != 0 && address == checksum(place); }
+};
+
 struct Hello {
   std::string cluster;
   NodeId from = 0;
@@ -41,6 +50,7 @@ struct Hello {
   std::string address;
   Badge badge;
   wire::Added<Lineage> lineage;
+  wire::Added<Home> home;  // By the caller's own log.
 };
 
 inline constexpr NodeId kUnknownNode = kMaxNodes;
@@ -53,6 +63,7 @@ struct Identity {
   std::shared_ptr<asio::ssl::context> tls;
   std::function<Badge()> badge = [] { return Badge(); };  // Any thread may call these.
   std::function<Lineage()> lineage = [] { return Lineage(); };
+  std::function<Home()> home = [] { return Home(); };
 };
 
 struct HostPort {

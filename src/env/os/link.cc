@@ -229,9 +229,13 @@ awaitable<void> Link::greet(Connection& connection) {
                                                      peer_,
                                                      identity_.address,
                                                      identity_.badge(),
-                                                     {identity_.lineage()}}));
+                                                     {identity_.lineage()},
+                                                     {identity_.home()}}));
   const Bytes refusal = co_await connection.read_greeting();
-  if (refusal.starts_with(kOriginalRuns)) told_of_original_at_ = boot_time();
+  const auto says = [&](std::string_view words) { return refusal.find(words) != Bytes::npos; };
+  if (says(kOriginalRuns) || says(kOriginalMoved) || says(kReplaced)) {
+    told_of_original_at_ = boot_time();
+  }
   if (!refusal.empty()) throw Error(Code::kInvalid, "{}", refusal);
   connection.keep_open();
 }

@@ -10,8 +10,10 @@
 
 namespace tidecp::os {
 
-// Begins the refusal of a caller whose original is running. The original's address follows.
+// The refusals of a caller whose place another machine has. That one's address follows.
 inline constexpr std::string_view kOriginalRuns = "the caller's original is running at ";
+inline constexpr std::string_view kOriginalMoved = "the caller's original has moved to ";
+inline constexpr std::string_view kReplaced = " has been replaced by the machine at ";
 
 // The sending end of one lane to one peer. It dials when it has something to send, and drops what
 // is queued whenever a dial or its connection fails. Any thread may use it. Destroy it only once

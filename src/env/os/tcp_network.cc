@@ -32,6 +32,11 @@ TcpNetwork::TcpNetwork(Env& env, NodeLock& lock, Identity identity, const std::s
     const std::lock_guard lock(mutex_);
     return lineage_;
   };
+  identity_.home = [this] {
+    const std::lock_guard lock(mutex_);
+    const auto own = peers_.find(identity_.self);
+    return own == peers_.end() ? Home() : own->second.home;
+  };
   raise_file_limit();
   for (size_t lane = 0; lane < kLanes; ++lane) {
     threads_.emplace_back([this, lane] {
@@ -56,7 +61,8 @@ void TcpNetwork::set_receiver(Receiver receiver) {
                            const std::lock_guard lock(mutex_);
                            Peer& peer = peers_[hello.from];
                            if (hello.badge.incarnation >= peer.newest ||
-                               hello.address == peer.listed) {
+                               hello.address == peer.listed ||
+                               has_missed_a_resume_and_moved(hello, peer)) {
                              redirect(peer, address);
                              peer.caller = hello;
                            }
@@ -93,9 +99,20 @@ void TcpNetwork::expect(NodeId peer, const std::string& address, Incarnation com
   known.newest = newest;
 }
 
+void TcpNetwork::set_home(NodeId member, const std::string& address, uint64_t as_of) {
+  const std::lock_guard lock(mutex_);
+  peers_[member].home = {checksum(address), as_of};
+}
+
+// The resume has retired its incarnation, but has kept its place where it used to be.
+bool TcpNetwork::has_missed_a_resume_and_moved(const Hello& hello, const Peer& peer) const {
+  return descends_from(lineage_, badge_.cluster, hello.badge.cluster) &&
+         hello.home.value.is_at(peer.listed);
+}
+
 // Across a resume, a caller from after it may catch this node up. One from before it is a member
-// that was absent if it has that member's address, and otherwise belongs to the original of this
-// copy.
+// that was absent if it has or had that member's address, and otherwise belongs to the original of
+// this copy.
 bool TcpNetwork::is_foreign(const Hello& hello) const {
   if (!badge_.is_foreign(hello.badge.cluster)) return false;
   const Lineage& theirs = hello.lineage.value;
@@ -106,7 +123,8 @@ bool TcpNetwork::is_foreign(const Hello& hello) const {
   }
   const auto peer = peers_.find(hello.from);
   return std::ranges::count(lineage_, hello.badge.cluster) == 0 || peer == peers_.end() ||
-         peer->second.listed != hello.address;
+         (peer->second.listed != hello.address &&
+          !has_missed_a_resume_and_moved(hello, peer->second));
 }
 
 // A member that runs on, well after it has called from a resumed cluster, exists twice. So that
@@ -139,10 +157,17 @@ std::string TcpNetwork::objection(const Hello& hello) {
   Peer& peer = found->second;
   if (hello.address == peer.listed) {
     hear_listed(peer, hello.badge);
-  } else if (hello.badge.incarnation < peer.committed) {
-    return fmt::format("node {} has been replaced by the machine at {}", hello.from, peer.listed);
-  } else if (is_double(peer, hello.badge)) {
-    return fmt::format("{}{}", kOriginalRuns, peer.listed);
+    return "";
+  }
+  if (hello.badge.incarnation < peer.committed && !has_missed_a_resume_and_moved(hello, peer)) {
+    return fmt::format("node {}{}{}", hello.from, kReplaced, peer.listed);
+  }
+  if (is_double(peer, hello.badge)) return fmt::format("{}{}", kOriginalRuns, peer.listed);
+  // A member that moves takes its log along. This one's is from before it left that address.
+  const Home& home = hello.home.value;
+  if (home.is_at(hello.address) && !peer.home.is_at(hello.address) &&
+      home.as_of < peer.home.as_of) {
+    return fmt::format("{}{}", kOriginalMoved, peer.listed);
   }
   return "";
 }

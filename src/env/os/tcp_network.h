@@ -27,6 +27,7 @@ class TcpNetwork final : public Network {
   void set_lineage(Lineage own) override;
   void expect(NodeId peer, const std::string& address, Incarnation committed,
               Incarnation newest) override;
+  void set_home(NodeId member, const std::string& address, uint64_t as_of) override;
   void send(NodeId to, Lane lane, Bytes message) override;
   void dial(NodeId to, Lane lane) override;
   void vouch_for(const std::vector<NodeId>& ascending) override;
@@ -45,6 +46,7 @@ class TcpNetwork final : public Network {
     std::string listed;           // From expect(), as are the next two.
     Incarnation committed = 0;
     Incarnation newest = 0;
+    Home home;
     Time heard_at = Time::min();  // From the listed address,
     Badge heard;                  // under this badge.
     ClusterId double_of = 0;      // The resumed cluster whose node last called in its name,
@@ -54,6 +56,7 @@ class TcpNetwork final : public Network {
   };
 
   Link* link(NodeId to, Lane lane);
+  bool has_missed_a_resume_and_moved(const Hello& hello, const Peer& peer) const;
   bool is_foreign(const Hello& hello) const;
   void hear_listed(Peer& peer, Badge badge);
   bool is_double(Peer& peer, Badge badge);

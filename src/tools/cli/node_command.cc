@@ -30,10 +30,27 @@ struct Flags {
   uint16_t peer_port = 0;
   std::vector<std::string> peers;
   bool moved = false;
+  bool started_by_up = false;
   std::vector<std::string> join;
   std::optional<NodeId> replace;
   std::string cluster = "tidecp";
   NodeFlags node;
+};
+
+class MarkFile final : public consensus::Mark {
+ public:
+  explicit MarkFile(std::filesystem::path path) : path_(std::move(path)) {}
+
+  bool is_set() const override { return std::filesystem::exists(path_); }
+
+  // A removal that a power loss undoes only makes the node wait.
+  void set(bool value) override {
+    std::filesystem::remove(path_);
+    if (value) os::write_new_file(path_, "");
+  }
+
+ private:
+  const std::filesystem::path path_;
 };
 
 std::string endpoint(const std::string& host, uint16_t port) {
@@ -186,6 +203,11 @@ void await_sigterm() {
   options.control.address = address;
   options.control.moved = flags.moved;
   options.url = (credentials ? "https://" : "http://") + endpoint(name, flags.port);
+  options.control.url = options.url;
+  if (flags.started_by_up) {
+    options.control.founders_have_their_ids = true;
+    options.control.company = std::make_shared<MarkFile>(flags.dir.native() + ".company");
+  }
 
   os::Options machine{
       .listen = endpoint(flags.host, peer_port),
@@ -239,6 +261,7 @@ void add_node_command(CLI::App& app) {
       ->add_flag("--moved", flags->moved,
                  "The folders were moved or copied to the machines in --peers")
       ->needs(peers);
+  command->add_flag("--started-by-up", flags->started_by_up)->group("");
   auto* join = command->add_option("--join", flags->join, "Join the running cluster at these URLs")
                    ->delimiter(',')
                    ->excludes(peers);

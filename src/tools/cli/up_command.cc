@@ -159,7 +159,7 @@ Child describe_node(const Flags& flags, int node, bool moved) {
       .argv = {fs::read_symlink("/proc/self/exe"), "node", "--dir", dir, "--port",
                std::to_string(flags.port + node), "--peer-port",
                std::to_string(flags.port + flags.nodes + node), "--peers",
-               fmt::to_string(fmt::join(peers, ","))}};
+               fmt::to_string(fmt::join(peers, ",")), "--started-by-up"}};
   if (moved) child.argv.emplace_back("--moved");
   std::ranges::copy(flags.node.arguments(flags.nodes), std::back_inserter(child.argv));
   return child;
@@ -174,7 +174,8 @@ client::Connection connect(const Flags& flags, const Child& child, Duration time
 }
 
 // Founds the cluster of a new folder, or resumes that of a copied one if no member can be awaited.
-// A lone node is resumed after a reboot too: any member that it has forgotten is on this machine.
+// A lone node is resumed after a reboot too, unless the mark beside its folder shows that it has
+// forgotten other members.
 // Throws kUnavailable if it is too early for that.
 void set_going(const Flags& flags, const Child& asked) {
   client::Connection connection = connect(flags, asked, 1min);

@@ -1,0 +1,9 @@
+// Makes build/tidecp_previous, which holds its cluster at the protocol of the release before.
+
+#include "base/protocol.h"
+
+namespace tidecp {
+
+constinit const Protocol kProtocol{.oldest = 3, .newest = 4};
+
+}  // namespace tidecp

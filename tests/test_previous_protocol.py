@@ -1,0 +1,78 @@
+"""A cluster that is, or was, held at protocol 4. TIDECP_PREVIOUS names a program that speaks no later one."""
+
+import os
+import time
+from collections.abc import Iterator
+from itertools import islice
+from pathlib import Path
+
+import pytest
+
+from machines import Machines, address, machines_in, reboot
+from promises.client import Client
+from promises.nemesis import Node, kill, start
+from promises.workload import Workload
+from trial import TIDECP, publish, tidecp
+
+PREVIOUS = Path(os.environ.get("TIDECP_PREVIOUS", TIDECP.with_name("tidecp_previous")))
+PAUSE_SECONDS = 4  # Twice what a small tensor waits before it is refreshed.
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with machines_in(tmp_path) as made:
+        yield made
+
+
+def found(machines: Machines, programs: list[Path]) -> list[Node]:
+    nodes = machines.peers(len(programs))
+    for node, program in zip(nodes, programs, strict=True):
+        node.argv[0] = str(program)
+    start(nodes)
+    tidecp("init", "--url", nodes[0].url)
+    machines.await_up(nodes)
+    return nodes
+
+
+def test_a_cluster_that_moved_before_its_upgrade_goes_on_after_a_reboot(machines: Machines) -> None:
+    """Protocol 4 stores no new address, so the log still has the first ones."""
+    nodes = found(machines, [PREVIOUS] * 3)
+    kill(nodes)
+    for node in nodes:
+        machines.readdress(node)
+    for node in nodes:
+        node.set_flag("--peers", ",".join(map(address, nodes)))
+        node.argv.append("--moved")
+    start(nodes)
+    machines.await_up(nodes)
+    machines.publish(nodes[0], "early")
+
+    reboot(nodes)
+    for node in nodes:
+        node.argv[0] = str(TIDECP)
+    start(nodes)
+    assert machines.publish(nodes[0], "late") == {"early", "late"}
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_a_pause_starts_a_refresh_only_once_every_node_is_upgraded(machines: Machines, upgraded: bool) -> None:
+    """A worker of protocol 4 is not told that such a refresh is a full one, and would wait in another collective."""
+    nodes = found(machines, [TIDECP, TIDECP if upgraded else PREVIOUS])
+    client = Client([nodes[0].url], machines.transport)
+
+    def refreshes() -> int:
+        return int(machines.describe(nodes[0])["nodes"][0]["refreshes"])
+
+    def is_refreshed_in_a_pause(turn: int) -> bool:
+        publish(client, f"drop-{turn}", [Workload(batch_entries=1).batch(0)])
+        before = refreshes()
+        time.sleep(PAUSE_SECONDS)
+        return refreshes() > before
+
+    publish(client, "stream", map(Workload().batch, range(10)))
+    turns = (is_refreshed_in_a_pause(turn) for turn in range(30))
+    if upgraded:
+        assert any(turns)
+    else:
+        assert not all(islice(turns, 3))  # The stream itself may still have been owed one.
+    machines.publish(nodes[1], "late")
