@@ -52,14 +52,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="of any release")
     parser.add_argument("log")
-    parser.add_argument("--repeat", type=int, default=1, help="how many times the log goes through the pipe")
     parser.add_argument("--delay", type=float, default=0.25, help="seconds until a batch is acknowledged")
     flags = parser.parse_args()
     with local_cluster(1, "--rank", 8) as url, stand_in(url, flags.delay) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         command = [flags.binary, "ingest", "--url", f"http://127.0.0.1:{server.server_port}"]
         start = time.monotonic()
-        with subprocess.Popen(["cat", *[flags.log] * flags.repeat], stdout=subprocess.PIPE) as feed:
+        with subprocess.Popen(["cat", flags.log], stdout=subprocess.PIPE) as feed:
             summary = subprocess.check_output(command, stdin=feed.stdout, text=True)
         print(f"{summary.strip()}; {int(summary.split()[0]) / (time.monotonic() - start):,.0f} rows/s")
         server.shutdown()

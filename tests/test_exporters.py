@@ -41,6 +41,40 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
         [entry()],
         ["--strict"],
     ),
+    "zeek's connections, cut down": (
+        text(ENDS, ENDS | {"orig_bytes": 5}, ENDS | {"service": "ssl"}),
+        [entry()] * 3,
+        ["--strict"],
+    ),
+    "bare rows before the first that tells": (
+        {"conn.log": text(zeek(conn_state="SF")), "auth.json": text(ENDS, ENDS, ENDS | {"request_type": "AS"})},
+        [entry()],
+        ["--strict"],
+    ),
+    "a count of null": (
+        text(*({"src": A, "dst": B, "port": 443, "ts": T, "count": count} for count in (1, None, 0))),
+        [entry()] * 2,
+        ["--strict"],
+    ),
+    "bytes of null": (
+        text(*({"src": A, "dst": B, "port": 443, "ts": T, "bytes": count} for count in (1, None))),
+        [entry()],
+        ["--strict", "--column", "count=bytes"],
+    ),
+    "rows that are commented out at a field which is not used": (
+        text(
+            "note,src,dst,port,ts",
+            *(f"{note},{A},{B},443,{T}" for note in ("eth0", "#####")),
+            *(f"#{note},{A},{B},22,{T}" for note in ("eth0", " eth1", ISO, A)),
+        ),
+        [entry()] * 2,
+        ["--strict"],
+    ),
+    "a round time among exact ones": (
+        text("time,src,dst,port", *(f"{time},{A},{B},443" for time in ("1.767299999E9", "1.7673E9", "1.7673E9"))),
+        [f"{A},{B},443,1767297600,1"] * 3,
+        ["--strict"],
+    ),
     "zeek's quic log": (
         {
             "a.log": zeek_table("conn", zeek(history="S")),
@@ -234,7 +268,10 @@ REFUSED: dict[str, tuple[str, str, list[str]]] = {
         "does not know",
         [],
     ),
-    **{time: (AT_TIME.format(time), "rounded", []) for time in ("1.76723e+09", "1.767226e+09", "1.7672e+09")},
+    **{
+        time: (AT_TIME.format(time), "rounded", [])
+        for time in ("1.76723e+09", "1.767226e+09", "1.7672e+09", "1.7672E9", "1.77E9")
+    },
     "a comma before three digits": ("1\t1\t1\t2,375\n", "thousands", ["--modes", "3"]),
     "infinity from windows": ("1 1 1 1.#INF\n", "not a number", ["--modes", "3"]),
     "the hour that repeats": (AT_TIME.format("2026-10-25 02:30"), "comes twice", ["--time-zone", "Europe/Prague"]),
@@ -274,6 +311,35 @@ def test_no_row_is_read_by_the_header_before_its_own(header: str, tmp_path: Path
     assert done.returncode == 1
     assert header in done.stderr
     assert set(done.stdout.splitlines()[1:]) <= {entry()}
+
+
+def test_the_bare_rows_of_a_log_that_is_named_as_another_are_left_out(tmp_path: Path) -> None:
+    folder = save(tmp_path, {"conn.log": text(ENDS), "ntlm.log": text(ENDS | {"id.resp_p": 445})})
+    done = run("ingest", "--dry-run", *sorted(Path(folder).iterdir()))
+    assert (done.returncode, done.stdout.splitlines()[1:]) == (0, [entry()])
+
+
+TABLE = text("src,dst,port,ts", f"{A},{B},443,{T}")
+UNKNOWN = text("at;from;to;service;note", f"{T};{B};{A};22;x")
+OBJECT = text({"src": A, "dst": B, "port": 443, "ts": T})
+JOINS = {
+    "in another order": TABLE + text("when,to,from,service", f"{T},{B},{A},22"),
+    "with zero for a count": text("src,dst,port,ts,count", f"{A},{B},443,{T},1", "a,b,c,d,e", f"{B},{A},22,{T},0"),
+    "of another width": TABLE + text("to,from,service,when,note", f"{B},{A},22,{T},x"),
+    "with another separator": TABLE + UNKNOWN,
+    "as a comment": TABLE + text("# when,to,from,service", f"{T},{B},{A},22"),
+    "above a known table": UNKNOWN + TABLE,
+    "json after a table": TABLE + OBJECT,
+    "a table after json": OBJECT + TABLE,
+}
+
+
+@pytest.mark.parametrize("name", JOINS)
+def test_a_part_of_a_join_that_cannot_be_read_fails_its_file(name: str, tmp_path: Path) -> None:
+    done = run("ingest", "--dry-run", save(tmp_path, JOINS[name]))
+    assert done.returncode == 1
+    assert "send that part as a file of its own" in done.stderr
+    assert done.stdout.splitlines()[1:] in ([], [entry()])
 
 
 @pytest.mark.parametrize("note", ['"cut', '"'])

@@ -84,6 +84,16 @@ def test_a_part_of_a_join_has_its_first_flow_late(site: Site) -> None:
     site.await_rows(range(1, 11))
 
 
+def test_a_first_line_begins_like_the_whole_one_of_a_log_beside_it(site: Site) -> None:
+    def log(name: str, *ports: int) -> Path:
+        return site.write(name, "ts,src,dst,port\n" + "".join(f"1767225600,{site.host},::1,{it}\n" for it in ports))
+
+    site.ingest(log("a.csv", 44))
+    log("b.csv", 443, 5)
+    site.ingest(site.folder)
+    site.await_rows([44, 443, 5])
+
+
 def test_logs_that_begin_with_one_cell_and_different_counts(site: Site) -> None:
     for count in (2, 3, 4):
         first = site.rows([1]).replace(",1\n", f",{count}\n")
@@ -109,16 +119,27 @@ def test_a_log_with_a_gap_in_its_batches_is_not_sent_again(site: Site) -> None:
     site.await_rows([1, 2, 3, 6])
 
 
-def json_rows(site: Site, ports: Iterable[int]) -> str:
-    return "".join(json.dumps({"ts": 1767225600, "src": site.host, "dst": "::1", "port": it}) + "\n" for it in ports)
+def json_rows(site: Site, ports: Iterable[int], step: int = 0) -> str:
+    flows = ({"ts": 1767225600 + step * port, "src": site.host, "dst": "::1", "port": port} for port in ports)
+    return "".join(json.dumps(flow) + "\n" for flow in flows)
 
 
-@pytest.mark.xfail(strict=True, reason="with no header between them, it is also a log whose flows repeat")
-def test_a_log_that_is_joined_to_its_own_copy(site: Site) -> None:
-    text = json_rows(site, range(1, 40))
-    site.ingest(site.write("a.json", text))
-    site.ingest(site.write("all.json", 2 * text))
-    site.await_rows(range(1, 40))
+@pytest.mark.parametrize(("step", "sent"), [(0, 40), (1, 40), (1, 20), (1, 1)])
+def test_a_log_that_is_joined_to_its_own_copy(site: Site, step: int, sent: int) -> None:
+    site.ingest(site.write("a.json", json_rows(site, range(1, sent), step)))
+    later = site.write("b.json", json_rows(site, range(40, 60), step))
+    joined = site.write("all.json", 3 * json_rows(site, range(1, 40), step) + later.read_text())
+    for _ in range(2):
+        assert "from line 40 on it repeats itself from line 1" in site.ingest(joined, status=1)
+        site.await_rows(range(1, 60))
+    site.ingest(later)
+    site.await_rows(range(1, 60))
+
+
+def test_flows_that_repeat_around_one_of_another_time_all_count(site: Site) -> None:
+    cycle = json_rows(site, range(1, 20))
+    site.ingest(site.write("a.json", 2 * cycle + json_rows(site, [20], step=1) + 2 * cycle))
+    site.await_rows(list(range(1, 20)) * 4, [20])
 
 
 @pytest.mark.parametrize("period", [2, 40])
@@ -178,3 +199,14 @@ def test_a_piece_of_a_sent_log_is_not_sent_again_by_itself(site: Site) -> None:
     (site.folder / "a.json").unlink()
     run(*site.command, site.write("tail.json", json_rows(site, range(20, 40))))
     assert eventually("the rows", site.held).total() == 39
+
+
+@pytest.mark.xfail(strict=True, reason="a log must give the same entries whichever files are beside it")
+def test_a_reply_that_rotation_parts_from_its_request_is_left_out(site: Site) -> None:
+    header = "ts,sa,da,sp,dp,pr\n"
+    site.write("flows.csv.1", f"{header}1767225600.1,::1,{site.host},123,123,udp\n")
+    site.write(
+        "flows.csv", f"{header}1767225600.2,{site.host},::1,123,123,udp\n1767225601,{site.host},::1,40000,1,udp\n"
+    )
+    site.ingest(site.folder)
+    site.await_rows([1])

@@ -155,7 +155,22 @@ def test_a_quiet_log_gets_rows_and_is_rotated_away(site: Site, by_folder: bool) 
 def test_a_log_is_copied_and_truncated(site: Site, quiet_seconds: int) -> None:
     log = site.log("conn.csv", [1, 2])
     os.utime(log, (time.time() - quiet_seconds, time.time() - quiet_seconds))
-    with site.following(log, status=1):  # The first truncation leaves no copy, so rows may be missing.
+    with site.following(log):
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            site.append(log, site.rows([3, 4]))
+            shutil.copy(log, site.folder / "conn.csv.1")
+            hole = "\0" * log.stat().st_size  # As a writer leaves it that did not open the file to append.
+            log.write_text(hole + site.rows([5]))
+        site.await_rows(range(1, 6))
+
+
+@pytest.mark.parametrize("quiet_seconds", [0, 61])
+def test_a_log_is_truncated_with_no_copy(site: Site, quiet_seconds: int, capfd: pytest.CaptureFixture[str]) -> None:
+    """Rows may be missing then, so the follower fails. It still sends all that comes later."""
+    log = site.log("conn.csv", [1, 2])
+    os.utime(log, (time.time() - quiet_seconds, time.time() - quiet_seconds))
+    with site.following(log, status=1):
         site.await_rows([1, 2])
         with site.between_two_looks():
             log.write_text(site.rows([3, 4]))
@@ -163,9 +178,11 @@ def test_a_log_is_copied_and_truncated(site: Site, quiet_seconds: int) -> None:
         with site.between_two_looks():
             site.append(log, site.rows([5, 6]))
             shutil.copy(log, site.folder / "conn.csv.1")
-            hole = "\0" * log.stat().st_size  # As a writer leaves it that did not open the file to append.
-            log.write_text(hole + site.rows([7]))
+            log.write_text("\0" * log.stat().st_size + site.rows([7]))
         site.await_rows(range(1, 8))
+    (error,) = (line for line in capfd.readouterr().err.splitlines() if "error" in line)
+    assert error.startswith(f"{log}: error: ")
+    assert "no copy" in error
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -167,6 +167,34 @@ def test_halves_of_different_lines_are_not_joined(site: Site) -> None:
     site.await_rows([1, 443, 2])
 
 
+@pytest.mark.parametrize(
+    ("first", "was_sent", "status", "cause"),
+    [
+        ("ts", True, 0, "lost digits"),
+        ("ts", False, 0, "lost digits"),
+        ("src", True, 1, "line 1 is not sent"),
+        ("note", True, 1, "line 1 is not sent"),
+    ],
+)
+def test_the_end_of_a_split_line_is_no_row_once_its_start_has_expired(
+    site: Site, first: str, was_sent: bool, status: int, cause: str
+) -> None:
+    fields = {"ts": "1767225600", "src": site.host, "note": "eth0", "dst": "::1"}
+    names = sorted(fields, key=lambda name: name != first)
+    lines = [",".join([*map(fields.__getitem__, names), f"{port}\n"]) for port in range(1, 21)]
+    old = site.write("flows.csv.1", "".join(lines[:10]) + lines[10][0])
+    site.write("flows.csv", "".join(lines[10:])[1:])
+    flags = ["--sensor", site.host, "--fields", ",".join([*names, "port"])]
+    if was_sent:
+        site.ingest(*flags, site.folder)
+    old.unlink()
+    site.append(site.folder / "flows.csv", lines[0].replace(",1\n", ",21\n"))
+    assert cause in site.ingest(*flags, site.folder, status=status)
+    site.await_rows(range(1 if was_sent else 12, 22))
+    url, get = f"{site.cluster.urls[0]}/v1/producers", site.cluster.transport.get
+    assert len(get(f"{url}?prefix={site.host}-").json()["producers"]) == 1 + was_sent
+
+
 def test_files_with_dates_in_their_names_are_not_taken_for_halves(site: Site) -> None:
     for day in (1, 2):
         row = json.dumps({"ts": 1767225600, "src": site.host, "dst": "::1", "port": day})

@@ -97,6 +97,8 @@ def test_every_form_of_a_batch_is_the_same_batch(cluster: Cluster) -> None:
         ({"port": np.ma.array([443], mask=[True])}, "port has no value in row 0"),  # type: ignore[no-untyped-call]
         ({"port": pd.array([-1], "Int64")}, "port must hold"),
         ({"ts": np.array([HOUR], np.float32)}, "ts must hold"),
+        ({"ts": pd.Series([HOUR + 60], dtype="Float32")}, "float32 has rounded"),
+        ({"ts": [np.float32(HOUR + 60)]}, "float32 has rounded"),
         ({"count": [pd.NA]}, "count must hold numbers"),
         ({"count": [float("nan")]}, "400: entry 1: count"),
     ],

@@ -63,6 +63,13 @@ TEST(CsvBody, TakesColumnsInAnyOrderAndTheUsualQuirks) {
   EXPECT_EQ(decode("src,dst,port,ts\n"), Entries(4));
 }
 
+TEST(CsvBody, TakesARoundTimeOnlyAfterOneThatBearsItOut) {
+  const std::string header = "src,dst,port,ts\n";
+  EXPECT_THAT(fault(header + "::1,::1,53,1.77E9\n"), HasSubstr("rounded"));
+  EXPECT_THAT(fault(header + "::1,::1,53,1.7672256E9\n::1,::1,53,1.77E9\n"), HasSubstr("rounded"));
+  EXPECT_EQ(decode(header + "::1,::1,53,1.769999999E9\n::1,::1,53,1.77E9\n").size(), 2);
+}
+
 TEST(CsvBody, ReadsNumbersInEverySpellingThatIsNotAmbiguous) {
   for (const auto& [text, count] :
        std::vector<std::pair<std::string, double>>{{"2,5", 2.5},

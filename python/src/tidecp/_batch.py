@@ -64,7 +64,11 @@ def _column(columns: Columns, name: str) -> NDArray[Any]:
         _refuse_missing(name, np.asarray(values.isna()))
     if isinstance(values, np.ma.MaskedArray):
         _refuse_missing(name, np.asarray(values.mask))
-    return _unboxed(name, column) if column.dtype.kind == "O" else column
+    if column.dtype.kind != "O":
+        return column
+    # pandas hands over a Float32 as Python's floats, which look more exact than they are.
+    held = getattr(getattr(values, "dtype", None), "numpy_dtype", column.dtype)
+    return column.astype(held) if held.kind == "f" else _unboxed(name, column)
 
 
 def _refuse_missing(name: str, missing: NDArray[Any]) -> None:
@@ -82,6 +86,8 @@ def _unboxed(name: str, column: NDArray[Any]) -> NDArray[Any]:
         whole = [int(item) for item in items]
         if min(whole, default=0) >= 0 and max(whole, default=0) < 2**64:
             return np.array(whole, np.uint64)
+    if kinds == {np.float32}:
+        return column.astype(np.float32)
     if all(issubclass(kind, numbers.Real | Decimal) for kind in kinds):
         return column.astype(np.float64)
     if kinds == {np.datetime64}:
@@ -103,6 +109,8 @@ def _unsigned(name: str, column: NDArray[Any], bits: int = 64) -> NDArray[Any]:
     exact = column.dtype.kind == "f" and np.all(
         (column == np.floor(column)) & (np.abs(column) < 2 ** (np.finfo(column.dtype).nmant + 1))
     )
+    if column.dtype == np.float32 and np.any(column >= 2**24):
+        raise ValueError(f"{name} must hold exact numbers, and float32 has rounded those past 2^24")
     if not (exact or column.dtype.kind in "iu") or np.any(column < 0) or int(column.max(initial=0)) >> bits:
         raise ValueError(f"{name} must hold whole numbers from 0 to 2^{bits} - 1")
     width = np.min_scalar_type(int(column.max(initial=0))).itemsize

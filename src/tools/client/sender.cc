@@ -11,6 +11,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+// Only its cause tells this 429 from those that waiting ends.
+constexpr std::string_view kAsksForSmaller = "only for smaller batches";
+
 Duration retry_after(const Response& response) {
   const auto header = response.headers.find("retry-after");
   const auto seconds = header == response.headers.end()
@@ -54,6 +57,9 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
     } catch (const Error& error) {
       const bool refused = error.code() == Code::kBusy;
       if (!refused && error.code() != Code::kUnavailable) throw;
+      if (refused && options_.can_split && response.body.find(kAsksForSmaller) != Bytes::npos) {
+        throw Error(Code::kTooLarge, "{}", error.what());
+      }
       ++(refused ? counters_.refusals : counters_.failures);
       if (!refused) cluster_.report_failure(connection_->url(), response.status != 0);
       connection_.reset();  // Even a refusal may be this node's alone.

@@ -20,6 +20,9 @@ struct SenderOptions {
   Duration attempt_timeout = 15s;  // A node that is silent for this long is taken for hung.
   Duration patience = 10min;       // How long one batch is tried for.
 
+  // Whether to throw kTooLarge at once if a node has memory only for smaller batches.
+  bool can_split = false;
+
   // If set, it is called before the attempt that follows a 503 or no answer. It may throw.
   std::function<void()> after_failure;
 };

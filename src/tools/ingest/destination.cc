@@ -57,7 +57,9 @@ class ToCluster final : public Destination {
   // The cluster may be restored from a backup between two attempts.
   uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
     const auto after_failure = [&] { require_all_before(producer, seq); };
-    return client::Sender(cluster_, {.patience = patience_, .after_failure = after_failure})
+    return client::Sender(cluster_, {.patience = patience_,
+                                     .can_split = entries.size() >= kParts,
+                                     .after_failure = after_failure})
         .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries))
         .outside_window;
   }

@@ -20,6 +20,10 @@ struct Receipt {
 // Where batches go. Thread-safe, and calls block.
 class Destination {
  public:
+  // A batch that gets kTooLarge goes in this many parts. Halves of one that would not fit an empty
+  // cluster would seldom fit the actual one.
+  static constexpr size_t kParts = 8;
+
   virtual ~Destination() = default;
 
   // The producers whose names begin with `prefix`.

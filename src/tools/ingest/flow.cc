@@ -179,6 +179,12 @@ bool is_unset(std::string_view text) {
 
 bool is_address(std::string_view text) { return static_cast<bool>(flows::read_address(text)); }
 
+bool names_two_hosts(std::string_view line) {
+  std::vector<std::string_view> fields;
+  split_into(fields, line, absl::ByAnyChar("\t,;| \""), absl::SkipEmpty());
+  return std::ranges::count_if(fields, is_address) >= 2;
+}
+
 bool repeats_connections(std::string_view name) {
   return contains(name, "conn_long") ||
          (contains(name, "open_conn") && !contains(name, "open_conne"));
@@ -217,7 +223,10 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                   "; --column ts=NAME takes a column as it is");
   }
   const Reading<uint64_t> time = options.times.read(fields[kTs], mark, columns.epoch);
-  if (!time) return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
+  row.may_be_rounded = time.fault == flows::kMayBeRounded;
+  if (!time && !row.may_be_rounded) {
+    return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
+  }
   row.seconds = time.value;
   row.cell[flows::kHour] = options.schema.bin_of(time.value);
 

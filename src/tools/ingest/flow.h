@@ -12,6 +12,9 @@ bool is_unset(std::string_view text);
 
 bool is_address(std::string_view text);
 
+// Whether a line has two addresses among its fields, as a flow does, whatever separates them.
+bool names_two_hosts(std::string_view line);
+
 // `text_at(i)` gives the row's field number i.
 template <class TextAt>
 Fields gather(const Columns& columns, TextAt text_at) {

@@ -43,7 +43,13 @@ struct Row {
     kUnclosed,  // It ends inside quotes or braces, so the next line may go on with it.
   };
 
+  // Zeek leaves unset members out of its JSON, so a row of another log may name only the ends of
+  // its connection. So does a row of conn that was cut down. Only the rest of the log can tell.
+  enum class Zeek : uint8_t { kNeither, kBare, kAsWritten };
+
   Kind kind = Kind::kNothing;
+  Zeek zeek = Zeek::kNeither;
+  bool may_be_rounded = false;  // Its time, unless the row above bears it out.
   std::array<Key, kMaxModes> cell;
   double count = 1;
   uint64_t seconds = 0;  // A flow's time before it is binned.

@@ -58,8 +58,20 @@ class JsonFormat final : public Format {
       return row;
     }
     const Columns& columns = columns_of_shape();
-    if (is_bare_zeek_record(columns)) return {.kind = Row::Kind::kOther};
-    const Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
+    Row row = parse_members(columns);
+    row.zeek = zeek_form(columns);
+    return row;
+  }
+
+  std::unique_ptr<Format> clone() const override { return std::make_unique<JsonFormat>(options_); }
+
+ private:
+  Row parse_members(const Columns& columns) {
+    Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
+    // What a table leaves empty is null here.
+    if (columns.index[kCount] && trimmed(values_[*columns.index[kCount]]) == "null") {
+      fields[kCount] = {};
+    }
     Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
     if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
         is_optional_in_zeek(options_.mapping[kCount])) {
@@ -73,9 +85,6 @@ class JsonFormat final : public Format {
     return Row::broken("it has {}; --column ROLE=NAME maps other names", columns.fault);
   }
 
-  std::unique_ptr<Format> clone() const override { return std::make_unique<JsonFormat>(options_); }
-
- private:
   // Whether this is the start of an object that is spread over lines. One that began on its first
   // line is a line that was cut short.
   static bool is_unclosed(std::string_view text) {
@@ -97,12 +106,15 @@ class JsonFormat final : public Format {
     return true;
   }
 
-  // Zeek leaves out the members that are unset, so a row of another log may name only the ends of
-  // its connection. A row of conn always has its protocol.
-  bool is_bare_zeek_record(const Columns& columns) const {
-    return columns.exporter->kinds == Exporter::Kinds::kZeekPath && !options_.all_records &&
-           columns.index[kSrcPort] && !columns.index[kKind] && !columns.index[kProto] &&
-           !columns.only_in_conn;
+  // As Zeek writes it, a row of conn always has its protocol.
+  Row::Zeek zeek_form(const Columns& columns) const {
+    using enum Row::Zeek;
+    if (columns.exporter->kinds != Exporter::Kinds::kZeekPath || options_.all_records) {
+      return kNeither;
+    }
+    if (columns.index[kKind] || columns.index[kProto]) return kAsWritten;
+    if (columns.only_in_conn || !columns.index[kSrcPort]) return kNeither;
+    return columns.foreign_to_conn ? kAsWritten : kBare;
   }
 
   // Zeek, Suricata and pmacct also log events that are not between two hosts, such as statistics.

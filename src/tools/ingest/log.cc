@@ -15,6 +15,9 @@ constexpr size_t kMaxBrokenAtStart = 1000;
 // How long a pipe is read for an entry, before its reader gets a turn to send those that it has.
 constexpr Duration kMaxSearch = 200ms;
 
+// How many lines are looked at to tell whether a log of Zeek's was cut down.
+constexpr int kZeekSampleLines = 16;
+
 }  // namespace
 
 Log::Log(Input& input, const Options& options, Complaint complain, Lead lead, const Names* known)
@@ -37,7 +40,18 @@ void Log::rewind() {
   excerpt_ = {};
   first_name_.reset();
   unfinished_.reset();
+  is_as_zeek_wrote_.reset();
+  unread_line_.clear();
   begin();
+}
+
+bool Log::may_be_half(const Entry& entry) const {
+  return entry.line == 1 && options_.schema.is_flows() && !starts_json(start_.lines.front());
+}
+
+void Log::take_back_entry() {
+  --tally_.entries;
+  ++tally_.broken;
 }
 
 void Log::begin() {
@@ -81,7 +95,15 @@ const Entry* Log::search(bool complete) {
       format_ = make_json_format(options_);
     }
     if (!lines_->was_ended() && is_unfinished(*line)) continue;
-    const Row row = parse(*line);
+    Row row = parse(*line);
+    if (is_other_zeek_record(row)) row = {.kind = Kind::kOther};
+    notice_unread_part(row, *line);
+    if (row.may_be_rounded && row.kind == Kind::kEntry &&
+        !flows::is_borne_out(row.seconds, last_time_)) {
+      row = Row::broken("its time {}", flows::kMayBeRounded);
+    }
+    if (row.kind == Kind::kEntry) last_time_ = row.seconds;
+    is_printed_ &= row.kind == Kind::kEntry;
     if (count(row) && admit(row, *line)) return &entry_;
     if (row.kind == Kind::kNothing && !line->empty() &&
         (*line == header_ || is_header(*line, options_))) {
@@ -215,12 +237,49 @@ Row Log::parse(std::string_view line) {
     unclosed_from_ = lines_->number();
     unclosed_lines_ = 1;
   }
-  if (row.kind != Kind::kEntry) return row;
   if (!lines_->was_ended() && has_lost_digits(row)) {
     return Row::broken("the last line is cut short");
   }
-  last_time_ = row.seconds;
   return row;
+}
+
+// A bare row belongs to another log if the file is named as one, or if rows as Zeek writes them are
+// above it or among the first.
+bool Log::is_other_zeek_record(const Row& row) {
+  if (row.zeek == Row::Zeek::kAsWritten) is_as_zeek_wrote_ = true;
+  if (row.zeek != Row::Zeek::kBare) return false;
+  if (!is_as_zeek_wrote_) {
+    is_as_zeek_wrote_ = false;
+    const Block& block = lines_->block();
+    const std::unique_ptr<Format> reader = format_->clone();
+    size_t start = 0;
+    for (int i = 0; i < kZeekSampleLines && start < block.text.size(); ++i) {
+      if (reader->parse(block.take_line(start)).zeek == Row::Zeek::kAsWritten) {
+        is_as_zeek_wrote_ = true;
+      }
+    }
+  }
+  return is_named_as_other_ || *is_as_zeek_wrote_;
+}
+
+// A log that is joined to one of another shape has only broken rows, although nothing is damaged.
+void Log::notice_unread_part(const Row& row, std::string_view line) {
+  const auto begins_json = [&] {
+    return !header_.empty() && starts_json(line) && !starts_json(unread_line_) &&
+           make_json_format(options_)->parse(line).kind == Kind::kEntry;
+  };
+  if (row.kind == Kind::kBroken && (begins_json() || is_row_under(unread_line_, line))) {
+    add_fault(fmt::format(
+        "the rows from line {} on have other columns or another format than the rest; send that "
+        "part as a file of its own",
+        lines_->number()));
+  }
+  if (row.kind == Kind::kBroken ||
+      (row.kind == Kind::kNothing && line.starts_with('#') && !is_header(line, options_))) {
+    unread_line_ = line;
+  } else if (!line.empty()) {
+    unread_line_.clear();
+  }
 }
 
 void Log::give_up_quote() {

@@ -59,7 +59,20 @@ class Log {
   // Says whether a last line with no ending is known to be cut short.
   void expect_cut(bool is_cut) { is_cut_ = is_cut; }
 
+  // Says whether its file has the name of one of Zeek's other logs.
+  void expect_other_records(bool is_named_so) { is_named_as_other_ = is_named_so; }
+
   void rewind();
+
+  // Whether the entry may be no more than the end of a line that began in another file.
+  bool may_be_half(const Entry& entry) const;
+
+  // Counts as broken an entry that was given.
+  void take_back_entry();
+
+  // A fault makes the file fail, although the rest of it is sent.
+  void add_fault(std::string cause) { faults_.push_back(std::move(cause)); }
+  std::vector<std::string> take_faults() { return std::exchange(faults_, {}); }
 
   uint64_t line_number() const { return lines_->number(); }
 
@@ -84,6 +97,8 @@ class Log {
 
  private:
   Row parse(std::string_view line);
+  bool is_other_zeek_record(const Row& row);
+  void notice_unread_part(const Row& row, std::string_view line);
   void begin();
   const Entry* search(bool complete);
   bool is_unfinished(std::string_view line);
@@ -125,6 +140,10 @@ class Log {
   bool follows_header_ = false;
   uint64_t last_time_ = 0;
   bool ended_ = false;
+  bool is_named_as_other_ = false;
+  std::optional<bool> is_as_zeek_wrote_;  // Otherwise its bare rows are connections.
+  std::string unread_line_;               // The line above, if it is broken or a comment.
+  std::vector<std::string> faults_;
 
   std::string unclosed_;     // The lines of a row that is inside quotes so far.
   bool is_printed_ = false;  // The last row was a JSON object on those lines.

@@ -6,9 +6,6 @@
 namespace tidecp::ingest {
 namespace {
 
-// Old receipts are merged, and may stand for more entries than memory should hold.
-constexpr size_t kMaxHeldEntries = 1 << 18;
-
 // How many entries an edit may have put in, for the copy still to be known as edited.
 constexpr size_t kMaxInsertedEntries = 1 << 14;
 
@@ -60,8 +57,12 @@ Matcher::Step Matcher::next(bool complete) {
         log_.ended() && !log_.is_cut_off() && (cursor_ > 0 || checked_.entries > 0);
     return ends_unmatched ? mismatch(complete) : Step::kNothing;
   }
-  if (chains_ == 0) enter(rival_ == 0 ? chain_for(held_[0]) : fetch(held_[0].name, rival_));
-  if (!trial_ && chain_.unchecked.empty()) return place();
+  if (chains_ == 0) {
+    Chain chain = rival_ == 0 ? chain_for(held_[0]) : fetch(held_[0].name, rival_);
+    if (chain.unchecked.empty() && drop_half_line(complete)) return Step::kProgress;
+    enter(std::move(chain));
+  }
+  if (!trial_ && chain_.unchecked.empty()) return place(complete);
   return check(complete) ? Step::kProgress : mismatch(complete);
 }
 
@@ -106,9 +107,10 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
       stop("it was sent by an earlier release or with other flags, which gave other entries");
     }
   }
-  // Release 0.3.0 did not mark a first line that had no ending.
+  // Release 0.3.0 did not mark a first line that had no ending. A pending log shows its line whole.
   for (const Entry& form : forms) {
     if (form.name == first.name || !starts_.known.contains(form.name)) continue;
+    if (starts_.pending.contains(form.name)) continue;
     const Chain other = fetch(form.name);
     if (other.unchecked.size() == 1 && other.unchecked[0].digest == form.digest) {
       stop(fmt::format("line {} may have been sent before it was whole", first.line));
@@ -126,6 +128,8 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
 void Matcher::begin_chain(Chain chain) {
   chain_ = std::move(chain);
   chain_start_ = held_.front();
+  opening_ = {};
+  is_in_copy_ = false;
   ++chains_;
 }
 
@@ -137,17 +141,18 @@ void Matcher::enter(Chain chain) {
 }
 
 // The chain has no more receipts, so the first held entry is new unless another log begins there.
-Matcher::Step Matcher::place() {
+Matcher::Step Matcher::place(bool complete) {
   const Entry& first = held_.front();
   if (chain_.has_gap) {
     stop(fmt::format("a restore lost its rows from line {} on, and some later ones were sent since",
                      first.line));
   }
+  if (const std::optional<Step> step = pass_over_copy(complete)) return *step;
   // A join would not find a chain that is named after a cut line, so the rest gets one of its own.
   const bool follows_cut_name = chain_.next_seq == 1 && chain_.matched == 1 &&
                                 chain_.name != chain_start_.name &&
                                 chain_.name != unended(chain_start_.name);
-  if (!is_placed_ && (first.follows_header || follows_cut_name)) {
+  if (!is_placed_ && (first.follows_header || follows_cut_name || is_in_copy_)) {
     if (first.name != chain_.name && starts_.pending.contains(first.name)) return Step::kBlocked;
     enter(chain_for(first));
     return Step::kProgress;
@@ -167,6 +172,34 @@ Matcher::Step Matcher::place() {
   pop_held();
   is_placed_ = false;
   return Step::kNew;
+}
+
+// A log that begins again with no header is matched against its own receipts, and what follows the
+// copy gets a chain apart. Flows of one time may truly repeat, so they are doubted only where a run
+// ended. Returns nothing if no copy begins at the first held entry.
+std::optional<Matcher::Step> Matcher::pass_over_copy(bool complete) {
+  const bool is_doubted =
+      opening_.is_unique() || (opening_.shows_no_cycle() && opening_.added() == chain_.matched);
+  if (!is_doubted || held_.front().follows_header) return {};
+  for (size_t i = 0; i < opening_.size(); ++i) {
+    if (i == held_.size() && !read(complete)) {
+      return log_.ended() ? std::nullopt : std::optional(Step::kNothing);
+    }
+    if (!opening_.has_at(i, held_[i])) return {};
+  }
+  const std::string cause = fmt::format(
+      "from line {} on it repeats itself from line {}, as a log does that is joined to its copy",
+      held_.front().line, chain_start_.line);
+  Chain chain = fetch(chain_.name, chain_.rival);
+  uint64_t receipted = 0;
+  for (const Receipt& receipt : chain.unchecked) receipted += receipt.entries;
+  if (receipted < opening_.added()) stop(cause);
+  log_.add_fault(cause +
+                 ". The copy is not sent; if it holds flows of its own, send it by itself "
+                 "under another --sensor");
+  enter(std::move(chain));
+  is_in_copy_ = true;
+  return Step::kProgress;
 }
 
 // Compares one more entry. Returns false if that shows a receipt not to match.
@@ -213,65 +246,9 @@ bool Matcher::check(bool complete) {
   return true;
 }
 
-// Whether the receipt is that of a run which met the log's end too early: before the requests of
-// some replies, which are then those on the last lines, or inside the line of `last`.
-bool Matcher::was_cut(const Entry& last, const Receipt& receipt) {
-  const std::vector<Entry> forms = log_.cut_forms(last);
-  uint64_t digest = checked_.digest;
-  const auto ends_inside_line = [&] {
-    const auto fits = [&](const Entry& cut) {
-      return digest - last.digest + cut.digest == receipt.digest;
-    };
-    if (std::ranges::none_of(forms, fits)) return false;
-    note_(fmt::format("line {} was sent before it was whole, and is not sent again", last.line));
-    return true;
-  };
-  for (const auto& [line, change] : std::views::reverse(overturned_)) {
-    if (ends_inside_line()) return true;
-    digest += change;
-    if (digest != receipt.digest) continue;
-    note_(
-        fmt::format("line {} is not sent, since an earlier run sent its reply in its place", line));
-    return true;
-  }
-  return ends_inside_line();
-}
-
-// Whether the next receipt has the entries that were compared, which add up to `digest`, and the
-// start of a row that is left out when it is whole. If so, it is done with.
-bool Matcher::held_a_cut_row(uint64_t digest) {
-  const Receipt& receipt = chain_.unchecked.front();
-  const auto fits = [&](const Entry& cut) { return digest + cut.digest == receipt.digest; };
-  if (checked_.entries + 1 != receipt.entries ||
-      std::ranges::none_of(log_.left_out_forms(), fits)) {
-    return false;
-  }
-  note_(fmt::format("a row above line {} was sent before it was whole", log_.line_number() + 1));
-  pass_receipt();
-  return true;
-}
-
-// The same for rows that are now left for later, and that an earlier run took for finished.
-bool Matcher::held_left_rows() {
-  Receipt sum = checked_;
-  for (const Entry& entry : log_.left()) {
-    sum.digest += entry.digest;
-    if (++sum.entries == chain_.unchecked.front().entries) break;
-  }
-  if (sum.digest != chain_.unchecked.front().digest) return false;
-  pass_receipt();
-  return true;
-}
-
-void Matcher::pass_receipt() {
-  chain_.matched += chain_.unchecked.front().entries;
-  matched_ += checked_.entries;
-  chain_.unchecked.pop_front();
-  checked_ = {};
-}
-
 void Matcher::pop_held() {
   ++placed_;
+  opening_.add(held_.front());
   held_.pop_front();
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "tools/ingest/log.h"
+#include "tools/ingest/opening.h"
 #include "tools/ingest/starts.h"
 
 namespace tidecp::ingest {
@@ -56,6 +57,9 @@ class Matcher {
   uint64_t matched() const { return matched_; }  // Entries that the receipts account for.
 
  private:
+  // Old receipts are merged, and may stand for more entries than memory should hold.
+  static constexpr size_t kMaxHeldEntries = 1 << 18;
+
   struct Chain {
     uint64_t name = 0;
     size_t rival = 0;
@@ -71,12 +75,9 @@ class Matcher {
   Chain fetch(uint64_t name, size_t rival = 0);
   Chain chain_for(const Entry& first);
   void enter(Chain chain);
-  Step place();
+  Step place(bool complete);
+  std::optional<Step> pass_over_copy(bool complete);
   bool check(bool complete);
-  bool held_a_cut_row(uint64_t digest);
-  bool held_left_rows();
-  void pass_receipt();
-  bool was_cut(const Entry& last, const Receipt& receipt);
   void drop_compared();
   void pop_held();
   void begin_chain(Chain chain);
@@ -89,6 +90,14 @@ class Matcher {
   bool resumes_later(bool complete);
   [[noreturn]] void stop(std::string_view how) const;
 
+  // In matcher_cuts.cc.
+  bool was_cut(const Entry& last, const Receipt& receipt);
+  bool held_a_cut_row(uint64_t digest);
+  bool held_left_rows();
+  void pass_receipt();
+  bool drop_half_line(bool complete);
+  bool was_sent_from_second_entry(bool complete);
+
   Log& log_;
   const Starts& starts_;
   const std::string sensor_;
@@ -99,6 +108,8 @@ class Matcher {
 
   Chain chain_;
   Entry chain_start_;
+  Opening opening_;
+  bool is_in_copy_ = false;  // The chain is being matched for the second time.
   size_t chains_ = 0;
   std::optional<Chain> trial_;  // A known log that may begin at the first held entry.
   Chain fetched_;               // The same, as it was before any of it was compared.

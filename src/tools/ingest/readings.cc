@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "flows/csv.h"
 #include "tools/ingest/flow.h"
 #include "tools/ingest/lines.h"
 #include "tools/ingest/replies.h"
@@ -118,6 +119,21 @@ bool is_header(std::string_view line, const Options& options) {
   if (!options.schema.is_flows() || !options.fields.empty() || starts_json(line)) return false;
   const std::unique_ptr<Format> table = make_table_format(options);
   return table->parse(Block::without_mark(line)).kind == Kind::kNothing && table->doubt().empty();
+}
+
+bool is_row_under(std::string_view header, std::string_view line) {
+  consume(header, "#");
+  const auto is_name = [](std::string_view field) {
+    return (field.empty() || !absl::ascii_isdigit(field[0])) && !is_address(field);
+  };
+  return std::ranges::any_of(flows::kSeparators, [&](char separator) {
+    flows::Csv csv(separator);
+    if (csv.split(header) != flows::Csv::Outcome::kWhole) return false;
+    csv.take_as_header();
+    return csv.width() >= kRequiredRoles && std::ranges::all_of(csv.fields(), is_name) &&
+           csv.split(line) == flows::Csv::Outcome::kWhole &&
+           std::ranges::count_if(csv.fields(), is_address) >= 2;
+  });
 }
 
 bool starts_with_title(std::string_view text, const Options& options) {

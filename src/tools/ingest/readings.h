@@ -10,6 +10,9 @@ namespace tidecp::ingest {
 bool starts_json(std::string_view line);
 bool is_header(std::string_view line, const Options& options);
 
+// Whether `header` has only names, known or not, and `line` is a flow with a field for each.
+bool is_row_under(std::string_view header, std::string_view line);
+
 // Whether the text has a header below its first line, and no row above that.
 bool starts_with_title(std::string_view text, const Options& options);
 

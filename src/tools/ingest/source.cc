@@ -62,6 +62,7 @@ std::optional<Source::Glance> Source::glance() const {
     Input input(file_.open());
     if (input.is_pipe()) return {};
     Log log(input, plan_.options, [](uint64_t, std::string_view) {}, edges_.lead);
+    log.expect_other_records(is_other_zeek_log(file_.path));
     std::vector<Entry> opening;
     for (uint64_t limit = kGlanceBytes; opening.empty(); limit += limit / 2) {
       input.reach({std::min(limit, file_.stamp.bytes)});
@@ -114,6 +115,12 @@ void Source::fail(std::string_view cause) {
   report_.advance(std::exchange(reported_, now_), now_);
 }
 
+// The rest of the file is still sent.
+void Source::fail_in_part(std::string_view cause) {
+  if (faults_told_.empty()) report_.add({.failed_files = 1});
+  if (faults_told_.emplace(cause).second) say(fmt::format("error: {}", cause));
+}
+
 void Source::send(const std::atomic<bool>& stop) {
   if (is_long_connections(file_.path) && !plan_.options.all_records) {
     now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
@@ -130,10 +137,7 @@ void Source::send(const std::atomic<bool>& stop) {
   if (is_tns(file_.path) && plan_.options.schema.is_flows()) {
     throw Error(Code::kInvalid, "a .tns file needs a cluster that was started with --modes");
   }
-  if (!edges_.fault.empty() && !std::exchange(is_fault_told_, true)) {
-    say(fmt::format("error: {}", edges_.fault));
-    report_.add({.failed_files = 1});
-  }
+  if (!edges_.fault.empty()) fail_in_part(edges_.fault);
   if (!open_) open_ = std::make_unique<Open>(*this);
   auto& [input, log, upload, sent_earlier] = *open_;
   // The watcher has no mark of a file that it could not open.
@@ -141,12 +145,14 @@ void Source::send(const std::atomic<bool>& stop) {
   input.end_with(edges_.suffix);
   input.test_gzip();
   log.expect_cut(edges_.is_cut);
+  log.expect_other_records(is_other_zeek_log(file_.path));
 
   const Writer writer = input.writer();
   const bool is_quiet = std::chrono::system_clock::now() - file_.stamp.written > plan_.settle;
   const bool complete = !plan_.follow || is_quiet || is_last_visit_;
   for (bool more = true; more && !stop;) {
     more = upload.step(complete) || (input.is_pipe() && !log.ended() && !is_blocked());
+    for (const std::string& fault : log.take_faults()) fail_in_part(fault);
     update_report();
   }
   if (input.was_rewritten()) {
@@ -191,7 +197,8 @@ void Source::begin_again() {
   now_ = reported_ = {.files = now_.files};
   edges_ = {};
   closed_at_ = caught_up_at_ = std::nullopt;
-  is_lead_fixed_ = is_fault_told_ = false;
+  is_lead_fixed_ = false;
+  faults_told_.clear();
   last_failure_.clear();
   complained_up_to_ = 0;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "tools/ingest/seams.h"
 
 namespace tidecp::ingest {
@@ -47,6 +49,7 @@ class Source {
   struct Open;
 
   void send(const std::atomic<bool>& stop);
+  void fail_in_part(std::string_view cause);
   void close();
   void forget_unsent();
   void begin_again();
@@ -67,7 +70,7 @@ class Source {
   std::optional<Stamp> closed_at_;
   std::optional<Writer> waits_for_;  // Rows were left for later, because of such a writer.
   std::string last_failure_;
-  bool is_fault_told_ = false;
+  std::set<std::string> faults_told_;
   Totals now_;
   Totals reported_;
   uint64_t complained_up_to_ = 0;

@@ -23,10 +23,10 @@ class TableFormat final : public Format {
     if (!columns_ && !is_filler(line)) assume_header(line);
 
     Row row = columns_ ? parse_data(line) : Row::broken("this is above the header");
-    if (row.kind == Row::Kind::kEntry && !unknown_header_.empty()) {
+    if (!unknown_header_.empty() && (row.kind == Row::Kind::kEntry || names_two_hosts(line))) {
       throw Error(Code::kInvalid, "{}; send that part as a file of its own", unknown_header_);
     }
-    has_rows_ |= row.kind == Row::Kind::kEntry;
+    if (row.kind == Row::Kind::kEntry && !first_value_) first_value_ = csv_.fields()[0];
     if (row.kind == Row::Kind::kEntry || row.kind == Row::Kind::kUnclosed) return row;
     // A repeated header seems to be broken, or to be another kind of row. But it has no address.
     if (columns_ && std::ranges::any_of(csv_.fields(), is_address)) return row;
@@ -61,21 +61,31 @@ class TableFormat final : public Format {
         std::ranges::none_of(csv_.fields(), is_address)) {
       return false;
     }
-    return parse_data(line).kind != Row::Kind::kBroken ||
-           parse_data(line.substr(line.find_first_not_of('#'))).kind == Row::Kind::kBroken;
+    const std::string_view rest = line.substr(line.find_first_not_of('#'));
+    if (parse_data(rest).kind == Row::Kind::kBroken) return true;
+    return !is_commented_out(line, csv_.fields()[0]) && parse_data(line).kind != Row::Kind::kBroken;
+  }
+
+  // For a row whose first field is not used, and is `first` without the #. No value has one before
+  // a blank, an address, a time, or what the column holds in another row.
+  bool is_commented_out(std::string_view line, std::string_view first) const {
+    return line.starts_with("# ") || is_address(first) ||
+           (!first.empty() && first == first_value_) ||
+           options_.times.read(first, csv_.decimal_mark(), flows::Epoch::kUnsure);
   }
 
   // The rows under it would be read by the header before, and a row that is sent stays. With
   // no row under it, it is a title or a footer.
   bool take_unknown_header(std::string_view line) {
     if (!columns_ || line == units_ || csv_.split(line) != Csv::Outcome::kWhole) return false;
+    if (names_two_hosts(line)) return false;
     const std::set<std::string_view> names(csv_.fields().begin(), csv_.fields().end());
     const auto is_name = [](std::string_view field) {
       return !field.empty() && !absl::ascii_isdigit(field[0]);
     };
     if (names.size() < csv_.width() || !std::ranges::all_of(names, is_name)) return false;
     const Columns columns = Columns::find(csv_.fields(), options_.mapping);
-    if (!has_rows_ && columns.found() == 0) {
+    if (!first_value_ && columns.found() == 0) {
       units_ = line;
       return false;
     }
@@ -196,7 +206,7 @@ class TableFormat final : public Format {
   uint64_t path_hash_ = 0;
   bool is_other_zeek_log_ = false;
   bool summary_follows_ = false;
-  bool has_rows_ = false;
+  std::optional<std::string> first_value_;  // The first field of the first entry.
   bool has_seen_json_ = false;
   Columns nearest_;  // The best of the lines that failed to be a header.
   std::string nearest_line_;

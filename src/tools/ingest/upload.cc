@@ -12,8 +12,7 @@ using Step = Matcher::Step;
 
 constexpr size_t kMaxConflictsInARow = 100;
 
-// Halves of a batch that would not fit an empty cluster would seldom fit the actual one.
-constexpr size_t kParts = 8;
+constexpr size_t kParts = Destination::kParts;
 
 // The longest that an entry of a pipe waits for its batch to fill.
 constexpr Duration kLinger = 1s;

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "tools/ingest/entry.h"
+
+namespace tidecp::ingest {
+
+// How a chain begins, by which a copy of it is found where nothing marks the join.
+//
+// Real flows do repeat, even in the same order. But a run of different flows that spans two times
+// does not come again, so the opening lasts until it is such a run.
+class Opening {
+ public:
+  // Takes each entry of the chain in turn.
+  void add(const Entry& entry);
+
+  uint64_t added() const { return added_; }
+  size_t size() const { return marks_.size(); }
+  bool has_at(size_t index, const Entry& entry) const { return marks_[index] == mark_of(entry); }
+
+  // Whether only a copy can repeat it.
+  bool is_unique() const { return spans_times_ && is_varied(); }
+
+  // Whether it has many flows, and has not come back to the first.
+  bool shows_no_cycle() const { return is_varied() && !has_come_back_; }
+
+ private:
+  static constexpr size_t kVariedFlows = 8;
+  static constexpr size_t kMaxEntries = 1 << 16;
+
+  static uint64_t mark_of(const Entry& entry) { return entry.name + entry.digest; }
+  bool is_varied() const { return flows_.size() == kVariedFlows; }
+
+  std::vector<uint64_t> marks_;
+  std::vector<uint64_t> flows_;  // The first that differ.
+  uint64_t added_ = 0;
+  uint64_t seconds_ = 0;  // Of the first.
+  bool spans_times_ = false;
+  bool has_come_back_ = false;
+};
+
+}  // namespace tidecp::ingest
