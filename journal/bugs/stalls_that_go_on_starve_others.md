@@ -2,8 +2,18 @@
 
 **Found by:** a model trying to break the fixes to findings and the HTTP interface.
 
-**How it showed:** While 120 stalled uploads a second arrived, 9 of 10 small batches got 503 after 20 s.
+**How it showed:** While 120 stalled uploads a second arrived, 9 of 10 small batches got 503 after 20 s. Release 0.4.0
+has it too.
 
-**Cause:** `Quota::next_waiter` serves the newest first, and newer stalled clients get ahead of a request that has arrived whole.
+**Cause:** `Quota::next_waiter` served the newest first, and newer stalled clients got ahead of a request that had
+arrived whole.
 
-**Still open.** Release 0.4.0 has it too. We have not tried a fix.
+**Fix:** A waiter whose whole body has arrived cannot stall, so it goes first. The script as it was first written now
+passes.
+
+**Test:** `Http.ABodyThatHasArrivedGoesBeforeNewerOnesThatStall` in `src/serve/connection_test.cc`.
+
+**Still open** for a body that does not fit the kernel's buffer: with 500 kB, ten of ten got 503. Until it is read,
+nothing tells it from a stalled one, and the node has memory to try about ten a second. Cutting clients sooner would cut
+distant ones too, and only moves the rate at which it fails. It would take bodies that are spooled to disk, which was
+not built. The script in `tests/known_issues/` shows this remainder.

@@ -133,6 +133,7 @@ awaitable<void> Connection::read_body(Message& message, Quota::Lease& memory) {
       // One byte past the limit leaves room to read what follows the last chunk.
       room = std::min(2 * at_hand + ConnectionPolicy::kFirstReadBytes,
                       length.value_or(kMaxBodyBytes + 1));
+      if (length) memory.note_unread(*length - body.size());
       co_await memory.grow_to(room);
       reserve_exactly(body, room);
     }
@@ -141,6 +142,7 @@ awaitable<void> Connection::read_body(Message& message, Quota::Lease& memory) {
                    1s * (body.size() / ConnectionPolicy::kSlowestBytesPerSecond));
     co_await read_more(message, room - body.size());
   }
+  memory.note_unread(0);
   if (room == 0) co_await memory.grow_to(body.size());
 }
 

@@ -261,6 +261,42 @@ TEST_F(Http, ALoneTransferMayBeSlowAndLargerThanTheMemory) {
   EXPECT_TRUE(converse(download, "").ends_with("<>"));
 }
 
+TEST_F(Http, ASteadyUploadIsNotCutForOthers) {
+  policy_.slow_after = 2s;
+  restart();
+  const std::string piece(kMebibyte / 8, 'x');
+  const std::string other = upload_header(2 * kMebibyte) + std::string(2 * kMebibyte, 'x');
+  Client steady = connect(upload_header(64 * piece.size()));
+  std::jthread large;
+  for (int i = 1; i < 64; ++i) {
+    asio::write(steady, asio::buffer(piece));
+    std::this_thread::sleep_for(60ms);
+    if (i == 20) ASSERT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
+    if (i != 30) continue;
+    large = std::jthread([&, client = connect()]() mutable {
+      EXPECT_THAT(converse(client, other), EndsWith("<2097152>"));
+    });
+  }
+  EXPECT_THAT(converse(steady, piece), EndsWith("<8388608>"));
+}
+
+TEST_F(Http, ABodyThatHasArrivedGoesBeforeNewerOnesThatStall) {
+  policy_.slow_after = 200ms;
+  restart();
+  const std::string upload = upload_header(kMebibyte / 16) + std::string(60'000, 'x');
+  std::vector<Client> stalled;
+  const auto stall = [&] {
+    std::generate_n(std::back_inserter(stalled), 200, [&] { return connect(upload); });
+  };
+  stall();
+  const auto is_unanswered = [](Client& it) { return it.available() == 0; };
+  while (std::ranges::all_of(stalled, is_unanswered)) std::this_thread::sleep_for(1ms);
+  Client whole = connect(upload_header(60'000) + std::string(60'000, 'x'));
+  stall();
+  EXPECT_THAT(converse(whole, ""), EndsWith("<60000>"));
+  EXPECT_GT(std::count_if(stalled.begin() + 200, stalled.end(), is_unanswered), 50);
+}
+
 TEST_F(Http, LargeBodiesFollowEachOtherOnOneConnection) {
   policy_.patience = 10s;
   restart();

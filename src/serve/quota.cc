@@ -37,11 +37,21 @@ void Quota::Lease::settle(size_t amount) {
 }
 
 void Quota::Lease::note_progress(size_t done, size_t total) {
-  left_per_done_ = static_cast<double>(total - done) / static_cast<double>(done + 1);
+  const Mark mark{.done = done};
+  if (done == 0 || done < done_) older_ = newer_ = mark;
+  if (mark.at - newer_.at >= quota_.policy_.slow_after) older_ = std::exchange(newer_, mark);
+  done_ = done;
+  left_ = total - done;
+}
+
+double Quota::Lease::seconds_left(Time now) const {
+  return to_seconds(now - older_.at) * static_cast<double>(left_) /
+         static_cast<double>(done_ - older_.done + 1);
 }
 
 bool Quota::fits(const Lease& lease, size_t amount) const {
-  return used_ - lease.amount_ + amount <= capacity_;
+  const size_t uncounted = overdrawn_ != nullptr ? overdrawn_->amount_ : 0;
+  return &lease == overdrawn_ || used_ - uncounted - lease.amount_ + amount <= capacity_;
 }
 
 void Quota::set(Lease& lease, size_t amount) {
@@ -55,8 +65,9 @@ void Quota::set(Lease& lease, size_t amount) {
 std::list<Quota::Waiter*>::iterator Quota::next_waiter() {
   const Time stalled_until = (next_ != nullptr ? next_ : this)->stalled_until_;
   if (std::chrono::steady_clock::now() > stalled_until) return waiters_.begin();
-  return std::ranges::max_element(waiters_, {},
-                                  [](const Waiter* it) { return it->lease.alive_at_; });
+  return std::ranges::max_element(waiters_, {}, [](const Waiter* it) {
+    return std::pair(it->has_arrived, it->lease.alive_at_);
+  });
 }
 
 void Quota::grant_waiters() {
@@ -99,25 +110,45 @@ void Quota::reclaim(Time now) {
     const Lease* largest = std::ranges::max(leases_, {}, &Lease::amount_);
     if (used_ - largest->amount_ <= capacity_) return;
   }
+  for (Waiter* waiter : waiters_) {
+    const Lease& lease = waiter->lease;
+    waiter->has_arrived = lease.unread_ != SIZE_MAX && lease.client_.available() >= lease.unread_;
+  }
+  const auto cut = [&](Lease& lease) {
+    lease.client_.expire();
+    stalled_until_ = now + 2 * policy_.slow_after + ConnectionPolicy::kTick;
+  };
   std::vector<std::pair<double, Lease*>> slow;  // With the seconds that each is likely to need.
   size_t held = 0;
   for (Lease* lease : leases_) {
-    const Duration waited = lease->client_.waited(now);
     const Duration silence = lease->client_.silence(now);
-    if (silence == Duration{} || waited < policy_.slow_after) continue;
-    slow.emplace_back(to_seconds(silence) + to_seconds(waited) * lease->left_per_done_, lease);
+    if (silence == Duration{} || lease->client_.waited(now) < policy_.slow_after) continue;
+    if (lease == overdrawn_) {
+      if (must_give_way(*lease, now)) cut(*lease);
+      continue;
+    }
+    slow.emplace_back(to_seconds(silence) + lease->seconds_left(now), lease);
     held += lease->amount_;
   }
   std::ranges::sort(slow, std::greater());
   for (const auto& [seconds, lease] : slow) {
-    // Every waiter may depend on the lease that is overdrawn.
-    const bool is_in_the_way =
-        lease == overdrawn_ && !waiters_.empty() && seconds > to_seconds(policy_.slow_after);
-    if (held <= capacity_ / 2 && !is_in_the_way) continue;
+    if (held <= capacity_ / 2) break;
     held -= lease->amount_;
-    lease->client_.expire();
-    stalled_until_ = now + 2 * policy_.slow_after + ConnectionPolicy::kTick;
+    if (overdrawn_ == nullptr && lease->client_.silence(now) < policy_.slow_after / 2) {
+      overdrawn_ = lease;
+    } else {
+      cut(*lease);
+    }
   }
+  grant_waiters();
+}
+
+// Every waiter may depend on it. One that goes on may take half of their patience.
+bool Quota::must_give_way(const Lease& overdrawn, Time now) const {
+  if (waiters_.empty()) return false;
+  const Duration spare = waiters_.front()->since + policy_.patience / 2 - now;
+  return overdrawn.client_.silence(now) >= policy_.slow_after ||
+         overdrawn.seconds_left(now) > to_seconds(std::max(spare, policy_.slow_after));
 }
 
 }  // namespace tidecp::serve

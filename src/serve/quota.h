@@ -14,8 +14,8 @@ namespace tidecp::serve {
 // An amount of something, such as memory or threads, that connections share. It is Budget's
 // counterpart on the event loop, and only that thread may use it. Waiters are served in order,
 // unless stalled clients hold up the line. Those that wait then may have stalled too, and each
-// would hold its room for a second before that shows. So the client that was last known to run goes
-// first.
+// would hold its room for a second before that shows. So those go first that have sent all they
+// have, and then the client that was last known to run.
 class Quota {
  public:
   // One connection's share, which starts empty. It borrows the quota and the socket.
@@ -38,17 +38,32 @@ class Quota {
     // Says how much of a transfer is done, which tells how soon the share will be given back.
     void note_progress(size_t done, size_t total);
 
+    // Says how much of a body is not read yet. Once that has arrived, the client cannot stall.
+    void note_unread(size_t bytes) { unread_ = bytes; }
+
     // Says that the client has taken all that was sent to it.
     void note_alive() { alive_at_ = std::chrono::steady_clock::now(); }
 
    private:
     friend Quota;
 
+    struct Mark {
+      Time at = std::chrono::steady_clock::now();
+      size_t done = 0;
+    };
+
+    // At the pace of the last second or two.
+    double seconds_left(Time now) const;
+
     Quota& quota_;
     Socket& client_;
     Time alive_at_ = std::chrono::steady_clock::now();
     size_t amount_ = 0;
-    double left_per_done_ = 1;
+    size_t done_ = 0;
+    size_t left_ = 0;
+    Mark older_;
+    Mark newer_;
+    size_t unread_ = SIZE_MAX;
   };
 
   // `holders` completes the error "this node is busy with too many ...". Borrows the policy,
@@ -69,13 +84,16 @@ class Quota {
     Lease& lease;
     size_t amount;
     boost::asio::steady_timer wake;
+    Time since = std::chrono::steady_clock::now();
     bool is_granted = false;
+    bool has_arrived = false;
   };
 
   bool fits(const Lease& lease, size_t amount) const;
   void set(Lease& lease, size_t amount);
   std::list<Waiter*>::iterator next_waiter();
   void grant_waiters();
+  bool must_give_way(const Lease& overdrawn, Time now) const;
 
   const std::string holders_;
   const size_t capacity_;
@@ -88,7 +106,7 @@ class Quota {
   Time stalled_until_;  // A little after a client last lost its room.
 
   // Bodies grow as they arrive, so half-read ones could fill the quota and wait for each other. To
-  // prevent that, one lease at a time may go past the capacity, until it is given back.
+  // prevent that, one lease at a time is not counted against the capacity, until it is given back.
   Lease* overdrawn_ = nullptr;
 };
 

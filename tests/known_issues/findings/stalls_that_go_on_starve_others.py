@@ -1,10 +1,10 @@
-"""While stalled uploads keep arriving, a healthy client's small batch waits for 20 s and gets 503.
+"""While stalled uploads keep arriving, a healthy client's batch of 500 kB waits for 20 s and gets 503.
 
 Promise: A23 (idle and slow clients cannot block others). A variant of stalled_clients_block_others.
 Trigger: the original's 1 MB uploads that stall near their end, but 120 a second and not all at once. The node has 2,000 MB.
 In the control all of them finish.
 Cause: Quota::next_waiter (src/serve/quota.cc) serves the newest waiter first. Room comes once a second, and by then newer stalled
-clients are ahead of a request that has arrived whole. It never moves up.
+clients are ahead of it. It is too large for the kernel's buffer, so until it is read it looks like one of them.
 """
 
 import contextlib
@@ -37,14 +37,16 @@ def scene() -> list[str]:
     def healthy(number: int) -> tuple[int, float]:
         time.sleep(3 + 0.37 * number)
         start = time.monotonic()
-        return cluster.call("PUT", f"batches/healthy/{number}", ROW)[0], round(time.monotonic() - start, 1)
+        return cluster.call("PUT", f"batches/healthy/{number}", ROW.ljust(500_000, b" "))[0], round(
+            time.monotonic() - start, 1
+        )
 
     with Cluster("--memory-limit-mb", "2000") as cluster, ThreadPoolExecutor(10) as pool:
         threading.Thread(target=arrive, daemon=True).start()
         results = list(pool.map(healthy, range(10)))
         over.set()
     bad = [it for it in results if it[0] != 200 or it[1] > 8]
-    return [f"expected 200 within 8 s for ten batches of one row, got (status, seconds) {results}"] if bad else []
+    return [f"expected 200 within 8 s for ten batches of 500 kB, got (status, seconds) {results}"] if bad else []
 
 
 judge(scene, "all ten got 200 within 8 s")
