@@ -72,7 +72,6 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   plan_refresh(now, rules, step);
   plan_round(now, rules, step);
   if (!rules.in_arrears) {
-    rebalances_.spare(now.share.small_workers);
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
     step.finish_rebalance = rebalances_.must_finish(now.rebalance_done);
     step.start_rebalance = rebalances_.take_start(tallies_);

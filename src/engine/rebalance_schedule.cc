@@ -133,14 +133,12 @@ bool RebalanceSchedule::is_only_shedding() const {
 
 std::vector<NodeId> RebalanceSchedule::hosts() const {
   std::vector<NodeId> staying;
-  std::ranges::copy_if(*attempt_.workers, std::back_inserter(staying), [&](NodeId node) {
+  std::ranges::copy_if(*attempt_.heirs, std::back_inserter(staying), [&](NodeId node) {
     const ledger::Member* member = attempt_.state().roster.find(node);
     return member != nullptr && !member->leaving &&
            attempt_.state().relief_of(node) == ledger::Relief::kNone;
   });
-  const auto is_small = [this](NodeId node) { return small_workers_.contains(node); };
-  if (!std::ranges::all_of(staying, is_small)) std::erase_if(staying, is_small);
-  return staying.empty() ? *attempt_.workers : staying;
+  return staying.empty() ? *attempt_.heirs : staying;
 }
 
 }  // namespace tidecp::engine

@@ -10,9 +10,6 @@ class RebalanceSchedule {
  public:
   explicit RebalanceSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
-  // These workers get no tiles, unless all others must give theirs up.
-  void spare(const fragments::NodeSet& small_workers) { small_workers_ = small_workers; }
-
   // The limits for a rebalance, if the workers' latest tallies call for one now. It must start.
   std::optional<partition::Limits> take_start(std::span<const Tally> tallies);
 
@@ -41,7 +38,6 @@ class RebalanceSchedule {
   std::vector<NodeId> filled_hosts(std::span<const Tally> tallies) const;
 
   const Attempt& attempt_;
-  fragments::NodeSet small_workers_;
   bool running_ = false;
   uint64_t missed_ = 0;  // The entries since it started.
   Time started_at_;

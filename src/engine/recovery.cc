@@ -31,38 +31,21 @@ constexpr int kSieveBits = 14;
 struct Plan {
   fragments::NodeSet survivors;
   partition::Edits edits;
-  wire::Added<fragments::NodeSet> small_workers;
-};
-
-// What a worker brings to an attempt.
-struct Holdings {
-  std::optional<TileLoads> loads;  // If it has kept its share.
-  wire::Added<MemoryUse> memory;
 };
 
 Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
-                   const std::optional<Share>& kept, MemoryUse memory) {
-  Holdings mine{.memory = {{memory.usable_bytes, kept ? memory.needed_bytes : 0}}};
-  if (kept) mine.loads = tile_loads(kept->store);
-  const std::vector<Holdings> all = team.gather(mine);
+                   const std::optional<Share>& kept) {
+  const auto all = team.gather(kept ? std::optional(tile_loads(kept->store)) : std::nullopt);
   Plan plan;
   std::map<NodeId, TileLoads> by_owner;
-  std::map<NodeId, MemoryUse> memories;
   for (size_t seat = 0; seat < all.size(); ++seat) {
     const NodeId node = team.members()[seat];
-    memories[node] = all[seat].memory.value;
-    if (!all[seat].loads) continue;
+    if (!all[seat]) continue;
     plan.survivors.insert(node);
-    by_owner[node] = *all[seat].loads;
+    by_owner[node] = *all[seat];
   }
   if (team.is_root()) {
-    plan.small_workers = {find_small_workers(before, memories)};
-    std::vector<NodeId> heirs = team.members();
-    for (const NodeId node : plan.small_workers.value.list()) {
-      spdlog::warn("node {} gets no tiles, since an even share may not fit its memory limit", node);
-      std::erase(heirs, node);
-    }
-    plan.edits = deal_lost(before, by_owner, heirs, attempt.site.options.strategy);
+    plan.edits = deal_lost(before, by_owner, *attempt.heirs, attempt.site.options.strategy);
   }
   return team.agree(plan);
 }
@@ -293,8 +276,7 @@ partition::Edits deal_lost(const Placement& before, const std::map<NodeId, TileL
 }
 
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
-              std::optional<Share> kept, const std::optional<Remembered>& remembered,
-              MemoryUse memory) {
+              std::optional<Share> kept, const std::optional<Remembered>& remembered) {
   if (!latest) {
     Share share(attempt.settings);
     share.placement =
@@ -304,11 +286,10 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
     return share;
   }
 
-  const Plan plan = plan_recovery(attempt, team, *latest->placement, kept, memory);
+  const Plan plan = plan_recovery(attempt, team, *latest->placement, kept);
   const bool survived = kept.has_value();
   Share share = survived ? *std::move(kept) : Share(attempt.settings);
   share.placement = Shared(latest->placement->edited(plan.edits));
-  share.small_workers = plan.small_workers.value;
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   share.store.recut(owned);
   std::vector<Range> lost;

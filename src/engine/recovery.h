@@ -3,7 +3,6 @@
 #include "engine/rebalance.h"
 #include "engine/share.h"
 #include "engine/site.h"
-#include "engine/small_workers.h"
 
 namespace tidecp::engine {
 
@@ -17,8 +16,7 @@ namespace tidecp::engine {
 // was not saved, the model is only a warm start, and the gate stays closed until a refresh has
 // solved it again.
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
-              std::optional<Share> kept, const std::optional<Remembered>& remembered,
-              MemoryUse memory);
+              std::optional<Share> kept, const std::optional<Remembered>& remembered);
 
 // Gives the tiles of all but the `survivors` to the workers, which ascend.
 partition::Edits deal_lost(const partition::Placement& before,

@@ -37,13 +37,13 @@ void note_evenness(std::span<const Tally> tallies, partition::Evenness& evenness
 }  // namespace
 
 void send_ahead(const Attempt& attempt, Team& team, const factors::Rows& rows) {
-  const versions::Location location{.workers = attempt.workers.pointer()};
-  const std::optional<NodeId> backup = location.backup_of(attempt.self());
-  if (!backup) return;
-  attempt.env().locked([&] {
-    attempt.site.holder.send_ahead(attempt.number, rows, *backup,
-                                   [&] { return attempt.abandoned(); });
-  });
+  if (attempt.heirs->size() == 1) return;
+  if (const std::optional<NodeId> backup = attempt.backup()) {
+    attempt.env().locked([&] {
+      attempt.site.holder.send_ahead(attempt.number, rows, *backup,
+                                     [&] { return attempt.abandoned(); });
+    });
+  }
   team.gather(true);  // The root's job ends last.
 }
 
@@ -356,13 +356,11 @@ void Rounds::stage(Version version) {
     if (team_.is_root()) entry.rest = {summary, cp::is_waiting(share_.model)};
     const bool log_keeps_pace = attempt_.site.model_log.await_written(env_.now());
     attempt_.site.model_log.add(std::move(entry));
-    const versions::Location location{.workers = attempt_.workers.pointer()};
-    attempt_.site.holder.stage(version, attempt_.number, share_.model.rows,
-                               location.backup_of(attempt_.self()),
+    attempt_.site.holder.stage(version, attempt_.number, share_.model.rows, attempt_.backup(),
                                [&] { return attempt_.abandoned() || team_.abandoned(); });
     // Only the log brings these rows and their components' ids through a crash of all that hold
     // them. One disk that hangs must not stop a whole team, though.
-    if (location.backup_of(attempt_.self())) {
+    if (attempt_.backup() || attempt_.is_spared()) {
       if (log_keeps_pace) attempt_.site.model_log.await_written(env_.now() + kLogPatience);
       return;
     }

@@ -26,8 +26,7 @@ struct Share {
   explicit Share(const ledger::Settings& settings);
 
   Shared<partition::Placement> placement;
-  fragments::NodeSet small_workers;  // Of this attempt. See small_workers.h.
-  tensor::CellStore store;           // The tiles that `placement` gives this worker.
+  tensor::CellStore store;  // The tiles that `placement` gives this worker.
   std::optional<Arrears>
       arrears;  // Set on all workers while any has yet to read some of its cells.
   cp::Model model;

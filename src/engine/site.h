@@ -30,6 +30,7 @@ struct Attempt {
   ledger::AttemptNumber number;
   ledger::Settings settings;
   Shared<std::vector<NodeId>> workers;
+  Shared<std::vector<NodeId>> heirs;  // See ledger::State::heirs().
 
   Env& env() const { return site.rpc.env(); }
   NodeId self() const { return site.rpc.self(); }
@@ -42,6 +43,14 @@ struct Attempt {
             placement,
             {settings.schema.modes(), static_cast<int>(settings.rank), site.options.refresh_effort,
              mixed, site.options.search_bytes}};
+  }
+
+  bool is_spared() const { return !std::ranges::binary_search(*heirs, self()); }
+
+  // The node that holds the second copy of this one's rows.
+  std::optional<NodeId> backup() const {
+    if (is_spared()) return std::nullopt;
+    return versions::Location{.workers = heirs.pointer()}.backup_of(self());
   }
 
   // The rest need the lock.

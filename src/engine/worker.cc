@@ -60,7 +60,7 @@ void Worker::work_forever() {
   site_.holder.set_recalling(false);
   for (ledger::AttemptNumber last = 0;;) {
     site_.ledger.wait_until(kNever, [&] { return state.attempt != last && is_named(); });
-    const Attempt attempt{site_, state.attempt, *state.settings, state.workers};
+    const Attempt attempt{site_, state.attempt, *state.settings, state.workers, state.heirs()};
     last = attempt.number;
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
     try {
@@ -100,9 +100,8 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   progress_.recovering = true;
   if (recalled_ && recalled_->name.version != attempt.state().latest_version()) recalled_.reset();
   const std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
-  Share share = unlocked(env, [&, memory = memory_] {
-    return recover(attempt, team, latest, std::move(kept), remembered, memory);
-  });
+  Share share =
+      unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept), remembered); });
   progress_.recovering = false;
   attempt.wake();
   env.unlocked([&] { Rounds(attempt, team, progress_, std::move(share)).run(); });

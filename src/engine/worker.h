@@ -2,7 +2,6 @@
 
 #include "engine/progress.h"
 #include "engine/site.h"
-#include "engine/small_workers.h"
 
 namespace tidecp::engine {
 
@@ -21,8 +20,6 @@ class Worker {
 
   const Progress& progress() const { return progress_; }
   const std::optional<Stuck>& stuck() const { return stuck_; }
-
-  void note_memory(MemoryUse memory) { memory_ = memory; }
 
   // What was wrong with the stored data, if attempts keep failing on that here. Otherwise empty.
   std::string failure() const { return failures_ > 1 ? failure_ : std::string(); }
@@ -46,7 +43,6 @@ class Worker {
   Progress progress_;
   std::optional<ModelLog::Entry> recalled_;  // Without its rows, which the holder has.
   std::optional<Stuck> stuck_;
-  MemoryUse memory_;
   std::string failure_;
   int failures_ = 0;  // Since it last had its whole share of a version.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "intake/policy.h"
 
@@ -60,6 +61,7 @@ void Headroom::note(const MemorySample& sample) {
     const double at_rest = sample.share_bytes + overhead;
     if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
+    if (sample.is_swept && !refreshed) stop_scaling();
     const double rise = std::max(rises_[0].scaled_to(sample), rises_[1].scaled_to(sample));
     const double to_hold = at_rest + kPolicy.row_copies * sample.owed_row_bytes;
     needed_ = after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise));
@@ -71,9 +73,11 @@ void Headroom::note(const MemorySample& sample) {
   last_ = sample;
 }
 
-double Headroom::most_growth() const {
-  return (usable_ - fixed_) / std::max(at_rest_ + above_rest_ - fixed_, 1.0);
-}
+double Headroom::room_bytes() const { return std::max(usable_ - kPolicy.empty_node_bytes, 1.0); }
+
+double Headroom::taken_bytes() const { return std::max(at_rest_ + above_rest_ - fixed_, 1.0); }
+
+double Headroom::most_growth() const { return (usable_ - fixed_) / taken_bytes(); }
 
 // The least in the last seconds, or in those before the refresh that is running.
 double Headroom::resting_overhead(const MemorySample& sample) {
@@ -117,11 +121,30 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   const double most_scaling =
       std::clamp(kPolicy.most_scaling * sample.filled, 1.0, kPolicy.most_scaling);
   if (bytes > rises_[0].scaled_to(sample)) rises_[0] = {bytes, share, most_scaling};
+  if (last_ && sample.entries_applied != last_->entries_applied) of_this_share_ = {};
+  if (bytes > of_this_share_.bytes) of_this_share_ = {bytes, share, most_scaling};
+}
+
+// A full refresh of this share has been seen, so no rise need be scaled up to it any more. That of
+// a young tensor is mostly fixed, and would keep a node with room refusing for good.
+void Headroom::stop_scaling() {
+  const Rise seen = std::exchange(of_this_share_, {});
+  for (Rise& rise : rises_) {
+    if (rise.bytes == 0 || rise.share_bytes >= seen.share_bytes) continue;
+    rise = {std::max(rise.bytes, seen.bytes), seen.share_bytes, seen.most_scaling};
+  }
+}
+
+// What a node that is blind will need once it has its share, beyond what it started with.
+double Headroom::expected_bytes() const {
+  return is_blind() ? kPolicy.rise_margin * last_->expected_bytes * last_->even_failover : 0;
 }
 
 // Nobody knows what the next entries are, so each counts at least as a cell with a new label.
 double Headroom::entry_bytes(uint32_t rank) const {
-  const double measured = (needed_ - fixed_) / ((last_ ? last_->cells : 0) + kPolicy.least_cells);
+  const double expected = expected_bytes();
+  const double cells = expected > 0 ? last_->expected_cells : last_ ? last_->cells : 0;
+  const double measured = std::max(needed_ - fixed_, expected) / (cells + kPolicy.least_cells);
   return std::max(with_new_label(rank) * (last_ ? last_->failover : 1), measured);
 }
 
@@ -131,9 +154,11 @@ uint64_t Headroom::spare_entries(uint32_t rank) const {
 
 bool Headroom::is_blind() const { return !known_ && last_ && last_->phase == Phase::kRecovering; }
 
+double Headroom::first_step_bytes() const { return kPolicy.unmeasured_room * room_bytes(); }
+
 uint64_t Headroom::entries_if_empty(uint32_t rank) const {
-  const double room = kPolicy.unmeasured_room * std::max(usable_ - fixed_, 0.0);
-  return static_cast<uint64_t>(room / with_new_label(rank) / (last_ ? last_->failover : 1));
+  const double bytes_each = with_new_label(rank) * (last_ ? last_->even_failover : 1);
+  return static_cast<uint64_t>(first_step_bytes() / bytes_each);
 }
 
 uint64_t Headroom::entries(uint32_t rank) const { return entries_at(entry_bytes(rank)); }
@@ -146,7 +171,10 @@ uint64_t Headroom::bare_entries() const {
 
 uint64_t Headroom::entries_at(double bytes_each) const {
   double room = std::max(usable_ - needed_, 0.0);
-  if (is_blind()) room = std::min(room, kPolicy.blind_room * usable_);
+  if (is_blind()) {
+    const double expected_room = expected_bytes() > 0 ? room_bytes() - expected_bytes() : 0;
+    room = std::min(room, std::max(expected_room, kPolicy.blind_room * usable_));
+  }
   const double entries = room / bytes_each;
 
   // What a node has seen says little about a share that is much larger, so it grows to that in

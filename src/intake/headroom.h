@@ -19,6 +19,7 @@ struct MemorySample {
   Time at;
   Phase phase = Phase::kRounds;
   bool refreshes_to_recover = false;  // Its recovery has got as far as a refresh.
+  bool is_swept = false;              // No entry has come since a full refresh.
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;   // The most that was ever resident.
   uint64_t share_bytes = 0;  // Its cells, labels and rows, as far as its rounds have got.
@@ -36,12 +37,17 @@ struct MemorySample {
   // What a refresh's rise is in proportion to.
   double refreshed_bytes() const { return share_bytes + owed_row_bytes + unpacked_row_bytes; }
 
-  double filled = 1;    // Its cells, over an even part of the tensor.
-  double failover = 1;  // By what factor its share grows if a peer fails.
+  double filled = 1;         // Its cells, over an even part of the tensor.
+  double failover = 1;       // By what factor its share grows if a largest minority fails.
+  double even_failover = 1;  // The same if all nodes are up, and have even shares.
+
+  // An even share, by what the cluster has recorded of the tensor. 0 if it has not.
+  uint64_t expected_bytes = 0;
+  uint64_t expected_cells = 0;
 };
 
-// How much more a node can accept, and still run a refresh after it has taken over its part of a
-// failed peer's tiles. It learns from samples, since the cost of a cell varies a hundredfold with
+// How much more a node can accept, and still run a refresh after it has taken over its part of the
+// tiles of failed peers. It learns from samples, since the cost of a cell varies a hundredfold with
 // the traffic (journal/memory-limit.md).
 class Headroom {
  public:
@@ -81,6 +87,10 @@ class Headroom {
   // Whether the cluster should refuse batches. Once it does, it waits for some more room.
   bool is_full() const { return full_; }
 
+  // What it has for a share, and what its own takes in a refresh.
+  double room_bytes() const;
+  double taken_bytes() const;
+
   // By what factor its share could grow, with nothing to spare.
   double most_growth() const;
 
@@ -90,20 +100,26 @@ class Headroom {
   // The same, if they bring no label.
   uint64_t bare_entries() const;
 
-  // The same for a node of this size that holds nothing yet.
+  // The same for a node of this size that holds nothing yet. No measurement changes it.
   uint64_t entries_if_empty(uint32_t rank) const;
 
-  // Whether it takes only a little, because it is recovering and has not had its share yet.
+  // Whether it has the memory for that many now.
+  bool has_room_as_if_empty() const { return usable_ - needed_ >= first_step_bytes(); }
+
+  // Whether it cannot measure its room, because it is recovering and has not had its share yet.
   bool is_blind() const;
 
   // How many more it can take from the memory that it does not plan with.
   uint64_t spare_entries(uint32_t rank) const;
 
  private:
+  double first_step_bytes() const;
+  double expected_bytes() const;
   double entry_bytes(uint32_t rank) const;
   uint64_t entries_at(double bytes_each) const;
   double resting_overhead(const MemorySample& sample);
   void learn_overhead(const MemorySample& sample, double overhead);
+  void stop_scaling();
   void learn_rise(const MemorySample& sample, double rise_bytes);
 
   const double usable_;
@@ -117,6 +133,8 @@ class Headroom {
 
   std::array<Rise, 2> rises_;  // The greatest in this epoch, and in the one before.
   uint64_t epoch_began_ = 0;   // In entries applied.
+
+  Rise of_this_share_;  // The greatest since the last entry came.
 
   // A recovery may include a refresh. Its rise shows only once the node has come to rest.
   double recovery_peak_ = 0;

@@ -111,6 +111,21 @@ TEST_F(HeadroomTest, OnlyNewEntriesMakeItForgetARefresh) {
   EXPECT_EQ(see(Phase::kRounds, 300, 200), 310);
 }
 
+TEST_F(HeadroomTest, AYoungTensorsRiseIsNotScaledToAShareThatAFullRefreshHasSeen) {
+  see(Phase::kRounds, 100, 50);
+  see(Phase::kRefreshing, 450, 50);
+  see(Phase::kRounds, 100, 50);
+  ++sample_.entries_applied;
+  EXPECT_EQ(see(Phase::kRounds, 150, 100), 1025);
+  sample_.is_swept = true;
+  see(Phase::kRounds, 150, 100);
+  EXPECT_TRUE(headroom_.is_full()) << "the refresh ran elsewhere";
+  see(Phase::kRefreshing, 550, 100);
+  see(Phase::kRounds, 150, 100);
+  EXPECT_EQ(see(Phase::kRounds, 150, 100), 650);
+  EXPECT_FALSE(headroom_.is_full());
+}
+
 TEST_F(HeadroomTest, ABurstOnASmallTensorDoesNotRefuseForEver) {
   see(Phase::kRounds, 100, 1);
   see(Phase::kRefreshing, 999, 1);
@@ -134,6 +149,28 @@ TEST_F(HeadroomTest, ANodeThatHasJustStartedAcceptsLittle) {
   see(Phase::kRounds, 300, 200);
   EXPECT_TRUE(headroom_.is_known());
   EXPECT_GT(headroom_.entries(32), 10 * blind);
+}
+
+TEST_F(HeadroomTest, ANodeThatRecoversAcceptsWhatTheRecordedShareLeavesRoomFor) {
+  const uint64_t blind = headroom_.entries(32);
+  sample_.even_failover = sample_.failover = 1.5;
+  sample_.expected_cells = 1'000'000;
+  sample_.expected_bytes = 100 * kMb;
+  see(Phase::kRecovering, 200, 0, 1h);
+  EXPECT_GT(headroom_.entries(32), 10 * blind);
+  sample_.expected_bytes = 600 * kMb;
+  see(Phase::kRecovering, 200, 0);
+  EXPECT_LE(headroom_.entries(32), blind);
+}
+
+TEST_F(HeadroomTest, WhatAnEmptyNodeWouldTakeNeverChanges) {
+  const uint64_t at_first = headroom_.entries_if_empty(32);
+  see(Phase::kRounds, 30, 1);
+  EXPECT_EQ(headroom_.entries_if_empty(32), at_first);
+  see(Phase::kRounds, 300, 1);
+  EXPECT_TRUE(headroom_.has_room_as_if_empty());
+  see(Phase::kRounds, 700, 1);
+  EXPECT_FALSE(headroom_.has_room_as_if_empty());
 }
 
 TEST_F(HeadroomTest, EntriesCostMoreAtAHighRankAndWhereCellsHaveCostMore) {

@@ -29,8 +29,8 @@ struct Policy {
   // cache, the kernel's buffers, and the error of the estimate.
   double spare_memory = 0.05;
 
-  // Shares of the rest. The first two start and end a refusal. The third is all that a node accepts
-  // between its start and its first version, while it cannot know what it will hold.
+  // Shares of the rest. The first two start and end a refusal. The third is what a node accepts
+  // between its start and its first version, unless the cluster's record shows more room.
   double full_below_room = 0.01;
   double free_above_room = 0.03;
   double blind_room = 0.03;
@@ -66,6 +66,9 @@ struct Policy {
 
   // Entries that would enlarge a share by more than `epoch_share` get only this part of the room.
   double unmeasured_room = 0.4;
+
+  // About what a node holds when it starts.
+  double empty_node_bytes = 20e6;
 
   // How long freed pages are kept while a node needs less than this share of its memory, and more.
   double roomy_below = 0.85;

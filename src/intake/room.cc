@@ -29,12 +29,36 @@ uint64_t Room::on_its_way() {
   for (; !heavy_.empty() && is_done(*heavy_.front()); heavy_.pop_front()) {
     excess_ -= excess_of(heavy_.front()->batch);
   }
-  const size_t writers = topology_.is_sparse(workers()) ? topology_.writers(workers()) : workers();
+  const size_t all = std::max<size_t>(state_.workers->size(), 1);
+  const size_t writers = topology_.is_sparse(all) ? topology_.writers(all) : all;
   return state_.pending_entries + writers * (writer_.waiting_entries() + excess_);
 }
 
+// Those that take tiles.
+size_t Room::workers() const {
+  return std::max<size_t>(state_.workers->size() - state_.later.spared.size(), 1);
+}
+
+// It decides a final answer, so the members that are away count too.
+double Room::share_of_empty_cluster(const Batch& batch) const {
+  const size_t members = std::max(state_.workers->size(), state_.roster.members.size());
+  return share_of(allowance_->if_empty, std::max<size_t>(members - state_.later.spared.size(), 1),
+                  batch);
+}
+
+// Such a cluster will never have more room than now, so it takes what an empty one would.
+bool Room::finds_cluster_empty(const Batch& batch) const {
+  const uint64_t held = state_.latest() ? state_.latest()->figures.nonzeros : 0;
+  return held < kPolicy.large_batch_share * batch.stub.entries && !is_provisional() &&
+         allowance_->has_room_as_if_empty;
+}
+
 bool Room::fits(const Batch& batch) {
-  return !allowance_ || share_of(allowance_->usual, workers(), batch, on_its_way()) <= 1;
+  if (!allowance_) return true;
+  const uint64_t ahead = on_its_way();
+  return share_of(allowance_->usual, workers(), batch, ahead) <= 1 ||
+         (ahead == 0 && finds_cluster_empty(batch) &&
+          share_of(allowance_->if_empty, workers(), batch) <= 1);
 }
 
 bool Room::is_large(const Batch& batch) const {
@@ -42,17 +66,8 @@ bool Room::is_large(const Batch& batch) const {
          share_of(allowance_->if_empty, workers(), batch) > kPolicy.large_batch_share;
 }
 
-// The answer is final, so the members that are away count too.
 bool Room::never_fits(const Batch& batch) const {
-  if (!allowance_ || !is_large(batch)) return false;
-  const size_t nodes = std::max(workers(), state_.roster.members.size());
-  // A cluster that holds far less than the batch will never have more room than now.
-  const uint64_t held =
-      state_.pending_entries + (state_.latest() ? state_.latest()->figures.nonzeros : 0);
-  const bool is_empty = held < kPolicy.large_batch_share * batch.stub.entries &&
-                        !is_provisional() && state_.refusing.empty();
-  return (is_empty || share_of(allowance_->if_empty, nodes, batch) > 1) &&
-         share_of(allowance_->usual, nodes, batch) > 1;
+  return is_large(batch) && share_of_empty_cluster(batch) > 1;
 }
 
 bool Room::fits_with_spare(const Batch& batch) {

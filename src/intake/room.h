@@ -16,6 +16,7 @@ struct Allowance {
 
   Limit usual;
   Limit if_empty;
+  bool has_room_as_if_empty = false;
   uint64_t spare = 0;           // Beyond the usual, and only to move the window of a full cluster.
   bool is_provisional = false;  // The node has started, and cannot tell yet what it will hold.
 };
@@ -41,7 +42,7 @@ class Room {
   // Whether it is so large that its not fitting says little about how full the node is.
   bool is_large(const Batch& batch) const;
 
-  // Whether it would fit neither if it were alone, nor if the cluster were empty.
+  // Whether it would not fit an empty cluster. The room of the moment has no say in that.
   bool never_fits(const Batch& batch) const;
 
   // Whether it fits if the spare memory is used too. That cannot be told of a node with no usual
@@ -51,7 +52,9 @@ class Room {
   void note(std::shared_ptr<const StripeWriter::Ticket> submitted);
 
  private:
-  size_t workers() const { return std::max<size_t>(state_.workers->size(), 1); }
+  size_t workers() const;
+  double share_of_empty_cluster(const Batch& batch) const;
+  bool finds_cluster_empty(const Batch& batch) const;
   bool is_done(const StripeWriter::Ticket& ticket) const;
 
   const net::Topology& topology_;

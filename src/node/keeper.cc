@@ -72,7 +72,7 @@ Version Keeper::keep(Version least) {
     }
     if (const std::optional<Version> version = kept_from(least)) return *version;
     by_itself |= state_.workers->empty();
-    const NodeId writer = by_itself ? site_.rpc.self() : state_.workers->back();
+    const NodeId writer = by_itself ? site_.rpc.self() : state_.heirs()->back();
     try {
       const uint64_t reported = site_.rpc.call(writer, Ask{least}, kAskPatience,
                                                [&] { return kept_from(least).has_value(); });
@@ -101,7 +101,7 @@ std::optional<Version> Keeper::next_task() {
   const Version latest = state_.latest_version();
   if (now < wanted_until_ && kept_from(wanted_)) wanted_until_ = {};
   if (now < wanted_until_ && wanted_ <= latest) return latest;
-  if (state_.workers->empty() || state_.workers->back() != site_.rpc.self()) return {};
+  if (state_.workers->empty() || state_.heirs()->back() != site_.rpc.self()) return {};
   const std::vector<fragments::NodeSet> configurations = state_.roster.configurations();
   for (const auto& [version, retained] : state_.versions | std::views::reverse) {
     const auto kept = state_.later.kept.find(version);
@@ -256,7 +256,7 @@ void Keeper::free_unclaimed() {
   const bool is_in_the_way = state_.refusing.ends_with(ledger::kLacksDisk) &&
                              state_.later.kept.contains(latest) &&
                              state_.versions.at(latest).pins == 0 && !state_.workers->empty() &&
-                             state_.workers->back() == site_.rpc.self();
+                             state_.heirs()->back() == site_.rpc.self();
   if (!is_in_the_way) claimed_at_ = env_.now();
   if (env_.now() - claimed_at_ < kAfterFailure) return;
   claimed_at_ = env_.now();

@@ -17,15 +17,24 @@ uint64_t usable_bytes(const Options& options) {
          options.client_memory_bytes;
 }
 
-// Room is kept for an even part of the tensor among all nodes but one. A node that has that much
-// already, because a peer is away or has only just come back, keeps no more.
-double failover(const ledger::State& state, uint64_t cells) {
-  const size_t nodes = state.roster.voters().size();
-  if (nodes < 3) return 1;
-  const double most = nodes / (nodes - 1.0);
-  if (cells == 0) return most;
-  const double even_part = state.latest()->figures.nonzeros / (nodes - 1.0);
-  return std::clamp(even_part / cells, 1.0, most);
+size_t fewest_heirs(const ledger::State& state) {
+  return ledger::fewest_heirs(state.roster.voters().size(), state.later.spared.size());
+}
+
+// Room is kept for an even part of the tensor among the nodes that outlast a largest minority. A
+// node that has that much already, because peers are away or have only just come back, keeps no
+// more.
+void note_failover(const ledger::State& state, intake::MemorySample& sample) {
+  const double fewest = fewest_heirs(state);
+  const double voters = state.roster.voters().size();
+  const double heirs = std::max(voters - state.later.spared.size(), fewest);
+  sample.failover = sample.even_failover = heirs / fewest;
+  if (state.latest() == nullptr) return;
+  const double cells = state.latest()->figures.nonzeros;
+  sample.expected_bytes = state.later.sizing.tensor_bytes / heirs;
+  sample.expected_cells = cells / heirs;
+  if (sample.cells == 0) return;
+  sample.failover = std::clamp(cells / fewest / sample.cells, 1.0, sample.even_failover);
 }
 
 }  // namespace
@@ -54,15 +63,16 @@ leader::Memory MemoryWatch::look() {
   if (options_.memory_limit_bytes == 0) return leader::Memory::kFree;
   const intake::MemorySample now = sample();
   headroom_.note(now);
-  worker_.note_memory({usable_bytes(options_), headroom_.needed_bytes()});
   steer_allocator(now);
   const bool recovering = now.phase == Phase::kRecovering;
   note_fewest_workers(recovering);
+  note_footprint(recovering);
   const uint32_t rank = site_.ledger.state().settings.value_or(options_.settings).rank;
   intake_.set_allowance(
       {.usual = {headroom_.entries(rank) + (recovering ? 0 : stored_entries()),
                  headroom_.bare_entries()},
        .if_empty = {headroom_.entries_if_empty(rank), headroom_.entries_if_empty(0)},
+       .has_room_as_if_empty = headroom_.has_room_as_if_empty(),
        .spare = headroom_.spare_entries(rank),
        .is_provisional = headroom_.is_blind()});
   if (headroom_.is_full() || intake_.lacks_room_for_a_batch()) return leader::Memory::kFull;
@@ -76,7 +86,7 @@ uint64_t MemoryWatch::stored_entries() const {
   const auto least = std::max(catalog.saved_through, state.published_through());
   const auto through = std::clamp(worker_.progress().stored_through, least, catalog.last());
   return (state.pending_entries - catalog.entries(through, catalog.last())) /
-         std::max<size_t>(state.workers->size(), 1);
+         std::max<size_t>(state.heirs()->size(), 1);
 }
 
 // A node with a small share cannot tell, since most of what it holds would not grow.
@@ -88,9 +98,17 @@ void MemoryWatch::note_fewest_workers(bool recovering) {
   if (!share || share->store.nonzeros() == 0) return;
   const double parts =
       static_cast<double>(state.latest()->figures.nonzeros) / share->store.nonzeros();
-  if (parts > 2.0 * state.workers->size()) return;
+  if (parts > 2.0 * state.heirs()->size()) return;
   fewest_workers_ =
       std::min<double>(std::ceil(parts / headroom_.most_growth()), recovering ? before : kMaxNodes);
+}
+
+void MemoryWatch::note_footprint(bool recovering) {
+  footprint_ = {.room_bytes = static_cast<uint64_t>(headroom_.room_bytes())};
+  if (recovering || !worker_.published_share()) return;
+  footprint_.share_bytes = headroom_.taken_bytes();
+  if (headroom_.is_full()) return;
+  footprint_.planned_bytes = footprint_.room_bytes * fewest_heirs(site_.ledger.state());
 }
 
 // Freed pages that wait to be reused save most page faults. But they must not raise the peak, and
@@ -129,7 +147,7 @@ intake::MemorySample MemoryWatch::sample() const {
     sample.share_bytes = sample.published_share_bytes;
     sample.cells = share->store.nonzeros();
   }
-  sample.failover = failover(state, sample.cells);
+  if (!state.later.spared.contains(options_.self)) note_failover(state, sample);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
   if (!share || share->arrears || state.latest()->attempt != state.attempt) {
     sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
@@ -137,7 +155,8 @@ intake::MemorySample MemoryWatch::sample() const {
     return sample;
   }
   sample.filled =
-      (sample.cells + 1.0) * state.workers->size() / (state.latest()->figures.nonzeros + 1);
+      (sample.cells + 1.0) * state.heirs()->size() / (state.latest()->figures.nonzeros + 1);
+  sample.is_swept = state.latest()->figures.fit_is_exact && state.pending_entries == 0;
   sample.share_bytes = progress.stored_bytes;
   sample.cells = progress.stored_cells;
   // With the gate open it is about to be published. Tiles that have just arrived are no load.

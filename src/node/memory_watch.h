@@ -25,11 +25,13 @@ class MemoryWatch {
 
   // See leader::Report.
   uint32_t fewest_workers() const { return fewest_workers_; }
+  leader::Footprint footprint() const { return footprint_; }
 
  private:
   intake::MemorySample sample() const;
   uint64_t stored_entries() const;
   void note_fewest_workers(bool recovering);
+  void note_footprint(bool recovering);
   void steer_allocator(const intake::MemorySample& now);
 
   const engine::Site& site_;
@@ -38,6 +40,7 @@ class MemoryWatch {
   const Options& options_;
   intake::Headroom headroom_;
   uint32_t fewest_workers_ = 0;
+  leader::Footprint footprint_;
   std::optional<Duration> page_life_;
   uint64_t peak_bytes_ = 0;
   Time near_limit_until_;

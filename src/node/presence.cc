@@ -179,7 +179,8 @@ leader::Report Presence::compose_report() {
           .failure = {worker_.failure()},
           .delay = {prober_.delay()},
           .storing_for = {site_.log.storing_for()},
-          .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from}};
+          .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
+          .footprint = {memory_.footprint()}};
 }
 
 }  // namespace tidecp::node

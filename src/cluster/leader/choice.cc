@@ -17,17 +17,7 @@ int64_t worth_of(const Candidate& one, std::span<const Candidate> all) {
          });
 }
 
-// Each node has kept room for the loss of one, by a stricter estimate than the one that it reports.
-size_t fewest_workers(std::span<const Candidate> candidates, const Reports& reports,
-                      size_t voters) {
-  size_t fewest = 0;
-  for (const Candidate& one : candidates) {
-    fewest = std::max<size_t>(fewest, reports.at(one.node).fewest_workers);
-  }
-  return std::min(fewest, voters - 1);
-}
-
-Choice take(std::vector<Candidate> candidates, size_t majority, size_t fewest) {
+Choice take(std::vector<Candidate> candidates, size_t majority, HasMemory has_memory) {
   std::ranges::stable_sort(candidates, {}, [](const Candidate& one) {
     return std::pair(one.standing, one.barred_until);
   });
@@ -35,24 +25,22 @@ Choice take(std::vector<Candidate> candidates, size_t majority, size_t fewest) {
   size_t voters = 0;
   for (const Candidate& one : candidates) {
     const bool sound = one.standing == Standing::kSound;
-    const bool needed = (one.votes && voters < majority) || choice.workers.size() < fewest;
-    if (!sound && !needed) continue;
+    if (!sound && !(one.votes && voters < majority) && has_memory(choice.workers)) continue;
     choice.workers.push_back(one.node);
     choice.needs_unsound |= !sound;
     voters += one.votes ? 1 : 0;
   }
   if (voters < majority) return {};
   std::ranges::sort(choice.workers);
-  choice.lacks_memory = choice.workers.size() < fewest;
+  choice.lacks_memory = !has_memory(choice.workers);
   return choice;
 }
 
 }  // namespace
 
-Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports,
-                      size_t voters) {
+Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters,
+                      HasMemory has_memory) {
   const size_t majority = voters / 2 + 1;
-  const size_t fewest = fewest_workers(candidates, reports, voters);
   // A majority of better standing is worth any change of workers.
   for (const Standing worst : {Standing::kSound, Standing::kBarred, Standing::kLossy}) {
     std::vector<Candidate> pool;
@@ -66,13 +54,13 @@ Choice choose_workers(std::span<const Candidate> candidates, const Reports& repo
     if (!cover) continue;
     std::erase_if(
         pool, [&](const Candidate& one) { return std::ranges::binary_search(*cover, one.node); });
-    Choice choice = take(std::move(pool), majority, fewest);
+    Choice choice = take(std::move(pool), majority, has_memory);
     if (choice.lacks_memory && worst != Standing::kLossy) continue;
     choice.badly_linked = *std::move(cover);
     choice.linked_majority = true;
     return choice;
   }
-  return take({candidates.begin(), candidates.end()}, majority, fewest);
+  return take({candidates.begin(), candidates.end()}, majority, has_memory);
 }
 
 }  // namespace tidecp::leader

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 
 #include "cluster/leader/report.h"
@@ -26,12 +28,16 @@ struct Choice {
   bool lacks_memory = false;  // So few workers would be killed by their parts of the tensor.
 };
 
+// Whether these workers have the memory for the tensor.
+using HasMemory = absl::FunctionRef<bool(std::span<const NodeId>)>;
+
 // Takes the sound nodes that reach each other. Stripes are written to workers, so if those are not
 // a majority of the `voters`, others make it up, however slow. They also do if the sound nodes lack
 // the memory for the tensor. The candidates ascend.
 //
 // It takes none if all of them are no majority. Such an attempt could commit only when the others
 // are back, and would then leave them out of what they must have a part in.
-Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters);
+Choice choose_workers(std::span<const Candidate> candidates, const Reports& reports, size_t voters,
+                      HasMemory has_memory);
 
 }  // namespace tidecp::leader

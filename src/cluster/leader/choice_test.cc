@@ -16,10 +16,15 @@ class ChoiceTest : public testing::Test {
     }
   }
 
-  Choice choose() const { return choose_workers(candidates_, reports_, 5); }
+  Choice choose(size_t voters = 5) const {
+    return choose_workers(candidates_, reports_, voters, [this](std::span<const NodeId> workers) {
+      return workers.size() >= fewest_;
+    });
+  }
 
   std::vector<Candidate> candidates_;
   Reports reports_;
+  size_t fewest_ = 0;
 };
 
 TEST_F(ChoiceTest, AWorkerOutlastsANewcomerThatItCannotReach) {
@@ -43,19 +48,17 @@ TEST_F(ChoiceTest, ABarredNodeWorksIfTheOthersLackTheMemory) {
   candidates_.resize(4);
   candidates_[1].standing = Standing::kBarred;
   EXPECT_EQ(choose().workers, (Nodes{0, 2, 3}));
-  reports_[2].fewest_workers = 4;
+  fewest_ = 4;
   EXPECT_EQ(choose().workers, (Nodes{0, 1, 2, 3}));
   EXPECT_FALSE(choose().lacks_memory);
 }
 
-TEST_F(ChoiceTest, AFullClusterGoesOnWithoutOneNodeButNotWithoutTwo) {
-  reports_[2].fewest_workers = 5;
+TEST_F(ChoiceTest, ItSaysIfAllThatAreLeftLackTheMemory) {
+  fewest_ = 4;
   candidates_.resize(4);
   EXPECT_FALSE(choose().lacks_memory);
   candidates_.resize(3);
   EXPECT_TRUE(choose().lacks_memory);
-  reports_[2].fewest_workers = 3;
-  EXPECT_FALSE(choose().lacks_memory);
 }
 
 TEST_F(ChoiceTest, OfTwoBarredEndsOfALinkTheLaterGoes) {
@@ -82,7 +85,7 @@ TEST_F(ChoiceTest, AMinorityDoesNotWork) {
   candidates_[2].votes = false;
   EXPECT_EQ(choose().workers, Nodes{});
   candidates_.resize(1);
-  EXPECT_EQ(choose_workers(candidates_, reports_, 2).workers, Nodes{});
+  EXPECT_EQ(choose(2).workers, Nodes{});
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "cluster/leader/removal.h"
 
+#include "cluster/leader/capacity.h"
+
 namespace tidecp::leader {
 namespace {
 
@@ -21,16 +23,17 @@ bool is_staying(NodeId node, const ledger::State& state) {
 
 bool have_room_without(NodeId node, const ledger::State& state, const Reports& reports) {
   if (state.is_drained(node) || !is_staying(node, state)) return true;
-  uint32_t staying = 0;
+  std::vector<NodeId> staying;
   uint32_t fewest = 0;
-  for (const NodeId worker : *state.workers) {
+  for (const NodeId worker : *state.heirs()) {
     if (worker == node || !is_staying(worker, state)) continue;
-    ++staying;
+    staying.push_back(worker);
     if (const auto report = reports.find(worker); report != reports.end()) {
       fewest = std::max(fewest, report->second.fewest_workers);
     }
   }
-  return staying >= fewest;
+  return staying.size() >= fewest &&
+         (staying.empty() ? state.later.spared.size() == 0 : can_hold(staying, state, reports));
 }
 
 RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports)

@@ -11,6 +11,14 @@ namespace tidecp::leader {
 // A node that has started does not know what it will hold until it has its share again.
 enum class Memory : uint8_t { kFree, kFull, kUnknown };
 
+// What a node has measured of its memory, beyond what it takes with no tiles. All 0 without a
+// limit.
+struct Footprint {
+  uint64_t room_bytes = 0;
+  uint64_t share_bytes = 0;    // In a refresh, with no margin. 0 while it cannot tell.
+  uint64_t planned_bytes = 0;  // See ledger::Sizing. 0 while it is full, or cannot tell.
+};
+
 // What each node tells the leader about itself, at a steady pace and when something goes wrong.
 struct Report {
   static constexpr net::MessageKind kKind = 67;
@@ -45,6 +53,7 @@ struct Report {
   wire::Added<Duration> delay;                   // See health::Prober::delay().
   wire::Added<Duration> storing_for;             // See fragments::Store::storing_for().
   wire::Added<std::optional<NodeId>> lost_from;  // In `stuck_in`. See net::Failure.
+  wire::Added<Footprint> footprint;
 };
 
 // The newest from each node.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/capacity.h"
 #include "cluster/leader/limits.h"
 #include "cluster/leader/own_links.h"
 
@@ -107,6 +108,7 @@ std::optional<ledger::Record> Supervisor::decide() {
   }
   // This comes first, so that no attempt starts under a retention that its workers do not want.
   if (auto retention = next_retention()) return retention;
+  if (auto sizing = next_sizing(state_, reports_)) return sizing;
   if (auto attempt = next_attempt()) return attempt;
   if (auto relief = next_relief()) return relief;
   return next_refusal();
@@ -162,10 +164,12 @@ void Supervisor::choose_among(absl::FunctionRef<bool(NodeId)> is_eligible) {
   for (Candidate& one : candidates) {
     if (lossy_.contains(one.node)) one.standing = Standing::kLossy;
   }
-  choice_ = choose_workers(candidates, reports_, voters.size());
+  choice_ = choose_workers(
+      candidates, reports_, voters.size(),
+      [this](std::span<const NodeId> chosen) { return can_take_over(chosen, state_, reports_); });
 }
 
-std::optional<ledger::Attempt> Supervisor::next_attempt() {
+std::optional<ledger::Record> Supervisor::next_attempt() {
   const Time now = env_.now();
   const Cause cause = find_cause(roll_, choice_);
   if (cause == Cause::kNone || choice_.lacks_memory) {
@@ -201,12 +205,17 @@ std::optional<ledger::Attempt> Supervisor::next_attempt() {
   }
   bar_badly_linked_workers();
   choose();
-  if (choice_.workers.empty()) return std::nullopt;
+  if (choice_.workers.empty() || choice_.lacks_memory) return std::nullopt;
   ++fruitless_attempts_;
   wanted_since_.reset();
   explain_departures();
   spdlog::info("computing on {} of {} nodes", choice_.workers.size(), roll_.size());
-  return ledger::Attempt{choice_.workers};
+  const fragments::NodeSet spared = choose_spared(choice_.workers, state_, reports_);
+  if (spared.size() == 0) return ledger::Attempt{choice_.workers};
+  for (const NodeId node : spared.list()) {
+    spdlog::warn("node {} gets no tiles, since an even share may not fit its memory limit", node);
+  }
+  return ledger::SparingAttempt{{choice_.workers}, spared};
 }
 
 // An attempt that a new leader finds broken says nothing of who is at fault now.

@@ -26,7 +26,7 @@ class Supervisor {
   void choose();
   void choose_among(absl::FunctionRef<bool(NodeId)> is_eligible);
 
-  std::optional<ledger::Attempt> next_attempt();
+  std::optional<ledger::Record> next_attempt();
   void weigh_failure();
   void bar_badly_linked_workers();
   void explain_departures() const;

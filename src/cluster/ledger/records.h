@@ -250,8 +250,20 @@ struct Keep {
   std::vector<Bundle> bundles;
 };
 
+// An Attempt in which some workers get no tiles and hold no rows, since they lack the memory.
+struct SparingAttempt {
+  Attempt attempt;
+  fragments::NodeSet spared;
+};
+
+// What the workers have measured of their memory, for those that start or stay behind.
+struct Sizing {
+  uint64_t tensor_bytes = 0;   // What all shares take in a refresh.
+  uint64_t planned_bytes = 0;  // The room that a failure would have left when none was last full.
+};
+
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
                             Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
-                            Keep, DetailedSurvey, Renumber>;
+                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing>;
 
 }  // namespace tidecp::ledger

@@ -120,6 +120,13 @@ std::vector<fragments::Receipt> State::receipts() const {
 
 bool State::is_worker(NodeId node) const { return std::ranges::binary_search(*workers, node); }
 
+Shared<std::vector<NodeId>> State::heirs() const {
+  if (later.spared.size() == 0) return workers;
+  std::vector<NodeId> rest = *workers;
+  std::erase_if(rest, [this](NodeId node) { return later.spared.contains(node); });
+  return Shared(std::move(rest));
+}
+
 Relief State::relief_of(NodeId node) const {
   const auto found = relieved.find(node);
   return found == relieved.end() ? Relief::kNone : found->second;
@@ -220,7 +227,22 @@ void State::on(uint64_t index, const Attempt& next) {
   if (!ids.empty() && ids.back() >= kMaxNodes) return;
   attempt = index;
   workers = Shared(next.workers);
+  later.spared = {};
   oldest_era = index;  // An abandoned checkpoint would otherwise fill the disks.
+}
+
+// A version that gave one of them tiles may have come since the leader chose.
+void State::on(uint64_t index, const SparingAttempt& next) {
+  on(index, next.attempt);
+  if (attempt != index || latest() == nullptr || roster.protocol() < kLevel5) return;
+  for (const NodeId node : next.spared.list()) {
+    if (is_worker(node) && tiles_of(node) == 0) later.spared.insert(node);
+  }
+  if (later.spared.size() == workers->size()) later.spared = {};
+}
+
+void State::on(uint64_t /*index*/, const Sizing& sizing) {
+  if (roster.protocol() >= kLevel5) later.sizing = sizing;
 }
 
 void State::on(uint64_t index, const Advance& advance) {
@@ -331,7 +353,7 @@ void State::on(uint64_t index, const Renumber& renumber) {
 void State::go_on_from(uint64_t index, Version version) {
   least_version = version;
   // The workers may have staged rows under the number that is now skipped.
-  if (attempt != 0) on(index, Attempt{*workers});
+  if (attempt != 0) on(index, SparingAttempt{{*workers}, later.spared});
 }
 
 void State::on(uint64_t /*index*/, const Survey& survey) {
@@ -376,7 +398,7 @@ void State::publish(uint64_t index, const Publication& publication) {
                  .placement = publication.edits.empty()
                                   ? before.placement
                                   : Shared(before.placement->edited(publication.edits)),
-                 .workers = workers,
+                 .workers = heirs(),
                  .figures = publication.figures};
   trace_components(before, next);
   if (next.version > before.version + 1 && roster.protocol() >= kLevel5) {

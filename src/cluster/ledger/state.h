@@ -24,6 +24,12 @@ inline bool keeps_more(uint64_t bins, uint64_t other) {
   return other != 0 && (bins == 0 || bins > other);
 }
 
+// How many of so many nodes take tiles once a largest minority has failed, none of it spared.
+inline size_t fewest_heirs(size_t nodes, size_t spared) {
+  const size_t left = nodes - largest_minority(nodes);
+  return left > spared ? left - spared : 1;
+}
+
 // What the control log adds up to: the same on every node that has applied the same records. A
 // record that no longer makes sense when it is applied has no effect.
 struct State {
@@ -44,6 +50,9 @@ struct State {
 
     // The last objects to have gone with a pin, which may have been too brief for a node to see.
     std::vector<fragments::ObjectId> freed;
+
+    fragments::NodeSet spared;  // Of the workers. None of them owns a tile, and they are never all.
+    Sizing sizing;
 
     static Later read(wire::Reader& reader);
   };
@@ -115,6 +124,9 @@ struct State {
 
   bool is_worker(NodeId node) const;
 
+  // The workers that are not spared. They own the tiles, and hold the rows of their versions.
+  Shared<std::vector<NodeId>> heirs() const;
+
   Relief relief_of(NodeId node) const;
   bool is_stopping(NodeId node) const { return relief_of(node) == Relief::kStopping; }
 
@@ -143,6 +155,8 @@ struct State {
   void on(uint64_t index, const Boot& boot);
   void on(uint64_t index, const Audit& audit);
   void on(uint64_t index, const Attempt& next);
+  void on(uint64_t index, const SparingAttempt& next);
+  void on(uint64_t index, const Sizing& sizing);
   void on(uint64_t index, const Advance& advance);
   void on(uint64_t index, const Checkpoint& checkpoint);
   void on(uint64_t index, const Discard& discard);

@@ -27,7 +27,7 @@ TEST_F(Members, NoReplacementIsTakenWhileANodeWithNoTilesFollowsTheLeader) {
   world().fabric().heal();
 }
 
-// The survivors have no room for its tiles, so no new attempt leaves it out.
+// They filled up with room for one failure only, as under 0.4.0, so no attempt leaves it out.
 TEST_F(Members, ASilentNodeIsReplacedThoughItIsStillAWorker) {
   Plan plan = calm_plan(5);
   plan.options.memory_limit_bytes = 1 << 30;
@@ -43,6 +43,9 @@ TEST_F(Members, ASilentNodeIsReplacedThoughItIsStillAWorker) {
   world().run_for(30s);
   fill(plan.options.memory_limit_bytes);
   world().run_for(40s);
+  const ledger::Sizing sizing{state().later.sizing.tensor_bytes, uint64_t{4} << 30};
+  ASSERT_FALSE(cluster().ask(*cluster().leader(),
+                             [&](node::Node& leader) { leader.ledger().propose(sizing); }));
   for (const NodeId node : {dead, other}) cluster().stop(node);
   world().run_for(10s);
   ASSERT_TRUE(state().is_worker(dead));

@@ -1,0 +1,27 @@
+#pragma once
+
+// Which nodes have the memory for the tensor (journal/room-for-a-minority.md).
+
+#include <span>
+
+#include "cluster/leader/report.h"
+
+namespace tidecp::leader {
+
+// What the workers have measured, if that has changed enough to be recorded.
+std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports);
+
+// Tiles are shared evenly, so the smallest machine bounds them all. These are the ones of `workers`
+// that own no tile, and without which the others can hold more of the tensor.
+fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
+                                 const Reports& reports);
+
+// Whether these workers can take over the tiles of all others. They can if they have kept the room
+// for it, whatever they have measured since.
+bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,
+                   const Reports& reports);
+
+// Whether the tensor fits these workers as it was last measured.
+bool can_hold(std::span<const NodeId> workers, const ledger::State& state, const Reports& reports);
+
+}  // namespace tidecp::leader

@@ -1,0 +1,133 @@
+#include "cluster/leader/capacity.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/leader/removal.h"
+
+namespace tidecp::leader {
+namespace {
+
+using fragments::NodeSet;
+using Nodes = std::vector<NodeId>;
+constexpr uint64_t kMb = 1'000'000;
+
+class CapacityTest : public testing::Test {
+ protected:
+  // All work, and the first so many own the tiles.
+  void found(const std::vector<uint64_t>& rooms_mb, size_t owners) {
+    std::vector<consensus::Member> members;
+    for (NodeId node = 0; node < rooms_mb.size(); ++node) members.push_back({node, "a"});
+    state_.set_members(members);
+    apply(ledger::Found{});
+    for (NodeId node = 0; node < rooms_mb.size(); ++node) {
+      apply(ledger::Boot{node, 100 + node});
+      reports_[node].footprint = {{.room_bytes = rooms_mb[node] * kMb}};
+      all_.push_back(node);
+    }
+    apply(ledger::Attempt{all_});
+    owners_ = owners;
+    publish(std::span(all_).first(owners));
+  }
+
+  void publish(std::span<const NodeId> owners) {
+    const auto edits = partition::Placement().edits_to(partition::Placement::even(owners, 2));
+    apply(ledger::Advance{{{state_.attempt, state_.next_version(), 0, edits}}});
+  }
+
+  // Each owner reports this. One that is full plans nothing.
+  void measure(uint64_t share_mb, uint64_t planned_mb) {
+    for (NodeId node = 0; node < owners_; ++node) {
+      reports_[node].footprint.value.share_bytes = share_mb * kMb;
+      reports_[node].footprint.value.planned_bytes = planned_mb * kMb;
+    }
+    if (const auto sizing = next_sizing(state_, reports_)) apply(*sizing);
+  }
+
+  void apply(const ledger::Record& record) { state_.apply(++index_, record); }
+  bool goes_on(const Nodes& workers) const { return can_take_over(workers, state_, reports_); }
+  NodeSet spared() const { return choose_spared(all_, state_, reports_); }
+
+  ledger::State state_;
+  Reports reports_;
+  Nodes all_;
+  size_t owners_ = 0;
+  uint64_t index_ = 0;
+};
+
+TEST_F(CapacityTest, ASmallJoinerTakesTilesOnlyIfItHasRoomForThem) {
+  found({1000, 1000, 200}, 2);
+  measure(50, 2000);
+  EXPECT_EQ(spared(), NodeSet());
+  measure(400, 2000);
+  EXPECT_EQ(spared(), NodeSet{2});
+}
+
+TEST_F(CapacityTest, AJoinerThatIsOnlyALittleSmallerRelievesAFullCluster) {
+  found({1000, 1000, 950}, 2);
+  measure(1500, 0);
+  EXPECT_EQ(spared(), NodeSet());
+}
+
+TEST_F(CapacityTest, SmallNodesLeaveTheTilesOfTheOnlyLargeOne) {
+  found({4000, 100, 100}, 1);
+  measure(400, 4000);
+  EXPECT_EQ(spared(), (NodeSet{1, 2}));
+  EXPECT_FALSE(goes_on({1, 2}));
+  EXPECT_TRUE(goes_on({0, 2}));
+  EXPECT_FALSE(have_room_without(0, state_, reports_));
+  measure(150, 4000);
+  EXPECT_TRUE(goes_on({1, 2}));
+}
+
+TEST_F(CapacityTest, AFullClusterGoesOnWithoutTheMinorityThatItKeptRoomFor) {
+  found({1000, 1000, 1000, 1000, 1000}, 5);
+  measure(500, 3000);
+  measure(700, 0);
+  EXPECT_TRUE(goes_on({0, 1, 2}));
+}
+
+TEST_F(CapacityTest, OneThatFilledUpBeforeItsUpgradeHadKeptRoomForOneFailure) {
+  found({1000, 1000, 1000, 1000, 1000}, 5);
+  reports_[2].fewest_workers = 5;
+  for (const bool is_measured : {false, true}) {
+    if (is_measured) measure(900, 0);
+    EXPECT_TRUE(goes_on({0, 1, 2, 3}));
+    EXPECT_FALSE(goes_on({0, 1, 2}));
+  }
+}
+
+TEST_F(CapacityTest, APairThatWasFullWhenASmallNodeJoinedHasNoRoomForAFailure) {
+  found({1000, 1000, 100}, 2);
+  measure(900, 2000);
+  measure(900, 0);
+  EXPECT_FALSE(goes_on({0, 2}));
+  EXPECT_TRUE(goes_on({0, 1}));
+}
+
+TEST_F(CapacityTest, TheOwnersGoOnWhateverTheyNeed) {
+  found({1000}, 1);
+  measure(500, 1000);
+  reports_[0].footprint.value.room_bytes = 100 * kMb;
+  EXPECT_TRUE(goes_on({0}));
+}
+
+TEST_F(CapacityTest, ASmallChangeOrAMissingShareIsNotRecorded) {
+  found({1000, 1000}, 2);
+  measure(500, 2000);
+  measure(510, 2000);
+  measure(0, 0);
+  EXPECT_EQ(state_.later.sizing.tensor_bytes, 1000 * kMb);
+}
+
+TEST_F(CapacityTest, ASparedWorkerHoldsNoRowsAndAnOwnerIsNeverSpared) {
+  found({1000, 1000, 100}, 2);
+  apply(ledger::SparingAttempt{{all_}, {1, 2}});
+  publish(Nodes{0, 1});
+  EXPECT_EQ(*state_.latest()->workers, (Nodes{0, 1}));
+  EXPECT_EQ(state_.latest()->location().backup_of(1), 0);
+  apply(ledger::Attempt{all_});
+  EXPECT_EQ(*state_.heirs(), all_);
+}
+
+}  // namespace
+}  // namespace tidecp::leader

@@ -1,0 +1,45 @@
+#include "intake/room.h"
+
+#include <gtest/gtest.h>
+
+#include "env/sim/world.h"
+
+namespace tidecp::intake {
+namespace {
+
+struct EmptyNode {
+  explicit EmptyNode(Env& env)
+      : rpc(env, 0),
+        ledger(rpc, {}),
+        store(rpc, 1, {}),
+        writer(rpc, ledger, store),
+        room(rpc.topology(), state, writer) {}
+
+  net::Rpc rpc;
+  ledger::Ledger ledger;
+  fragments::Store store;
+  StripeWriter writer;
+  ledger::State state;
+  Room room;
+};
+
+TEST(Room, ThePresentRoomDecidesNoFinalAnswer) {
+  sim::World world(1);
+  world.machine(0).start([](Env& env) {
+    auto node = std::make_shared<EmptyNode>(env);
+    const Batch fitting{.stub = {.entries = 90'000}};
+    const Batch too_large{.stub = {.entries = 110'000}};
+    for (const uint64_t usual : {0, 50'000, 200'000}) {
+      node->room.set_allowance(
+          {.usual = {usual}, .if_empty = {100'000}, .has_room_as_if_empty = usual > 0});
+      EXPECT_FALSE(node->room.never_fits(fitting)) << usual;
+      EXPECT_EQ(node->room.fits(fitting), usual > 0) << usual;
+      EXPECT_TRUE(node->room.never_fits(too_large)) << usual;
+    }
+    return node;
+  });
+  world.run_for(1s);
+}
+
+}  // namespace
+}  // namespace tidecp::intake

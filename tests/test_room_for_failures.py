@@ -1,0 +1,82 @@
+"""No failure takes a survivor past its memory limit, and a full cluster publishes what it has acknowledged."""
+
+import itertools
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from machines import Machines, machines_in
+from promises.cap import MIB, peak_bytes
+from promises.nemesis import Node, eventually, kill
+from promises.workload import FIRST_HOUR, HEADER
+from test_ledger import latest, put, rows
+from trial import StartCluster, tidecp
+
+SMALL_MB = 80
+
+
+def hosts(first: int, count: int) -> str:
+    sources = range(first, first + count)
+    return "".join(f"10.{i >> 16}.{i >> 8 & 255}.{i & 255},11.0.0.{i % 97},{i % 7},{FIRST_HOUR},1\n" for i in sources)
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with machines_in(tmp_path) as made:
+        yield made
+
+
+def join_small(machines: Machines, nodes: list[Node]) -> None:
+    nodes.append(machines.joiner(nodes, "--memory-limit-mb", SMALL_MB))
+    nodes[-1].set_flag("--rank", 32)
+    nodes[-1].start()
+    machines.await_up(nodes)
+
+
+def test_small_members_take_neither_the_rows_nor_the_tiles_of_a_large_one(machines: Machines) -> None:
+    large = machines.make("--memory-limit-mb", 4000)
+    large.set_flag("--rank", 32)
+    large.start()
+    tidecp("init", "--url", large.url)
+    machines.await_up(nodes := [large])
+    body = f"{HEADER}\n{hosts(0, 600_000)}"
+    eventually("a 200", lambda: machines.transport.request("PUT", f"{large.url}/v1/batches/all/0", body).status == 200)
+    machines.publish(large, "alone")
+    join_small(machines, nodes)
+    join_small(machines, nodes)
+    machines.publish(large, "joined")
+    assert max(map(peak_bytes, nodes[1:])) < SMALL_MB * MIB
+
+    for how in (signal.SIGKILL, signal.SIGTERM):
+        kill([large], how)
+        eventually("a refusal", lambda: "lack the memory" in (machines.describe(nodes[1]).get("refusal") or ""))
+        large.start()
+        assert "all" in machines.publish(large, "back")
+        machines.await_up(nodes)
+    assert max(map(peak_bytes, nodes[1:])) < SMALL_MB * MIB
+
+
+def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartCluster) -> None:
+    """Retention lets the batch of a new hour into a full cluster."""
+    limit_mb, size = 120, 10_000
+    cluster = start_cluster(5, "--memory-limit-mb", limit_mb, "--retain-hours", 24, rank=16)
+    for seq in itertools.count():
+        if (reply := put(cluster, f"fill/{seq}", hosts(seq * size, size))).status == 200:
+            continue
+        assert reply.status == 429
+        if "memory limit" in reply.json()["error"]:
+            break
+        time.sleep(0.1)
+
+    def acknowledged() -> int | None:
+        reply = put(cluster, "late/0", rows(100, FIRST_HOUR + 3600))
+        return reply.json()["version"] if reply.status == 200 else None
+
+    eventually("a 200", acknowledged)
+    kill(cluster.nodes[3:])
+    before = latest(cluster)["version"]
+    assert "late" in latest(cluster, before + 1)["covers"] or "late" in latest(cluster, before + 2)["covers"]
+    assert max(map(peak_bytes, cluster.nodes[:3])) < limit_mb * MIB
