@@ -2,6 +2,7 @@
 
 import math
 import shutil
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -191,3 +192,27 @@ def test_shows_all_of_an_answer_or_says_what_is_missing(browser: Browser, tmp_pa
 
         browser.open(f"{url}/#/lookup/100%")
         browser.wait_for("#notice", "100%")
+
+
+def test_a_scans_page_leaves_out_its_sources_ordinary_traffic(browser: Browser, tmp_path: Path) -> None:
+    rows = [f"192.0.2.1,10.0.0.{i},{port},{START},1" for i in range(100) for port in (22, 443) if i > 0 or port == 22]
+    rows.append(f"192.0.2.1,10.0.0.0,443,{START},900")
+    (flows := tmp_path / "flows.csv").write_text("\n".join(["src,dst,port,ts,count", *rows, ""]))
+    with local_cluster(1, "--rank", 1, "--threads", 1) as url:
+        tidecp("ingest", "--url", url, flows)
+        browser.open(url)
+        browser.click("tbody a[href^='#/findings/']")
+        browser.wait_for("h2", "Its largest cells")
+        assert browser.texts("main > div > div:last-child tbody td:last-child") == ["1"] * 199
+
+
+def test_shows_a_generic_tensors_long_labels_and_small_counts(browser: Browser) -> None:
+    label = 2**63 + 12345
+    with local_cluster(1, "--rank", 1, "--threads", 1, "--modes", 3, "--values", "count") as url:
+        body = f"mode1,mode2,mode3,value\n{label},7,8,0.0004\n".encode()
+        urllib.request.urlopen(urllib.request.Request(f"{url}/v1/batches/a/0", body, method="PUT")).close()
+        browser.open(f"{url}/#/lookup/{label}")
+        browser.click("tbody a[href^='#/components/']")
+        browser.wait_for(".loadings", str(label))
+        browser.click(".heading button")
+        browser.wait_for("tbody tr", f"{label}780.0004")

@@ -24,8 +24,13 @@ async function get(path, query = {}) {
   throw new ApiError(response.status, body.error ?? response.statusText);
 }
 
+// A generic tensor's labels have 64 bits, and a number holds 53. So long ones become strings.
+async function jsonOf(response) {
+  return JSON.parse((await response.text()).replace(/("(?:label|mode\d+)": )(\d{16,})/g, '$1"$2"'));
+}
+
 export async function getJson(path, query = {}) {
-  return (await get(path, { ...query, allow_stale: true })).json();
+  return jsonOf(await get(path, { ...query, allow_stale: true }));
 }
 
 export async function getCluster() {
@@ -49,7 +54,7 @@ export function read(version, path, query = {}) {
 }
 
 export async function readJson(version, path, query) {
-  return (await read(version, path, query)).json();
+  return jsonOf(await read(version, path, query));
 }
 
 // All pages of a version's findings.

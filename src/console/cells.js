@@ -2,7 +2,7 @@
 // when asked for.
 
 import { card, caveat, el, empty, show, table } from "./dom.js";
-import { count, label, modeTitle } from "./format.js";
+import { count, exact, label, modeTitle } from "./format.js";
 
 // `read(version, after)` gives `cells`, `next` if there is a further page, and a `note` if it
 // leaves any out.
@@ -23,7 +23,7 @@ export function cellsCard(title, refresh, read) {
     };
     const row = (cell) => [
       ...cluster.modes.map((mode) => label(mode, cell[mode])),
-      cell.count.toLocaleString("en-US"),
+      exact(cell.count),
     ];
     const body = cells.length
       ? table([...cluster.modes.map(modeTitle), ">Count"], cells.map(row))

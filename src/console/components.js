@@ -1,7 +1,7 @@
 import { read, readAllFindings, readJson } from "./api.js";
 import { card, caveat, el, empty, figures, show, table } from "./dom.js";
 import { findingsTable } from "./findings.js";
-import { badgesOf, cancelledBadge, componentLink, count, label, labels, modeTitle, real } from "./format.js";
+import { badgesOf, cancelledBadge, componentLink, count, exact, label, labels, modeTitle, real } from "./format.js";
 import { loadingPlot, meter, timePlot } from "./plots.js";
 
 // Labels that are far weaker than the strongest of their column are the fit's noise.
@@ -69,7 +69,7 @@ function cellsTable(cells, modes) {
   if (!cells.length) return empty("No stored cell lies at this component's strongest labels.");
   const row = (cell) => [
     ...modes.map((mode) => label(mode, cell[mode])),
-    cell.count.toLocaleString("en-US"),
+    exact(cell.count),
     real(cell.value),
     real(cell.modelled),
   ];

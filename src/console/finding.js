@@ -10,6 +10,7 @@ import { KINDS, componentLink, count, labels, modeTitle, time } from "./format.j
 // This keeps the request for the cells within the limit of a header.
 const MOST_LABELS = 64;
 const MOST_CELLS = 1000;
+const MOST_FLOWS_OF_PROBE = 8;
 const TOTALS = { src: "sources", dst: "destinations", port: "ports" };
 
 function inTurns(labels) {
@@ -17,24 +18,46 @@ function inTurns(labels) {
   return Array.from({ length: Math.ceil(labels.length / MOST_LABELS) }, turn);
 }
 
+function flowsOf(cells) {
+  return cells.reduce((sum, cell) => sum + cell.count, 0);
+}
+
+// A scan's source may also use the same hosts and ports: in other bins, or too heavily for a probe.
+function withoutOrdinary(cells, { kind, hours, first_seen: first }) {
+  const fibres = new Map();
+  for (const cell of cells) {
+    const key = `${cell.dst} ${cell.port}`;
+    fibres.set(key, [...(fibres.get(key) ?? []), cell]);
+  }
+  return [...fibres.values()]
+    .filter((fibre) => kind !== "host_scan" || flowsOf(fibre) <= MOST_FLOWS_OF_PROBE * fibre.length)
+    .flat()
+    .filter(({ hour }) => hours.includes(hour) || (first <= hour && hour < hours[0]));
+}
+
 // The mode that a scan ranges over is left open if the finding lists only some of it.
 async function readCells(version, finding) {
   const wide = { port_scan: "port", host_scan: "dst" }[finding.kind];
   const notes = [];
+  let isOpen = false;
   let queries = [{ top: MOST_CELLS }];
   for (const [mode, name] of Object.entries(TOTALS)) {
     const isCut = finding[mode].length < finding.counts[name];
     if (isCut && mode === wide) {
-      notes.push(`Cells of other ${name} than the scan's may be among these.`);
+      isOpen = true;
       continue;
     }
     if (isCut) notes.push(`Only the first ${count(finding[mode].length)} ${name} were read.`);
     queries = queries.flatMap((query) => inTurns(finding[mode]).map((turn) => ({ ...query, [mode]: turn })));
   }
-  const cells = [];
-  for (const query of queries) cells.push(...(await readJson(version, "cells", query)).cells);
+  const read = [];
+  for (const query of queries) read.push(...(await readJson(version, "cells", query)).cells);
+  const cells = wide ? withoutOrdinary(read, finding) : read;
+  const isShort = read.length >= MOST_CELLS;
+  if (wide && (isOpen || isShort || flowsOf(cells) > finding.counts.flows))
+    notes.push("Other cells of the same source may be among these.");
   cells.sort((a, b) => Math.abs(b.count) - Math.abs(a.count));
-  if (cells.length >= MOST_CELLS) notes.unshift(`Only the largest ${count(MOST_CELLS)} are shown.`);
+  if (isShort) notes.unshift(`Only the largest ${count(Math.min(cells.length, MOST_CELLS))} are shown.`);
   return { cells: cells.slice(0, MOST_CELLS), note: notes.join(" ") };
 }
 

@@ -111,14 +111,14 @@ export function findingsPage(refresh) {
     };
     show(tabs, Object.entries({ "": "All", ...KINDS }).map(tab));
     let none = total > 0 ? "This page is past the end of the list." : "No scan or beacon matches.";
-    if (surveyed === 0 && batches > 0) none = "Nothing has been surveyed yet.";
+    if (surveyed === 0 && batches > 0) none = "No full survey has been made yet.";
     if (!cluster.bin_seconds) none = "This tensor is not of flows.";
     show(
       list,
       findings.length ? findingsTable(findings, cluster) : empty(none),
       (total > PAGE || reply.offset > 0) && pager(reply),
       reply.is_full && caveat("The list is full, so weaker findings may be missing."),
-      surveyed < batches && empty(`Surveys have counted ${count(surveyed)} of ${count(batches)} batches.`),
+      surveyed < batches && empty(`Full surveys have counted ${count(surveyed)} of ${count(batches)} batches.`),
     );
   }
 

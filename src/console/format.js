@@ -8,6 +8,11 @@ export function count(number) {
   return Math.round(number).toLocaleString("en-US");
 }
 
+// With all its digits, since a cell's count need not be whole.
+export function exact(number) {
+  return number.toLocaleString("en-US", { maximumSignificantDigits: 21 });
+}
+
 export function real(number) {
   return Math.abs(number) >= 1000 ? count(number) : number.toPrecision(3);
 }

@@ -54,7 +54,7 @@ export function lookupPage(refresh, wanted) {
     const { label, modes } = await readJson(version, `lookup/${encodeURIComponent(wanted)}`);
     const [{ components }, own] = await Promise.all([
       readJson(version, "components", { top: 1 }),
-      readAllFindings(version, { top: 1024, [isPort ? "port" : "host"]: label }),
+      cluster.bin_seconds ? readAllFindings(version, { top: 1024, [isPort ? "port" : "host"]: label }) : [],
     ]);
     const cards = Object.entries(modes).map(([mode, memberships]) => {
       const naming = own.filter((it) => it[mode].includes(label) || it.cut?.includes(mode));

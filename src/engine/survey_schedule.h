@@ -32,7 +32,8 @@ class SurveySchedule {
     size_t workers = 1;
     Duration quiet{};      // For how long no entries have come or waited.
     bool loading = false;  // A backlog needs the processors.
-    // It changes with the latest version's batches and window, and with the known-good hosts.
+    // It changes with the latest version's batches, window and components, and with the known-good
+    // hosts.
     uint64_t stamp = 0;
   };
 

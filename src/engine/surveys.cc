@@ -42,7 +42,8 @@ findings::Terms agree_on_terms(Team& team, bool is_mixed, const Proposal& own) {
   return {is_mixed, findings::Networks(agreed.known_good), agreed.retained_bins};
 }
 
-// On the root, without the lock.
+// On the root, without the lock. Only a full survey accounts for its `batches`: any other may miss
+// a beacon or a slow scan in them.
 void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batches, bool is_mixed) {
   Env& env = attempt.env();
   const auto [book, good] =
@@ -64,8 +65,10 @@ void record(const Attempt& attempt, findings::Surveyed surveyed, uint64_t batche
     }
   }
   findings::Update update = book->compare(std::move(found), surveyed.scope);
-  update.batches = batches;
   const uint64_t batches_before = book->surveyed_batches(findings::Book::kStill);
+  update.batches = surveyed.scope.is_full() ? std::max(batches, batches_before) : batches_before;
+  // A record would bring one more version.
+  if (update.put.empty() && update.ended.empty() && update.batches == batches_before) return;
   for (findings::Update& part : findings::split(std::move(update), batches_before)) {
     findings::Details details = findings::details_of(part.put);
     ledger::Survey survey{attempt.number, std::move(part)};
@@ -106,7 +109,7 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
                    done.surveyed.scope.is_full() ? "all cells" : "beacons", to_seconds(took));
     }
     deep = std::move(done.surveyed);
-    batches = std::max(done.batches, book->surveyed_batches(attempt.state().next_version()));
+    batches = done.batches;
   }
   auto survey = [batches, book, proposal, is_mixed, deep = std::move(deep), store = share.store,
                  changes = std::exchange(changes_, {}),
@@ -116,6 +119,8 @@ void Surveys::start(const Attempt& attempt, uint32_t job_number, SurveyStart sta
                          agree_on_terms(team, is_mixed, proposal));
     if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
       surveyed.scope.oldest_bin = by_time.begin()->first;
+    surveyed.scope.retained_seconds =
+        proposal.retained_bins * attempt.settings.schema.bin_seconds();
     const bool has_suspects_left = surveyor->has_suspects_left();
     team.gather(true);
     try {

@@ -15,6 +15,16 @@ bool differs_much(const Finding& before, const Finding& now) {
          now.hours != before.hours;
 }
 
+// Cells expire only after later ones have come. So a finding may for a moment hold two activities
+// that lie a whole window apart, and this is the first bin of the last.
+Key start_of(const Finding& finding, const Scope& scope) {
+  for (size_t i = finding.hours.size(); scope.retained_seconds > 0 && i-- > 1;) {
+    if (finding.hours[i].low - finding.hours[i - 1].low >= scope.retained_seconds)
+      return finding.hours[i];
+  }
+  return finding.first_seen;
+}
+
 bool is_whole(const Finding& finding) {
   return static_cast<size_t>(finding.kind) < kKindNames.size() && finding.score >= 0 &&
          !finding.src.empty() && !finding.dst.empty() && !finding.port.empty() &&
@@ -131,15 +141,14 @@ Update Book::compare(std::vector<Finding> found, const Scope& scope) const {
   Update update;
   for (Finding& finding : found) {
     const auto match = known.find(finding.subject());
-    // One that has ended goes on only if this is more of the same activity.
-    if (match != known.end() && (match->second->until == kStill ||
-                                 finding.first_seen <= match->second->finding->hours.back())) {
+    // It goes on only if this is more of the same activity.
+    if (match != known.end() && start_of(finding, scope) <= match->second->finding->hours.back()) {
       const Finding& before = *match->second->finding;
       finding.id = before.id;
       finding.born = before.born;
       const auto is_good = [&](Key host) { return scope.known_good.contains(host); };
       if (before.first_seen < scope.oldest_bin && std::ranges::none_of(before.src, is_good))
-        finding.first_seen = std::min(finding.first_seen, before.first_seen);
+        finding.first_seen = std::min(finding.first_seen, start_of(before, scope));
       if (!scope.is_full()) finding.components = before.components;
       const bool is_listed = unseen.erase(before.id) > 0;
       if (is_listed && (scope.is_full() ? before == finding : !differs_much(before, finding)))

@@ -20,13 +20,15 @@ struct Scope {
   Key oldest_bin{~uint64_t{0}, 0};
   Networks known_good = Networks::of({});
 
+  uint64_t retained_seconds = 0;  // Or all.
+
   bool is_full() const { return !sources; }
   bool contains(const Finding& finding) const;
 };
 
 // How one survey changes the book.
 struct Update {
-  uint64_t batches = 0;      // Those that the surveyed version covers.
+  uint64_t batches = 0;      // Those that the last full survey counted.
   std::vector<Finding> put;  // With an id it revises that finding, and without it is a new one.
   std::vector<uint64_t> ended;
 };

@@ -59,6 +59,27 @@ TEST(Book, GivesANewIdOnlyToNewActivity) {
   EXPECT_THAT(listed(book, 3), ElementsAre(Pair(3, 200), Pair(2, 100)));
 }
 
+TEST(Book, EndsAFindingWhoseSourceIsNextFoundInLaterBinsOnly) {
+  Book book;
+  survey(book, {scan(1, 100, 5)}, 1);
+  survey(book, {scan(1, 200, 90)}, 2);
+  EXPECT_THAT(listed(book, 2), ElementsAre(Pair(2, 200)));
+  EXPECT_EQ(book.history().at(0)->until, 2);
+}
+
+TEST(Book, TakesActivityAWholeWindowLaterForNewBeforeTheOldHasExpired) {
+  Book book;
+  survey(book, {scan(1, 100, 5), scan(2, 200, 5)}, 1);
+  std::vector both{scan(1, 100, 5), scan(2, 200, 5)};
+  both[0].hours.push_back({0, 13});
+  both[1].hours.push_back({0, 12});
+  book.apply(book.compare(both, {.retained_seconds = 8}), 2, {});
+  EXPECT_THAT(listed(book, 2), ElementsAre(Pair(1, 200), Pair(3, 100)));
+  book.apply(book.compare({scan(1, 50, 13)}, {.retained_seconds = 8}), 3, {});
+  EXPECT_THAT(listed(book, 3), ElementsAre(Pair(3, 50)));
+  EXPECT_EQ(book.history().back()->finding->first_seen.low, 13);
+}
+
 TEST(Book, LetsAQuickSurveyChangeOnlyTheSourcesThatItCounted) {
   Book book;
   survey(book, {scan(1, 100), scan(2, 200), scan(3, 300)}, 1);

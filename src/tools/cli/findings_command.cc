@@ -86,7 +86,9 @@ json::value await_survey(client::Cluster& cluster, const std::string& target) {
   const auto batches = document.at("batches").to_number<uint64_t>();
   while (document.at("surveyed_batches").to_number<uint64_t>() < batches) {
     if (std::chrono::steady_clock::now() > end) {
-      fmt::print(stderr, "The newest batches have not been surveyed yet.\n");
+      fmt::print(stderr,
+                 "No full survey has counted the newest batches yet, so a beacon or a slow scan "
+                 "may be missing.\n");
       break;
     }
     std::this_thread::sleep_for(100ms);

@@ -56,4 +56,9 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "tidecp: {}\n", error.what());
     return 1;
   }
+  // What `ingest` prints is only a report, and its status says whether the rows were sent.
+  if (!app.got_subcommand("ingest") && std::fflush(stdout) != 0) {
+    std::perror("tidecp: could not write the output");
+    return 1;
+  }
 }
