@@ -136,6 +136,14 @@ def test_a_log_that_is_joined_to_its_own_copy(site: Site, step: int, sent: int) 
     site.await_rows(range(1, 60))
 
 
+@pytest.mark.xfail(strict=True, reason="it is also a log whose flows repeat, or a piece from the middle of one")
+@pytest.mark.parametrize(("step", "first"), [(0, 1), (1, 20)], ids=["of one time", "after another new log"])
+def test_a_copy_of_a_new_log_that_nothing_marks(site: Site, step: int, first: int) -> None:
+    joined = json_rows(site, range(1, 40), step) + json_rows(site, range(first, 40), step)
+    run(*site.command, site.write("all.json", joined))
+    site.await_rows(range(1, 40))
+
+
 def test_flows_that_repeat_around_one_of_another_time_all_count(site: Site) -> None:
     cycle = json_rows(site, range(1, 20))
     site.ingest(site.write("a.json", 2 * cycle + json_rows(site, [20], step=1) + 2 * cycle))

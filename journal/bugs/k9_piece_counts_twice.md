@@ -4,9 +4,23 @@
 
 **How it shows:** The `tail` of a log that was sent counts again when it is sent alone, with exit 0.
 
-**Still open.** No fix was built. A receipt is a count and a sum for a whole batch, so a piece of it and a new log get the
-same answers from the cluster. Stored cells prove nothing either, since a new flow often has an old one's cell. A fix needs
-the cluster to keep something for each row: [Collectors](../collectors.md) puts that at 8 bytes of replicated memory a row.
-Beginning a chain at every row whose hash has some form would show long pieces only, and would use up the million producers.
+**Still open. What the cluster keeps cannot tell.** Take a log of 1,000 rows, and the same log with its last 100 rows ten minutes later in the same hour.
+Sent to a node, the two gave the same producer name and the same receipts, and they have the same cells. The last 100 rows of the first are a piece after
+the first, and new flows after the second. So `ingest` must send them in both cases, or refuse them in both.
+
+**Refusing was tried**, as a script around `ingest` on one node: refuse a new log if the cluster already has all its cells, with at least its counts.
+It found the tail of each sent log. Then it was given two hours of flows in files of five minutes, none of them a piece:
+
+| Flows | Files refused, of 24 |
+|---|---|
+| A real host on the internet | 0 |
+| Only the real beacon among those | 22 |
+| A made-up poller of 50 hosts | 22 |
+
+To stop every regular sender is worse than the bug, so it was not built in. A collector's token may not read cells either.
+
+**More state would tell, for logs sent from then on.** A mark for each row takes 8 bytes of replicated memory a row, more than its cell
+([Collectors](../collectors.md)). A producer for every so many rows finds only longer pieces, and uses up the million producers. A file of marks on the sender
+helps on that machine only, and ends the promise that `ingest` keeps no state. None was built.
 
 **Test:** `tests/test_ingest_matching.py`, `test_a_piece_of_a_sent_log_is_not_sent_again_by_itself`. It is expected to fail.

@@ -2,12 +2,24 @@
 
 **Found by:** a model testing the clients and connectors.
 
-**How it shows:** `zcat -f a.json a.json.gz | tidecp ingest` sends a log that was sent once more, with exit 0.
+**How it showed:** `zcat -f a.json a.json.gz | tidecp ingest` sent a log that was sent once more, with exit 0.
 
-**Still open. A fix was tried and undone.** It matched a log against its own chain where its first entry came up again after
-more than 16 rows. A log of 600,000 rows that repeat every 12,000 then lost 588,000 of them at its first send, with exit 0.
-With no header between the copies the two inputs are the same bytes, and one must count once and the other not. Equal rows in
-one log are flows.
+**Cause:** No known log was looked for at an entry that has the name of the current one.
 
-**Test:** `tests/test_ingest_matching.py`, `test_a_log_that_is_joined_to_its_own_copy`, which is expected to fail, and
-`test_a_log_that_repeats_its_flows_counts_them_all`.
+**A first fix was undone.** It took any return of the first entry for a copy. A log of 600,000 rows of one second that repeat every 12,000
+then lost 588,000 of them at its first send, with exit 0.
+
+**Fix:** A copy must repeat the log's opening, which lasts until it has 8 different flows and two times. Real flows never repeat that, since time moves on.
+A log of one time is doubted only where an earlier run ended, and only if it has not cycled before. The copy is then checked against the log's
+receipts, and what follows it is sent. The file fails with the line, so nothing is left out silently.
+
+**Test:** `test_a_log_that_is_joined_to_its_own_copy`, `test_a_log_that_repeats_its_flows_counts_them_all` and
+`test_flows_that_repeat_around_one_of_another_time_all_count` in `tests/test_ingest_matching.py`.
+
+**Cost:** A log can no longer be replayed with `cat` to make a load, so `bench/ingest_pipe.py` lost `--repeat`. A log of one time that was sent after exactly
+its first cycle is refused from there on, since it is the same bytes as a copy.
+
+**Still open**, in `test_a_copy_of_a_new_log_that_nothing_marks`, which is expected to fail:
+
+- A new log of one time with its copy is the same bytes as two rounds of a poller, and both are sent.
+- In a join of new logs with no headers, nothing shows where the second begins. Its copy is then [a piece from the middle](k9_piece_counts_twice.md).
