@@ -68,7 +68,7 @@ def test_every_form_of_a_batch_is_the_same_batch(cluster: Cluster) -> None:
         {"port": pd.Series([443], dtype=object), "src": pd.Series([0x0A000001], dtype=object)},
         {"port": pd.Series([443], dtype="Int64").astype("category"), "count": pd.Series([1], dtype="Sparse[int]")},
         {"ts": pd.Series([pd.Timestamp("2026-01-01T05:30+05:30")], dtype="category")},
-        {"ts": [datetime.fromisoformat("2025-12-31T19:30-05:00")], "dst": [ipaddress.ip_address("10.0.0.2")]},
+        {"ts": [datetime.fromisoformat("2025-12-31T19:00-05:00")], "dst": [ipaddress.ip_address("10.0.0.2")]},
         {"ts": [datetime(2026, 1, 1)], "port": np.ma.array([443])},  # type: ignore[no-untyped-call]
         dict(pd.DataFrame(ONE_FLOW).convert_dtypes()),
     ]
