@@ -13,6 +13,7 @@ import pytest
 
 from promises.checker import check
 from promises.record import (
+    FULL_DISKS,
     MODES,
     NO_ANSWER,
     NO_LONGER_ALONE,
@@ -245,6 +246,7 @@ DOCTORED: list[tuple[str, Callable[[Record], None]]] = [
     ("staleness_is_never_understated", lambda r: read(r, 40, 3, staleness=None)),
     ("batches_behind_is_never_understated", lambda r: read(r, 24, 2, batches_behind=0, min_version=1)),
     ("batches_behind_is_never_understated", lambda r: read(r, 24, 2, batches_behind=0)),
+    ("batches_behind_is_never_understated", lambda r: read(r, 24, 2, batches_behind=None)),
     ("nonzeros_are_exact", lambda r: read(r, 40, 4, {"nonzeros": len(X.values) - 1})),
     ("counts_are_exact", counted_twice),
     ("only_old_hours_expire", lambda r: read(r, 40, 4, {"window_start": 2_000_000_000, "nonzeros": 0})),
@@ -336,6 +338,14 @@ def test_a_planned_stop_excuses_only_that_nodes_reads(stopped: str, is_excused: 
     record.faults = [Fault(stopped, 44.5, 44.5)]
     fail(record, 45, 503)
     assert (check(record, only_planned_stops=True).violations == {}) == is_excused
+
+
+@pytest.mark.parametrize(("filled_at", "is_excused"), [(44, True), (46, False)])
+def test_only_full_disks_excuse_a_refused_pin(filled_at: float, is_excused: bool) -> None:
+    record = true_history()
+    record.notes.append((filled_at, FULL_DISKS))
+    fail(record, 45, 429, pin_seconds=5, error="a disk is nearly full")
+    assert (check(record).violations == {}) == is_excused
 
 
 def test_the_sparse_fit_equals_the_dense_one() -> None:

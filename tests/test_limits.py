@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 
 from promises.cap import MIB, Cap
 from promises.nemesis import Cluster, Node, eventually, kill
+from promises.record import FULL_DISKS
 from promises.workload import FIRST_HOUR, HEADER, Workload
 from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, deliver, generated_batches
 
@@ -100,6 +101,7 @@ def test_a_full_disk_refuses_and_says_so(start_cluster: StartCluster, start_tria
     """A node keeps 64 MB free for itself, and as much again as it holds."""
     cluster = start_cluster(3, "--disk-limit-mb", 76)
     trial = start_trial(cluster)
+    trial.recorder.note(FULL_DISKS)
     with flood(trial, generated_batches(100_000, 10_000), connections=2):
         expect_refusal(trial, "disk")
     for node in cluster.nodes:
@@ -115,6 +117,7 @@ def test_one_full_disk_does_not_stop_the_rest(start_cluster: StartCluster, start
     small = cluster.followers()[0]
     kill([small])
     small.set_flag("--disk-limit-mb", 1)
+    trial.recorder.note(FULL_DISKS)
     small.start()
     for seq, body in enumerate(generated_batches(100_000, 20_000)):
         deliver(trial.client, ("bulk", seq), body)

@@ -54,7 +54,7 @@ def test_a_new_node_takes_a_share_of_the_cells(start_cluster: StartCluster, star
     cluster.await_repair()
     eventually("cells to move", lambda: any(n["url"] == new.url and n["nonzeros"] for n in cluster.describe()["nodes"]))
     trial.await_progress("after the move")
-    trial.finish()
+    trial.finish(only_planned_stops=True)
 
 
 def test_a_dead_node_is_replaced_and_another_dies(start_cluster: StartCluster, start_trial: StartTrial) -> None:

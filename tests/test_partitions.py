@@ -18,6 +18,7 @@ from promises.bulk import Bulk
 from promises.cap import MIB, resident_bytes
 from promises.hosts import PEER_PORT, Host, HostCluster, cut, cut_power, private_network, why_no_disks, why_no_hosts
 from promises.nemesis import eventually, kill, start
+from promises.record import FULL_DISKS
 from promises.recorder import Load
 from promises.workload import Workload
 from trial import TIDECP, Trial, print_logs
@@ -296,6 +297,7 @@ class Storm:
             host.revert("past")
 
     def full_disks(self) -> None:
+        self.trial.recorder.note(FULL_DISKS)
         with ExitStack() as stack:
             for host in self.cluster.hosts:
                 assert host.disk

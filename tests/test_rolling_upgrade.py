@@ -43,8 +43,10 @@ def test_a_cluster_is_upgraded_one_node_at_a_time_under_load(
 
     restart(first, TIDECP)
     eventually("the old build to give up", lambda: not first.is_running())
-    causes = (f"the cluster has moved on to protocol {old + 1}", "and the newest that this release reads is")
-    assert any(cause in first.log.read_text() for cause in causes)  # A newer record may be met first.
+    causes = [f"the cluster has moved on to protocol {old + 1}"]
+    if old == 4:  # Release 0.4.0 may first meet a record that it cannot read.
+        causes.append("and the newest that this release reads is")
+    assert any(cause in first.log.read_text() for cause in causes)
     change(first, NEXT)
     assert level(cluster) == old + 1
-    trial.finish(refits=0)
+    trial.finish(refits=0, only_planned_stops=old > 4)  # Release 0.4.0 fails some reads in a restart.

@@ -7,7 +7,6 @@ from pathlib import Path
 from threading import Event
 
 from machines import machines_in, reboot
-from promises.checker import check
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.workload import FIRST_HOUR
 from test_ledger import ask, latest, put, rows
@@ -105,5 +104,4 @@ def test_a_rolling_restart_fails_no_read(start_cluster: StartCluster, start_tria
         finally:
             done.set()
     assert [reader.result() for reader in readers] == [set(), set()]
-    trial.finish(refits=0)
-    assert not check(trial.client.record, only_planned_stops=True).violations
+    trial.finish(refits=0, only_planned_stops=True)

@@ -93,11 +93,12 @@ def judge(
     refits: int = 0,
     versions_may_be_lost: bool = False,
     retain_hours: int | None = None,
+    only_planned_stops: bool = False,
 ) -> Report:
     """Fails unless every promise held, and the last version's cells and factors were among what was checked."""
     save(cluster, record)
     assert not cluster.crashed(), f"{cluster.crashed()} crashed"
-    report = check(record, refits, versions_may_be_lost=versions_may_be_lost, retain_hours=retain_hours)
+    report = check(record, refits, 1, versions_may_be_lost, retain_hours, only_planned_stops)
     print(report)
     assert not report.violations, sorted(report.violations)
     assert report.cases["nonzeros_are_exact"] == len(report.history.versions) > 0
@@ -175,9 +176,17 @@ class Trial:
         if not (self.cluster.folder / "record.gz").exists():
             save(self.cluster, self.client.record)
 
-    def finish(self, refits: int = 2, versions_may_be_lost: bool = False, retain_hours: int | None = None) -> Report:
+    def finish(
+        self,
+        refits: int = 2,
+        versions_may_be_lost: bool = False,
+        retain_hours: int | None = None,
+        only_planned_stops: bool = False,
+    ) -> Report:
         """The first refit is of the last version, and the others of versions from among the faults."""
-        report = judge(self.cluster, self.recorder.finish(PATIENCE), refits, versions_may_be_lost, retain_hours)
+        report = judge(
+            self.cluster, self.recorder.finish(PATIENCE), refits, versions_may_be_lost, retain_hours, only_planned_stops
+        )
 
         def cells_add_up() -> bool:
             return bool(sum(node["nonzeros"] for node in self.cluster.describe()["nodes"]) == self.latest()["nonzeros"])

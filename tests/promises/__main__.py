@@ -83,7 +83,7 @@ def main() -> int:
     add("record", type=Path)
     add("--refits", type=int, default=4, help="how many versions to refit")
     add("--jobs", type=int, default=4, help="processes that refit")
-    add("--versions-may-be-lost", action="store_true", help="several nodes failed: allow 410 for rows during a pin")
+    add("--versions-may-be-lost", action="store_true", help="several nodes failed: allow 410 for unpinned rows")
     add("--retain-hours", type=int, help="what the nodes were started with")
     add("--notes", type=Path, help="lines of a Unix time and a fault's name: prints the worst freshness after each")
 

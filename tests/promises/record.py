@@ -12,6 +12,7 @@ MODES = ("src", "dst", "port", "hour")
 NO_ANSWER = 0  # In place of a status: refused connection, timeout, or a reply cut short.
 JOINED = "joined: "  # A note, which goes on with the URL of a node that has just been started.
 NO_LONGER_ALONE = "no longer alone"  # A note: the nodes that joined a cluster of one are up.
+FULL_DISKS = "disks may be full"  # A note: from here on, a pin may be refused for want of room.
 RECIPE = "bulk\n"  # Begins a text that stands for a large batch. Its next line starts with the number of entries.
 
 BatchId = tuple[str, int]
