@@ -11,7 +11,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from .history import History, RunningMax, may_have_stored
-from .record import NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
+from .record import FULL_DISKS, NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_in
 
 Verdicts = Iterator[str | None]
 
@@ -157,8 +157,10 @@ def identical_bytes(history: History) -> Verdicts:
 def reads_answer_or_fail_cleanly(history: History, only_planned_stops: bool = False) -> Verdicts:
     """With `only_planned_stops`, a 503 may come only from a node that is starting, or lags behind `min_version`."""
     has_returned = is_back(history)
+    filled_at = min((at for at, note in history.record.notes if note == FULL_DISKS), default=math.inf)
     for read in history.record.reads:
-        has_no_room = read.status == 429 and read.pin_seconds is not None and "disk" in read.error
+        is_refused_pin = read.status == 429 and read.pin_seconds is not None
+        has_no_room = is_refused_pin and "disk" in read.error and read.end > filled_at
         yield unless(has_no_room or read.status in (200, 404, 410, 503, NO_ANSWER), "a sound read got", read)
         if only_planned_stops and read.min_version is None and has_returned(read):
             yield unless(read.status != 503, "a healthy cluster failed", read)
@@ -248,7 +250,7 @@ def staleness_is_known(history: History, several_failed: bool = False) -> Verdic
 
 
 def batches_behind_is_never_understated(history: History) -> Verdicts:
-    """A node that cannot count them gives no number."""
+    """Only a document that may be stale can be without the number."""
     acks = sorted(history.acks.values(), key=lambda ack: ack.end, reverse=True)
     lacking: list[int] = []
     for read in sorted(history.answers, key=lambda read: read.start):
@@ -257,6 +259,8 @@ def batches_behind_is_never_understated(history: History) -> Verdicts:
         if read.batches_behind is not None:
             behind = len(lacking) - bisect.bisect_left(lacking, read.version or 0)
             yield unless(read.batches_behind >= behind, f"it lacks {behind} acknowledged batches:", read)
+        elif not read.part and read.min_version is None:
+            yield f"a confirmed document does not count the batches that it lacks: {read}"
 
 
 def freshness(history: History) -> list[tuple[float, float]]:
