@@ -14,6 +14,7 @@ constexpr const char* kQueueIsFull = "batches arrive faster than they are publis
 
 constexpr Duration kPatience = 20s;
 constexpr Duration kLeaderlessPatience = 5s;
+constexpr Duration kDoubtAfter = 1s;
 constexpr Duration kAllowanceGap = 50ms;
 constexpr size_t kQueueBatches = 4096;
 
@@ -131,24 +132,36 @@ NodeId Intake::choose_writer(const Batch& batch) const {
     return rpc_.self();
   }
   // The nodes at the end of the list are leaves of the teams' trees, so they have time to spare.
-  const size_t turn = checksum(batch.stub.id.producer, batch.stub.id.seq) % writers;
-  const NodeId writer =
-      workers[workers.size() - 1 - turn * (workers.size() / 2 / writers + 1) % workers.size()];
-  return rpc_.is_unreachable(writer) ? rpc_.self() : writer;
+  const size_t first = checksum(batch.stub.id.producer, batch.stub.id.seq) % writers;
+  for (size_t turn = first; turn < first + writers; ++turn) {
+    const size_t from_end = turn % writers * (workers.size() / 2 / writers + 1) % workers.size();
+    const NodeId writer = workers[workers.size() - 1 - from_end];
+    if (!rpc_.is_unreachable(writer)) return writer;
+  }
+  return rpc_.self();
 }
 
 Admission Intake::forward(Batch batch) {
-  const NodeId writer = choose_writer(batch);
-  const ledger::BatchStub stub = batch.stub;
-  const auto pointless = [&] {
-    return is_admitted(stub) || !ledger_.state().is_worker(writer) || rpc_.is_unreachable(writer);
-  };
-  try {
-    return rpc_.call(writer, Deposit{std::move(batch)}, kPatience, pointless);
-  } catch (const Error& error) {
-    if (error.code() == Code::kBusy) return refuse(stub, error);
-    if (const auto admission = outcome(stub)) return *admission;
-    throw;
+  const Deposit deposit{std::move(batch)};
+  const ledger::BatchStub& stub = deposit.batch.stub;
+  const Time deadline = rpc_.env().now() + kPatience;
+  for (bool is_first = true;; is_first = false) {
+    const NodeId writer = choose_writer(deposit.batch);
+    const Time sent_at = rpc_.env().now();
+    const auto pointless = [&] {
+      if (rpc_.env().now() - sent_at > kDoubtAfter) rpc_.doubt(writer);
+      return is_admitted(stub) || !ledger_.state().is_worker(writer) || rpc_.is_unreachable(writer);
+    };
+    try {
+      return rpc_.call(writer, deposit, deadline - sent_at, pointless);
+    } catch (const Error& error) {
+      if (is_first && error.code() == Code::kBusy) return refuse(stub, error);
+      if (const auto admission = outcome(stub)) return *admission;
+      if (rpc_.is_unreachable(writer) && rpc_.env().now() < deadline) continue;
+      if (is_first) throw;
+      // An earlier writer may yet store the batch, so no refusal is final.
+      throw Error(Code::kUnavailable, "{}", error.what());
+    }
   }
 }
 

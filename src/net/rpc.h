@@ -11,6 +11,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/wire.h"
 #include "env/env.h"
@@ -145,6 +146,10 @@ class Rpc {
     is_unreachable_ = std::move(is_unreachable);
   }
 
+  // Asks for probes of a peer whose answer is late, since a wide cluster probes few links.
+  void doubt(NodeId peer) { doubted_.insert(peer); }
+  std::set<NodeId> take_doubted() { return std::exchange(doubted_, {}); }
+
  private:
   template <class Request>
   friend class Calls;
@@ -181,6 +186,7 @@ class Rpc {
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   std::map<MessageKind, Backlog> backlogs_;  // Of serve_together().
   std::function<bool(NodeId)> is_unreachable_;
+  std::set<NodeId> doubted_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
 };
 

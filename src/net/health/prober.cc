@@ -254,6 +254,7 @@ void Prober::rest() {
 void Prober::choose_links() {
   for (const NodeId peer : rpc_.router().detours().missing()) links_[peer].missed = true;
   for (const NodeId peer : company_.doubted) links_.try_emplace(peer);
+  for (const NodeId peer : rpc_.take_doubted()) links_.try_emplace(peer);
   for (auto& [peer, link] : links_) link.watched = false;
   const std::vector<NodeId> watched =
       is_fully_probed() ? company_.members : sample_of(rpc_.self(), company_.voters);

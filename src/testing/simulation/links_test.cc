@@ -182,8 +182,7 @@ TEST_P(Links, DISABLED_AWideClusterFindsLossyLinksThatItDoesNotSample) {
   EXPECT_LT(worst_wait(all_but(few), 60s), 15s);
 }
 
-// A known issue: journal/bugs/batch_hangs_behind_cut_link.md.
-TEST_P(Links, DISABLED_InAWideClusterANodeThatCannotReachSomeWritersKeepsNoBatchWaiting) {
+TEST_P(Links, InAWideClusterANodeThatCannotReachSomeWritersKeepsNoBatchWaiting) {
   found_under_load(36, {.most_watched = 16});
   const std::vector<NodeId> few = pick(13);
   for (const NodeId other : few | std::views::take(12)) world().fabric().cut(few.back(), other);
