@@ -24,7 +24,6 @@ def test_a_batch_that_never_fits_gets_a_final_answer(start_cluster: StartCluster
 
 def test_a_large_batch_with_few_labels_is_taken(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, "--memory-limit-mb", 300, rank=128)
-    latest(cluster, put(cluster, "small/0", rows(10, FIRST_HOUR)).json()["version"])
     assert put(cluster, "large/0", new_hosts(100) * 2000).status == 200
 
 

@@ -59,6 +59,22 @@ def test_a_new_bin_does_not_take_a_node_past_its_memory(start_cluster: StartClus
     assert put(cluster, "q/0", rows(100, FIRST_HOUR + 3600)).status == 200
 
 
+def test_a_new_bin_that_would_fit_an_empty_node_must_wait_on_a_fuller_one(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--retain-hours", 24, "--memory-limit-mb", 200, rank=32)
+
+    def hosts(hour: int) -> str:
+        seconds = FIRST_HOUR + 3600 * hour
+        return "".join(f"2001:db8::{hour}:{i >> 16}:{i & 65535:x},10.0.0.1,80,{seconds},1\n" for i in range(160_000))
+
+    latest(cluster, put(cluster, "p/0", hosts(0)).json()["version"])
+    eventually("a window", lambda: bool(latest(cluster)["window_start"]))
+    reply = put(cluster, "p/1", hosts(1))
+    assert reply.status == 429
+    assert "memory" in reply.json()["error"]
+    assert put(cluster, "q/0", rows(100, FIRST_HOUR + 3600)).status == 200
+    assert cluster.entry_of(cluster.nodes[0])["peak_memory_bytes"] < 200 << 20
+
+
 def test_a_full_disk_takes_a_batch_of_each_new_bin(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, "--retain-hours", 2, rank=2)
     put(cluster, "p/0", rows(1000, FIRST_HOUR))

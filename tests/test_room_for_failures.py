@@ -29,6 +29,15 @@ def machines(tmp_path: Path) -> Iterator[Machines]:
         yield made
 
 
+def load(machines: Machines, nodes: list[Node]) -> None:
+    """Founds a cluster with more rows than a small node could hold."""
+    tidecp("init", "--url", nodes[0].url)
+    machines.await_up(nodes)
+    url, body = f"{nodes[0].url}/v1/batches/all/0", f"{HEADER}\n{hosts(0, 600_000)}"
+    eventually("a 200", lambda: machines.transport.request("PUT", url, body).status == 200)
+    machines.publish(nodes[0], "alone")
+
+
 def join_small(machines: Machines, nodes: list[Node]) -> None:
     nodes.append(machines.joiner(nodes, "--memory-limit-mb", SMALL_MB))
     nodes[-1].set_flag("--rank", 32)
@@ -40,11 +49,7 @@ def test_small_members_take_neither_the_rows_nor_the_tiles_of_a_large_one(machin
     large = machines.make("--memory-limit-mb", 4000)
     large.set_flag("--rank", 32)
     large.start()
-    tidecp("init", "--url", large.url)
-    machines.await_up(nodes := [large])
-    body = f"{HEADER}\n{hosts(0, 600_000)}"
-    eventually("a 200", lambda: machines.transport.request("PUT", f"{large.url}/v1/batches/all/0", body).status == 200)
-    machines.publish(large, "alone")
+    load(machines, nodes := [large])
     join_small(machines, nodes)
     join_small(machines, nodes)
     machines.publish(large, "joined")

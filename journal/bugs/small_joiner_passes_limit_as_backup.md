@@ -2,8 +2,12 @@
 
 **Found by:** a model testing the fixes to memory limits
 
-**Open.** A small node that gets no tiles can still pass `--memory-limit-mb`, and the cluster then refuses batches.
+**How it showed:** A small node that got no tiles still passed `--memory-limit-mb`, and the cluster then refused batches.
 
-**Cause:** It stays a worker, so it backs up its neighbour's rows.
+**Cause:** It backed up its neighbour's rows.
 
-0.4.0 gives it tiles as well.
+**Fix:** [A version lists only the workers that take tiles](../room-for-a-minority.md#small-members), and one of those stores pinned rows. In the script it peaks at 35 of 100 MB.
+
+**Test:** `CapacityTest.ASparedWorkerHoldsNoRowsAndAnOwnerIsNeverSpared`, and the first test in `tests/test_room_for_failures.py`.
+
+**Cost:** If only one node has tiles, rows that are not pinned cannot be read while it is down.

@@ -2,8 +2,12 @@
 
 **Found by:** a model testing the fixes to memory limits
 
-**Open.** With a small member that gets no tiles, one crash can take a large survivor past `--memory-limit-mb`.
+**How it showed:** With a small member that got no tiles, one crash took a large survivor past `--memory-limit-mb`.
 
-**Cause:** `failover()` and `fewest_workers()` count every voter as an heir, but small workers inherit nothing.
+**Cause:** The reserve counted every voter as an heir.
 
-Only the root of an attempt knows who is small, so a fix must put that in the ledger. 0.4.0 overfills the small node at once.
+**Fix:** [The ledger says who gets no tiles](../room-for-a-minority.md), and the reserve leaves those out. Survivors that never had that room leave the tiles.
+
+**Test:** `CapacityTest.APairThatWasFullWhenASmallNodeJoinedHasNoRoomForAFailure`, and `Failover.ASparedNodeIsNoHeir`.
+
+**Cost:** Two large nodes and a small one hold only what one large node can.

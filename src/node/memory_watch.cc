@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "intake/failover.h"
 #include "intake/policy.h"
 #include "node/memory_file.h"
 
@@ -15,26 +16,6 @@ constexpr Duration kLessonsGap = 2s;
 uint64_t usable_bytes(const Options& options) {
   return static_cast<uint64_t>(options.memory_limit_bytes * (1 - intake::kPolicy.spare_memory)) -
          options.client_memory_bytes;
-}
-
-size_t fewest_heirs(const ledger::State& state) {
-  return ledger::fewest_heirs(state.roster.voters().size(), state.later.spared.size());
-}
-
-// Room is kept for an even part of the tensor among the nodes that outlast a largest minority. A
-// node that has that much already, because peers are away or have only just come back, keeps no
-// more.
-void note_failover(const ledger::State& state, intake::MemorySample& sample) {
-  const double fewest = fewest_heirs(state);
-  const double voters = state.roster.voters().size();
-  const double heirs = std::max(voters - state.later.spared.size(), fewest);
-  sample.failover = sample.even_failover = heirs / fewest;
-  if (state.latest() == nullptr) return;
-  const double cells = state.latest()->figures.nonzeros;
-  sample.expected_bytes = state.later.sizing.tensor_bytes / heirs;
-  sample.expected_cells = cells / heirs;
-  if (sample.cells == 0) return;
-  sample.failover = std::clamp(cells / fewest / sample.cells, 1.0, sample.even_failover);
 }
 
 }  // namespace
@@ -108,7 +89,7 @@ void MemoryWatch::note_footprint(bool recovering) {
   if (recovering || !worker_.published_share()) return;
   footprint_.share_bytes = headroom_.taken_bytes();
   if (headroom_.is_full()) return;
-  footprint_.planned_bytes = footprint_.room_bytes * fewest_heirs(site_.ledger.state());
+  footprint_.planned_bytes = footprint_.room_bytes * intake::fewest_heirs(site_.ledger.state());
 }
 
 // Freed pages that wait to be reused save most page faults. But they must not raise the peak, and
@@ -147,7 +128,7 @@ intake::MemorySample MemoryWatch::sample() const {
     sample.share_bytes = sample.published_share_bytes;
     sample.cells = share->store.nonzeros();
   }
-  if (!state.later.spared.contains(options_.self)) note_failover(state, sample);
+  if (!state.later.spared.contains(options_.self)) intake::note_failover(state, sample);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
   if (!share || share->arrears || state.latest()->attempt != state.attempt) {
     sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;
