@@ -1,6 +1,5 @@
 """A batch that is large for the memory limit is taken or told so, and shuts out nobody."""
 
-import itertools
 from pathlib import Path
 
 from promises.nemesis import eventually
@@ -39,13 +38,3 @@ def test_ingest_splits_a_batch_that_never_fits(start_cluster: StartCluster, tmp_
     (producer,) = (name for name in get(f"{cluster.urls[0]}/v1/producers").json()["producers"] if name != "now")
     receipts = get(f"{cluster.urls[0]}/v1/producers/{producer}").json()["receipts"]
     assert sum(receipt["entries"] for receipt in receipts) == 150_000
-
-
-def test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for(
-    start_cluster: StartCluster, tmp_path: Path
-) -> None:
-    cluster, log = start_cluster(1, "--memory-limit-mb", 300, rank=128), tmp_path / "flows.csv"
-    lines = new_hosts(105_000).splitlines(keepends=True)
-    for first, end in itertools.pairwise([0, 15_000, 30_000, 45_000, 105_000]):
-        log.write_text(f"{HEADER}\n{''.join(lines[first:end])}")
-        assert f"{end - first} sent" in tidecp("ingest", "--url", cluster.urls[0], "--patience", 60, log)

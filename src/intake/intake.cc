@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/bytes.h"
+#include "base/causes.h"
 #include "intake/policy.h"
 
 namespace tidecp::intake {
@@ -119,7 +120,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
                  rpc_.self());
   }
   if (room_.on_its_way() == 0 && room_.is_large(batch)) {
-    return Error(Code::kBusy, "node {} has memory only for smaller batches now", rpc_.self());
+    return Error(Code::kBusy, "node {} has {} now", rpc_.self(), kOnlySmallerBatches);
   }
   return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
 }

@@ -3,6 +3,7 @@
 #include <random>
 #include <thread>
 
+#include "base/causes.h"
 #include "base/error.h"
 #include "flows/number.h"
 
@@ -10,9 +11,6 @@ namespace tidecp::client {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-// Only its cause tells this 429 from those that waiting ends.
-constexpr std::string_view kAsksForSmaller = "only for smaller batches";
 
 Duration retry_after(const Response& response) {
   const auto header = response.headers.find("retry-after");
@@ -57,7 +55,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
     } catch (const Error& error) {
       const bool refused = error.code() == Code::kBusy;
       if (!refused && error.code() != Code::kUnavailable) throw;
-      if (refused && options_.can_split && response.body.find(kAsksForSmaller) != Bytes::npos) {
+      if (refused && options_.can_split && response.body.find(kOnlySmallerBatches) != Bytes::npos) {
         throw Error(Code::kTooLarge, "{}", error.what());
       }
       ++(refused ? counters_.refusals : counters_.failures);
