@@ -148,6 +148,11 @@ def test_tokens_and_tls(start_cluster: StartCluster, tmp_path: Path) -> None:
         Client(urls, ca_file=ca_file).read()
     with pytest.raises(Error, match="is not trusted"):
         Client(urls, token=tokens["read"]).read()
+    misnamed = urls[0].replace("127.0.0.1", "127.1")  # The certificate is not for that name.
+    with pytest.raises(Error, match="is not trusted"):
+        Client([misnamed] * 2, ca_file=ca_file).get("/v1/cluster")
+    for _ in range(5):  # Each client starts at any of its nodes.
+        assert Client([misnamed] * 3 + urls, token=tokens["read"], ca_file=ca_file).modes
 
 
 def test_it_installs_with_pip(cluster: Cluster, tmp_path: Path) -> None:

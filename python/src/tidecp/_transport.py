@@ -52,6 +52,7 @@ class Transport:
     ) -> tuple[http.client.HTTPResponse, bytes]:
         """The same, with the response's headers."""
         node = self._current
+        untrusted = set()
         for attempt in itertools.count():
             # A node that has hung must leave some time for those that have not been tried.
             half = (deadline - time.monotonic()) / 2
@@ -60,7 +61,10 @@ class Transport:
             try:
                 response, reply = self._attempt(node, timeout, method, target, body)
             except ssl.SSLCertVerificationError as error:
-                raise Error(None, f"{self._nodes[node].geturl()} is not trusted: {error.verify_message}") from error
+                failure = Error(None, f"{self._nodes[node].geturl()} is not trusted: {error.verify_message}")
+                untrusted.add(node)
+                if len(untrusted) == len(self._nodes):
+                    raise failure from error
             except (OSError, http.client.HTTPException) as error:
                 failure = Error(None, f"{self._nodes[node].geturl()} did not answer: {error!r}")
             else:
