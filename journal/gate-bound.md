@@ -27,10 +27,19 @@ The assumption fails for a light new cell in a hole of a heavy pattern. So a bat
 more: the root of its new cells, times its turnover, times the tensor's mean energy. That bounds the sum of |X' - X| over
 those cells, times the tensor's root mean square. For a batch of usual cells it is the turnover.
 
+A pattern may be far heavier than that. Only one that the model leaves out matters, since elsewhere N is close to M. So each
+search measures its finds' *holes*: their energy e outside the tensor's cells, and their usual value there, which is s times the
+root mean square. Changes that are booked at a lead of L gain such a find at most s L, and also at most the root of 2 e L. For any
+slope t from 1 up, a refit therefore gains at most
+
+    t L + the sum, over the finds with s > t, of e / 2t less what the find lacks to displace the weakest component
+
+The gate takes the slope that leaves it the most room, and books the rest as owed. So no stored form changed.
+
 Three things are not proved.
 
-- **The assumption.** A least-squares model can overshoot a cell. Components that cancel do so most. A pattern may also
-  be far heavier than the root mean square, and light changes to cells that exist have no reach.
+- **The assumption.** A least-squares model can overshoot a cell. Components that cancel do so most. Scouts may miss a heavy
+  pattern's holes, and light changes to cells that exist have no reach.
 - **The round's own step.** It is meant to lower the residual. If the estimated residual grows by more than the bound,
   that growth counts instead.
 - **What a refresh leaves.** It is a randomised search. The other 30% is for that.
@@ -48,6 +57,8 @@ look and the probe's k-th find are added by their norms, and set against the k-t
 rejected that rule, since it added the norms of many probes. With two terms, probes cleared about 2% of growth on the
 standard stream at 20M cells before a look was needed.
 
+Scouts stop after a sweep and a half, and left patterns of 50 cells up to a tenth too weak. So what a rival lacks is counted from 1.1 times its energy.
+
 The discount for finds that resemble a component is gone. In that run no find had earned it.
 
 ## Options
@@ -57,12 +68,12 @@ The discount for finds that resemble a component is gone. In that run no find ha
 | Credit what the model predicts, cell by cell | An interim round predicts only a sample, so the credit would be for cells that it has not seen |
 | Keep the credit for noise, but by the rate seen | A campaign that replaces the noise would still pass |
 | Let only looks clear the gate | A look cost about ten probes |
-| Probe beside a full refresh | Not built. It would end the pause during a long one |
+| Book every new cell at the tensor's largest value | One large count would close the gate for every batch |
 
 ## What it costs
 
 At a fit of 0.33 the gate closes after 0.5% of growth. So under a fast stream nearly every version waits for a probe or
-a look, and none comes during a full refresh.
+a look. At first [none came during a full refresh](bugs/no_version_during_full_refresh.md).
 
 At first that capped the rate. A version has at most 250,000 entries for each node, and each now took a refresh:
 `bench --quick` fell to 500,000-930,000 entries a second. Now up to four admissions share the refresh that opens the gate.

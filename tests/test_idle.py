@@ -5,9 +5,10 @@ import itertools
 import pytest
 
 from promises.client import Client
-from promises.nemesis import eventually
+from promises.nemesis import eventually, kill, start
+from promises.record import Json
 from promises.workload import FIRST_HOUR, HEADER
-from trial import StartCluster, publish
+from trial import StartCluster, deliver, publish
 
 
 @pytest.mark.parametrize("trickle", [False, True])
@@ -30,3 +31,34 @@ def test_a_scan_too_small_for_the_gate_gets_its_component(start_cluster: StartCl
         return reply.status == 200 and any(it["strength"] > 3 for it in reply.json()["modes"]["src"])
 
     eventually("a component for the scan", scanner_has_a_component)
+
+
+def test_changes_that_waited_at_a_crash_reach_their_rows(start_cluster: StartCluster) -> None:
+    """Changes wait only from a million cells on, and only in memory."""
+    cluster = start_cluster(1, rank=2)
+    client = Client(cluster.urls, cluster.transport)
+
+    def calls(clients: int, service: int, count: int, first: int = 0) -> str:
+        cells = itertools.product(range(first, first + count), range(40), range(8))
+        lines = (
+            f"1{clients}.0.{n // 250}.{n % 250},20.{service}.0.{s},443,{FIRST_HOUR + 3600 * h},1" for n, s, h in cells
+        )
+        return "\n".join([HEADER, *lines, ""])
+
+    def latest(path: str = "") -> Json:
+        reply = cluster.transport.get(f"{cluster.urls[0]}/v1/versions/latest{path}")
+        return reply.json() if reply.status == 200 else {}
+
+    def strong_components() -> int:
+        return sum(it["strength"] > 5 for it in latest("/lookup/10.0.0.0").get("modes", {}).get("src", []))
+
+    publish(client, "usual", [calls(k, k, 400, first) for k in (0, 1) for first in range(0, 2000, 400)])
+    strays = [f"30.0.{n // 250}.{n % 250},31.0.{n // 250}.{n % 250},{n},{FIRST_HOUR},1000" for n in range(10_000)]
+    publish(client, "strays", ["\n".join([HEADER, *strays, ""])])
+    eventually("an exact version", lambda: latest().get("fit_is_exact"))
+    assert strong_components() == 1
+    version = deliver(client, ("switch", 0), calls(0, 1, 2)).reply["version"]
+    eventually("its version", lambda: latest().get("version", 0) >= version)
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    eventually("a row in both services", lambda: strong_components() == 2)

@@ -6,11 +6,13 @@
 
 **Cause:** The version is a local optimum, and the search gave up after two escapes that gained nothing.
 
-**Fix:** A tiny, new tensor of poor fit gets 30 escapes whatever they gain, two in three from nothing. Then 36 of 36 new clusters
-kept the promise. It is still a random search, and a tensor that grows in small steps gets no more than before.
+The better model has components that cancel. In 200 tries each, no contest or regrowth found it. One crossing with a random start in three did.
 
-**Test:** None in the project yet. Only the script that found it was run.
+**Fix:** In a tiny tensor of poor fit, each 0.5% of new energy allows one more escape that gains nothing, up to 30. It is still a random search.
+Replays that sent the log in 5 or 22 steps had 4 of 54 versions under 0.98. With the fix, in 5, 22 or 40 steps, none of 156 was, and the worst had 0.989.
 
-**Cost:** A longer first refresh for such a tensor. It was not timed.
+**Test:** `src/cp/search_test.cc`, `OverlappingServicesKeepThePromiseWhetherTheyComeWithTheNoiseOrAfterIt`.
 
-**Wrong guesses:** With ten escapes, one cluster in twelve still fell short.
+**Cost:** In those replays a batch took 0.10-0.13 s of processor time, where it had taken 0.03-0.04 s.
+
+**Wrong guesses:** With ten escapes, one cluster in twelve still fell short. The first fix gave 30 only to a tensor that was nearly all new.

@@ -33,8 +33,10 @@ struct Policy {
   double least_saved_sweeps = 8;
   int most_free_escapes = 10;
   int most_idle_escapes = 2;  // In a row, unless the model is crowded.
-  // This much work takes a tiny, new tensor of poor fit. It makes every escape, most from nothing.
-  double sweeps_for_restarts = 5000;
+  // A tensor is so tiny that a few cells move its optimum if any refresh may spend this much. If it
+  // fits poorly, each such share of new energy allows another idle escape, and there may be more.
+  double sweeps_for_restarts = 190;
+  double growth_for_a_restart = 0.005;
   int most_restarts = 30;
 
   // Only crowded models have been seen to lose by more than contests can find. Their optima shift
@@ -172,16 +174,18 @@ class Improver {
 
   double make_free_escapes() {
     if (sweeps_ < kPolicy.least_saved_sweeps) return 0;
-    const bool restarts = !als_.mixed() && sweeps_ >= kPolicy.sweeps_for_restarts;
+    const bool restarts =
+        !als_.mixed() && agree(effort_.sweeps >= kPolicy.sweeps_for_restarts && rugged());
     const int count =
         std::min<double>(sweeps_ / kPolicy.escape_sweeps + effort_.luck,
                          restarts ? kPolicy.most_restarts : kPolicy.most_free_escapes);
-    const int most_idle = agree(crowded()) || restarts ? count : kPolicy.most_idle_escapes;
+    const int more_idle = restarts ? effort_.growth / kPolicy.growth_for_a_restart : 0;
+    const int most_idle = agree(crowded()) ? count : kPolicy.most_idle_escapes + more_idle;
     double gain = 0;
     for (int made = 0, idle = 0; made < count && idle < most_idle; ++made) {
       const int length = std::min(sweeps_ / count / 2, kPolicy.long_run);
       const double won =
-          search_.escape({.from_nothing = (made == 0 || (restarts && made % 3 != 1)) &&
+          search_.escape({.from_nothing = (made == 0 || (restarts && made % 3 == 0)) &&
                                           effort_.small() && sweeps_ >= kPolicy.sweeps_from_nothing,
                           .random_sweeps = std::max(length, kPolicy.random_sweeps),
                           .most_sweeps = std::max(length, kPolicy.settling_sweeps)});

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "cp/effort.h"
+#include "cp/prune.h"
 #include "cp/row_ops.h"
 #include "cp/search.h"
 #include "cp/splits.h"
@@ -50,7 +52,10 @@ Excess estimate_excess(const Miniature& miniature, const Model& model) {
   return {totals[0], 2 * std::sqrt(totals[1]) + kRounding * hadamard(grams).sum()};
 }
 
-Rivals find_rivals(const Miniature& miniature, const Model& model, uint64_t seed, bool splits) {
+double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
+                       uint64_t seed, Watch& watch) {
+  const bool mixed = context.settings.mixed;
+  const bool splits = !mixed && context.team.agree(fit(model.summary) < kVeryPoorFit);
   const Layout& layout = miniature.layout();
   const Summary& summary = model.summary;
   Shards explained = layout.read(model);
@@ -59,19 +64,26 @@ Rivals find_rivals(const Miniature& miniature, const Model& model, uint64_t seed
       draw_seeds(layout, search_sample(layout, seed), explained,
                  search_scouts(summary.ids.size(), layout.cells().values()), seed);
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
-  const std::vector<double> patterns =
-      send_scouts(layout, explained, seeds, quick_passes(layout.modes()), mean_energy,
-                  miniature.weights())
-          .energies();
-  if (!splits) return {patterns, patterns};
-  std::vector<double> all = patterns;
-  for (const Split& split :
-       find_splits(layout, explained, unflattened(summary.grams, summary.ids.size()), seeds, seed,
-                   mean_energy, miniature.weights())) {
-    all.push_back(split.gain);
+  const PerMode grams = unflattened(summary.grams, summary.ids.size());
+  const Weights& weights = miniature.weights();
+  watch.members = context.team.members();
+  watch.base = {summary, model.rows};
+  watch.probed = {};
+  {
+    const Scouts scouts =
+        send_scouts(layout, explained, seeds, quick_passes(layout.modes()), mean_energy, weights);
+    watch.rivals = scouts.energies();
+    if (!mixed)
+      watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);
   }
-  std::ranges::sort(all, std::greater());
-  return {patterns, all};
+  const double best = watch.rivals.empty() ? 0 : watch.rivals[0];
+  if (!splits) return best;
+  for (const Split& split :
+       find_splits(layout, explained, grams, seeds, seed, mean_energy, weights)) {
+    watch.rivals.push_back(split.gain);
+  }
+  std::ranges::sort(watch.rivals, std::greater());
+  return best;
 }
 
 }  // namespace tidecp::cp

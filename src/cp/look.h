@@ -4,9 +4,8 @@
 // and sends scouts over that, to tell whether a sweep would pay. Both functions are collective, and
 // return the same on every member.
 
-#include <vector>
-
 #include "cp/miniature.h"
+#include "cp/probe.h"
 
 namespace tidecp::cp {
 
@@ -19,12 +18,9 @@ struct Excess {
 
 Excess estimate_excess(const Miniature& miniature, const Model& model);
 
-// The energies of the best patterns that the model leaves out, strongest first.
-struct Rivals {
-  std::vector<double> patterns;
-  std::vector<double> all;  // With the gains of splitting a component, if those were sought.
-};
-
-Rivals find_rivals(const Miniature& miniature, const Model& model, uint64_t seed, bool splits);
+// Starts the watch afresh from this model, with the best patterns that it leaves out. At a very
+// poor fit, splits of its components are rivals too. Returns the energy of the best pattern.
+double look_for_rivals(Context context, const Miniature& miniature, const Model& model,
+                       uint64_t seed, Watch& watch);
 
 }  // namespace tidecp::cp

@@ -89,7 +89,8 @@ struct Model {
   // The last model before this one whose gate was open, with only its summary and rows. It is what
   // readers know while rounds behind a closed gate bend the components. It may be null.
   std::shared_ptr<const Model> shown;
-  double patience = 1;  // Scales how much may wait. It is the same on every member.
+  bool unmended = false;  // See mend.h. It is the same on every member.
+  double patience = 1;    // Scales how much may wait. It is the same on every member.
 };
 
 Model empty_model(Settings settings);

@@ -1,6 +1,7 @@
 #include "cp/probe.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "cp/gate.h"
@@ -36,9 +37,31 @@ double at_place(std::span<const double> energies, size_t place) {
   return energies.empty() ? 0 : energies[std::min(place, energies.size() - 1)];
 }
 
+std::vector<Holes> all_holes(const Watch& watch, const Suspects& suspects) {
+  std::vector<Holes> all = watch.holes;
+  all.insert(all.end(), suspects.holes.begin(), suspects.holes.end());
+  return all;
+}
+
 }  // namespace
 
-double owed(const Summary& summary, const Watch& watch, std::span<const double> suspects) {
+Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
+                   const tensor::Cells& recent) {
+  const Watch* watch = frozen.watch.get();
+  const Accounts& accounts = frozen.summary.accounts;
+  const bool watching = watch != nullptr && accounts.trusted() && !is_doubtful(frozen.summary) &&
+                        watch->base.summary.accounts.now.changed <= accounts.checked.changed;
+  std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
+                             watching ? watch->probed.turnover() + recent.turnover() : 0};
+  team.sum(sums);
+  if (!watching || sums[1] > 0) return {sums[0], false, false};
+  const double missing = accounts.now.changed - watch->base.summary.accounts.now.changed - sums[2];
+  return {
+      sums[0], true,
+      watch->members == team.members() && std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
+}
+
+double owed(const Summary& summary, const Watch& watch, const Suspects& suspects) {
   const std::vector<double> weakest = losses(unflattened(summary.grams, summary.ids.size()));
   const Accounts::Totals& before = watch.base.summary.accounts.now;
   const Accounts::Totals& now = summary.accounts.now;
@@ -47,18 +70,29 @@ double owed(const Summary& summary, const Watch& watch, std::span<const double> 
   for (size_t k = 0; k < weakest.size(); ++k) {
     // A suspect may fill the holes of a rival. Then their norms add up, and not their energies.
     const double rival = at_place(watch.rivals, k);
-    const double norm = std::sqrt(rival) + std::sqrt(at_place(suspects, k));
-    total += std::max(norm * norm - weakest[k], 0.0);
+    const double norm = std::sqrt(rival) + std::sqrt(at_place(suspects.energies, k));
+    total += std::max(norm * norm - rival - gap(rival, weakest[k]), 0.0);
     before_changes += std::max(rival - weakest[k], 0.0);
   }
   if (watch.probed.values() == tensor::Values::kCount) {
     total += kAbsorbedCounts * (now.unexplained - before.unexplained);
   }
-  return std::min(total, before_changes + lead_between(before, now));
+  return before_changes + std::min(total, gain_from(lead_between(before, now),
+                                                    all_holes(watch, suspects), weakest.size()));
 }
 
-std::vector<double> probe(Context context, const Model& frozen, const tensor::Cells& recent,
-                          uint64_t seed, Watch& watch) {
+Accounts cleared(const Summary& summary, const Watch& watch, const Suspects& suspects,
+                 double debt) {
+  Accounts accounts = summary.accounts;
+  accounts.checked = accounts.now;
+  // Holes leave less room at the gate, which is booked as more debt.
+  const double room = std::max(allowance(summary) - debt, 0.0);
+  accounts.owed = debt + (room - lead_for(room, all_holes(watch, suspects), summary.ids.size()));
+  return accounts;
+}
+
+Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed,
+               Watch& watch) {
   const Summary& summary = frozen.summary;
   watch.probed.append(recent);
   const tensor::Cells& changes = watch.probed;
@@ -72,10 +106,13 @@ std::vector<double> probe(Context context, const Model& frozen, const tensor::Ce
   const std::vector<Seed> seeds =
       draw_seeds(layout, seed_sample(layout, kSampleCells, seed), explained,
                  scout_count(context.settings.rank, recent.values()), seed);
-  const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
-                                    summary.energy / std::max<double>(summary.nonzeros, 1),
-                                    miniature ? miniature->weights() : Weights());
-  return scouts.energies();
+  const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
+  const Weights weights = miniature ? miniature->weights() : Weights();
+  const Scouts scouts =
+      send_scouts(layout, explained, seeds, quick_passes(layout.modes()), mean_energy, weights);
+  if (context.settings.mixed) return {scouts.energies()};
+  const double weakest = losses(unflattened(summary.grams, summary.ids.size())).front();
+  return {scouts.energies(), find_holes(layout, scouts, weakest, mean_energy, weights)};
 }
 
 }  // namespace tidecp::cp

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "cp/holes.h"
 #include "cp/model.h"
 #include "tensor/cells.h"
 
@@ -17,18 +18,40 @@ struct Watch {
   tensor::Cells probed;         // This member's changes from then to the last probe.
   // The energies of the best patterns that `base` leaves out, strongest first.
   std::vector<double> rivals;
+  std::vector<Holes> holes;  // Theirs.
 
   double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
   double pace = 0;   // What sweeps have lately gained for each unit of that.
 };
 
+// A sweep pays once it would gain this share of the gate's allowance, at that pace.
+inline constexpr double kWorthSweeping = 0.25;
+
+// What the members must know of each other to choose the kind of refresh.
+struct Census {
+  double pieces;
+  bool watching;   // Every member has the last refresh's watch,
+  bool can_probe;  // and all changes since.
+};
+
+Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
+                   const tensor::Cells& recent);
+
+// The best patterns in the changes since the last look.
+struct Suspects {
+  std::vector<double> energies;  // Strongest first.
+  std::vector<Holes> holes;
+};
+
 // The most that swapping the rivals and suspects for the model's weakest components could gain.
-double owed(const Summary& summary, const Watch& watch, std::span<const double> suspects);
+double owed(const Summary& summary, const Watch& watch, const Suspects& suspects);
+
+// The accounts once a search has shown that a refit gains no more than `debt` now.
+Accounts cleared(const Summary& summary, const Watch& watch, const Suspects& suspects, double debt);
 
 // Adds `recent`, all changes since the last refresh, to the watch, and searches all that it then
-// has. Taken apart, the slices of a block that comes slowly would each pass for noise. Returns
-// the *suspects*: the energies of the best patterns, strongest first. Collective.
-std::vector<double> probe(Context context, const Model& frozen, const tensor::Cells& recent,
-                          uint64_t seed, Watch& watch);
+// has. Taken apart, the slices of a block that comes slowly would each pass for noise. Collective.
+Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent, uint64_t seed,
+               Watch& watch);
 
 }  // namespace tidecp::cp

@@ -30,10 +30,9 @@ struct Policy {
   double least_misfit = 0.001;
 
   // Rows stray from their least-squares values by a part of what has changed since the last sweep.
-  // The next comes at about this share, which is more than an hour of an 8-hour window,
+  // The next comes at about this share, which is more than an hour of an 8-hour window, or at
+  // kWorthSweeping.
   double most_unswept = 0.17;
-  // or once it would gain this share of the gate's allowance, at the pace of earlier sweeps.
-  double worth_sweeping = 0.25;
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
 
   // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
@@ -60,29 +59,6 @@ struct Policy {
 };
 constexpr Policy kPolicy;
 
-// What the members must know of each other to choose the kind of refresh.
-struct Census {
-  double pieces;
-  bool watching;   // Every member has the last refresh's watch,
-  bool can_probe;  // and all changes since.
-};
-
-Census take_census(Team& team, const Model& frozen, const tensor::Cells& all,
-                   const tensor::Cells& recent) {
-  const Watch* watch = frozen.watch.get();
-  const Accounts& accounts = frozen.summary.accounts;
-  const bool watching = watch != nullptr && accounts.trusted() && !is_doubtful(frozen.summary) &&
-                        watch->base.summary.accounts.now.changed <= accounts.checked.changed;
-  std::array<double, 3> sums{static_cast<double>(all.pieces()), watching ? 0.0 : 1.0,
-                             watching ? watch->probed.turnover() + recent.turnover() : 0};
-  team.sum(sums);
-  if (!watching || sums[1] > 0) return {sums[0], false, false};
-  const double missing = accounts.now.changed - watch->base.summary.accounts.now.changed - sums[2];
-  return {
-      sums[0], true,
-      watch->members == team.members() && std::abs(missing) <= 1e-3 * allowance(frozen.summary)};
-}
-
 // The model's `shown`, with its rows where the placement says, unless some member lacks it.
 std::shared_ptr<const Model> shown_on_all(Context context, const Model& model) {
   if (context.settings.mixed) return nullptr;
@@ -102,7 +78,7 @@ double bins_worth(const Summary& summary) {
 }
 
 bool is_calm(const Summary& summary, double pace) {
-  return pace * summary.accounts.sweep_after < kPolicy.worth_sweeping * allowance(summary);
+  return pace * summary.accounts.sweep_after < kWorthSweeping * allowance(summary);
 }
 
 // The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
@@ -120,6 +96,7 @@ double growth_of_distrusted(const Summary& summary, double energy, double residu
 struct Swept {
   Model model;
   std::vector<double> rivals;
+  std::vector<Holes> holes;
   double gain = 0;
 };
 
@@ -138,19 +115,18 @@ class Refresher {
         census_(take_census(team_, frozen, all, recent)),
         effort_(effort_for(context.settings, summary_, census_.pieces, seed)) {}
 
-  Refreshed run(Report report) {
+  Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
     if (choose([&](const Watch&) { return census_.can_probe && !sweep_due(summary_); })) {
       Watch watch = *frozen_.watch;
-      const std::vector<double> suspects = probe(context_, frozen_, recent_, seed_, watch);
-      if (auto cleared =
-              clear(summary_.accounts, std::move(watch), suspects, kPolicy.most_suspected))
-        return *cleared;
+      const Suspects suspects = probe(context_, frozen_, recent_, seed_, watch);
+      if (auto cleared = clear(std::move(watch), suspects, kPolicy.most_suspected)) return *cleared;
     }
     shrink();
     if (excess_) report(reading(*excess_));
     if (excess_ && choose([&](const Watch& watch) { return !sweep_pays(watch); })) {
       if (auto cleared = look()) return *cleared;
     }
+    before_sweep();
     return sweep(report);
   }
 
@@ -175,18 +151,17 @@ class Refresher {
   bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
 
   bool sweep_pays(const Watch& watch) const {
-    const double worth = has_ride() ? kPolicy.worth_sweeping_a_ride : kPolicy.worth_sweeping;
+    const double worth = has_ride() ? kPolicy.worth_sweeping_a_ride : kWorthSweeping;
     const double changed = changed_since_sweep(watch);
     return changed + summary_.accounts.sweep_after / 2 > kPolicy.most_unswept * summary_.energy ||
            watch.pace * changed > worth * allowance(summary_);
   }
 
   // Ends the refresh with the model as it is, unless the watch has too much owed.
-  std::optional<Refreshed> clear(Accounts accounts, Watch watch, std::span<const double> suspects,
-                                 double most_owed) const {
-    accounts.checked = accounts.now;
-    accounts.owed = team_.agree(owed(summary_, watch, suspects));
-    if (team_.agree(accounts.owed >= most_owed * allowance(summary_))) return std::nullopt;
+  std::optional<Refreshed> clear(Watch watch, const Suspects& suspects, double most_owed) const {
+    const double debt = team_.agree(owed(summary_, watch, suspects));
+    if (team_.agree(debt >= most_owed * allowance(summary_))) return std::nullopt;
+    const Accounts accounts = cleared(summary_, watch, suspects, debt);
     return Refreshed{std::nullopt, accounts, std::make_shared<Watch>(std::move(watch))};
   }
 
@@ -211,22 +186,16 @@ class Refresher {
 
   std::optional<Refreshed> look() const {
     Watch watch = *frozen_.watch;
-    watch.members = team_.members();
-    watch.base = {summary_, frozen_.rows};
-    watch.probed = {};
-    const bool splits = !context_.settings.mixed && team_.agree(fit(summary_) < kVeryPoorFit);
-    const Rivals rivals = find_rivals(*miniature_, frozen_, seed_, splits);
-    watch.rivals = rivals.all;
+    const double best = look_for_rivals(context_, *miniature_, frozen_, seed_, watch);
     const double weakest = losses(unflattened(summary_.grams, summary_.ids.size())).front();
-    const double best = rivals.patterns.empty() ? 0 : rivals.patterns[0];
     if (team_.is_root())
       spdlog::debug("a look found {:.2f} of the weakest component", best / weakest);
     const double bar =
         std::max(kClearLead * weakest, weakest + kPolicy.least_lead * summary_.energy);
     if (team_.agree(best > (has_ride() ? weakest : bar))) return std::nullopt;
-    Accounts accounts = summary_.accounts;
-    accounts.swept.changed = accounts.now.changed;
-    return clear(accounts, std::move(watch), {}, kPolicy.most_owed);
+    std::optional<Refreshed> cleared = clear(std::move(watch), {}, kPolicy.most_owed);
+    if (cleared) cleared->accounts.swept.changed = summary_.accounts.now.changed;
+    return cleared;
   }
 
   Refreshed sweep(Report report);
@@ -300,7 +269,8 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
     spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
                   gain / als.energy());
   }
-  return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(rivals), gain};
+  return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(rivals),
+          search.holes(), gain};
 }
 
 // Opens the gate on a model that was just swept.
@@ -319,6 +289,7 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
         std::min(accounts.sweep_after, kPolicy.most_growth_for_looks * summary.energy);
   if (bins < (calm ? kPolicy.mature_calm_bins : kPolicy.mature_bins)) summary.usual_bin.clear();
   reopen_books(summary);
+  accounts = cleared(summary, watch, {}, 0);
 }
 
 Refreshed Refresher::sweep(Report report) {
@@ -344,7 +315,9 @@ Refreshed Refresher::sweep(Report report) {
   }
 
   Summary& summary = swept.model.summary;
-  Watch watch{.members = team_.members(), .rivals = std::move(swept.rivals)};
+  Watch watch{.members = team_.members(),
+              .rivals = std::move(swept.rivals),
+              .holes = std::move(swept.holes)};
   if (last != nullptr) {
     // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
@@ -356,6 +329,7 @@ Refreshed Refresher::sweep(Report report) {
   if (team_.is_root()) settle(summary, watch);
   summary = team_.agree(summary);
   watch.swept = summary.accounts.now.changed;
+  if (!context_.settings.mixed) watch.holes = team_.agree(watch.holes);
   // Only an older release needs the best rival.
   watch.pace =
       team_.agree(std::pair(watch.rivals.empty() ? 0 : watch.rivals[0], watch.pace)).second;
@@ -385,8 +359,10 @@ Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& al
 }  // namespace
 
 Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
-                  const tensor::Cells& recent, uint64_t seed, Report report) {
-  return at_scale(context, frozen, all, recent, seed, [&](Refresher it) { return it.run(report); });
+                  const tensor::Cells& recent, uint64_t seed, Report report,
+                  absl::FunctionRef<void()> before_sweep) {
+  return at_scale(context, frozen, all, recent, seed,
+                  [&](Refresher it) { return it.run(report, before_sweep); });
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,

@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "cp/gate.h"
 #include "cp/layout.h"
+#include "cp/mend.h"
 #include "cp/row_ops.h"
 #include "cp/step.h"
 #include "cp/sums.h"
@@ -115,6 +116,7 @@ class Round {
   Round(Context context, const Model& model, const tensor::Cells& changes)
       : layout_(context,
                 Layout::pays_to_narrow(context.team, changes) ? changes.narrowed() : changes),
+        mixed_(context.settings.mixed),
         before_(model.summary),
         next_(model),
         rows_(layout_.read(model)),
@@ -168,12 +170,19 @@ class Round {
   void solve_mode(int mode, bool last, tensor::Sweep* sweep) {
     Matrix mttkrp;
     layout_.mttkrp(rows_, mode, mttkrp, sweep);
-    Small inners = Small::Zero(2, 1);
-    if (mode == layout_.modes() - 1 && !before_.usual_bin.empty()) {
+    const bool is_time = mode == layout_.modes() - 1;
+    const bool watches = is_time && !mixed_;
+    Small inners = Small::Zero(watches ? 3 : 2, 1);  // The third counts members with a grown bin.
+    if (is_time && !before_.usual_bin.empty()) {
       inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
     }
     Matrix& rows = rows_.own[mode];
+    const Matrix bins = watches ? rows : Matrix();
     auto [move, inner] = step_rows(rule_for(before_, cache_, mode), mttkrp, rows);
+    const auto was_open = [&](size_t i) {
+      return next_.rows.contains(mode, layout_.keys(mode)[i]);
+    };
+    if (watches && has_grown(before_, bins, rows, was_open)) inners(2) = 1;
     if (last) {
       inners(1) = inner;
     } else {
@@ -181,6 +190,7 @@ class Round {
     }
     sum_over(layout_.team(),
              {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
+    next_.unmended |= watches && inners(2) > 0;
     usual_ += inners(0);
     inner_ += inners(1);
     auto scales = as_vector(next_.summary.scales[mode]);
@@ -192,6 +202,7 @@ class Round {
   }
 
   Layout layout_;
+  const bool mixed_;
   const Summary& before_;
   Model next_;
   Shards rows_;

@@ -53,6 +53,31 @@ TEST_P(RowsAndIdsTest, ANewHostGetsItsRowWithItsPatternsFirstCellsOfAnOpenHour) 
   EXPECT_NEAR(predicted(replay, {key(9999), key(100), key(1), key(9)}), 0.1, 0.02);
 }
 
+TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
+  const auto calls = [](uint64_t service, uint64_t first, uint64_t end, uint64_t hour) {
+    Entries entries(4);
+    for (uint64_t i = 2 * first; i < 2 * end; ++i)
+      entries.append({key(1000 * service + i / 2), key(10 * service + i % 2), key(1), key(hour)},
+                     1);
+    return entries;
+  };
+  Replay replay({.settings = {.rank = 12, .effort = 0.1},
+                 .values = tensor::Values::kBinary,
+                 .members = GetParam()});
+  Entries before(4);
+  for (uint64_t hour = 0; hour < 20; ++hour) {
+    before.append(noise(2000, hour, 100'000, hour));
+    for (uint64_t service = hour < 19 ? 1 : 2; service <= 12; ++service)
+      before.append(calls(service, 0, 60, hour));
+  }
+  replay.ingest(before);
+  replay.round(calls(1, 60, 61, 19));
+  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
+  ASSERT_NE(need(replay.summary()), Need::kRefreshNow);
+  // It sends what its peers do, in one of the twenty hours.
+  EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+}
+
 TEST_P(RowsAndIdsTest, AHugeCountRetiresNoPatternThatItDoesNotTouch) {
   for (const double count : {1e6, 1e15}) {
     Replay replay(setup(8, GetParam()));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "cp/algebra.h"
 #include "cp/miniature.h"
 #include "cp/seeds.h"
@@ -26,6 +28,9 @@ struct Scouts {
 
 // A sweep and a half finds nearly all that two do.
 inline int quick_passes(int modes) { return modes + modes / 2; }
+
+// What a find lacks to take the place of a component. Those passes may leave it a tenth too weak.
+inline double gap(double find, double component) { return std::max(component - 1.1 * find, 0.0); }
 
 // A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
 // no product of its rows leaves the range of floats, whatever the scale of the tensor.

@@ -136,6 +136,8 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
   Scouts scouts = miniature_ ? scout_miniature(grams) : scout_all_cells();
   scouts.rows.copies.clear();
   const std::vector<double> weakest = losses(incumbent_.grams);
+  if (!als_.mixed() && !regrowing_)
+    holes_ = find_holes(scouted(), scouts, weakest.front(), als_.mean_energy(), weights());
   size_t joining = 0;
   double promise = 0;
   for (; joining < scouts.finds.size() && scouts.finds[joining].energy > least_find; ++joining) {
@@ -244,9 +246,9 @@ void Search::regrow(Factors start) {
   incumbent_ = std::move(start);
   als_.quick_sweep(incumbent_);
   tried_.clear();
-  for (bool gains = true; gains;) {
+  for (regrowing_ = true; regrowing_;) {
     const double gain = hopeful_contest(kClearWin * allowance());
-    gains = als_.layout().team().agree(gain > kClearWin * allowance());
+    regrowing_ = als_.layout().team().agree(gain > kClearWin * allowance());
   }
 }
 

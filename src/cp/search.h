@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cp/als.h"
-#include "cp/scouts.h"
+#include "cp/holes.h"
 
 namespace tidecp::cp {
 
@@ -73,6 +73,9 @@ class Search {
   // The energies of what the last scouts found, strongest first.
   const std::vector<double>& rivals() const { return rivals_; }
 
+  // Of the last finds that may rival the incumbent. An escape's are not among them.
+  const std::vector<Holes>& holes() const { return holes_; }
+
  private:
   Scouts scout(const Shards& explained, int passes);
   Scouts scout_all_cells();
@@ -104,6 +107,8 @@ class Search {
   std::vector<Seed> tried_;
   std::optional<double> doubt_;  // Of the incumbent's `inner`, once it has one.
   std::vector<double> rivals_;
+  std::vector<Holes> holes_;
+  bool regrowing_ = false;
 };
 
 }  // namespace tidecp::cp

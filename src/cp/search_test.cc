@@ -52,5 +52,49 @@ TEST_P(SearchTest, SweepsGoOnWhileScansThatCrossGain) {
   EXPECT_GE(replay.exact_fit(), kPromisedRatio);
 }
 
+// Little services that share hosts and ports, among four times their cells in noise. The best model
+// has components that cancel, and only about one random start in three finds it.
+tensor::Entries overlapping_services() {
+  struct Fiber {
+    uint64_t source, destination, port, hours;
+  };
+  // clang-format off
+  constexpr std::array<Fiber, 48> kFibers{{
+      {2, 11, 442, 3354540},  {3, 11, 442, 2234661},  {3, 21, 440, 2289621},  {3, 21, 441, 773566},
+      {4, 11, 442, 2047422},  {4, 21, 440, 1155705},  {4, 21, 441, 4040376},  {5, 11, 442, 3613255},
+      {6, 11, 442, 3365925},  {6, 28, 440, 4160497},  {7, 11, 442, 581347},   {8, 11, 442, 1296693},
+      {9, 11, 442, 3991121},  {9, 27, 443, 3929791},  {9, 27, 444, 4194271},  {11, 6, 440, 1054724},
+      {11, 12, 445, 2678795}, {11, 13, 445, 1020608}, {11, 21, 443, 4194303}, {11, 21, 444, 4194303},
+      {12, 6, 440, 2818376},  {12, 12, 445, 1039842}, {12, 13, 445, 1503223}, {12, 16, 441, 690077},
+      {12, 16, 442, 3604504}, {13, 6, 440, 964134},   {13, 12, 445, 766410},  {13, 13, 445, 110572},
+      {14, 12, 445, 3459898}, {14, 13, 445, 3678293}, {21, 6, 443, 3390687},  {21, 6, 444, 1942075},
+      {21, 22, 443, 4194303}, {21, 22, 444, 4194303}, {22, 6, 443, 749429},   {22, 6, 444, 1925221},
+      {22, 15, 444, 4194303}, {22, 26, 440, 4194303}, {22, 26, 441, 4194303}, {23, 6, 443, 4121243},
+      {23, 6, 444, 3906009},  {24, 6, 443, 2848981},  {24, 6, 444, 3866326},  {25, 6, 443, 3882182},
+      {25, 6, 444, 214957},   {25, 7, 445, 1011566},  {26, 7, 445, 3134999},  {27, 7, 445, 3531743}}};
+  // clang-format on
+  tensor::Entries entries(4);
+  for (const auto [source, destination, port, hours] : kFibers) {
+    for (uint64_t hour = 0; hour < 22; ++hour) {
+      if ((hours >> hour & 1) != 0)
+        entries.append({key(source), key(destination), key(port), key(hour)}, 1);
+    }
+  }
+  return entries;
+}
+
+TEST(TinyTensorTest, OverlappingServicesKeepThePromiseWhetherTheyComeWithTheNoiseOrAfterIt) {
+  double best = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Replay replay({.settings = {.rank = 8}, .seed = seed});
+    tensor::Entries batch = noise(2700, 0, 100'000, 1);
+    if (seed % 3 != 0) replay.ingest(std::exchange(batch, tensor::Entries(4)));
+    batch.append(overlapping_services());
+    replay.ingest(batch);
+    if (seed == 1) best = replay.verify({.random_starts = 10, .contests = 0}).random;
+    EXPECT_GE(replay.exact_fit(), kPromisedRatio * best) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tidecp::cp

@@ -131,6 +131,29 @@ TEST_P(SuddenEventTest, LightFlowsInTheHolesOfHeavyPatternsGetThemAComponent) {
   expect_the_promise(replay);
 }
 
+// Light noise keeps the tensor's root mean square far below those patterns' values.
+TEST_P(SuddenEventTest, LightFlowsInTheHolesOfVeryHeavyPatternsGetThemAComponent) {
+  Replay replay(given(8, Values::kCount));
+  Entries before = noise(100'000, 0, 20'000, 1);
+  Entries late(4);
+  for (uint64_t service = 0; service < 16; ++service) {
+    const uint64_t base = 1'000'000 + 1000 * service;
+    for (uint64_t i = 0; i < 100; ++i) {
+      const std::array cell{key(base + i / 20), key(base + i / 4 % 5), key(443), key(i % 4)};
+      if (mix(i) % 2 == 0) {
+        before.append(cell, service < 8 ? 40.1 : 40);
+      } else if (service >= 8) {
+        late.append(cell, 1);
+      }
+    }
+  }
+  replay.ingest(before);
+  replay.round(late);
+  EXPECT_EQ(need(replay.summary()), Need::kRefreshNow);
+  replay.ingest(Entries(4));
+  expect_the_promise(replay);
+}
+
 TEST_P(SuddenEventTest, ABlockThatComesInThinSlicesIsNotTakenForNoise) {
   Replay replay(given(4));
   Entries day(4);

@@ -256,7 +256,7 @@ Model take_in(Context context, const Model& model, const Cells& changes) {
     context.team.sum({&pieces, 1});
     return pieces > 0 ? distrust(model) : model;
   }
-  if (!is_waiting(model) && !is_large(context, summary)) return round(context, model, changes);
+  if (!may_lag(context, model)) return round(context, model, changes);
 
   Model next = model;
   if (!changes.empty()) next.settled = Settled::fitted(model.settled, changes.labels());
@@ -395,12 +395,17 @@ Model regroup(Team& team, Model model) {
   std::tie(lost, model.patience) =
       bytes.empty() ? std::pair(0.0, 1.0) : wire::decode<std::pair<double, double>>(bytes);
   if (lost > 0) call_for_sweep(model.summary);
+  model.unmended = false;
   model.watch = shared_watch(team, model.watch.get(), lost);
   model.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return model;
 }
 
 bool is_waiting(const Model& model) { return model.waiting && model.waiting->base; }
+
+bool may_lag(Context context, const Model& model) {
+  return is_waiting(model) || is_large(context, model.summary);
+}
 
 double flush_urgency(const Model& model) {
   if (!model.waiting) return 0;

@@ -43,6 +43,7 @@ Model regroup(Team& team, Model model);
 
 // The rest is local, and about the whole team.
 bool is_waiting(const Model& model);
+bool may_lag(Context context, const Model& model);  // Whether it is so large that changes may wait.
 
 // How much there is for a flush to do. From 1 on it is due.
 double flush_urgency(const Model& model);

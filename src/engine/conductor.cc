@@ -70,6 +70,7 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   refreshes_.note_starved(!now.refreshing && !rules.is_held() && !rules.behind);
   plan_flush(now, step);
   plan_refresh(now, rules, step);
+  plan_check(now, step);
   plan_round(now, rules, step);
   if (!rules.in_arrears) {
     step.spread = rebalances_.spread_for(now.share, step.through, tallies_);
@@ -77,7 +78,9 @@ std::optional<Step> Conductor::decide(const Situation& now) {
     step.start_rebalance = rebalances_.take_start(tallies_);
   }
 
-  return rules.may_publish() || does_work(step, now.share) ? std::optional(step) : std::nullopt;
+  const bool checks = rules.gate_closed && step.check.value != cp::Check::kNone;
+  return rules.may_publish() || checks || does_work(step, now.share) ? std::optional(step)
+                                                                     : std::nullopt;
 }
 
 // It saves the share, which must therefore be the latest version's, and whole.
@@ -142,6 +145,21 @@ void Conductor::plan_refresh(const Situation& now, Precedence& rules, Step& step
   step.in_full.value = refreshes_.is_owed(summary);
   if (rules.may_refresh()) step.start_refresh = refreshes_.take_start(summary);
   rules.starts_refresh |= step.start_refresh.has_value();
+}
+
+// A check is cheaper than the refresh that it need not wait for.
+void Conductor::plan_check(const Situation& now, Step& step) {
+  const cp::Model& model = now.share.model;
+  if (!now.refreshing || step.finish_refresh || !model.watch ||
+      attempt_.state().roster.protocol() < kLevel5) {
+    last_check_ = cp::Check::kNone;
+    return;
+  }
+  const cp::Check check = now.sweeping                   ? cp::Check::kProbeOrLook
+                          : cp::sweep_due(model.summary) ? cp::Check::kProbe
+                                                         : cp::Check::kNone;
+  // If the gate is closed, the last one has failed.
+  if (!now.gate_closed() || check > last_check_) step.check.value = last_check_ = check;
 }
 
 void Conductor::plan_round(const Situation& now, const Precedence& rules, Step& step) {

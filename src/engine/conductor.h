@@ -17,6 +17,7 @@ struct Situation {
   bool unpublished = false;  // The share differs from the latest version.
   bool refreshing = false;
   bool expiring = false;  // That refresh will move the window.
+  bool sweeping = false;  // It is a full one.
   bool refresh_done = false;
   bool refresh_has_model = false;
   std::optional<cp::Reading> reading;  // It comes only once.
@@ -65,6 +66,7 @@ class Conductor {
   void plan_background(const Situation& now, const Precedence& rules, Step& step);
   void plan_flush(const Situation& now, Step& step);
   void plan_refresh(const Situation& now, Precedence& rules, Step& step);
+  void plan_check(const Situation& now, Step& step);
   void plan_round(const Situation& now, const Precedence& rules, Step& step);
 
   // The last stripe of the next round.
@@ -83,6 +85,7 @@ class Conductor {
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
   FlushSchedule flushes_{last_round_at_};
+  cp::Check last_check_ = cp::Check::kNone;
   double load_growth_ = 1;
   Time next_checkpoint_;
   Time next_opening_;

@@ -5,6 +5,7 @@
 #include "base/protocol.h"
 #include "cluster/ledger/ranges.h"
 #include "cp/gate.h"
+#include "cp/mend.h"
 #include "engine/checkpoint.h"
 #include "engine/delivery.h"
 
@@ -81,7 +82,7 @@ void Rounds::run() {
     if (step.start_flush) start_flush();
     if (step.finish_flush) changed |= finish_flush();
     if (step.reading) cp::correct(share_.model.summary, *step.reading);
-    if (step.replay_refresh) replay_refresh();
+    if (step.replay_refresh) replay_refresh(mix(step.through));
     if (step.finish_refresh) finish_refresh();
     if (step.window_check) changed |= move_window(*step.window_check, step.version);
     if (step.start_refresh) start_refresh(*step.start_refresh, step.in_full.value);
@@ -89,6 +90,8 @@ void Rounds::run() {
     const size_t pieces = step.through > share_.through ? absorb(step, tally) : 0;
     if (step.finish_rebalance) changed |= finish_rebalance();
     if (step.start_rebalance) start_rebalance(*step.start_rebalance);
+    if (changed) mend_rows();
+    changed |= check_gate(step.check.value, mix(step.through));
 
     const bool closed = cp::need(share_.model.summary) == cp::Need::kRefreshNow;
     if (closed || pieces > 0) set_refresh_priority(tally.arrived);
@@ -130,6 +133,7 @@ Step Rounds::await_step() {
         .unpublished = unpublished_,
         .refreshing = refresh_.has_value(),
         .expiring = expiry_ != nullptr,
+        .sweeping = refresh_ && *sweeping_,
         .refresh_done = refresh_ && refresh_->done(),
         .refresh_has_model = refresh_ && refresh_->result() && refresh_->result()->model,
         .reading = std::exchange(*reading_, {}),
@@ -243,15 +247,19 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   tensor::Cells changes = share_.store.apply(delivery.entries, step.through);
   if (hand_over_) hand_over_->note_round(std::move(delivery.entries));
   delivery.entries = {};
-  share_.model = step.cells_only || !share_.model.summary.accounts.trusted()
-                     ? cp::distrust(share_.model)
-                     : cp::absorb(attempt_.context(team_, placement), share_.model, changes);
+  share_.model =
+      step.cells_only || !share_.model.summary.accounts.trusted()
+          ? cp::distrust(share_.model)
+          : cp::absorb(attempt_.context(team_, placement, mixed_), share_.model, changes);
   if (step.cells_only) uncache_stripes(attempt_, share_.through, step.through);
   share_.through = step.through;
 
   const size_t pieces = changes.pieces();
   if (attempt_.settings.schema.is_flows()) surveys_.note_changes(changes);
-  if (refresh_) missed_.push(changes);
+  if (refresh_) {
+    missed_.push(changes);
+    unchecked_.push(changes);
+  }
   share_.recent.push(std::move(changes));
   // Only a probe reads them, and the next refresh will be a full one.
   const cp::Summary& summary = share_.model.summary;
@@ -262,6 +270,12 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     progress_.entries_routed += delivery.routed;
   });
   return pieces;
+}
+
+void Rounds::mend_rows() {
+  if (share_.arrears) return;  // It needs all cells.
+  share_.model = cp::mend(attempt_.context(team_, *share_.placement, mixed_), share_.model,
+                          share_.store.cells());
 }
 
 void Rounds::start_flush() {

@@ -31,6 +31,7 @@ class Rounds {
   bool finish_arrears();
   void spread_heavy_sources(const partition::Edits& edits);
   size_t absorb(const Step& step, Tally& tally);
+  void mend_rows();
   void start_flush();
   bool finish_flush();
   void adopt_new_tiles();
@@ -48,7 +49,8 @@ class Rounds {
   // In rounds_refresh.cc.
   void start_refresh(uint64_t seed, bool in_full);
   void set_refresh_priority(uint64_t round_entries) const;
-  void replay_refresh();
+  bool check_gate(cp::Check kind, uint64_t seed);
+  void replay_refresh(uint64_t seed);
   void finish_refresh();
   cp::Refreshed take_refresh();
 
@@ -64,6 +66,8 @@ class Rounds {
   uint32_t jobs_started_ = 0;
   std::optional<Job<cp::Refreshed>> refresh_;
   ChangeList missed_;               // Since that job was started.
+  ChangeList unchecked_;            // Those that the live model's watch lacks meanwhile.
+  std::shared_ptr<bool> sweeping_;  // Whether that job has become a full refresh.
   std::shared_ptr<Expiry> expiry_;  // If that job leaves out expired cells.
   // What that job has measured, until a step takes it.
   std::shared_ptr<std::optional<cp::Reading>> reading_ =

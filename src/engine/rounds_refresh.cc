@@ -11,8 +11,10 @@ namespace tidecp::engine {
 void Rounds::start_refresh(uint64_t seed, bool in_full) {
   share_.settling.append(std::exchange(share_.recent, {}));
   refreshed_ranges_ = ranges_of(*share_.placement, attempt_.self());
-  auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, seed, in_full,
-                  mixed = mixed_](const Attempt& attempt, Team& team) mutable {
+  unchecked_ = share_.settling;
+  sweeping_ = std::make_shared<bool>(in_full);
+  auto refresh = [frozen = share_, expiry = expiry_, reading = reading_, sweeping = sweeping_, seed,
+                  in_full, mixed = mixed_](const Attempt& attempt, Team& team) mutable {
     const cp::Context context = attempt.context(team, *frozen.placement, mixed);
     if (expiry) expiry->apply(frozen);
     const auto report = [&](cp::Reading measured) {
@@ -21,12 +23,18 @@ void Rounds::start_refresh(uint64_t seed, bool in_full) {
         attempt.wake();
       });
     };
+    const auto before_sweep = [&] {
+      attempt.env().locked([&] {
+        *sweeping = true;
+        attempt.wake();
+      });
+    };
     const cp::Refreshed refreshed =
         expiry    ? cp::refresh_after_expiry(context, frozen.model, frozen.store.cells(),
                                              *frozen.window_start, seed)
         : in_full ? cp::full_refresh(context, frozen.model, frozen.store.cells(), seed)
                   : cp::refresh(context, frozen.model, frozen.store.cells(),
-                                frozen.settling.sum(attempt.settings), seed, report);
+                                frozen.settling.sum(attempt.settings), seed, report, before_sweep);
     if (refreshed.model) send_ahead(attempt, team, refreshed.model->rows);
     return refreshed;
   };
@@ -44,14 +52,34 @@ void Rounds::set_refresh_priority(uint64_t round_entries) const {
                    cp::need(share_.model.summary) == cp::Need::kRefreshNow);
 }
 
-void Rounds::replay_refresh() {
-  auto replay = [refreshed = take_refresh(), placement = share_.placement, live = share_.model,
-                 expiry = expiry_,
-                 missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) {
-    const tensor::Cells changes = missed.sum(attempt.settings);
+// Returns whether the gate was closed, and is now open.
+bool Rounds::check_gate(cp::Check kind, uint64_t seed) {
+  const auto is_closed = [&] { return cp::need(share_.model.summary) == cp::Need::kRefreshNow; };
+  if (kind == cp::Check::kNone || !is_closed()) return false;
+  share_.model = cp::check(attempt_.context(team_, *share_.placement, mixed_), share_.model,
+                           share_.store.cells(),
+                           std::exchange(unchecked_, {}).sum(attempt_.settings), kind, seed);
+  return !is_closed();
+}
+
+// It checks the new model too, or all that it missed would close the gate once it takes over.
+void Rounds::replay_refresh(uint64_t seed) {
+  if (!mixed_) share_.settling.append(std::exchange(share_.recent, {}));
+  auto replay = [refreshed = take_refresh(), live = share_, expiry = expiry_, seed, mixed = mixed_,
+                 missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) mutable {
+    const cp::Context context = attempt.context(team, *live.placement, mixed);
+    tensor::Cells changes = missed.sum(attempt.settings);
+    if (expiry) {
+      changes = expiry->kept(changes);
+      expiry->apply(live);
+    }
     cp::Refreshed replayed = refreshed;
-    replayed.model = cp::catch_up(attempt.context(team, *placement), refreshed, live,
-                                  expiry ? expiry->kept(changes) : changes);
+    replayed.model = cp::catch_up(context, refreshed, live.model, changes);
+    if (!mixed) {
+      replayed.model = cp::check(context, *replayed.model, live.store.cells(), changes,
+                                 cp::Check::kProbeOrLook, seed);
+      replayed.watch = replayed.model->watch;
+    }
     send_ahead(attempt, team, replayed.model->rows);
     return replayed;
   };
@@ -67,13 +95,13 @@ void Rounds::finish_refresh() {
     const ChangeList recent = std::exchange(share_.recent, {});
     share_.recent.push(expiry->kept(recent.sum(attempt_.settings)));
   }
-  share_.model =
-      cp::catch_up(attempt_.context(team_, *share_.placement), refreshed, share_.model, missed);
+  share_.model = cp::catch_up(attempt_.context(team_, *share_.placement, mixed_), refreshed,
+                              share_.model, missed);
   if (refreshed.model) {
     share_.adopted = refreshed_ranges_;
     adopt_new_tiles();
   }
-  share_.settling = {};
+  share_.settling = unchecked_ = {};
   env_.locked([&] { ++progress_.refreshes; });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cp/check.h"
 #include "cp/gate.h"
 #include "engine/share.h"
 #include "engine/site.h"
@@ -39,6 +40,7 @@ struct Step {
   wire::Added<bool> open_window;  // Let the share have none. Such a step does nothing else.
   wire::Added<bool> level5;       // No worker is of a release before that level.
   wire::Added<bool> in_full;      // The refresh that starts is a full one.
+  wire::Added<cp::Check> check;   // If the step leaves the gate closed beside a refresh.
 };
 
 // What each worker tells the root after a step.

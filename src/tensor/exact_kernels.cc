@@ -50,6 +50,33 @@ double exact_inner(const Cells& cells, Factors factors) {
   });
 }
 
+Eigen::VectorXd sums_on_nonzeros(const Cells& cells, Factors factors) {
+  std::vector<LabelSet> used;
+  for (const Matrix& factor : factors) used.push_back(LabelSet::nonzero(factor));
+  const auto is_used = [&](const Tuple& cell) {
+    for (size_t mode = 0; mode < used.size(); ++mode) {
+      if (factors.subsets[mode] == nullptr && !used[mode].contains(cell[mode])) return false;
+    }
+    return true;
+  };
+  const std::vector<Stretch> stretches = stretches_of(cells.runs());
+  const Eigen::ArrayXd zeros = Eigen::ArrayXd::Zero(factors[0].cols());
+  return sum_of(cells.pieces(), stretches.size(), zeros, [&](size_t i) {
+    const auto [run, first, last] = stretches[i];
+    Eigen::ArrayXd products = zeros;
+    Eigen::ArrayXd sums = zeros;
+    Run::Pieces pieces;
+    for (size_t block = first; block < last; ++block) {
+      for (const Piece& piece : run->decode(block, pieces)) {
+        const int added = int{piece.after != 0} - int{piece.before != 0};
+        if (added != 0 && is_used(piece.cell) && modelled(factors, piece.cell, products) != 0)
+          sums += added * products;
+      }
+    }
+    return sums;
+  });
+}
+
 Eigen::MatrixXd exact_gram(const Matrix& a) {
   constexpr size_t kRowsAtOnce = 1024;
   const Eigen::MatrixXd zeros = Eigen::MatrixXd::Zero(a.cols(), a.cols());

@@ -62,6 +62,9 @@ void predict(const Cells& cells, Factors factors, PredictionVisitor visitor);
 // For each component, the inner product of the cells with it. Their sum is <X, M>.
 Eigen::VectorXd inner_products(const Cells& cells, Factors factors);
 
+// The same as if each nonzero were 1. It is slow, but skips the cells that have a row of zeros.
+Eigen::VectorXd sums_on_nonzeros(const Cells& cells, Factors factors);
+
 // <X, M> and A'A in doubles throughout, and so several times slower. Floats may lose 5e-5 of each.
 double exact_inner(const Cells& cells, Factors factors);
 Eigen::MatrixXd exact_gram(const Matrix& a);

@@ -21,19 +21,22 @@ void print_quality(const Outcome& o) {
              o.late_campaigns, quantile(o.delays, 1), quantile(o.delays, 0.5), o.costs.waits,
              o.costs.rounds.calls);
   if (o.right_rows.empty()) return;
-  fmt::print("  hosts whose rows are within 10%: {:.3f} / {:.3f}\n", quantile(o.right_rows, 0),
-             quantile(o.right_rows, 0.5));
+  fmt::print("  hosts whose rows are within 10%: {:.3f} / {:.3f} | after a flush {:.3f} / {:.3f}\n",
+             quantile(o.right_rows, 0), quantile(o.right_rows, 0.5),
+             quantile(o.right_flushed_rows, 0), quantile(o.right_flushed_rows, 0.5));
 }
 
 void print_costs(const Costs& costs) {
   const double entries = costs.entries;
   const double refreshes = costs.probes.cpu_seconds + costs.looks.cpu_seconds +
-                           costs.sweeps.cpu_seconds + costs.catch_ups.cpu_seconds;
+                           costs.checks.cpu_seconds + costs.sweeps.cpu_seconds +
+                           costs.catch_ups.cpu_seconds;
   fmt::print("  an entry: store {:.2f} us", 1e6 * costs.store.cpu_seconds / entries);
   for (const auto& [name, cost] : {std::pair("rounds", costs.rounds),
                                    {"flushes", costs.flushes},
                                    {"probes", costs.probes},
                                    {"looks", costs.looks},
+                                   {"checks", costs.checks},
                                    {"full refreshes", costs.sweeps},
                                    {"catch-ups", costs.catch_ups}}) {
     fmt::print(" | {} {} {:.2f} us {:.0f} B", cost.calls, name, 1e6 * cost.cpu_seconds / entries,

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cp/gate.h"
+#include "cp/mend.h"
 #include "factors/redeal.h"
 
 namespace tidecp::study {
@@ -60,6 +61,7 @@ void Replay::ingest(const tensor::Entries& batch) {
   if (refreshing_ && costs_.rounds.calls >= due_round_ && costs_.entries >= due_entries_) {
     finish_refresh();
   }
+  if (members_[0].refreshed.model && cp::need(summary()) == cp::Need::kRefreshNow) check();
   costs_.waits += cp::need(summary()) == cp::Need::kRefreshNow;
   while (cp::need(summary()) == cp::Need::kRefreshNow) {
     if (!refreshing_) start_refresh();
@@ -98,7 +100,8 @@ void Replay::load(const tensor::Entries& batch) {
 void Replay::round(const tensor::Entries& batch) {
   store(batch);
   costs_.rounds += run([](cp::Context context, Member& member) {
-    member.model = cp::absorb(context, member.model, member.recent.back());
+    member.model = cp::mend(context, cp::absorb(context, member.model, member.recent.back()),
+                            member.store.cells());
   });
 }
 
@@ -140,6 +143,8 @@ void Replay::start_refresh() {
     reading = context.team.agree(reading);
     if (reading) cp::correct(member.model.summary, *reading);
     if (context.team.is_root()) measured = reading.has_value();
+    member.settling = recent(member);
+    member.checked = 0;
     member.recent.clear();
   });
   (members_[0].refreshed.model ? costs_.sweeps : measured ? costs_.looks : costs_.probes) += cost;
@@ -154,10 +159,21 @@ void Replay::start_refresh() {
   due_entries_ = costs_.entries + cost.cpu_seconds * setup_.entries_per_refresh_second;
 }
 
+void Replay::check() {
+  costs_.checks += run([&](cp::Context context, Member& member) {
+    tensor::Cells changes = std::exchange(member.settling, {setup_.settings.modes, setup_.values});
+    for (; member.checked < member.recent.size(); ++member.checked)
+      changes.append(member.recent[member.checked]);
+    member.model = cp::check(context, member.model, member.store.cells(), changes,
+                             cp::Check::kProbeOrLook, mix(setup_.seed) + costs_.rounds.calls);
+  });
+}
+
 void Replay::finish_refresh() {
   costs_.catch_ups += run([&](cp::Context context, Member& member) {
     if (setup_.retained_bins > 0) member.store.drop_before(window_start_);
     member.model = cp::catch_up(context, member.refreshed, member.model, recent(member));
+    member.model = cp::mend(context, member.model, member.store.cells());
     member.refreshed = {};
   });
   refreshing_ = false;

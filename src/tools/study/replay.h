@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "cp/check.h"
 #include "cp/refresh.h"
 #include "cp/verify.h"
 #include "cp/waiting.h"
@@ -17,7 +18,8 @@ struct Setup {
   tensor::Values values = tensor::Values::kLog1p;
   size_t members = 1;
   // A refresh ends after this many more rounds, and after as many more entries as would arrive
-  // during its CPU time. It ends at once if the gate closes. A flush lags by as many rounds.
+  // during its CPU time. It ends at once if the gate closes, unless it is a full one and a check
+  // opens the gate. A flush lags by as many rounds.
   int lag_rounds = 2;
   double entries_per_refresh_second = 0;
   uint64_t seed = 1;
@@ -34,7 +36,7 @@ struct Cost {
 };
 
 struct Costs {
-  Cost store, rounds, flushes, probes, looks, sweeps, catch_ups;
+  Cost store, rounds, flushes, probes, looks, checks, sweeps, catch_ups;
   uint64_t entries = 0;
   uint64_t waits = 0;  // Batches whose version had to wait for the gate.
 };
@@ -47,6 +49,8 @@ class Replay {
     tensor::CellStore store;
     cp::Model model;
     std::vector<tensor::Cells> recent;  // Changes since the last frozen version.
+    size_t checked = 0;                 // Of those, how many a check has seen,
+    tensor::Cells settling;             // and the changes before, unless it has seen them.
     cp::Refreshed refreshed;
     std::optional<cp::Flushed> flushed;
   };
@@ -62,6 +66,7 @@ class Replay {
   void start_flush();
   void finish_flush();
   void start_refresh();
+  void check();
   void finish_refresh();
 
   // Moves cells and rows. A refresh may be under way.
