@@ -1,25 +1,32 @@
 """What becomes of findings after the last batch."""
 
-import json
+import itertools
 import random
 import subprocess
+import time
 from pathlib import Path
 
 from local_cluster import tidecp
-from promises.nemesis import eventually
+from promises.nemesis import Cluster, eventually
+from promises.record import Json
 from trial import TIDECP, StartCluster
 
 START = 1_700_002_800
 
 
-def test_a_scan_names_the_component_that_the_last_refresh_gives_it(start_cluster: StartCluster, tmp_path: Path) -> None:
+def send(cluster: Cluster, batch: str, rows: list[str]) -> None:
+    body = "\n".join(["src,dst,port,ts,count", *rows, ""]).encode()
+    url = f"{cluster.urls[0]}/v1/batches/{batch}"
+    eventually("room for a batch", lambda: cluster.transport.request("PUT", url, body).status == 200)
+
+
+def latest(cluster: Cluster, path: str = "") -> Json:
+    url = f"{cluster.urls[0]}/v1/versions/latest{path}"
+    return eventually("a version", lambda: it if (it := cluster.transport.get(url)).status == 200 else None).json()
+
+
+def test_a_scan_names_the_component_that_the_last_refresh_gives_it(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, rank=32)
-    url = cluster.urls[0]
-
-    def send(name: str, rows: list[str]) -> None:
-        (tmp_path / name).write_text("\n".join(["src,dst,port,ts,count", *rows, ""]))
-        tidecp("ingest", "--url", url, tmp_path / name)
-
     pick = random.Random(1).randrange
     rows = [
         f"10.0.{service}.{src},32.0.{service}.{dst},443,{START + 3600 * hour},{1 if hour % 2 else 3}"
@@ -32,16 +39,39 @@ def test_a_scan_names_the_component_that_the_last_refresh_gives_it(start_cluster
         f"11.0.{pick(20)}.{pick(250)},33.0.{pick(20)}.{pick(250)},{pick(1000)},{START + 3600 * pick(24)},1"
         for _ in range(12_000)
     ]
-    send("usual.csv", rows)
-    tidecp("findings", "--url", url)
-    eventually("a refresh", lambda: cluster.transport.get(f"{url}/v1/versions/latest").json()["fit_is_exact"])
-    send("scan.csv", [f"70.0.0.1,71.0.0.{host},445,{START + 3600 * 23},1" for host in range(256)])
+    send(cluster, "rows/0", rows)
+    eventually("a survey", lambda: bool(latest(cluster, "/findings")["surveyed_batches"]))
+    time.sleep(3)  # So that the next survey is due at once, and ends before the refresh.
+    send(cluster, "rows/1", [f"70.0.0.1,71.0.0.{host},445,{START + 3600 * 23},1" for host in range(256)])
+    eventually("its component", lambda: any(it["component"] for it in latest(cluster, "/findings")["findings"]))
 
-    def names_its_component() -> bool:
-        listed = json.loads(tidecp("findings", "--url", url, "--json", "--kind", "host_scan"))["findings"]
-        return any(it["component"] for it in listed)
 
-    eventually("the scan's component", names_its_component)
+def test_surveyed_batches_hold_no_finding_that_is_not_listed(start_cluster: StartCluster) -> None:
+    """The tensor is large enough for lesser surveys, and only a full one finds a beacon to a popular host."""
+    cluster = start_cluster(1, rank=1)
+    tidecp("generate", "--url", cluster.urls[0], "--entries", "3M")
+    send(cluster, "rows/0", [f"70.0.0.{host},71.0.0.1,443,{START},1" for host in range(100)])
+    tidecp("findings", "--url", cluster.urls[0])
+    batches = latest(cluster, "/findings")["batches"] + 1
+    send(cluster, "rows/1", [f"70.0.1.1,71.0.0.1,443,{START + 3600 * hour},12" for hour in range(48)])
+    trickle = itertools.count()
+
+    def surveyed() -> Json | None:
+        send(cluster, f"trickle/{next(trickle)}", [f"70.0.0.1,71.0.0.2,443,{START},1"])
+        reply = latest(cluster, "/findings?host=70.0.1.1")
+        return reply if reply["surveyed_batches"] >= batches else None
+
+    assert eventually("a survey", surveyed)["total"] == 1
+
+
+def test_the_command_says_that_the_list_is_full(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=1)
+    send(
+        cluster, "rows/0", [f"11.0.{i // 256}.{i % 256},10.0.0.1,{p},{START},1" for i in range(4100) for p in range(20)]
+    )
+    eventually("a full list", lambda: latest(cluster, "/findings?limit=1").get("is_full"))
+    command = [str(TIDECP), "findings", "--url", cluster.urls[0], "--host", "192.0.2.1"]
+    assert "may be missing" in subprocess.run(command, capture_output=True, text=True, check=True).stderr
 
 
 def test_a_list_that_cannot_be_written_is_an_error(start_cluster: StartCluster) -> None:

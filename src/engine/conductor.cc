@@ -222,7 +222,8 @@ SurveyStart Conductor::take_survey(const Situation& situation) {
            refreshes_.is_loading() ||
            (situation.gate_closed() && refreshes_.yields_to_backlog(situation.share.model.summary)),
        .stamp = hash(figures.window_start.value_or(Key()),
-                     state.latest()->batches + state.known_good_changes)});
+                     state.latest()->batches + state.known_good_changes) ^
+                hash({figures.next_component_id, figures.fit_is_exact})});
 }
 
 // A feed with short pauses must not keep a large tensor saving.

@@ -103,6 +103,8 @@ void run(const FindingsOptions& options) {
   const bool latest = options.version == "latest";
   if (latest) await_acknowledged(cluster);
   const json::value document = latest ? await_survey(cluster, target) : cluster.get_json(target);
+  if (document.as_object().contains("is_full"))
+    fmt::print(stderr, "The version's list is full, so weaker findings may be missing.\n");
   if (options.json) {
     fmt::print("{}", serve::to_text(document));
     return;
