@@ -77,10 +77,13 @@ def read_component(record: Record, ranks: tuple[int, int], scale: float = 1, ide
     read(record, 52, 4, {"id": identity, "top": top}, part="/components/0?top=2", asked=4)
 
 
-def read_findings(record: Record, *versions: dict[int, tuple[str, int]]) -> None:
-    """From version 2 on, each one's ids with their sources and births."""
+def read_findings(record: Record, *versions: dict[int, tuple[str, int]], pace: int = 0) -> None:
+    """From version 2 on, each one's ids with their sources and births. Each version's bin is `pace` later."""
     for version, listed in enumerate(versions, 2):
-        findings = [{"id": i, "kind": "port_scan", "src": [src], "born": born} for i, (src, born) in listed.items()]
+        times = {"hours": [pace * version], "first_seen": pace * version, "last_seen": pace * version}
+        findings = [
+            {"id": i, "kind": "port_scan", "src": [src], "born": born} | times for i, (src, born) in listed.items()
+        ]
         read(record, 40, version, {"findings": findings, "next": None}, part="/findings", asked=version)
 
 
@@ -302,6 +305,12 @@ def test_only_a_lone_nodes_rows_may_be_lost_to_one_failure(grown: float, failure
     record.faults = [Fault("a", failure, failure)]
     fail(record, 45, 410, part=factor_part("src"))
     assert (check(record, versions_may_be_lost=True).violations == {}) == is_excused
+
+
+def test_activity_in_later_bins_only_may_have_a_new_id_at_once() -> None:
+    record = true_history()
+    read_findings(record, {1: ("a", 1)}, {2: ("a", 3)}, pace=3600)
+    assert check(record).violations == {}
 
 
 def test_no_failures_excuse_the_loss_of_a_pinned_version() -> None:

@@ -23,7 +23,6 @@ PROTOCOL_CHECKS = (
     protocol.versions_never_go_backward,
     protocol.cut_off_nodes_do_not_guess,
     protocol.component_ids_are_never_reused,
-    findings.finding_ids_last,
     protocol.identical_bytes,
     protocol.staleness_is_never_understated,
     protocol.batches_behind_is_never_understated,
@@ -96,6 +95,7 @@ def check(
     verdicts["reads_answer_or_fail_cleanly"] = list(protocol.reads_answer_or_fail_cleanly(history, only_planned_stops))
     verdicts["versions_stay_readable"] = list(protocol.versions_stay_readable(history, versions_may_be_lost))
     verdicts["staleness_is_known"] = list(protocol.staleness_is_known(history, versions_may_be_lost))
+    verdicts["finding_ids_last"] = list(findings.finding_ids_last(history, retain_hours))
     verdicts["hosts_cells_are_those_sent"] = list(findings.hosts_cells_are_those_sent(history, models))
     verdicts["only_old_hours_expire"] = list(models.only_old_hours_expire(retain_hours))
     verdicts |= {check.__name__: list(check(models)) for check in MODEL_CHECKS}

@@ -22,11 +22,23 @@ def _subject(finding: Json) -> tuple[object, ...]:
     return finding["kind"], *labels
 
 
-def finding_ids_last(history: History) -> Verdicts:
-    """An id names one scan or beacon, from the version of its birth. That gets another only after it has ended."""
+def _start_of(finding: Json, retain_hours: int | None) -> int:
+    """Its first bin, or the one after its last silence of a whole window."""
+    window = 3600 * retain_hours if retain_hours else math.inf
+    return int(
+        max((b for a, b in itertools.pairwise(finding["hours"]) if b - a >= window), default=finding["first_seen"])
+    )
+
+
+def finding_ids_last(history: History, retain_hours: int | None) -> Verdicts:
+    """An id names one scan or beacon, from the version of its birth.
+
+    That gets another only after it has ended, or for activity in later bins only.
+    """
     lists = {read.version: read.content for read in history.answers if read.part == "/findings" and read.version}
     identities: dict[int, tuple[object, ...]] = {}
     ids: dict[int, dict[tuple[object, ...], int]] = {0: {}}  # By version and subject.
+    last_seen: dict[int, int] = {}
     for previous, version in itertools.pairwise([0, *sorted(lists)]):
         findings = json.loads(history.record.texts[lists[version]])["findings"]
         ids[version] = {_subject(finding): finding["id"] for finding in findings}
@@ -35,7 +47,9 @@ def finding_ids_last(history: History) -> Verdicts:
             number, born, subject = finding["id"], finding["born"], _subject(finding)
             held = identities.setdefault(number, (born, subject)) == (born, subject) and born <= version
             held &= born not in ids or ids[born].get(subject) == number
-            held &= ids[previous].get(subject, number) == number or born > previous + 1
+            before = ids[previous].get(subject, number)
+            held &= before == number or born > previous + 1 or _start_of(finding, retain_hours) > last_seen[before]
+            last_seen[number] = finding["last_seen"]
             yield unless(held, f"version {version}, after {previous}. It was {identities[number]}:", finding)
 
 
