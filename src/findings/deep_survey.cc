@@ -183,6 +183,7 @@ RayWidths count_steady(Team& team, const tensor::CellStore& store,
   const std::set<Ray> rays = team.agree(of_root);
   if (rays.empty()) return {};
   std::vector<Key> sources;
+  sources.reserve(rays.size());
   for (const Ray& ray : rays) sources.push_back(ray.source);
   make_distinct(sources);
   tensor::LabelSet others = tensor::LabelSet::all(labels[kSrc].size());

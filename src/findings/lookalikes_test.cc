@@ -24,6 +24,7 @@ void sweep(Traffic& traffic, uint32_t first, uint32_t hosts, uint64_t port, uint
 
 std::vector<Kind> kinds_of(const std::vector<Finding>& findings) {
   std::vector<Kind> kinds;
+  kinds.reserve(findings.size());
   for (const Finding& it : findings) kinds.push_back(it.kind);
   return kinds;
 }
