@@ -17,14 +17,36 @@ A copy of a running node that is put back in place after a reboot, with no start
 
 ## Numbers
 
-A restored cluster has forgotten what it published, and what earlier restores published. Only the wall clock can order them. So a resume goes on from a million times
-the Unix time, which stays below 2^53 for two more centuries.
+A restored cluster has forgotten what it published, and what earlier restores published. Only the wall clock can order them. Three things must hold:
+numbers rise whichever backup is restored, each resume adds at least a billion, and all stay below 2^53, where JSON's numbers are exact.
 
-0.4.0 promised a jump of at least a billion. That cannot be kept together with numbers that only rise: two resumes a minute apart would put the numbers 940 s ahead of
-the clock, and a restore of an older backup within that time would fall below them. A faster rate would pass 2^53. We kept the order. A clock that is behind the
-numbers, or implausible, still gives a billion. With such a clock, restoring an older backup can lower the numbers, and only chance and the size of the gap keep them from being used twice.
+So a resume goes on from a number that belongs to the time, and nothing may get ahead of that. A resume that comes before the clock has earned a billion must wait.
+There is no other way. Restore a backup, resume, resume again, and restore the same backup: the last resume knows only the backup and the clock, and must pass the one before it.
+
+2^53 is only nine million billions. An even pace would last for a century at one resume in six minutes, which a new cluster that is being tried out would feel at once.
+So the pace starts at a billion a second, and halves whenever the cluster's age has about doubled (`cluster/ledger/skip.cc`):
+
+| Age | The least time between two resumes that build on each other |
+|---|---|
+| 3 days | 1 s |
+| A month | 8 s |
+| A year | 61 s |
+| 4 years | 204 s |
+| From 8.5 years to the year 2160 | 1,000 s |
+
+The first resume never waits, nor does the restore of any backup that is older than that. The age counts from a `Birth` record. All backups of a cluster must agree on it,
+so a cluster that had a batch before it spoke protocol 5 never gets one, and counts from the start of 2027. Only a backup of before the first batch can lack a birth that later ones have.
+
+A clock that is implausible, before the birth or behind the numbers gives a billion or more, with no wait. With such a clock, restoring an older backup can lower the numbers,
+and only chance and the size of the gap keep them from being used twice.
+
+| Rejected | Because |
+|---|---|
+| A shorter jump instead of the wait | It breaks the promise of a billion. It was built first. |
+| Always a billion, with no wait | A later restore falls below it, and then counts up into numbers that were used. |
+| The highest number in the witness | A reboot or another machine loses it. |
 
 Components and findings take their next ids from the same number, so they need no state of their own. None of this waits for protocol 5, which a restored
 backup of 0.4.0 does not reach while a member stays away. A resume among upgraded nodes gives the cluster a new id, which no node of 0.4.0 follows, so it may commit
 a new kind of record, `Renumber`. If a node of 0.4.0 takes part, it commits that release's `Skip`. That always adds one to two billion, so each
-further such resume may put the numbers up to 2,000 s ahead of the clock. Findings then keep their old counter until all members are upgraded.
+further such resume may put the numbers ahead of the clock by up to twice the time in the table. Findings then keep their old counter until all members are upgraded.

@@ -7,6 +7,7 @@ import subprocess
 import tarfile
 import time
 from collections.abc import Callable
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -206,6 +207,28 @@ def test_every_number_rises_whichever_backup_is_restored(start_cluster: StartClu
         seen = numbers
 
 
+def number_at(second: int) -> int:
+    """For a cluster that does not know when it was founded. See journal/restores.md."""
+    age = second - int(datetime(2027, 1, 1, tzinfo=UTC).timestamp())
+    stages = (min(max(age - (2**stage - 1) * 2**18, 0), 2 ** (18 + stage)) * (10**9 >> stage) for stage in range(10))
+    return int(second * 10**6 + sum(stages))
+
+
+def test_each_of_several_resumes_jumps_a_billion_and_an_older_backup_still_passes_them(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(1)
+    seen = send(cluster, "early")["version"]
+    while_stopped(cluster, back_up)
+    for _ in range(2):
+        cluster.nodes[0].back_up()
+        while_stopped(cluster, Node.restore)
+        before, seen = seen, resume(cluster)["version"]
+        assert seen >= before + VERSION_JUMP
+    while_stopped(cluster, restore)
+    assert resume(cluster)["version"] > seen
+
+
 def test_a_backup_of_a_release_follows_the_clock_with_a_node_away(start_cluster: StartCluster, tmp_path: Path) -> None:
     for name in ("cluster-0", "backup"):
         with tarfile.open(ROOT / "tests" / "released" / "0.4.0.tar.xz") as packed:
@@ -217,8 +240,8 @@ def test_a_backup_of_a_release_follows_the_clock_with_a_node_away(start_cluster:
         shutil.rmtree(node.folder)
         (tmp_path / "backup" / node.folder.name).rename(node.folder)
     start(present)
-    began = int(time.time()) * 10**6
+    began = number_at(int(time.time()))
     eventually("the nodes to answer", lambda: cluster.transport.get(f"{cluster.urls[1]}/v1/cluster").status)
     url = f"{cluster.urls[0]}/v1/cluster/resume"
     eventually("a resume", lambda: cluster.transport.request("POST", url).status == 200)
-    assert all(began <= number <= (time.time() + 1) * 10**6 for number in scan(cluster, 0))
+    assert all(began <= number <= number_at(int(time.time()) + 1) for number in scan(cluster, 0))

@@ -6,8 +6,8 @@
 
 **Cause:** The jump had a random part that lay above the clock for weeks after a resume.
 
-**Fix:** Numbers follow the clock alone, at a million a second. See [restores.md](../restores.md).
+**Fix:** Numbers follow the clock alone. See [restores.md](../restores.md).
 
 **Test:** `Skip.*`, and `test_every_number_rises_whichever_backup_is_restored` in `tests/test_backup.py`.
 
-**Cost:** Two resumes within 1,000 s are less than a billion apart.
+**Cost:** A resume that closely follows another may have to wait.

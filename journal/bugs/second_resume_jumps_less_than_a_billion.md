@@ -2,8 +2,15 @@
 
 **Found by:** a model testing the fixes to storage
 
-**Open, on purpose.** A resume within 1,000 s of another jumps by less than the billion that 0.4.0 promised. No number is used twice.
+**How it showed:** A resume within 1,000 s of another jumped by less than the billion that 0.4.0 promised. The checkers' thresholds had been lowered to match.
 
-The billion cannot stand beside numbers that only rise. Restore a backup, resume, resume again, and restore the same backup a few seconds later. The last resume
-knows only the backup and the clock, and must pass the one before it, which is a billion beyond the first. So the numbers would have to gain a billion every few seconds,
-and would pass 2^53 within a year or two. A number that falls breaks clients, and a shorter jump does not. See [restores.md](../restores.md#numbers).
+**Cause:** The numbers followed the clock at a million a second, so that they rise whichever backup is restored.
+
+**Fix:** They follow it much faster while a cluster is young, and a resume that comes before the clock has earned a billion gets 503 with the seconds to wait.
+See [restores.md](../restores.md#numbers). Both checkers have their thresholds back.
+
+**Tests:** `Skip.EachResumeJumpsABillionAndAscendsWhicheverBackupItTakes`, and `test_each_of_several_resumes_jumps_a_billion_and_an_older_backup_still_passes_them` in `tests/test_backup.py`.
+
+**Cost:** That wait, which is at most a minute in a cluster's first year.
+
+**Wrong guess:** That the two promises cannot both hold. The argument left out that a resume can wait.

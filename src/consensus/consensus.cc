@@ -47,7 +47,7 @@ Consensus::Consensus(net::Rpc& rpc, StateMachine& machine, Options options) {
   options.founders = in_order(std::move(options.founders));
   driver_ = std::make_unique<Driver>(rpc, machine, std::move(options));
   forwarder_ = std::make_unique<Forwarder>(rpc, *driver_);
-  mandates_ = std::make_unique<Mandates>(rpc, *driver_);
+  mandates_ = std::make_unique<Mandates>(rpc, *driver_, machine);
 }
 
 Consensus::~Consensus() = default;
@@ -56,9 +56,8 @@ void Consensus::start() { driver_->start(); }
 
 void Consensus::found() { mandates_->found(); }
 
-std::optional<Shortfall> Consensus::resume(BytesView record, BytesView old_record,
-                                           bool only_copies) {
-  return mandates_->resume(pack_record(record), pack_record(old_record), only_copies);
+std::optional<Shortfall> Consensus::resume(BytesView old_record, bool only_copies) {
+  return mandates_->resume(pack_record(old_record), only_copies);
 }
 
 std::string Consensus::obstacle() const {

@@ -29,12 +29,12 @@ class Consensus {
   void found();
 
   // Lets a cluster that has no quorum go on from the best log of those present, and commits
-  // `record` first, then their addresses and a new id for the cluster. They must be a majority.
-  // With `only_copies` they must be a lone voter, or all that can be called, each damaged, with
-  // copies of most folders. Returns what was at risk, or nothing if there is a quorum and it did
-  // nothing. Throws as found() does. If a node of release 0.4.0 is present, the id stays, and
-  // `old_record` takes the place of `record`.
-  std::optional<Shortfall> resume(BytesView record, BytesView old_record, bool only_copies);
+  // its StateMachine::resumption() first, then their addresses and a new id for the cluster. They
+  // must be a majority. With `only_copies` they must be a lone voter, or all that can be called,
+  // each damaged, with copies of most folders. Returns what was at risk, or nothing if there is a
+  // quorum and it did nothing. Throws as found() does. If a node of release 0.4.0 is present, the
+  // id stays, and `old_record` takes the place of that record.
+  std::optional<Shortfall> resume(BytesView old_record, bool only_copies);
 
   // Empty, unless this node knows that there can be no leader until something changes. Then it says
   // what, for an operator.

@@ -14,6 +14,7 @@ struct Ledger final : StateMachine {
     names.emplace_back(record.starts_with("keep") ? record : record.substr(0, 8));
   }
   void set_members(uint64_t /*index*/, const std::vector<Member>& now) override { members = now; }
+  Bytes resumption() override { return "resumed"; }
   Bytes snapshot() override { return wire::encode(names); }
   void restore(uint64_t /*index*/, BytesView snapshot) override {
     names = wire::decode<std::vector<Bytes>>(snapshot);
@@ -126,8 +127,7 @@ TEST(Consensus, AnyNodeProposesAndReadsAtAnySize) {
     if (size == 1) {
       EXPECT_EQ(cluster.read(0), std::nullopt);
       expected.emplace_back("resumed");
-      EXPECT_TRUE(
-          cluster.on(0, [](Node& node) { node.consensus.resume("resumed", "old", false); }));
+      EXPECT_TRUE(cluster.on(0, [](Node& node) { node.consensus.resume("old", false); }));
     }
     EXPECT_EQ(cluster.read(0), expected);
     EXPECT_TRUE(cluster.world().run_until([&] { return cluster[0].consensus.caught_up(); }, 1s));
@@ -293,8 +293,7 @@ TEST(Consensus, AResumeTakesTheBestLogPresentAndTheAbsentRejoin) {
   Cluster cluster(1, 5);
   const auto resume = [&](NodeId id, bool only_copies) {
     std::optional<Shortfall> risk;
-    cluster.on(id,
-               [&](Node& node) { risk = node.consensus.resume("resumed", "old", only_copies); });
+    cluster.on(id, [&](Node& node) { risk = node.consensus.resume("old", only_copies); });
     return risk;
   };
   EXPECT_FALSE(resume(1, false));

@@ -17,21 +17,20 @@ struct Mandates::Order {
   static constexpr Lane kLane = Lane::kControl;
   using Reply = std::optional<Shortfall>;
 
-  std::optional<Bytes> record;  // As in Mandate.
+  std::optional<Bytes> record;  // As in a Mandate that does not rename.
   bool only_copies = false;
-  wire::Added<std::optional<Bytes>> renaming_record;  // Takes its place if the mandate renames.
 };
 
-Mandates::Mandates(net::Rpc& rpc, Driver& driver) : rpc_(rpc), driver_(driver) {
+Mandates::Mandates(net::Rpc& rpc, Driver& driver, StateMachine& machine)
+    : rpc_(rpc), driver_(driver), machine_(machine) {
   rpc.serve<Inquiry>([this](NodeId, Inquiry) { return own_account(); });
   rpc.serve<Order>([this](NodeId, const Order& order) { return carry_out(order); });
 }
 
 void Mandates::found() { carry_out({}); }
 
-std::optional<Shortfall> Mandates::resume(Bytes packed_record, Bytes packed_old_record,
-                                          bool only_copies) {
-  return carry_out({std::move(packed_old_record), only_copies, {std::move(packed_record)}});
+std::optional<Shortfall> Mandates::resume(Bytes packed_old_record, bool only_copies) {
+  return carry_out({std::move(packed_old_record), only_copies});
 }
 
 Mandates::Account Mandates::own_account() const {
@@ -171,10 +170,9 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     mandate.addresses = gather_addresses(accounts);
     mandate.renames = std::ranges::all_of(
         accounts, [](const auto& one) { return one.second.background.value.has_value(); });
-    if (mandate.renames && order.renaming_record.value)
-      mandate.record = order.renaming_record.value;
     if (stranger) mandate.overruled = stranger->last;
     check_resumable(accounts, sorted, mandate, order);
+    if (mandate.renames) mandate.record = pack(machine_.resumption());
   }
   stand(std::move(mandate));
   return sorted;

@@ -11,11 +11,11 @@ namespace tidecp::consensus {
 // the node's lock. It must live as long as the node.
 class Mandates {
  public:
-  Mandates(net::Rpc& rpc, Driver& driver);
+  Mandates(net::Rpc& rpc, Driver& driver, StateMachine& machine);
 
   // These are described in Consensus.
   void found();
-  std::optional<Shortfall> resume(Bytes packed_record, Bytes packed_old_record, bool only_copies);
+  std::optional<Shortfall> resume(Bytes packed_old_record, bool only_copies);
 
  private:
   struct Inquiry;
@@ -52,6 +52,7 @@ class Mandates {
 
   net::Rpc& rpc_;
   Driver& driver_;
+  StateMachine& machine_;
 };
 
 }  // namespace tidecp::consensus

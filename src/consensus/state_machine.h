@@ -37,6 +37,10 @@ class StateMachine {
   // Where that member last said that it serves clients, or empty.
   virtual std::string url_of(NodeId /*member*/) const { return {}; }
 
+  // The first record of a resumed history, made on the node with the best log. Throws kUnavailable
+  // if it is too early for one.
+  virtual Bytes resumption() { return {}; }
+
   virtual Bytes snapshot() = 0;
 
   // Replaces the whole state.

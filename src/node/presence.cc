@@ -99,6 +99,7 @@ void Presence::register_once() {
 
   if (state.roster.find(options_.self) == nullptr) return;
   if (!has_arrived()) ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
+  ledger.record_birth();
   if (has_arrived()) audit_disk();
 }
 

@@ -56,13 +56,28 @@ void Ledger::confirm_by(Time deadline) {
 }
 
 std::optional<consensus::Shortfall> Ledger::resume(bool only_copies) {
-  const int64_t second = env_.wall_seconds();
-  const uint64_t random = env_.random();
-  auto shortfall = consensus_.resume(encode(Record(renumber_at(second, random))),
-                                     encode(Record(skip_at(second, random))), only_copies);
-  // The next resumption must read a later time, however soon it comes.
-  if (shortfall && env_.wall_seconds() == second) env_.sleep(1s);
+  const Skip skip = skip_at(env_.wall_seconds(), env_.random());
+  auto shortfall = consensus_.resume(encode(Record(skip)), only_copies);
+  if (shortfall)
+    env_.sleep(1s);  // The next resumption must read a later time, however soon it comes.
   return shortfall;
+}
+
+Bytes Ledger::resumption() {
+  const int64_t now = env_.wall_seconds();
+  const int64_t born = state_.later.born;
+  if (const int64_t seconds = seconds_too_early(now, born, state_.next_version()); seconds > 0) {
+    throw Error(Code::kUnavailable,
+                "the last resume was so recent that version numbers cannot jump again yet: try "
+                "again in {} s",
+                seconds);
+  }
+  return encode(Record(renumber_at(now, born, state_.next_version(), env_.random())));
+}
+
+void Ledger::record_birth() {
+  const int64_t now = env_.wall_seconds();
+  if (state_.awaits_birth() && is_plausible(now)) propose(Birth{now});
 }
 
 void Ledger::refuse_if_removed() const {

@@ -30,6 +30,9 @@ class Ledger : private consensus::StateMachine {
   // See Consensus::resume(). Version numbers then jump past any that the lost history gave out.
   std::optional<consensus::Shortfall> resume(bool only_copies);
 
+  // Commits the time of a founding that has just happened, if there is one.
+  void record_birth();
+
   // The leader sends nothing to a node that has left, so a wait there could only time out.
   void refuse_if_removed() const;
 
@@ -72,6 +75,7 @@ class Ledger : private consensus::StateMachine {
   void set_members(uint64_t index, const std::vector<consensus::Member>& members) override;
   uint32_t protocol() const override { return state_.roster.protocol(); }
   std::string url_of(NodeId member) const override;
+  Bytes resumption() override;
   Bytes snapshot() override;
   void restore(uint64_t index, BytesView snapshot) override;
 

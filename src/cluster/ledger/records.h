@@ -262,8 +262,13 @@ struct Sizing {
   uint64_t planned_bytes = 0;  // The room that a failure would have left when none was last full.
 };
 
+// When the cluster was founded, in Unix time. It sets the pace of the numbers: see skip.h.
+struct Birth {
+  int64_t wall_seconds = 0;
+};
+
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
                             Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
-                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing>;
+                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth>;
 
 }  // namespace tidecp::ledger

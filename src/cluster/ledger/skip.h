@@ -1,16 +1,29 @@
 #pragma once
 
 // Where version numbers go on after a resume. A restored cluster has forgotten which numbers it has
-// used, and only the wall clock is left to order two restores. So the numbers follow the clock, at
-// a million a second, and nothing may put them ahead of it. The ids of new components and findings
-// then start from the same number.
+// used, and only the wall clock is left to order two restores. So the numbers follow the clock, and
+// nothing may put them ahead of it. Each resume also adds at least a billion, so one that comes
+// before the clock has earned that must wait. The ids of new components and findings then start
+// from the same number.
+//
+// `born` is the wall time of the cluster's founding, or 0 if that is not known.
 
 #include "cluster/ledger/records.h"
 
 namespace tidecp::ledger {
 
-// For a resume at that wall time, which may be wrong.
-Renumber renumber_at(int64_t wall_seconds, uint64_t random);
+// Whether a clock that says so may be right.
+bool is_plausible(int64_t wall_seconds);
+
+// The number that belongs to a plausible wall time. It gains a billion a second in a new cluster,
+// and ever less later on, so that it stays exact in JSON.
+Version number_at(int64_t wall_seconds, int64_t born);
+
+// How long a resume must wait, if `next` is the number that it would replace.
+int64_t seconds_too_early(int64_t wall_seconds, int64_t born, Version next);
+
+// For a resume that is not too early, at a wall time that may be wrong.
+Renumber renumber_at(int64_t wall_seconds, int64_t born, Version next, uint64_t random);
 
 // The same if a node of release 0.4.0 takes part. It always adds the gap, so that is kept small.
 Skip skip_at(int64_t wall_seconds, uint64_t random);

@@ -9,21 +9,52 @@ namespace {
 
 constexpr int64_t kNow = 1'800'000'000;
 
-Version resumed(Version next, int64_t wall_seconds, uint64_t random = 0) {
-  return number_after(renumber_at(wall_seconds, random), next);
+constexpr int64_t kYear = 365 * 86'400;
+
+Version resumed(Version next, int64_t wall_seconds, uint64_t random = 0, int64_t born = 0) {
+  return number_after(renumber_at(wall_seconds, born, next, random), next);
 }
 
-TEST(Skip, RestoresAscendWhicheverBackupEachTakes) {
-  std::vector<Version> backups = {5};
-  Version seen = 1000;
-  for (int64_t second = kNow; second < kNow + 50; ++second) {
-    const uint64_t random = mix(second);
-    const Version next = resumed(backups[random % backups.size()], second, random);
-    ASSERT_GT(next, seen);
-    backups.push_back(next + 10);
-    seen = next + 1000;
+// At each age, half of the resumes restore some backup, and all come as early as they may.
+TEST(Skip, EachResumeJumpsABillionAndAscendsWhicheverBackupItTakes) {
+  for (const int64_t born : {int64_t{0}, kNow}) {
+    std::vector<Version> backups = {5};
+    Version seen = 1000;
+    for (const int64_t age : {int64_t{0}, int64_t{262'100}, kYear, 5 * kYear, 130 * kYear}) {
+      for (int64_t turn = 0, second = kNow + age; turn < 100; ++turn, ++second) {
+        const uint64_t random = mix(second);
+        const Version held = turn % 2 == 0 ? seen : backups[random % backups.size()];
+        const int64_t wait = seconds_too_early(second, born, held);
+        ASSERT_LE(wait, born == 0 || age > kYear ? 1000 : age < kYear ? 2 : 64);
+        const Version next = resumed(held, second += wait, random, born);
+        ASSERT_GT(next, seen);
+        ASSERT_GE(next, held + 1'000'000'000);
+        backups.push_back(next + 10);
+        seen = next + 1000;
+      }
+    }
+    EXPECT_LT(seen, uint64_t{1} << 53);
   }
-  EXPECT_LT(seen, uint64_t{1} << 53);
+}
+
+TEST(Skip, NobodyWaitsForAClockThatIsBeforeTheFounding) {
+  const Version next = resumed(5, kNow, 0, kNow + kYear);
+  EXPECT_EQ(seconds_too_early(kNow + 5, kNow + kYear, next), 0);
+  EXPECT_GE(resumed(next, kNow + 5, 0, kNow + kYear), next + 1'000'000'000);
+}
+
+TEST(Skip, OnlyAClusterThatHasHadNoBatchLearnsItsBirth) {
+  for (const bool has_run : {false, true}) {
+    State state;
+    state.set_members({{0, "a"}});
+    state.apply(1, Boot{0, 100});
+    state.apply(2, Attempt{{0}});
+    const Offer offer{{.id = {0}, .era = 2, .holders = {0}}, 0, {{{"p", 0}, 0, 1}}};
+    if (has_run) state.apply(3, Advance{.admit = {offer}});
+    state.apply(4, Birth{kNow});
+    state.apply(5, Birth{kNow + 1});
+    EXPECT_EQ(state.later.born, has_run ? 0 : kNow);
+  }
 }
 
 TEST(Skip, AWrongClockStillJumps) {
@@ -40,9 +71,9 @@ TEST(Skip, AnAbsentMemberOfAnOlderReleaseHoldsNoNumberBack) {
   state.set_members({{0, "a"}, {1, "b"}});
   state.apply(1, Boot{0, 100});
   ASSERT_LT(state.roster.protocol(), kLevel5);
-  for (const int64_t second : {kNow, kNow + 1}) {
-    state.apply(2, renumber_at(second, 0));
-    EXPECT_EQ(state.next_version(), second * 1'000'000);
+  for (const int64_t second : {kNow, kNow + 10}) {
+    state.apply(2, renumber_at(second, 0, state.next_version(), 0));
+    EXPECT_EQ(state.next_version(), number_at(second, 0));
     EXPECT_EQ(state.findings->next_id, state.next_version());
   }
 }

@@ -350,6 +350,10 @@ void State::on(uint64_t index, const Renumber& renumber) {
   findings = Shared(std::move(next));
 }
 
+void State::on(uint64_t /*index*/, const Birth& birth) {
+  if (awaits_birth()) later.born = birth.wall_seconds;
+}
+
 void State::go_on_from(uint64_t index, Version version) {
   least_version = version;
   // The workers may have staged rows under the number that is now skipped.

@@ -54,6 +54,8 @@ struct State {
     fragments::NodeSet spared;  // Of the workers. None of them owns a tile, and they are never all.
     Sizing sizing;
 
+    int64_t born = 0;  // From the Birth record, if there is one.
+
     static Later read(wire::Reader& reader);
   };
 
@@ -84,6 +86,12 @@ struct State {
   std::map<NodeId, Relief> relieved;
 
   Later later;
+
+  // Backups of one cluster must agree on its birth, so one that has had a batch never gets it.
+  bool awaits_birth() const {
+    return roster.protocol() >= kLevel5 && later.born == 0 && catalog.last() == 0 &&
+           least_version == 0;
+  }
 
   // Null before the first version.
   const Published* latest() const;
@@ -173,6 +181,7 @@ struct State {
   void on(uint64_t index, const Retain& retain);
   void on(uint64_t index, const Skip& skip);
   void on(uint64_t index, const Renumber& renumber);
+  void on(uint64_t index, const Birth& birth);
   void on(uint64_t index, const Relieve& relieve);
 
   void publish(uint64_t index, const Publication& publication);

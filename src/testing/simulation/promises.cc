@@ -12,7 +12,7 @@ constexpr Duration kUnpinnedLife = 10s;
 
 std::string name(const ledger::BatchId& id) { return fmt::format("{}/{}", id.producer, id.seq); }
 
-constexpr Version kLeastJump = 500'000;  // Of a resume.
+constexpr Version kLeastJump = 500'000'000;  // Of a resume.
 
 std::map<Version, const Document*> versions_of(const History& history) {
   std::map<Version, const Document*> versions;
