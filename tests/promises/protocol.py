@@ -15,8 +15,7 @@ from .record import FULL_DISKS, NO_ANSWER, NO_LONGER_ALONE, Put, Read, entries_i
 
 Verdicts = Iterator[str | None]
 
-VERSION_JUMP = 10**9  # The least that a resume adds, unless it soon follows another.
-JUMP_PER_SECOND = 10**6  # What it adds then.
+VERSION_JUMP = 10**9  # The least that a resume adds.
 UNPINNED_SECONDS = 10
 FAILOVER_SECONDS = 5  # A version that was complete when its holders failed may be published this much later.
 CLOCK_RATE_ERROR = 1e-3  # Between the monotonic clocks of two machines.
@@ -197,7 +196,7 @@ def versions_stay_readable(history: History, may_be_lost: bool = False) -> Verdi
         if read.asked is None:
             yield unless(read.status == 200, "the latest version is gone:", read)
             continue
-        if read.asked - max(0, seen.below(read.asked + 1)) > JUMP_PER_SECOND // 2:
+        if read.asked - max(0, seen.below(read.asked + 1)) > VERSION_JUMP // 2:
             continue  # A resume skipped this number.
         if pinned or read.end < last_older.below(read.asked + 1) + UNPINNED_SECONDS:
             yield unless(read.status == 200, "a pinned" if pinned else "a young", "version is gone:", read)
