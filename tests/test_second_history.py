@@ -1,6 +1,7 @@
 """No timer starts a history: neither an old disk, nor `init` or `--join` in the wrong place."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -169,3 +170,27 @@ def test_up_does_not_resume_a_lone_folder_from_before_its_cluster_grew(
     cluster.nodes += others
     publish(client, "late", [Workload().batch(1)])
     assert set(cluster.transport.get(f"{founder.url}/v1/versions/latest").json()["covers"]) == {"grown", "late"}
+
+
+def test_join_stops_a_trial_of_three_although_the_contact_answers_late(machines: Machines) -> None:
+    (contact,), trial = machines.found(1), machines.found(3)
+    kill([contact, *trial])
+    for node in trial:
+        node.argv[node.argv.index("--peers")] = "--join"
+        node.set_flag("--join", contact.url)
+    start(trial)
+    machines.await_up(trial)
+    time.sleep(3)  # In which they ask again, as members of a running cluster.
+    contact.start()
+    eventually("them to stop", lambda: not any(node.is_running() for node in trial))
+    assert all("holds another cluster" in said(node) for node in trial)
+
+
+def test_a_cluster_with_no_batch_takes_one_after_a_resume(machines: Machines) -> None:
+    *two, _ = nodes = machines.found(3)
+    before = machines.transport.get(f"{two[0].url}/v1/versions/latest").status
+    reboot(nodes)
+    start(two)
+    machines.resume(two)
+    eventually("the same answer", lambda: machines.transport.get(f"{two[0].url}/v1/versions/latest").status == before)
+    assert machines.publish(two[1], "first") == {"first"}

@@ -18,11 +18,18 @@ bool share_an_address(const Members& some, const Members& others) {
 }
 
 // A peer's place in the operator's list is its id. After a removal the ids have gaps, which a list
-// of just the members skips. A wrong guess does no harm, since a caller says whom it wants.
+// of just the members skips. Where both readings fit, the one wins under which more of the peers
+// are where the log has them.
 Members identify(Members peers, const Members& stored, NodeId self, const std::string& own) {
   const size_t place = std::ranges::find(peers, own, &Member::address) - peers.begin();
   if (peers.size() == stored.size() && place < stored.size() && stored[place].id == self) {
-    for (size_t i = 0; i < peers.size(); ++i) peers[i].id = stored[i].id;
+    Members skipping = peers;
+    for (size_t i = 0; i < peers.size(); ++i) skipping[i].id = stored[i].id;
+    const auto unmoved = [&](const Members& reading) {
+      return std::ranges::count_if(
+          reading, [&](const Member& one) { return lists(stored, one.id, one.address); });
+    };
+    if (place != self || unmoved(skipping) >= unmoved(peers)) return skipping;
   } else if (place < peers.size() && place != self && find_member(stored, self) != nullptr) {
     throw Error(Code::kInvalid,
                 "this folder is node {}'s: --peers must list nodes {} in that order", self,

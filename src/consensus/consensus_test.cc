@@ -14,7 +14,7 @@ struct Ledger final : StateMachine {
     names.emplace_back(record.starts_with("keep") ? record : record.substr(0, 8));
   }
   void set_members(uint64_t /*index*/, const std::vector<Member>& now) override { members = now; }
-  Bytes resumption() override { return "resumed"; }
+  Bytes resumption(int64_t /*wall_seconds*/) override { return "resumed"; }
   Bytes snapshot() override { return wire::encode(names); }
   void restore(uint64_t /*index*/, BytesView snapshot) override {
     names = wire::decode<std::vector<Bytes>>(snapshot);

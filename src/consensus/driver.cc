@@ -249,6 +249,7 @@ void Driver::mark_company(bool has_company) {
 bool Driver::try_write(const Write& write, bool has_company) {
   try {
     mark_company(has_company);
+    if (machine_.protocol() >= kLevel5) env_.witness().take_over();
     storage_.write(write);
     return true;
   } catch (const Error& error) {

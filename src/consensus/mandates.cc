@@ -5,6 +5,17 @@
 #include "base/bytes.h"
 
 namespace tidecp::consensus {
+namespace {
+
+// How far the middle one of some clocks is ahead of this node's. Of two it is the later. A second
+// may be no more than the time that an answer took.
+int64_t middle_lead(std::vector<int64_t> leads) {
+  std::ranges::sort(leads);
+  const int64_t lead = leads.empty() ? 0 : leads[leads.size() / 2];
+  return std::abs(lead) > 1 ? lead : 0;
+}
+
+}  // namespace
 
 struct Mandates::Inquiry {
   static constexpr net::MessageKind kKind = 30;
@@ -40,13 +51,13 @@ Mandates::Account Mandates::own_account() const {
   for (const Member& member : raft.log().members()) {
     account.addresses = checksum(member.address, account.addresses);
   }
-  account.background.value = {driver_.address(), raft.badge().cluster, raft.log().lineage(),
-                              raft.stranger(), raft.stranger_calls()};
+  account.background.value = {driver_.address(), raft.badge().cluster,  raft.log().lineage(),
+                              raft.stranger(),   raft.stranger_calls(), rpc_.env().wall_seconds()};
   return account;
 }
 
 // Time limits only who is found present. What is then safe is the operator's word.
-Mandates::Accounts Mandates::survey() {
+Mandates::Accounts Mandates::survey(std::vector<int64_t>& clock_leads) {
   Env& env = rpc_.env();
   const Members members = driver_.raft().electorate().widest();
   const Timing timing(members.size());
@@ -62,7 +73,12 @@ Mandates::Accounts Mandates::survey() {
     while (accounts.size() < voters && env.now() < resend_at) {
       const auto answer = calls.next(resend_at);
       if (!answer) env.sleep(resend_at - env.now());
-      if (answer && answer->reply) accounts[answer->from] = *answer->reply;
+      if (!answer || !answer->reply) continue;
+      const bool is_new = accounts.insert_or_assign(answer->from, *answer->reply).second;
+      if (const std::optional<Background>& known = answer->reply->background.value;
+          known && is_new) {
+        clock_leads.push_back(known->wall_seconds - env.wall_seconds());
+      }
     }
   }
   return accounts;
@@ -138,7 +154,8 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
   if (own_account().has_records && !order.record) {
     throw Error(Code::kConflict, "the cluster exists already");
   }
-  Accounts accounts = survey();
+  std::vector<int64_t> clock_leads;
+  Accounts accounts = survey(clock_leads);
   const bool answered = accounts.contains(rpc_.self());
   drop_superseded(accounts);
   const Log& log = driver_.raft().log();
@@ -172,7 +189,8 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
         accounts, [](const auto& one) { return one.second.background.value.has_value(); });
     if (stranger) mandate.overruled = stranger->last;
     check_resumable(accounts, sorted, mandate, order);
-    if (mandate.renames) mandate.record = pack(machine_.resumption());
+    const int64_t now = rpc_.env().wall_seconds() + middle_lead(std::move(clock_leads));
+    if (mandate.renames) mandate.record = pack(machine_.resumption(now));
   }
   stand(std::move(mandate));
   return sorted;

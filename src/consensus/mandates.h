@@ -28,6 +28,7 @@ class Mandates {
     Lineage lineage;
     std::optional<Stranger> stranger;
     bool stranger_calls = false;
+    int64_t wall_seconds = 0;
   };
 
   struct Account {
@@ -40,7 +41,7 @@ class Mandates {
   using Accounts = std::map<NodeId, Account>;
 
   Account own_account() const;
-  Accounts survey();
+  Accounts survey(std::vector<int64_t>& clock_leads);
   static void drop_superseded(Accounts& accounts);
   std::optional<Stranger> find_stranger(const Accounts& accounts, const Order& order) const;
   std::map<NodeId, std::string> gather_addresses(const Accounts& accounts) const;

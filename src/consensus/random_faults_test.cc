@@ -119,6 +119,9 @@ class Scenario {
       if (!cluster_.is_up(id) || cluster_.leader()) continue;
       const std::optional<Shortfall>& shortfall = cluster_.raft(id).shortfall();
       if (!shortfall || !shortfall->absent.empty() || !shortfall->damaged.empty()) continue;
+      const Electorate electorate = cluster_.raft(id).electorate();
+      const bool was_lone = electorate.before != nullptr && count_voters(*electorate.before) == 1;
+      if (count_voters(electorate.members) != 1 && !was_lone) continue;
       cluster_.mandate(id, {{}, "resumed"});
       cluster_.run_until(5s, [this] { return cluster_.leader().has_value(); });
       if (cluster_.is_up(id)) cluster_.raft(id).set_mandate(std::nullopt);

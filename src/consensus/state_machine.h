@@ -37,9 +37,9 @@ class StateMachine {
   // Where that member last said that it serves clients, or empty.
   virtual std::string url_of(NodeId /*member*/) const { return {}; }
 
-  // The first record of a resumed history, made on the node with the best log. Throws kUnavailable
-  // if it is too early for one.
-  virtual Bytes resumption() { return {}; }
+  // The first record of a resumed history, made on the node with the best log at the time that
+  // most of those present tell. Throws kUnavailable if it is too early for one.
+  virtual Bytes resumption(int64_t /*wall_seconds*/) { return {}; }
 
   virtual Bytes snapshot() = 0;
 

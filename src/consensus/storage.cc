@@ -200,7 +200,9 @@ bool Storage::is_intact() {
 // nothing that counted: whatever a damaged disk helps to agree, a majority of others holds too.
 void Storage::testify(Soundness soundness) {
   if (soundness == Soundness::kDamaged) return;
-  env_.witness().write(wire::encode(Testimony{chain_, soundness, {generation_}}));
+  Witness& witness = env_.witness();
+  witness.write(witness.is_borrowed() ? wire::encode(std::pair(chain_, soundness))
+                                      : wire::encode(Testimony{chain_, soundness, {generation_}}));
 }
 
 void Storage::append(const Update& update) {

@@ -63,8 +63,7 @@ std::optional<consensus::Shortfall> Ledger::resume(bool only_copies) {
   return shortfall;
 }
 
-Bytes Ledger::resumption() {
-  const int64_t now = env_.wall_seconds();
+Bytes Ledger::resumption(int64_t now) {
   const int64_t born = state_.later.born;
   if (const int64_t seconds = seconds_too_early(now, born, state_.next_version()); seconds > 0) {
     throw Error(Code::kUnavailable,

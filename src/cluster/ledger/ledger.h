@@ -75,7 +75,7 @@ class Ledger : private consensus::StateMachine {
   void set_members(uint64_t index, const std::vector<consensus::Member>& members) override;
   uint32_t protocol() const override { return state_.roster.protocol(); }
   std::string url_of(NodeId member) const override;
-  Bytes resumption() override;
+  Bytes resumption(int64_t now) override;
   Bytes snapshot() override;
   void restore(uint64_t index, BytesView snapshot) override;
 

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/bytes.h"
 #include "env/os/scratch_folder.h"
 
 namespace tidecp::os {
@@ -52,6 +53,23 @@ TEST_F(RealEnvTest, AWitnessBelongsToOneFolderAndOneBoot) {
 
   std::fstream(file) << "the id of another boot";
   EXPECT_EQ(env_.emplace(options).witness().read(), std::nullopt);
+}
+
+TEST_F(RealEnvTest, TheWitnessOfTheLastReleaseKeepsItsNameUntilItIsTakenOver) {
+  const Options options{.dir = scratch_ / "one", .witness_dir = scratch_ / "witnesses"};
+  env_.emplace(options).witness().write("old");
+  const std::filesystem::path own = *std::filesystem::directory_iterator(options.witness_dir);
+  const std::filesystem::path former =
+      options.witness_dir /
+      fmt::format("one-{:016x}", checksum(std::filesystem::canonical(options.dir).native()));
+  std::filesystem::rename(own, former);
+
+  EXPECT_EQ(env_.emplace(options).witness().read(), "old");
+  env_->witness().write("newer");
+  EXPECT_TRUE(std::filesystem::exists(former));
+  env_->witness().take_over();
+  EXPECT_FALSE(std::filesystem::exists(former));
+  EXPECT_EQ(env_.emplace(options).witness().read(), "newer");
 }
 
 // The folders take turns at one path, as they seem to in containers.

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <utility>
+
 #include "base/bytes.h"
 
 namespace tidecp::os {
@@ -42,17 +44,26 @@ WitnessFile::WitnessFile(Env& env, const fs::path& place, const fs::path& folder
                          std::string_view owner)
     : env_(env), path_(path_of(place, folder, owner)), former_path_(path_of(place, folder, "")) {}
 
+// False if a running node has it.
+bool WitnessFile::try_open(const fs::path& path, int flags) {
+  file_.emplace(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC | flags, 0600), path.native());
+  if (flock(file_->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) file_.reset();
+  return file_.has_value();
+}
+
+void WitnessFile::take_over() {
+  if (!std::exchange(is_borrowed_, false)) return;
+  if (rename(former_path_.c_str(), path_.c_str()) != 0 && errno != ENOENT) {
+    checked(-1, "rename", former_path_.native());
+  }
+}
+
 int WitnessFile::descriptor() {
   if (!file_) {
     boot_id_ = read_small(Descriptor(open(kBootId, O_RDONLY | O_CLOEXEC), kBootId).get(), kBootId);
     make_own_folder(path_.parent_path());
-    if (rename(former_path_.c_str(), path_.c_str()) != 0 && errno != ENOENT) {
-      checked(-1, "rename", former_path_.native());
-    }
-    file_.emplace(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
-                  path_.native());
-    if (flock(file_->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-      file_.reset();
+    is_borrowed_ = former_path_ != path_ && fs::exists(former_path_) && try_open(former_path_, 0);
+    if (!is_borrowed_ && !try_open(path_, O_CREAT)) {
       throw Error(Code::kConflict,
                   "a node of another cluster is using the witness {}: give each cluster its own "
                   "--cluster name or --witness-dir",

@@ -19,14 +19,18 @@ class WitnessFile final : public Witness {
 
   std::optional<Bytes> read() override;
   void write(BytesView bytes) override;
+  bool is_borrowed() const override { return is_borrowed_; }
+  void take_over() override;
 
  private:
+  bool try_open(const std::filesystem::path& path, int flags);
   int descriptor();
 
   Env& env_;
   const std::filesystem::path path_;
   const std::filesystem::path former_path_;  // Where release 0.4.0 keeps it.
   std::optional<Descriptor> file_;
+  bool is_borrowed_ = false;
   std::string boot_id_;
 };
 

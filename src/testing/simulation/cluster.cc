@@ -22,8 +22,12 @@ Cluster::Cluster(Plan plan) : plan_(std::move(plan)), world_(plan_.seed) {
 void Cluster::answer_lone_voters() {
   for (;; world_.run_for(500ms)) {
     const auto asks = std::ranges::find_if(members_, [this](NodeId id) {
-      return ledger(id) != nullptr &&
-             ledger(id)->consensus().obstacle().starts_with("the only voter");
+      if (ledger(id) == nullptr) return false;
+      const consensus::Consensus& consensus = ledger(id)->consensus();
+      // While the voters change, the log has the new ones and the roster the old.
+      const bool is_lone = consensus::count_voters(consensus.members()) == 1 ||
+                           ledger(id)->state().roster.voters().size() == 1;
+      return is_lone && consensus.obstacle().starts_with("the only voter");
     });
     if (asks == members_.end() || !no_disk_went_back()) continue;
     if (!ask(*asks, [](node::Node& node) { node.resume(false); })) mark("a lone voter was resumed");

@@ -1,6 +1,7 @@
 // Reads that fail and bytes that rot, where no other node can make up for them. And what a resume
 // does to the numbers that clients have seen.
 
+#include "cluster/ledger/skip.h"
 #include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
@@ -85,6 +86,28 @@ TEST_F(Disks, TheScrubMendsWhatTheNextStartWouldMiss) {
 }
 
 using Resumes = Scenario;
+
+TEST_F(Resumes, OneWrongClockDoesNotSetTheNumbers) {
+  found(5);
+  const int64_t born = state().later.born;
+  for (const NodeId wrong : {0, 1, 2}) {
+    for (const NodeId node : cluster().members()) {
+      cluster().stop(node, true);
+      cluster().machine(node).conditions().wall_skew_seconds = node == wrong ? 0 : 200'000;
+    }
+    for (const NodeId node : {0, 1, 2}) cluster().start(node);
+    const Version least =
+        ledger::number_at(cluster().machine(4).wall_seconds(), born);
+    const auto resumed = [&] {
+      return !cluster().ask(wrong, [](node::Node& node) { node.resume(false); });
+    };
+    ASSERT_TRUE(world().run_until(resumed, 20s, 500ms));
+    EXPECT_GE(state().least_version, least);
+    EXPECT_LT(state().least_version, least + 30'000'000'000);
+    for (const NodeId node : {3, 4}) cluster().start(node);
+    demand_convergence(cluster(), clients());
+  }
+}
 
 TEST_F(Resumes, LatestAndResendsNameNoVersionFromBeforeTheJump) {
   found(3);

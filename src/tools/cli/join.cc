@@ -24,18 +24,25 @@ constexpr Duration kQuestionPatience = 2s;
 // The cluster may not have noticed yet that the node to be replaced is gone.
 constexpr Duration kConflictPatience = 15s;
 
+constexpr std::string_view kConfirmationPrefix = "joined-";
+
 // An empty file, which says that the folder has a history, and that it is these contacts'. Later
 // their addresses may go to another cluster, and that must not stop this node.
+// With no contacts, it says that the folder began as a founder's.
 std::filesystem::path confirmation(const Join& join) {
   uint64_t sum = 0;
   for (const std::string& contact : join.contacts) sum = checksum(contact, sum);
-  return join.machine.dir / fmt::format("joined-{:016x}", sum);
+  return join.machine.dir / fmt::format("{}{:016x}", kConfirmationPrefix, sum);
 }
 
 bool is_confirmed(const Join& join) { return std::filesystem::exists(confirmation(join)); }
 
-void note_confirmed(const Join& join) {
-  if (!is_confirmed(join)) os::write_new_file(confirmation(join), "");
+// The operator has then pointed the folder at these contacts later, and only they can confirm it.
+bool is_confirmed_for_others(const Join& join) {
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(join.machine.dir), [](const auto& file) {
+        return file.path().filename().native().starts_with(kConfirmationPrefix);
+      });
 }
 
 bool has_history(const Join& join, NodeId id) {
@@ -187,8 +194,10 @@ void keep_asking(const Join& join, Seat seat, consensus::Consensus& consensus, E
     try {
       const Origin own = origin_of(seat.id, consensus, env);
       // Its own cluster runs, and the contacts' addresses may go to another at any time.
-      if (!own.is_lone_founder && locked(env, [&] { return consensus.caught_up(); }))
+      if (!own.is_lone_founder && !is_confirmed_for_others(join) &&
+          locked(env, [&] { return consensus.caught_up(); })) {
         return note_confirmed(join);
+      }
       if (seat.is_hearsay && own.lineage.empty()) check_hearsay(join, seat);
       if (try_to_confirm(join, seat.id, own)) return;
     } catch (const Error& error) {
@@ -198,6 +207,10 @@ void keep_asking(const Join& join, Seat seat, consensus::Consensus& consensus, E
 }
 
 }  // namespace
+
+void note_confirmed(const Join& join) {
+  if (!is_confirmed(join)) os::write_new_file(confirmation(join), "");
+}
 
 Seat find_seat(const Join& join, const std::optional<StoredId>& stored) {
   if (stored && has_history(join, stored->id)) return {stored->id};

@@ -33,6 +33,9 @@ struct Seat {
 // does, it takes the id that a member calls it by.
 Seat find_seat(const Join& join, const std::optional<StoredId>& stored);
 
+// Records that the folder's history is that of these contacts, or with none, a founder's own.
+void note_confirmed(const Join& join);
+
 // Call it once the node has been made. Throws kConflict if the folder's history is not that of the
 // contacts' cluster, and has a copied folder take its member's place there. While no contact
 // answers it asks again in the background, and may then stop the node. Only a founder that would be

@@ -130,7 +130,10 @@ Seat identify(const Flags& flags, const Join& join) {
     throw Error(Code::kConflict, "{} belongs to node {}, and this is node {}", flags.dir.string(),
                 stored->id, place);
   }
-  if (!stored) os::write_new_file(path_of(place), "");
+  if (!stored) {
+    note_confirmed(join);
+    os::write_new_file(path_of(place), "");
+  }
   return {stored ? stored->id : place};
 }
 
