@@ -8,12 +8,12 @@ limit".
 **Cause:** A snapshot of any size was written, and one of over 1 GiB was refused when read. Each pinned version keeps
 its revisions of the findings, and only the number of pins was bounded.
 
-**Fix:** A snapshot is bounded only by what its frame could hold, so such a folder opens. A pin that would take the
-pinned versions past 64 MiB gets 429 (`cluster/ledger/pin_budget.cc`). The ledger's other parts were already bounded by
+**Fix:** A snapshot is bounded only by what its frame could hold, so such a folder opens. Large findings of pinned
+versions leave the ledger: see [few_pins_exhaust_the_budget](few_pins_exhaust_the_budget.md). The ledger's other parts were already bounded by
 counts. The same mistake was in the surveys: the most findings that may be listed did not fit one record, so they were
 never recorded. A large survey now takes several.
 
-**Test:** `Applier.ASnapshotOfMoreThanAGibibyteIsReadBack`, `StateTest.PinsKeepOnlySoManyBytesOfFindings` and
+**Test:** `Applier.ASnapshotOfMoreThanAGibibyteIsReadBack`, `StateTest.PinsKeepNoStoredFindingsInTheBook` and
 `Sizes.TheMostScansThatAreListedAreRecordedInPartsThatEachFitARecord`.
 
-**Cost:** While thousands of wide findings keep changing, only a few versions can be pinned at once.
+**Cost:** See there.

@@ -52,6 +52,11 @@ std::optional<Step> Conductor::decide(const Situation& now) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
   Step step{.version = state.next_version(), .reading = now.reading, .through = now.share.through};
+  if (!state.must_open_window()) {
+    last_under_window_.reset();
+  } else if (!last_under_window_) {
+    last_under_window_ = state.catalog.last();
+  }
   step.open_window.value = should_open_window(now);
   if (step.open_window.value) return step;
 
@@ -86,8 +91,9 @@ std::optional<Step> Conductor::decide(const Situation& now) {
 // It saves the share, which must therefore be the latest version's, and whole.
 bool Conductor::should_open_window(const Situation& now) const {
   const ledger::State& state = attempt_.state();
-  return state.must_open_window() && !now.unpublished && !now.share.arrears && !now.expiring &&
-         !now.reading && attempt_.env().now() >= next_opening_ && !is_too_wasteful_to_save(state);
+  return last_under_window_ && now.share.through >= *last_under_window_ && !now.unpublished &&
+         !now.share.arrears && !now.expiring && !now.reading &&
+         attempt_.env().now() >= next_opening_ && !is_too_wasteful_to_save(state);
 }
 
 bool Conductor::is_log_too_long() const {

@@ -89,6 +89,9 @@ class Conductor {
   double load_growth_ = 1;
   Time next_checkpoint_;
   Time next_opening_;
+  // While the window must open: the last stripe whose batches may have been told that it left rows
+  // out.
+  std::optional<ledger::StripeNumber> last_under_window_;
   Time saved_at_;
   Duration save_took_{};
 };

@@ -38,11 +38,7 @@ std::optional<uint64_t> Window::horizon(const TimeCounts& times) {
     return !(is_late && state_.must_open_window()) &&
            !((is_late || is_ahead()) && is_about_to_grow());
   };
-  if (!ledger_.wait_until(env.now() + kChangePatience, is_settled)) {
-    throw Error(Code::kUnavailable,
-                "retention has changed, and the cluster cannot store rows outside the old window "
-                "until it has saved the tensor");
-  }
+  await_change(is_settled);
   if (!is_ahead()) return std::nullopt;
 
   // The members of a new cluster may be about to agree.
@@ -50,6 +46,22 @@ std::optional<uint64_t> Window::horizon(const TimeCounts& times) {
                      [&] { return state_.retained_bins != 0 || state_.latest() != nullptr; });
   if (state_.retained_bins == 0) return std::nullopt;
   return horizon_at(latest_clock());
+}
+
+void Window::await_change(absl::FunctionRef<bool()> is_settled) {
+  if (!ledger_.wait_until(rpc_.env().now() + kChangePatience, is_settled)) {
+    throw Error(Code::kUnavailable,
+                "retention has changed, and the cluster cannot store rows outside the old window "
+                "until it has saved the tensor");
+  }
+}
+
+uint64_t Window::count_late(const TimeCounts& times, Version version) {
+  await_change([&] {
+    return !state_.must_open_window() || version <= state_.latest_version() ||
+           entries_before(times) == 0;
+  });
+  return entries_before(times, version);
 }
 
 uint64_t Window::entries_before(const TimeCounts& times, Version version) const {

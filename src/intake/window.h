@@ -21,10 +21,13 @@ class Window {
   // kUnavailable if it cannot tell in time which rows to keep.
   std::optional<uint64_t> horizon(const TimeCounts& times);
 
-  // How many of them lie before the latest version's window, or before any since `version`.
-  uint64_t entries_before(const TimeCounts& times, Version version = ~Version{0}) const;
+  // How many of them are too old to be stored, in a batch that was given to `version`. While the
+  // window is about to open, only that version tells, so this waits for it. Throws as horizon().
+  uint64_t count_late(const TimeCounts& times, Version version);
 
  private:
+  uint64_t entries_before(const TimeCounts& times, Version version = ~Version{0}) const;
+  void await_change(absl::FunctionRef<bool()> is_settled);
   bool is_about_to_grow() const;
   uint64_t horizon_at(int64_t wall_seconds) const;
   int64_t latest_clock();

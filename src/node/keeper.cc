@@ -1,8 +1,10 @@
 #include "node/keeper.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/refusals.h"
+#include "findings/sizes.h"
 
 namespace tidecp::node {
 namespace {
@@ -20,6 +22,29 @@ constexpr Duration kLongestWait = 10min;
 constexpr Duration kAfterFailure = 3s;
 constexpr Duration kAfterLoss = 5min;
 constexpr Duration kHold = 30s;
+
+// Smaller findings stay in the ledger. All versions that may be pinned then take 64 MiB there.
+constexpr size_t kMostFindingBytesInLedger = 64 << 10;
+constexpr size_t kCachedBooks = 2;
+
+using StoredFindings = std::pair<findings::Book, findings::Details>;
+
+// The part of the book that one version lists.
+Shared<findings::Book> excerpt(const findings::Book& book, Version version) {
+  findings::Book part{.surveyed = {{version, book.surveyed_batches(version)}}};
+  std::ranges::copy_if(book.revisions, std::back_inserter(part.revisions),
+                       [&](const auto& revision) { return revision.is_in(version); });
+  return Shared(std::move(part));
+}
+
+template <class Content>
+Content decode(Env& env, BytesView bytes) {
+  return unlocked(env, [&] {
+    wire::Reader reader(bytes);
+    reader.format("a pinned version", kFormat, kFormat);
+    return wire::decode<Content>(reader.rest());
+  });
+}
 
 using Shares = std::map<NodeId, factors::Rows>;
 
@@ -155,6 +180,9 @@ void Keeper::write(Version version) {
   writing_ = version;
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
   ledger::Keep record{version};
+  const Shared<findings::Book> book = state_.has_stored_findings(version)
+                                          ? findings_of(version)
+                                          : excerpt(*state_.findings, version);
   Shares shares;
   size_t bytes = 0;
   for (const NodeId owner : *location.workers) {
@@ -169,6 +197,10 @@ void Keeper::write(Version version) {
       note_progress();
     }
   }
+  if (findings::bytes_listed_in(*book, {&version, 1}) > kMostFindingBytesInLedger) {
+    record.bundles.push_back(
+        write_bundle(ledger::Bundle::kFindings, StoredFindings(*book, book->details())));
+  }
   site_.ledger.propose(record);
   const auto kept = state_.later.kept.find(version);
   if (kept == state_.later.kept.end() ||
@@ -177,8 +209,9 @@ void Keeper::write(Version version) {
   }
 }
 
-ledger::Bundle Keeper::write_bundle(NodeId last_owner, const Shares& shares) {
-  const Bytes bytes = unlocked(env_, [&] { return wire::encode(std::pair(kFormat, shares)); });
+template <class Content>
+ledger::Bundle Keeper::write_bundle(NodeId last_owner, const Content& content) {
+  const Bytes bytes = unlocked(env_, [&] { return wire::encode(std::pair(kFormat, content)); });
   const auto segment = [&](size_t number) {
     if (number > 0 || env_.now() >= hold_at_) note_progress();
     return bytes.substr(number * kSegmentBytes, kSegmentBytes);
@@ -198,10 +231,35 @@ void Keeper::note_progress() {
 }
 
 factors::Rows Keeper::read(const versions::Holding& share) const {
-  const std::vector<ledger::Bundle>& bundles = state_.later.kept.at(share.version);
-  const auto found =
-      std::ranges::lower_bound(bundles, share.owner, {}, &ledger::Bundle::last_owner);
-  if (found == bundles.end()) throw Error(Code::kGone, "node {} had no rows", share.owner);
+  return decode<Shares>(env_, read_bundle(share.version, share.owner))[share.owner];
+}
+
+// One at a time, so that many readers wait for one read.
+Shared<findings::Book> Keeper::findings_of(Version version) const {
+  read_findings_->wait_until(kNever, [this] { return !is_reading_findings_; });
+  for (const auto& [cached, book] : books_) {
+    if (cached == version) return book;
+  }
+  is_reading_findings_ = true;
+  const absl::Cleanup done = [this] {
+    is_reading_findings_ = false;
+    read_findings_->notify();
+  };
+  auto [book, details] =
+      decode<StoredFindings>(env_, read_bundle(version, ledger::Bundle::kFindings));
+  book.attach(details);
+  if (books_.size() == kCachedBooks) books_.pop_front();
+  return books_.emplace_back(version, Shared(std::move(book))).second;
+}
+
+Bytes Keeper::read_bundle(Version version, NodeId owner) const {
+  if (!state_.later.kept.contains(version))
+    throw Error(Code::kGone, "version {} has expired", version);
+  const std::vector<ledger::Bundle>& bundles = state_.later.kept.at(version);
+  const auto found = std::ranges::lower_bound(bundles, owner, {}, &ledger::Bundle::last_owner);
+  if (found == bundles.end() || (found->has_findings() && owner != found->last_owner)) {
+    throw Error(Code::kGone, "node {} had no rows", owner);
+  }
   const fragments::Receipt receipt = found->receipt;
   for (const auto& [node, member] : state_.roster.members) {
     if (!state_.is_worker(node)) site_.log.doubt(node);
@@ -213,20 +271,15 @@ factors::Rows Keeper::read(const versions::Holding& share) const {
     }
   } catch (const Error& error) {
     // The copy may have been replaced meanwhile, or its holders may be starting.
-    const auto kept = state_.later.kept.find(share.version);
+    const auto kept = state_.later.kept.find(version);
     if (kept == state_.later.kept.end()) throw;
     const auto is_same_and_lost = [&](const ledger::Bundle& bundle) {
       return bundle.receipt.id == receipt.id && bundle.receipt.holders.size() < receipt.k;
     };
     if (std::ranges::any_of(kept->second, is_same_and_lost)) throw;
-    throw Error(Code::kUnavailable, "version {} cannot be read now: {}", share.version,
-                error.what());
+    throw Error(Code::kUnavailable, "version {} cannot be read now: {}", version, error.what());
   }
-  return unlocked(env_, [&] {
-    wire::Reader reader(bytes);
-    reader.format("the rows of a pinned version", kFormat, kFormat);
-    return wire::decode<Shares>(reader.rest())[share.owner];
-  });
+  return bytes;
 }
 
 // The worker's collection of garbage would wait for a checkpoint, which a full cluster may not

@@ -1,15 +1,16 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "engine/site.h"
 
 namespace tidecp::node {
 
-// Keeps the rows of pinned versions in the fragment store, where they are as safe as the batches,
-// and reads them back for the Holder. One worker writes for all, and writes again what a lost disk
-// or a new membership has left unsafe. Use it under the node's lock. It lives as long as the node,
-// and borrows the site.
+// Keeps the rows and large findings of pinned versions in the fragment store, where they are as
+// safe as the batches, and reads them back for the Holder. One worker writes for all, and writes
+// again what a lost disk or a new membership has left unsafe. Use it under the node's lock. It
+// lives as long as the node, and borrows the site.
 class Keeper {
  public:
   explicit Keeper(const engine::Site& site);
@@ -18,6 +19,9 @@ class Keeper {
   // Returns a version, `least` or a later one, whose rows are kept. Throws kBusy if the disks have
   // no room for it, and kUnavailable if the writing makes no progress.
   Version keep(Version least);
+
+  // Of a version that has stored findings. It may wait, and throws as a read of rows does.
+  Shared<findings::Book> findings_of(Version version) const;
 
  private:
   struct Ask;
@@ -28,9 +32,11 @@ class Keeper {
   void write_forever();
   void insist_on_room(Version version) const;
   void write(Version version);
-  ledger::Bundle write_bundle(NodeId last_owner, const std::map<NodeId, factors::Rows>& shares);
+  template <class Content>
+  ledger::Bundle write_bundle(NodeId last_owner, const Content& content);
   void note_progress();
   factors::Rows read(const versions::Holding& share) const;
+  Bytes read_bundle(Version version, NodeId owner) const;
   void free_forever();
   void free_unclaimed();
 
@@ -49,6 +55,11 @@ class Keeper {
   Version writing_ = 0;
   Time hold_at_;  // When that version must be pinned, lest it expire before it is written.
   uint64_t progress_ = 0;
+
+  mutable std::deque<std::pair<Version, Shared<findings::Book>>>
+      books_;  // The last that were read.
+  mutable bool is_reading_findings_ = false;
+  const std::unique_ptr<Signal> read_findings_ = env_.make_signal();
 };
 
 }  // namespace tidecp::node

@@ -133,7 +133,7 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
     if (const char* cause = hindrance())
       throw Error(Code::kUnavailable, "this node {}: use another", cause);
     const ledger::Admission batch = intake_.put(std::move(made));
-    const uint64_t late = window_.entries_before(times, batch.version);
+    const uint64_t late = window_.count_late(times, batch.version);
     return serve::Acknowledgement{batch.entries, batch.version,
                                   std::min(late + batch.rows.ahead_of_clock, batch.entries),
                                   batch.rows.ahead_of_clock};

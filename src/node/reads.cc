@@ -11,16 +11,18 @@ constexpr Duration kStartPatience = 2s;
 constexpr Duration kPeerPatience = 3s;
 constexpr Duration kStalePeerPatience = 300ms;
 
-serve::VersionInfo info_of(const ledger::Published& published) {
+serve::VersionInfo info_of(const ledger::Published& published, const ledger::State& state) {
   const ledger::Figures& figures = published.figures;
-  serve::VersionInfo info{.version = published.version,
-                          .retired = *published.retired,
-                          .batches = published.batches,
-                          .nonzeros = figures.nonzeros,
-                          .cell_digest = figures.cell_digest,
-                          .fit = figures.fit,
-                          .fit_is_exact = figures.fit_is_exact,
-                          .window_start = figures.window_start};
+  serve::VersionInfo info{
+      .version = published.version,
+      .retired = *published.retired,
+      .batches = published.batches,
+      .nonzeros = figures.nonzeros,
+      .cell_digest = figures.cell_digest,
+      .fit = figures.fit,
+      .fit_is_exact = figures.fit_is_exact,
+      .window_start = figures.window_start,
+      .is_of_level4 = published.version < state.later.first_of_level5.value_or(~Version{0})};
   for (size_t i = 0; i < figures.columns.size(); ++i) {
     info.components.push_back(
         {figures.columns[i].id, figures.columns[i].weight, published.born[i]});
@@ -109,7 +111,7 @@ void Reads::insist_on_room(Version version, const std::string& name) const {
   if (!site_.ledger.state().has_room_for_pin(version, name)) {
     throw Error(Code::kBusy,
                 "the cluster has its limit of {} pins, of {} pinned versions, or of {} MiB for "
-                "their findings",
+                "their components and placements",
                 ledger::kPolicy.most_pins, ledger::kPolicy.most_pinned_versions,
                 ledger::kPolicy.most_pinned_bytes >> 20);
   }
@@ -161,7 +163,8 @@ ledger::Coverage Reads::coverage(Version version, Version known) const {
 std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
   const Shared<ledger::Published> published = retained(version).published;
   if (!last_info_ || last_info_->version != version) {
-    last_info_ = std::make_shared<const serve::VersionInfo>(info_of(*published));
+    last_info_ =
+        std::make_shared<const serve::VersionInfo>(info_of(*published, site_.ledger.state()));
   }
   auto view = std::make_shared<const VersionView>(*this, published, last_info_,
                                                   site_.ledger.learnt_at(version), confirmed);

@@ -25,6 +25,7 @@ class Reads {
                              bool confirmed) const;
   ledger::Coverage coverage(Version version, Version known) const;
   const CellReads& cells() const { return cells_; }
+  const Keeper& keeper() const { return keeper_; }
 
  private:
   std::shared_ptr<const serve::View> open(Version version, bool confirmed);

@@ -23,13 +23,24 @@ VersionView::VersionView(const Reads& reads, Shared<ledger::Published> published
       reader_(reads.site().reader),
       published_(std::move(published)),
       info_(std::move(info)),
-      findings_(reads.site().ledger.state().findings),
       learnt_at_(learnt_at),
       confirmed_(confirmed),
       location_(published_->location()) {
+  const ledger::State& state = reads.site().ledger.state();
+  if (state.lists_findings_of(published_->version)) findings_ = state.findings;
   location_.is_away = [&ledger = reads.site().ledger](NodeId node) {
     return !ledger.state().is_worker(node);
   };
+}
+
+const findings::Book& VersionView::findings() const {
+  return *locked(env_, [&] {
+    if (!findings_) {
+      Shared<findings::Book> stored = reads_.keeper().findings_of(published_->version);
+      if (!findings_) findings_ = std::move(stored);
+    }
+    return &**findings_;
+  });
 }
 
 serve::Coverage VersionView::coverage(Version known) const {

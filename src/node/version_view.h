@@ -21,7 +21,7 @@ class VersionView final : public serve::View {
   std::vector<serve::Profile> top_of_all(size_t k) const override;
   std::vector<serve::Cell> cells(const std::vector<std::vector<Key>>& among, size_t limit,
                                  const std::optional<std::vector<Key>>& after) const override;
-  const findings::Book& findings() const override { return *findings_; }
+  const findings::Book& findings() const override;
 
  private:
   class Pages;
@@ -33,7 +33,7 @@ class VersionView final : public serve::View {
   versions::Reader& reader_;
   const Shared<ledger::Published> published_;
   const std::shared_ptr<const serve::VersionInfo> info_;
-  const Shared<findings::Book> findings_;
+  mutable std::optional<Shared<findings::Book>> findings_;  // Unset until stored ones are read.
   const Time learnt_at_;
   const bool confirmed_;
   versions::Location location_;

@@ -49,7 +49,7 @@ bool Profiler::is_cancelled(size_t column, const Profile& profile) {
 
 json::object Profiler::describe(size_t column, const Profile& profile) {
   json::object document = component_json(view_.info().components[column]);
-  document["cancelled"] = is_cancelled(column, profile);
+  if (!view_.info().is_of_level4) document["cancelled"] = is_cancelled(column, profile);
   json::object& top = document["top"].emplace_object();
   for (int mode = 0; mode < schema_.modes(); ++mode) {
     json::array& list = top[schema_.mode_name(mode)].emplace_array();

@@ -50,6 +50,7 @@ struct VersionInfo {
   double fit = 0;
   bool fit_is_exact = false;
   std::optional<Key> window_start;  // With retention, the oldest time label that is kept.
+  bool is_of_level4 = false;        // Its replies must be the bytes that release 0.4.0 gives.
 };
 
 struct Staleness {

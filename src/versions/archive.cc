@@ -46,7 +46,8 @@ Archive::Archive(Env& env, Policy policy)
 
 std::shared_ptr<Archive::Entry> Archive::add(NodeId owner, const factors::Rows& rows,
                                              bool disk_has_room) {
-  auto entry = std::make_shared<Entry>(Entry{fmt::format("{}{}", kPrefix, next_number_), rows});
+  const uint64_t number = next_number_++;
+  auto entry = std::make_shared<Entry>(Entry{fmt::format("{}{}", kPrefix, number), rows});
   if (disk_has_room) {
     try {
       write(*entry, bases_[owner]);
@@ -58,7 +59,7 @@ std::shared_ptr<Archive::Entry> Archive::add(NodeId owner, const factors::Rows& 
   }
   entry->used_at = env_.now();
   if (entry->on_disk) entry->rows.reset();
-  entries_[next_number_++] = entry;
+  entries_[number] = entry;
   trim();
   return entry;
 }

@@ -30,6 +30,10 @@ class Archive {
   std::shared_ptr<Entry> add(NodeId owner, const factors::Rows& rows, bool disk_has_room);
   void tidy(bool disk_has_room);
 
+  // For rows that can be had again. They get no file, and stay while they fit in memory. Any task
+  // may call it, and it never waits.
+  std::shared_ptr<Entry> cache(const factors::Rows& rows) { return add(0, rows, false); }
+
   // Throws kGone if the rows were given up or are damaged, and kUnavailable if the disk fails.
   factors::Rows load(const std::shared_ptr<Entry>& entry);
 

@@ -106,6 +106,7 @@ class Holder {
   void serve_reads();
   Held& held(const Holding& share);
   factors::Rows rows_of(const Holding& share);
+  std::optional<factors::Rows> held_rows(const Holding& share);
   factors::Rows restore(const Holding& share);
 
   net::Rpc& rpc_;

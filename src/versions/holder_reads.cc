@@ -89,30 +89,34 @@ void Holder::serve_reads() {
 }
 
 factors::Rows Holder::rows_of(const Holding& share) {
+  if (auto rows = held_rows(share)) return *std::move(rows);
+  return restore(share);
+}
+
+// Nothing if they are only in the vault.
+std::optional<factors::Rows> Holder::held_rows(const Holding& share) {
   try {
     const Held& found = held(share);
     const std::shared_ptr<Archive::Entry> archived = found.archived;
     return archived ? archive_.load(archived) : found.rows;
   } catch (const Error&) {
     if (!vault_.has(share)) throw;
+    return std::nullopt;
   }
-  return restore(share);
 }
 
 // One at a time, so that many readers of one share wait for one read, which takes bounded memory.
 factors::Rows Holder::restore(const Holding& share) {
   restored_->wait_until(kNever, [this] { return !restoring_; });
-  if (auto rows = find(share.version, share.attempt, share.owner)) return *std::move(rows);
-  if (!vault_.has(share)) throw Error(Code::kGone, "version {} has expired", share.version);
   restoring_ = true;
   const absl::Cleanup done = [this] {
     restoring_ = false;
     restored_->notify();
   };
+  if (auto rows = held_rows(share)) return *std::move(rows);
   factors::Rows rows = vault_.read(share);
-  Held& held = held_[share];
-  held.rows = rows;
-  held.archived.reset();
+  if (!find(share.version, share.attempt, share.owner))
+    held_[share].archived = archive_.cache(rows);
   return rows;
 }
 

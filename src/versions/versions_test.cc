@@ -458,5 +458,32 @@ TEST(Versions, AnyOneWorkerOfALargeClusterMayBeSilent) {
   }
 }
 
+TEST(Vault, RowsThatWereReadBackStayOnlyWhileTheyFit) {
+  sim::World world(1);
+  struct Small {
+    explicit Small(Env& env) : rpc(env, 0), holder(rpc, {.memory_bytes = 1}) {}
+    net::Rpc rpc;
+    Holder holder;
+  };
+  std::shared_ptr<Small> node;
+  world.machine(0).start([&](Env& env) { return node = std::make_shared<Small>(env); });
+  world.run_for(100ms);
+  Holder& holder = std::exchange(node, {})->holder;
+  const std::vector<Key> keys(1);
+  const auto rows = factors::Rows(kModes, kWidth).with(0, keys, tensor::Matrix(1, kWidth));
+  std::vector<Version> restored;
+  holder.fall_back_on({.has = [](const Holding&) { return true; },
+                       .read =
+                           [&](const Holding& share) {
+                             restored.push_back(share.version);
+                             return rows;
+                           }});
+  for (const Version version : {1, 1, 2, 3, 3, 1}) {
+    world.call(0, [&] { EXPECT_TRUE(holder.read(ReadRows{{version, 1, 0}, 0, keys}).at(0)); });
+    world.run_for(1ms);
+  }
+  EXPECT_EQ(restored, (std::vector<Version>{1, 2, 3, 1}));
+}
+
 }  // namespace
 }  // namespace tidecp::versions

@@ -21,7 +21,7 @@ struct Policy {
   size_t most_pins = 10'000;
   size_t most_pinned_versions = 1024;
 
-  // Each version keeps the findings that it lists, which may be megabytes. One version can always
+  // Each version keeps its components and its placement, which may be large. One version can always
   // be pinned, and no further one that would take the pinned ones past this.
   size_t most_pinned_bytes = size_t{64} << 20;
 };

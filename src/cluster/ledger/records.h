@@ -232,9 +232,13 @@ struct PinVersion {
 
 // One object with the rows of the workers after those of the bundle before, up to `last_owner`.
 struct Bundle {
+  static constexpr NodeId kFindings = kMaxNodes;  // A last bundle may hold the findings instead.
+
   NodeId last_owner = 0;
   fragments::Receipt receipt;
   fragments::NodeSet doubted;  // Holders that have lost other fragments, and may have rot here.
+
+  bool has_findings() const { return last_owner == kFindings; }
 
   // The receipt without those.
   fragments::Receipt trusted() const {

@@ -60,7 +60,7 @@ bool State::must_open_window() const {
 
 uint64_t State::dropped_before(Version version) const {
   const uint64_t start = versions.empty() ? 0 : latest()->figures.window_start.value_or(Key()).low;
-  const auto opened = later.opened_windows.lower_bound(version);
+  const auto opened = later.opened_windows.upper_bound(version);
   return opened == later.opened_windows.end() ? start : std::max(start, opened->second);
 }
 
@@ -84,6 +84,11 @@ bool State::has_room_for_pin(Version version, const std::string& name) const {
   }
   return versions.at(version).pins > 0 ||
          std::cmp_less(std::ranges::count_if(versions, is_pinned), kPolicy.most_pinned_versions);
+}
+
+bool State::has_stored_findings(Version version) const {
+  const auto kept = later.kept.find(version);
+  return kept != later.kept.end() && kept->second.back().has_findings();
 }
 
 bool State::must_rewrite(std::span<const Bundle> bundles,
@@ -331,12 +336,15 @@ void State::on(uint64_t /*index*/, const Prepare& prepare) {
   review_catalog();
 }
 
-void State::on(uint64_t /*index*/, const Retain& retain) {
-  if (roster.protocol() >= kLevel5 && has_window() &&
-      (retained_bins == 0 || keeps_more(retain.bins, retained_bins))) {
+void State::on(uint64_t index, const Retain& retain) {
+  const uint64_t before = std::exchange(retained_bins, retain.bins);
+  if (roster.protocol() < kLevel5) return;
+  const bool is_longer = keeps_more(retain.bins, before);
+  if ((has_window() || catalog.newest().window_start) && (before == 0 || is_longer)) {
     later.window_is_short = true;
   }
-  retained_bins = retain.bins;
+  // The workers may be about to drop cells that it now keeps.
+  if (is_longer) restart_attempt(index);
 }
 
 void State::on(uint64_t index, const Skip& skip) {
@@ -357,13 +365,19 @@ void State::on(uint64_t /*index*/, const Birth& birth) {
 void State::go_on_from(uint64_t index, Version version) {
   least_version = version;
   // The workers may have staged rows under the number that is now skipped.
+  restart_attempt(index);
+}
+
+void State::restart_attempt(uint64_t index) {
   if (attempt != 0) on(index, SparingAttempt{{*workers}, later.spared});
 }
 
 void State::on(uint64_t /*index*/, const Survey& survey) {
   if (survey.attempt != attempt) return;
   std::vector<Version> readable;
-  for (const auto& [version, retained] : versions) readable.push_back(version);
+  for (const auto& [version, retained] : versions) {
+    if (lists_findings_of(version)) readable.push_back(version);
+  }
   findings::Book next = *findings;
   if (roster.protocol() >= kLevel5) next.next_id = std::max(next.next_id, least_version);
   next.apply(survey.update, next_version(), readable);
@@ -413,6 +427,8 @@ void State::publish(uint64_t index, const Publication& publication) {
   }
   versions[publication.version] = {.published = Shared(std::move(next))};
   pending_entries = 0;
+  if (!later.first_of_level5 && roster.protocol() >= kLevel5)
+    later.first_of_level5 = publication.version;
   if (publication.figures.window_start) return;
   later.window_is_short = false;
   if (const std::optional<Key> start = before.figures.window_start;

@@ -56,6 +56,9 @@ struct State {
 
     int64_t born = 0;  // From the Birth record, if there is one.
 
+    // From this version on, no node of release 0.4.0 answers a read.
+    std::optional<Version> first_of_level5;
+
     static Later read(wire::Reader& reader);
   };
 
@@ -116,6 +119,13 @@ struct State {
 
   // Whether that version is retained, and can take a pin of this name.
   bool has_room_for_pin(Version version, const std::string& name) const;
+
+  // Whether a version's findings are in the fragment store. The book then lists them only for as
+  // long as it is the latest.
+  bool has_stored_findings(Version version) const;
+  bool lists_findings_of(Version version) const {
+    return version == latest_version() || !has_stored_findings(version);
+  }
 
   // Whether a version's rows are unsafe, and the workers have enough of them to write them again.
   bool must_rewrite(std::span<const Bundle> bundles,
@@ -188,6 +198,7 @@ struct State {
   void admit(const Offer& offer);
   void expire(Version version);
   void go_on_from(uint64_t index, Version version);
+  void restart_attempt(uint64_t index);
   void review_catalog();
 };
 

@@ -203,24 +203,39 @@ TEST_F(StateTest, OnlySoManyVersionsArePinned) {
   EXPECT_EQ(state_.versions.at(kPolicy.most_pinned_versions + 1).pins, 0);
 }
 
-TEST_F(StateTest, PinsKeepOnlySoManyBytesOfFindings) {
+TEST_F(StateTest, PinsKeepNoStoredFindingsInTheBook) {
   const std::vector<Key> one(1);
   const size_t labels = kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5;
   findings::Finding finding{.src = one, .dst = std::vector<Key>(labels), .port = one, .hours = one};
-  const auto revise = [&] {
+  for (const char* name : {"a", "b", "c", "d"}) {
     apply(Survey{state_.attempt, {.put = {finding}}});
     finding.id = state_.findings->revisions.front().finding->id;
+    EXPECT_LE(state_.findings->revisions.size(), 2);
     publish();
-  };
-  for (const char* name : {"a", "b", "c"}) {
-    revise();
+    apply(Keep{state_.latest_version(), {{2, receipt()}, {Bundle::kFindings, receipt()}}});
     apply(Pin{1min, name});
+    EXPECT_TRUE(state_.pins.contains(name));
   }
-  EXPECT_FALSE(state_.pins.contains("c"));
-  apply(Pin{1min, "a"});  // That frees the first version.
-  EXPECT_EQ(state_.pins.at("a").version, 3);
-  publish();  // It lists the same revision as the one before.
-  EXPECT_TRUE(state_.has_room_for_pin(state_.latest_version(), "c"));
+}
+
+TEST_F(StateTest, ALongerRetentionVoidsAVersionThatAShorterOneHasBegun) {
+  apply(Retain{2});
+  publish();
+  Publication expiring = publication();
+  expiring.figures.window_start = Key{0, 7200};
+  apply(Retain{48});
+  apply(Advance{expiring});
+  EXPECT_FALSE(state_.has_window());
+}
+
+TEST_F(StateTest, OnlyVersionsThatNoOlderNodeServesAreOfLevel5) {
+  state_.roster.members[2].protocol = kLevel5 - 1;
+  publish();
+  apply(Boot{2, 999});
+  EXPECT_EQ(state_.later.first_of_level5, std::nullopt);
+  publish();
+  publish();
+  EXPECT_EQ(state_.later.first_of_level5, 2);
 }
 
 TEST_F(StateTest, OnlySoManyPinsAreHeld) {

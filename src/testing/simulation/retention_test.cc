@@ -43,6 +43,58 @@ TEST_P(SlowClock, AtTheRootDropsNoRowAndStopsNoExpiry) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, SlowClock, testing::Values(2, 3, 5));
 
+class Lengthening : public Scenario, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(Lengthening, StoresJustTheOldRowsThatNoAcknowledgementLeftOut) {
+  Plan plan = calm_plan(3);
+  plan.seed = GetParam();
+  plan.options.retain_seconds = 2 * kHour;
+  plan.drive.sync_latency = 30ms;  // So that batches are admitted while the window opens.
+  trial_.emplace(plan, false);
+  for (const NodeId node : cluster().members()) {
+    cluster().machine(node).conditions().wall_skew_seconds = 0;
+  }
+  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
+  const uint64_t now = cluster().machine(0).wall_seconds() / kHour * kHour;
+  uint64_t sent = 0;
+  uint64_t stored = 0;
+  const auto send = [&](uint64_t time) {
+    const uint64_t seq = sent++;
+    tensor::Entries entries(flows::kFlowModes);
+    for (uint64_t port = 0; port < 20; ++port) {
+      entries.append({{0, seq}, {0, 1}, {0, port}, {0, time}}, 1);
+    }
+    serve::Acknowledgement ack;
+    const auto put = [&](node::Node& node) { ack = node.put("p", seq, entries); };
+    while (cluster().ask(seq % 2, put)) world().run_for(10ms);
+    stored += ack.entries - ack.outside_window;
+  };
+  send(now);
+  ASSERT_TRUE(world().run_until([&] { return state().has_window(); }, 60s, 10ms));
+
+  int feeding = 0;
+  const Time end = world().now() + 10s;
+  for (; feeding < 16; ++feeding) {
+    world().spawn([&] {
+      for (; world().now() < end; world().run_for(cluster().random().between(0s, 100ms))) {
+        send(now - 10 * kHour);
+      }
+      --feeding;
+    });
+  }
+  world().run_for(1s);
+  cluster().options().retain_seconds = 48 * kHour;
+  cluster().stop(2);
+  cluster().start(2);
+  const auto is_over = [&] { return feeding == 0 && state().pending_entries == 0; };
+  ASSERT_TRUE(world().run_until(is_over, 120s, 10ms));
+  EXPECT_GT(stored, 20);
+  EXPECT_EQ(state().latest()->figures.nonzeros, stored);
+  trial_.reset();  // The clients' record lacks those batches.
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Lengthening, testing::Range<uint64_t>(0, 12));
+
 class Pair : public Scenario {};
 
 TEST_F(Pair, NeverComputesOnOneNode) {
