@@ -26,7 +26,7 @@ Any other scan that comes back stays listed for good. The manual had promised th
 
 ## Cost
 
-The unstated cap of 50 strangers had kept large, ordinary fleets off the list. Without it, one seed of the standard stream at 100 million nonzeros lists two of them beside its six beacons.
+The unstated cap of 50 strangers had kept large, ordinary fleets off the list. Without it, one seed of the standard stream at 100 million nonzeros lists [two or three of them](bugs/large_fleets_are_listed_as_beacons.md) beside its six beacons.
 We keep the manual's rule, because the cap also hid any botnet whose server had 51 other fibres, and a fleet's server is easily marked as known good.
 
 In three runs of `survey_bench 30000000` on a busy machine, a full survey took 56 to 68 ns a cell, against 49 to 70 before. Quick surveys took 23 to 31 ns an entry, against 21 to 22.

@@ -103,6 +103,13 @@ def test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros() -> None:
 
 
 @pytest.mark.usefixtures("at_scale")
+def test_no_fleet_of_the_standard_stream_is_listed() -> None:
+    text = output_of(sys.executable, "bench/findings_accuracy.py", "--seeds", 331, "--rank", 8)
+    right, listed = re.findall(r"beacon +precision (\d+)/(\d+)", text)[0]
+    assert right == listed, text
+
+
+@pytest.mark.usefixtures("at_scale")
 def test_a_refresh_is_balanced_on_nine_nodes(tmp_path: Path) -> None:
     output_of(TIDECP, "bench", "--window", "1G", "--nodes", 9, "--threads", 3, "--json", tmp_path / "figures")
     assert json.loads((tmp_path / "figures").read_text())["server"]["background_balance"] <= 1.25

@@ -4,4 +4,23 @@
 
 **Fixed:** [wide scans were undercounted](large_scan_is_undercounted.md), and [a monitor stayed a host scan](monitor_stays_a_host_scan.md).
 
-**Still open:** 8 of 232 timed scans took 30 to 70 s to appear, at a billion nonzeros on an overloaded machine. We have not run that again.
+**Still open:** 8 of 232 timed scans took 30 to 70 s to appear, at a billion nonzeros on an overloaded machine.
+
+**Cause:** The surveys are not late, but the versions are. A stall puts the stream behind, the cluster takes that for a [backlog](../bulk-load.md), and it puts off the refresh that the next version needs.
+We sent the standard stream to one node that keeps 8 hours, on cores that it shared with the generator and other work, and timed scans from their acknowledgement.
+Each scan that took over 30 s in the first run below was listed by the first version that covered it. The history, `/v1/findings`, does not wait for a version, and had every scan within 7 s.
+
+**Tried:** to put a refresh off for 10 s at most. Each row is one run.
+
+| Refreshes are put off | Nonzeros, threads | Entries/s offered | Scans over 30 s | Worst in a version | Worst in the history |
+|---|---|---|---|---|---|
+| As now | 270 million, 5 | 1.5M | 27 of 67 | 132 s | 3 s |
+| 10 s at most | 270 million, 5 | 1.5M | 3 of 52 | 39 s | 4 s |
+| 10 s at most | 140 million, 1, as a billion on 7 | 360k | 14 of 133 | 42 s | 7 s |
+
+That shortens the wait, and all three runs kept up with the stream to within 3%. But it misses 30 s, since the refresh alone takes most of that. It would also give up the manual's
+"refreshes take about a ninth of the time" of a load, and we did not time a load with it. So we did not keep it.
+
+A version with the old model and the new findings would need no refresh. We did not build it: it would list scans that its cells lack, and the ledger takes no version that leaves out an admitted batch.
+
+**Test:** `test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros`, with `--issues-at-scale`.
