@@ -1,13 +1,20 @@
 # K18
 
-Open. After a power loss an election needs every voter, so nodes that lose half of their packets block it until `resume`.
+**Found by:** a soak on real processes, and then a trap in the simulation. That trap had been weakened from half of the packets to a quarter (T3).
 
-Longer waits were tried in the simulation, with 4 lossy nodes of 9 and 25 reboots each:
+**How it showed:** After a power loss every voter is needed, so nodes that lost half of their packets, or had cut links, blocked the cluster until `resume`.
 
-| Change | Loss of 40% | Loss of 50% |
-|---|---|---|
-| A canvass that needs every voter yields to nobody, and it and the vote wait 64 s | 6 published within 10 minutes | None |
-| They, and the leader's first commit, wait 256 s | All, in 66 to 200 s | 3 published within 300 s |
+**Cause:** At such loss a connection carries only a few messages before it stalls. The election and the first commit took several exchanges with every voter, each over one connection.
 
-Neither comes near the trap's 90 s, and both let one bad candidate hold the others up for longer, so neither was kept. At such loss a connection
-carries only a few messages, and three exchanges with every voter must each succeed. A fix needs fewer exchanges or another transport.
+**Fix:** The rule of agreement is as it was. Only the delivery changed:
+
+- A node that has waited 5 s to become sound sends each request through up to eight other members too, and the answers come back the same ways (`consensus/relay.cc`).
+- Until its first commit, such a leader puts all that a follower may lack into every message, so any one that arrives is enough (`consensus/feed.cc`).
+
+With 4 lossy nodes of 9 at 50%, 200 simulated reboots published after 35 s in the median, and 79 s at worst.
+
+**Tests:** `Reboots.NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster` and `Reboots.CutLinksThatNoLeaderCouldAvoidOnlyDelayTheCluster`.
+
+**Cost:** Up to nine times the control messages during such a wait. Above 64 nodes no copies are sent, so the limit remains there.
+
+**Wrong guesses:** Longer waits alone: with 256 s, 3 reboots of 25 published within 300 s. And copies only while a peer was silent, with no repeated entries: the third reboot failed.

@@ -2,8 +2,18 @@
 
 **Found by:** a model testing the fixes to agreement
 
-**Open.** This is on purpose. A cluster of one waits for `tidecp resume` after a reboot, where 0.4.0 went on.
+**Open.** A cluster of one waits for `tidecp resume` after a reboot, where 0.4.0 went on. Nothing is lost. `--trust-rebooted-disks` gives the old behaviour, and `tidecp up` needs no operator.
 
 **Cause:** It cannot tell its disk from a snapshot of before the cluster grew.
 
-`--trust-rebooted-disks` gives the old behaviour.
+**Why no rule is as safe at less cost:** Take a lone node's disks at any moment. In one run it reboots then, and should go on. In another the cluster grows and removes it, and it
+later reboots from that snapshot. It has the same disks and flags in both, and nobody calls it, so it acts alike. Going on in the second run acknowledges batches that the cluster never has.
+
+| Considered | Why not |
+|---|---|
+| Going on after a clean stop | A snapshot of a stopped node has that sign too. |
+| A mark of growth outside the folder, as `up` keeps | A snapshot of the machine undoes it. Under `up` all members share that machine, and elsewhere they do not. |
+| A flag that must be given before the cluster may grow | The flags are in the snapshot too. |
+| Going on after a long silence | Nobody calls a removed node, however long it waits. |
+
+Only memory that no snapshot includes would tell the runs apart. See [unseen-rollbacks.md](../unseen-rollbacks.md).

@@ -5,6 +5,7 @@ namespace {
 
 // Votes and heartbeats share the lane, so little may be ahead of them.
 constexpr size_t kWindowBytes = 256 << 10;
+constexpr size_t kMostRepeatedBytes = 16 << 10;
 
 }  // namespace
 
@@ -25,13 +26,13 @@ void Feed::receive(const Ack& ack, const Log& log) {
   next_ = shared.value_or(log.base()).index + 1;
 }
 
-std::optional<Append> Feed::next(const Replica& leader, bool heartbeat, Copies& copies) {
+std::optional<Append> Feed::next(const Replica& leader, bool heartbeat, bool repeats, Copies& copies) {
   const Log& log = leader.log;
   if (next_ <= log.base().index) {
     next_ = log.base().index + 1;
     if (state_ != State::kNeedsSnapshot) state_ = State::kProbeDue;
   }
-  const Index previous = next_ - 1;
+  Index previous = next_ - 1;
   const bool wants_ack = heartbeat || state_ == State::kProbeDue;
   if (state_ == State::kProbeDue) state_ = State::kProbing;
 
@@ -45,11 +46,18 @@ std::optional<Append> Feed::next(const Replica& leader, bool heartbeat, Copies& 
     sent_commit_ = commit;
   }
   if (!wants_ack && !has_news) return std::nullopt;
-  auto copy = copies.find({previous, next_ - 1});
+  Index last = next_ - 1;
+  const Index held = state_ == State::kStreaming ? std::min(received_, previous) : previous;
+  if (repeats && !needs_snapshot() && held >= log.base().index &&
+      log.bytes_between(held, log.last().index) <= kMostRepeatedBytes) {
+    previous = held;
+    last = log.last().index;
+  }
+  auto copy = copies.find({previous, last});
   if (copy == copies.end()) {
     std::vector<Entry> entries;
-    for (Index index = previous + 1; index < next_; ++index) entries.push_back(log.at(index));
-    copy = copies.emplace(std::pair(previous, next_ - 1), std::move(entries)).first;
+    for (Index index = previous + 1; index <= last; ++index) entries.push_back(log.at(index));
+    copy = copies.emplace(std::pair(previous, last), std::move(entries)).first;
   }
   return Append{.term = leader.term,
                 .previous = log.id_at(previous),

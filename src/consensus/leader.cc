@@ -336,11 +336,13 @@ void Leader::advance() {
 }
 
 void Leader::replicate(bool beats, bool heartbeat) {
+  // The first commit may await every voter, over links that lose most messages.
+  const bool repeats = !established() && replica_.soundness != Soundness::kSound;
   Feed::Copies copies;
   for (auto& [id, peer] : peers_) {
     if (id == replica_.self || !(heartbeat || is_responsive(peer))) continue;
     const bool wants_echo = heartbeat || (beats && peer.is_prompt);
-    std::optional<Append> append = peer.feed.next(replica_, wants_echo, copies);
+    std::optional<Append> append = peer.feed.next(replica_, wants_echo, repeats, copies);
     if (!append) continue;
     append->beat = beat_;
     append->welcome = welcome_for(id, peer);

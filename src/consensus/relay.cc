@@ -11,6 +11,9 @@ constexpr int kSilentHeartbeats = 3;  // Well within any election timeout.
 constexpr Duration kDirectFor = 10s;
 constexpr Duration kDescentGap = 200ms;
 constexpr Duration kAgreedFor = 1s;
+constexpr Duration kUsualWait = 5s;
+constexpr size_t kMostCopies = 8;
+constexpr size_t kMostCopiedBytes = 64 << 10;
 
 // Goes ahead of requests to a peer that may know the cluster only by an earlier id.
 struct Descent {
@@ -71,6 +74,7 @@ void Relay::listen(std::type_identity<std::variant<Messages...>> /*kinds*/) {
   (rpc_.on_routed<Stamped<Messages>>(
        [this](NodeId from, const net::Path& back, Stamped<Messages> stamped) {
          if (!admit(from, stamped.cluster, stamped.inner)) return;
+         if (back.carrier && back.manner == net::Manner::kRelayed) came_round_at_[from] = rpc_.env().now();
          if (std::is_same_v<Messages, Append>) {
            std::tie(appender_, back_, leaders_cluster_) = std::tuple(from, back, stamped.cluster);
          }
@@ -96,7 +100,29 @@ void Relay::transmit(std::span<const NodeId> to, const net::Path& path, Any mess
   path.carrier ? router.send(to, path, packed) : router.send(to[0], path, std::move(packed));
 }
 
+// In a wide cluster the copies would take more connections than the election itself.
+template <class Any>
+bool Relay::needs_copies(const Raft& raft, NodeId to) const {
+  const Time now = rpc_.env().now();
+  if (to == rpc_.self() || rpc_.topology().is_wide(raft.log().members().size())) return false;
+  if (kIsReply<Any>) return came_round_at_[to] + kUsualWait > now;
+  return waiting_since_ && now > *waiting_since_ + kUsualWait;
+}
+
+// They go through the members that follow `to`.
+template <class Any>
+void Relay::send_copies(const Members& members, NodeId to, const Any& message) {
+  if (Any::kLane != Lane::kControl || wire::encode(message).size() > kMostCopiedBytes) return;
+  const size_t first = std::ranges::upper_bound(members, to, {}, &Member::id) - members.begin();
+  for (size_t i = 0; i < std::min(members.size(), kMostCopies); ++i) {
+    const NodeId carrier = members[(first + i) % members.size()].id;
+    if (carrier != to && carrier != rpc_.self()) transmit({&to, 1}, {Any::kLane, carrier}, message);
+  }
+}
+
 void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
+  const bool waits = !raft.caught_up() || (raft.leading() && !raft.leading()->established());
+  waiting_since_ = waits ? std::optional(waiting_since_.value_or(rpc_.env().now())) : std::nullopt;
   const auto is_append = [](const Envelope& one) {
     return std::holds_alternative<Append>(one.message);
   };
@@ -117,8 +143,10 @@ void Relay::send(Raft& raft, std::vector<Envelope> envelopes) {
       same->followers.push_back(to);
       continue;
     }
-    const auto send_one = [this, to = to]<class Any>(Any& chosen) {
-      const bool retraces = std::is_same_v<Any, Ack> && to == appender_;
+    const auto send_one = [&, to = to]<class Any>(Any& chosen) {
+      const bool copied = needs_copies<Any>(raft, to);
+      if (copied) send_copies(members, to, chosen);
+      const bool retraces = !copied && std::is_same_v<Any, Ack> && to == appender_;
       transmit({&to, 1}, retraces ? back_ : net::Path{Any::kLane}, std::move(chosen));
     };
     std::visit(send_one, message);

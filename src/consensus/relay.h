@@ -12,6 +12,9 @@ namespace tidecp::consensus {
 // This only loses, delays and reorders messages, which Raft allows. A follower that falls silent is
 // addressed directly for a while, so no relay can keep it from the leader.
 //
+// After a power loss every voter is needed, also one with bad links. So if that wait drags on, requests
+// go through several other members as well, and so do their answers.
+//
 // It also keeps histories apart. Each message bears the newest cluster id in its sender's log, and
 // a node takes requests only under its own committed id or one that descends from it by a resume.
 // So a node that missed a resume can be caught up, but can neither stand nor lead against it.
@@ -40,6 +43,10 @@ class Relay {
   void transmit(std::span<const NodeId> to, const net::Path& path, Any message);
   template <class Any>
   bool admit(NodeId from, ClusterId stamp, Any& message);
+  template <class Any>
+  bool needs_copies(const Raft& raft, NodeId to) const;
+  template <class Any>
+  void send_copies(const Members& members, NodeId to, const Any& message);
   void show_descent(NodeId to);
   std::vector<std::optional<NodeId>> choose_relays(const Leader& leader, const Members& members);
 
@@ -52,6 +59,9 @@ class Relay {
   std::vector<Time> descent_due_ = std::vector<Time>(kMaxNodes);  // By peer.
   Receiver receiver_;
   std::vector<Time> direct_until_ = std::vector<Time>(kMaxNodes);  // On the leader, by follower.
+
+  std::optional<Time> waiting_since_;  // For a quorum that makes this node sound.
+  std::vector<Time> came_round_at_ = std::vector<Time>(kMaxNodes, Time::min());  // By peer.
 
   // Acks go back the way that this leader's last Append came.
   NodeId appender_ = 0;

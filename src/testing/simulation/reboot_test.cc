@@ -88,14 +88,25 @@ TEST_F(Reboots, NodesThatLoseAQuarterOfTheirPacketsOnlyDelayTheCluster) {
   }
 }
 
-// A known issue: journal/bugs/K18.md.
-TEST_F(Reboots, DISABLED_NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster) {
+TEST_F(Reboots, NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster) {
   found(9);
   for (int episode = 0; episode < 30; ++episode) {
     demand_progress(cluster(), clients(), all_but(reboot_with_loss(0.5)));
     world().fabric().heal();
     demand_convergence(cluster(), clients());
   }
+}
+
+TEST_F(Reboots, CutLinksThatNoLeaderCouldAvoidOnlyDelayTheCluster) {
+  found(5);
+  cut_power();
+  for (NodeId node = 0; node < 5; ++node) {
+    if (node != 0) world().fabric().cut(node, 3);
+    if (node != 1) world().fabric().cut(node, 4);
+    cluster().start(node);
+  }
+  demand_progress(cluster(), clients(), all_but({3, 4}));
+  world().fabric().heal();
 }
 
 TEST_F(Reboots, TheOperatorResumesWithoutNodesThatLoseHalfTheirPackets) {
