@@ -235,7 +235,7 @@ On 4827083, 100,800 seeds from 3,000,000 passed, in 1,315 simulated hours.
 
 A soak on real processes rebooted nine nodes while four lost a quarter of their packets, and no leader came in 120 s. Every voter was needed, and had to answer within one short canvass, and then
 stay responsive until the seats were committed. Both now wait longer (86ce78a), and eight episodes resumed in 11 to 30 s. We first wrote its trap at half of the packets, as 0.3.0 had it. That fails, because two nodes are never heard at all, and the
-rule now awaits them. So the trap is at a quarter, which is weaker than 0.3.0's.
+rule now awaits them. So the trap went to a quarter, which was weaker than 0.3.0's. The trap at half is back since [K18](bugs/K18.md) was fixed.
 
 ## Four seeds after the router
 

@@ -26,7 +26,8 @@ void Feed::receive(const Ack& ack, const Log& log) {
   next_ = shared.value_or(log.base()).index + 1;
 }
 
-std::optional<Append> Feed::next(const Replica& leader, bool heartbeat, bool repeats, Copies& copies) {
+std::optional<Append> Feed::next(const Replica& leader, bool heartbeat, bool repeats,
+                                 Copies& copies) {
   const Log& log = leader.log;
   if (next_ <= log.base().index) {
     next_ = log.base().index + 1;

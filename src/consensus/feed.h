@@ -20,7 +20,8 @@ class Feed {
   void receive(const Ack& ack, const Log& log);
 
   // The next message that is due, if any, lacking its beat and welcome. A `heartbeat` is always
-  // due. With `repeats`, a message has all that the follower may lack, if that is little, so that any one is enough.
+  // due. With `repeats`, a message has all that the follower may lack, if that is little, so that
+  // any one is enough.
   std::optional<Append> next(const Replica& leader, bool heartbeat, bool repeats, Copies& copies);
 
   bool needs_snapshot() const { return state_ == State::kNeedsSnapshot; }

@@ -12,8 +12,8 @@ namespace tidecp::consensus {
 // This only loses, delays and reorders messages, which Raft allows. A follower that falls silent is
 // addressed directly for a while, so no relay can keep it from the leader.
 //
-// After a power loss every voter is needed, also one with bad links. So if that wait drags on, requests
-// go through several other members as well, and so do their answers.
+// After a power loss every voter is needed, also one with bad links. So if that wait drags on,
+// requests go through several other members as well, and so do their answers.
 //
 // It also keeps histories apart. Each message bears the newest cluster id in its sender's log, and
 // a node takes requests only under its own committed id or one that descends from it by a resume.
