@@ -12,4 +12,5 @@ The new model gets a check in the background, with its replay of what it missed.
 
 **Test:** `src/cp/check_test.cc`. No test has the engine's part, whose effect is one of speed.
 
-**Cost:** The probes and looks beside a full refresh.
+**Cost:** One run each on a busy machine gave a p99 of 0.98 s, for 4.9 s before and 0.74 s on 0.4.0. Entries a second for each core were 545,000, for 620,000 and 657,000.
+That includes the cost of [measuring holes](light_flows_in_heavy_holes_pass_the_gate.md).
