@@ -61,7 +61,8 @@ void Headroom::note(const MemorySample& sample) {
     const double at_rest = sample.share_bytes + overhead;
     if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
-    if (sample.is_swept && !refreshed) stop_scaling();
+    const bool has_had_room = sample.peak_bytes < kPolicy.near_limit_peak * usable_;
+    if (sample.is_swept && !refreshed && has_had_room) stop_scaling();
     const double rise = std::max(rises_[0].scaled_to(sample), rises_[1].scaled_to(sample));
     const double to_hold = at_rest + kPolicy.row_copies * sample.owed_row_bytes;
     needed_ = after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise));
@@ -69,8 +70,17 @@ void Headroom::note(const MemorySample& sample) {
     above_rest_ = to_hold + rise - at_rest;
     known_ |= sample.share_bytes > 0;
   }
-  full_ = needed_ > usable_ * (1 - (full_ ? kPolicy.free_above_room : kPolicy.full_below_room));
+  judge_fullness(sample);
   last_ = sample;
+}
+
+void Headroom::judge_fullness(const MemorySample& sample) {
+  if (!known_) started_full_ = sample.cluster_is_full;
+  const double least_room = started_full_ ? kPolicy.free_after_start_above_room
+                            : full_       ? kPolicy.free_above_room
+                                          : kPolicy.full_below_room;
+  full_ = needed_ > usable_ * (1 - least_room);
+  if (known_) started_full_ &= full_;
 }
 
 double Headroom::room_bytes() const { return std::max(usable_ - kPolicy.empty_node_bytes, 1.0); }

@@ -19,6 +19,7 @@ struct MemorySample {
   Time at;
   Phase phase = Phase::kRounds;
   bool refreshes_to_recover = false;  // Its recovery has got as far as a refresh.
+  bool cluster_is_full = false;       // It refuses batches for memory.
   bool is_swept = false;              // No entry has come since a full refresh.
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;   // The most that was ever resident.
@@ -120,6 +121,7 @@ class Headroom {
   double resting_overhead(const MemorySample& sample);
   void learn_overhead(const MemorySample& sample, double overhead);
   void stop_scaling();
+  void judge_fullness(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
 
   const double usable_;
@@ -145,6 +147,7 @@ class Headroom {
   double above_rest_ = 0;
   bool known_ = false;
   bool full_ = false;
+  bool started_full_ = false;  // And it has had no room since.
 };
 
 }  // namespace tidecp::intake

@@ -126,6 +126,19 @@ TEST_F(HeadroomTest, AYoungTensorsRiseIsNotScaledToAShareThatAFullRefreshHasSeen
   EXPECT_FALSE(headroom_.is_full());
 }
 
+TEST_F(HeadroomTest, ANodeThatHasComeNearItsLimitGoesOnScalingIt) {
+  see(Phase::kRounds, 950, 50);
+  see(Phase::kRounds, 100, 50);
+  see(Phase::kRefreshing, 450, 50);
+  see(Phase::kRounds, 100, 50);
+  ++sample_.entries_applied;
+  see(Phase::kRounds, 150, 100);
+  see(Phase::kRefreshing, 550, 100);
+  sample_.is_swept = true;
+  see(Phase::kRounds, 150, 100);
+  EXPECT_EQ(see(Phase::kRounds, 150, 100), 1025);
+}
+
 TEST_F(HeadroomTest, ABurstOnASmallTensorDoesNotRefuseForEver) {
   see(Phase::kRounds, 100, 1);
   see(Phase::kRefreshing, 999, 1);
@@ -225,6 +238,15 @@ TEST_F(HeadroomTest, ANodeNeedsAsMuchAfterARestart) {
   restart();
   EXPECT_EQ(see(Phase::kRounds, 560, 500), 1000);
   EXPECT_TRUE(headroom_.is_full());
+}
+
+TEST_F(HeadroomTest, ARestartThatSavesALittleEndsNoRefusal) {
+  sample_.cluster_is_full = true;
+  restart();
+  for (const auto& [resident_mb, full] : {std::pair(960, true), {900, false}, {960, false}}) {
+    see(Phase::kRounds, resident_mb, 200);
+    EXPECT_EQ(headroom_.is_full(), full) << resident_mb;
+  }
 }
 
 TEST_F(HeadroomTest, ARiseIsRememberedThoughTheRowsThatCausedItPackSmall) {

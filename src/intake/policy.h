@@ -35,6 +35,9 @@ struct Policy {
   double free_above_room = 0.03;
   double blind_room = 0.03;
 
+  // What ends a refusal that began before the node started. A fresh process wastes a little less.
+  double free_after_start_above_room = 0.07;
+
   // Old versions keep their rows for 10 s, so a node is at rest no sooner after a refresh.
   Duration rest_window = 12s;
 
@@ -55,6 +58,10 @@ struct Policy {
   double most_scaling = 2;
   double most_marginal_rise =
       6;  // For each byte that a load adds. A flood of labels comes near it.
+
+  // A node whose peak has reached this share of its usable memory scales rises whatever it has
+  // seen.
+  double near_limit_peak = 0.9;
 
   // An entry on its way takes this much, and a new label a row on its owner and on the backup.
   double least_entry_bytes = 128;
@@ -79,6 +86,11 @@ struct Policy {
   uint64_t thrifty_within_bytes = uint64_t{256} << 20;
   Duration thrifty_delay =
       12s;  // That lasts this long, and so does the idleness that also starts it.
+
+  // A node uses no large pages while it holds so much that its allocator does not know of. That
+  // includes its program.
+  uint64_t most_stray_bytes = uint64_t{24} << 20;
+  double most_stray_share = 0.125;
 
   // A batch is large if it would take more than this share of an empty node's allowance, and weighs
   // more than this. A limit that has no room for less is at fault, and not the batch.

@@ -2,9 +2,11 @@
 
 #include <cmath>
 
+#include "cluster/ledger/refusals.h"
 #include "intake/failover.h"
 #include "intake/policy.h"
 #include "node/memory_file.h"
+#include "tensor/buffer.h"
 
 namespace tidecp::node {
 namespace {
@@ -92,6 +94,14 @@ void MemoryWatch::note_footprint(bool recovering) {
   footprint_.planned_bytes = footprint_.room_bytes * intake::fewest_heirs(site_.ledger.state());
 }
 
+// The kernel makes a large page whole again if any of it is in use. The allocator does not learn of
+// that, so it gives those gaps back only after it has used them once more.
+bool MemoryWatch::has_stray_pages(uint64_t resident_bytes) const {
+  const uint64_t known = options_.allocator_bytes() + tensor::Pages::mapped_bytes();
+  return resident_bytes >
+         intake::kPolicy.most_stray_bytes + (1 + intake::kPolicy.most_stray_share) * known;
+}
+
 // Freed pages that wait to be reused save most page faults. But they must not raise the peak, and
 // the kernel fills the gaps in large pages even while a node is idle. So a node gives them back
 // when it sets a record or is nearly full, and keeps none at the limit or with nothing to do.
@@ -111,6 +121,8 @@ void MemoryWatch::steer_allocator(const intake::MemorySample& now) {
                         : crowded ? intake::kPolicy.crowded_page_life
                                   : intake::kPolicy.roomy_page_life;
   if (std::exchange(page_life_, keep) != keep) options_.keep_freed_pages(keep);
+  const bool large = !thrifty && !has_stray_pages(now.resident_bytes);
+  if (std::exchange(uses_large_pages_, large) != large) options_.use_large_pages(large);
 }
 
 intake::MemorySample MemoryWatch::sample() const {
@@ -119,6 +131,7 @@ intake::MemorySample MemoryWatch::sample() const {
   intake::MemorySample sample{
       .at = site_.rpc.env().now(),
       .phase = progress.refreshing_since ? Phase::kRefreshing : Phase::kRounds,
+      .cluster_is_full = state.refusing.ends_with(ledger::kLacksMemory),
       .resident_bytes = site_.rpc.env().memory_bytes(),
       .peak_bytes = options_.usage().peak_memory_bytes,
       .entries_applied = progress.entries_applied};

@@ -32,6 +32,7 @@ class MemoryWatch {
   uint64_t stored_entries() const;
   void note_fewest_workers(bool recovering);
   void note_footprint(bool recovering);
+  bool has_stray_pages(uint64_t resident_bytes) const;
   void steer_allocator(const intake::MemorySample& now);
 
   const engine::Site& site_;
@@ -42,6 +43,7 @@ class MemoryWatch {
   uint32_t fewest_workers_ = 0;
   leader::Footprint footprint_;
   std::optional<Duration> page_life_;
+  bool uses_large_pages_ = true;
   uint64_t peak_bytes_ = 0;
   Time near_limit_until_;
   std::pair<uint64_t, Time> worked_;  // The entries that it had applied when it last worked.

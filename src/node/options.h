@@ -32,8 +32,11 @@ struct Options {
   consensus::Options control;
   engine::Options engine;
   fragments::Options log;
-  // Tells the allocator how long to keep freed pages. At zero it also uses no large ones.
+  // Tells the allocator how long to keep freed pages.
   std::function<void(Duration)> keep_freed_pages = [](Duration) {};
+  std::function<void(bool)> use_large_pages = [](bool) {};
+  // What is resident as far as the allocator knows.
+  std::function<uint64_t()> allocator_bytes = [] { return 0; };
   std::function<Usage()> usage = [] { return Usage(); };
 };
 

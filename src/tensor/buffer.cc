@@ -22,6 +22,7 @@ constexpr size_t kLeastMappedBytes = size_t{512} << 10;
 // Half of what Linux usually allows a process.
 constexpr int kMostMappings = 32'768;
 std::atomic<int> mappings = 0;
+std::atomic<size_t> bytes_in_mappings = 0;
 
 // It starts at a huge page, and its last part gets small ones. Null if there is no room.
 std::byte* map(size_t bytes) {
@@ -103,15 +104,19 @@ Pages::Pages(size_t bytes, bool lives_long) : size_(bytes) {
   mapped_ = data_ != nullptr;
   if (mapped_) {
     ++mappings;
+    bytes_in_mappings += size_;
   } else {
     data_ = static_cast<std::byte*>(allocate_aligned(bytes));
   }
 }
 
+size_t Pages::mapped_bytes() { return bytes_in_mappings; }
+
 Pages::~Pages() {
   if (mapped_) {
     munmap(data_, size_);
     --mappings;
+    bytes_in_mappings -= size_;
   } else {
     std::free(data_);
   }

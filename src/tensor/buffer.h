@@ -45,6 +45,9 @@ class Pages {
   std::byte* data() const { return data_; }
   size_t size() const { return size_; }
 
+  // Of all blocks in this process that are mappings of their own.
+  static size_t mapped_bytes();
+
  private:
   std::byte* data_ = nullptr;
   size_t size_;

@@ -15,8 +15,8 @@ class CapacityTest : public testing::Test {
  protected:
   // All work, and the first so many own the tiles.
   void found(const std::vector<uint64_t>& rooms_mb, size_t owners) {
-    std::vector<consensus::Member> members;
-    for (NodeId node = 0; node < rooms_mb.size(); ++node) members.push_back({node, "a"});
+    std::vector<consensus::Member> members(rooms_mb.size());
+    for (NodeId node = 0; node < rooms_mb.size(); ++node) members[node] = {node, "a"};
     state_.set_members(members);
     apply(ledger::Found{});
     for (NodeId node = 0; node < rooms_mb.size(); ++node) {

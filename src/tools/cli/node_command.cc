@@ -159,9 +159,19 @@ void forgo_allocator_cache() {
 }
 
 void keep_freed_pages(Duration duration) {
-  prctl(PR_SET_THP_DISABLE, duration == 0s ? 1UL : 0UL, 0UL, 0UL, 0UL);
   ssize_t decay_ms = duration / 1ms;
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
+}
+
+void use_large_pages(bool wanted) { prctl(PR_SET_THP_DISABLE, wanted ? 0UL : 1UL, 0UL, 0UL, 0UL); }
+
+uint64_t allocator_bytes() {
+  uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Brings its figures up to date.
+  size_t bytes = 0;
+  size_t size = sizeof bytes;
+  mallctl("stats.resident", &bytes, &size, nullptr, 0);
+  return bytes;
 }
 
 // Everything that was acknowledged is already on disk, so a node may end at any moment. Only the
@@ -201,6 +211,8 @@ void await_sigterm() {
 
   node::Options options = flags.node.options();
   options.keep_freed_pages = keep_freed_pages;
+  options.use_large_pages = use_large_pages;
+  options.allocator_bytes = allocator_bytes;
   options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
   options.control.founders = founders(flags, address);
   options.control.address = address;
