@@ -280,6 +280,30 @@ TEST_F(Http, ASteadyUploadIsNotCutForOthers) {
   EXPECT_THAT(converse(steady, piece), EndsWith("<8388608>"));
 }
 
+TEST_F(Http, SlowUploadsThatWaitGiveWayBeforeTheOneThatGoesOn) {
+  policy_.slow_after = 1s;
+  policy_.patience = 60s;
+  restart();
+  const std::string piece(kMebibyte / 32, 'x');
+  const size_t length = kMaxBodyBytes;
+  Client first = connect(upload_header(length) + std::string(2 * kMebibyte, 'x'));
+  Client second = connect(upload_header(length));
+  second.non_blocking(true);
+  size_t sent = 2 * kMebibyte;
+  const auto go_on = [&] {
+    sent += asio::write(first, asio::buffer(piece));
+    std::this_thread::sleep_for(100ms);
+  };
+  for (int i = 0; i < 40; ++i, go_on()) {
+    boost::system::error_code is_full;
+    second.write_some(asio::buffer(piece), is_full);
+  }
+  Client fast = connect(upload_header(60'000) + std::string(60'000, 'x'));
+  while (fast.available() == 0) go_on();
+  EXPECT_THAT(converse(fast, ""), EndsWith("<60000>"));
+  EXPECT_THAT(converse(first, std::string(length - sent, 'x')), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(Http, ABodyThatHasArrivedGoesBeforeNewerOnesThatStall) {
   policy_.slow_after = 200ms;
   restart();

@@ -22,6 +22,7 @@ awaitable<void> Quota::Lease::grow_to(size_t amount) {
   quota_.grant_waiters();
   if (waiter.is_granted) co_return;
   quota_.reclaim(std::chrono::steady_clock::now());
+  if (waiter.is_granted) co_return;
   boost::system::error_code woken;
   co_await waiter.wake.async_wait(asio::redirect_error(asio::use_awaitable, woken));
   if (waiter.is_granted) co_return;
@@ -140,15 +141,37 @@ void Quota::reclaim(Time now) {
       cut(*lease);
     }
   }
+  dismiss_slow_waiters(now);
   grant_waiters();
 }
 
-// Every waiter may depend on it. One that goes on may take half of their patience.
+const Quota::Waiter* Quota::first_prompt_waiter(Time now) const {
+  const auto first = std::ranges::find_if(waiters_, [&](const Waiter* it) {
+    return it->lease.client_.waited(now) < policy_.slow_after;
+  });
+  return first == waiters_.end() ? nullptr : *first;
+}
+
+// Half-read bodies keep their room while they wait for more.
+void Quota::dismiss_slow_waiters(Time now) {
+  if (first_prompt_waiter(now) == nullptr) return;
+  size_t held = 0;
+  for (Waiter* waiter : waiters_) {
+    if (waiter->lease.client_.waited(now) < policy_.slow_after) continue;
+    held += waiter->lease.amount_;
+    if (held > capacity_ / 2) waiter->wake.cancel();
+  }
+}
+
+// Every waiter may depend on it. If it goes on, it may take half of their patience. And it is not
+// cut for another slow client, or none of them might ever finish.
 bool Quota::must_give_way(const Lease& overdrawn, Time now) const {
   if (waiters_.empty()) return false;
-  const Duration spare = waiters_.front()->since + policy_.patience / 2 - now;
-  return overdrawn.client_.silence(now) >= policy_.slow_after ||
-         overdrawn.seconds_left(now) > to_seconds(std::max(spare, policy_.slow_after));
+  if (overdrawn.client_.silence(now) >= policy_.slow_after) return true;
+  const Waiter* waiter = first_prompt_waiter(now);
+  if (waiter == nullptr || now - waiter->since < policy_.slow_after) return false;
+  const Duration spare = waiter->since + policy_.patience / 2 - now;
+  return overdrawn.seconds_left(now) > to_seconds(std::max(spare, policy_.slow_after));
 }
 
 }  // namespace tidecp::serve

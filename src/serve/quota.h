@@ -93,6 +93,8 @@ class Quota {
   void set(Lease& lease, size_t amount);
   std::list<Waiter*>::iterator next_waiter();
   void grant_waiters();
+  const Waiter* first_prompt_waiter(Time now) const;  // One whose client is not slow.
+  void dismiss_slow_waiters(Time now);
   bool must_give_way(const Lease& overdrawn, Time now) const;
 
   const std::string holders_;
