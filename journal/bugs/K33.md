@@ -2,7 +2,35 @@
 
 **Found by:** a model listing the promises
 
-**Open.** The manual's contradictions, X1 to X17, have not been gone through as a whole. Fixes rewrote the passages that
-they touched, and the README's known issues list where the system falls short.
+The manual of 0.4.0 promised less than the brief, or contradicted itself, in seventeen places. Each is now fixed, listed
+in the README, or put right in the text.
 
-**Test:** None, since it is about text.
+| Id | Subject | Now |
+|---|---|---|
+| X1 | The 2% | The gate and the search are fixed. That it is measured and not proved is in the README's limits. |
+| X2 | Rollbacks | One old disk is fixed (K1 and K2). The rest is the known issue [K3](K3.md). |
+| X3 | Versions that become unreadable | Fixed for pins. Unpinned ones are a [known issue](unpinned_version_is_lost_with_both_holders.md). |
+| X4 | Staleness | Fixed after restarts. Open after a reboot of all: see below. Rows that lag are [K8](K8.md). |
+| X5 | Rows that retention leaves out | The operator asks for that, and each is counted. The README's first promise says so. |
+| X6 | A full cluster that loses a minority | Fixed: [K30](k30_full_cluster_stops_after_two_losses.md). |
+| X7 | A majority after a power loss | The price of losing nothing to one old disk. The opening of the operations page now says so. The lossy node is [K18](K18.md). |
+| X8 | Identical bytes | Cells as of now are open: see below. Different kinds of processor are still unchecked, as the manual says. |
+| X9 | Balance | [K32](K32.md). |
+| X10 | The brief's scale | Not run as a whole. The README's limits say what was. |
+| X11 | "Without refitting", and the cache | The README names the full refresh, and the line on the cache says when it is exact. |
+| X12 | Attacks that factors and findings miss | In the README's limits. |
+| X13 | "Each row once" | What is left is in the known issues. The manual says what exit 0 means without `--strict`. |
+| X14 | Memory | [K21](k21_small_node_refuses_for_good.md) and [K23](K23.md). |
+| X15 | Final refusals | A 410 or a 400 at a limit stores nothing, and names the way on. The table of statuses gives both waits. |
+| X16 | Reads under faults | Rolling restarts are fixed. The rest is in the limits of the guarantees. |
+| X17 | Small contradictions | Each text is corrected. |
+
+**Open, of X4.** After every machine has rebooted, only wall clocks span the time since a batch, and they are allowed
+to be wrong. A bound from them could understate, which is worse than none. For `latest` it ends with the first new
+version, and for a pinned one it stays.
+
+**Open, of X8.** Only the present cells are stored. To give an older version's would take a copy of every cell that has
+changed since, for each version that can be read. No fix was tried.
+
+**Test:** `test_staleness_is_known_after_a_reboot_of_all` and `test_an_older_version_gives_its_own_cells` in
+`tests/test_known_issues.py`.
