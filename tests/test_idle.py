@@ -55,10 +55,10 @@ def test_changes_that_waited_at_a_crash_reach_their_rows(start_cluster: StartClu
     publish(client, "usual", [calls(k, k, 400, first) for k in (0, 1) for first in range(0, 2000, 400)])
     strays = [f"30.0.{n // 250}.{n % 250},31.0.{n // 250}.{n % 250},{n},{FIRST_HOUR},1000" for n in range(10_000)]
     publish(client, "strays", ["\n".join([HEADER, *strays, ""])])
-    eventually("an exact version", lambda: latest().get("fit_is_exact") is True)
+    eventually("an exact version", lambda: bool(latest().get("fit_is_exact")))
     assert strong_components() == 1
     version = deliver(client, ("switch", 0), calls(0, 1, 2)).reply["version"]
-    eventually("its version", lambda: latest().get("version", 0) >= version)
+    eventually("its version", lambda: bool(latest().get("version", 0) >= version))
     kill(cluster.nodes)
     start(cluster.nodes)
     eventually("a row in both services", lambda: strong_components() == 2)
