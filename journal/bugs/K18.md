@@ -15,6 +15,8 @@ With 4 lossy nodes of 9 at 50%, 200 simulated reboots published after 35 s in th
 
 **Tests:** `Reboots.NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster` and `Reboots.CutLinksThatNoLeaderCouldAvoidOnlyDelayTheCluster`.
 
-**Cost:** Up to nine times the control messages during such a wait. Above 64 nodes no copies are sent, so the limit remains there.
+**Cost:** Up to nine times the control messages during such a wait.
+
+**Still open above 64 nodes** (`Reboots.DISABLED_CutLinksOnlyDelayAWideCluster`). No copies are sent there, since an ordinary election of hundreds outlasts the 5 s and would have them all dial further peers. That was not tried.
 
 **Wrong guesses:** Longer waits alone: with 256 s, 3 reboots of 25 published within 300 s. And copies only while a peer was silent, with no repeated entries: the third reboot failed.

@@ -34,6 +34,19 @@ class Reboots : public Scenario {
     }
     return lossy;
   }
+
+  // Node 3 hears only node 0, and node 4 only node 1.
+  void reboot_with_cut_links(NodeId nodes) {
+    found(nodes);
+    cut_power();
+    for (NodeId node = 0; node < nodes; ++node) {
+      if (node != 0) world().fabric().cut(node, 3);
+      if (node != 1) world().fabric().cut(node, 4);
+      cluster().start(node);
+    }
+    demand_progress(cluster(), clients(), all_but({3, 4}));
+    world().fabric().heal();
+  }
 };
 
 TEST_F(Reboots, OneSlowDiskOnlyDelaysTheCluster) {
@@ -97,17 +110,10 @@ TEST_F(Reboots, NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster) {
   }
 }
 
-TEST_F(Reboots, CutLinksThatNoLeaderCouldAvoidOnlyDelayTheCluster) {
-  found(5);
-  cut_power();
-  for (NodeId node = 0; node < 5; ++node) {
-    if (node != 0) world().fabric().cut(node, 3);
-    if (node != 1) world().fabric().cut(node, 4);
-    cluster().start(node);
-  }
-  demand_progress(cluster(), clients(), all_but({3, 4}));
-  world().fabric().heal();
-}
+TEST_F(Reboots, CutLinksThatNoLeaderCouldAvoidOnlyDelayTheCluster) { reboot_with_cut_links(5); }
+
+// A known issue: journal/bugs/K18.md.
+TEST_F(Reboots, DISABLED_CutLinksOnlyDelayAWideCluster) { reboot_with_cut_links(65); }
 
 TEST_F(Reboots, TheOperatorResumesWithoutNodesThatLoseHalfTheirPackets) {
   found(9);
