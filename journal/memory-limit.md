@@ -27,7 +27,7 @@ can accept a million entries. The leader's refusal remains, for the node that is
 | Bytes for each cell and label | It misses the versions and the refresh, which were nine tenths |
 | The highest peak of the last minute | An idle cluster forgets, accepts more, and ratchets up until a refresh kills it |
 | The highest peak ever | One burst on a small tensor would refuse for ever. A rise is capped at 16 times the share for the same reason |
-| Room for a largest minority | It would leave half of all memory unused |
+| Room for a largest minority | It would leave half of all memory unused. [We later chose it all the same](room-for-a-minority.md) |
 | Counting every allocation | It misses the allocator's own waste, and must refuse in the middle of accepted work |
 
 So a rise is forgotten only by new entries: after a quarter to a half of the node's cells, which must have caused a full refresh.
@@ -121,7 +121,7 @@ The gains in the table above did not last. With the final search and reserve, th
 stream at 3.3M cells with 163 MB resident, where an earlier build, with the simpler rule for a rise, had taken 30M. We did not find which change that was. By the figures, a young tensor's search raises a node by some 350 MB whatever
 its share, and the reserve doubles that as the share grows. A node that has refused gets no entries, so it never measures again. Large nodes do not show it, since that part is small beside their limit.
 
-A cure would be a full refresh that replaces the old measurement once a node is full and idle. It is not built.
+A cure would be a full refresh that replaces the old measurement once a node is full and idle. It is [now built](bugs/k21_small_node_refuses_for_good.md).
 
 The new search also broke the flood's test: an escape held some ten dense models of a tensor that is all labels. Halving the first step of admissions did not save the nodes. A bound on an escape's rows did.
 
@@ -130,4 +130,3 @@ The new search also broke the flood's test: an escape held some ten dense models
 - The limit is kept by an estimate with 5% to spare, and not by a proof. A first refresh that is far larger than any before it can pass it.
 - Every entry on its way is priced as one with a new label: 384 bytes at rank 32. With two million on their way to one node that is
   770 MB, which a calm stream does not need. Looking up a sample of each batch's labels would tell the two apart.
-- A node that has restarted does not know what a cell costs. If all restart and two stay away, the others may still be killed.

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Node, eventually, kill, start
+from promises.nemesis import eventually, kill
 from trial import ROOT, TIDECP, StartCluster, tidecp
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
@@ -82,10 +82,6 @@ def output_of(*command: object) -> str:
     return subprocess.run([*map(str, command)], cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
-def memory_mb(node: Node, field: str) -> float:
-    return int(Path(f"/proc/{node.pid}/status").read_text().split(f"{field}:")[1].split()[0]) / 1024
-
-
 @pytest.mark.usefixtures("at_scale")
 def test_hosts_rows_keep_up_with_a_stream() -> None:
     stream = ("--scenario", "classic", "--seed", 913, "--entries", 16_500_000, "--hours", 11, "--retain-bins", 8)
@@ -113,26 +109,3 @@ def test_no_fleet_of_the_standard_stream_is_listed() -> None:
 def test_a_refresh_is_balanced_on_nine_nodes(tmp_path: Path) -> None:
     output_of(TIDECP, "bench", "--window", "1G", "--nodes", 9, "--threads", 3, "--json", tmp_path / "figures")
     assert json.loads((tmp_path / "figures").read_text())["server"]["background_balance"] <= 1.25
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_resident_memory_stays_level_with_no_restarts() -> None:
-    soak = ("--soak-seconds", 2400, "--soak-scale", "bulk", "--soak-episodes", "lossy_network")
-    command = [sys.executable, "-m", "pytest", "tests/test_partitions.py", "-k", "soak", *map(str, soak)]
-    assert subprocess.run(command, cwd=ROOT, check=False).returncode == 0
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_a_full_cluster_that_restarts_without_two_nodes_stays_within_its_limits(start_cluster: StartCluster) -> None:
-    limit_mb = 600
-    cluster = start_cluster(5, "--memory-limit-mb", limit_mb, rank=32)
-    stream = [str(TIDECP), "generate", "--url", ",".join(cluster.urls), "--entries", "2G", "--hours", "8"]
-    with subprocess.Popen(stream) as feed:
-        try:
-            eventually("a full cluster", lambda: "memory" in cluster.describe().get("refusal", ""), 1800)
-        finally:
-            feed.kill()
-    kill(cluster.nodes)
-    start(survivors := cluster.nodes[:3])
-    tidecp("verify", "--url", ",".join(node.url for node in survivors))
-    assert max(memory_mb(node, "VmHWM") for node in survivors) <= limit_mb

@@ -2,6 +2,7 @@
 
 import itertools
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,10 +11,10 @@ import pytest
 
 from machines import Machines, machines_in
 from promises.cap import MIB, peak_bytes
-from promises.nemesis import Node, eventually, kill
+from promises.nemesis import Node, eventually, kill, start
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import latest, put, rows
-from trial import StartCluster, tidecp
+from trial import TIDECP, StartCluster, tidecp
 
 SMALL_MB = 80
 
@@ -85,3 +86,22 @@ def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartC
     before = latest(cluster)["version"]
     assert "late" in latest(cluster, before + 1)["covers"] or "late" in latest(cluster, before + 2)["covers"]
     assert max(map(peak_bytes, cluster.nodes[:3])) < limit_mb * MIB
+
+
+def test_a_full_cluster_that_restarts_without_two_nodes_stays_within_its_limits(
+    start_cluster: StartCluster, pytestconfig: pytest.Config
+) -> None:
+    if not pytestconfig.getoption("issues_at_scale"):
+        pytest.skip("give --issues-at-scale")
+    limit_mb = 600
+    cluster = start_cluster(5, "--memory-limit-mb", limit_mb, rank=32)
+    stream = [str(TIDECP), "generate", "--url", ",".join(cluster.urls), "--entries", "2G", "--hours", "8"]
+    with subprocess.Popen(stream) as feed:
+        try:
+            eventually("a full cluster", lambda: "memory" in cluster.describe().get("refusal", ""), 1800)
+        finally:
+            feed.kill()
+    kill(cluster.nodes)
+    start(survivors := cluster.nodes[:3])
+    tidecp("verify", "--url", ",".join(node.url for node in survivors))
+    assert max(map(peak_bytes, survivors)) <= limit_mb * MIB

@@ -19,3 +19,5 @@ is damaged, but its node must be given a higher limit.
 
 Since [large_batch_starves_all_senders](large_batch_starves_all_senders.md), this batch gets 413, as it could never fit. The finder's script knows only 200 and
 429, and so cannot judge that. The test in `tests/test_publishing.py` expects the 413.
+It is right: one dense copy of those 2.6 million rows takes 333 of the 600 MB, and a refresh holds about three. A script that also shrinks its batch after a 413 got
+107,060 entries in, with a peak of 262 MB. `test_a_new_bin_that_would_fit_an_empty_node_must_wait_on_a_fuller_one` has the case of a 429.

@@ -7,11 +7,8 @@
 
 **Cause:** Nothing that places tiles knew of memory.
 
-**Fix:** As an attempt begins, the workers tell the root their limits and what their shares need. One that has no tiles,
-is smaller than the owners, and could not hold an even share gets none in that attempt (`engine/small_workers.cc`).
+**Fix:** A worker that has no tiles, and could not hold an even share, gets none in that attempt. At first the attempt's root chose. Now [the leader does](../room-for-a-minority.md#small-members).
 
-**Test:** The `SmallWorkers` cases in `src/engine/small_workers_test.cc`.
+**Test:** `src/cluster/leader/capacity_test.cc`.
 
 **Cost:** Such a node adds no room for cells. Shares in proportion to memory would need another planner.
-
-**Wrong guesses and what is left:** It still takes the tiles if every other worker is being emptied.
