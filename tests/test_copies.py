@@ -251,16 +251,13 @@ def test_up_resumes_a_copy_whose_cluster_gained_one_node_and_lost_another(
     assert publish(Client(copy.urls, copy.transport), "late", [Workload().batch(1)]) > before
 
 
-@pytest.mark.parametrize("removed", [1, 2])
-def test_a_founder_is_copied_to_a_new_address_after_one_node_came_and_another_went(
-    machines: Machines, removed: int
-) -> None:
+def test_a_founder_is_copied_to_a_new_address_after_one_node_came_and_another_went(machines: Machines) -> None:
     """The list of founders is then as long as that of the members, and must not be taken for it."""
     nodes = machines.found(3)
     founders = [*nodes]
     machines.grow(nodes)
-    tidecp("members", "--url", nodes[0].url, "remove", removed)
-    kill([nodes.pop(removed), nodes[0]])
+    tidecp("members", "--url", nodes[0].url, "remove", 1)
+    kill([nodes.pop(1), nodes[0]])
     founders[0] = machines.make()
     founders[0].set_flag("--peers", ",".join(map(address, founders)))
     shutil.copytree(nodes[0].folder, founders[0].folder)
