@@ -53,7 +53,7 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
     ),
     "a count of null": (
         text(*({"src": A, "dst": B, "port": 443, "ts": T, "count": count} for count in (1, None, 0))),
-        [entry()] * 2,
+        [entry()],
         ["--strict"],
     ),
     "bytes of null": (
@@ -61,19 +61,28 @@ READ: dict[str, tuple[Logs, list[str], list[str]]] = {
         [entry()],
         ["--strict", "--column", "count=bytes"],
     ),
-    "rows that are commented out at a field which is not used": (
-        text(
-            "note,src,dst,port,ts",
-            *(f"{note},{A},{B},443,{T}" for note in ("eth0", "#####")),
-            *(f"#{note},{A},{B},22,{T}" for note in ("eth0", " eth1", ISO, A)),
-        ),
-        [entry()] * 2,
+    "values that begin with # in a field which is not used": (
+        text("note,src,dst,port,ts", *(f"{note},{A},{B},443,{T}" for note in ("N/A", "#N/A", "#####", "#100200300"))),
+        [entry()] * 4,
         ["--strict"],
     ),
-    "a round time among exact ones": (
-        text("time,src,dst,port", *(f"{time},{A},{B},443" for time in ("1.767299999E9", "1.7673E9", "1.7673E9"))),
-        [f"{A},{B},443,1767297600,1"] * 3,
+    "a round time, first and after a quiet day": (
+        text("time,src,dst,port", *(f"{time},{A},{B},443" for time in ("1.7673E9", T, "1.7673E9"))),
+        [f"{A},{B},443,1767297600,1"] * 2 + [entry()],
         ["--strict"],
+    ),
+    **{
+        f"the time {odd} in row {1 + at} of a table with no header": (
+            text(*(f"{odd if row == at else T},{A},{B},443" for row in range(3))),
+            [f"{A},{B},443,{odd - odd % 3600},1"] + [entry()] * 2,
+            ["--strict", "--fields", "ts,src,dst,port"],
+        )
+        for odd, at in ((2**32 - 1, 0), (2**32 - 1, 1), (9_999_999_999, 1), (1_100_000_000, 1))
+    },
+    "an unset time in the last field of a first row": (
+        text(f"{A},{B},443,0", f"{A},{B},443,{T}"),
+        [f"{A},{B},443,0,1", entry()],
+        ["--strict", "--fields", "src,dst,port,ts"],
     ),
     "zeek's quic log": (
         {
@@ -268,10 +277,7 @@ REFUSED: dict[str, tuple[str, str, list[str]]] = {
         "does not know",
         [],
     ),
-    **{
-        time: (AT_TIME.format(time), "rounded", [])
-        for time in ("1.76723e+09", "1.767226e+09", "1.7672e+09", "1.7672E9", "1.77E9")
-    },
+    **{time: (AT_TIME.format(time), "rounded", []) for time in ("1.76723e+09", "1.767226e+09", "1.7672e+09")},
     "a comma before three digits": ("1\t1\t1\t2,375\n", "thousands", ["--modes", "3"]),
     "infinity from windows": ("1 1 1 1.#INF\n", "not a number", ["--modes", "3"]),
     "the hour that repeats": (AT_TIME.format("2026-10-25 02:30"), "comes twice", ["--time-zone", "Europe/Prague"]),
@@ -311,6 +317,28 @@ def test_no_row_is_read_by_the_header_before_its_own(header: str, tmp_path: Path
     assert done.returncode == 1
     assert header in done.stderr
     assert set(done.stdout.splitlines()[1:]) <= {entry()}
+
+
+def test_a_row_that_may_be_commented_out_is_counted_and_named(tmp_path: Path) -> None:
+    rows = (f"{note},{A},{B},443,{T}" for note in ("eth0", "# eth1", f"#{ISO}", f"#{A}"))
+    done = run("ingest", "--dry-run", "--strict", save(tmp_path, text("note,src,dst,port,ts", *rows)))
+    assert (done.returncode, done.stdout.splitlines()[1:]) == (1, [entry()])
+    assert all(f"line {line}: it may be commented out" in done.stderr for line in (3, 4, 5))
+
+
+# A log's text, and the entries that its writer meant.
+READ_TWO_WAYS = {
+    "null for an empty count": (text({"src": A, "dst": B, "port": 443, "ts": T, "count": None}), [entry()]),
+    "a time that is rounded, with no sign": (AT_TIME.format("1.77E9"), []),
+    "a word that is commented out": (text("note,src,dst,port,ts", f"#eth0,{A},{B},443,{T}"), []),
+}
+
+
+@pytest.mark.xfail(strict=True, reason="other writers mean the same bytes as they are read")
+@pytest.mark.parametrize("name", READ_TWO_WAYS)
+def test_a_row_that_reads_two_ways(name: str, tmp_path: Path) -> None:
+    content, rows = READ_TWO_WAYS[name]
+    assert run("ingest", "--dry-run", save(tmp_path, content)).stdout.splitlines()[1:] == rows
 
 
 def test_the_bare_rows_of_a_log_that_is_named_as_another_are_left_out(tmp_path: Path) -> None:

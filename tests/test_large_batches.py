@@ -38,3 +38,28 @@ def test_ingest_splits_a_batch_that_never_fits(start_cluster: StartCluster, tmp_
     (producer,) = (name for name in get(f"{cluster.urls[0]}/v1/producers").json()["producers"] if name != "now")
     receipts = get(f"{cluster.urls[0]}/v1/producers/{producer}").json()["receipts"]
     assert sum(receipt["entries"] for receipt in receipts) == 150_000
+
+
+def test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The log's rows have expired when they come, so its parts take no room once they are in."""
+    cluster, log = start_cluster(1, "--memory-limit-mb", 300, "--retain-hours", 1, rank=128), tmp_path / "flows.csv"
+    held = "".join(f"12.0.0.{i % 250},13.0.0.{i // 250},80,{FIRST_HOUR + 36_000},1\n" for i in range(50_000))
+    latest(cluster, put(cluster, "now/0", held).json()["version"])
+    eventually("a window", lambda: bool(latest(cluster)["window_start"]))
+    fits, never_fits = 20_000, 200_000
+
+    def size_that_fits_only_an_empty_node() -> int:
+        nonlocal fits, never_fits
+        size = (fits + never_fits) // 2
+        reply = put(cluster, f"{size}/0", new_hosts(size))
+        if reply.status == 200:
+            fits = size
+        elif reply.status == 413:
+            never_fits = size
+        return size if "only for smaller batches" in reply.json().get("error", "") else 0
+
+    size = 2 + eventually("the refusal", size_that_fits_only_an_empty_node)  # The first two rows go by themselves.
+    log.write_text(f"{HEADER}\n{new_hosts(size)}")
+    assert f"{size} sent" in tidecp("ingest", "--url", cluster.urls[0], "--patience", 60, log)

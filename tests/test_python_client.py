@@ -17,6 +17,7 @@ import pytest
 
 from promises.nemesis import Cluster, kill
 from promises.transport import Transport
+from test_ledger import latest
 from trial import ROOT, StartCluster, tidecp
 
 sys.path.insert(0, str(ROOT / "python" / "src"))
@@ -77,6 +78,21 @@ def test_every_form_of_a_batch_is_the_same_batch(cluster: Cluster) -> None:
     with pytest.raises(Error) as conflict:
         client.send("forms", 0, ONE_FLOW | {"port": [444]})
     assert conflict.value.status == 409
+
+
+def test_a_time_late_in_the_hour_falls_into_its_bin(cluster: Cluster) -> None:
+    times = [
+        np.array(["2026-01-01T00:59:59.9"], "datetime64[ms]"),
+        [datetime.fromisoformat("2025-12-31T19:59:59.999999-05:00")],
+        pd.Series([pd.Timestamp("2026-01-01T06:29:59.999999999+05:30")]),
+        [HOUR + 3599.9],
+    ]
+    client = Client(cluster.urls)
+    for seq, ts in enumerate(times):
+        version = client.send("late", seq, ONE_FLOW | {"src": ["10.9.9.9"], "ts": ts}).version
+    latest(cluster, version)
+    cells = client.get("/v1/hosts/10.9.9.9/cells")["cells"]
+    assert [(cell["hour"], cell["count"]) for cell in cells] == [(HOUR, len(times))]
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@
 **Cause:** The marks of other records were too wide. And a row that is cut down so equals a bare row of Zeek's other logs, so no rule about one row can be right.
 
 **Fix:** The marks are narrower. A bare row is judged by its log: it is another record if the file is named as another log, or if a row as Zeek writes it
-is above it or among the first 16 lines. Otherwise it is a connection, as in 0.4.0.
+is above it or among the first 16, for which [it waits](followed_zeek_stream_is_blocked_for_good.md). Otherwise it is a connection, as in 0.4.0.
 
 **Test:** `test_a_log_is_read_rightly` and `test_the_bare_rows_of_a_log_that_is_named_as_another_are_left_out` in `tests/test_exporters.py`.
 

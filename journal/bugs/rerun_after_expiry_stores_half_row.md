@@ -6,7 +6,7 @@
 
 **Cause:** The half was skipped only while the file before it was there.
 
-**Fix:** A table's entry on line 1 that begins no known log is doubted in two ways. If its time has lost digits, as the next row shows, it is broken.
+**Fix:** A table's entry on line 1 that begins no known log is doubted in two ways. If its time has [lost digits](good_first_row_dropped_for_second_rows_time.md), it is broken.
 If the receipts show that the log was sent from its second entry on, line 1 is not sent, the rest is, and the file fails with the cause.
 It fails because a log of one row that is joined to a sent one is the same bytes.
 

@@ -63,11 +63,15 @@ TEST(CsvBody, TakesColumnsInAnyOrderAndTheUsualQuirks) {
   EXPECT_EQ(decode("src,dst,port,ts\n"), Entries(4));
 }
 
-TEST(CsvBody, TakesARoundTimeOnlyAfterOneThatBearsItOut) {
+TEST(CsvBody, ReadsATimeAlikeWhateverRowsAreAroundIt) {
   const std::string header = "src,dst,port,ts\n";
-  EXPECT_THAT(fault(header + "::1,::1,53,1.77E9\n"), HasSubstr("rounded"));
-  EXPECT_THAT(fault(header + "::1,::1,53,1.7672256E9\n::1,::1,53,1.77E9\n"), HasSubstr("rounded"));
-  EXPECT_EQ(decode(header + "::1,::1,53,1.769999999E9\n::1,::1,53,1.77E9\n").size(), 2);
+  const std::string exact = "::1,::1,53,1.769999999E9\n";
+  const std::string round = "::1,::1,53,1.77E9\n";
+  const std::string rounded = "::1,::1,53,1.77E+09\n";
+  EXPECT_EQ(decode(header + round), decode(header + "::1,::1,53,1770000000\n"));
+  EXPECT_EQ(decode(header + round + exact).digest(), decode(header + exact + round).digest());
+  EXPECT_THAT(fault(header + exact + rounded), HasSubstr("rounded"));
+  EXPECT_THAT(fault(header + rounded + exact), HasSubstr("rounded"));
 }
 
 TEST(CsvBody, ReadsNumbersInEverySpellingThatIsNotAmbiguous) {

@@ -136,10 +136,7 @@ class CsvDecoder {
     if (schema_.is_flows()) {
       for (const int mode : {kSrc, kDst}) add(mode, checked(mode, read_address(field(mode))));
       add(kPort, {0, checked(kPort, read_port(field(kPort), mark))});
-      Reading<uint64_t> time = times_.read(field(kHour), mark, Epoch::kSeconds);
-      if (time.fault == kMayBeRounded && is_borne_out(time.value, last_time_)) time.fault = nullptr;
-      last_time_ = checked(kHour, time);
-      add(kHour, schema_.bin_of(last_time_));
+      add(kHour, schema_.bin_of(checked(kHour, times_.read(field(kHour), mark, Epoch::kSeconds))));
     } else {
       for (int mode = 0; mode < modes; ++mode) {
         add(mode, {0, checked(mode, read_index(field(mode), mark))});
@@ -174,7 +171,6 @@ class CsvDecoder {
   const TimeReader times_;
   std::string_view rest_;
   size_t lines_ = 0;
-  uint64_t last_time_ = 0;
   std::string_view header_;
   size_t header_line_ = 0;
   bool header_has_number_ = false;

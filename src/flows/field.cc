@@ -70,15 +70,13 @@ template <class ReadPlain>
 // Spreadsheets show a long number as "1.77E+09", and save it with just those digits.
 bool was_rounded(std::string_view text) { return text.size() < 14 && contains(text, "E+"); }
 
-// Whether it is a likely time with fewer than `digits` digits before an exponent.
-bool is_short_time(std::string_view text, size_t exponent, int digits) {
-  return exponent != text.npos && parse_number<double>(text) >= kEarliestLikelyTime &&
-         std::ranges::count_if(text.substr(0, exponent), absl::ascii_isdigit) < digits;
-}
-
 // Awk, printf and others print a real number with six or seven digits, which puts a time out by
 // many minutes. They sign the exponent. Java does not, and leaves out nothing but zeros.
-bool is_rough_time(std::string_view text) { return is_short_time(text, text.find('+', 1), 8); }
+bool is_rough_time(std::string_view text) {
+  const size_t exponent = text.find('+', 1);
+  return exponent != text.npos && parse_number<double>(text) >= kEarliestLikelyTime &&
+         std::ranges::count_if(text.substr(0, exponent), absl::ascii_isdigit) < 8;
+}
 
 std::optional<uint64_t> parse_whole(std::string_view text) {
   if (const auto whole = parse_number<uint64_t>(text)) return whole;
@@ -109,7 +107,7 @@ Reading<uint64_t> read_epoch(std::string_view text, Epoch epoch) {
   }
   const auto seconds = in_seconds || digits <= 10 ? parse_epoch_seconds(text) : std::nullopt;
   if (!seconds) return {.fault = kNotATime};
-  return {*seconds, is_short_time(text, text.find_first_of("eE"), 6) ? kMayBeRounded : nullptr};
+  return {*seconds};
 }
 
 // Why a number that is read as a time in 1970 probably is not one, or null.
@@ -219,7 +217,6 @@ Reading<uint64_t> TimeReader::read(std::string_view text, DecimalMark mark, Epoc
   Reading<uint64_t> time =
       read_number(text, mark, [epoch](std::string_view plain) { return read_epoch(plain, epoch); });
   if (guesses_ && time.fault == kRounded) return {parse_epoch_seconds(text).value_or(0)};
-  if (guesses_ && time.fault == kMayBeRounded) return {time.value};
   if (time && time.value < kEarliestLikelyTime && format_.empty()) {
     time.fault = doubt_of_early(text, time.value, epoch);
   }

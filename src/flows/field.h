@@ -4,7 +4,6 @@
 
 #include <absl/time/time.h>
 
-#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -50,15 +49,6 @@ enum class Epoch : uint8_t {
 
 inline constexpr const char* kRepeatedTime =
     "comes twice in that time zone, as the clocks go back; export that night in UTC";
-
-// The fault of a time such as 1.77E9, which comes with its value. Java writes a time so if it is
-// exact and round, and others when they round it.
-inline constexpr const char* kMayBeRounded = "has so few digits that it may have been rounded";
-
-// Whether the time of the row above shows such a time to be exact.
-inline bool is_borne_out(uint64_t seconds, uint64_t above) {
-  return std::max(seconds, above) - std::min(seconds, above) <= 3600;
-}
 
 // Reads times as whole epoch seconds, rounded down. An immutable value.
 class TimeReader {

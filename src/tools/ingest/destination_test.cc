@@ -40,5 +40,40 @@ TEST_F(RefusedIngest, WaitsOutOtherRefusals) {
             (std::vector<size_t>{1, 1, 998}));
 }
 
+// Asks for one batch in parts, and then admits an earlier attempt at it that got no answer.
+class LateCluster final : public Destination {
+ public:
+  std::vector<std::string> producers(const std::string& prefix) override {
+    return cluster.producers(prefix);
+  }
+  std::vector<Receipt> receipts(const std::string& producer) override {
+    return cluster.receipts(producer);
+  }
+  uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
+    cluster.put(producer, seq, entries);
+    if (seq == 3 && !std::exchange(has_refused, true)) throw Error(Code::kTooLarge, "no room");
+    return 0;
+  }
+
+  FakeCluster cluster;
+  bool has_refused = false;
+};
+
+TEST_F(RefusedIngest, APipeGoesOnIfTheBatchThatItSplitsWasAdmittedAfterAll) {
+  std::string log = "ts,src,dst,port\n";
+  for (int port = 0; port < 300; ++port) log += fmt::format("1767225600,::1,::2,{}\n", port);
+  int ends[2];
+  ASSERT_EQ(pipe(ends), 0);
+  ASSERT_EQ(::write(ends[1], log.data(), log.size()), log.size());
+  close(ends[1]);
+  plan_.paths = {fmt::format("/dev/fd/{}", ends[0])};
+  plan_.upload.batch_entries = 100;
+  LateCluster late;
+  EXPECT_EQ(run(late).summary(), "300 rows in 1 file: 300 sent") << messages_;
+  EXPECT_TRUE(late.has_refused);
+  EXPECT_EQ(late.cluster.all().size(), 300);
+  close(ends[0]);
+}
+
 }  // namespace
 }  // namespace tidecp::ingest

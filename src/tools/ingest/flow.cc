@@ -223,10 +223,7 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                   "; --column ts=NAME takes a column as it is");
   }
   const Reading<uint64_t> time = options.times.read(fields[kTs], mark, columns.epoch);
-  row.may_be_rounded = time.fault == flows::kMayBeRounded;
-  if (!time && !row.may_be_rounded) {
-    return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
-  }
+  if (!time) return broken(fields, kTs, time.fault, "; see --time-format and --time-zone");
   row.seconds = time.value;
   row.cell[flows::kHour] = options.schema.bin_of(time.value);
 

@@ -49,7 +49,6 @@ struct Row {
 
   Kind kind = Kind::kNothing;
   Zeek zeek = Zeek::kNeither;
-  bool may_be_rounded = false;  // Its time, unless the row above bears it out.
   std::array<Key, kMaxModes> cell;
   double count = 1;
   uint64_t seconds = 0;  // A flow's time before it is binned.

@@ -67,11 +67,7 @@ class JsonFormat final : public Format {
 
  private:
   Row parse_members(const Columns& columns) {
-    Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
-    // What a table leaves empty is null here.
-    if (columns.index[kCount] && trimmed(values_[*columns.index[kCount]]) == "null") {
-      fields[kCount] = {};
-    }
+    const Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
     Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
     if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
         is_optional_in_zeek(options_.mapping[kCount])) {

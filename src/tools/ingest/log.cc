@@ -15,9 +15,6 @@ constexpr size_t kMaxBrokenAtStart = 1000;
 // How long a pipe is read for an entry, before its reader gets a turn to send those that it has.
 constexpr Duration kMaxSearch = 200ms;
 
-// How many lines are looked at to tell whether a log of Zeek's was cut down.
-constexpr int kZeekSampleLines = 16;
-
 }  // namespace
 
 Log::Log(Input& input, const Options& options, Complaint complain, Lead lead, const Names* known)
@@ -40,13 +37,17 @@ void Log::rewind() {
   excerpt_ = {};
   first_name_.reset();
   unfinished_.reset();
-  is_as_zeek_wrote_.reset();
+  is_as_zeek_wrote_ = has_time_moved_ = false;
   unread_line_.clear();
   begin();
 }
 
 bool Log::may_be_half(const Entry& entry) const {
   return entry.line == 1 && options_.schema.is_flows() && !starts_json(start_.lines.front());
+}
+
+bool Log::starts_with_time(const Entry& entry) const {
+  return std::strtoull(start_.lines.front().substr(0, 10).c_str(), nullptr, 10) == entry.seconds;
 }
 
 void Log::take_back_entry() {
@@ -98,10 +99,6 @@ const Entry* Log::search(bool complete) {
     Row row = parse(*line);
     if (is_other_zeek_record(row)) row = {.kind = Kind::kOther};
     notice_unread_part(row, *line);
-    if (row.may_be_rounded && row.kind == Kind::kEntry &&
-        !flows::is_borne_out(row.seconds, last_time_)) {
-      row = Row::broken("its time {}", flows::kMayBeRounded);
-    }
     if (row.kind == Kind::kEntry) last_time_ = row.seconds;
     is_printed_ &= row.kind == Kind::kEntry;
     if (count(row) && admit(row, *line)) return &entry_;
@@ -188,10 +185,16 @@ bool Log::admit(const Row& row, std::string_view line) {
       excerpt_.add(line);
     }
   }
+  // So must its own copy. But equal flows of one second are no sign of that.
+  if (entry_.name == first_name_ && std::exchange(has_time_moved_, false)) replies_.start_over();
+  has_time_moved_ |= first_name_ && row.seconds != first_time_;
   const Replies::Verdict verdict = replies_.judge(row);
   ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
   if (verdict == Replies::Verdict::kReply) return false;
-  if (!first_name_) first_name_ = entry_.name;
+  if (!first_name_) {
+    first_name_ = entry_.name;
+    first_time_ = row.seconds;
+  }
   entry_.line = lines_->number();
   entry_.is_whole = lines_->was_ended();
   entry_.follows_header = std::exchange(follows_header_, false);
@@ -244,22 +247,15 @@ Row Log::parse(std::string_view line) {
 }
 
 // A bare row belongs to another log if the file is named as one, or if rows as Zeek writes them are
-// above it or among the first.
+// above it or among the first. Those at the start wait to see, however the log's lines arrive.
 bool Log::is_other_zeek_record(const Row& row) {
-  if (row.zeek == Row::Zeek::kAsWritten) is_as_zeek_wrote_ = true;
-  if (row.zeek != Row::Zeek::kBare) return false;
-  if (!is_as_zeek_wrote_) {
-    is_as_zeek_wrote_ = false;
-    const Block& block = lines_->block();
-    const std::unique_ptr<Format> reader = format_->clone();
-    size_t start = 0;
-    for (int i = 0; i < kZeekSampleLines && start < block.text.size(); ++i) {
-      if (reader->parse(block.take_line(start)).zeek == Row::Zeek::kAsWritten) {
-        is_as_zeek_wrote_ = true;
-      }
-    }
+  if (row.zeek == Row::Zeek::kAsWritten && !std::exchange(is_as_zeek_wrote_, true)) {
+    const size_t dropped = replies_.drop_bare();
+    tally_.replies -= dropped;
+    tally_.others += dropped;
+    if (tally_.entries + replies_.waiting_count() == 0) first_name_.reset();
   }
-  return is_named_as_other_ || *is_as_zeek_wrote_;
+  return row.zeek == Row::Zeek::kBare && (is_named_as_other_ || is_as_zeek_wrote_);
 }
 
 // A log that is joined to one of another shape has only broken rows, although nothing is damaged.

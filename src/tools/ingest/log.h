@@ -67,6 +67,9 @@ class Log {
   // Whether the entry may be no more than the end of a line that began in another file.
   bool may_be_half(const Entry& entry) const;
 
+  // For such an entry: whether its time is the first field, which a split would have cut.
+  bool starts_with_time(const Entry& entry) const;
+
   // Counts as broken an entry that was given.
   void take_back_entry();
 
@@ -133,6 +136,8 @@ class Log {
   Excerpt excerpt_;  // From an entry that has the name of a known log.
   std::optional<Entry> unfinished_;
   std::optional<uint64_t> first_name_;
+  uint64_t first_time_ = 0;
+  bool has_time_moved_ = false;          // Since the last entry of that name.
   std::array<std::string, 8> left_out_;  // A ring of the last such lines.
   size_t left_out_count_ = 0;            // Since the entry before the last.
   std::string header_;
@@ -141,8 +146,8 @@ class Log {
   uint64_t last_time_ = 0;
   bool ended_ = false;
   bool is_named_as_other_ = false;
-  std::optional<bool> is_as_zeek_wrote_;  // Otherwise its bare rows are connections.
-  std::string unread_line_;               // The line above, if it is broken or a comment.
+  bool is_as_zeek_wrote_ = false;  // Otherwise its bare rows are connections.
+  std::string unread_line_;        // The line above, if it is broken or a comment.
   std::vector<std::string> faults_;
 
   std::string unclosed_;     // The lines of a row that is inside quotes so far.

@@ -15,7 +15,6 @@ constexpr size_t kOtherReadingEntries = 300;
 // A log with a batch of this size is too long to share its first second with the next log. So where
 // its second entry comes within a few rows of its first, rows were put in between.
 constexpr size_t kLongBatchEntries = 64;
-constexpr size_t kFewEntries = 16;
 
 // How long a pipe may be quiet while entries are read ahead to settle a doubt.
 constexpr Duration kPipePatience = 10s;
@@ -129,7 +128,7 @@ void Matcher::begin_chain(Chain chain) {
   chain_ = std::move(chain);
   chain_start_ = held_.front();
   opening_ = {};
-  is_in_copy_ = false;
+  original_.reset();
   ++chains_;
 }
 
@@ -152,7 +151,7 @@ Matcher::Step Matcher::place(bool complete) {
   const bool follows_cut_name = chain_.next_seq == 1 && chain_.matched == 1 &&
                                 chain_.name != chain_start_.name &&
                                 chain_.name != unended(chain_start_.name);
-  if (!is_placed_ && (first.follows_header || follows_cut_name || is_in_copy_)) {
+  if (!is_placed_ && (first.follows_header || follows_cut_name || original_)) {
     if (first.name != chain_.name && starts_.pending.contains(first.name)) return Step::kBlocked;
     enter(chain_for(first));
     return Step::kProgress;
@@ -172,34 +171,6 @@ Matcher::Step Matcher::place(bool complete) {
   pop_held();
   is_placed_ = false;
   return Step::kNew;
-}
-
-// A log that begins again with no header is matched against its own receipts, and what follows the
-// copy gets a chain apart. Flows of one time may truly repeat, so they are doubted only where a run
-// ended. Returns nothing if no copy begins at the first held entry.
-std::optional<Matcher::Step> Matcher::pass_over_copy(bool complete) {
-  const bool is_doubted =
-      opening_.is_unique() || (opening_.shows_no_cycle() && opening_.added() == chain_.matched);
-  if (!is_doubted || held_.front().follows_header) return {};
-  for (size_t i = 0; i < opening_.size(); ++i) {
-    if (i == held_.size() && !read(complete)) {
-      return log_.ended() ? std::nullopt : std::optional(Step::kNothing);
-    }
-    if (!opening_.has_at(i, held_[i])) return {};
-  }
-  const std::string cause = fmt::format(
-      "from line {} on it repeats itself from line {}, as a log does that is joined to its copy",
-      held_.front().line, chain_start_.line);
-  Chain chain = fetch(chain_.name, chain_.rival);
-  uint64_t receipted = 0;
-  for (const Receipt& receipt : chain.unchecked) receipted += receipt.entries;
-  if (receipted < opening_.added()) stop(cause);
-  log_.add_fault(cause +
-                 ". The copy is not sent; if it holds flows of its own, send it by itself "
-                 "under another --sensor");
-  enter(std::move(chain));
-  is_in_copy_ = true;
-  return Step::kProgress;
 }
 
 // Compares one more entry. Returns false if that shows a receipt not to match.
@@ -281,6 +252,7 @@ bool Matcher::trial_was_chance(bool complete) {
   }
   if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) || is_repeat_in_one_second() ||
       std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
+    refuse_end_in_trial();
     repeated_.try_emplace(name, std::move(fetched_));
     trial_.reset();
     cursor_ = 0;
@@ -365,7 +337,7 @@ bool Matcher::start_was_chance(bool complete) {
 // The next receipt does not match, or the log has ended inside it.
 Matcher::Step Matcher::mismatch(bool complete) {
   if (trial_ && (trial_was_chance(complete) || checked_.entries == 0)) return Step::kProgress;
-  if (start_was_chance(complete)) return Step::kProgress;
+  if (leave_copy(complete) || start_was_chance(complete)) return Step::kProgress;
   if (chains_ == 1 && !fetch(chain_.name, rival_ + 1).unchecked.empty()) return Step::kRestart;
 
   const uint64_t size = chain_.unchecked.front().entries;

@@ -59,6 +59,7 @@ class Matcher {
  private:
   // Old receipts are merged, and may stand for more entries than memory should hold.
   static constexpr size_t kMaxHeldEntries = 1 << 18;
+  static constexpr size_t kFewEntries = 16;
 
   struct Chain {
     uint64_t name = 0;
@@ -76,7 +77,6 @@ class Matcher {
   Chain chain_for(const Entry& first);
   void enter(Chain chain);
   Step place(bool complete);
-  std::optional<Step> pass_over_copy(bool complete);
   bool check(bool complete);
   void drop_compared();
   void pop_held();
@@ -89,6 +89,11 @@ class Matcher {
   void accept_trial();
   bool resumes_later(bool complete);
   [[noreturn]] void stop(std::string_view how) const;
+
+  // In matcher_copies.cc.
+  std::optional<Step> pass_over_copy(bool complete);
+  bool leave_copy(bool complete);
+  void refuse_end_in_trial() const;
 
   // In matcher_cuts.cc.
   bool was_cut(const Entry& last, const Receipt& receipt);
@@ -109,7 +114,7 @@ class Matcher {
   Chain chain_;
   Entry chain_start_;
   Opening opening_;
-  bool is_in_copy_ = false;  // The chain is being matched for the second time.
+  std::optional<Opening> original_;  // Set if the chain is being matched for the second time.
   size_t chains_ = 0;
   std::optional<Chain> trial_;  // A known log that may begin at the first held entry.
   Chain fetched_;               // The same, as it was before any of it was compared.

@@ -68,11 +68,12 @@ void Matcher::pass_receipt() {
 // have been deleted. Returns whether the first entry, which begins no chain, is left out as such.
 bool Matcher::drop_half_line(bool complete) {
   if (!log_.may_be_half(held_[0]) || !read(complete)) return false;
-  constexpr uint64_t kFirstOfTenDigits = 1'000'000'000;
+  // What is left of a time in finer units may be too large. A usual time is never doubted.
+  const auto is_usual = [](uint64_t time) { return time >= 1'000'000'000 && time <= UINT32_MAX; };
   const uint64_t first = held_[0].seconds;
   const uint64_t second = held_[1].seconds;
-  // What is left of a time in finer units may be too large.
-  if (second > kFirstOfTenDigits && (first < second / 2 || first > second + second / 4)) {
+  if (!is_usual(first) && log_.starts_with_time(held_[0]) && is_usual(second) &&
+      (first < second / 2 || first > second + second / 4)) {
     note_("line 1: its time has lost digits, as when rotation splits a line");
   } else if (was_sent_from_second_entry(complete)) {
     log_.add_fault(

@@ -206,6 +206,10 @@ std::vector<uint64_t> other_successors(const Excerpt& excerpt, uint64_t line,
     if ((flags & 8) != 0 && std::exchange(way.mapping[kCount], {}).empty()) continue;
     if (const auto digest = successor(lines, excerpt.header, way)) digests.push_back(*digest);
   }
+  // Release 0.4.0 took every row that begins with # for a comment.
+  std::vector<std::string> plain(lines.begin(), lines.end());
+  std::erase_if(plain, [](const std::string& it) { return it.starts_with('#'); });
+  if (const auto digest = successor(plain, excerpt.header, options)) digests.push_back(*digest);
   return digests;
 }
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kSlots = 1 << 18;
 constexpr uint64_t kRowsOfDoubt = 256;
+constexpr uint64_t kZeekSampleRows = 16;
 constexpr uint64_t kMaxAnswerMicroseconds = 30'000'000;
 // Exporters cut a lasting flow into records of up to half an hour.
 constexpr uint64_t kMaxRecordMicroseconds = 1'900'000'000;
@@ -27,7 +28,8 @@ uint64_t flow_hash(Key from, uint64_t from_port, Key to, uint64_t to_port, uint8
 
 Replies::Verdict Replies::judge(const Row& row) {
   ++rows_;
-  next_.until = 0;
+  next_.is_bare = row.zeek == Row::Zeek::kBare && rows_ < kZeekSampleRows;
+  next_.until = next_.is_bare ? kZeekSampleRows : 0;
   overturned_ = nullptr;
   if (row.direction && is_reply(row)) return Verdict::kReply;
   return next_.until == 0 && queue_.empty() ? Verdict::kRequest : Verdict::kWait;
@@ -43,6 +45,10 @@ void Replies::hold(Waiting waiting) {
   waiting.entry.follows_header = reply.follows_header;
   waiting.entry.reply_digest = reply.digest;
   *overturned_ = std::move(waiting);
+}
+
+size_t Replies::drop_bare() {
+  return std::erase_if(queue_, [&](const Place& it) { return it.is_bare && it.until > rows_; });
 }
 
 void Replies::start_over() {

@@ -33,6 +33,10 @@ class Replies {
   Verdict judge(const Row& row);
   void hold(Waiting waiting);
 
+  // Zeek's bare rows at the start of a log wait too, since the next rows may show them to be of
+  // another log. This takes them out, and returns their number.
+  size_t drop_bare();
+
   // Another log begins, and must give the same entries here as it does by itself.
   void start_over();
 
@@ -48,6 +52,7 @@ class Replies {
     uint64_t flow = 0;   // Its hash.
     uint64_t start = 0;  // In microseconds.
     uint64_t until = 0;  // It is in doubt until this many rows have been judged.
+    bool is_bare = false;
   };
 
   struct Request {

@@ -3,6 +3,7 @@
 
 #include "base/bytes.h"
 #include "flows/csv.h"
+#include "flows/timestamp.h"
 #include "tools/ingest/flow.h"
 #include "tools/ingest/text.h"
 
@@ -26,7 +27,10 @@ class TableFormat final : public Format {
     if (!unknown_header_.empty() && (row.kind == Row::Kind::kEntry || names_two_hosts(line))) {
       throw Error(Code::kInvalid, "{}; send that part as a file of its own", unknown_header_);
     }
-    if (row.kind == Row::Kind::kEntry && !first_value_) first_value_ = csv_.fields()[0];
+    if (row.kind == Row::Kind::kEntry && seems_commented_out(line)) {
+      return Row::broken("it may be commented out; take the # away if it is a flow");
+    }
+    has_rows_ |= row.kind == Row::Kind::kEntry;
     if (row.kind == Row::Kind::kEntry || row.kind == Row::Kind::kUnclosed) return row;
     // A repeated header seems to be broken, or to be another kind of row. But it has no address.
     if (columns_ && std::ranges::any_of(csv_.fields(), is_address)) return row;
@@ -61,17 +65,16 @@ class TableFormat final : public Format {
         std::ranges::none_of(csv_.fields(), is_address)) {
       return false;
     }
-    const std::string_view rest = line.substr(line.find_first_not_of('#'));
-    if (parse_data(rest).kind == Row::Kind::kBroken) return true;
-    return !is_commented_out(line, csv_.fields()[0]) && parse_data(line).kind != Row::Kind::kBroken;
+    return parse_data(line).kind != Row::Kind::kBroken ||
+           parse_data(line.substr(line.find_first_not_of('#'))).kind == Row::Kind::kBroken;
   }
 
-  // For a row whose first field is not used, and is `first` without the #. No value has one before
-  // a blank, an address, a time, or what the column holds in another row.
-  bool is_commented_out(std::string_view line, std::string_view first) const {
-    return line.starts_with("# ") || is_address(first) ||
-           (!first.empty() && first == first_value_) ||
-           options_.times.read(first, csv_.decimal_mark(), flows::Epoch::kUnsure);
+  // For the row that was split last. Few values have a # before a blank, an address or a date.
+  bool seems_commented_out(std::string_view line) const {
+    if (!line.starts_with('#')) return false;
+    const std::string_view rest = csv_.fields()[0].substr(1);
+    return line.starts_with("# ") || is_address(rest) ||
+           flows::parse_iso_time(rest, absl::UTCTimeZone());
   }
 
   // The rows under it would be read by the header before, and a row that is sent stays. With
@@ -85,7 +88,7 @@ class TableFormat final : public Format {
     };
     if (names.size() < csv_.width() || !std::ranges::all_of(names, is_name)) return false;
     const Columns columns = Columns::find(csv_.fields(), options_.mapping);
-    if (!first_value_ && columns.found() == 0) {
+    if (!has_rows_ && columns.found() == 0) {
       units_ = line;
       return false;
     }
@@ -206,7 +209,7 @@ class TableFormat final : public Format {
   uint64_t path_hash_ = 0;
   bool is_other_zeek_log_ = false;
   bool summary_follows_ = false;
-  std::optional<std::string> first_value_;  // The first field of the first entry.
+  bool has_rows_ = false;
   bool has_seen_json_ = false;
   Columns nearest_;  // The best of the lines that failed to be a header.
   std::string nearest_line_;

@@ -23,6 +23,17 @@ std::atomic<size_t> uploads_in_flight = 0;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
+tensor::Entries part_of(const tensor::Entries& batch, size_t part) {
+  const auto cut = [&](const auto& all, auto& some) {
+    some.assign(all.begin() + all.size() * part / kParts,
+                all.begin() + all.size() * (part + 1) / kParts);
+  };
+  tensor::Entries some(batch.modes());
+  for (int mode = 0; mode < batch.modes(); ++mode) cut(batch.keys[mode], some.keys[mode]);
+  cut(batch.counts, some.counts);
+  return some;
+}
+
 }  // namespace
 
 Upload::Upload(Input& input, Log& log, const Options& options, const Settings& settings,
@@ -130,23 +141,25 @@ void Upload::send(std::launch launch) {
 
 // A batch that is too large for the cluster goes in parts, which take a seq each.
 void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch) {
-  try {
+  const auto put_whole = [&] {
     outside_window_ += destination_.put(producer, seq, batch);
     sent_ += batch.size();
     ++seq;
+  };
+  try {
+    put_whole();
     return;
   } catch (const Error& error) {
     if (error.code() != Code::kTooLarge || batch.size() < kParts) throw;
   }
-  for (size_t part = 0; part < kParts; ++part) {
-    const auto cut = [&](const auto& all, auto& some) {
-      some.assign(all.begin() + all.size() * part / kParts,
-                  all.begin() + all.size() * (part + 1) / kParts);
-    };
-    tensor::Entries some(batch.modes());
-    for (int mode = 0; mode < batch.modes(); ++mode) cut(batch.keys[mode], some.keys[mode]);
-    cut(batch.counts, some.counts);
-    put(producer, seq, some);
+  const uint64_t first = seq;
+  try {
+    for (size_t part = 0; part < kParts; ++part) put(producer, seq, part_of(batch, part));
+  } catch (const Error& error) {
+    if (error.code() != Code::kConflict || seq != first) throw;
+    // An attempt that got no answer may have been admitted since, and a pipe cannot be read again.
+    destination_.require_all_before(producer, seq);
+    put_whole();
   }
 }
 

@@ -1,0 +1,13 @@
+# rows_that_read_two_ways
+
+**Found by:** models reading the code of `ingest`.
+
+**Still open.** Each of these rows means one thing to some writers and another to others. A fix for each was tried, did more harm, and was undone.
+
+| Row | It is read as | What was tried | How that failed |
+|---|---|---|---|
+| JSON with `"count": null` | Unset: left out, and counted in the summary | A count of 1 | [Logs that 0.4.0 had sent counted twice, or were refused](null_count_log_counts_twice_after_upgrade.md) |
+| The time `1.77E9` | Exact | Rounded, unless the row above is near it | [The order of its rows decided a batch's answer](java_round_time_refuses_resend.md) |
+| `#eth0` in an unused first column | A flow, as in a batch body | A comment, if the first row has `eth0` | [Sound rows vanished](hash_id_rows_vanish.md) |
+
+**Test:** `test_a_row_that_reads_two_ways` in `tests/test_exporters.py`. It is expected to fail.
