@@ -51,6 +51,23 @@ std::vector<int> time_near_last(int modes) {
 
 }  // namespace
 
+Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core) {
+  Shards rows{.core = core};
+  for (int mode = 0; mode < layout.modes(); ++mode) {
+    const std::span<const Key> keys = layout.keys(mode);
+    const tensor::Subset* some = core[mode].get();
+    tensor::Matrix& own =
+        rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
+    for_each_row(keys.size(), [&](size_t i) {
+      if (some != nullptr && !some->labels().contains(i)) return;
+      const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
+      const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
+      for (int r = 0; r < width; ++r) row[r] = (mix(row_seed + r) >> 40) * 0x1p-24F;
+    });
+  }
+  return rows;
+}
+
 Als::Als(Context context, const tensor::Cells& all)
     : layout_(context, all), settings_(context.settings) {
   std::array<double, 3> totals{all.energy(), static_cast<double>(all.nonzeros())};
@@ -160,20 +177,7 @@ Factors Als::zeros(int width) const {
 }
 
 Factors Als::random(int width, uint64_t seed, const Core& core) const {
-  Shards rows{.core = core};
-  for (int mode = 0; mode < layout_.modes(); ++mode) {
-    const std::span<const Key> keys = layout_.keys(mode);
-    const tensor::Subset* some = core[mode].get();
-    tensor::Matrix& own =
-        rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
-    for_each_row(keys.size(), [&](size_t i) {
-      if (some != nullptr && !some->labels().contains(i)) return;
-      const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
-      const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
-      for (int r = 0; r < width; ++r) row[r] = (mix(row_seed + r) >> 40) * 0x1p-24F;
-    });
-  }
-  Factors start = factors(std::move(rows));
+  Factors start = factors(random_rows(layout_, width, seed, core));
   const double norm = std::pow(energy_, 0.5 / layout_.modes());
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     scale_columns(start.rows.own[mode], norm * inverse_norms(start.grams[mode]));

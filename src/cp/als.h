@@ -34,6 +34,10 @@ enum class Order : uint8_t {
 };
 inline constexpr std::array kOrders{Order::kByNumber, Order::kTimeFirst};
 
+// The owners' rows, uniform in [0, 1) and by key: the same model however they are spread. Labels
+// outside a given core get zeros. Local.
+Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core = {});
+
 // Exact alternating least squares on all of a team's cells. Methods are collective.
 class Als {
  public:
@@ -57,8 +61,7 @@ class Als {
   // Local: cuts the owners' rows down to their core.
   void drop_faint(Shards& rows, const PerMode& grams) const;
   Factors zeros(int width) const;
-  // Uniform from zero up, with about the tensor's energy, and by key: the same model however the
-  // rows are spread. Labels outside a given core get zeros.
+  // Those of random_rows(), with about the tensor's energy.
   Factors random(int width, uint64_t seed, const Core& core = {}) const;
 
   // Sets `inner` and `grams` in doubles, in one slow pass over the cells.

@@ -6,6 +6,7 @@
 #include "cp/gate.h"
 #include "cp/prune.h"
 #include "cp/tangle.h"
+#include "cp/verify.h"
 
 namespace tidecp::cp {
 namespace {
@@ -48,6 +49,12 @@ struct Policy {
   double escapes_for_a_crossing = 4;
   int random_sweeps = 4;
   int settling_sweeps = 12;
+
+  // Any model gets a random contest at one of those marks in this many, and when contests have
+  // gained much. It gets more for a while after one has gained much.
+  double marks_for_a_random_contest = 4;
+  double marks_if_lucky = 0.5;
+  int most_random_contests = 10;
 
   // A model that fits very poorly and is not crowded
   // gets a wide contest at each of those marks, if its refreshes gain this share of the allowance.
@@ -101,12 +108,13 @@ constexpr Policy kPolicy;
 // Every member must make the same moves, so each choice is the root's.
 class Improver {
  public:
-  Improver(Als& als, Search& search, Effort effort)
-      : als_(als), search_(search), effort_(effort), sweeps_(effort.sweeps) {}
+  Improver(Als& als, Search& search, Effort effort, bool lucky)
+      : als_(als), search_(search), effort_(effort), lucky_(lucky), sweeps_(effort.sweeps) {}
 
   double run() {
     double gain = hold_contests();
     const bool roomy = has_room();
+    if (roomy && random_contest_is_due(gain)) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
     if (roomy) gain += search_.split_contest();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
@@ -168,6 +176,28 @@ class Improver {
       // While there are unused columns, a contest is limited by its scouts and not by what is left.
       const bool unused = hadamard(search_.incumbent().grams).diagonal().minCoeff() == 0;
       idle = exceeds(gain, unused ? kPolicy.some_gain : enough) ? 0 : idle + 1;
+    }
+    return total;
+  }
+
+  bool random_contest_is_due(double gained) const {
+    // At so high a fit, all that it could add is arbitrary blends.
+    if (als_.mixed() || agree(als_.fit(search_.incumbent()) >= kPromisedRatio)) return false;
+    const double every = lucky_ ? kPolicy.marks_if_lucky : kPolicy.marks_for_a_random_contest;
+    return agree(marks(every) > 0) ||
+           exceeds(gained, effort_.small() ? kStillShare : kPolicy.large_gain);
+  }
+
+  // Where one random start has won, others often do.
+  double hold_random_contests() {
+    double total = 0;
+    for (int held = 0, idle = 0; held < kPolicy.most_random_contests; ++held) {
+      const bool lucky = agree(lucky_ || total > 0);
+      if (idle == (lucky ? kPolicy.most_idle_escapes : 1)) break;
+      const double gain = search_.random_contest(
+          lucky ? kPolicy.settling_sweeps : kPolicy.random_sweeps, kPolicy.settling_sweeps);
+      total += gain;
+      idle = agree(gain > 0) ? 0 : idle + 1;
     }
     return total;
   }
@@ -269,6 +299,7 @@ class Improver {
   Als& als_;
   Search& search_;
   const Effort effort_;
+  const bool lucky_;
   double sweeps_;  // The free work, with its bonuses.
 };
 
@@ -289,8 +320,8 @@ Effort effort_for(Settings settings, const Summary& summary, double pieces, uint
           .luck = (mix(seed) >> 11) * 0x1p-53};
 }
 
-double improve(Als& als, Search& search, Effort effort) {
-  return Improver(als, search, als.layout().team().agree(effort)).run();
+double improve(Als& als, Search& search, Effort effort, bool lucky) {
+  return Improver(als, search, als.layout().team().agree(effort), lucky).run();
 }
 
 }  // namespace tidecp::cp

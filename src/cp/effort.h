@@ -32,7 +32,8 @@ struct Effort {
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed);
 
 // Runs contests until another is not worth its work, makes the escapes that are due, and leaves
-// the incumbent swept. Returns the gain that the next refresh should go by. Collective.
-double improve(Als& als, Search& search, Effort effort);
+// the incumbent swept. Returns the gain that the next refresh should go by. `lucky` is whether a
+// random contest has gained much of late. Collective.
+double improve(Als& als, Search& search, Effort effort, bool lucky = false);
 
 }  // namespace tidecp::cp

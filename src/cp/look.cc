@@ -60,9 +60,9 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   const Summary& summary = model.summary;
   Shards explained = layout.read(model);
   layout.share(explained);
+  const Party party(search_scouts(summary.ids.size(), layout.cells().values()), context.settings);
   const std::vector<Seed> seeds =
-      draw_seeds(layout, search_sample(layout, seed), explained,
-                 search_scouts(summary.ids.size(), layout.cells().values()), seed);
+      draw_seeds(layout, search_sample(layout, seed), explained, party.seeds, seed);
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Weights& weights = miniature.weights();
@@ -70,8 +70,8 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   watch.base = {summary, model.rows};
   watch.probed = {};
   {
-    const Scouts scouts =
-        send_scouts(layout, explained, seeds, quick_passes(layout.modes()), mean_energy, weights);
+    const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
+                                      mean_energy, weights, party.broad);
     watch.rivals = scouts.energies();
     if (!mixed)
       watch.holes = find_holes(layout, scouts, losses(grams).front(), mean_energy, weights);

@@ -103,13 +103,13 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   watch.base.rows = factors::redeal(context.team, watch.base.rows, context.placement);
   const Shards explained = difference(layout, frozen, watch.base);
 
+  const Party party(scout_count(context.settings.rank, recent.values()), context.settings);
   const std::vector<Seed> seeds =
-      draw_seeds(layout, seed_sample(layout, kSampleCells, seed), explained,
-                 scout_count(context.settings.rank, recent.values()), seed);
+      draw_seeds(layout, seed_sample(layout, kSampleCells, seed), explained, party.seeds, seed);
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const Weights weights = miniature ? miniature->weights() : Weights();
-  const Scouts scouts =
-      send_scouts(layout, explained, seeds, quick_passes(layout.modes()), mean_energy, weights);
+  const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),
+                                    mean_energy, weights, party.broad);
   if (context.settings.mixed) return {scouts.energies()};
   const double weakest = losses(unflattened(summary.grams, summary.ids.size())).front();
   return {scouts.energies(), find_holes(layout, scouts, weakest, mean_energy, weights)};

@@ -22,6 +22,7 @@ struct Watch {
 
   double swept = 0;  // The gate's total of changed energy at the last sweep. Looks leave it.
   double pace = 0;   // What sweeps have lately gained for each unit of that.
+  int luck = 0;      // The full refreshes left in which random contests are frequent.
 };
 
 // A sweep pays once it would gain this share of the gate's allowance, at that pace.

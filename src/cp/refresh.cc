@@ -40,6 +40,9 @@ struct Policy {
   // swept unless it has stopped changing, and then for any find that leads the weakest at all.
   double worth_sweeping_a_ride = kStillShare;
 
+  // Once a random contest has gained much, they are frequent for so many full refreshes.
+  int lucky_sweeps = 32;
+
   // With few time bins there is no usual one, unless flows come in no order. Then the sweeps are
   // calm.
   double mature_bins = 10;
@@ -98,6 +101,7 @@ struct Swept {
   std::vector<double> rivals;
   std::vector<Holes> holes;
   double gain = 0;
+  int luck = 0;
 };
 
 // One refresh, from its cheapest kind to its dearest. Methods are collective.
@@ -258,7 +262,8 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   Factors& incumbent = search.incumbent();
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
-  const double gain = improve(als, search, effort_);
+  const int luck = frozen_.watch ? frozen_.watch->luck : 0;
+  const double gain = improve(als, search, effort_, luck > 0);
   als.complete(incumbent);
   als.measure_if_close(incumbent, als.fit(incumbent));
   // A rival that is stronger than the weakest component has just taken a place, or failed to.
@@ -270,7 +275,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
                   gain / als.energy());
   }
   return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(rivals),
-          search.holes(), gain};
+          search.holes(), gain, search.was_lucky() ? kPolicy.lucky_sweeps : std::max(luck - 1, 0)};
 }
 
 // Opens the gate on a model that was just swept.
@@ -317,7 +322,8 @@ Refreshed Refresher::sweep(Report report) {
   Summary& summary = swept.model.summary;
   Watch watch{.members = team_.members(),
               .rivals = std::move(swept.rivals),
-              .holes = std::move(swept.holes)};
+              .holes = std::move(swept.holes),
+              .luck = swept.luck};
   if (last != nullptr) {
     // ALS gains something however little is new. Cells that expired are a change too.
     const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +

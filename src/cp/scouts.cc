@@ -15,6 +15,10 @@ using tensor::Matrix;
 // Scouts that are more alike than this have found the same thing.
 constexpr double kSameCosine = 0.5;
 
+// A broad scout may blend patterns that seeds keep apart. So it must find this many times as much
+// as the other scout from its seed. A pattern of the fewest equal blocks has twice as much.
+constexpr double kBroadLead = 1.5;
+
 Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode, float height) {
   std::bitset<4096> maybe;
   for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
@@ -24,6 +28,16 @@ Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mo
     for (size_t s = 0; s < seeds.size(); ++s) rows(i, s) = keys[i] == seeds[s][mode] ? height : 0;
   });
   return rows;
+}
+
+// Spreads the columns from `first` on over all labels. Their norms are then more than is assumed,
+// until this mode is solved.
+void broaden(Matrix& rows, std::span<const Key> keys, std::span<const Seed> seeds, size_t first,
+             float height) {
+  for_each_row(keys.size(), [&](size_t i) {
+    for (size_t s = first; s < seeds.size(); ++s)
+      rows(i, s) = height * ((hash(keys[i], hash(seeds[s][1], s)) >> 40) * 0x1p-24F);
+  });
 }
 
 // A scout is found only where a label was kept, so that label says nothing about those left out.
@@ -52,12 +66,14 @@ void discount_luck(Team& team, const Weights& weights, Scouts& scouts) {
   }
 }
 
-std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy) {
+std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy, size_t broad) {
   const Small overlap = hadamard(grams);
   const Eigen::VectorXd scale = inverse_norms(overlap);
   std::vector<Scouts::Find> all;
+  const size_t seeds = overlap.cols() - broad;
   for (size_t s = 0; s < overlap.cols(); ++s) {
-    if (overlap(s, s) > least_energy) all.push_back({s, overlap(s, s)});
+    const double to_beat = s < seeds ? 0 : kBroadLead * overlap(s - seeds, s - seeds);
+    if (overlap(s, s) > std::max(least_energy, to_beat)) all.push_back({s, overlap(s, s)});
   }
   std::ranges::stable_sort(all, std::greater(), &Scouts::Find::energy);
   std::vector<Scouts::Find> finds;
@@ -93,18 +109,22 @@ double scout_height(double mean_energy, int modes) {
 }
 
 Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
-                   int passes, double mean_energy, const Weights& weights) {
+                   int passes, double mean_energy, const Weights& weights, size_t broad) {
   if (seeds.empty()) return {};
+  broad = std::min(broad, seeds.size());
+  std::vector<Seed> all(seeds.begin(), seeds.end());
+  all.insert(all.end(), seeds.begin(), seeds.begin() + broad);
+  const float height = scout_height(mean_energy, layout.modes());
   Shards start;
   for (int mode = 0; mode < layout.modes(); ++mode) {
-    start.own.push_back(
-        indicators(layout.keys(mode), seeds, mode, scout_height(mean_energy, layout.modes())));
+    start.own.push_back(indicators(layout.keys(mode), all, mode, height));
+    if (mode > 1) broaden(start.own.back(), layout.keys(mode), all, seeds.size(), height);
   }
-  return send_scouts(layout, explained, std::move(start), passes, mean_energy, weights);
+  return send_scouts(layout, explained, std::move(start), passes, mean_energy, weights, broad);
 }
 
 Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
-                   double mean_energy, const Weights& weights) {
+                   double mean_energy, const Weights& weights, size_t broad) {
   const int modes = layout.modes();
   const double unit = unit_energy(mean_energy, 1);
   const size_t count = start.own[0].cols();
@@ -137,7 +157,7 @@ Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, 
     sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
   }
   if (!weights.empty()) discount_luck(layout.team(), weights, scouts);
-  scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit));
+  scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit, broad));
   for (const Scouts::Find& find : scouts.finds) {
     if (find.column >= count) throw Error(Code::kCorrupt, "there is no such scout");
   }

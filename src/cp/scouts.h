@@ -36,15 +36,26 @@ inline double gap(double find, double component) { return std::max(component - 1
 // no product of its rows leaves the range of floats, whatever the scale of the tensor.
 double scout_height(double mean_energy, int modes);
 
-// Starts a scout at each seed, and solves their modes in turn, `passes` times in all, against the
-// layout's cells less `explained`, of which only the owners' rows are read. `mean_energy` is that
-// of the tensor's cells. With `weights`, all products are weighted, and so are the rows returned.
-// Collective.
+// From one cell, a scout climbs to the block that holds the cell, even if that is one of many that
+// a far stronger pattern spans, as when clients take turns among servers. A *broad* scout keeps
+// only its seed's label in mode 1, and starts at all labels of the later modes.
+struct Party {
+  Party(size_t scouts, Settings settings)
+      : broad(settings.mixed ? 0 : scouts / 8), seeds(scouts - broad) {}
+
+  size_t broad;
+  size_t seeds;  // To be drawn for the others.
+};
+
+// Starts a scout at each seed, and `broad` more at the first ones, and solves their modes in turn,
+// `passes` times in all, against the layout's cells less `explained`, of which only the owners'
+// rows are read. `mean_energy` is that of the tensor's cells. With `weights`, all products are
+// weighted, and so are the rows returned. Collective.
 Scouts send_scouts(const Layout& layout, const Shards& explained, std::span<const Seed> seeds,
-                   int passes, double mean_energy, const Weights& weights = {});
+                   int passes, double mean_energy, const Weights& weights = {}, size_t broad = 0);
 
 // The same from these rows of the owners, whose columns have norms of about scout_height().
 Scouts send_scouts(const Layout& layout, const Shards& explained, Shards start, int passes,
-                   double mean_energy, const Weights& weights);
+                   double mean_energy, const Weights& weights, size_t broad = 0);
 
 }  // namespace tidecp::cp

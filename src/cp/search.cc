@@ -1,9 +1,12 @@
 #include "cp/search.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "cp/gate.h"
 #include "cp/prune.h"
+#include "cp/rehearsal.h"
 #include "cp/row_ops.h"
 #include "cp/splits.h"
 #include "cp/sums.h"
@@ -36,6 +39,8 @@ constexpr int kSplitSweeps = 2;  // Of the wide model, in a split contest.
 
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
+constexpr double kLuckyWin = 0.5;
+constexpr double kRehearsedWin = 0.3;  // A miniature's chance gives up to a third of this.
 constexpr double kSplitPromise = 0.3;  // Beyond what the weakest component holds.
 
 // An escape's ALS stops once a sweep moves the fit by under this share of itself.
@@ -226,20 +231,36 @@ Factors Search::joined_and_pruned(Shards other) {
 
 double Search::escape(Escape plan) {
   const auto wins = [&](Factors challenger) {
-    als_.accelerate(challenger, plan.most_sweeps, kEscapeTolerance);
-    return judge(std::move(challenger), kClearWin * allowance()) > 0;
+    return judge_settled(std::move(challenger), plan.most_sweeps) > 0;
   };
   const auto has_ride = [&] { return als_.layout().team().agree(holds_a_ride(incumbent_.grams)); };
   Factors held = incumbent_;
   if (plan.from_nothing) {
     regrow(als_.zeros(held.width()));
   } else if (has_ride()) {
-    regrow(als_.factors(remixed(agreed(incumbent_.grams, untangle))));
+    regrow(als_.factors(
+        remixed(agreed_mix(als_.layout().team(), held.grams, held.width(), untangle))));
   }
-  const bool rides = plan.random_sweeps > 0 && wins(crossed(plan.random_sweeps)) && has_ride();
+  const bool rides =
+      plan.random_sweeps > 0 && wins(crossed(random_start(plan.random_sweeps))) && has_ride();
   if (auto challenger = rides ? std::nullopt : ridden()) wins(*std::move(challenger));
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());
+}
+
+double Search::random_contest(int random_sweeps, int most_sweeps) {
+  std::optional<Factors> other =
+      miniature_ ? rehearsed_start(random_sweeps) : random_start(random_sweeps);
+  const double gain = other ? judge_settled(crossed(*std::move(other)), most_sweeps) : 0;
+  was_lucky_ |= gain > kLuckyWin * allowance();
+  if (als_.layout().team().is_root())
+    spdlog::debug("a random contest gained {:.2f} of the allowance", gain / allowance());
+  return gain;
+}
+
+double Search::judge_settled(Factors challenger, int most_sweeps) {
+  als_.accelerate(challenger, most_sweeps, kEscapeTolerance);
+  return judge(std::move(challenger), kClearWin * allowance());
 }
 
 void Search::regrow(Factors start) {
@@ -260,12 +281,28 @@ Shards Search::remixed(const PerMode& mix) const {
   return rows;
 }
 
+Factors Search::random_start(int sweeps) {
+  Factors other = als_.random(incumbent_.width(), ++seed_, incumbent_.rows.core);
+  for (int done = 0; done < std::min(sweeps, kFirstSweeps); ++done) als_.quick_sweep(other);
+  als_.accelerate(other, sweeps - kFirstSweeps, kEscapeTolerance / 10);
+  return other;
+}
+
+std::optional<Factors> Search::rehearsed_start(int sweeps) {
+  Shards start = random_rows(scouted(), incumbent_.width(), ++seed_);
+  const Rehearsal trial =
+      rehearse(*miniature_, explained(), std::move(start), sweeps, als_.mean_energy());
+  if (!als_.layout().team().agree(trial.gain > kRehearsedWin * allowance())) return std::nullopt;
+  Factors other = als_.factors(miniature_->enlarged(trial.start, incumbent_.rows.core));
+  // The first sweep meets only the cells of the miniature's labels.
+  als_.quick_sweep(other);
+  als_.quick_sweep(other);
+  return other;
+}
+
 // A few sweeps from a random start find the broad patterns, wherever they are. Pruning keeps those
 // that the incumbent lacks, so the start need not be good as a whole.
-Factors Search::crossed(int random_sweeps) {
-  Factors other = als_.random(incumbent_.width(), ++seed_, incumbent_.rows.core);
-  for (int done = 0; done < std::min(random_sweeps, kFirstSweeps); ++done) als_.quick_sweep(other);
-  als_.accelerate(other, random_sweeps - kFirstSweeps, kEscapeTolerance / 10);
+Factors Search::crossed(Factors other) {
   if (als_.layout().team().agree(als_.cost(other) < als_.cost(incumbent_))) return other;
 
   Factors challenger = joined_and_pruned(std::exchange(other, {}).rows);
@@ -331,10 +368,12 @@ Scouts Search::scout_miniature(PerMode& grams) {
 }
 
 Scouts Search::scout(const Shards& explained, int passes) {
-  const size_t count = search_scouts(incumbent_.width(), sample_.values());
-  const std::vector<Seed> seeds = draw_seeds(scouted(), sample_, explained, count, ++seed_, tried_);
+  const Party party(search_scouts(incumbent_.width(), sample_.values()), als_.settings());
+  const std::vector<Seed> seeds =
+      draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
-  Scouts scouts = send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(), weights());
+  Scouts scouts =
+      send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(), weights(), party.broad);
   rivals_ = scouts.energies();
   return scouts;
 }
@@ -350,15 +389,9 @@ Factors Search::narrowed(Factors wide) {
 }
 
 PerMode Search::agreed_pruning(const PerMode& wide) const {
-  return agreed(
-      wide, [&](const PerMode& grams) { return prune(grams, incumbent_.width(), kNegligible); });
-}
-
-PerMode Search::agreed(const PerMode& grams, Remix remix) const {
-  Team& team = als_.layout().team();
-  const auto mix = team.agree(flattened(team.is_root() ? remix(grams) : PerMode()));
-  expect_shape(mix, grams.size(), grams[0].cols() * incumbent_.width());
-  return unflattened(mix, grams[0].cols());
+  return agreed_mix(als_.layout().team(), wide, incumbent_.width(), [&](const PerMode& grams) {
+    return prune(grams, incumbent_.width(), kNegligible);
+  });
 }
 
 Factors Search::completed(Shards rows, const PerMode& wide, const PerMode& mix) {

@@ -68,6 +68,12 @@ class Search {
   };
   double escape(Escape plan);
 
+  // A challenger that is crossed with a random start, as in an escape, and must win as clearly.
+  // Contests change one component at a time, and this finds those that only gain together. Given a
+  // miniature, it reads all cells only if it gains there.
+  double random_contest(int random_sweeps, int most_sweeps);
+  bool was_lucky() const { return was_lucky_; }  // Whether one of those has gained much.
+
   double allowance() const;  // The gate's, for the incumbent.
 
   // The energies of what the last scouts found, strongest first.
@@ -86,15 +92,14 @@ class Search {
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
   Shards remixed(const PerMode& mix) const;  // The incumbent's rows times that.
-  Factors crossed(int random_sweeps);
+  Factors random_start(int sweeps);
+  std::optional<Factors> rehearsed_start(int sweeps);
+  Factors crossed(Factors other);
+  double judge_settled(Factors challenger, int most_sweeps);
   std::optional<Factors> ridden();
   Factors joined_and_pruned(Shards other);
   Factors narrowed(Factors wide);
   PerMode agreed_pruning(const PerMode& wide) const;
-  // The root's matrices that turn a model with these Gram matrices into one of the incumbent's
-  // width.
-  using Remix = absl::FunctionRef<PerMode(const PerMode& grams)>;
-  PerMode agreed(const PerMode& grams, Remix remix) const;
   // Completes the owners' rows of a wide model times `mix`, but for their copies.
   Factors completed(Shards rows, const PerMode& wide, const PerMode& mix);
   double judge(Factors challenger, double least_gain = 0);
@@ -109,6 +114,7 @@ class Search {
   std::vector<double> rivals_;
   std::vector<Holes> holes_;
   bool regrowing_ = false;
+  bool was_lucky_ = false;
 };
 
 }  // namespace tidecp::cp

@@ -1,0 +1,74 @@
+// Patterns that span many equal blocks, so that a scout from one cell finds only a part.
+
+#include "cp/fixtures_test.h"
+#include "cp/search.h"
+
+namespace tidecp::cp {
+namespace {
+
+using study::Replay;
+
+constexpr uint64_t kServers = 4;
+
+// One component holds a quarter of such a service. A single block is a sixteenth.
+const double kBroadFit = 1 - std::sqrt(1 - 1.0 / kServers);
+
+// Each client moves on to the next server every hour.
+tensor::Entries rotation(uint64_t service, uint64_t first_client, uint64_t clients) {
+  tensor::Entries entries(4);
+  const uint64_t base = 100'000 * service;
+  for (uint64_t client = first_client; client < first_client + clients; ++client) {
+    for (uint64_t hour = 0; hour < 24; ++hour) {
+      entries.append(
+          {key(base + client), key(base + (client + hour) % kServers), key(443), key(hour)}, 1);
+    }
+  }
+  return entries;
+}
+
+class BroadPatternsTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Members, BroadPatternsTest, testing::Values(1, 3));
+
+// While there are few services, the spare components go to single blocks. They must make way.
+TEST_P(BroadPatternsTest, ServicesWhoseClientsRotateGetAComponentEach) {
+  Replay replay({.settings = {.rank = 8, .effort = 0}, .members = GetParam()});
+  for (uint64_t service = 0; service < 8; ++service) {
+    for (const uint64_t first : {0, 60}) replay.ingest(rotation(service, first, 60));
+  }
+  EXPECT_GE(replay.exact_fit(), kPromisedRatio * kBroadFit);
+  EXPECT_GE(replay.verify({.random_starts = 0, .most_sweeps = 10}).seeded,
+            kPromisedRatio * kBroadFit);
+}
+
+TEST_P(BroadPatternsTest, ALatinSquareOfClientsServersAndPortsIsFoundWhole) {
+  tensor::Entries entries(4);
+  for (uint64_t service = 0; service < 4; ++service) {
+    for (uint64_t client = 1000 * service; client < 1000 * service + 400; ++client) {
+      for (uint64_t server = 10 * service; server < 10 * service + kServers; ++server) {
+        const uint64_t port = 10 * service + (client + server) % kServers;
+        entries.append({key(client), key(server), key(port), key(0)}, 1);
+      }
+    }
+  }
+  Replay replay({.settings = {.rank = 4, .effort = 0}, .members = GetParam()});
+  replay.ingest(entries);
+  EXPECT_GE(replay.exact_fit(), kPromisedRatio * kBroadFit);
+}
+
+TEST(BroadPatterns, ARandomStartFindsThemOnAMiniatureWithNoSeed) {
+  tensor::CellStore store(4, tensor::Values::kBinary);
+  for (uint64_t service = 0; service < 2; ++service) store.apply(rotation(service, 0, 45'000));
+  study::run_team(1, [&](Team& team) {
+    const partition::Placement placement;
+    const Context context{team, placement, {.rank = 2}};
+    std::optional<Miniature> miniature = Miniature::of(context, store.cells(), 1);
+    ASSERT_TRUE(miniature);
+    Als als(context, store.cells());
+    Search search(als, als.warm_start(empty_model(context.settings)), 1, std::move(miniature));
+    search.random_contest(4, 4);
+    EXPECT_GE(als.fit(search.incumbent()), kPromisedRatio * kBroadFit);
+  });
+}
+
+}  // namespace
+}  // namespace tidecp::cp
