@@ -65,6 +65,7 @@ struct Policy {
   // Escapes and wide contests hold five or six copies of the core's rows. In a flood of spoofed
   // sources nearly every cell has a row, and those would take many times the memory of all else.
   double most_rows_a_cell = 0.4;
+  double copies = 6;  // So many must fit the memory in any case.
   // So few rows are allowed whatever the cells, if the memory has room for all that is then held.
   double few_rows = 150'000;
   double copies_at_most = 12;
@@ -147,10 +148,12 @@ class Improver {
     for (const tensor::Matrix& own : search_.incumbent().rows.own) rows += own.rows();
     als_.layout().team().sum({&rows, 1});
     const Settings& settings = als_.settings();
-    const double fitting = settings.search_bytes * als_.layout().team().size() /
-                           (kPolicy.copies_at_most * settings.rank * sizeof(float));
-    const double few = std::min(kPolicy.few_rows, fitting);
-    return agree(rows < std::max(few, kPolicy.most_rows_a_cell * als_.nonzeros()));
+    const double fitting =
+        settings.search_bytes * als_.layout().team().size() / (settings.rank * sizeof(float));
+    const double few = std::min(kPolicy.few_rows, fitting / kPolicy.copies_at_most);
+    const double many =
+        std::min(kPolicy.most_rows_a_cell * als_.nonzeros(), fitting / kPolicy.copies);
+    return agree(rows < std::max(few, many));
   }
 
   double clear_lead() const { return (kClearLead - 1) * losses(search_.incumbent().grams).front(); }

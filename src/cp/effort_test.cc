@@ -5,10 +5,11 @@
 namespace tidecp::cp {
 namespace {
 
-// The sweeps of a search of floods, in which every cell has a source of its own.
-double sweeps_with(double search_bytes) {
+// The sweeps of a search of floods. By default every cell has a source of its own.
+double sweeps_with(double search_bytes, uint64_t sources = 600) {
   tensor::Entries floods(4);
-  for (uint64_t i = 0; i < 600; ++i) floods.append({key(i), key(i % 6), key(0), key(0)}, 1 + i % 5);
+  for (uint64_t i = 0; i < 600; ++i)
+    floods.append({key(i % sources), key(i % 6), key(0), key(0)}, 1 + i % 5);
   tensor::CellStore store(4, tensor::Values::kCount);
   store.apply(floods);
   double sweeps = 0;
@@ -26,6 +27,12 @@ TEST(Effort, TheWidestMovesAreLeftOutIfTheirRowsDoNotFitTheMemory) {
   const double unlimited = sweeps_with(Settings().search_bytes);
   EXPECT_EQ(sweeps_with(1e6), unlimited);
   EXPECT_LT(sweeps_with(1e4), unlimited);
+}
+
+TEST(Effort, TheWidestMovesMustFitTheMemoryHoweverManyTheCells) {
+  const double unlimited = sweeps_with(Settings().search_bytes, 101);
+  EXPECT_EQ(sweeps_with(1e6, 101), unlimited);
+  EXPECT_LT(sweeps_with(1e3, 101), unlimited);
 }
 
 }  // namespace
