@@ -32,18 +32,29 @@ H AbslHashValue(H state, const Key& key) {
 
 // Cells and rows lie on one line of positions, and a tile is a range of that line. The upper half
 // of a cell's position comes from its first mode, so a source's cells are adjacent and lie with its
-// row. The lower half comes from the middle modes, so a cut can fall inside a heavy slice.
+// row. The lower half comes from the other modes, so a cut can fall inside a heavy slice.
 using Position = uint64_t;
 
 inline constexpr Position kSliceMask = 0xffffffff00000000;
 
 constexpr Position row_position(int mode, Key key) { return hash(key, mode) & kSliceMask; }
 
+// Which cells share a position, and so cannot be parted. Stored tiles depend on it, so it never
+// changes once a tensor has a cell.
+enum class Atom : uint8_t {
+  kFibre,    // All that differ only in the last mode. Findings rely on that.
+  kSegment,  // Those of them whose last labels have the same segment_of().
+};
+
+// Neighbours stay together, since they are packed and multiplied more cheaply so.
+constexpr Key segment_of(Key last) { return {last.high, last.low / 16}; }
+
 // `key_of(mode)` gives the cell's key in that mode.
 template <class KeyOf>
-constexpr Position cell_position(int modes, KeyOf key_of) {
+constexpr Position cell_position(int modes, Atom atom, KeyOf key_of) {
   uint64_t fiber = 0;
   for (int mode = 1; mode < modes - 1; ++mode) fiber = hash(key_of(mode), fiber);
+  if (atom == Atom::kSegment) fiber = hash(segment_of(key_of(modes - 1)), fiber);
   return row_position(0, key_of(0)) | (fiber & ~kSliceMask);
 }
 

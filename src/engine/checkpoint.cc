@@ -206,7 +206,7 @@ void restore_cells(const Attempt& attempt, std::span<const ledger::Saved> checkp
 
 cp::Model restore_model(const Attempt& attempt, const Checkpoint& checkpoint,
                         std::span<const Range> ranges) {
-  cp::Model model = Share(attempt.settings).model;
+  cp::Model model = Share(attempt.settings, attempt.atom).model;
   if (checkpoint.writers.empty()) return model;
   Head head = read_head(attempt, checkpoint.receipts[0]);
   if (!head.summary) throw Error(Code::kCorrupt, "a checkpoint of the model has no summary");

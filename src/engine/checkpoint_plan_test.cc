@@ -99,7 +99,7 @@ class Disks {
 
   // The cells as a recovery would find them.
   tensor::CellStore restored() const {
-    tensor::CellStore store = Share(settings_).store;
+    tensor::CellStore store = Share(settings_, Atom::kFibre).store;
     store.recut(ranges());
     const auto read = [&](std::span<const fragments::SegmentRef> segments) {
       std::vector<Bytes> bytes;
@@ -112,7 +112,7 @@ class Disks {
     for (const Stretch& stretch : stretches_to_replay(state.catalog, share.through)) {
       for (ledger::StripeNumber stripe = stretch.after; stripe < stretch.through; ++stripe) {
         tensor::Entries entries = log_[stripe];
-        stretch.drop_saved(entries);
+        stretch.drop_saved(entries, Atom::kFibre);
         store.apply(entries, share.through);
       }
     }
@@ -140,7 +140,7 @@ class Disks {
 
  public:
   ledger::State state;
-  Share share{settings_};
+  Share share{settings_, Atom::kFibre};
   std::mt19937_64 random;
   bool varies_sharing = false;
   size_t most_list_bytes = SIZE_MAX;

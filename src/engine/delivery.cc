@@ -89,7 +89,7 @@ void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber th
 }
 
 Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
-                 std::optional<SeatAt> seat_at) {
+                 Atom atom, std::optional<SeatAt> seat_at) {
   std::vector<BytesView> batches;
   uint64_t routed = 0;
   for (const Fetched& fetched : own) {
@@ -110,7 +110,7 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
       mine[i] = std::move(entries);
       return;
     }
-    auto parts = entries.scatter(team.size(), *seat_at);
+    auto parts = entries.scatter(team.size(), atom, *seat_at);
     mine[i] = std::move(parts[team.seat()]);
     for (size_t seat = 0; seat < team.size(); ++seat) {
       if (seat == team.seat() || parts[seat].empty()) continue;

@@ -42,7 +42,7 @@ std::vector<Fetched> fetch_own_stripes(const Attempt& attempt, const Team& team,
 // Collective. Returns the entries of all members' stripes that `seat_at` sends here, less those
 // before `window_start`. A team of one that wants them all needs no `seat_at`.
 Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
-                 std::optional<SeatAt> seat_at);
+                 Atom atom, std::optional<SeatAt> seat_at);
 
 // Frees the writer's copies of stripes that were delivered. In a load their version is minutes
 // away.

@@ -29,7 +29,7 @@ struct AskCounts {
 
 // The writer may not have heard of the admission yet, so batches that are repeats count too.
 Counts count(const AskCounts& ask, std::span<const std::shared_ptr<const Bytes>> stripes,
-             const partition::Placement* placement) {
+             const partition::Placement* placement, Atom atom) {
   partition::SliceCounter counter(ask.entries, ask.writers, ask.workers);
   std::vector<uint64_t> by_node(placement != nullptr ? kMaxNodes : 0);
   for (const auto& bytes : stripes) {
@@ -38,7 +38,7 @@ Counts count(const AskCounts& ask, std::span<const std::shared_ptr<const Bytes>>
       if (placement == nullptr) continue;
       const auto entries = wire::decode<tensor::Entries>(batch);
       for (size_t i = 0; i < entries.size(); ++i)
-        ++by_node[placement->owner_at(entries.position(i))];
+        ++by_node[placement->owner_at(entries.position(i, atom))];
     }
   }
   return {std::move(counter).heavy(), std::move(by_node)};
@@ -59,7 +59,8 @@ void serve_forecasts(const Site& site) {
     for (const fragments::ObjectId id : ask.stripes) {
       if (auto bytes = site.writer.cached(id)) stripes.push_back(std::move(bytes));
     }
-    return unlocked(env, [&] { return count(ask, stripes, placement.get()); });
+    const Atom atom = state.later.atom;
+    return unlocked(env, [&] { return count(ask, stripes, placement.get(), atom); });
   });
 }
 

@@ -50,7 +50,8 @@ void HandOver::catch_up(Team& team, std::span<const Range> ranges, Share& planne
   std::vector<Bytes> outgoing(team.size());
   for (size_t round = 0; round < missed_.size(); ++round) {
     for (const Entries& entries : missed_[round]) {
-      const std::vector<Entries> parts = entries.scatter(team.size(), seat_at);
+      const std::vector<Entries> parts =
+          entries.scatter(team.size(), planned.store.atom(), seat_at);
       for (size_t seat = 0; seat < team.size(); ++seat) {
         if (!parts[seat].empty()) outgoing[seat] += wire::encode(round) + wire::encode(parts[seat]);
       }

@@ -68,13 +68,13 @@ class Member {
     EXPECT_TRUE(wire::encode(share.model.rows) == wire::encode(rows_.within(owned)));
   }
 
-  Share share{{.schema = flows::Schema::tensor(kModes), .rank = 2}};
+  Share share{{.schema = flows::Schema::tensor(kModes), .rank = 2}, Atom::kFibre};
 
  private:
   NodeId self() const { return team_.members()[team_.seat()]; }
 
   tensor::Entries own_part(const tensor::Entries& all) const {
-    return all.scatter(kWorkers,
+    return all.scatter(kWorkers, Atom::kFibre,
                        [&](Position at) { return share.placement->owner_at(at); })[self()];
   }
 

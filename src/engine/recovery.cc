@@ -52,7 +52,8 @@ Plan plan_recovery(const Attempt& attempt, Team& team, const Placement& before,
 
 void store_replayed(const Attempt& attempt, const Stretch& stretch,
                     std::vector<tensor::Entries> entries, Share& share) {
-  parallel_for(entries.size(), [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i]); });
+  parallel_for(entries.size(),
+               [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i], attempt.atom); });
   share.arrears->pay_for(attempt, entries, share.store);
   // Some of the restored cells have that stamp already, and stamps must not fall.
   share.store.compact(10 * share.store.apply(entries, share.through).pieces());
@@ -94,7 +95,8 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
       },
       [&](size_t i) {
         entries[i] =
-            deliver(team, std::exchange(stripes[i], {}), share.window_start, seat_at).entries;
+            deliver(team, std::exchange(stripes[i], {}), share.window_start, attempt.atom, seat_at)
+                .entries;
       },
       [&](size_t i) { store_replayed(attempt, stretch, std::move(entries[i]), share); }};
   // Storing pauses while it reads a period. If few entries are kept, the others can go on for long.
@@ -278,7 +280,7 @@ partition::Edits deal_lost(const Placement& before, const std::map<NodeId, TileL
 Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Published>& latest,
               std::optional<Share> kept, const std::optional<Remembered>& remembered) {
   if (!latest) {
-    Share share(attempt.settings);
+    Share share(attempt.settings, attempt.atom);
     share.placement =
         Shared(Placement::even(team.members(), attempt.site.options.first_tiles_per_node));
     share.store.recut(ranges_of(*share.placement, attempt.self()));
@@ -288,7 +290,7 @@ Share recover(const Attempt& attempt, Team& team, const std::optional<ledger::Pu
 
   const Plan plan = plan_recovery(attempt, team, *latest->placement, kept);
   const bool survived = kept.has_value();
-  Share share = survived ? *std::move(kept) : Share(attempt.settings);
+  Share share = survived ? *std::move(kept) : Share(attempt.settings, attempt.atom);
   share.placement = Shared(latest->placement->edited(plan.edits));
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   share.store.recut(owned);

@@ -236,7 +236,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   const auto fetch = [&] {
     return fetch_own_stripes(attempt_, team_, share_.through, step.through);
   };
-  Delivery delivery = deliver(team_, locked(env_, fetch), share_.window_start,
+  Delivery delivery = deliver(team_, locked(env_, fetch), share_.window_start, attempt_.atom,
                               team_.size() == 1 ? std::nullopt : std::optional<SeatAt>(owner));
 
   for (const tensor::Entries& part : delivery.entries) {

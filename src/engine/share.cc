@@ -30,8 +30,8 @@ tensor::Cells ChangeList::sum(const ledger::Settings& settings) const {
   return tensor::Cells::concat(parts);
 }
 
-Share::Share(const ledger::Settings& settings)
-    : store(settings.schema.modes(), settings.values),
+Share::Share(const ledger::Settings& settings, Atom atom)
+    : store(settings.schema.modes(), settings.values, atom),
       model(cp::empty_model({settings.schema.modes(), static_cast<int>(settings.rank)})) {
   store.recut({});
 }

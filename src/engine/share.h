@@ -23,7 +23,7 @@ class ChangeList {
 // One worker's part of the tensor and the model. A copy is a cheap snapshot, which is all that a
 // rollback, a refresh or a checkpoint needs.
 struct Share {
-  explicit Share(const ledger::Settings& settings);
+  Share(const ledger::Settings& settings, Atom atom);
 
   Shared<partition::Placement> placement;
   tensor::CellStore store;  // The tiles that `placement` gives this worker.

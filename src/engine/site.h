@@ -29,6 +29,7 @@ struct Attempt {
   const Site& site;
   ledger::AttemptNumber number;
   ledger::Settings settings;
+  Atom atom;
   Shared<std::vector<NodeId>> workers;
   Shared<std::vector<NodeId>> heirs;  // See ledger::State::heirs().
 

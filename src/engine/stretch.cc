@@ -4,13 +4,13 @@
 
 namespace tidecp::engine {
 
-void Stretch::drop_saved(tensor::Entries& entries) const {
+void Stretch::drop_saved(tensor::Entries& entries, Atom atom) const {
   if (saved.empty()) return;
   tensor::Entries kept(entries.modes());
   std::vector<Key> cell(entries.modes());
   for (size_t i = 0; i < entries.size(); ++i) {
     for (int mode = 0; mode < entries.modes(); ++mode) cell[mode] = entries.keys[mode][i];
-    const Position position = entries.position(i);
+    const Position position = entries.position(i, atom);
     const auto has_it = [&](const auto& region) { return region.contains(position, cell.back()); };
     if (std::ranges::none_of(saved, has_it)) kept.append(cell, entries.counts[i]);
   }

@@ -13,7 +13,7 @@ struct Stretch {
   std::vector<ledger::Region> saved;
 
   // Removes the entries that lie in `saved`.
-  void drop_saved(tensor::Entries& entries) const;
+  void drop_saved(tensor::Entries& entries, Atom atom) const;
 };
 
 // Those that bring the catalog's checkpoints up to `through`, in order. It reads no stripes.

@@ -60,7 +60,8 @@ void Worker::work_forever() {
   site_.holder.set_recalling(false);
   for (ledger::AttemptNumber last = 0;;) {
     site_.ledger.wait_until(kNever, [&] { return state.attempt != last && is_named(); });
-    const Attempt attempt{site_, state.attempt, *state.settings, state.workers, state.heirs()};
+    const Attempt attempt{site_,         state.attempt, *state.settings, state.later.atom,
+                          state.workers, state.heirs()};
     last = attempt.number;
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
     try {

@@ -57,7 +57,7 @@ Arrival::Arrival(size_t tile, Stamp stamp, Cells cells, bool names_all)
 }
 
 std::vector<Arrival> Arrival::divide(const Cells& cells, Stamp stamp, Range keep, Times times,
-                                     std::span<const Tile> tiles) {
+                                     std::span<const Tile> tiles, Atom atom) {
   const auto is_wanted = [&](Key time) { return times.contains(time); };
   const std::vector<Key> named = cells.labels().back().to_vector();
   if (cells.empty() || std::ranges::none_of(named, is_wanted)) return {};
@@ -71,7 +71,7 @@ std::vector<Arrival> Arrival::divide(const Cells& cells, Stamp stamp, Range keep
   std::map<size_t, Runs> by_range;
   for (const RunPointer& run : runs) {
     for (auto& [i, dealt] :
-         sole ? std::map{std::pair(*sole, run)} : deal(run, ranges, cells.labels())) {
+         sole ? std::map{std::pair(*sole, run)} : deal(run, ranges, cells.labels(), atom)) {
       by_range[i].push_back(dealt);
     }
   }

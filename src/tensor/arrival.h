@@ -12,7 +12,7 @@ class Arrival {
   // The cells of `cells` that lie in `keep` and `times`, as an arrival for each tile that gets any.
   // Their runs share no cell. Throws kInvalid if one of those cells lies in no tile.
   static std::vector<Arrival> divide(const Cells& cells, Stamp stamp, Range keep, Times times,
-                                     std::span<const Tile> tiles);
+                                     std::span<const Tile> tiles, Atom atom);
 
   size_t tile() const { return tile_; }
 

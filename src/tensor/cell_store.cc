@@ -30,7 +30,8 @@ SlabPointer renumbered(const Slab& slab,
 
 }  // namespace
 
-CellStore::CellStore(int modes, Values values) : values_(values), dictionaries_(modes), tiles_(1) {
+CellStore::CellStore(int modes, Values values, Atom atom)
+    : values_(values), atom_(atom), dictionaries_(modes), tiles_(1) {
   check(kMinModes <= modes && modes <= kMaxModes, "a tensor has 3 to 5 modes");
   for (auto& dictionary : dictionaries_) dictionary = std::make_shared<Dictionary>();
 }
@@ -85,7 +86,7 @@ size_t CellStore::compact(size_t budget_cells) {
 }
 
 std::vector<Position> CellStore::cuts(size_t tile, size_t pieces, Load load) const {
-  return tiles_.at(tile).cuts(pieces, load, labels());
+  return tiles_.at(tile).cuts(pieces, load, labels(), atom_);
 }
 
 void CellStore::recut(std::span<const Range> ranges) {
@@ -99,7 +100,7 @@ void CellStore::recut(std::span<const Range> ranges) {
   std::vector<std::vector<Tile>> parts(tiles_.size());
   parallel_if_large(pieces, parts.size(), [&](size_t i, int /*slot*/) {
     const std::span<const Range> within = overlapping(ranges, tiles_[i].range);
-    if (!within.empty()) parts[i] = tiles_[i].split(within, labels);
+    if (!within.empty()) parts[i] = tiles_[i].split(within, labels, atom_);
   });
   std::vector<Tile> tiles(ranges.size());
   for (size_t i = 0; i < tiles.size(); ++i) tiles[i].range = ranges[i];

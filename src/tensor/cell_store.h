@@ -32,10 +32,11 @@ class CellStore {
   };
 
   // Starts with one tile, which covers all positions.
-  CellStore(int modes, Values values);
+  CellStore(int modes, Values values, Atom atom = Atom::kFibre);
 
   int modes() const { return static_cast<int>(dictionaries_.size()); }
   Values values() const { return values_; }
+  Atom atom() const { return atom_; }
 
   // Adds the entries, and returns what changed, each cell once. Throws kInvalid, with no effect on
   // the cells, if an entry lies in no tile or has the wrong number of modes.
@@ -124,6 +125,7 @@ class CellStore {
   void shed_dead_labels(size_t pieces_before);
 
   Values values_;
+  Atom atom_;
   std::vector<std::shared_ptr<Dictionary>> dictionaries_;
   std::vector<Tile> tiles_;
 

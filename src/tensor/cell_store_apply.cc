@@ -24,10 +24,10 @@ struct Chunk {
 
   std::span<const Key> keys(int mode) const { return slice(batch->keys[mode], first, size); }
 
-  void group(std::span<const Range> ranges);
+  void group(std::span<const Range> ranges, Atom atom);
 
   // Leaves Dictionary::kAbsent for the keys that are new.
-  void locate(std::span<const Range> ranges,
+  void locate(std::span<const Range> ranges, Atom atom,
               std::span<const std::shared_ptr<Dictionary>> dictionaries);
 
   void add_absent(int mode, Dictionary& dictionary);
@@ -44,9 +44,9 @@ struct Chunk {
   }
 };
 
-void Chunk::group(std::span<const Range> ranges) {
+void Chunk::group(std::span<const Range> ranges, Atom atom) {
   Buffer<Position> positions(size);
-  hash_positions(batch->keys, first, positions);
+  hash_positions(batch->keys, atom, first, positions);
   Buffer<uint32_t> numbers(size);
   std::ranges::fill(numbers, 0);
   // The binary searches all take each step together, so that none waits for its last.
@@ -64,13 +64,13 @@ void Chunk::group(std::span<const Range> ranges) {
   order.emplace(numbers, ranges.size());
 }
 
-void Chunk::locate(std::span<const Range> ranges,
+void Chunk::locate(std::span<const Range> ranges, Atom atom,
                    std::span<const std::shared_ptr<Dictionary>> dictionaries) {
   const auto in_order = [&]<class T>(const T* column, Buffer<T>& out) {
     out.resize(size);
     gather(column, order->all(), out.data());
   };
-  group(ranges);
+  group(ranges, atom);
   Buffer<uint64_t> hashes(size);
   hash_keys(keys(0), 0, hashes.data());
   Buffer<Index> found(size);
@@ -132,8 +132,9 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
 
   std::vector<Range> ranges(tiles_.size());
   std::ranges::transform(tiles_, ranges.begin(), &Tile::range);
-  parallel_if_large(entries, chunks.size(),
-                    [&](size_t i, int /*slot*/) { chunks[i].locate(ranges, dictionaries_); });
+  parallel_if_large(entries, chunks.size(), [&](size_t i, int /*slot*/) {
+    chunks[i].locate(ranges, atom_, dictionaries_);
+  });
   // New keys get the same indexes, whatever the threads do.
   parallel_if_large(entries / 64, modes(), [&](size_t mode, int /*slot*/) {
     for (Chunk& chunk : chunks) chunk.add_absent(static_cast<int>(mode), *dictionaries_[mode]);
@@ -147,7 +148,7 @@ Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
     const Buffer<uint64_t> names = collect(chunks, i, table);
     tile.arriving *= arrival_decay(table.size() > 0);
     tile.note_arrivals(table.size(), [&](uint64_t random) {
-      return position_of(table.cell(random % table.size()), labels);
+      return position_of(table.cell(random % table.size()), labels, atom_);
     });
     const Run::Kind kind{modes(), values_, Run::Role::kYoung, stamp};
     changes[i] = tile.change(Tile::Change::kAdd, table, names, kind, labels.back());

@@ -12,8 +12,9 @@
 namespace tidecp::tensor {
 namespace {
 
-Position position_of(const std::vector<Key>& cell) {
-  return cell_position(static_cast<int>(cell.size()), [&](int mode) { return cell[mode]; });
+Position position_of(const std::vector<Key>& cell, const CellStore& store) {
+  return cell_position(static_cast<int>(cell.size()), store.atom(),
+                       [&](int mode) { return cell[mode]; });
 }
 
 std::vector<Range> ranges_cut_at(const std::set<Position>& cuts) {
@@ -42,7 +43,7 @@ void expect_same(const CellStore& store, const Counts& counts) {
   for (const auto& [cell, count] : counts) {
     energy += std::pow(value_of(store.values(), count), 2);
     ++by_time[cell.back()];
-    ++by_tile[tile_at(store.tiles(), position_of(cell))];
+    ++by_tile[tile_at(store.tiles(), position_of(cell, store))];
   }
   EXPECT_NEAR(store.energy(), energy, 1e-9 * energy + 1e-3);
   EXPECT_EQ(store.nonzeros_by_time(), by_time);
@@ -95,14 +96,14 @@ struct Trial {
     std::vector<Range> ranges = random_ranges();
     const auto lost = ranges.begin() + random()() % ranges.size();
     std::erase_if(counts,
-                  [&](const auto& cell) { return lost->contains(position_of(cell.first)); });
+                  [&](const auto& cell) { return lost->contains(position_of(cell.first, store)); });
     ranges.erase(lost);
     store.recut(ranges);
     store.recut(even_ranges(3));
   }
 
   void move_to_a_new_store() {
-    CellStore fresh(store.modes(), store.values());
+    CellStore fresh(store.modes(), store.values(), store.atom());
     fresh.recut(random_ranges());
     const Position middle = random()();
     for (size_t tile = 0; tile < store.tiles().size(); ++tile) {
@@ -124,7 +125,7 @@ struct Trial {
     other.apply();
     store.graft(other.store, {&range, 1});
     const auto is_within = [&](const auto& cell) {
-      return range.contains(position_of(cell.first));
+      return range.contains(position_of(cell.first, store));
     };
     std::erase_if(counts, is_within);
     std::ranges::copy_if(other.counts, std::inserter(counts, counts.end()), is_within);
@@ -160,10 +161,11 @@ struct Trial {
 };
 
 TEST(CellStore, MatchesAMapUnderRandomOperations) {
-  for (int seed = 0; seed < 9; ++seed) {
+  for (int seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    Trial trial{&random, CellStore(kMinModes + seed % 3, static_cast<Values>(seed / 3))};
+    const Atom atom = seed < 9 ? Atom::kFibre : Atom::kSegment;
+    Trial trial{&random, CellStore(kMinModes + seed % 3, static_cast<Values>(seed / 3 % 3), atom)};
     Trial snapshot = trial;
     for (int step = 0; step < 150; ++step) {
       trial.apply();
@@ -266,7 +268,7 @@ TEST(CellStore, OneSliceIsCutIntoManyTilesWithoutLosingACell) {
   ASSERT_EQ(store.tiles().size(), 64);
   for (const Tile& tile : store.tiles()) {
     const Entries inside =
-        entries.scatter(1, [&](Position at) { return !tile.range.contains(at); })[0];
+        entries.scatter(1, Atom::kFibre, [&](Position at) { return !tile.range.contains(at); })[0];
     EXPECT_EQ(tile.nonzeros(), inside.size());
     EXPECT_EQ(tile.digest(), inside.digest());
   }
@@ -276,7 +278,7 @@ TEST(CellStore, ArrivingLoadFollowsWhereEntriesFell) {
   std::mt19937_64 random(1);
   const std::vector<Range> halves = even_ranges(2);
   const auto batch = [&](size_t half) {
-    return random_entries(random, 4, 2000, 1'000'000).scatter(2, [](Position at) {
+    return random_entries(random, 4, 2000, 1'000'000).scatter(2, Atom::kFibre, [](Position at) {
       return at >> 63;
     })[half];
   };
@@ -399,7 +401,7 @@ TEST(CellStore, ASnapshotCanAdoptTilesWhileTheStoreGrows) {
   std::mt19937_64 random(2);
   const std::vector<Range> halves = even_ranges(2);
   const auto draw = [&](size_t half) {
-    return random_entries(random, 4, 3000, 100'000).scatter(2, [&](Position at) {
+    return random_entries(random, 4, 3000, 100'000).scatter(2, Atom::kFibre, [&](Position at) {
       return halves[1].contains(at);
     })[half];
   };

@@ -105,7 +105,7 @@ void CellStore::adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts
         throw Error(Code::kCorrupt, "an encoded tile is of another kind of tensor");
       }
       std::ranges::move(
-          Arrival::divide(layer.cells, layer.stamp, parts[i].keep, parts[i].times, tiles),
+          Arrival::divide(layer.cells, layer.stamp, parts[i].keep, parts[i].times, tiles, atom_),
           std::back_inserter(divided[i]));
     }
   });

@@ -39,7 +39,7 @@ void Entries::keep_times(Key first, Key last) {
   std::ranges::for_each(keys, drop_lost);  // The times go last.
 }
 
-std::vector<Entries> Entries::scatter(size_t parts,
+std::vector<Entries> Entries::scatter(size_t parts, Atom atom,
                                       absl::FunctionRef<size_t(Position)> part_of) const {
   std::vector<Entries> dealt(parts, Entries(modes()));
   // A stretch's columns stay in the processor's cache while each part takes its own from them.
@@ -49,7 +49,7 @@ std::vector<Entries> Entries::scatter(size_t parts,
   for (size_t first = 0; first < size(); first += at_once) {
     positions.resize(std::min(at_once, size() - first));
     numbers.resize(positions.size());
-    hash_positions(keys, first, positions);
+    hash_positions(keys, atom, first, positions);
     for (size_t i = 0; i < numbers.size(); ++i) numbers[i] = std::min(part_of(positions[i]), parts);
     const Groups groups(numbers, parts + 1);
     for (size_t part = 0; part < parts; ++part) {

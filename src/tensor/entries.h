@@ -37,8 +37,8 @@ struct Entries {
   void append(std::initializer_list<Key> cell, double count) { append(std::span(cell), count); }
   void append(const Entries& more);
 
-  Position position(size_t i) const {
-    return cell_position(modes(), [&](int mode) { return keys[mode][i]; });
+  Position position(size_t i, Atom atom) const {
+    return cell_position(modes(), atom, [&](int mode) { return keys[mode][i]; });
   }
 
   // Leaves out those whose key in the last mode is before `first` or after `last`.
@@ -46,7 +46,8 @@ struct Entries {
 
   // Deals the entries into `parts` lists, in order. An entry whose part is `parts` or more is
   // left out.
-  std::vector<Entries> scatter(size_t parts, absl::FunctionRef<size_t(Position)> part_of) const;
+  std::vector<Entries> scatter(size_t parts, Atom atom,
+                               absl::FunctionRef<size_t(Position)> part_of) const;
 
   // The sum of cell_digest() over the entries, modulo 2^64. So order does not matter, the digests
   // of batches add up, and whole counts may be split or summed.

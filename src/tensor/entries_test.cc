@@ -71,12 +71,13 @@ TEST(Entries, ScatterByPosition) {
   const Entries entries = random_entries(random, 4, 1000, 100);
   std::vector<Entries> expected(3, Entries(4));
   for (size_t i = 0; i < entries.size(); ++i) {
-    const size_t part = entries.position(i) % 5;
+    const size_t part = entries.position(i, Atom::kFibre) % 5;
     const auto& keys = entries.keys;
     if (part < 3)
       expected[part].append({keys[0][i], keys[1][i], keys[2][i], keys[3][i]}, entries.counts[i]);
   }
-  EXPECT_EQ(entries.scatter(3, [](Position position) { return position % 5; }), expected);
+  EXPECT_EQ(entries.scatter(3, Atom::kFibre, [](Position position) { return position % 5; }),
+            expected);
 }
 
 }  // namespace

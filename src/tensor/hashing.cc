@@ -19,13 +19,17 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* __restrict h
   for (size_t i = 0; i < keys.size(); ++i) hashes[i] += hash(keys[i], seed);
 }
 
-void hash_positions(std::span<const std::vector<Key>> columns, size_t first,
+void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions) {
   Position* __restrict const out = positions.data();
   std::ranges::fill(positions, 0);
   for (size_t mode = 1; mode + 1 < columns.size(); ++mode) {
     const Key* const keys = columns[mode].data() + first;
     for (size_t i = 0; i < positions.size(); ++i) out[i] = hash(keys[i], out[i]);
+  }
+  if (atom == Atom::kSegment) {
+    const Key* const keys = columns.back().data() + first;
+    for (size_t i = 0; i < positions.size(); ++i) out[i] = hash(segment_of(keys[i]), out[i]);
   }
   const Key* const sources = columns[0].data() + first;
   for (size_t i = 0; i < positions.size(); ++i) {
@@ -122,9 +126,9 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
   HWY_DYNAMIC_DISPATCH(add_hashes)(keys, seed, hashes);
 }
 
-void hash_positions(std::span<const std::vector<Key>> columns, size_t first,
+void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions) {
-  HWY_DYNAMIC_DISPATCH(hash_positions)(columns, first, positions);
+  HWY_DYNAMIC_DISPATCH(hash_positions)(columns, atom, first, positions);
 }
 
 size_t list_unlike(std::span<const Key> keys, Key usual, int low_bits, uint32_t* lows,

@@ -15,7 +15,7 @@ void hash_keys(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 
 // Sets positions[i] to the cell_position() of the keys at `first` + i in these columns.
-void hash_positions(std::span<const std::vector<Key>> columns, size_t first,
+void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions);
 
 // For the cell whose index in each mode is columns[mode][i], sets what a Bloom filter needs: a

@@ -132,7 +132,8 @@ void time_intake(const generator::Stream& stream) {
     timed(seconds["digest"], [&] { return sent.digest(); });
     const Bytes logged = timed(seconds["encode"], [&] { return wire::encode(sent); });
     const Entries read = timed(seconds["decode"], [&] { return wire::decode<Entries>(logged); });
-    timed(seconds["scatter"], [&] { return read.scatter(9, [](Position at) { return at % 9; }); });
+    timed(seconds["scatter"],
+          [&] { return read.scatter(9, Atom::kFibre, [](Position at) { return at % 9; }); });
   }
   fmt::print("before the store, ns an entry:");
   for (const auto& [stage, spent] : seconds) {

@@ -14,10 +14,10 @@ constexpr size_t kSampledArrivals = 256;
 constexpr double kCutTolerance = 0.1;
 
 // A cell is stored once, so only its first piece counts.
-std::vector<Position> sample_stored(const Runs& runs, std::span<const Labels> labels) {
+std::vector<Position> sample_stored(const Runs& runs, std::span<const Labels> labels, Atom atom) {
   std::vector<Position> positions;
   for (const Piece& piece : sample_evenly(runs, count_pieces(runs) / kSampledCells + 1)) {
-    if (piece.before == 0) positions.push_back(position_of(piece.cell, labels));
+    if (piece.before == 0) positions.push_back(position_of(piece.cell, labels, atom));
   }
   return positions;
 }
@@ -40,7 +40,7 @@ Position cut_near(std::span<const Position> sample, size_t wanted, double tolera
 // Cells are sorted, and the source alone decides unless a range ends inside its slice.
 template <class Visit>
 void for_each_stretch(const Run& run, std::span<const Range> ranges, std::span<const Labels> labels,
-                      Visit visit) {
+                      Atom atom, Visit visit) {
   run.for_each_table([&](const Table& table) {
     const auto visit_at = [&](Position position, size_t first, size_t end) {
       const auto range = std::ranges::lower_bound(ranges, position, {}, &Range::last);
@@ -57,7 +57,7 @@ void for_each_stretch(const Run& run, std::span<const Range> ranges, std::span<c
         continue;
       }
       for (size_t row = first; row < end; ++row) {
-        visit_at(position_of(table.cell(row), labels), row, row + 1);
+        visit_at(position_of(table.cell(row), labels, atom), row, row + 1);
       }
     }
   });
@@ -65,11 +65,11 @@ void for_each_stretch(const Run& run, std::span<const Range> ranges, std::span<c
 
 // What a slab has in each range that gets any. Its base and its young runs stay apart.
 std::map<size_t, Slab> split_slab(const Slab& slab, std::span<const Range> ranges,
-                                  std::span<const Labels> labels) {
+                                  std::span<const Labels> labels, Atom atom) {
   std::map<size_t, Slab> parts;
   size_t pieces = 0;
   for (const RunPointer& run : slab.runs()) {
-    for (auto& [i, dealt] : deal(run, ranges, labels)) {
+    for (auto& [i, dealt] : deal(run, ranges, labels, atom)) {
       pieces += dealt->size();
       parts.try_emplace(i, slab.times).first->second.add(std::move(dealt));
     }
@@ -104,24 +104,24 @@ size_t tile_at(std::span<const Tile> tiles, Position position) {
   return tile;
 }
 
-Position position_of(const Tuple& cell, std::span<const Labels> labels) {
-  return cell_position(static_cast<int>(labels.size()),
+Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom atom) {
+  return cell_position(static_cast<int>(labels.size()), atom,
                        [&](int mode) { return labels[mode][cell[mode]]; });
 }
 
 std::map<size_t, RunPointer> deal(const RunPointer& run, std::span<const Range> ranges,
-                                  std::span<const Labels> labels) {
+                                  std::span<const Labels> labels, Atom atom) {
   std::vector<size_t> counts(ranges.size());
-  for_each_stretch(*run, ranges, labels, [&](size_t range, const Table&, size_t first, size_t end) {
-    counts[range] += end - first;
-  });
+  for_each_stretch(
+      *run, ranges, labels, atom,
+      [&](size_t range, const Table&, size_t first, size_t end) { counts[range] += end - first; });
   std::map<size_t, RunBuilder> builders;
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (counts[i] == run->size()) return {{i, run}};
     if (counts[i] > 0) builders.try_emplace(i, run->kind(), counts[i]);
   }
   if (builders.empty()) return {};
-  for_each_stretch(*run, ranges, labels,
+  for_each_stretch(*run, ranges, labels, atom,
                    [&](size_t range, const Table& table, size_t first, size_t end) {
                      builders.at(range).add(table, first, end);
                    });
@@ -195,7 +195,8 @@ void Tile::join(const Tile& part) {
   }
 }
 
-std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Labels> labels) const {
+std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Labels> labels,
+                              Atom atom) const {
   if (ranges.size() == 1 && overlap(ranges[0], range) == range) return {*this};
   std::vector<Tile> parts(ranges.size());
   for (size_t i = 0; i < parts.size(); ++i) {
@@ -204,15 +205,17 @@ std::vector<Tile> Tile::split(std::span<const Range> ranges, std::span<const Lab
     parts[i].inherit_arrivals(arriving, recent, range);
   }
   for (const SlabPointer& slab : slabs) {
-    for (auto& [i, part] : split_slab(*slab, ranges, labels)) {
+    for (auto& [i, part] : split_slab(*slab, ranges, labels, atom)) {
       parts[i].slabs.push_back(std::make_shared<Slab>(std::move(part)));
     }
   }
   return parts;
 }
 
-std::vector<Position> Tile::cuts(size_t pieces, Load load, std::span<const Labels> labels) const {
-  std::vector<Position> sample = load == Load::kStored ? sample_stored(runs(), labels) : recent;
+std::vector<Position> Tile::cuts(size_t pieces, Load load, std::span<const Labels> labels,
+                                 Atom atom) const {
+  std::vector<Position> sample =
+      load == Load::kStored ? sample_stored(runs(), labels, atom) : recent;
   std::ranges::sort(sample);
   std::vector<Position> found;
   for (size_t k = 1; k < pieces && !sample.empty(); ++k) {

@@ -12,7 +12,7 @@ namespace tidecp::tensor {
 enum class Load : uint8_t { kStored, kArriving };
 
 // The cells of one range of positions. A value, whose copies share their slabs. Where a method
-// takes labels, they are those of each mode of the tile's store.
+// takes labels or an atom, they are those of the tile's store.
 struct Tile {
   enum class Change : uint8_t { kAdd, kSet };
 
@@ -61,20 +61,22 @@ struct Tile {
 
   // A tile for each of these ascending ranges, which overlap this one, with what lies in both. It
   // reads the cells once, however many ranges there are.
-  std::vector<Tile> split(std::span<const Range> ranges, std::span<const Labels> labels) const;
+  std::vector<Tile> split(std::span<const Range> ranges, std::span<const Labels> labels,
+                          Atom atom) const;
 
   // See CellStore::cuts.
-  std::vector<Position> cuts(size_t pieces, Load load, std::span<const Labels> labels) const;
+  std::vector<Position> cuts(size_t pieces, Load load, std::span<const Labels> labels,
+                             Atom atom) const;
 };
 
 // Which of these ascending tiles holds the position. Throws kInvalid if none does.
 size_t tile_at(std::span<const Tile> tiles, Position position);
 
-Position position_of(const Tuple& cell, std::span<const Labels> labels);
+Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom atom);
 
 // The run's pieces that lie in each of these ascending ranges, for the ranges that have any.
 // If one has them all, it gets the run itself.
 std::map<size_t, RunPointer> deal(const RunPointer& run, std::span<const Range> ranges,
-                                  std::span<const Labels> labels);
+                                  std::span<const Labels> labels, Atom atom);
 
 }  // namespace tidecp::tensor

@@ -234,6 +234,10 @@ void State::on(uint64_t index, const Attempt& next) {
   workers = Shared(next.workers);
   later.spared = {};
   oldest_era = index;  // An abandoned checkpoint would otherwise fill the disks.
+  if (roster.protocol() >= kLevel5 && settings && !settings->schema.is_flows() &&
+      catalog.last() == 0 && versions.empty()) {
+    later.atom = Atom::kSegment;
+  }
 }
 
 // A version that gave one of them tiles may have come since the leader chose.

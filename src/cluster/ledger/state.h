@@ -59,6 +59,9 @@ struct State {
     // From this version on, no node of release 0.4.0 answers a read.
     std::optional<Version> first_of_level5;
 
+    // Only a new attempt changes it, and only before the first batch.
+    Atom atom = Atom::kFibre;
+
     static Later read(wire::Reader& reader);
   };
 

@@ -52,6 +52,22 @@ TEST_F(StateTest, OneRecordPublishesAVersionAndAdmitsIntoTheNext) {
   EXPECT_EQ(state_.pending_entries, 1);
 }
 
+TEST_F(StateTest, OnlyAGenericTensorThatHasHadNoBatchIsCutInsideFibres) {
+  EXPECT_EQ(state_.later.atom, Atom::kFibre);
+  state_.settings->schema = flows::Schema::tensor(3);
+  State empty = state_;
+  admit(offer({0}));
+  apply(Attempt{{0, 1, 2}});
+  EXPECT_EQ(state_.later.atom, Atom::kFibre);
+
+  State mixed = empty;
+  mixed.roster.members.at(2).protocol = kLevel5 - 1;
+  mixed.apply(index_, Attempt{{0, 1}});
+  EXPECT_EQ(mixed.later.atom, Atom::kFibre);
+  empty.apply(index_, Attempt{{0, 1, 2}});
+  EXPECT_EQ(empty.later.atom, Atom::kSegment);
+}
+
 TEST_F(StateTest, ALateAdmissionMakesAPublicationStale) {
   admit(offer({0}));
   const Publication late = publication();

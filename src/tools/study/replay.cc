@@ -238,7 +238,8 @@ tensor::Cells Replay::recent(const Member& member) const {
 }
 
 std::vector<tensor::Entries> Replay::deal(const tensor::Entries& entries) const {
-  return entries.scatter(members_.size(), [&](Position at) { return placement_.owner_at(at); });
+  return entries.scatter(members_.size(), Atom::kFibre,
+                         [&](Position at) { return placement_.owner_at(at); });
 }
 
 }  // namespace tidecp::study

@@ -66,7 +66,7 @@ std::vector<Position> sample_before(const Run& run) {
   std::vector<Position> sample(std::min<uint64_t>(run.from_entry, 4000 * run.nodes));
   parallel_for(sample.size(), [&](size_t i, int) {
     const uint64_t gap = run.from_entry / sample.size();
-    sample[i] = stream.batch(i * gap + mix(i) % gap).position(0);
+    sample[i] = stream.batch(i * gap + mix(i) % gap).position(0, Atom::kFibre);
   });
   return sample;
 }
@@ -80,7 +80,7 @@ std::vector<RoundReplay::Stripe> stripes_of(const generator::Stream& stream, uin
       const tensor::Entries entries = stream.batch(batch);
       for (size_t i = 0; i < entries.size(); ++i) {
         stripes[writer].sources.push_back(entries.keys[0][i]);
-        stripes[writer].positions.push_back(entries.position(i));
+        stripes[writer].positions.push_back(entries.position(i, Atom::kFibre));
       }
     }
   });
