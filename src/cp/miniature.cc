@@ -67,22 +67,34 @@ using Heavy = std::vector<std::vector<std::pair<Key, int>>>;
 // For each mode but time, the energies of the heaviest slices.
 using Slices = std::vector<std::vector<std::pair<Key, double>>>;
 
+// Keeps their order.
 void keep_heaviest(Slices::value_type& slices, size_t most) {
-  absl::flat_hash_map<Key, double> sums(slices.size());
-  for (const auto& [key, energy] : slices) sums[key] += energy;
-  slices.assign(sums.begin(), sums.end());
-  const auto kept = slices.begin() + std::min(slices.size(), most);
-  std::ranges::nth_element(slices, kept, std::greater(),
-                           [](const auto& slice) { return std::pair(slice.second, slice.first); });
-  slices.erase(kept, slices.end());
-  std::ranges::sort(slices);
+  if (slices.size() <= most) return;
+  const auto weight = [](const auto& slice) { return std::pair(slice.second, slice.first); };
+  Slices::value_type ranked = slices;
+  std::ranges::nth_element(ranked, ranked.begin() + most, std::greater(), weight);
+  std::erase_if(slices, [&](const auto& slice) { return weight(slice) <= weight(ranked[most]); });
+}
+
+// The root does this once for each of its children, so it relies on both lists ascending.
+Slices::value_type added(const Slices::value_type& some, const Slices::value_type& others) {
+  Slices::value_type sums;
+  sums.reserve(some.size() + others.size());
+  auto next = some.begin();
+  for (auto [key, energy] : others) {
+    while (next != some.end() && next->first < key) sums.push_back(*next++);
+    if (next != some.end() && next->first == key) energy += next++->second;
+    sums.emplace_back(key, energy);
+  }
+  sums.insert(sums.end(), next, some.end());
+  return sums;
 }
 
 Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
   auto slices = wire::decode<Slices>(earlier);
   const auto others = wire::decode<Slices>(later);
   for (size_t mode = 0; mode < slices.size(); ++mode) {
-    slices[mode].insert(slices[mode].end(), others.at(mode).begin(), others.at(mode).end());
+    slices[mode] = added(slices[mode], others.at(mode));
     keep_heaviest(slices[mode], grain.most_heavy[mode]);
   }
   return wire::encode(slices);
@@ -118,11 +130,15 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimps
   const auto& value = tensor::ValueTable::of(cells.values());
   Slices slices(cells.modes() - 1);
   parallel_for(slices.size(), [&](size_t mode, int /*slot*/) {
+    absl::flat_hash_map<Key, double> sums(glimpse.pieces.size());
     for (const tensor::Piece& piece : glimpse.pieces) {
-      const double added = std::pow(value(piece.after), 2) - std::pow(value(piece.before), 2);
-      slices[mode].emplace_back(cells.labels(mode)[piece.cell[mode]], added * glimpse.step);
+      const double gain = std::pow(value(piece.after), 2) - std::pow(value(piece.before), 2);
+      const double energy = gain * glimpse.step;
+      sums[cells.labels(mode)[piece.cell[mode]]] += energy;
     }
+    slices[mode].assign(sums.begin(), sums.end());
     keep_heaviest(slices[mode], grain.most_heavy[mode]);
+    std::ranges::sort(slices[mode]);
   });
 
   const Bytes merged = team.reduce(wire::encode(slices), [&](BytesView earlier, BytesView later) {

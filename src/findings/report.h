@@ -4,6 +4,7 @@
 // kept from one survey to the next, so moves, recoveries, late rows and expiry cannot spoil any.
 // This is how the workers' counts reach the root.
 
+#include <optional>
 #include <set>
 
 #include "base/team.h"
@@ -35,15 +36,18 @@ struct Report {
   void add(Report other);
 };
 
-// Collective. The sum of every member's value, on the root.
+// Collective. The sum of every member's value, on the root. The root keeps it decoded, or it would
+// read and write all of it again for each member that it adds.
 template <class T>
 T sum(Team& team, const T& mine) {
-  const Bytes all = team.reduce(wire::encode(mine), [](BytesView earlier, BytesView later) {
-    auto value = wire::decode<T>(earlier);
-    value.add(wire::decode<T>(later));
-    return wire::encode(value);
+  std::optional<T> total;
+  const Bytes own = team.reduce(wire::encode(mine), [&](BytesView earlier, BytesView later) {
+    if (!total) total = wire::decode<T>(earlier);
+    total->add(wire::decode<T>(later));
+    return team.is_root() ? Bytes() : wire::encode(*total);
   });
-  return team.is_root() ? wire::decode<T>(all) : T();
+  if (!team.is_root()) return T();
+  return total ? *std::move(total) : wire::decode<T>(own);
 }
 
 // The same, in the form that every member reads.
