@@ -36,18 +36,18 @@ def found(machines: Machines, program: Path) -> list[Node]:
 def send(machines: Machines, node: Node, producer: str) -> Any:
     """Adds one to every cell, and returns a version that covers that."""
 
-    def put(seq: int) -> int:
+    def put(seq: int) -> None:
         times = range(seq * BATCH_TIMES, (seq + 1) * BATCH_TIMES)
         body = "mode1,mode2,mode3,value\n" + "".join(f"{s},0,{time},1\n" for time in times for s in range(SENSORS))
         url = f"{node.url}/v1/batches/{producer}/{seq}"
         eventually("a 200", lambda: machines.transport.request("PUT", url, body).status == 200)
-        return seq
 
-    last = max(map(put, range(BATCHES)))
+    for seq in range(BATCHES):
+        put(seq)
 
     def covering() -> Any:
         reply = machines.transport.get(f"{node.url}/v1/versions/latest")
-        return reply.status == 200 and reply.json()["covers"].get(producer) == [[0, last]] and reply.json()
+        return reply.status == 200 and reply.json()["covers"].get(producer) == [[0, BATCHES - 1]] and reply.json()
 
     return eventually(f"a version with all of {producer}", covering)
 

@@ -45,7 +45,8 @@ class Team {
                                            std::vector<Bytes> parts,
                                            std::span<const size_t> senders);
 
-  // Merges all members' values in a fixed order. Only the root's result means anything.
+  // Merges all members' values in a fixed order. On each member `earlier` is first its own value,
+  // and then what it merged last. Only the root's result means anything.
   virtual Bytes reduce(Bytes mine, Merge merge) = 0;
 
   // Returns the root's value on every member.
