@@ -67,11 +67,14 @@ def test_a_closed_stream_of_zeek_grows_after_its_bare_row(site: Site) -> None:
     site.ingest(log)
 
 
-@pytest.mark.parametrize("was_sent", [False, True])
-def test_a_one_way_log_that_is_joined_to_its_copy(site: Site, was_sent: bool) -> None:
+OF_ONE_TIME = pytest.mark.xfail(strict=True, reason="its first line may come again within a second")
+
+
+@pytest.mark.parametrize(("was_sent", "step"), [(False, 1), (True, 1), pytest.param(True, 0, marks=OF_ONE_TIME)])
+def test_a_one_way_log_that_is_joined_to_its_copy(site: Site, was_sent: bool, step: int) -> None:
     def pairs(*ports: int) -> str:
-        replies = (f"{START + port // 4}.5,::1,{site.host},123,{port},udp\n" for port in ports)
-        requests = (f"{START + port // 4}.1,{site.host},::1,{port},123,udp\n" for port in reversed(ports))
+        replies = (f"{START + port // 4 * step}.5,::1,{site.host},123,{port},udp\n" for port in ports)
+        requests = (f"{START + port // 4 * step}.1,{site.host},::1,{port},123,udp\n" for port in reversed(ports))
         return "".join([*replies, *requests])
 
     text = "".join(pairs(port, port + 1) for port in range(1, 41, 2))

@@ -10,4 +10,5 @@
 
 **Test:** `test_a_one_way_log_that_is_joined_to_its_copy` in `tests/test_ingest_readings.py`.
 
-**What is left:** Such a log whose rows all have one time still [counts twice](log_joined_to_its_copy_counts_twice.md), also if it was sent before.
+**Still open**, in a case of that test which is expected to fail: such a log whose rows all have one time counts twice, also if it was sent before.
+No fix was built. Starting over at every return of the first line would change how ordinary logs are read, which repeat lines within a second.
