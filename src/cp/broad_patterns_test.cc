@@ -14,13 +14,14 @@ constexpr uint64_t kServers = 4;
 const double kBroadFit = 1 - std::sqrt(1 - 1.0 / kServers);
 
 // Each client moves on to the next server every hour.
-tensor::Entries rotation(uint64_t service, uint64_t first_client, uint64_t clients) {
+tensor::Entries rotation(uint64_t service, uint64_t first_client, uint64_t clients,
+                         uint64_t servers = kServers) {
   tensor::Entries entries(4);
   const uint64_t base = 100'000 * service;
   for (uint64_t client = first_client; client < first_client + clients; ++client) {
     for (uint64_t hour = 0; hour < 24; ++hour) {
       entries.append(
-          {key(base + client), key(base + (client + hour) % kServers), key(443), key(hour)}, 1);
+          {key(base + client), key(base + (client + hour) % servers), key(443), key(hour)}, 1);
     }
   }
   return entries;
@@ -53,6 +54,26 @@ TEST_P(BroadPatternsTest, ALatinSquareOfClientsServersAndPortsIsFoundWhole) {
   Replay replay({.settings = {.rank = 4, .effort = 0}, .members = GetParam()});
   replay.ingest(entries);
   EXPECT_GE(replay.exact_fit(), kPromisedRatio * kBroadFit);
+}
+
+// The scouts also find what is left of the other services, in many patterns that overlap.
+TEST(BroadPatterns, ANewServiceIsNotLostAmongWeakerFinds) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    tensor::CellStore store(4, tensor::Values::kBinary);
+    for (uint64_t service = 0; service < 7; ++service) store.apply(rotation(service, 0, 300, 3));
+    study::run_team(1, [&](Team& team) {
+      const partition::Placement placement;
+      const Context context{team, placement, {.rank = 8, .effort = 0}};
+      const Model before =
+          *full_refresh(context, distrust(empty_model(context.settings)), store.cells(), seed)
+               .model;
+      store.apply(rotation(7, 0, 300, 3));
+      Als als(context, store.cells());
+      Search search(als, als.warm_start(before), seed);
+      search.quick_contest();
+      EXPECT_GE(als.fit(search.incumbent()), kPromisedRatio * (1 - std::sqrt(1 - 1.0 / 3))) << seed;
+    });
+  }
 }
 
 TEST(BroadPatterns, ARandomStartFindsThemOnAMiniatureWithNoSeed) {

@@ -39,6 +39,7 @@ constexpr int kSplitSweeps = 2;  // Of the wide model, in a split contest.
 
 // In shares of the gate's allowance.
 constexpr double kClearWin = 0.1;
+constexpr double kWellAhead = 0.3;
 constexpr double kLuckyWin = 0.5;
 constexpr double kRehearsedWin = 0.3;  // A miniature's chance gives up to a third of this.
 constexpr double kSplitPromise = 0.3;  // Beyond what the weakest component holds.
@@ -102,9 +103,23 @@ double Search::quick_contest(double least) {
   return timely + (gain > 0 ? gain : als_.quick_sweep(incumbent_));
 }
 
+// Finds that overlap count some cells twice, and many of them can mislead the pruning. So if they
+// lose although the best is well ahead, the same scouts go out again, and only that one joins.
 double Search::hopeful_contest(double least) {
-  const double rival = kRival * losses(incumbent_.grams).front() + kNegligible * als_.energy();
-  std::optional<Factors> challenger = quick_challenger(least, rival);
+  const double weakest = losses(incumbent_.grams).front();
+  const double rival = kRival * weakest + kNegligible * als_.energy();
+  const size_t tried = tried_.size();
+  const uint64_t seed = seed_;
+  const double gain = judge_quickly(quick_challenger(least, rival));
+  if (gain > 0 || als_.mixed()) return gain;
+  const double lead = rivals_.size() > 1 && rivals_[1] > rival ? rivals_[0] - weakest : 0;
+  if (!als_.layout().team().agree(lead > std::max(least, kWellAhead * allowance()))) return 0;
+  tried_.resize(tried);
+  seed_ = seed;
+  return judge_quickly(quick_challenger(0, rival, /*most_joining=*/1));
+}
+
+double Search::judge_quickly(std::optional<Factors> challenger) {
   if (!challenger) return 0;
   als_.quick_sweep(*challenger);
   const double lead = als_.cost(incumbent_) - als_.cost(*challenger);
@@ -136,7 +151,8 @@ bool Search::faint_contest() {
   return true;
 }
 
-std::optional<Factors> Search::quick_challenger(double least_promise, double least_find) {
+std::optional<Factors> Search::quick_challenger(double least_promise, double least_find,
+                                                size_t most_joining) {
   PerMode grams = incumbent_.grams;
   Scouts scouts = miniature_ ? scout_miniature(grams) : scout_all_cells();
   scouts.rows.copies.clear();
@@ -150,7 +166,8 @@ std::optional<Factors> Search::quick_challenger(double least_promise, double lea
       promise += std::max(scouts.finds[joining].energy - weakest[joining], 0.0);
     }
   }
-  joining = als_.layout().team().agree(promise >= least_promise ? joining : 0);
+  joining =
+      als_.layout().team().agree(promise >= least_promise ? std::min(joining, most_joining) : 0);
   if (joining == 0) return std::nullopt;
   if (joining > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
 

@@ -87,7 +87,9 @@ class Search {
   Scouts scout_all_cells();
   Scouts scout_miniature(PerMode& grams);
   Shards explained() const;
-  std::optional<Factors> quick_challenger(double least_promise, double least_find);
+  std::optional<Factors> quick_challenger(double least_promise, double least_find,
+                                          size_t most_joining = SIZE_MAX);
+  double judge_quickly(std::optional<Factors> challenger);
   const Layout& scouted() const { return miniature_ ? miniature_->layout() : als_.layout(); }
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
