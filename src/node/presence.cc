@@ -150,6 +150,11 @@ void Presence::look_into_failure() {
 leader::Report Presence::compose_report() {
   const bool disk_full = !site_.log.has_room();
   const engine::Progress& progress = worker_.progress();
+  // The gate may close for a moment in every round, while versions keep coming.
+  const Version latest = site_.ledger.state().latest_version();
+  const bool is_held_at_gate =
+      progress.gate_closed &&
+      (latest == 0 || site_.ledger.learnt_at(latest) < env_.now() - kLongRefresh);
   if (progress.refreshing_since.value_or(kNever) < env_.now() - kLongRefresh) {
     refreshing_until_ = env_.now() + kAfterRefresh;
   }
@@ -167,7 +172,7 @@ leader::Report Presence::compose_report() {
           .lateness = prober_.lateness(),
           .loss = prober_.loss(),
           .recovering = progress.recovering,
-          .refreshing = progress.gate_closed || env_.now() < refreshing_until_,
+          .refreshing = is_held_at_gate || env_.now() < refreshing_until_,
           .disk_full = disk_full,
           .memory = memory_.look(),
           .fewest_workers = memory_.fewest_workers(),
