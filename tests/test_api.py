@@ -279,11 +279,12 @@ def test_a_bad_request_gets_its_status_and_a_cause(api: Api, method: str, path: 
     [
         ({}, "application/json", 415),
         ({"Content-Encoding": "gzip"}, "text/csv", 415),
+        ({"Content-Range": "bytes 0-9/100"}, "text/csv", 400),
         ({"Padding": "x" * 33_000}, "text/csv", 431),
         ({"Origin": "https://elsewhere.example"}, "text/csv", 403),
         ({"Host": "elsewhere.example"}, "text/csv", 403),
     ],
-    ids=["json", "encoded", "long header", "foreign origin", "foreign host"],
+    ids=["json", "encoded", "partial", "long header", "foreign origin", "foreign host"],
 )
 def test_a_refused_header_stores_nothing(api: Api, headers: dict[str, str], content_type: str, status: int) -> None:
     transport, url = api.cluster.transport.with_headers(headers), api.cluster.urls[0]

@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -85,6 +86,18 @@ def test_the_metrics_to_watch_exist(cluster: Cluster, client: Client) -> None:
         *("memory_bytes", "disk_bytes", "http_requests_total"),
     ):
         assert f"# HELP tidecp_{name} " in text
+
+
+def test_disk_bytes_count_the_whole_folder(cluster: Cluster, client: Client) -> None:
+    node = cluster.nodes[0]
+
+    def counts_all() -> bool:
+        with suppress(FileNotFoundError):
+            files = [path for path in node.folder.iterdir() if path.name.startswith(("log-", "model-", "control-"))]
+            return bool(cluster.entry_of(node)["disk_bytes"] >= sum(path.stat().st_size for path in files))
+        return False
+
+    eventually("disk_bytes to cover every file", counts_all)
 
 
 def test_nothing_expires_until_every_node_agrees(start_cluster: StartCluster) -> None:

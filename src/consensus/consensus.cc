@@ -95,6 +95,7 @@ std::optional<NodeId> Consensus::leader() const { return driver_->raft().leader(
 bool Consensus::is_leader() const { return driver_->serving() != nullptr; }
 uint64_t Consensus::term() const { return driver_->raft().term(); }
 bool Consensus::caught_up() const { return driver_->caught_up(); }
+bool Consensus::awaits_room() const { return driver_->awaits_room(); }
 uint64_t Consensus::applied_index() const { return driver_->applied(); }
 Signal& Consensus::changed() { return driver_->changed(); }
 

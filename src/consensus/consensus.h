@@ -66,6 +66,9 @@ class Consensus {
   bool caught_up() const;
   uint64_t applied_index() const;
 
+  // Whether the disk refuses this node's log, so that it counts for no majority.
+  bool awaits_room() const;
+
   // Commits `record` through the leader, and returns its index once it is applied here. It is never
   // appended twice. kUnavailable means that the outcome is unknown, and kBusy that it was refused.
   uint64_t propose(Bytes record, Time deadline);

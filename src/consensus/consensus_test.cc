@@ -316,6 +316,27 @@ TEST(Consensus, AResumeTakesTheBestLogPresentAndTheAbsentRejoin) {
   EXPECT_TRUE(cluster.world().run_until([&] { return cluster[1].consensus.caught_up(); }, 1s));
 }
 
+TEST(Consensus, ResumesAtAllNodesAtOnceResumeItOnce) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Cluster cluster(seed, 5);
+    ASSERT_TRUE(cluster.propose(0, "first"));
+    cluster.world().run_for(1s);
+    for (NodeId id = 0; id < 5; ++id) cluster.world().machine(id).lose_power();
+    for (NodeId id = 0; id < 4; ++id) cluster.world().machine(id).restart();
+    cluster.world().run_for(5s);
+    for (NodeId id = 0; id < 4; ++id) {
+      cluster[id].rpc.env().spawn([&node = cluster[id]] {
+        try {
+          node.consensus.resume("old", false);
+        } catch (const Error& error) {
+          EXPECT_EQ(error.code(), Code::kUnavailable);
+        }
+      });
+    }
+    EXPECT_EQ(cluster.read(0), (std::vector<Bytes>{"first", "resumed"})) << seed;
+  }
+}
+
 TEST(Consensus, AStallOfEveryProcessChangesNoLeader) {
   Cluster cluster(1, 5);
   const uint64_t term = cluster[cluster.leader()].consensus.term();

@@ -213,7 +213,11 @@ void Driver::write_forever() {
     const bool has_company = !is_lone_voter(raft_->electorate().widest(), rpc_.self()) ||
                              (had_company_ && !raft_->caught_up());
     const Write write = raft_->take_write();
-    while (!try_write(write, has_company)) env_.sleep(1s);
+    while (!try_write(write, has_company)) {
+      awaits_room_ = true;
+      env_.sleep(1s);
+    }
+    awaits_room_ = false;
     raft_->finish_write();
     hurry();
   }

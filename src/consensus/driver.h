@@ -36,6 +36,7 @@ class Driver {
 
   Index applied() const { return applier_.applied(); }
   bool caught_up() const { return caught_up_; }
+  bool awaits_room() const { return awaits_room_; }
   uint64_t passed_ticket() const { return passed_ticket_; }  // Its entries are applied.
 
   // Null unless this node leads, and has applied all that earlier leaders committed.
@@ -84,6 +85,7 @@ class Driver {
 
   bool had_company_ = false;
   bool caught_up_ = false;
+  bool awaits_room_ = false;
   std::optional<Term> serving_term_;
   std::tuple<std::optional<NodeId>, Term, Index, bool, std::optional<Term>, bool> announced_;
   uint64_t passed_ticket_ = 0;

@@ -159,6 +159,8 @@ void Raft::handle(NodeId from, const VoteRequest& request) {
   if (fresh && request.last >= replica_.log.last()) vote_ = {request.term, from};
   const bool granted = vote_ == std::pair(replica_.term, from) && request.term == replica_.term;
   if (granted && !own) postpone_election();
+  // Rivals with mandates would otherwise depose each other for ever.
+  if (granted && !own && fresh && replica_.mandate) mandate_rests_until_ = election_at_;
   replica_.send_when_durable(from, Vote{replica_.term, granted, replica_.voice()});
 }
 
@@ -270,6 +272,7 @@ void Raft::step_election() {
     if (!campaign->expired()) return;
     replica_.shortfall = campaign->shortfall();
   }
+  if (replica_.mandate && campaign == nullptr && replica_.now < mandate_rests_until_) return;
   if (!replica_.mandate) {
     const Time stand_at = election_at_ + (reluctant_ ? 2 : 0) * replica_.timing().timeout;
     if (campaign == nullptr && replica_.now < stand_at) return;

@@ -104,6 +104,7 @@ class Raft {
 
   // Not stored: a node votes only as it enters a term, so it never votes in the one it starts with.
   std::optional<std::pair<Term, NodeId>> vote_;
+  Time mandate_rests_until_;
   Time leader_heard_;
   Time election_at_;
   Time stand_by_;         // Making way does not postpone the election past this.

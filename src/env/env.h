@@ -156,6 +156,8 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
   virtual void sync_names() = 0;
   virtual uint64_t free_bytes() = 0;
+  virtual uint64_t used_bytes()
+      const = 0;  // As the quota counts them. It never waits for the disk.
 
   // Whether the files were copied or restored since seal(). This can prove that they were, but
   // never that they are current: a disk may also go back below the file system. Each seal() makes a

@@ -17,6 +17,7 @@ constexpr Duration kScrubPause = 60s;
 constexpr size_t kManyFiles = 256;
 constexpr uint64_t kLeastReadBytes = 16 << 10;  // What a small read costs the disk.
 constexpr size_t kMostOpenFiles = 64;
+constexpr size_t kTrialBytes = 64 << 10;
 
 bool is_volume(const std::string& name) {
   static const std::regex kName(fmt::format("{}[0-9]+-[0-9a-f]{{16}}", kFilePrefix));
@@ -56,6 +57,7 @@ void Shelf::start() {
         if (volume->has_unread) index_rest(volume);
       }
       delete_unused_volumes();
+      if (fails_writes_) try_writing();
       dropped_->wait(env_.now() + kDeleteInterval);
     }
   });
@@ -124,7 +126,6 @@ std::shared_ptr<File> Shelf::file_of(const std::shared_ptr<Volume>& volume) {
 
 void Shelf::put(const std::vector<Record>& records, Patience patience) {
   if (records.empty()) return;
-  std::shared_ptr<Volume>& open = open_volumes_.at(static_cast<size_t>(patience));
   uint64_t bytes = 0;
   for (const Record& record : records) bytes += record.fragment.size() + sizeof(BlockEntry);
   if (!has_room(bytes, patience)) {
@@ -134,6 +135,28 @@ void Shelf::put(const std::vector<Record>& records, Patience patience) {
     }
     throw Error(Code::kFull, "the disk is full");
   }
+  try {
+    append(records, open_volumes_.at(static_cast<size_t>(patience)));
+    fails_writes_ = false;
+  } catch (const Error& error) {
+    if (!std::exchange(fails_writes_, true)) spdlog::warn("cannot store: {}", error.what());
+    throw;
+  }
+}
+
+// An idle cluster would never show that the disk works again.
+void Shelf::try_writing() {
+  const std::string name = fmt::format("{}trial", kFilePrefix);
+  try {
+    env_.disk().open(name)->write(0, Bytes(kTrialBytes, '\0'));
+    env_.disk().remove(name);
+    fails_writes_ = false;
+  } catch (const Error& error) {
+    spdlog::debug("still cannot store: {}", error.what());
+  }
+}
+
+void Shelf::append(const std::vector<Record>& records, std::shared_ptr<Volume>& open) {
   const Era era = std::ranges::max_element(records, {}, &Record::era)->era;
   if (!open || is_complete(*open, era)) open = create_volume(era);
   const std::shared_ptr<Volume> volume = open;

@@ -39,6 +39,9 @@ class Shelf {
   void drop_if(absl::FunctionRef<bool(ObjectId, Era)> is_dead);
   void on_damage(std::function<void(ObjectId)> callback) { on_damage_ = std::move(callback); }
 
+  // Whether the last write failed although there was room. It tries again every few seconds.
+  bool fails_writes() const { return fails_writes_; }
+
   uint64_t used_bytes() const { return used_bytes_; }
   bool has_room(uint64_t bytes, Patience patience);
 
@@ -73,6 +76,8 @@ class Shelf {
   template <class Read>
   std::invoke_result_t<Read, File&> read_twice(const std::shared_ptr<Volume>& volume, Read read);
   void add_to_index(const std::shared_ptr<Volume>& volume, const BlockIndex& block);
+  void append(const std::vector<Record>& records, std::shared_ptr<Volume>& open);
+  void try_writing();
   bool is_complete(const Volume& volume, Era next) const;
   std::shared_ptr<Volume> create_volume(Era era);
   void delete_unused_volumes();
@@ -88,6 +93,7 @@ class Shelf {
   std::deque<std::weak_ptr<Volume>> opened_;             // Those with a file, oldest first.
   double scrub_owes_seconds_ = 0;
   uint64_t used_bytes_ = 0;
+  bool fails_writes_ = false;
   uint64_t refused_bytes_ = 0;
   Time refusal_expires_at_;
   std::unique_ptr<Signal> dropped_;

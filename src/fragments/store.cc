@@ -129,6 +129,8 @@ void Store::keep_only(std::span<const ObjectId> live, Era unknown_before) {
 
 uint64_t Store::used_bytes() const { return parts_->shelf.used_bytes(); }
 
+bool Store::fails_writes() const { return parts_->shelf.fails_writes(); }
+
 bool Store::has_room() { return parts_->shelf.has_room(); }
 
 }  // namespace tidecp::fragments

@@ -65,6 +65,9 @@ class Store {
 
   uint64_t used_bytes() const;
 
+  // Whether this node's disk fails writes for which it claims to have room.
+  bool fails_writes() const;
+
   // How long ago the oldest fragment of a stripe came that is not synced yet. Zero if none.
   Duration storing_for() const;
 

@@ -36,7 +36,8 @@ Census::Census(const engine::Site& site, const engine::Worker& worker, const int
     site_.ledger.wait_until(site_.rpc.env().now() + 200ms,
                             [&] { return site_.ledger.state().latest_version() >= ask.version; });
     fragments::NodeSet wanting = copies.creditors();
-    if (!bounds.is_settled()) wanting.insert(site_.rpc.self());
+    const bool cannot_write = site_.log.fails_writes() || site_.ledger.consensus().awaits_room();
+    if (!bounds.is_settled() || cannot_write) wanting.insert(site_.rpc.self());
     return Ask::Reply{{boot, metrics()}, {wanting.list()}};
   });
   // One at a time, so that those that come during a poll get its answers.
@@ -61,7 +62,7 @@ serve::NodeMetrics Census::metrics() const {
                              .memory_bytes = env.memory_bytes(),
                              .peak_memory_bytes = usage.peak_memory_bytes,
                              .needed_memory_bytes = memory_.needed_bytes(),
-                             .disk_bytes = site_.log.used_bytes(),
+                             .disk_bytes = env.disk().used_bytes(),
                              .control_bytes_sent = env.network().sent_bytes(Lane::kControl),
                              .round_bytes_sent = env.network().sent_bytes(Lane::kRound),
                              .bulk_bytes_sent = env.network().sent_bytes(Lane::kBulk) +

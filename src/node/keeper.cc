@@ -118,14 +118,20 @@ uint64_t Keeper::answer(const Ask& ask) {
   return progress_;
 }
 
-// Those who wait come first, and the latest version serves them all.
+// The latest version serves all who wait. They take turns with the repairs.
 std::optional<Version> Keeper::next_task() {
   const Time now = env_.now();
   std::erase_if(put_off_, [&](const auto& version) { return version.second <= now; });
   if (!site_.ledger.consensus().caught_up() || state_.roster.protocol() < kLevel5) return {};
   const Version latest = state_.latest_version();
   if (now < wanted_until_ && kept_from(wanted_)) wanted_until_ = {};
-  if (now < wanted_until_ && wanted_ <= latest) return latest;
+  const bool is_wanted = now < wanted_until_ && wanted_ <= latest;
+  const std::optional<Version> repair = next_repair();
+  served_waiters_ = is_wanted && !(repair && served_waiters_);
+  return served_waiters_ ? latest : repair;
+}
+
+std::optional<Version> Keeper::next_repair() const {
   if (state_.workers->empty() || state_.heirs()->back() != site_.rpc.self()) return {};
   const std::vector<fragments::NodeSet> configurations = state_.roster.configurations();
   for (const auto& [version, retained] : state_.versions | std::views::reverse) {
@@ -148,7 +154,7 @@ void Keeper::write_forever() {
     }
     try {
       insist_on_room(*version);
-      write(*version);
+      write_or_discard(*version);
     } catch (const Error& error) {
       spdlog::debug("could not keep version {}: {}", *version, error.what());
       put_off_[*version] = env_.now() + (error.code() == Code::kGone ? kAfterLoss : kAfterFailure);
@@ -172,6 +178,19 @@ void Keeper::insist_on_room(Version version) const {
       std::ranges::any_of(state_.later.kept, is_pinned)) {
     throw Error(Code::kFull, "a disk is nearly full");
   }
+}
+
+// Nothing else would free what was written, since full disks take no checkpoint.
+void Keeper::write_or_discard(Version version) {
+  std::optional<Error> no_room;
+  try {
+    return write(version);
+  } catch (const Error& error) {
+    if (error.code() != Code::kFull) throw;
+    no_room = error;
+  }
+  site_.ledger.propose(ledger::Discard{});
+  throw Error(*no_room);
 }
 
 void Keeper::write(Version version) {

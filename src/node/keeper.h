@@ -29,8 +29,10 @@ class Keeper {
   uint64_t answer(const Ask& ask);
   std::optional<Version> kept_from(Version least) const;
   std::optional<Version> next_task();
+  std::optional<Version> next_repair() const;
   void write_forever();
   void insist_on_room(Version version) const;
+  void write_or_discard(Version version);
   void write(Version version);
   template <class Content>
   ledger::Bundle write_bundle(NodeId last_owner, const Content& content);
@@ -47,6 +49,7 @@ class Keeper {
 
   Version wanted_ = 0;  // The least that would serve all who have asked.
   Time wanted_until_;
+  bool served_waiters_ = false;      // With the last write.
   std::map<Version, Time> put_off_;  // Until when, after a write has failed.
   std::optional<Error> refusal_;     // Why the last that was asked for found no room.
   Time refused_at_;

@@ -21,6 +21,9 @@ void refuse_other_formats(const Exchange& exchange) {
     throw Rejection(415, fmt::format("a batch has no Content-Encoding; {} is the compact form",
                                      flows::kBinaryType));
   }
+  if (!exchange.header("Content-Range").empty()) {
+    throw Error(Code::kInvalid, "a batch has no Content-Range: send it whole, or as several");
+  }
 }
 
 tensor::Entries read_entries(Exchange& exchange, const Settings& settings,

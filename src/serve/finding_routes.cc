@@ -210,6 +210,10 @@ void reply_known_good(Call& call, const std::set<std::string>& hosts) {
 }
 
 void change_known_good(Service& service, Call& call) {
+  const std::string_view length = call.exchange().header("Content-Length");
+  if (!call.text("add") && !call.text("remove") && !length.empty() && length != "0") {
+    throw Error(Code::kInvalid, "the body is not read: give the change as ?add=A,B&remove=C");
+  }
   // An entry is one network however it is written, and is listed as it was last added.
   ledger::Trust change{.remove = call.list("remove")};
   std::map<findings::KeyRange, std::string> added;

@@ -65,7 +65,19 @@ class Server::Impl {
     access_->require(route.audience, exchange);
     const bool wants_hundreds = call.text("top").value_or("").size() > 2;
     plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
-    plan.answer = [&route, call = std::move(call)]() mutable { route.answer(call); };
+    plan.answer = [&route, call = std::move(call)]() mutable { answer(route, call); };
+  }
+
+  // Only a version can be gone for good. `latest` will name the next one.
+  static void answer(const Route& route, Call& call) {
+    try {
+      route.answer(call);
+    } catch (const Error& error) {
+      const bool is_of_latest =
+          route.pattern.starts_with("/v1/versions/") && call.text("version") == "latest";
+      if (error.code() != Code::kGone || !is_of_latest) throw;
+      throw Error(Code::kUnavailable, "{}: the next version will be whole", error.what());
+    }
   }
 
   const Route& route_for(Call& call) const {

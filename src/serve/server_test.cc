@@ -72,6 +72,12 @@ TEST_F(Api, RefusesBadBatchesAndStoresNothing) {
   EXPECT_EQ(put("a/9223372036854775807").status, 200);
 }
 
+TEST_F(Api, RefusesAChangeOfKnownGoodHostsThatIsInTheBody) {
+  const std::string_view form = "application/x-www-form-urlencoded";
+  EXPECT_EQ(http_.post("/v1/known-good", form, "add=10.0.0.1").status, 400);
+  EXPECT_EQ(http_.post("/v1/known-good?add=10.0.0.1", "application/json", "{}").status, 200);
+}
+
 TEST_F(Api, TellsBackpressureFromAnUnknownOutcome) {
   const client::Response refused = put("busy/0");
   EXPECT_EQ(refused.status, 429);
@@ -95,6 +101,7 @@ TEST_F(Api, GivesEachFailureItsStatus) {
                                                {"latest?allow_stale=true&min_version=50", 503},
                                                {"latest?allow_stale=perhaps", 400},
                                                {"42/factors/dst", 410},
+                                               {"latest/factors/dst", 503},
                                                {"42/factors/colour", 404},
                                                {"42/factors/src?format=xml", 400},
                                                {"42/rows/src/10.9.9.9", 404},

@@ -139,7 +139,8 @@ void Membership::finish(NodeId node) {
     unready_at_ = rpc_.env().now();
   } else {
     const bool leaves = member.voter;
-    const bool interrupts = leaves && state.is_worker(node) && is_refreshing(state, reports_);
+    const bool interrupts = leaves && state.is_worker(node) &&
+                            (is_refreshing(state, reports_) || has_last_copy(node, state));
     if (interrupts && rpc_.env().now() < unready_at_ + kRefreshPatience) return;
     // The change itself may need the newcomer's vote, and cannot be taken back.
     if (!leaves && ledger_.consensus().silence(node) >= kStepPeriod / 2) return;

@@ -27,7 +27,7 @@ class Membership {
   ledger::Ledger& ledger_;
   const Reports& reports_;
   RemovalCheck removal_check_{rpc_, ledger_, reports_};
-  Time unready_at_;                       // When a change last waited for more than a refresh.
+  Time unready_at_;                       // When a change last waited for its data to be safe.
   std::optional<uint64_t> cancelled_in_;  // The term in which the prepared change was given up.
 };
 

@@ -19,6 +19,20 @@ bool is_staying(NodeId node, const ledger::State& state) {
   return member != nullptr && !member->leaving;
 }
 
+// Fewer nodes must each store more, and a write needs a majority of them.
+bool have_disk_without(NodeId node, const ledger::State& state, const Reports& reports) {
+  if (!is_staying(node, state)) return true;
+  size_t staying = 0;
+  size_t full = 0;
+  for (const NodeId voter : state.roster.voters().list()) {
+    if (voter == node || !is_staying(voter, state)) continue;
+    ++staying;
+    const auto report = reports.find(voter);
+    if (report != reports.end() && report->second.disk_full) ++full;
+  }
+  return full == 0 || 2 * full < staying;
+}
+
 }  // namespace
 
 bool have_room_without(NodeId node, const ledger::State& state, const Reports& reports) {
@@ -36,6 +50,23 @@ bool have_room_without(NodeId node, const ledger::State& state, const Reports& r
          (staying.empty() ? state.later.spared.size() == 0 : can_hold(staying, state, reports));
 }
 
+bool has_last_copy(NodeId node, const ledger::State& state) {
+  const auto is_there = [&](NodeId id) {
+    return state.is_worker(id) && state.roster.find(id) != nullptr;
+  };
+  for (const auto& [version, retained] : state.versions) {
+    if (retained.pins > 0) continue;
+    const versions::Location location = retained.published->location();
+    for (const NodeId owner : *location.workers) {
+      const NodeId backup = location.backup_of(owner).value_or(owner);
+      if (owner != node && backup != node) continue;
+      const NodeId other = owner == node ? backup : owner;
+      if (other == node || !is_there(other)) return true;
+    }
+  }
+  return false;
+}
+
 RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports)
     : rpc_(rpc), ledger_(ledger) {
   rpc.serve<AskRoom>([this, &reports](NodeId, const AskRoom& ask) {
@@ -44,6 +75,12 @@ RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports&
     // A new leader hears from all that run within a moment.
     ledger_.wait_until(rpc_.env().now() + silence_limit(0),
                        [&] { return std::ranges::all_of(*state.workers, has_reported); });
+    if (!have_disk_without(ask.without, state, reports)) {
+      throw Error(Code::kConflict,
+                  "the other nodes' disks are too full to take over from node {}: first add a "
+                  "node, or make room",
+                  ask.without);
+    }
     return have_room_without(ask.without, state, reports);
   });
 }

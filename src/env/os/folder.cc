@@ -198,6 +198,11 @@ uint64_t Folder::free_bytes() {
                   quota_bytes_ - std::min(quota_bytes_, used_bytes_));
 }
 
+uint64_t Folder::used_bytes() const {
+  const std::lock_guard lock(quota_mutex_);
+  return used_bytes_;
+}
+
 bool Folder::is_copy() {
   return unlocked(env_, [&] { return has_broken_seal(path_); });
 }

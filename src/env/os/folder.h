@@ -22,6 +22,7 @@ class Folder final : public Disk {
   void remove(const std::string& name) override;
   void sync_names() override;
   uint64_t free_bytes() override;
+  uint64_t used_bytes() const override;
   bool is_copy() override;
   void seal() override;
 
@@ -47,7 +48,7 @@ class Folder final : public Disk {
 
   std::mutex names_mutex_;  // Held across a system call, so that `charges_` matches the folder.
   std::map<std::string, std::shared_ptr<Charge>> charges_;
-  std::mutex quota_mutex_;  // Guards every Charge too.
+  mutable std::mutex quota_mutex_;  // Guards every Charge too.
   uint64_t used_bytes_ = 0;
 };
 

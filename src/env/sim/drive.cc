@@ -57,6 +57,7 @@ class Drive::Inode final : public File {
   // As on a real disk, a write that finds too little room leaves its first part behind.
   void write(uint64_t offset, BytesView bytes) override {
     drive_.access([&] {
+      if (drive_.conditions_.fail_writes) throw Error(Code::kFull, "the disk is full");
       const uint64_t end = offset + bytes.size();
       const uint64_t limit = end <= footprint() ? end : footprint() + drive_.room();
       const BytesView fits = bytes.substr(0, limit - std::min(limit, offset));

@@ -16,6 +16,7 @@ class Drive final : public Disk {
     Duration sync_latency = 1ms;
     uint64_t capacity_bytes = uint64_t{1} << 40;
     bool fail_sync = false;    // The next sync stops the node, and clears this.
+    bool fail_writes = false;  // They throw kFull, whatever free_bytes() says.
     int failing_reads = 0;     // So many of the next reads throw kIo.
     bool ignore_sync = false;  // Syncs do nothing: a planted bug, for testing the checkers.
   };
@@ -26,7 +27,7 @@ class Drive final : public Disk {
   Drive(Scheduler& scheduler, Env& env) : scheduler_(scheduler), env_(env) {}
 
   Conditions& conditions() { return conditions_; }
-  uint64_t used_bytes() const;
+  uint64_t used_bytes() const override;
 
   // The files as the node sees them now, synced or not.
   Image save() const;

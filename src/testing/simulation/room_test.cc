@@ -1,0 +1,131 @@
+// Disks that take no more, and what removals and pins must wait for.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Room : public Scenario {
+ protected:
+  // Batches, checkpoints and pins find no room there. The control log does.
+  void fill(NodeId node) {
+    drive(node).conditions().capacity_bytes =
+        drive(node).used_bytes() + cluster().options().log.reserve_bytes / 2;
+  }
+  void enlarge(NodeId node) { drive(node).conditions().capacity_bytes = uint64_t{1} << 40; }
+
+  size_t fragment_bytes(NodeId node) {
+    size_t bytes = 0;
+    for (const auto& [name, file] : drive(node).save()) {
+      if (name.starts_with("log-")) bytes += file.size();
+    }
+    return bytes;
+  }
+
+  void ask_to_remove(NodeId node) {
+    ASSERT_FALSE(cluster().ask(0, [&](node::Node& service) { service.remove_node(node); }));
+  }
+  void await_removal(NodeId node) {
+    ASSERT_TRUE(world().run_until([&] { return state().roster.find(node) == nullptr; }, 2min));
+    cluster().retire(node);
+  }
+};
+
+TEST_F(Room, ANodeWhoseWritesFailIsNotUp) {
+  found(3);
+  const NodeId failing = (cluster().leader().value() + 1) % 3;
+  drive(failing).conditions().fail_writes = true;
+  demand_progress(cluster(), clients(), all_but({failing}));
+  world().run_for(20s);
+  EXPECT_EQ(nodes_up(cluster()), all_but({failing}));
+  drive(failing).conditions().fail_writes = false;
+  EXPECT_TRUE(world().run_until([&] { return nodes_up(cluster()).size() == 3; }, 30s, 100ms));
+}
+
+TEST_F(Room, ARemovalIsRefusedWhileMostOtherDisksAreFull) {
+  found(4);
+  ASSERT_FALSE(state().is_drained(3));
+  for (const NodeId node : {0, 1}) fill(node);
+  world().run_for(5s);
+  const auto error = cluster().ask(0, [](node::Node& node) { node.remove_node(3); });
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->code(), Code::kConflict);
+  enlarge(1);
+  world().run_for(5s);
+  ask_to_remove(3);
+  await_removal(3);
+  enlarge(0);
+}
+
+TEST_F(Room, AVersionOutlastsTwoRemovalsInARow) {
+  found(4);
+  demand_progress(cluster(), clients(), {0});
+  const Version version = state().latest_version();
+  for (const NodeId node : {3, 2}) {
+    ask_to_remove(node);
+    await_removal(node);
+  }
+  if (state().versions.contains(version)) EXPECT_TRUE(clients().read_factors(0, version));
+}
+
+TEST_F(Room, APinThatFindsNoneLeavesNoFragments) {
+  found(3);
+  world().run_for(2min);
+  for (const NodeId node : {0, 1}) fill(node);
+  world().run_for(5s);
+  const size_t before = fragment_bytes(2);
+  EXPECT_TRUE(cluster().ask(2, [](node::Node& node) { node.pin(1h, "a"); }));
+  world().run_for(10s);
+  EXPECT_LE(fragment_bytes(2), before);
+  for (const NodeId node : {0, 1}) enlarge(node);
+}
+
+TEST_F(Room, ACopyThatGotNoPinIsFreedOnceADiskIsFull) {
+  found(3);
+  world().run_for(2min);
+  // The last record of a write, whose client has gone.
+  cluster().ask(0, [](node::Node& node) {
+    const ledger::State& known = node.ledger().state();
+    node.pin(1h, "a");
+    const ledger::Keep keep{known.latest_version(), known.later.kept.begin()->second};
+    node.unpin("a");
+    node.ledger().propose(keep);
+  });
+  world().run_for(30s);
+  ASSERT_FALSE(state().later.kept.empty());
+  fill(0);
+  EXPECT_TRUE(world().run_until([&] { return state().later.kept.empty(); }, 30s));
+  enlarge(0);
+}
+
+TEST_F(Room, SteadyPinsLeaveTimeToRepairAnOlderOne) {
+  found(3);
+  clients().flood(50);
+  world().run_for(10s);
+  const Version old = clients().pin(0, 1h).value().version;
+  const auto copy = [&] { return state().later.kept.at(old).front().receipt.id; };
+  const fragments::ObjectId before = copy();
+  ASSERT_EQ(state().later.kept.at(old).front().receipt.k, 2);
+  // A version then comes out during every write of a pin.
+  drive(1).conditions().sync_latency = 300ms;
+  const auto goes_on = std::make_shared<bool>(true);
+  world().spawn([this, goes_on] {
+    while (*goes_on) {
+      clients().flood(1);
+      world().spawn([this] { cluster().ask(2, [](node::Node& node) { node.pin(1s, "brief"); }); });
+      world().run_for(40ms);
+    }
+  });
+  world().run_for(2s);
+  cluster().ask(0, [&](node::Node& node) {
+    node.ledger().propose(ledger::Audit{0, node.ledger().state().roster.find(0)->boot, {before}});
+  });
+  EXPECT_TRUE(world().run_until([&] { return copy() != before; }, 10s));
+  *goes_on = false;
+  drive(1).conditions().sync_latency = 1ms;
+  world().run_for(10s);
+  cluster().ask(0, [](node::Node& node) { node.unpin("1"); });
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
