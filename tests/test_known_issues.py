@@ -6,7 +6,6 @@ Some rest on a race, so one may pass now and then. A fix replaces its script wit
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -16,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from promises.client import Client
-from promises.nemesis import Cluster, eventually, kill, start
+from promises.nemesis import eventually, kill
 from promises.workload import FIRST_HOUR, HEADER
 from trial import ROOT, TIDECP, StartCluster, publish, tidecp
 
@@ -75,33 +74,15 @@ def test_a_version_that_is_not_pinned_outlasts_any_minority(start_cluster: Start
     assert statuses[-1] == 200
 
 
-def pin_and_go_on(cluster: Cluster) -> str:
-    """Sends one cell twice, and returns the URL of a pinned version that lacks the second time."""
-    client = Client(cluster.urls, cluster.transport)
-    body = f"{HEADER}\n10.0.0.1,10.0.0.2,443,{FIRST_HOUR},1\n"
-    publish(client, "first", [body])
-    pinned = cluster.transport.request("POST", f"{cluster.urls[0]}/v1/versions/latest/pin?seconds=3600").json()
-    publish(client, "second", [body])
-    return f"{cluster.urls[0]}/v1/versions/{pinned['version']}"
-
-
 def test_an_older_version_gives_its_own_cells(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, rank=2)
-    cells = cluster.transport.get(f"{pin_and_go_on(cluster)}/cells?src=10.0.0.1").json()["cells"]
+    client, url = Client(cluster.urls, cluster.transport), f"{cluster.urls[0]}/v1/versions"
+    body = f"{HEADER}\n10.0.0.1,10.0.0.2,443,{FIRST_HOUR},1\n"
+    publish(client, "first", [body])
+    pinned = cluster.transport.request("POST", f"{url}/latest/pin?seconds=3600").json()["version"]
+    publish(client, "second", [body])
+    cells = cluster.transport.get(f"{url}/{pinned}/cells?src=10.0.0.1").json()["cells"]
     assert [cell["count"] for cell in cells] == [1]
-
-
-def test_staleness_is_known_after_a_reboot_of_all(
-    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setenv("TIDECP_WITNESS_DIR", str(tmp_path / "witnesses"))
-    cluster = start_cluster(3, rank=2)
-    url = pin_and_go_on(cluster)
-    kill(cluster.nodes)
-    shutil.rmtree(tmp_path / "witnesses")
-    start(cluster.nodes)
-    cluster.await_repair()
-    assert cluster.transport.get(url).json()["staleness"]["seconds"] is not None
 
 
 @pytest.fixture

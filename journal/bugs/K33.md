@@ -32,5 +32,5 @@ version, and for a pinned one it stays.
 **Open, of X8.** Only the present cells are stored. To give an older version's would take a copy of every cell that has
 changed since, for each version that can be read. No fix was tried.
 
-**Test:** `test_staleness_is_known_after_a_reboot_of_all` and `test_an_older_version_gives_its_own_cells` in
+**Test:** `Pins.DISABLED_KnowTheirStalenessAfterARebootOfAll`, and `test_an_older_version_gives_its_own_cells` in
 `tests/test_known_issues.py`.

@@ -58,6 +58,15 @@ TEST_F(Pins, OutlastARestartOfAll) {
   for (const NodeId node : {0, 1, 2}) expect_readable(node);
 }
 
+// A known issue: journal/bugs/K33.md.
+TEST_F(Pins, DISABLED_KnowTheirStalenessAfterARebootOfAll) {
+  pin_on(3);
+  for (const NodeId node : {0, 1, 2}) cluster().stop(node, true);
+  for (const NodeId node : {0, 1, 2}) cluster().start(node);
+  await_up();
+  expect_readable(0);
+}
+
 TEST_F(Pins, OutlastTheLossOfEveryDiskInTurn) {
   pin_on(3);
   for (const NodeId node : {0, 1, 2}) {
