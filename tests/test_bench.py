@@ -2,9 +2,13 @@
 
 import json
 import re
+import subprocess
+from pathlib import Path
+
+import pytest
 
 from local_cluster import local_cluster, tidecp
-from trial import run
+from trial import TIDECP, run
 
 STEADY = ("--window", "100k", "--rate", "20k", "--readers", 5, "--batch-entries", 1000)
 
@@ -26,3 +30,11 @@ def test_a_wrong_digest_and_an_unexpected_expiry_fail_the_run() -> None:
     assert "not the sum of --digests" in done.stdout
     assert "cells expired that should have been kept" in done.stdout
     assert "entries_per_core_second" not in done.stdout
+
+
+def test_a_refresh_is_balanced_on_nine_nodes(tmp_path: Path, pytestconfig: pytest.Config) -> None:
+    if not pytestconfig.getoption("issues_at_scale"):
+        pytest.skip("give --issues-at-scale")
+    load = ("--window", "1G", "--nodes", "9", "--threads", "3")
+    subprocess.run([TIDECP, "bench", *load, "--json", tmp_path / "figures"], check=True)
+    assert json.loads((tmp_path / "figures").read_text())["server"]["background_balance"] <= 1.25

@@ -3,7 +3,6 @@
 Some rest on a race, so one may pass now and then. A fix replaces its script with an ordinary test.
 """
 
-import json
 import os
 import re
 import signal
@@ -116,9 +115,3 @@ def test_no_fleet_of_the_standard_stream_is_listed() -> None:
     text = output_of(sys.executable, "bench/findings_accuracy.py", "--seeds", 331, "--rank", 8)
     right, listed = re.findall(r"beacon +precision (\d+)/(\d+)", text)[0]
     assert right == listed, text
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_a_refresh_is_balanced_on_nine_nodes(tmp_path: Path) -> None:
-    output_of(TIDECP, "bench", "--window", "1G", "--nodes", 9, "--threads", 3, "--json", tmp_path / "figures")
-    assert json.loads((tmp_path / "figures").read_text())["server"]["background_balance"] <= 1.25
