@@ -12,3 +12,5 @@ The shelf tries a small write every 5 s, or an idle cluster would never see the 
 **Test:** `Room.ANodeWhoseWritesFailIsNotUp` in `src/testing/simulation/room_test.cc`.
 
 **Cost:** None on a sound disk.
+
+**Wrong guess:** A trial file with a name of its own. It stayed behind if a real write succeeded first, which a random simulation showed.

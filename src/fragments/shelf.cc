@@ -56,8 +56,8 @@ void Shelf::start() {
       for (const auto& volume : std::vector(volumes_)) {
         if (volume->has_unread) index_rest(volume);
       }
-      delete_unused_volumes();
       if (fails_writes_) try_writing();
+      delete_unused_volumes();
       dropped_->wait(env_.now() + kDeleteInterval);
     }
   });
@@ -144,12 +144,11 @@ void Shelf::put(const std::vector<Record>& records, Patience patience) {
   }
 }
 
-// An idle cluster would never show that the disk works again.
+// An idle cluster would never show that the disk works again. The file goes as any unused one.
 void Shelf::try_writing() {
-  const std::string name = fmt::format("{}trial", kFilePrefix);
   try {
-    env_.disk().open(name)->write(0, Bytes(kTrialBytes, '\0'));
-    env_.disk().remove(name);
+    const std::shared_ptr<Volume> trial = create_volume(0);
+    file_of(trial)->write(0, Bytes(kTrialBytes, '\0'));
     fails_writes_ = false;
   } catch (const Error& error) {
     spdlog::debug("still cannot store: {}", error.what());
