@@ -56,6 +56,27 @@ TEST_P(BroadPatternsTest, ALatinSquareOfClientsServersAndPortsIsFoundWhole) {
   EXPECT_GE(replay.exact_fit(), kPromisedRatio * kBroadFit);
 }
 
+// Twice as many thin services as components, of uneven sizes, in noise. The fit is about 0.015.
+TEST_P(BroadPatternsTest, DISABLED_ManyThinLatinSquaresKeepThePromise) {
+  for (uint64_t seed = 1; seed <= 8 && !HasFailure(); ++seed) {
+    tensor::Entries entries = noise(12'000, 0, 20'000, seed);
+    for (uint64_t service = 0; service < 32; ++service) {
+      const uint64_t base = 100'000 * (service + 1);
+      const uint64_t clients = 6 + mix(100 * seed + service) % 12;
+      for (uint64_t cell = 0; cell < clients * 12 * 8; ++cell) {
+        const uint64_t client = cell / 96, server = cell / 8 % 12;
+        if (mix(base + cell) % 3 == 0) continue;
+        entries.append({key(base + client), key(base + server), key(1000 + (client + server) % 12),
+                        key(cell % 8)},
+                       1 + mix(cell + seed) % 4);
+      }
+    }
+    Replay replay({.settings = {.rank = 16}, .members = GetParam(), .seed = seed});
+    replay.ingest(entries);
+    EXPECT_GE(replay.verify({.most_sweeps = 60, .contests = 0}).ratio(), kPromisedRatio) << seed;
+  }
+}
+
 // The scouts also find what is left of the other services, in many patterns that overlap.
 TEST(BroadPatterns, ANewServiceIsNotLostAmongWeakerFinds) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
