@@ -20,6 +20,9 @@ A replay in 40 batches, with noise, had 0.41. Tiny tensors of five modes with a 
 Of 362 versions, 45 were under 0.98 of the best of ten random starts with only broad scouts. With all three fixes 7 were, and the worst had 0.77.
 With the usual free work, and in those that were also run at 300,000 cells or more, only one kind stayed below: [thin_latin_squares_stay_below_98](thin_latin_squares_stay_below_98.md).
 
+**Starts with both signs:** One of the five-mode scenes, of 1,900 cells at rank 2, still had 0.87 in one cluster of eight. That is against a start with both signs, which the promise's refits do not make.
+In NumPy, 11 of 25 such starts reached a fit of 0.0764, and the best of 25 positive ones had 0.0665, as the version did. The search's random starts are all positive too. Giving some of them both signs was not tried.
+
 **Cost:** Refreshes of the standard stream took 10.9 us an entry where they had taken 10.1, and the full ones among them 6.0 for 4.7. That was one run each on a busy machine, of
 `fit_study --entries 12000000 --hours 12 --retain-bins 8 --batch-entries 60000 --checks 0 --seed 6`. Real logs and the largest tensors were not timed.
 Where random contests win, they are frequent: the full refreshes of the replay in 40 batches took 88 s of processor time, where they had taken 20 s.
