@@ -26,13 +26,13 @@ def without_staleness(text: str) -> Json:
     return {name: value for name, value in json.loads(text).items() if name != "staleness"}
 
 
-def scan_further(cluster: Cluster, seq: int) -> None:
+def scan_further(cluster: Cluster, seq: int, scanners: int = SCANNERS) -> None:
     """Returns once a survey has counted it."""
     rng = random.Random(seq)
     hour = FIRST_HOUR + 3600 * seq
     lines = (
         f"10.0.{scanner >> 8}.{scanner & 255},11.{host >> 16}.{host >> 8 & 255}.{host & 255},445,{hour},1"
-        for scanner in range(SCANNERS)
+        for scanner in range(scanners)
         for host in rng.sample(range(1 << 20), 10 if seq else 300)
     )
     node = cluster.nodes[0]
@@ -57,3 +57,17 @@ def test_many_are_pinned_and_keep_their_findings(start_cluster: StartCluster) ->
     start(cluster.nodes[1:])
     for node in cluster.nodes[1:]:
         assert {path: without_staleness(answer(cluster, node, "GET", path)) for path in pages} == pages
+
+
+def test_a_lone_survivor_reads_pinned_findings(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(5, rank=2)
+    survivor = cluster.nodes[0]
+    scan_further(cluster, 0, scanners=100)
+    version = json.loads(answer(cluster, survivor, "POST", "versions/latest/pin?seconds=3600"))["version"]
+    scan_further(cluster, 1, scanners=100)
+    path = f"versions/{version}/findings?allow_stale=true"
+    before = without_staleness(answer(cluster, cluster.nodes[1], "GET", path))
+    kill(cluster.nodes[1:])
+    reply = cluster.transport.get(f"{survivor.url}/v1/{path}")
+    assert reply.status == 200, reply.text
+    assert without_staleness(reply.text) == before

@@ -8,11 +8,11 @@
 **Cause:** The fix of [large_ledger_cannot_restart](large_ledger_cannot_restart.md) gave pinned findings 64 MiB of the
 ledger, and each such version listed 16 MB.
 
-**Fix:** Findings of over 64 kB go into the fragment store with the version's rows, and the ledger forgets them once
-that version is no longer the latest. Smaller ones come to 64 MiB for all 1,024 versions.
+**Fix:** Findings of over 64 kB go into the fragment store with the version's rows. When the ledger's findings pass 64
+MiB, it forgets those of the older such versions. Smaller ones come to 64 MiB for all 1,024 versions.
 
-**Test:** `tests/test_pinned_findings.py`, and `StateTest.PinsKeepNoStoredFindingsInTheBook` in place of the test that
-demanded the refusal.
+**Test:** `tests/test_pinned_findings.py`, and `StateTest.PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit` in place of
+the test that demanded the refusal.
 
-**Cost:** A pin writes those findings, and a read of them may wait for the fragment store. Each node caches two such
-lists.
+**Cost:** A pin writes those findings. A read of forgotten ones may wait for the fragment store, and gets 503 if too few
+of its holders run.

@@ -25,7 +25,6 @@ constexpr Duration kHold = 30s;
 
 // Smaller findings stay in the ledger. All versions that may be pinned then take 64 MiB there.
 constexpr size_t kMostFindingBytesInLedger = 64 << 10;
-constexpr size_t kCachedBooks = 2;
 
 using StoredFindings = std::pair<findings::Book, findings::Details>;
 
@@ -57,8 +56,12 @@ struct Keeper::Ask {
   Version least = 0;
 };
 
-Keeper::Keeper(const engine::Site& site)
-    : site_(site), env_(site.rpc.env()), state_(site.ledger.state()), asked_(env_.make_signal()) {
+Keeper::Keeper(const engine::Site& site, uint64_t cache_bytes)
+    : site_(site),
+      env_(site.rpc.env()),
+      state_(site.ledger.state()),
+      asked_(env_.make_signal()),
+      cache_bytes_(cache_bytes) {
   site.rpc.serve<Ask>([this](NodeId, const Ask& ask) { return answer(ask); });
   site.holder.fall_back_on({.has =
                                 [this](const versions::Holding& share) {
@@ -199,9 +202,8 @@ void Keeper::write(Version version) {
   writing_ = version;
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
   ledger::Keep record{version};
-  const Shared<findings::Book> book = state_.has_stored_findings(version)
-                                          ? findings_of(version)
-                                          : excerpt(*state_.findings, version);
+  const Shared<findings::Book> book =
+      state_.lists_findings_of(version) ? excerpt(*state_.findings, version) : findings_of(version);
   Shares shares;
   size_t bytes = 0;
   for (const NodeId owner : *location.workers) {
@@ -253,22 +255,39 @@ factors::Rows Keeper::read(const versions::Holding& share) const {
   return decode<Shares>(env_, read_bundle(share.version, share.owner))[share.owner];
 }
 
-// One at a time, so that many readers wait for one read.
+// One read at a time. Those who wait hold threads that the latest version's readers need too, so a
+// failure answers all of them.
 Shared<findings::Book> Keeper::findings_of(Version version) const {
-  read_findings_->wait_until(kNever, [this] { return !is_reading_findings_; });
-  for (const auto& [cached, book] : books_) {
-    if (cached == version) return book;
+  const auto cached = [&] { return std::ranges::find(books_, version, &Cached::version); };
+  read_findings_->wait_until(kNever,
+                             [&] { return !is_reading_findings_ || cached() != books_.end(); });
+  if (const auto found = cached(); found != books_.end()) {
+    books_.splice(books_.begin(), books_, found);
+    return found->book;
   }
+  if (failure_ && env_.now() < failed_at_ + kAfterFailure) throw Error(*failure_);
   is_reading_findings_ = true;
   const absl::Cleanup done = [this] {
     is_reading_findings_ = false;
     read_findings_->notify();
   };
-  auto [book, details] =
-      decode<StoredFindings>(env_, read_bundle(version, ledger::Bundle::kFindings));
-  book.attach(details);
-  if (books_.size() == kCachedBooks) books_.pop_front();
-  return books_.emplace_back(version, Shared(std::move(book))).second;
+  try {
+    auto [book, details] =
+        decode<StoredFindings>(env_, read_bundle(version, ledger::Bundle::kFindings));
+    book.attach(details);
+    const size_t bytes = findings::bytes_listed_in(book, {&version, 1});
+    books_.push_front({version, bytes, Shared(std::move(book))});
+  } catch (const Error& error) {
+    if (error.code() != Code::kUnavailable) throw;
+    failure_ = Error(Code::kUnavailable, "stored findings cannot be read now: {}", error.what());
+    failed_at_ = env_.now();
+    throw;
+  }
+  uint64_t bytes = 0;
+  books_.remove_if([&](const Cached& it) {
+    return (bytes += it.bytes) > cache_bytes_ && it.version != version;
+  });
+  return books_.front().book;
 }
 
 Bytes Keeper::read_bundle(Version version, NodeId owner) const {

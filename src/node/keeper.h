@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <set>
 
 #include "engine/site.h"
@@ -13,7 +13,8 @@ namespace tidecp::node {
 // lives as long as the node, and borrows the site.
 class Keeper {
  public:
-  explicit Keeper(const engine::Site& site);
+  // `cache_bytes` is for the findings that it has read back.
+  Keeper(const engine::Site& site, uint64_t cache_bytes);
   void start();
 
   // Returns a version, `least` or a later one, whose rows are kept. Throws kBusy if the disks have
@@ -25,6 +26,11 @@ class Keeper {
 
  private:
   struct Ask;
+  struct Cached {
+    Version version;
+    size_t bytes;
+    Shared<findings::Book> book;
+  };
 
   uint64_t answer(const Ask& ask);
   std::optional<Version> kept_from(Version least) const;
@@ -59,8 +65,10 @@ class Keeper {
   Time hold_at_;  // When that version must be pinned, lest it expire before it is written.
   uint64_t progress_ = 0;
 
-  mutable std::deque<std::pair<Version, Shared<findings::Book>>>
-      books_;  // The last that were read.
+  const uint64_t cache_bytes_;
+  mutable std::list<Cached> books_;  // The last to be used comes first.
+  mutable std::optional<Error> failure_;
+  mutable Time failed_at_;
   mutable bool is_reading_findings_ = false;
   const std::unique_ptr<Signal> read_findings_ = env_.make_signal();
 };

@@ -48,7 +48,7 @@ Node::Node(Env& env, Options options)
       memory_(site_, worker_, intake_, options_),
       presence_(site_, worker_, memory_, options_, boot_),
       census_(site_, worker_, intake_, memory_, copies_, bounds_, options_, boot_),
-      reads_(site_, worker_, intake_, bounds_) {
+      reads_(site_, worker_, intake_, bounds_, options_.memory_limit_bytes) {
   rpc_.serve<AskVerify>([this](NodeId, const AskVerify& ask) {
     const engine::Verifying done = worker_.verify(ask.seed);
     const cp::Verification& fits = *done.result;

@@ -7,6 +7,7 @@
 namespace tidecp::node {
 namespace {
 
+constexpr uint64_t kCachedFindingBytes = uint64_t{1} << 30;
 constexpr Duration kStartPatience = 2s;
 constexpr Duration kPeerPatience = 3s;
 constexpr Duration kStalePeerPatience = 300ms;
@@ -33,13 +34,15 @@ serve::VersionInfo info_of(const ledger::Published& published, const ledger::Sta
 }  // namespace
 
 Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
-             Bounds& bounds)
+             Bounds& bounds, uint64_t memory_limit_bytes)
     : site_(site),
       worker_(worker),
       intake_(intake),
       bounds_(bounds),
       cells_(site, worker),
-      keeper_(site) {}
+      keeper_(site, memory_limit_bytes == 0
+                        ? kCachedFindingBytes
+                        : std::min(memory_limit_bytes / 50, kCachedFindingBytes)) {}
 
 void Reads::start() {
   keeper_.start();

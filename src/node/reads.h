@@ -14,7 +14,7 @@ namespace tidecp::node {
 class Reads {
  public:
   Reads(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
-        Bounds& bounds);
+        Bounds& bounds, uint64_t memory_limit_bytes);
   void start();
 
   std::shared_ptr<const serve::View> view(const serve::Query& query);

@@ -22,7 +22,8 @@ struct Policy {
   size_t most_pinned_versions = 1024;
 
   // Each version keeps its components and its placement, which may be large. One version can always
-  // be pinned, and no further one that would take the pinned ones past this.
+  // be pinned, and no further one that would take the pinned ones past this. Findings have as much
+  // again, and past that are read from the fragment store.
   size_t most_pinned_bytes = size_t{64} << 20;
 };
 

@@ -5,6 +5,7 @@
 #include "cluster/ledger/pin_budget.h"
 #include "cluster/ledger/skip.h"
 #include "findings/policy.h"
+#include "findings/sizes.h"
 
 namespace tidecp::ledger {
 namespace {
@@ -376,12 +377,27 @@ void State::restart_attempt(uint64_t index) {
   if (attempt != 0) on(index, SparingAttempt{{*workers}, later.spared});
 }
 
+// While the book is over its budget, it gives up the older half of the findings that are stored.
+std::vector<Version> State::choose_listed_versions() {
+  for (;;) {
+    std::vector<Version> listed;
+    std::vector<Version> stored;
+    for (const auto& [version, retained] : versions) {
+      if (!lists_findings_of(version)) continue;
+      listed.push_back(version);
+      if (version != latest_version() && has_stored_findings(version)) stored.push_back(version);
+    }
+    if (stored.empty() ||
+        findings::bytes_listed_in(*findings, listed) <= kPolicy.most_pinned_bytes) {
+      return listed;
+    }
+    later.unlisted.insert(stored.begin(), stored.begin() + (stored.size() + 1) / 2);
+  }
+}
+
 void State::on(uint64_t /*index*/, const Survey& survey) {
   if (survey.attempt != attempt) return;
-  std::vector<Version> readable;
-  for (const auto& [version, retained] : versions) {
-    if (lists_findings_of(version)) readable.push_back(version);
-  }
+  const std::vector<Version> readable = choose_listed_versions();
   findings::Book next = *findings;
   if (roster.protocol() >= kLevel5) next.next_id = std::max(next.next_id, least_version);
   next.apply(survey.update, next_version(), readable);
@@ -468,6 +484,7 @@ void State::expire(Version version) {
   if (expired == versions.end() || version == latest_version() || expired->second.pins > 0) return;
   versions.erase(expired);
   later.kept.erase(version);
+  later.unlisted.erase(version);
 }
 
 void State::review_catalog() {

@@ -62,6 +62,9 @@ struct State {
     // Only a new attempt changes it, and only before the first batch.
     Atom atom = Atom::kFibre;
 
+    // The retained versions whose findings are only in the fragment store.
+    std::set<Version> unlisted;
+
     static Later read(wire::Reader& reader);
   };
 
@@ -123,12 +126,9 @@ struct State {
   // Whether that version is retained, and can take a pin of this name.
   bool has_room_for_pin(Version version, const std::string& name) const;
 
-  // Whether a version's findings are in the fragment store. The book then lists them only for as
-  // long as it is the latest.
+  // Whether a version's findings are in the fragment store, so that the book can do without them.
   bool has_stored_findings(Version version) const;
-  bool lists_findings_of(Version version) const {
-    return version == latest_version() || !has_stored_findings(version);
-  }
+  bool lists_findings_of(Version version) const { return !later.unlisted.contains(version); }
 
   // Whether a version's rows are unsafe, and the workers have enough of them to write them again.
   bool must_rewrite(std::span<const Bundle> bundles,
@@ -202,6 +202,7 @@ struct State {
   void expire(Version version);
   void go_on_from(uint64_t index, Version version);
   void restart_attempt(uint64_t index);
+  std::vector<Version> choose_listed_versions();
   void review_catalog();
 };
 

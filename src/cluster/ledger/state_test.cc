@@ -219,19 +219,35 @@ TEST_F(StateTest, OnlySoManyVersionsArePinned) {
   EXPECT_EQ(state_.versions.at(kPolicy.most_pinned_versions + 1).pins, 0);
 }
 
-TEST_F(StateTest, PinsKeepNoStoredFindingsInTheBook) {
+TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
   const std::vector<Key> one(1);
   const size_t labels = kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5;
   findings::Finding finding{.src = one, .dst = std::vector<Key>(labels), .port = one, .hours = one};
   for (const char* name : {"a", "b", "c", "d"}) {
     apply(Survey{state_.attempt, {.put = {finding}}});
     finding.id = state_.findings->revisions.front().finding->id;
-    EXPECT_LE(state_.findings->revisions.size(), 2);
+    EXPECT_LE(state_.findings->revisions.size(), 3);
+    EXPECT_EQ(state_.lists_findings_of(1), *name != 'd');
     publish();
     apply(Keep{state_.latest_version(), {{2, receipt()}, {Bundle::kFindings, receipt()}}});
     apply(Pin{1min, name});
     EXPECT_TRUE(state_.pins.contains(name));
   }
+}
+
+TEST_F(StateTest, PinsKeepOnlySoManyBytesOfComponents) {
+  const auto publish_large = [&] {
+    Publication large = publication();
+    large.figures.columns.resize(kPolicy.most_pinned_bytes / 64 * 2 / 5);
+    apply(Advance{large});
+  };
+  for (const char* name : {"a", "b", "c"}) {
+    publish_large();
+    apply(Pin{1min, name});
+  }
+  EXPECT_FALSE(state_.pins.contains("c"));
+  apply(Pin{1min, "a"});  // That frees the first version.
+  EXPECT_EQ(state_.pins.at("a").version, 3);
 }
 
 TEST_F(StateTest, ALongerRetentionVoidsAVersionThatAShorterOneHasBegun) {

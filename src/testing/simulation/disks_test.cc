@@ -96,8 +96,7 @@ TEST_F(Resumes, OneWrongClockDoesNotSetTheNumbers) {
       cluster().machine(node).conditions().wall_skew_seconds = node == wrong ? 0 : 200'000;
     }
     for (const NodeId node : {0, 1, 2}) cluster().start(node);
-    const Version least =
-        ledger::number_at(cluster().machine(4).wall_seconds(), born);
+    const Version least = ledger::number_at(cluster().machine(4).wall_seconds(), born);
     const auto resumed = [&] {
       return !cluster().ask(wrong, [](node::Node& node) { node.resume(false); });
     };
