@@ -326,19 +326,10 @@ def test_a_row_that_may_be_commented_out_is_counted_and_named(tmp_path: Path) ->
     assert all(f"line {line}: it may be commented out" in done.stderr for line in (3, 4, 5))
 
 
-# A log's text, and the entries that its writer meant.
-READ_TWO_WAYS = {
-    "null for an empty count": (text({"src": A, "dst": B, "port": 443, "ts": T, "count": None}), [entry()]),
-    "a time that is rounded, with no sign": (AT_TIME.format("1.77E9"), []),
-    "a word that is commented out": (text("note,src,dst,port,ts", f"#eth0,{A},{B},443,{T}"), []),
-}
-
-
-@pytest.mark.xfail(strict=True, reason="other writers mean the same bytes as they are read")
-@pytest.mark.parametrize("name", READ_TWO_WAYS)
-def test_a_row_that_reads_two_ways(name: str, tmp_path: Path) -> None:
-    content, rows = READ_TWO_WAYS[name]
-    assert run("ingest", "--dry-run", save(tmp_path, content)).stdout.splitlines()[1:] == rows
+@pytest.mark.xfail(strict=True, reason="other writers begin a value with #")
+def test_a_row_that_is_commented_out_at_a_word(tmp_path: Path) -> None:
+    content = text("note,src,dst,port,ts", f"#eth0,{A},{B},443,{T}")
+    assert run("ingest", "--dry-run", save(tmp_path, content)).stdout.splitlines()[1:] == []
 
 
 def test_the_bare_rows_of_a_log_that_is_named_as_another_are_left_out(tmp_path: Path) -> None:

@@ -131,7 +131,7 @@ def test_a_log_that_is_joined_to_its_own_copy(site: Site, step: int, sent: int) 
     joined = site.write("all.json", 3 * json_rows(site, range(1, 40), step) + later.read_text())
     for _ in range(2):
         assert "from line 40 on it repeats itself from line 1" in site.ingest(joined, status=1)
-        site.await_rows(range(1, 60))
+        site.await_rows(range(1, 40))
     site.ingest(later)
     site.await_rows(range(1, 60))
 

@@ -12,6 +12,7 @@ from test_ingest_matching import json_rows
 from trial import run
 
 START = 1767225600
+ONE_WAY = ["--fields", "ts,src,dst,port,sport,proto", "--one-way"]
 
 
 @pytest.fixture
@@ -67,47 +68,78 @@ def test_a_closed_stream_of_zeek_grows_after_its_bare_row(site: Site) -> None:
     site.ingest(log)
 
 
-OF_ONE_TIME = pytest.mark.xfail(strict=True, reason="its first line may come again within a second")
+OUT_OF_ORDER = pytest.mark.xfail(strict=True, reason="paired with the original's flows, the copy has another order")
 
 
-@pytest.mark.parametrize(("was_sent", "step"), [(False, 1), (True, 1), pytest.param(True, 0, marks=OF_ONE_TIME)])
-def test_a_one_way_log_that_is_joined_to_its_copy(site: Site, was_sent: bool, step: int) -> None:
-    def pairs(*ports: int) -> str:
+@pytest.mark.parametrize(
+    ("was_sent", "step", "at_once"),
+    [(False, 1, 1), (True, 1, 1), (True, 0, 1), pytest.param(True, 1, 2, marks=OUT_OF_ORDER)],
+)
+def test_a_one_way_log_that_is_joined_to_its_copy(site: Site, was_sent: bool, step: int, at_once: int) -> None:
+    def pairs(ports: range) -> str:
         replies = (f"{START + port // 4 * step}.5,::1,{site.host},123,{port},udp\n" for port in ports)
         requests = (f"{START + port // 4 * step}.1,{site.host},::1,{port},123,udp\n" for port in reversed(ports))
         return "".join([*replies, *requests])
 
-    text = "".join(pairs(port, port + 1) for port in range(1, 41, 2))
-    flags = ["--fields", "ts,src,dst,port,sport,proto", "--one-way"]
+    text = "".join(pairs(range(port, port + at_once)) for port in range(1, 41, at_once))
     if was_sent:
-        site.ingest(*flags, site.write("a.csv", text))
-    assert "repeats itself" in site.ingest(*flags, site.write("all.csv", 2 * text), status=1)
+        site.ingest(*ONE_WAY, site.write("a.csv", text))
+    assert "repeats itself" in site.ingest(*ONE_WAY, site.write("all.csv", 2 * text), status=1)
     site.await_rows(range(1, 41))
 
 
-@pytest.mark.parametrize("copied", [20, 12], ids=["whole", "in part"])
-@pytest.mark.parametrize("between", [20, 30], ids=["at once", "after another log"])
-def test_the_log_behind_a_copy_is_sent(site: Site, between: int, copied: int) -> None:
-    ports = [*range(1, between), *range(1, copied), *range(30, 50)]
-    joined = site.write("all.json", json_rows(site, ports, step=1))
+def test_replies_are_known_below_a_second_record_of_the_first_flow(site: Site) -> None:
+    first = f"{START},{site.host},::1,443,50000,udp\n"
+    calls = "".join(f"{START + 1}.1,::1,{site.host},123,{port},udp\n" for port in range(1, 9))
+    answers = "".join(f"{START + 1}.2,{site.host},::1,{port},123,udp\n" for port in range(1, 9))
+    site.ingest(*ONE_WAY, site.write("a.csv", first + calls + first + answers))
+    site.await_rows([443, 443])
+
+
+BEHIND_A_LOG = {
+    "its copy": [*range(1, 40), *range(60, 80)],
+    "a part of its copy": [*range(1, 12), *range(60, 80)],
+    "its copy with late flows": [*range(1, 12), *range(60, 80), *range(12, 40)],
+    "two later states": [*range(1, 50), *range(1, 60)],
+}
+
+
+@pytest.mark.parametrize("name", BEHIND_A_LOG)
+def test_a_join_stops_at_a_copy(site: Site, name: str) -> None:
+    joined = site.write("all.json", json_rows(site, [*range(1, 40), *BEHIND_A_LOG[name]], step=1))
     for _ in range(2):
-        assert "repeats itself" in site.ingest(joined, status=1)
-        site.await_rows(range(1, between), range(30, 50))
+        said = site.ingest(joined, status=1)
+        assert "from line 40 on it repeats itself from line 1" in said
+        assert "The rest is not sent" in said
+        site.await_rows(range(1, 40))
+    site.ingest(site.write("a.json", json_rows(site, range(1, 80), step=1)))
+    site.await_rows(range(1, 80))
 
 
-def test_the_rest_of_an_edited_copy_is_not_sent(site: Site) -> None:
-    site.ingest(site.write("a.json", json_rows(site, range(1, 40), step=1)))
-    ports = [*range(1, 40), *range(1, 20), 99, *range(21, 40)]
-    assert "may be edited" in site.ingest(site.write("all.json", json_rows(site, ports, step=1)), status=1)
+def test_a_copy_of_a_new_log_is_found_behind_one_that_was_sent(site: Site) -> None:
+    new, sent = json_rows(site, range(1, 20), step=1), json_rows(site, range(20, 40), step=1)
+    site.ingest(site.write("b.json", sent))
+    assert "repeats itself" in site.ingest(site.write("all.json", new + sent + new), status=1)
     site.await_rows(range(1, 40))
 
 
-def test_earlier_states_of_a_log_that_was_joined_to_its_old_copy(site: Site) -> None:
-    def state(rows: int) -> str:
-        return json_rows(site, range(1, rows + 1), step=1)
+# released/send_logs.py says how they were made.
+SENT_LOGS = json.loads((Path(__file__).parent / "released" / "sent_logs.json").read_text())
 
-    site.ingest(site.write("all.json", state(50) + state(70)), status=1)
-    assert "may be an older copy" in site.ingest(site.write("a.json", state(51)), status=1)
-    for rows in (52, 80):
-        site.ingest(site.write("a.json", state(rows)))
-    site.await_rows(range(1, 81))
+
+@pytest.mark.parametrize("name", SENT_LOGS)
+def test_a_log_that_release_0_4_0_read_in_another_way(site: Site, name: str) -> None:
+    url, transport = site.cluster.urls[0], site.cluster.transport
+    header, *rows = SENT_LOGS[name]["rows"]
+    for producer, receipts in SENT_LOGS[name]["receipts"].items():
+        for receipt in receipts:
+            body = "\n".join([header, *(rows.pop(0) for _ in range(receipt["entries"]))])
+            assert transport.request("PUT", f"{url}/v1/batches/{producer}/{receipt['first']}", body).status == 200
+        held = transport.get(f"{url}/v1/producers/{producer}").json()["receipts"]
+        assert [it["digest"] for it in held] == [it["digest"] for it in receipts]
+
+    done = run(*site.command, "--sensor", name, site.write("a.log", SENT_LOGS[name]["log"]))
+    assert (done.returncode, "could count twice" in done.stderr) == (1, True)
+    # Only a first row that was left out is certain to be new.
+    is_first_new = name in ("empty_first", "hash_first", "dash_first")
+    assert int(done.stdout.split(": ")[1].split()[0]) <= is_first_new

@@ -10,8 +10,8 @@
 then lost 588,000 of them at its first send, with exit 0.
 
 **Fix:** A copy must repeat the log's opening, which lasts until it has 8 different flows and two times. Real flows never repeat that, since time moves on.
-A log of one time is doubted only where an earlier run ended, and only if it has not cycled before. The copy is then checked against the log's
-receipts, and what follows it is sent. The file fails with the line, so nothing is left out silently.
+A log of one time is doubted only where an earlier run ended, and only if it has not cycled before. The file
+[stops at the copy](what_follows_a_copy.md) and fails with the line, so nothing is left out silently.
 
 **Test:** `test_a_log_that_is_joined_to_its_own_copy`, `test_a_log_that_repeats_its_flows_counts_them_all` and
 `test_flows_that_repeat_around_one_of_another_time_all_count` in `tests/test_ingest_matching.py`.

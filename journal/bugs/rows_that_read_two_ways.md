@@ -2,7 +2,7 @@
 
 **Found by:** models reading the code of `ingest`.
 
-**Still open.** Each of these rows means one thing to some writers and another to others. A fix for each was tried, did more harm, and was undone.
+Each of these rows means one thing to some writers and another to others. A fix for each was tried, did more harm, and was undone.
 
 | Row | It is read as | What was tried | How that failed |
 |---|---|---|---|
@@ -10,4 +10,6 @@
 | The time `1.77E9` | Exact | Rounded, unless the row above is near it | [The order of its rows decided a batch's answer](java_round_time_refuses_resend.md) |
 | `#eth0` in an unused first column | A flow, as in a batch body | A comment, if the first row has `eth0` | [Sound rows vanished](hash_id_rows_vanish.md) |
 
-**Test:** `test_a_row_that_reads_two_ways` in `tests/test_exporters.py`. It is expected to fail.
+The first two are choices and no bugs. The manual states them ([counts](../../docs/ingest.md#rows-that-are-left-out), [times](../../docs/batches.md#csv)), and tests hold them.
+
+**Still open:** the third, in `test_a_row_that_is_commented_out_at_a_word` in `tests/test_exporters.py`. It is expected to fail.

@@ -2,13 +2,20 @@
 
 **Found by:** a model testing the fixes to `ingest`.
 
-| How it showed | Cause | Fix |
+**Decision:** A log that repeats its own start with no header stops there. It exits with 1, names the line, and says that the rest is not sent.
+
+**Going on behind the copy was built, and undone.** A receipt cannot show where a copy ends, so each chain remembered its first million entries, and
+what followed the copy got a chain apart. That lost rows or counted them twice:
+
+| Bug | How it showed | Cause |
 |---|---|---|
-| In a join A B A C of new logs, or A, part of A and C, the log C was never sent. | The copy ended inside a batch, and a receipt cannot show where. | A chain remembers 8 bytes of each of its first million entries. The copy ends at the first that differs, unless one of the next 16 is the original's, as in an edited copy. |
-| A log's 50 rows were joined to its 70. Runs at 51, 52 and 80 rows then stored 100. | Rows 51 to 70 had a chain apart. A log that ended at row 51 took that for chance, and went on in the first chain from then on. | A log that was sent, and has grown only by the start of a chain whose log is not at hand, fails until more rows tell. |
+| log_behind_large_copy_loses_its_start | 261,145 of a new log's 400,000 rows were called "sent before". | Entries of a large batch are dropped before they are verified, and were taken for the copy's. |
+| copy_with_late_flows_counts_twice | With 16 rows put into the copy, 900 of 1,000 counted twice. | It looked 16 entries ahead for the copy to resume. |
+| second_copy_of_first_log_counts_twice | A second replay of a stream counted again. | The chain apart forgot the first log's opening. |
+| None named | A log's 50 rows were joined to its 70. Runs at 51, 52 and 80 rows then stored 100. | Rows 51 to 70 had a chain apart. |
 
-**Tests:** `test_the_log_behind_a_copy_is_sent`, `test_the_rest_of_an_edited_copy_is_not_sent` and `test_earlier_states_of_a_log_that_was_joined_to_its_old_copy` in `tests/test_ingest_readings.py`.
+Stopping removes all four causes. The first log's opening is now also kept when another chain begins, so a join A B A is found where only B was sent before.
 
-**Cost:** Up to 8 MB for each open log, and twice that in a copy.
+**Tests:** `test_a_join_stops_at_a_copy` and `test_a_copy_of_a_new_log_is_found_behind_one_that_was_sent` in `tests/test_ingest_readings.py`.
 
-**Weighed and left:** What follows a copy could go on in the first chain. But if it is another log, that log would count again when it is sent by itself.
+**Cost:** New rows behind a copy wait until their log is sent by itself. A forwarder that begins at the top of its log again must start a new `ingest` too.

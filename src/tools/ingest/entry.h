@@ -21,6 +21,7 @@ struct Entry {
   // If it took the place of its reply, which came first: the digest that an earlier run gave that
   // place, if the log then ended between the two.
   std::optional<uint64_t> reply_digest;
+  std::optional<uint64_t> own_name;  // It then has the name of the reply, instead of this.
 
   bool may_be_reply = false;  // Its log ended while it waited for its opposite.
   bool follows_header = false;

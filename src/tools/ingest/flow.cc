@@ -244,7 +244,11 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
     }
     row.direction =
         direction_of(fields, *columns.exporter, row.cell[flows::kSrc], src_port.value, *protocol);
+    row.may_be_newly_sent =
+        *protocol == kUdp ? row.direction->tcp_flags != 0
+                          : columns.exporter->ack_marks_reply && !row.direction->ack_marks_reply;
   }
+  row.may_be_newly_sent |= fields[kProto] == "-" && columns.exporter->only_ip_protocols;
   return row;
 }
 

@@ -54,7 +54,8 @@ struct Row {
   uint64_t seconds = 0;  // A flow's time before it is binned.
   std::optional<Direction> direction;
   std::string fault;
-  bool is_torn = false;  // It is too broken to tell what kind of record it was.
+  bool is_torn = false;            // It is too broken to tell what kind of record it was.
+  bool may_be_newly_sent = false;  // Release 0.4.0 may have left it out, by a rule of its own.
 
   template <class... Args>
   static Row broken(fmt::format_string<Args...> format, Args&&... args) {

@@ -15,6 +15,20 @@ constexpr size_t kMaxBrokenAtStart = 1000;
 // How long a pipe is read for an entry, before its reader gets a turn to send those that it has.
 constexpr Duration kMaxSearch = 200ms;
 
+// Entries are read ahead of their use, so the last excerpt may not be the one that is asked for.
+constexpr size_t kMaxExcerpts = 32;
+
+void keep(std::deque<Excerpt>& excerpts, Excerpt excerpt) {
+  if (excerpts.size() == kMaxExcerpts) excerpts.pop_front();
+  excerpts.push_back(std::move(excerpt));
+}
+
+// The last that begins at or above the line, or null.
+const Excerpt* excerpt_at(const std::deque<Excerpt>& excerpts, uint64_t line) {
+  const auto after = std::ranges::upper_bound(excerpts, line, {}, &Excerpt::first_line);
+  return after == excerpts.begin() ? nullptr : &*std::prev(after);
+}
+
 }  // namespace
 
 Log::Log(Input& input, const Options& options, Complaint complain, Lead lead, const Names* known)
@@ -34,10 +48,11 @@ void Log::rewind() {
   last_time_ = unclosed_lines_ = torn_ = 0;
   ended_ = false;
   complaints_.clear();
-  excerpt_ = {};
+  parts_.clear();
+  excerpts_.clear();
   first_name_.reset();
   unfinished_.reset();
-  is_as_zeek_wrote_ = has_time_moved_ = false;
+  is_as_zeek_wrote_ = false;
   unread_line_.clear();
   begin();
 }
@@ -59,7 +74,7 @@ void Log::begin() {
   lines_.emplace(input_, modes_);
   header_ = lead_.header;
   format_ = format_for({}, header_, options_);
-  start_ = {.header = header_};
+  start_ = {.header = header_, .first_line = 1};
 }
 
 std::vector<Entry> Log::left() const {
@@ -90,7 +105,8 @@ const Entry* Log::search(bool complete) {
     if (!line) return at_end(complete);
     if (tally_.entries == 0) start_.add(*line);
     if (lead_.skips_line && lines_->number() == 1) continue;
-    if (!excerpt_.lines.empty()) excerpt_.add(*line);
+    if (follows_header_ && !parts_.empty()) parts_.back().add(*line);
+    if (!excerpts_.empty()) excerpts_.back().add(*line);
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
       format_ = make_json_format(options_);
@@ -107,6 +123,7 @@ const Entry* Log::search(bool complete) {
       header_ = *line;
       follows_header_ = true;
       replies_.start_over();
+      if (first_name_) keep(parts_, {.header = header_, .first_line = lines_->number() + 1});
     }
     if (row.kind != Kind::kNothing && !starts_json(*line)) {
       left_out_[left_out_count_++ % left_out_.size()] = *line;
@@ -180,21 +197,15 @@ bool Log::admit(const Row& row, std::string_view line) {
   if (known_ != nullptr && known_->contains(entry_.name)) {
     // A log that is joined to this one must give the entries that it gave by itself.
     if (first_name_ && entry_.name != first_name_) replies_.start_over();
-    if (excerpt_.lines.empty() || excerpt_.is_full()) {
-      excerpt_ = {.header = header_, .first_line = lines_->number()};
-      excerpt_.add(line);
+    if (excerpts_.empty() || excerpts_.back().is_full() || follows_header_) {
+      keep(excerpts_, {.header = header_, .first_line = lines_->number()});
+      excerpts_.back().add(line);
     }
   }
-  // So must its own copy. But equal flows of one second are no sign of that.
-  if (entry_.name == first_name_ && std::exchange(has_time_moved_, false)) replies_.start_over();
-  has_time_moved_ |= first_name_ && row.seconds != first_time_;
   const Replies::Verdict verdict = replies_.judge(row);
   ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
   if (verdict == Replies::Verdict::kReply) return false;
-  if (!first_name_) {
-    first_name_ = entry_.name;
-    first_time_ = row.seconds;
-  }
+  if (!first_name_) first_name_ = entry_.name;
   entry_.line = lines_->number();
   entry_.is_whole = lines_->was_ended();
   entry_.follows_header = std::exchange(follows_header_, false);
@@ -330,13 +341,16 @@ void Log::refuse() const {
 }
 
 std::vector<uint64_t> Log::other_names(const Entry& first) const {
-  Excerpt start = start_;
-  start.lines.resize(std::min(first.line, start.lines.size()));
+  const Excerpt* const part = excerpt_at(parts_, first.line);
+  Excerpt start = part != nullptr ? *part : start_;
+  start.lines.resize(std::min(first.line + 1 - start.first_line, start.lines.size()));
   return ingest::other_names(start, options_);
 }
 
 std::vector<uint64_t> Log::other_successors(const Entry& entry) const {
-  return ingest::other_successors(excerpt_, entry.line, options_);
+  const Excerpt* const excerpt = excerpt_at(excerpts_, entry.line);
+  if (excerpt == nullptr) return {};
+  return ingest::other_successors(*excerpt, entry.line, options_);
 }
 
 bool Log::may_differ_in_count(const Entry& entry, uint64_t digest) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <functional>
 
 #include "tools/ingest/format.h"
@@ -132,12 +133,11 @@ class Log {
   Entry entry_;
   std::string_view line_;  // That of `entry_`, until the next call.
   std::string released_line_;
-  Excerpt start_;    // Up to the first entry, if that comes early.
-  Excerpt excerpt_;  // From an entry that has the name of a known log.
+  Excerpt start_;                 // Up to the first entry, if that comes early.
+  std::deque<Excerpt> parts_;     // The same from each of the last headers below that.
+  std::deque<Excerpt> excerpts_;  // From the last entries that have the names of known logs.
   std::optional<Entry> unfinished_;
   std::optional<uint64_t> first_name_;
-  uint64_t first_time_ = 0;
-  bool has_time_moved_ = false;          // Since the last entry of that name.
   std::array<std::string, 8> left_out_;  // A ring of the last such lines.
   size_t left_out_count_ = 0;            // Since the entry before the last.
   std::string header_;

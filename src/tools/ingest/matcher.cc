@@ -15,6 +15,7 @@ constexpr size_t kOtherReadingEntries = 300;
 // A log with a batch of this size is too long to share its first second with the next log. So where
 // its second entry comes within a few rows of its first, rows were put in between.
 constexpr size_t kLongBatchEntries = 64;
+constexpr size_t kFewEntries = 16;
 
 // How long a pipe may be quiet while entries are read ahead to settle a doubt.
 constexpr Duration kPipePatience = 10s;
@@ -101,7 +102,8 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
   for (const Entry& form : forms) {
     if (starts_.known.contains(unended(form.name))) return fetch(unended(form.name));
   }
-  for (const uint64_t name : chains_ == 0 ? log_.other_names(first) : std::vector<uint64_t>()) {
+  const bool begins_log = chains_ == 0 || first.follows_header;
+  for (const uint64_t name : begins_log ? log_.other_names(first) : std::vector<uint64_t>()) {
     if (name != first.name && starts_.known.contains(name) && !fetch(name).unchecked.empty()) {
       stop("it was sent by an earlier release or with other flags, which gave other entries");
     }
@@ -125,10 +127,11 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
 }
 
 void Matcher::begin_chain(Chain chain) {
+  if (chains_ == 1 && start_.opening.is_unique() && !starts_.known.contains(chain_.name)) {
+    first_ = std::move(start_);
+  }
   chain_ = std::move(chain);
-  chain_start_ = held_.front();
-  opening_ = {};
-  original_.reset();
+  start_ = {chain_.producer, held_.front()};
   ++chains_;
 }
 
@@ -146,12 +149,18 @@ Matcher::Step Matcher::place(bool complete) {
     stop(fmt::format("a restore lost its rows from line {} on, and some later ones were sent since",
                      first.line));
   }
-  if (const std::optional<Step> step = pass_over_copy(complete)) return *step;
+  // Flows of one time may truly repeat, so they are doubted only where a run ended.
+  const Opening& opening = start_.opening;
+  const bool is_doubted =
+      opening.is_unique() || (opening.shows_no_cycle() && opening.added() == chain_.matched);
+  if ((is_doubted && refuse_copy(start_, complete)) || (first_ && refuse_copy(*first_, complete))) {
+    return Step::kNothing;
+  }
   // A join would not find a chain that is named after a cut line, so the rest gets one of its own.
   const bool follows_cut_name = chain_.next_seq == 1 && chain_.matched == 1 &&
-                                chain_.name != chain_start_.name &&
-                                chain_.name != unended(chain_start_.name);
-  if (!is_placed_ && (first.follows_header || follows_cut_name || original_)) {
+                                chain_.name != start_.entry.name &&
+                                chain_.name != unended(start_.entry.name);
+  if (!is_placed_ && (first.follows_header || follows_cut_name)) {
     if (first.name != chain_.name && starts_.pending.contains(first.name)) return Step::kBlocked;
     enter(chain_for(first));
     return Step::kProgress;
@@ -171,6 +180,22 @@ Matcher::Step Matcher::place(bool complete) {
   pop_held();
   is_placed_ = false;
   return Step::kNew;
+}
+
+// Stops if the log begins again at the first held entry, with no header. Nothing shows where such a
+// copy ends, or what was put into it. Returns whether more rows must come to tell.
+bool Matcher::refuse_copy(const Start& start, bool complete) {
+  if (held_.front().follows_header) return false;
+  for (size_t i = 0; i < start.opening.size(); ++i) {
+    if (i == held_.size() && !read(complete)) return !log_.ended();
+    if (!start.opening.has_at(i, held_[i])) return false;
+  }
+  // A look-up sends what has been given for that producer.
+  look_up_(start.producer);
+  look_up_(chain_.producer);
+  stop(fmt::format(
+      "from line {} on it repeats itself from line {}, as a log does that is joined to its copy",
+      held_.front().line, start.entry.line));
 }
 
 // Compares one more entry. Returns false if that shows a receipt not to match.
@@ -219,7 +244,7 @@ bool Matcher::check(bool complete) {
 
 void Matcher::pop_held() {
   ++placed_;
-  opening_.add(held_.front());
+  start_.opening.add(held_.front());
   held_.pop_front();
 }
 
@@ -252,7 +277,6 @@ bool Matcher::trial_was_chance(bool complete) {
   }
   if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) || is_repeat_in_one_second() ||
       std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
-    refuse_end_in_trial();
     repeated_.try_emplace(name, std::move(fetched_));
     trial_.reset();
     cursor_ = 0;
@@ -298,7 +322,8 @@ void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_
     return std::ranges::count(log_.other_successors(first), digest) > 0;
   };
   if (!log_.is_pipe() || second == 0) read_ahead(second + kOtherReadingEntries, complete);
-  if (is_given()) stop("it was sent with other flags, which leave out other rows");
+  if (is_given())
+    stop("it was sent by an earlier release or with other flags, which leave out other rows");
 
   const auto is_long = [](const Receipt& it) { return it.entries >= kLongBatchEntries; };
   if (first.seconds == 0 || placed_ > kFewEntries ||
@@ -327,8 +352,8 @@ bool Matcher::start_was_chance(bool complete) {
   }
   if (!held_.front().is_whole || held_.front().follows_header) return false;
   if (resumes_later(complete)) return false;
-  refuse_other_reading(chain_, chain_start_, 0, complete);
-  held_.push_front(chain_start_);
+  refuse_other_reading(chain_, start_.entry, 0, complete);
+  held_.push_front(start_.entry);
   --matched_;
   enter(fetch(chain_.name, chain_.rival + 1));
   return true;
@@ -337,7 +362,7 @@ bool Matcher::start_was_chance(bool complete) {
 // The next receipt does not match, or the log has ended inside it.
 Matcher::Step Matcher::mismatch(bool complete) {
   if (trial_ && (trial_was_chance(complete) || checked_.entries == 0)) return Step::kProgress;
-  if (leave_copy(complete) || start_was_chance(complete)) return Step::kProgress;
+  if (start_was_chance(complete)) return Step::kProgress;
   if (chains_ == 1 && !fetch(chain_.name, rival_ + 1).unchecked.empty()) return Step::kRestart;
 
   const uint64_t size = chain_.unchecked.front().entries;

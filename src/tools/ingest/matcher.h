@@ -59,7 +59,6 @@ class Matcher {
  private:
   // Old receipts are merged, and may stand for more entries than memory should hold.
   static constexpr size_t kMaxHeldEntries = 1 << 18;
-  static constexpr size_t kFewEntries = 16;
 
   struct Chain {
     uint64_t name = 0;
@@ -71,12 +70,20 @@ class Matcher {
     bool has_gap = false;  // It has later receipts, which a restore cut off from these.
   };
 
+  // How a chain began in this log.
+  struct Start {
+    std::string producer;
+    Entry entry;
+    Opening opening;
+  };
+
   bool read(bool complete);
   void read_ahead(size_t entries, bool complete);
   Chain fetch(uint64_t name, size_t rival = 0);
   Chain chain_for(const Entry& first);
   void enter(Chain chain);
   Step place(bool complete);
+  bool refuse_copy(const Start& start, bool complete);
   bool check(bool complete);
   void drop_compared();
   void pop_held();
@@ -89,11 +96,6 @@ class Matcher {
   void accept_trial();
   bool resumes_later(bool complete);
   [[noreturn]] void stop(std::string_view how) const;
-
-  // In matcher_copies.cc.
-  std::optional<Step> pass_over_copy(bool complete);
-  bool leave_copy(bool complete);
-  void refuse_end_in_trial() const;
 
   // In matcher_cuts.cc.
   bool was_cut(const Entry& last, const Receipt& receipt);
@@ -112,9 +114,8 @@ class Matcher {
   Pieces::Watch watch_;
 
   Chain chain_;
-  Entry chain_start_;
-  Opening opening_;
-  std::optional<Opening> original_;  // Set if the chain is being matched for the second time.
+  Start start_;
+  std::optional<Start> first_;  // That of the first chain once it is left, if no trial can find it.
   size_t chains_ = 0;
   std::optional<Chain> trial_;  // A known log that may begin at the first held entry.
   Chain fetched_;               // The same, as it was before any of it was compared.

@@ -16,12 +16,8 @@ class Opening {
   void add(const Entry& entry);
 
   uint64_t added() const { return added_; }
-  size_t size() const { return size_; }
-
-  // It remembers entries beyond the opening too, by which the end of a copy is found.
-  bool remembers(size_t index) const { return index < marks_.size(); }
+  size_t size() const { return marks_.size(); }
   bool has_at(size_t index, const Entry& entry) const { return marks_[index] == mark_of(entry); }
-  bool has(const Entry& entry) const;
 
   // Whether only a copy can repeat it.
   bool is_unique() const { return spans_times_ && is_varied(); }
@@ -32,14 +28,14 @@ class Opening {
  private:
   static constexpr size_t kVariedFlows = 8;
   static constexpr size_t kMaxEntries = 1 << 16;
-  static constexpr size_t kMaxMarks = 1 << 20;
 
-  static uint64_t mark_of(const Entry& entry) { return entry.name + entry.digest; }
+  static uint64_t mark_of(const Entry& entry) {
+    return entry.own_name.value_or(entry.name) + entry.digest;
+  }
   bool is_varied() const { return flows_.size() == kVariedFlows; }
 
   std::vector<uint64_t> marks_;
   std::vector<uint64_t> flows_;  // The first that differ.
-  size_t size_ = 0;
   uint64_t added_ = 0;
   uint64_t seconds_ = 0;  // Of the first.
   bool spans_times_ = false;

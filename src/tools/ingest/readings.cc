@@ -66,6 +66,7 @@ void add_moved_names(Row row, std::string_view line, Reader& reader, const Optio
     add();
   };
   const auto seconds = static_cast<int64_t>(row.seconds);
+  add_at(0);
   for (int64_t shift = -kMaxZoneSeconds; shift <= kMaxZoneSeconds; shift += kZoneStepSeconds) {
     add_at(seconds + shift);
   }
@@ -85,26 +86,63 @@ void add_moved_names(Row row, std::string_view line, Reader& reader, const Optio
   }
 }
 
-std::optional<uint64_t> successor(std::span<const std::string> lines, std::string_view header,
-                                  const Options& options) {
+// Options that leave out no row that can be read.
+Options widest_of(Options options) {
+  options.all_records = options.portless = true;
+  options.one_way = false;
+  options.times = options.times.guessing();
+  return options;
+}
+
+// Whether this release may send a row that 0.4.0 left out: as a comment or as a reply.
+// `first` is the entry above it.
+bool may_be_newly_sent(const Row& row, std::string_view line, const Row& first) {
+  if (row.may_be_newly_sent || line.starts_with('#')) return true;
+  return row.direction && row.cell[flows::kSrc] == first.cell[flows::kDst] &&
+         row.cell[flows::kDst] == first.cell[flows::kSrc];
+}
+
+// The second entry, whose `line` is its index in `lines`. With `as_before`, the rows that may be
+// newly sent are passed over.
+std::optional<Entry> successor(std::span<const std::string> lines, std::string_view header,
+                               const Options& options, bool as_before = false) {
   Reader reader(options, header);
   Replies replies;
-  std::vector<uint64_t> digests;
+  std::vector<Entry> entries;
+  std::optional<Row> first;
   const auto release = [&](bool hurry) {
-    while (const auto waiting = replies.release(hurry)) digests.push_back(waiting->entry.digest);
+    while (const auto waiting = replies.release(hurry)) entries.push_back(waiting->entry);
   };
-  for (const std::string& line : lines) {
-    const Row row = reader.parse(line);
+  for (size_t i = 0; i < lines.size() && entries.size() < 2; ++i) {
+    const Row row = reader.parse(lines[i]);
     if (row.kind != Kind::kEntry) continue;
-    const Entry entry = entry_of(row, line, options.schema.modes());
+    if (as_before && first && may_be_newly_sent(row, lines[i], *first)) continue;
+    if (!first) first = row;
+    Entry entry = entry_of(row, lines[i], options.schema.modes());
+    entry.line = i;
     const Replies::Verdict verdict = replies.judge(row);
-    if (verdict == Replies::Verdict::kRequest) digests.push_back(entry.digest);
+    if (verdict == Replies::Verdict::kRequest) entries.push_back(entry);
     if (verdict == Replies::Verdict::kWait) replies.hold({entry, {}});
     release(false);
-    if (digests.size() > 1) break;
   }
   release(true);
-  return digests.size() > 1 ? std::optional(digests[1]) : std::nullopt;
+  return entries.size() > 1 ? std::optional(entries[1]) : std::nullopt;
+}
+
+// Any row down to the second entry may be one that another release sent, by any rule. A time that
+// its exporter did not know was sent as it is, where another column now stands in.
+void add_earlier_successors(std::span<const std::string> lines, std::string_view header,
+                            const Options& options, std::vector<uint64_t>& digests) {
+  const std::optional<Entry> last = successor(lines, header, options, true);
+  const Options widest = widest_of(options);
+  Reader reader(widest, header);
+  for (const std::string& line : lines.first(last ? last->line + 1 : lines.size()).subspan(1)) {
+    Row row = reader.parse(line);
+    if (row.kind != Kind::kEntry || line == lines.front()) continue;
+    digests.push_back(entry_of(row, line, options.schema.modes()).digest);
+    row.cell[flows::kHour] = options.schema.bin_of(0);
+    digests.push_back(entry_of(row, line, options.schema.modes()).digest);
+  }
 }
 
 }  // namespace
@@ -168,10 +206,7 @@ void Excerpt::add(std::string_view line) {
 std::vector<uint64_t> other_names(const Excerpt& start, const Options& options) {
   std::vector<uint64_t> names;
   if (!options.schema.is_flows()) return names;
-  Options widest = options;
-  widest.all_records = widest.portless = true;
-  widest.one_way = false;
-  widest.times = options.times.guessing();
+  Options widest = widest_of(options);
   widest.mapping[kCount].clear();
   std::vector<Options> ways = {widest};
   if (options.fields.empty()) ways.emplace_back(widest).mapping[kTs] = "timestamp";
@@ -204,12 +239,9 @@ std::vector<uint64_t> other_successors(const Excerpt& excerpt, uint64_t line,
     way.all_records = (flags & 2) != 0;
     way.one_way = (flags & 4) != 0;
     if ((flags & 8) != 0 && std::exchange(way.mapping[kCount], {}).empty()) continue;
-    if (const auto digest = successor(lines, excerpt.header, way)) digests.push_back(*digest);
+    if (const auto entry = successor(lines, excerpt.header, way)) digests.push_back(entry->digest);
   }
-  // Release 0.4.0 took every row that begins with # for a comment.
-  std::vector<std::string> plain(lines.begin(), lines.end());
-  std::erase_if(plain, [](const std::string& it) { return it.starts_with('#'); });
-  if (const auto digest = successor(plain, excerpt.header, options)) digests.push_back(*digest);
+  add_earlier_successors(lines, excerpt.header, options, digests);
   return digests;
 }
 

@@ -35,7 +35,8 @@ struct Excerpt {
 // out, with the time of logging, as release 0.3.0 read it, with other columns, or in another zone.
 std::vector<uint64_t> other_names(const Excerpt& start, const Options& options);
 
-// The digests of the entry that follows the one on `line`, under flags that leave out other rows.
+// The digests of the entry that follows the one on `line`, under flags that leave out other rows,
+// and as release 0.4.0 may have read it.
 std::vector<uint64_t> other_successors(const Excerpt& excerpt, uint64_t line,
                                        const Options& options);
 

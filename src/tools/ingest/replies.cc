@@ -41,7 +41,7 @@ void Replies::hold(Waiting waiting) {
     return;
   }
   const Entry& reply = overturned_->entry;
-  waiting.entry.name = reply.name;
+  waiting.entry.own_name = std::exchange(waiting.entry.name, reply.name);
   waiting.entry.follows_header = reply.follows_header;
   waiting.entry.reply_digest = reply.digest;
   *overturned_ = std::move(waiting);

@@ -1,0 +1,71 @@
+"""Makes sent_logs.json: logs that later releases read in another way, and what release 0.4.0 made of them.
+
+Usage: send_logs.py PROGRAM URL, with that release and a new cluster.
+"""
+
+import json
+import subprocess
+import sys
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+HEADER = "note,firstSeen,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes\n"
+Row = Callable[[int, bool], str]
+
+
+def nfdump(odd_row: str) -> Row:
+    usual = "x,2026-01-01 00:00:{0:02},17,10.0.0.1,40000,10.1.0.{0},443,1,900"
+    return lambda i, is_odd: (odd_row if is_odd else usual).format(i) + "\n"
+
+
+def zeek(i: int, is_odd: bool) -> str:
+    ends = {"id.orig_h": "10.0.0.1", "id.orig_p": 40000, "id.resp_h": f"10.1.0.{i}", "id.resp_p": 443}
+    more = {"_path": "quic", "version": "1", "history": "ISishIH"} if is_odd else {"_path": "conn", "proto": "tcp"}
+    return json.dumps({"ts": 1767225600 + i, "uid": f"C{i}"} | ends | more) + "\n"
+
+
+KINDS = {
+    "quic": ("", zeek),
+    "1970": (HEADER, nfdump("x,1970-01-01 00:00:00,17,10.0.0.1,40000,10.1.0.{0},443,1,900")),
+    "empty": (HEADER, nfdump("x,2026-01-01 00:00:{0:02},17,10.0.0.1,53,10.1.0.{0},5000,1,28")),
+    "hash": (HEADER, nfdump("#N/A,2026-01-01 00:00:{0:02},17,10.0.0.1,40000,10.1.0.{0},443,1,900")),
+    "dash": (HEADER, nfdump("x,2026-01-01 00:00:{0:02},-,10.0.0.1,40000,10.1.0.{0},443,1,900")),
+}
+
+
+def logs() -> dict[str, str]:
+    made = {}
+    for kind, (header, row) in KINDS.items():
+        for place, odd in (("first", (0, 5)), ("second", (1, 5))):
+            made[f"{kind}_{place}"] = header + "".join(row(i, i in odd) for i in range(8))
+    row = KINDS["1970"][1]
+    made["joined"] = "".join(HEADER + "".join(row(i, i in (4, 7)) for i in part) for part in (range(4), range(4, 10)))
+    # Its second row answers the first, but two minutes later.
+    call = "x,2026-01-01 00:0{}:00,17,10.0.0.{},123,10.0.0.{},123,1,76\n"
+    made["late"] = HEADER + "".join(
+        call.format(0, i, 9) + call.format(2, 9, i) + row(i, False) + row(i + 2, False) for i in (1, 2)
+    )
+    return made
+
+
+def main(program: str, url: str) -> None:
+    def get(path: str) -> Any:
+        with urllib.request.urlopen(f"{url}/v1/producers{path}") as reply:
+            return json.load(reply)
+
+    sent = {}
+    for name, log in logs().items():
+        subprocess.run([program, "ingest", "--url", url, "--sensor", name], input=log, text=True, check=True)
+        rows = subprocess.check_output([program, "ingest", "--dry-run"], input=log, text=True).splitlines()
+        receipts = {it: get(f"/{it}")["receipts"] for it in get(f"?prefix={name}-")["producers"]}
+        # The producers go in the order of the rows. Of two joined parts, the first is the shorter.
+        receipts = dict(sorted(receipts.items(), key=lambda pair: int(pair[1][-1]["entries"])))
+        sent[name] = {"log": log, "rows": rows, "receipts": receipts}
+    lines = (f"{json.dumps(name)}: {json.dumps(it)}" for name, it in sent.items())
+    Path(__file__).with_name("sent_logs.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
