@@ -12,6 +12,8 @@ import numpy as np
 import pytest
 
 from promises.checker import check
+from promises.findings import finding_ids_last
+from promises.history import History
 from promises.record import (
     FULL_DISKS,
     MODES,
@@ -311,6 +313,29 @@ def test_activity_in_later_bins_only_may_have_a_new_id_at_once() -> None:
     record = true_history()
     read_findings(record, {1: ("a", 1)}, {2: ("a", 3)}, pace=3600)
     assert check(record).violations == {}
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+@pytest.mark.parametrize(
+    ("retain_hours", "bins", "is_new"),
+    [
+        (1, [0, 1], False),
+        (1, [0, 2], True),
+        (2, [0, 2], False),
+        (2, [0, 3], True),
+        (None, [0, 9], False),
+        (None, [1], True),
+    ],
+)
+def test_a_finding_gets_a_new_id_exactly_if_its_activity_is_new(
+    retain_hours: int | None, bins: list[int], is_new: bool, is_renamed: bool
+) -> None:
+    record = true_history()
+    for version, born, hours in (2, 2, [0]), (3, 3 if is_renamed else 2, [3600 * it for it in bins]):
+        times = {"hours": hours, "first_seen": hours[0], "last_seen": hours[-1]}
+        finding = {"id": born, "kind": "port_scan", "src": ["a"], "born": born} | times
+        read(record, 40, version, {"findings": [finding], "next": None}, part="/findings", asked=version)
+    assert any(finding_ids_last(History(record), retain_hours)) == (is_renamed != is_new)
 
 
 def test_no_failures_excuse_the_loss_of_a_pinned_version() -> None:

@@ -16,10 +16,11 @@ bool differs_much(const Finding& before, const Finding& now) {
 }
 
 // Cells expire only after later ones have come. So a finding may for a moment hold two activities
-// that lie a whole window apart, and this is the first bin of the last.
+// with a whole window of silence between them, and this is the first bin of the last. A silence is
+// one bin shorter than the distance between the starts of the bins around it.
 Key start_of(const Finding& finding, const Scope& scope) {
   for (size_t i = finding.hours.size(); scope.retained_seconds > 0 && i-- > 1;) {
-    if (finding.hours[i].low - finding.hours[i - 1].low >= scope.retained_seconds)
+    if (finding.hours[i].low - finding.hours[i - 1].low > scope.retained_seconds)
       return finding.hours[i];
   }
   return finding.first_seen;

@@ -71,13 +71,22 @@ TEST(Book, TakesActivityAWholeWindowLaterForNewBeforeTheOldHasExpired) {
   Book book;
   survey(book, {scan(1, 100, 5), scan(2, 200, 5)}, 1);
   std::vector both{scan(1, 100, 5), scan(2, 200, 5)};
-  both[0].hours.push_back({0, 13});
-  both[1].hours.push_back({0, 12});
+  both[0].hours.push_back({0, 14});  // After eight silent bins.
+  both[1].hours.push_back({0, 13});
   book.apply(book.compare(both, {.retained_seconds = 8}), 2, {});
   EXPECT_THAT(listed(book, 2), ElementsAre(Pair(1, 200), Pair(3, 100)));
-  book.apply(book.compare({scan(1, 50, 13)}, {.retained_seconds = 8}), 3, {});
+  book.apply(book.compare({scan(1, 50, 14)}, {.retained_seconds = 8}), 3, {});
   EXPECT_THAT(listed(book, 3), ElementsAre(Pair(3, 50)));
-  EXPECT_EQ(book.history().back()->finding->first_seen.low, 13);
+  EXPECT_EQ(book.history().back()->finding->first_seen.low, 14);
+}
+
+TEST(Book, KeepsTheIdOfUnbrokenActivityInAWindowOfOneBin) {
+  Book book;
+  survey(book, {scan(1, 100, 5)}, 1);
+  Finding both = scan(1, 100, 5);
+  both.hours.push_back({0, 6});
+  book.apply(book.compare({both}, {.retained_seconds = 1}), 2, {});
+  EXPECT_THAT(listed(book, 2), ElementsAre(Pair(1, 100)));
 }
 
 TEST(Book, LetsAQuickSurveyChangeOnlyTheSourcesThatItCounted) {

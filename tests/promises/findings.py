@@ -25,15 +25,15 @@ def _subject(finding: Json) -> tuple[object, ...]:
 def _start_of(finding: Json, retain_hours: int | None) -> int:
     """Its first bin, or the one after its last silence of a whole window."""
     window = 3600 * retain_hours if retain_hours else math.inf
-    return int(
-        max((b for a, b in itertools.pairwise(finding["hours"]) if b - a >= window), default=finding["first_seen"])
-    )
+    resumed = (b for a, b in itertools.pairwise(finding["hours"]) if b - (a + 3600) >= window)
+    return int(max(resumed, default=finding["first_seen"]))
 
 
 def finding_ids_last(history: History, retain_hours: int | None) -> Verdicts:
     """An id names one scan or beacon, from the version of its birth.
 
-    That gets another only after it has ended, or for activity in later bins only.
+    That gets another only after it has ended, or for new activity: in later bins only, or after a silence as long as
+    the window. From one version to the next, new activity must get another.
     """
     lists = {read.version: read.content for read in history.answers if read.part == "/findings" and read.version}
     identities: dict[int, tuple[object, ...]] = {}
@@ -47,8 +47,12 @@ def finding_ids_last(history: History, retain_hours: int | None) -> Verdicts:
             number, born, subject = finding["id"], finding["born"], _subject(finding)
             held = identities.setdefault(number, (born, subject)) == (born, subject) and born <= version
             held &= born not in ids or ids[born].get(subject) == number
-            before = ids[previous].get(subject, number)
-            held &= before == number or born > previous + 1 or _start_of(finding, retain_hours) > last_seen[before]
+            if (before := ids[previous].get(subject)) is not None:
+                is_new = _start_of(finding, retain_hours) > last_seen[before]
+                if before == number:
+                    held &= not is_new or version > previous + 1
+                else:
+                    held &= is_new or born > previous + 1
             last_seen[number] = finding["last_seen"]
             yield unless(held, f"version {version}, after {previous}. It was {identities[number]}:", finding)
 
