@@ -54,7 +54,6 @@ struct CheckpointPolicy {
   double admissions_to_come = 3;  // Under a backlog these reach the disks whatever the rounds do.
 
   uint64_t stripe_overhead_bytes = 8 << 10;
-  uint64_t most_degraded_bytes_per_node = 1ULL << 30;
 };
 inline constexpr CheckpointPolicy kCheckpointPolicy;
 

@@ -38,6 +38,15 @@ const ledger::Saved& saved_model(const ledger::Catalog& catalog) {
   return catalog.checkpoints[catalog.model_place()];
 }
 
+// Near a bare majority each node would store a whole copy of the tensor.
+bool is_too_wasteful_to_save(const Attempt& attempt) {
+  const ledger::State& state = attempt.state();
+  if (!state.is_degraded()) return false;
+  const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
+  const uint64_t bytes = state.catalog.checkpoint_bytes() + state.catalog.stripe_bytes;
+  return bytes / std::max<size_t>(k, 1) > attempt.site.options.most_degraded_bytes_per_node;
+}
+
 }  // namespace
 
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
@@ -58,18 +67,11 @@ double usual_log_bytes(const ledger::Catalog& catalog, size_t workers) {
   return std::min(kPolicy.log_share * counted, quick_to_read);
 }
 
-bool is_too_wasteful_to_save(const ledger::State& state) {
-  if (!state.is_degraded()) return false;
-  const size_t k = state.workers->size() - largest_minority(state.roster.voters().size());
-  const uint64_t bytes = state.catalog.checkpoint_bytes() + state.catalog.stripe_bytes;
-  return bytes / std::max<size_t>(k, 1) > kPolicy.most_degraded_bytes_per_node;
-}
-
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::State& state = attempt.state();
   const ledger::Catalog& catalog = state.catalog;
   if (state.needs_repair) return true;
-  if (is_too_wasteful_to_save(state)) return false;
+  if (is_too_wasteful_to_save(attempt)) return false;
   if (!state.is_degraded() && is_wasteful(catalog)) return true;
   if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
   if (occasion.idle && saved_model(catalog).checkpoint.version < state.latest_version())

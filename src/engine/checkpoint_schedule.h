@@ -17,9 +17,6 @@ struct SaveOccasion {
 // How long the log of a stream may grow.
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers);
 
-// Near a bare majority each node would store a whole copy of the tensor.
-bool is_too_wasteful_to_save(const ledger::State& state);
-
 // Whether the log has grown long, or is damaged, unsafe or wasteful. Needs the lock.
 bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion);
 

@@ -88,12 +88,12 @@ std::optional<Step> Conductor::decide(const Situation& now) {
                                                                      : std::nullopt;
 }
 
-// It saves the share, which must therefore be the latest version's, and whole.
+// It saves the share, which must therefore be the latest version's, and whole. Batches and expiry
+// wait for it, so like a repair it is not put off while nodes are down.
 bool Conductor::should_open_window(const Situation& now) const {
-  const ledger::State& state = attempt_.state();
   return last_under_window_ && now.share.through >= *last_under_window_ && !now.unpublished &&
          !now.share.arrears && !now.expiring && !now.reading &&
-         attempt_.env().now() >= next_opening_ && !is_too_wasteful_to_save(state);
+         attempt_.env().now() >= next_opening_;
 }
 
 bool Conductor::is_log_too_long() const {

@@ -12,6 +12,7 @@ struct Options {
   uint64_t least_log_bytes = 32ULL << 20;  // A shorter log is never worth a checkpoint.
   uint64_t least_checkpoint_bytes = 2ULL << 20;  // From each worker, unless it has less in all.
   uint64_t least_cells_in_arrears = 1'000'000;   // A worker with fewer reads all before any round.
+  uint64_t most_degraded_bytes_per_node = 1ULL << 30;  // A larger save waits for absent nodes.
   double refresh_effort = 1;
   double search_bytes = 1e18;  // See cp::Settings.
   int refresh_rest = 8;  // Under a backlog, rounds get up to this many times as long as refreshes.

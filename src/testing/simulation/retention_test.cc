@@ -95,6 +95,40 @@ TEST_P(Lengthening, StoresJustTheOldRowsThatNoAcknowledgementLeftOut) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, Lengthening, testing::Range<uint64_t>(0, 12));
 
+class LengtheningWithANodeDown : public Scenario {};
+
+TEST_F(LengtheningWithANodeDown, TakesOldRowsThoughOtherSavesWait) {
+  Plan plan = calm_plan(3);
+  plan.options.retain_seconds = 2 * kHour;
+  plan.options.engine.most_degraded_bytes_per_node = 0;
+  trial_.emplace(plan, false);
+  for (const NodeId node : cluster().members()) {
+    cluster().machine(node).conditions().wall_skew_seconds = 0;
+  }
+  ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
+  const uint64_t now = cluster().machine(0).wall_seconds() / kHour * kHour;
+  const auto send = [&](uint64_t seq, uint64_t time) {
+    tensor::Entries entries(flows::kFlowModes);
+    for (uint64_t port = 0; port < 20; ++port) {
+      entries.append({{0, 1}, {0, 1}, {0, port}, {0, time}}, 1);
+    }
+    return cluster().ask(0, [&](node::Node& node) { node.put("p", seq, entries); });
+  };
+  EXPECT_EQ(send(0, now), std::nullopt);
+  ASSERT_TRUE(world().run_until([&] { return state().has_window(); }, 60s, 10ms));
+
+  cluster().stop(2);
+  ASSERT_TRUE(world().run_until([&] { return state().is_degraded(); }, 60s, 10ms));
+  cluster().options().retain_seconds = 48 * kHour;
+  cluster().stop(1);
+  cluster().start(1);
+  ASSERT_TRUE(world().run_until([&] { return state().retained_bins == 48; }, 60s, 10ms));
+  EXPECT_EQ(send(1, now - 10 * kHour), std::nullopt);
+  EXPECT_TRUE(
+      world().run_until([&] { return state().latest()->figures.nonzeros == 40; }, 60s, 10ms));
+  trial_.reset();  // The clients' record lacks those batches.
+}
+
 class Pair : public Scenario {};
 
 TEST_F(Pair, NeverComputesOnOneNode) {
