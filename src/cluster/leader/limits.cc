@@ -87,4 +87,13 @@ uint64_t retention(const ledger::State& state, const Reports& reports) {
   return outgrows_window && state.roster.protocol() < kLevel5 ? 0 : bins;
 }
 
+std::string_view why_nothing_expires(const ledger::State& state, const Reports& reports) {
+  for (const auto& [node, report] : reports) {
+    const ledger::Member* member = state.roster.find(node);
+    if (member != nullptr && member->boot == report.boot && report.retain_bins == 0)
+      return "retention ends, since a member runs without --retain-hours";
+  }
+  return "expiry rests until all nodes are upgraded, since a member has a longer --retain-hours";
+}
+
 }  // namespace tidecp::leader

@@ -154,6 +154,13 @@ TEST_F(RetentionTest, AllMustAgreeToShortenItAndOneCanLengthenIt) {
   EXPECT_EQ(kept(), 0);
 }
 
+TEST_F(RetentionTest, TheLogSaysWhyNothingExpires) {
+  wish({48, 2, 2, 2, 2});
+  EXPECT_TRUE(why_nothing_expires(state_, reports_).starts_with("expiry rests"));
+  wish({48, 2, 0, 2, 2});
+  EXPECT_TRUE(why_nothing_expires(state_, reports_).ends_with("without --retain-hours"));
+}
+
 TEST_F(RetentionTest, WhenItIsLengthenedDuringAnUpgradeTheWindowOpensAfterIt) {
   state_.roster.members[4].protocol = kLevel5 - 1;
   apply(ledger::Retain{2});

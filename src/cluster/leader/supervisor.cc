@@ -284,7 +284,7 @@ std::optional<ledger::Relieve> Supervisor::next_relief() const {
 std::optional<ledger::Retain> Supervisor::next_retention() const {
   const uint64_t bins = retention(state_, reports_);
   if (bins == state_.retained_bins) return std::nullopt;
-  bins == 0 ? spdlog::warn("retention ends, since a member runs without --retain-hours")
+  bins == 0 ? spdlog::warn("{}", why_nothing_expires(state_, reports_))
             : spdlog::info("retention keeps {} bins from now on", bins);
   return ledger::Retain{bins};
 }
