@@ -223,12 +223,15 @@ TEST_F(Http, SlowUploadsHoldNeitherThreadsNorWhatTheyOnlyDeclare) {
 TEST_F(Http, StalledUploadsGiveWayWhenMemoryIsShort) {
   policy_.slow_after = 500ms;
   restart();
-  Client stalled = connect(upload_header(kMebibyte) + std::string(kMebibyte - 1, 'x'));
+  // One alone may end up outside the share, where it is in nobody's way.
+  const std::string upload = upload_header(kMebibyte) + std::string(kMebibyte - 1, 'x');
+  Client first = connect(upload);
+  Client second = connect(upload);
   // Once the server has taken those bytes, another upload is answered only at their cost.
-  while (stalled.available() == 0) {
+  while (first.available() == 0 && second.available() == 0) {
     ASSERT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
   }
-  EXPECT_THAT(converse(stalled, ""), StartsWith("HTTP/1.1 408"));
+  EXPECT_THAT(converse(first.available() > 0 ? first : second, ""), StartsWith("HTTP/1.1 408"));
 }
 
 TEST_F(Http, ANewcomerNeedNotWaitForAWholeLineOfStalledClients) {
@@ -302,6 +305,29 @@ TEST_F(Http, SlowUploadsThatWaitGiveWayBeforeTheOneThatGoesOn) {
   while (fast.available() == 0) go_on();
   EXPECT_THAT(converse(fast, ""), EndsWith("<60000>"));
   EXPECT_THAT(converse(first, std::string(length - sent, 'x')), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Http, AnUploadThatTricklesGivesWayToALongOneThatIsFarFaster) {
+  policy_.slow_after = 1s;
+  policy_.patience = 20s;
+  restart();
+  Client trickle = connect(upload_header(kMaxBodyBytes) + std::string(2 * kMebibyte, 'x'));
+  const auto drip = [&] {
+    boost::system::error_code is_cut;
+    asio::write(trickle, asio::buffer("x", 1), is_cut);
+    std::this_thread::sleep_for(100ms);
+  };
+  for (int i = 0; i < 30; ++i) drip();
+  Client fast = connect(upload_header(2 * kMebibyte));
+  fast.non_blocking(true);
+  const std::string piece(kMebibyte / 8, 'x');
+  // By the time that it needs much room, it has been waited for over a second.
+  for (size_t i = 0, left = 2 * kMebibyte; fast.available() == 0; ++i, drip()) {
+    boost::system::error_code is_full;
+    left -= fast.write_some(asio::buffer(piece, std::min(left, i < 15 ? 1000 : left)), is_full);
+  }
+  fast.non_blocking(false);
+  EXPECT_THAT(converse(fast, ""), EndsWith("<2097152>"));
 }
 
 TEST_F(Http, ABodyThatHasArrivedGoesBeforeNewerOnesThatStall) {

@@ -10,6 +10,13 @@ namespace tidecp::serve {
 
 namespace asio = boost::asio;
 
+namespace {
+
+// Transfers at like paces differ by less, so they do not cut each other in turn.
+constexpr double kMuchSooner = 4;
+
+}  // namespace
+
 awaitable<void> Quota::Lease::grow_to(size_t amount) {
   if (amount <= amount_) co_return;
   if (quota_.overdrawn_ == this || (quota_.waiters_.empty() && quota_.fits(*this, amount))) {
@@ -135,8 +142,11 @@ void Quota::reclaim(Time now) {
   for (const auto& [seconds, lease] : slow) {
     if (held <= capacity_ / 2) break;
     held -= lease->amount_;
-    if (overdrawn_ == nullptr && lease->client_.silence(now) < policy_.slow_after / 2) {
+    const bool goes_on = lease->client_.silence(now) < policy_.slow_after / 2;
+    if (goes_on && overdrawn_ == nullptr) {
       overdrawn_ = lease;
+    } else if (goes_on && is_far_behind(*overdrawn_, seconds, now)) {
+      cut(*overdrawn_);
     } else {
       cut(*lease);
     }
@@ -163,11 +173,24 @@ void Quota::dismiss_slow_waiters(Time now) {
   }
 }
 
-// Every waiter may depend on it. If it goes on, it may take half of their patience. And it is not
-// cut for another slow client, or none of them might ever finish.
+// Whether a transfer will go on for long, and for much longer than one that needs so many
+// `seconds`.
+bool Quota::is_far_behind(const Lease& lease, double seconds, Time now) const {
+  return lease.client_.silence(now) > Duration{} &&
+         lease.seconds_left(now) >
+             std::max(kMuchSooner * seconds, to_seconds(policy_.patience / 2));
+}
+
+// Every waiter may depend on it. If it goes on, it may take half of their patience. And it is cut
+// for another slow client only if that would finish much sooner, or none of them might ever finish.
 bool Quota::must_give_way(const Lease& overdrawn, Time now) const {
   if (waiters_.empty()) return false;
   if (overdrawn.client_.silence(now) >= policy_.slow_after) return true;
+  const auto is_far_ahead = [&](const Waiter* it) {
+    return it->lease.left_ > 0 && now - it->since >= policy_.slow_after &&
+           is_far_behind(overdrawn, it->lease.seconds_left(it->since), now);
+  };
+  if (std::ranges::any_of(waiters_, is_far_ahead)) return true;
   const Waiter* waiter = first_prompt_waiter(now);
   if (waiter == nullptr || now - waiter->since < policy_.slow_after) return false;
   const Duration spare = waiter->since + policy_.patience / 2 - now;

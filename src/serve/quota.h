@@ -95,6 +95,7 @@ class Quota {
   void grant_waiters();
   const Waiter* first_prompt_waiter(Time now) const;  // One whose client is not slow.
   void dismiss_slow_waiters(Time now);
+  bool is_far_behind(const Lease& lease, double seconds, Time now) const;
   bool must_give_way(const Lease& overdrawn, Time now) const;
 
   const std::string holders_;
