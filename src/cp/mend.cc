@@ -1,6 +1,9 @@
 #include "cp/mend.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cmath>
+#include <set>
 
 #include "cp/gate.h"
 #include "cp/layout.h"
@@ -23,7 +26,38 @@ constexpr double kLeastInBin = 0.25;
 constexpr double kTolerance = 1e-3;
 constexpr double kLeastError = 1e-5;  // Of a cell's energy.
 
-void mend_mode(const Layout& layout, int mode, Shards& rows, Model& model) {
+// A host joins a pattern if that would explain this share of a cell's energy in its new flows. It
+// is new if its row holds under the second share of that.
+constexpr double kLeastPull = 0.01;
+constexpr double kMostKnown = 0.5;
+
+constexpr size_t kMostEarlyHosts = 1 << 15;  // That a member keeps in mind.
+
+constexpr std::array kHostModes{0, 1};
+
+// The union of the members' sets, on each.
+template <class T>
+std::vector<T> united(Team& team, const std::set<T>& mine) {
+  std::set<T> all;
+  for (const auto& some : team.gather(std::vector(mine.begin(), mine.end())))
+    all.insert(some.begin(), some.end());
+  return team.agree(std::vector(all.begin(), all.end()));
+}
+
+// The cells that name one of these hosts, with only their own labels.
+tensor::Cells cells_of(const tensor::Cells& all, int mode, const absl::flat_hash_set<Key>& hosts) {
+  if (all.empty()) return all;
+  const tensor::Labels& keys = all.labels(mode);
+  Core chosen;
+  chosen.set(mode, tensor::LabelSet::where(keys.size(),
+                                           [&](size_t i) { return hosts.contains(keys[i]); }));
+  return all.among(chosen.subsets()).narrowed();
+}
+
+// The layout has all cells of the labels that it names in this mode.
+void mend_mode(const Layout& layout, int mode, Model& model) {
+  Shards rows = layout.read(model);
+  layout.share(rows);
   Summary& summary = model.summary;
   PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Small normal = hadamard(grams, mode);
@@ -48,7 +82,6 @@ void mend_mode(const Layout& layout, int mode, Shards& rows, Model& model) {
   });
   added += tensor::gram(own);
   inner(0) += dot(sums, own);
-  layout.share(rows, mode);
   sum_over(layout.team(), {&added, &inner});
 
   grams[mode] += added;
@@ -61,38 +94,98 @@ void mend_mode(const Layout& layout, int mode, Shards& rows, Model& model) {
 
 }  // namespace
 
-bool has_grown(const Summary& summary, const Matrix& before, const Matrix& now,
-               absl::FunctionRef<bool(size_t bin)> was_open) {
+std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
+                                                          const Shards& rows) {
+  const Summary& summary = model.summary;
+  const tensor::Cells& changes = layout.cells();
+  if (changes.empty()) return model.early;
+  const int time = layout.modes() - 1;
+  std::set<Key> bins;
+  for (const tensor::Index bin : changes.named(time)) bins.insert(changes.labels(time)[bin]);
+
+  // The pulls are as if every component had filled these bins.
+  const tensor::Factors known = layout.for_cells(rows, changes);
+  std::vector<Matrix> filled(known.begin(), known.end());
+  for (size_t i = 0; i < filled[time].rows(); ++i)
+    std::fill_n(filled[time].row(i).data(), filled[time].cols(), 1.0F);
+  PerMode grams = unflattened(summary.grams, summary.ids.size());
+  const Eigen::ArrayXd spread = grams[time].diagonal();
+  grams[time].setOnes();
+  // A host's flows may be split among all members.
+  const double least = kLeastPull * unit_energy(summary.energy, summary.nonzeros) /
+                       std::pow(layout.team().size(), 2);
+
+  std::vector<EarlyHost> found;
+  for (const int mode : kHostModes) {
+    tensor::Factors factors(filled, known.subsets);
+    const tensor::Subset* subset = std::exchange(factors.subsets[mode], nullptr);
+    Matrix pulls;
+    tensor::mttkrp(changes, factors, mode, pulls);
+    const Eigen::ArrayXd weights = hadamard(grams, mode).diagonal();
+    for (const tensor::Index i : changes.named(mode)) {
+      const float* row = known[mode].row(subset != nullptr ? (*subset)[i] : i).data();
+      const double held =
+          (Eigen::ArrayXf::Map(row, pulls.cols()).cast<double>().square() * weights * spread).sum();
+      const double bar = std::max(least, held / kMostKnown);
+      for (size_t r = 0; r < pulls.cols(); ++r) {
+        if (std::pow(double{pulls(i, r)}, 2) <= bar * weights[r]) continue;
+        found.push_back(
+            {mode, changes.labels(mode)[i], summary.ids[r], *bins.begin(), *bins.rbegin()});
+      }
+    }
+  }
+  if (found.empty()) return model.early;
+  if (model.early) found.insert(found.begin(), model.early->begin(), model.early->end());
+  return std::make_shared<const std::vector<EarlyHost>>(
+      found.end() - std::min(found.size(), kMostEarlyHosts), found.end());
+}
+
+std::vector<Growth> growth(const Model& model, std::span<const Key> bins, const Matrix& before,
+                           const Matrix& now) {
+  const Summary& summary = model.summary;
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
-  const Eigen::VectorXd weights = hadamard(grams, grams.size() - 1).diagonal();
+  const int time = grams.size() - 1;
+  const Eigen::VectorXd weights = hadamard(grams, time).diagonal();
   const double least = kLeastInBin * unit_energy(summary.energy, summary.nonzeros);
   // The marks lie between the powers, so that none is at the share of a component's only bin.
   const auto mark = [](double share) { return std::round(std::log(share) / std::log(kGrowth)); };
+  std::vector<Growth> grown;
   for (size_t i = 0; i < now.rows(); ++i) {
     for (size_t r = 0; r < now.cols(); ++r) {
       const double whole = grams.back()(r, r);
       const double had = std::pow(double{before(i, r)}, 2);
       const double has = std::pow(double{now(i, r)}, 2);
       if (has * weights[r] > least && mark(has / (whole - had + has)) > mark(had / whole) &&
-          was_open(i))
-        return true;
+          model.rows.contains(time, bins[i]))
+        grown.emplace_back(summary.ids[r], bins[i]);
     }
   }
-  return false;
+  return grown;
 }
 
 Model mend(Context context, Model model, const tensor::Cells& all) {
   const Summary& summary = model.summary;
+  const std::vector<Growth> mine = std::exchange(model.grown, {});
   // The refresh that opens the gate of an overdue model solves all rows.
   const bool superfluous = need(summary) == Need::kRefreshNow && sweep_due(summary);
   if (!std::exchange(model.unmended, false) || !summary.accounts.trusted() || superfluous ||
       is_doubtful(summary) || may_lag(context, model))
     return model;
 
-  const Layout layout(context, all);
-  Shards rows = layout.read(model);
-  layout.share(rows);
-  for (const int mode : {0, 1}) mend_mode(layout, mode, rows, model);
+  const std::vector<Growth> grown = united(context.team, std::set(mine.begin(), mine.end()));
+  std::set<std::pair<int, Key>> due;
+  for (const EarlyHost& host :
+       model.early ? std::span(*model.early) : std::span<const EarlyHost>()) {
+    const auto next = std::ranges::lower_bound(grown, Growth(host.component, host.first_bin));
+    if (next != grown.end() && *next <= Growth(host.component, host.last_bin))
+      due.emplace(host.mode, host.key);
+  }
+  std::array<absl::flat_hash_set<Key>, kHostModes.size()> hosts;
+  for (const auto& [mode, key] : united(context.team, due)) hosts.at(mode).insert(key);
+  for (const int mode : kHostModes) {
+    if (!hosts[mode].empty())
+      mend_mode(Layout(context, cells_of(all, mode, hosts[mode])), mode, model);
+  }
   return model;
 }
 

@@ -2,19 +2,34 @@
 
 // A host is solved against its time bin as that was when its flows came. If its pattern had hardly
 // begun that bin, its row is too small, or zero, and the rounds that fill the bin do not name it.
+// So rounds note the hosts that are new to the model, which are solved again as their patterns
+// grow.
 
-#include "cp/model.h"
-#include "tensor/cells.h"
+#include "cp/algebra.h"
+#include "cp/layout.h"
 
 namespace tidecp::cp {
 
-// Local: whether a component has grown in one of these open bins, whose rows went from `before` to
-// `now`. `summary` is that of before. A round that sees this leaves the model *unmended*.
-bool has_grown(const Summary& summary, const tensor::Matrix& before, const tensor::Matrix& now,
-               absl::FunctionRef<bool(size_t bin)> was_open);
+struct EarlyHost {
+  int mode;
+  Key key;
+  ComponentId component;  // The pattern that it joined,
+  Key first_bin;          // in some of these time bins.
+  Key last_bin;
+};
 
-// Solves the hosts' rows of an unmended model again from all cells, if the tensor is one in which
-// no rows may lag. `all` are this member's cells as of the model. Collective.
+// Local: the model's early hosts, and those of the layout's changes, which it has yet to take in.
+// `rows` are its shared rows.
+std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
+                                                          const Shards& rows);
+
+// Local: the components that have grown in the model's open bins, whose rows went from `before` to
+// `now`. A round that sees any leaves the model *unmended*.
+std::vector<Growth> growth(const Model& model, std::span<const Key> bins,
+                           const tensor::Matrix& before, const tensor::Matrix& now);
+
+// Solves the early hosts of what has grown again from their own cells, if the tensor is one in
+// which no rows may lag. `all` are this member's cells as of the model. Collective.
 Model mend(Context context, Model model, const tensor::Cells& all);
 
 }  // namespace tidecp::cp

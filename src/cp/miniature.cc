@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "cp/row_ops.h"
+#include "tensor/large_pieces.h"
 #include "tensor/loops.h"
 #include "tensor/run.h"
 
@@ -48,6 +49,9 @@ struct Grain {
 // The cells from which a team judges that: enough for eight in each heavy slice.
 constexpr size_t kGlimpsedForEachHeavy = 8;
 constexpr size_t kLeastGlimpsedCells = 512;  // On each member.
+
+// A piece with so many times the mean energy is not left to the glimpse.
+constexpr double kLargePiece = 4;
 
 // Of the work of scouting. A source's row takes about as much of that as this many cells.
 constexpr double kMostKeptShare = 0.4;
@@ -125,17 +129,39 @@ struct Glimpse {
   std::vector<tensor::Piece> pieces;
 };
 
-Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Glimpse& glimpse, double energy,
-                   const Grain& grain) {
+// Some cells, each with the energy that it stands for. A glimpse misses a slice of a few large
+// pieces, so those are drawn by their size from all blocks.
+using Sampled = std::vector<std::pair<tensor::Tuple, double>>;
+Sampled sample_energy(const tensor::Cells& cells, const Glimpse& glimpse, double mean,
+                      uint64_t seed) {
   const auto& value = tensor::ValueTable::of(cells.values());
+  const tensor::LargePieces large{kLargePiece * mean, mean * glimpse.step, seed};
+  std::vector<Sampled> by_run(cells.runs().size());
+  parallel_for(by_run.size(), [&](size_t r, int /*slot*/) {
+    const tensor::Run& run = *cells.runs()[r];
+    for (size_t b = 0; b < run.blocks(); ++b) {
+      large.draw(run, b).for_each([&](size_t i) {
+        const tensor::Piece piece = run.at(b * tensor::kBlockCells + i);
+        const double gain = gain_of(piece, value);
+        by_run[r].emplace_back(piece.cell, gain / large.chance(gain));
+      });
+    }
+  });
+  Sampled all;
+  for (const tensor::Piece& piece : glimpse.pieces) {
+    const double gain = gain_of(piece, value);
+    if (!large.includes(gain)) all.emplace_back(piece.cell, gain * glimpse.step);
+  }
+  for (const Sampled& some : by_run) all.insert(all.end(), some.begin(), some.end());
+  return all;
+}
+
+Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Sampled& sampled, double energy,
+                   const Grain& grain) {
   Slices slices(cells.modes() - 1);
   parallel_for(slices.size(), [&](size_t mode, int /*slot*/) {
-    absl::flat_hash_map<Key, double> sums(glimpse.pieces.size());
-    for (const tensor::Piece& piece : glimpse.pieces) {
-      const double gain = std::pow(value(piece.after), 2) - std::pow(value(piece.before), 2);
-      const double energy = gain * glimpse.step;
-      sums[cells.labels(mode)[piece.cell[mode]]] += energy;
-    }
+    absl::flat_hash_map<Key, double> sums(sampled.size());
+    for (const auto& [cell, share] : sampled) sums[cells.labels(mode)[cell[mode]]] += share;
     slices[mode].assign(sums.begin(), sums.end());
     keep_heaviest(slices[mode], grain.most_heavy[mode]);
     std::ranges::sort(slices[mode]);
@@ -220,11 +246,12 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   team.sum(totals);
   const auto [pieces, energy] = totals;
   const Grain grain(pieces, what);
-  // Much of the energy of raw counts is in a few cells, which a glimpse would miss.
+  // Much of the energy of raw counts is in a few cells, so a sample of labels would misjudge it.
   if (!grain.pays || cells.values() == tensor::Values::kCount) return std::nullopt;
 
   const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size());
-  const Choice choice(heavy_labels(team, cells, glimpse, energy, grain), grain, seed);
+  const Sampled sampled = sample_energy(cells, glimpse, energy / pieces, seed);
+  const Choice choice(heavy_labels(team, cells, sampled, energy, grain), grain, seed);
   const double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {
                         return choice.keeps(cells, piece);
                       });

@@ -77,6 +77,24 @@ TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
   EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);
 }
 
+// Pairs of hosts with a few huge counts, beside a weak service that holds the other components.
+TEST(Miniature, PatternsOfFewLargeCellsGetComponents) {
+  constexpr uint64_t kPairs = 4;
+  for (const auto [members, hours] : {std::pair<size_t, uint64_t>(1, 1), {3, 4}}) {
+    study::Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
+    for (uint64_t hour = 0; hour < kHours; ++hour) replay.round(large_hour(hour));
+    refresh_now(replay);
+    tensor::Entries pairs(4);
+    for (uint64_t pair = 3'000'000; pair < 3'000'000 + kPairs; ++pair) {
+      for (uint64_t hour = 0; hour < hours; ++hour)
+        pairs.append({key(pair), key(pair), key(pair), key(hour)}, 1e18);
+    }
+    replay.ingest(pairs);
+    for (uint64_t pair = 3'000'000; pair < 3'000'000 + kPairs; ++pair)
+      EXPECT_NEAR(predicted(replay, {key(pair), key(pair), key(pair), key(0)}), std::log(1e18), 1);
+  }
+}
+
 TEST(Miniature, IsNotMadeIfMostLabelsAreHeavy) {
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);

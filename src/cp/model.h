@@ -72,6 +72,10 @@ struct Summary {
   Accounts accounts;
 };
 
+// A component in a time bin. See mend.h.
+using Growth = std::pair<ComponentId, Key>;
+
+struct EarlyHost;
 class Settled;
 struct Waiting;
 struct Watch;
@@ -89,7 +93,11 @@ struct Model {
   // The last model before this one whose gate was open, with only its summary and rows. It is what
   // readers know while rounds behind a closed gate bend the components. It may be null.
   std::shared_ptr<const Model> shown;
-  bool unmended = false;  // See mend.h. It is the same on every member.
+  // The hosts that this member saw come early, oldest first, and what has grown in the bins that it
+  // owns. See mend.h. The list may be null.
+  std::shared_ptr<const std::vector<EarlyHost>> early;
+  std::vector<Growth> grown;
+  bool unmended = false;  // Some member has seen growth. It is the same on every member.
   double patience = 1;    // Scales how much may wait. It is the same on every member.
 };
 

@@ -13,6 +13,7 @@
 #include "cp/row_ops.h"
 #include "cp/step.h"
 #include "cp/sums.h"
+#include "cp/waiting.h"
 
 namespace tidecp::cp {
 namespace {
@@ -117,11 +118,14 @@ class Round {
       : layout_(context,
                 Layout::pays_to_narrow(context.team, changes) ? changes.narrowed() : changes),
         mixed_(context.settings.mixed),
+        model_(model),
         before_(model.summary),
         next_(model),
         rows_(layout_.read(model)),
         cache_(unflattened(before_.grams, before_.ids.size())) {
     layout_.share(rows_);
+    if (!mixed_)
+      next_.early = may_lag(context, model) ? nullptr : early_hosts(model, layout_, rows_);
   }
 
   // Given the residual that interim rounds left, it is a large one.
@@ -172,17 +176,18 @@ class Round {
     layout_.mttkrp(rows_, mode, mttkrp, sweep);
     const bool is_time = mode == layout_.modes() - 1;
     const bool watches = is_time && !mixed_;
-    Small inners = Small::Zero(watches ? 3 : 2, 1);  // The third counts members with a grown bin.
+    Small inners = Small::Zero(watches ? 3 : 2, 1);  // The third counts what has grown.
     if (is_time && !before_.usual_bin.empty()) {
       inners(0) = totals(mttkrp).dot(as_vector(before_.usual_bin));
     }
     Matrix& rows = rows_.own[mode];
     const Matrix bins = watches ? rows : Matrix();
     auto [move, inner] = step_rows(rule_for(before_, cache_, mode), mttkrp, rows);
-    const auto was_open = [&](size_t i) {
-      return next_.rows.contains(mode, layout_.keys(mode)[i]);
-    };
-    if (watches && has_grown(before_, bins, rows, was_open)) inners(2) = 1;
+    if (watches) {
+      const std::vector<Growth> grown = growth(model_, layout_.keys(mode), bins, rows);
+      next_.grown.insert(next_.grown.end(), grown.begin(), grown.end());
+      inners(2) = grown.size();
+    }
     if (last) {
       inners(1) = inner;
     } else {
@@ -203,6 +208,7 @@ class Round {
 
   Layout layout_;
   const bool mixed_;
+  const Model& model_;
   const Summary& before_;
   Model next_;
   Shards rows_;

@@ -53,17 +53,19 @@ TEST_P(RowsAndIdsTest, ANewHostGetsItsRowWithItsPatternsFirstCellsOfAnOpenHour) 
   EXPECT_NEAR(predicted(replay, {key(9999), key(100), key(1), key(9)}), 0.1, 0.02);
 }
 
-TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
-  const auto calls = [](uint64_t service, uint64_t first, uint64_t end, uint64_t hour) {
-    Entries entries(4);
-    for (uint64_t i = 2 * first; i < 2 * end; ++i)
-      entries.append({key(1000 * service + i / 2), key(10 * service + i % 2), key(1), key(hour)},
-                     1);
-    return entries;
-  };
+// Some of a service's clients call its two servers.
+Entries calls(uint64_t service, uint64_t first, uint64_t end, uint64_t hour) {
+  Entries entries(4);
+  for (uint64_t i = 2 * first; i < 2 * end; ++i)
+    entries.append({key(1000 * service + i / 2), key(10 * service + i % 2), key(1), key(hour)}, 1);
+  return entries;
+}
+
+// Twelve services in twenty hours. The first has yet to begin the last hour.
+Replay before_a_service_begins(size_t members) {
   Replay replay({.settings = {.rank = 12, .effort = 0.1},
                  .values = tensor::Values::kBinary,
-                 .members = GetParam()});
+                 .members = members});
   Entries before(4);
   for (uint64_t hour = 0; hour < 20; ++hour) {
     before.append(noise(2000, hour, 100'000, hour));
@@ -71,11 +73,32 @@ TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
       before.append(calls(service, 0, 60, hour));
   }
   replay.ingest(before);
+  return replay;
+}
+
+TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
+  for (const bool refresh_between : {false, true}) {
+    Replay replay = before_a_service_begins(GetParam());
+    replay.round(calls(1, 60, 61, 19));
+    if (refresh_between) refresh_now(replay);
+    for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
+    ASSERT_NE(need(replay.summary()), Need::kRefreshNow);
+    // It sends what its peers do, in one of the twenty hours.
+    EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+  }
+}
+
+TEST(Mending, CostsOnlyWhatTheEarlyHostsNeed) {
+  Replay replay = before_a_service_begins(3);
+  const auto bytes_for = [&](const Entries& batch) {
+    const uint64_t before = replay.costs().rounds.traffic.bytes;
+    replay.round(batch);
+    return replay.costs().rounds.traffic.bytes - before;
+  };
+  const uint64_t usual = bytes_for(calls(2, 60, 63, 19));
   replay.round(calls(1, 60, 61, 19));
-  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
-  ASSERT_NE(need(replay.summary()), Need::kRefreshNow);
-  // It sends what its peers do, in one of the twenty hours.
-  EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+  for (uint64_t first = 0; first < 60; first += 3)
+    EXPECT_LT(bytes_for(calls(1, first, first + 3, 19)), 2 * usual) << first;
 }
 
 TEST_P(RowsAndIdsTest, AHugeCountRetiresNoPatternThatItDoesNotTouch) {

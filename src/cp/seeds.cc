@@ -17,6 +17,10 @@ namespace {
 // The first two modes hold the hosts at the two ends of a flow.
 constexpr std::array kHostModes{0, 1};
 
+// A cell with so many times the mean energy is sampled by its size, or a pattern of a few such
+// cells would get no seed. That adds at most one part in as many to the sample.
+constexpr double kLargeCell = 16;
+
 struct Missed {
   std::array<tensor::Index, kMaxModes> index;
   uint64_t hash;  // The sum of a hash for each mode.
@@ -261,7 +265,7 @@ tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
   std::array<double, 1> pieces{static_cast<double>(layout.cells().pieces())};
   layout.team().sum(pieces);
   const double share = cells * layout.team().size() / std::max(pieces[0], 1.0);
-  return layout.cells().sample(std::min(share, 1.0), seed);
+  return layout.cells().sample(std::min(share, 1.0), seed, kLargeCell);
 }
 
 std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,

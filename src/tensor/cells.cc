@@ -5,6 +5,7 @@
 #include "tensor/block_kernels.h"
 #include "tensor/digest.h"
 #include "tensor/label_set.h"
+#include "tensor/large_pieces.h"
 #include "tensor/merge.h"
 #include "tensor/renumbering.h"
 #include "tensor/run_builder.h"
@@ -245,19 +246,22 @@ Cells Cells::filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) 
           })};
 }
 
-Cells Cells::sample(double share, uint64_t seed) const {
+Cells Cells::sample(double share, uint64_t seed, double large) const {
   if (share >= 1) return merged();
   const auto salt = static_cast<uint32_t>(mix(seed + 1));
   const auto below = static_cast<uint32_t>(share * 0x1p32);
+  const double least = energy() != 0 ? large * std::abs(energy()) / pieces() : HUGE_VAL;
+  const LargePieces by_size{least, least / share, seed};
   const auto draw = [&](const Run& run) {
     RunBuilder builder(kind_of(*this), 0);
     Block block{};
     for (size_t b = 0; b < run.blocks(); ++b) {
       run.read_ahead(b);
       run.decode_indexes(b, block);
-      draw_cells(block, modes(), salt, below).for_each([&](size_t i) {
-        builder.add(run.at(b * kBlockCells + i));
-      });
+      Marks drawn = draw_cells(block, modes(), salt, below);
+      const Marks more = by_size.draw(run, b);
+      std::ranges::transform(drawn.words, more.words, drawn.words.begin(), std::bit_or());
+      drawn.for_each([&](size_t i) { builder.add(run.at(b * kBlockCells + i)); });
     }
     return builder.finish();
   };

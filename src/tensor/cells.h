@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <cmath>
 #include <memory>
 #include <span>
 #include <vector>
@@ -92,7 +93,8 @@ class Cells {
   Cells filter(absl::FunctionRef<bool(const Block& block, size_t i)> keep) const;
 
   // About `share` of the cells, each with all of its pieces, merged, with the same labels.
-  Cells sample(double share, uint64_t seed) const;
+  // A piece with over `large` times the mean energy also comes by itself, the likelier the larger.
+  Cells sample(double share, uint64_t seed, double large = HUGE_VAL) const;
 
   // Calls visitor(block, slot) for every block, inside a parallel_for. Which blocks a slot gets,
   // and in what order, does not depend on timing.

@@ -178,6 +178,15 @@ void Run::decode_counts(size_t block, const Marks& marks, Pieces& out) const {
   });
 }
 
+bool Run::may_exceed(size_t block, double value) const {
+  const Columns column = columns(block);
+  const auto may = [&](Coding counts) {
+    return counts.style == Style::kDoubles ||
+           ValueTable::of(kind_.values)(static_cast<double>(counts.most())) > value;
+  };
+  return may(column.after.coding) || may(column.before.coding);
+}
+
 void Run::append_blocks(size_t first, size_t end, Table& table) const {
   size_t row = table.size();
   table.resize(row + (end - first) * kBlockCells);
