@@ -7,12 +7,12 @@
 **Cause:** It is solved while its component is still zero in that hour, and later rounds do not name it. Only a full refresh
 mends that, and a trickle started none.
 
-**Fix:** Below a million cells, a round that makes a component grow in an open bin solves the hosts again from all cells (`cp::mend`).
+**Fix:** Below a million cells, a round that makes a component grow in an open bin solves its new hosts again from their cells (`cp::mend`).
 So the host has its row in the first version that covers its peers. Before that its least-squares row is zero, or nearly. In a larger
 tensor it waits for a full refresh, as the other rows of [K8](K8.md) do.
 
 **Test:** `src/cp/rows_and_ids_test.cc`, `ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome`.
 
-**Cost:** Two passes over a small tensor's cells, in many of the rounds that fill a bin.
+**Cost:** Two more passes over each batch of a small tensor, and the rows that the new hosts' cells name. At first it [shipped all rows](small_batches_reship_all_rows.md).
 
 **Wrong guesses:** The first fix was [a full refresh under a trickle](trickle_keeps_campaign_without_component.md), which left the row zero for 10 s.
