@@ -22,8 +22,11 @@ def nfdump(odd_row: str) -> Row:
 
 def zeek(i: int, is_odd: bool) -> str:
     ends = {"id.orig_h": "10.0.0.1", "id.orig_p": 40000, "id.resp_h": f"10.1.0.{i}", "id.resp_p": 443}
-    more = {"_path": "quic", "version": "1", "history": "ISishIH"} if is_odd else {"_path": "conn", "proto": "tcp"}
-    return json.dumps({"ts": 1767225600 + i, "uid": f"C{i}"} | ends | more) + "\n"
+    more: dict[str, object] = (
+        {"_path": "quic", "version": "1", "history": "ISishIH"} if is_odd else {"_path": "conn", "proto": "tcp"}
+    )
+    query: dict[str, object] = {"_path": "dns", "proto": "udp", "id.resp_p": 53, "query": "example.com"}
+    return "".join(json.dumps({"ts": 1767225600 + i, "uid": f"C{i}"} | ends | it) + "\n" for it in (more, query))
 
 
 KINDS = {
