@@ -48,6 +48,9 @@ class Shelf {
   // Whether it would take a stripe like the last one that it refused, if that was lately.
   bool has_room();
 
+  // Whether a part of what it holds could be written again, as a change of members needs.
+  bool has_room_to_rewrite() { return has_room(used_bytes_ / 4, Patience::kThorough); }
+
  private:
   // A file is deleted when only `volumes_` still points to it, and it has no unread part.
   struct Volume {

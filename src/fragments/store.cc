@@ -132,5 +132,6 @@ uint64_t Store::used_bytes() const { return parts_->shelf.used_bytes(); }
 bool Store::fails_writes() const { return parts_->shelf.fails_writes(); }
 
 bool Store::has_room() { return parts_->shelf.has_room(); }
+bool Store::has_room_to_rewrite() { return parts_->shelf.has_room_to_rewrite(); }
 
 }  // namespace tidecp::fragments

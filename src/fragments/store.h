@@ -73,6 +73,7 @@ class Store {
 
   // Whether this node's disk would take a stripe. It may release the lock.
   bool has_room();
+  bool has_room_to_rewrite();  // See Shelf.
 
  private:
   struct Parts;

@@ -149,6 +149,7 @@ void Presence::look_into_failure() {
 
 leader::Report Presence::compose_report() {
   const bool disk_full = !site_.log.has_room();
+  const bool disk_is_spent = disk_full && !site_.log.has_room_to_rewrite();
   const engine::Progress& progress = worker_.progress();
   // The gate may close for a moment in every round, while versions keep coming.
   const Version latest = site_.ledger.state().latest_version();
@@ -186,7 +187,8 @@ leader::Report Presence::compose_report() {
           .delay = {prober_.delay()},
           .storing_for = {site_.log.storing_for()},
           .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
-          .footprint = {memory_.footprint()}};
+          .footprint = {memory_.footprint()},
+          .disk_is_spent = {disk_is_spent}};
 }
 
 }  // namespace tidecp::node

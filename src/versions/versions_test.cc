@@ -476,7 +476,7 @@ TEST(Vault, RowsThatWereReadBackStayOnlyWhileTheyFit) {
                        .read =
                            [&](const Holding& share) {
                              restored.push_back(share.version);
-                             return rows;
+                             return factors::Rows(rows);
                            }});
   for (const Version version : {1, 1, 2, 3, 3, 1}) {
     world.call(0, [&] { EXPECT_TRUE(holder.read(ReadRows{{version, 1, 0}, 0, keys}).at(0)); });

@@ -28,7 +28,7 @@ bool have_disk_without(NodeId node, const ledger::State& state, const Reports& r
     if (voter == node || !is_staying(voter, state)) continue;
     ++staying;
     const auto report = reports.find(voter);
-    if (report != reports.end() && report->second.disk_full) ++full;
+    if (report != reports.end() && report->second.disk_is_spent.value) ++full;
   }
   return full == 0 || 2 * full < staying;
 }

@@ -54,6 +54,7 @@ struct Report {
   wire::Added<Duration> storing_for;             // See fragments::Store::storing_for().
   wire::Added<std::optional<NodeId>> lost_from;  // In `stuck_in`. See net::Failure.
   wire::Added<Footprint> footprint;
+  wire::Added<bool> disk_is_spent;  // See fragments::Shelf::has_room_to_rewrite().
 };
 
 // The newest from each node.

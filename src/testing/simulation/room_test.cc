@@ -57,6 +57,19 @@ TEST_F(Room, ARemovalIsRefusedWhileMostOtherDisksAreFull) {
   enlarge(0);
 }
 
+TEST_F(Room, ARemovalGoesOnWhileDisksOnlyLackTheRoomForBatches) {
+  found(4);
+  ASSERT_FALSE(state().is_drained(3));
+  for (const NodeId node : {0, 1}) {
+    drive(node).conditions().capacity_bytes =
+        drive(node).used_bytes() + cluster().options().log.reserve_bytes * 7 / 4;
+  }
+  ASSERT_TRUE(world().run_until([&] { return !state().refusing.empty(); }, 30s, 100ms));
+  ask_to_remove(3);
+  await_removal(3);
+  for (const NodeId node : {0, 1}) enlarge(node);
+}
+
 TEST_F(Room, AVersionOutlastsTwoRemovalsInARow) {
   found(4);
   demand_progress(cluster(), clients(), {0});
