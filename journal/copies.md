@@ -12,7 +12,7 @@ After a restore in place, the undone history could also outvote the restored one
    disk is damaged, or was moved and has no witness. It then counts as damaged, so a clone of whole disks needs a resume too.
 2. **A resume commits where everybody is.** Those present say so themselves. An absent member of a copy gets the address in `--peers`, or none.
 3. **A resume commits a new id.** The log keeps the last 48, its *lineage*. A node takes requests only under its committed id or a later one of the same lineage.
-   So a node that missed the resume can be caught up, and cannot stand or lead against it. It is admitted only if it has the listed address, or its own log does.
+   So a node that missed the resume can be caught up, and cannot stand or lead against it. It is admitted only if it has the listed address, or its own log has that and the member's last boot.
 4. **Any other new address is committed by the leader**, which learns it from that node's acks.
 5. **A node that is heard at its listed address keeps its place** (`env/os/tcp_network.cc`). Another caller in its name is turned away, unless it is a later incarnation.
    So is a caller from an address that the member has left, if its log is from before that.

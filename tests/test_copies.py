@@ -235,6 +235,42 @@ def test_a_node_that_missed_a_resume_returns_at_a_new_address(machines: Machines
     assert machines.publish(absent, "late") == {"early", "late"}
 
 
+@pytest.mark.parametrize("replaced", ["before a resume", "after a restore"])
+def test_a_replaced_machine_is_turned_away_at_a_new_address(machines: Machines, replaced: str) -> None:
+    *two, old = machines.found(3)
+    machines.publish(old, "early")
+    if replaced == "after a restore":  # The old machine's log is then longer than the cluster's.
+        kill(two)
+        for node in two:
+            node.back_up()
+        start(two)
+        for day in range(15):
+            machines.publish(old, f"undone-{day}")
+        kill([*two, old])
+        for node in two:
+            node.restore()
+        start(two)
+        machines.resume(two)
+    kill([old])
+    new = machines.joiner(two, "--replace", 2)
+    new.set_flag("--peer-port", flag(old, "--peer-port"))
+    new.start()
+    machines.await_up([*two, new])
+    machines.publish(new, "later")
+    kill([new])
+    if replaced == "before a resume":
+        reboot(two)
+        start(two)
+        machines.resume(two)
+    machines.readdress(old)
+    old.set_flag("--peers", ",".join(map(address, [*two, old])))
+    old.start()
+    eventually("its refusal", lambda: "belong to different clusters" in said(old))
+    assert addresses(machines, two[0])[2] == address(new)
+    new.start()
+    machines.await_up([*two, new])
+
+
 def test_up_resumes_a_copy_whose_cluster_gained_one_node_and_lost_another(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

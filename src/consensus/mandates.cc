@@ -7,6 +7,9 @@
 namespace tidecp::consensus {
 namespace {
 
+// Every node of a new cluster may ask for the time at once.
+constexpr size_t kClocksAsked = 5;
+
 // How far the middle one of some clocks is ahead of this node's. Of two it is the later. A second
 // may be no more than the time that an answer took.
 int64_t middle_lead(std::vector<int64_t> leads) {
@@ -42,6 +45,28 @@ void Mandates::found() { carry_out({}); }
 
 std::optional<Shortfall> Mandates::resume(Bytes packed_old_record, bool only_copies) {
   return carry_out({std::move(packed_old_record), only_copies});
+}
+
+int64_t Mandates::middle_wall_seconds() {
+  Env& env = rpc_.env();
+  const Members members = driver_.raft().log().members();
+  net::Calls<Inquiry> calls(rpc_);
+  size_t asked = 0;
+  for (const Member& member : members) {
+    if (!member.voter) continue;
+    calls.add(member.id, {});
+    if (++asked == kClocksAsked) break;
+  }
+  std::vector<int64_t> leads;
+  const Time deadline = env.now() + Timing(members.size()).longest_election_timeout();
+  for (; asked > 0; --asked) {
+    const auto answer = calls.next(deadline);
+    if (!answer) break;
+    if (answer->reply && answer->reply->background.value) {
+      leads.push_back(answer->reply->background.value->wall_seconds - env.wall_seconds());
+    }
+  }
+  return env.wall_seconds() + middle_lead(std::move(leads));
 }
 
 Mandates::Account Mandates::own_account() const {

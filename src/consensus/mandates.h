@@ -16,6 +16,7 @@ class Mandates {
   // These are described in Consensus.
   void found();
   std::optional<Shortfall> resume(Bytes packed_old_record, bool only_copies);
+  int64_t middle_wall_seconds();
 
  private:
   struct Inquiry;

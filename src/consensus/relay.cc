@@ -110,11 +110,12 @@ bool Relay::needs_copies(const Raft& raft, NodeId to) const {
   return waiting_since_ && now > *waiting_since_ + kUsualWait;
 }
 
-// They go through the members that follow `to`.
+// They go through other members, drawn anew each time if there are too many.
 template <class Any>
 void Relay::send_copies(const Members& members, NodeId to, const Any& message) {
   if (Any::kLane != Lane::kControl || wire::encode(message).size() > kMostCopiedBytes) return;
-  const size_t first = std::ranges::upper_bound(members, to, {}, &Member::id) - members.begin();
+  size_t first = std::ranges::upper_bound(members, to, {}, &Member::id) - members.begin();
+  if (members.size() > kMostCopies + 1) first = rpc_.env().random() % members.size();
   for (size_t i = 0; i < std::min(members.size(), kMostCopies); ++i) {
     const NodeId carrier = members[(first + i) % members.size()].id;
     if (carrier != to && carrier != rpc_.self()) transmit({&to, 1}, {Any::kLane, carrier}, message);

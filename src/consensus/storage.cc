@@ -47,13 +47,20 @@ struct Testimony {
   wire::Added<uint64_t> generation;
 };
 
-std::optional<Testimony> testimony_of(Witness& witness) {
-  const std::optional<Bytes> bytes = witness.read();
+std::optional<Testimony> decode_testimony(const std::optional<Bytes>& bytes) {
   try {
     return bytes ? std::optional(wire::decode<Testimony>(*bytes)) : std::nullopt;
   } catch (const Error&) {
     return Testimony();
   }
+}
+
+// Release 0.4.0 cannot see this release's witness, and leaves one of its own even if it stops at
+// once. That says nothing new while the log is as this release left it.
+std::optional<Testimony> testimony_of(Witness& witness) {
+  const std::optional<Testimony> found = decode_testimony(witness.read());
+  const std::optional<Testimony> own = decode_testimony(witness.read_unused());
+  return own && found && own->chain == found->chain ? own : found;
 }
 
 Bytes mark_of(uint64_t salt) { return {reinterpret_cast<const char*>(&salt), sizeof salt}; }

@@ -101,6 +101,9 @@ class Network {
   // That is 0 while the address is being changed.
   virtual void set_home(NodeId /*member*/, const std::string& /*address*/, uint64_t /*as_of*/) {}
 
+  // The member's last boot that the committed log has. The member may be this node.
+  virtual void set_last_boot(NodeId /*member*/, BootId /*boot*/) {}
+
   // Never waits. A message to this node itself is delivered later, like any other.
   virtual void send(NodeId to, Lane lane, Bytes message) = 0;
 
@@ -181,6 +184,9 @@ class Witness {
   // cannot, take_over() makes that witness this release's.
   virtual bool is_borrowed() const { return false; }
   virtual void take_over() {}
+
+  // This release's own witness, which lies unused while the other is borrowed.
+  virtual std::optional<Bytes> read_unused() { return std::nullopt; }
 };
 
 enum class Priority : uint8_t { kNormal, kBackground };

@@ -74,9 +74,11 @@ Bytes Ledger::resumption(int64_t now) {
   return encode(Record(renumber_at(now, born, state_.next_version(), env_.random())));
 }
 
+// It is dated a day early, so that clocks which were all set to a wrong time zone do no harm.
 void Ledger::record_birth() {
-  const int64_t now = env_.wall_seconds();
-  if (state_.awaits_birth() && is_plausible(now)) propose(Birth{now});
+  if (!state_.awaits_birth()) return;
+  const int64_t now = consensus_.middle_wall_seconds();
+  if (state_.awaits_birth() && is_plausible(now)) propose(Birth{now - 86'400});
 }
 
 void Ledger::refuse_if_removed() const {
@@ -157,6 +159,7 @@ void Ledger::apply(uint64_t index, BytesView bytes) {
   const auto record = decode<Record>(bytes, upgrade_record);
   const Version before = state_.latest_version();
   state_.apply(index, record);
+  if (const auto* boot = std::get_if<Boot>(&record)) show_last_boot(boot->node);
 
   const Version latest = state_.latest_version();
   if (latest != before) {
@@ -185,6 +188,11 @@ void Ledger::set_members(uint64_t /*index*/, const std::vector<consensus::Member
   state_.set_members(members);
 }
 
+void Ledger::show_last_boot(NodeId member) {
+  const Member* found = state_.roster.find(member);
+  if (found != nullptr) env_.network().set_last_boot(member, found->boot);
+}
+
 std::string Ledger::url_of(NodeId member) const {
   const Member* found = state_.roster.find(member);
   return found != nullptr ? found->url : "";
@@ -205,6 +213,7 @@ void Ledger::restore(uint64_t /*index*/, BytesView snapshot) {
   book.attach(*state_.later.finding_details);
   state_.findings = Shared(std::move(book));
   snapshot_bytes_ = snapshot.size();
+  for (const NodeId member : std::views::keys(state_.roster.members)) show_last_boot(member);
   times_.clear();
   for (const Version version : std::views::keys(state_.versions)) {
     times_[version] = {env_.now(), promised_until(kUnpinnedLife)};

@@ -78,6 +78,7 @@ class Ledger : private consensus::StateMachine {
   Bytes resumption(int64_t now) override;
   Bytes snapshot() override;
   void restore(uint64_t index, BytesView snapshot) override;
+  void show_last_boot(NodeId member);
 
   template <class T>
   T decode(BytesView bytes, T (*upgrade)(uint32_t, BytesView));

@@ -11,6 +11,9 @@ constexpr uint64_t kLeastGap = 1'000'000'000;
 // A node that has just started may not have applied the last few versions in its log.
 constexpr uint64_t kUnappliedVersions = 100'000;
 
+// Two nodes whose clocks are right may still read times this far apart.
+constexpr int64_t kSlackSeconds = 3;
+
 // A clock outside these is surely wrong. The last keeps the numbers below 2^53.
 constexpr int64_t kFirstSecond = 1'600'000'000;
 constexpr int64_t kLastSecond = 6'000'000'000;
@@ -53,7 +56,7 @@ Version number_at(int64_t wall_seconds, int64_t born) {
 // Nobody waits for a clock that is wrong, as one is that lies before the founding or the numbers.
 int64_t seconds_too_early(int64_t wall_seconds, int64_t born, Version next) {
   if (!is_plausible(wall_seconds) || age_at(wall_seconds, born) < 0 ||
-      number_at(wall_seconds + 1, born) <= next) {
+      number_at(wall_seconds + kSlackSeconds, born) <= next) {
     return 0;
   }
   int64_t seconds = 0;
@@ -73,9 +76,12 @@ Skip skip_at(int64_t wall_seconds, uint64_t random) {
   return {random_gap(random), is_plausible(wall_seconds) ? number_at(wall_seconds, 0) : 0};
 }
 
-// It may follow a resume that was cut short, and so gave out no number, by less than the gap.
+// With a `least`, the clock was well ahead of the numbers that its maker had applied. If they have
+// reached it since, a resume of the same moment came first, and the two share one jump.
 Version number_after(const Renumber& renumber, Version next) {
-  return renumber.least > next ? renumber.least : next + renumber.gap;
+  const bool follows_clock =
+      renumber.least != 0 && next < renumber.least + kSlackSeconds * kLeastGap;
+  return follows_clock ? std::max(renumber.least, next) : next + renumber.gap;
 }
 
 Version number_after(const Skip& skip, Version next) {

@@ -37,6 +37,15 @@ TEST(Skip, EachResumeJumpsABillionAndAscendsWhicheverBackupItTakes) {
   }
 }
 
+// The second is made before the first is applied, on a clock that may be a little behind.
+TEST(Skip, TwoResumesAtOnceStayWithTheClock) {
+  for (const int64_t lag : {0, 1, 2}) {
+    const Version first = resumed(5, kNow + 100, 0, kNow);
+    EXPECT_EQ(number_after(renumber_at(kNow + 100 - lag, kNow, 5, 0), first), first);
+    EXPECT_GT(seconds_too_early(kNow + 100 - lag, kNow, first), 0);
+  }
+}
+
 TEST(Skip, NobodyWaitsForAClockThatIsBeforeTheFounding) {
   const Version next = resumed(5, kNow, 0, kNow + kYear);
   EXPECT_EQ(seconds_too_early(kNow + 5, kNow + kYear, next), 0);

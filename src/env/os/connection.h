@@ -39,6 +39,7 @@ struct Preamble {
 struct Home {
   uint64_t address = 0;  // Its checksum, since a greeting is short.
   uint64_t as_of = 0;
+  BootId last_boot = 0;  // See Network::set_last_boot().
 
   bool is_at(std::string_view place) const { return as_of != 0 && address == checksum(place); }
 };

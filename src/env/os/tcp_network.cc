@@ -101,13 +101,20 @@ void TcpNetwork::expect(NodeId peer, const std::string& address, Incarnation com
 
 void TcpNetwork::set_home(NodeId member, const std::string& address, uint64_t as_of) {
   const std::lock_guard lock(mutex_);
-  peers_[member].home = {checksum(address), as_of};
+  Home& home = peers_[member].home;
+  home = {checksum(address), as_of, home.last_boot};
 }
 
-// The resume has retired its incarnation, but has kept its place where it used to be.
+void TcpNetwork::set_last_boot(NodeId member, BootId boot) {
+  const std::lock_guard lock(mutex_);
+  peers_[member].home.last_boot = boot;
+}
+
+// The resume has retired its incarnation, but has kept its place where it used to be. A machine
+// that was replaced at that address does not know the last boot there.
 bool TcpNetwork::has_missed_a_resume_and_moved(const Hello& hello, const Peer& peer) const {
   return descends_from(lineage_, badge_.cluster, hello.badge.cluster) &&
-         hello.home.value.is_at(peer.listed);
+         hello.home.value.is_at(peer.listed) && hello.home.value.last_boot == peer.home.last_boot;
 }
 
 // Across a resume, a caller from after it may catch this node up. One from before it is a member

@@ -28,6 +28,7 @@ class TcpNetwork final : public Network {
   void expect(NodeId peer, const std::string& address, Incarnation committed,
               Incarnation newest) override;
   void set_home(NodeId member, const std::string& address, uint64_t as_of) override;
+  void set_last_boot(NodeId member, BootId boot) override;
   void send(NodeId to, Lane lane, Bytes message) override;
   void dial(NodeId to, Lane lane) override;
   void vouch_for(const std::vector<NodeId>& ascending) override;

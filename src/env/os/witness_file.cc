@@ -73,8 +73,16 @@ int WitnessFile::descriptor() {
   return file_->get();
 }
 
-std::optional<Bytes> WitnessFile::read() {
-  const Bytes bytes = read_small(descriptor(), path_.native());
+std::optional<Bytes> WitnessFile::read() { return read_from(descriptor()); }
+
+std::optional<Bytes> WitnessFile::read_unused() {
+  if (!is_borrowed_ || !fs::exists(path_)) return std::nullopt;
+  const Descriptor own(open(path_.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC), path_.native());
+  return read_from(own.get());
+}
+
+std::optional<Bytes> WitnessFile::read_from(int file) const {
+  const Bytes bytes = read_small(file, path_.native());
   if (!bytes.starts_with(boot_id_) || bytes.size() == boot_id_.size()) return std::nullopt;
   return bytes.substr(boot_id_.size() + 1, static_cast<uint8_t>(bytes[boot_id_.size()]));
 }

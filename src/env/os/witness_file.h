@@ -21,10 +21,12 @@ class WitnessFile final : public Witness {
   void write(BytesView bytes) override;
   bool is_borrowed() const override { return is_borrowed_; }
   void take_over() override;
+  std::optional<Bytes> read_unused() override;
 
  private:
   bool try_open(const std::filesystem::path& path, int flags);
   int descriptor();
+  std::optional<Bytes> read_from(int file) const;
 
   Env& env_;
   const std::filesystem::path path_;

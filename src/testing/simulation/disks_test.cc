@@ -108,6 +108,18 @@ TEST_F(Resumes, OneWrongClockDoesNotSetTheNumbers) {
   }
 }
 
+TEST_F(Resumes, OneWrongClockDoesNotSetTheBirth) {
+  for (const NodeId wrong : {0, 1, 2}) {
+    trial_.emplace(calm_plan(3));
+    for (const NodeId node : {0, 1, 2}) {
+      cluster().machine(node).conditions().wall_skew_seconds = node == wrong ? 1'000'000 : 0;
+    }
+    demand_convergence(cluster(), clients());
+    const int64_t now = cluster().machine((wrong + 1) % 3).wall_seconds();
+    EXPECT_NEAR(state().later.born, now - 86'400, 100);
+  }
+}
+
 TEST_F(Resumes, LatestAndResendsNameNoVersionFromBeforeTheJump) {
   found(3);
   const ledger::BatchId id = clients().new_batch("late");

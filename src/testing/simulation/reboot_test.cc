@@ -35,13 +35,13 @@ class Reboots : public Scenario {
     return lossy;
   }
 
-  // Node 3 hears only node 0, and node 4 only node 1.
-  void reboot_with_cut_links(NodeId nodes) {
+  // Node 3 hears only node `heard`, and node 4 only the next.
+  void reboot_with_cut_links(NodeId nodes, NodeId heard = 0) {
     found(nodes);
     cut_power();
     for (NodeId node = 0; node < nodes; ++node) {
-      if (node != 0) world().fabric().cut(node, 3);
-      if (node != 1) world().fabric().cut(node, 4);
+      if (node != heard) world().fabric().cut(node, 3);
+      if (node != heard + 1) world().fabric().cut(node, 4);
       cluster().start(node);
     }
     demand_progress(cluster(), clients(), all_but({3, 4}));
@@ -111,6 +111,10 @@ TEST_F(Reboots, NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster) {
 }
 
 TEST_F(Reboots, CutLinksThatNoLeaderCouldAvoidOnlyDelayTheCluster) { reboot_with_cut_links(5); }
+
+TEST_F(Reboots, CutLinksOnlyDelayAClusterWhicheverNodesAreStillHeard) {
+  reboot_with_cut_links(13, 1);
+}
 
 // A known issue: journal/bugs/K18.md.
 TEST_F(Reboots, DISABLED_CutLinksOnlyDelayAWideCluster) { reboot_with_cut_links(65); }
