@@ -100,6 +100,8 @@ struct Policy {
 
   int most_contests = 60;
   int most_faint_contests = 8;
+  int most_split_contests = 12;
+  int most_idle_splits = 3;
   double most_idle_contests = 4;
   double growth_for_a_contest = 0.1;  // Each such share of new energy allows another idle one.
   double contest_sweeps = 6;          // About what one takes.
@@ -117,7 +119,7 @@ class Improver {
     const bool roomy = has_room();
     if (roomy && random_contest_is_due(gain)) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
-    if (roomy) gain += search_.split_contest();
+    if (roomy) gain += hold_split_contests();
     const double novelty = std::pow(effort_.growth, agree(crowded()) ? 1 : 2);
     if (agree(rugged())) sweeps_ *= 1 + kPolicy.new_tensor_bonus * novelty;
     const double residual = als_.residual_energy(search_.incumbent());
@@ -201,6 +203,22 @@ class Improver {
           lucky ? kPolicy.settling_sweeps : kPolicy.random_sweeps, kPolicy.settling_sweeps);
       total += gain;
       idle = agree(gain > 0) ? 0 : idle + 1;
+    }
+    return total;
+  }
+
+  // Each tries a component at one random time. So while a component is spare, and a split costs the
+  // model nothing, they go on until several in a row gain nothing.
+  double hold_split_contests() {
+    double total = 0;
+    for (int held = 0, idle = 0; held < kPolicy.most_split_contests; ++held) {
+      const double gain = search_.split_contest();
+      total += gain;
+      if (als_.mixed()) break;
+      idle = agree(gain > 0) ? 0 : idle + 1;
+      if (idle == kPolicy.most_idle_splits ||
+          exceeds(losses(search_.incumbent().grams).front(), kPolicy.some_gain))
+        break;
     }
     return total;
   }

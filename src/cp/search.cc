@@ -42,7 +42,6 @@ constexpr double kClearWin = 0.1;
 constexpr double kWellAhead = 0.3;
 constexpr double kLuckyWin = 0.5;
 constexpr double kRehearsedWin = 0.3;  // A miniature's chance gives up to a third of this.
-constexpr double kSplitPromise = 0.3;  // Beyond what the weakest component holds.
 
 // An escape's ALS stops once a sweep moves the fit by under this share of itself.
 constexpr double kEscapeTolerance = 3e-4;
@@ -217,7 +216,7 @@ double Search::split_contest() {
   std::vector<Split> splits = find_splits(scouted(), explained(), incumbent_.grams, tried_, ++seed_,
                                           als_.mean_energy(), weights());
   const double least =
-      layout.team().agree(losses(incumbent_.grams).front() + kSplitPromise * allowance());
+      layout.team().agree(least_split(splits, losses(incumbent_.grams), allowance()));
   std::erase_if(splits, [&](const Split& split) { return split.gain <= least; });
   if (splits.empty()) return 0;
 

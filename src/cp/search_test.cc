@@ -96,5 +96,29 @@ TEST(TinyTensorTest, OverlappingServicesKeepThePromiseWhetherTheyComeWithTheNois
   }
 }
 
+// Each neighbour shares nine tenths of a service's labels. What one leaves unexplained is little,
+// and seeds fall on the noise.
+TEST(Splits, ThatEachGainLittleAreMadeTogether) {
+  const auto service = [](uint64_t k, uint64_t shift) {
+    tensor::Entries entries(4);
+    for (uint64_t i = 0; i < 10 * 10 * 10 * 18; ++i) {
+      const uint64_t base = 1'000'000 + 100 * k + shift;
+      entries.append({key(base + i % 10), key(base + i / 10 % 10), key(base + i / 100 % 10),
+                      key(2 * shift + i / 1000)},
+                     1);
+    }
+    return entries;
+  };
+  study::Replay replay({.settings = {.rank = 32, .effort = 0}});
+  tensor::Entries usual(4);
+  for (uint64_t hour = 0; hour < 24; ++hour) usual.append(noise(12'000, hour, 20'000, hour));
+  const double unexplained = usual.size() * std::pow(std::log(2), 2);
+  for (uint64_t k = 0; k < 15; ++k) usual.append(service(k, 0));
+  replay.ingest(usual);
+  for (uint64_t k = 0; k < 8; ++k) replay.ingest(service(k, 1));
+  // Each pair that stays merged costs about 0.003.
+  EXPECT_GE(fit(replay.summary()) / fit(unexplained, replay.summary().energy), 0.984);
+}
+
 }  // namespace
 }  // namespace tidecp::cp

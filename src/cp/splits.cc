@@ -8,6 +8,14 @@
 namespace tidecp::cp {
 namespace {
 
+// In shares of the gate's allowance, and beyond what the components hold that make way: what the
+// splits of a contest must promise, and the least of that which one of them may add.
+constexpr double kPromise = 0.3;
+constexpr double kLeastPart = 0.03;
+
+// A component that holds next to nothing is no loss, so a split that takes its place seldom fails.
+constexpr double kPromiseIfSpare = 0.1;
+
 constexpr size_t kMostTried = 16;
 
 // A scout follows the change in one mode. Two components would follow that in the others too.
@@ -85,6 +93,25 @@ std::vector<Split> find_splits(const Layout& layout, const Shards& explained, co
     found.push_back({split.component, split.time, kGainOverScout * energy});
   }
   return found;
+}
+
+// Splits that each promise little count together, or their losses would add up without bound.
+double least_split(std::span<const Split> splits, std::span<const double> weakest,
+                   double allowance) {
+  std::vector<double> gains(splits.size());
+  std::ranges::transform(splits, gains.begin(), &Split::gain);
+  std::ranges::sort(gains, std::greater());
+  const double needed = std::min(kPromise * allowance, kPromiseIfSpare * allowance + weakest[0]);
+  const double alone = weakest[0] + needed;
+  double least = alone;
+  double promise = 0;
+  for (size_t k = 0; k < std::min(gains.size(), weakest.size()); ++k) {
+    const double bar = weakest[k] + kLeastPart * allowance;
+    if (gains[k] <= bar) break;
+    promise += gains[k] - weakest[k];
+    least = bar;
+  }
+  return promise > needed ? std::min(least, alone) : alone;
 }
 
 }  // namespace tidecp::cp

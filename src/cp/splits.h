@@ -21,4 +21,8 @@ std::vector<Split> find_splits(const Layout& layout, const Shards& explained, co
                                std::span<const Seed> seeds, uint64_t seed, double mean_energy,
                                const Weights& weights);
 
+// What a split must gain to join a contest. `weakest` are the components' losses, ascending. Local.
+double least_split(std::span<const Split> splits, std::span<const double> weakest,
+                   double allowance);
+
 }  // namespace tidecp::cp
