@@ -35,3 +35,6 @@ If only one node has tiles, a version's rows have no second copy in memory. They
 a small node back them up for as long as they fit, since rows grow within an attempt.
 
 Nobody is spared until the whole cluster speaks protocol 5, and the old reserve decides about survivors until then.
+
+A small node that joins between the first version and the first measurement is spared too, since that version may be of any size.
+A test whose joiner came within a second of the load once saw it get tiles. That cause is from reading the code.

@@ -5,7 +5,7 @@
 namespace tidecp::intake {
 
 size_t fewest_heirs(const ledger::State& state) {
-  return ledger::fewest_heirs(state.roster.voters().size(), state.later.spared.size());
+  return ledger::fewest_heirs(state.roster.voters().size(), state.spared_members());
 }
 
 // Room is kept for an even part of the tensor among the nodes that outlast a largest minority. A
@@ -14,8 +14,10 @@ size_t fewest_heirs(const ledger::State& state) {
 void note_failover(const ledger::State& state, MemorySample& sample) {
   const double fewest = fewest_heirs(state);
   const double voters = state.roster.voters().size();
-  const double heirs = std::max(voters - state.later.spared.size(), fewest);
+  const double heirs = std::max(voters - state.spared_members(), fewest);
   sample.failover = sample.even_failover = heirs / fewest;
+  sample.least_room_bytes = state.later.sizing.least_room_bytes;
+  sample.its_share_bytes = state.later.sizing.its_share_bytes;
   if (state.latest() == nullptr) return;
   const double cells = state.latest()->figures.nonzeros;
   sample.expected_bytes = state.later.sizing.tensor_bytes / heirs;

@@ -159,12 +159,30 @@ double Headroom::entry_bytes(uint32_t rank) const {
 }
 
 uint64_t Headroom::spare_entries(uint32_t rank) const {
-  return static_cast<uint64_t>(kPolicy.reserve_memory * usable_ / entry_bytes(rank));
+  const double usable = has_smaller_peer() ? last_->least_room_bytes : usable_;
+  return static_cast<uint64_t>(kPolicy.reserve_memory * usable / entry_bytes(rank));
 }
 
 bool Headroom::is_blind() const { return !known_ && last_ && last_->phase == Phase::kRecovering; }
 
-double Headroom::first_step_bytes() const { return kPolicy.unmeasured_room * room_bytes(); }
+bool Headroom::has_smaller_peer() const {
+  return last_ && last_->least_room_bytes > 0 &&
+         last_->least_room_bytes < kPolicy.smaller_below_room * room_bytes();
+}
+
+// Every owner gets an even part of a batch, so the smallest bounds it. Only that one can tell when
+// it is full, so a little is left until it says so.
+double Headroom::free_bytes() const {
+  const double own = std::max(usable_ - needed_, 0.0);
+  if (!has_smaller_peer()) return own;
+  const double room = last_->least_room_bytes;
+  const double needed = kPolicy.rise_margin * last_->its_share_bytes * last_->failover;
+  return std::min(own, std::max(room - needed, kPolicy.blind_room * room));
+}
+
+double Headroom::first_step_bytes() const {
+  return kPolicy.unmeasured_room * (has_smaller_peer() ? last_->least_room_bytes : room_bytes());
+}
 
 uint64_t Headroom::entries_if_empty(uint32_t rank) const {
   const double bytes_each = with_new_label(rank) * (last_ ? last_->even_failover : 1);
@@ -180,7 +198,7 @@ uint64_t Headroom::bare_entries() const {
 }
 
 uint64_t Headroom::entries_at(double bytes_each) const {
-  double room = std::max(usable_ - needed_, 0.0);
+  double room = free_bytes();
   if (is_blind()) {
     const double expected_room = expected_bytes() > 0 ? room_bytes() - expected_bytes() : 0;
     room = std::min(room, std::max(expected_room, kPolicy.blind_room * usable_));

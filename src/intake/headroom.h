@@ -45,6 +45,10 @@ struct MemorySample {
   // An even share, by what the cluster has recorded of the tensor. 0 if it has not.
   uint64_t expected_bytes = 0;
   uint64_t expected_cells = 0;
+
+  // See ledger::Sizing.
+  uint64_t least_room_bytes = 0;
+  uint64_t its_share_bytes = 0;
 };
 
 // How much more a node can accept, and still run a refresh after it has taken over its part of the
@@ -101,11 +105,11 @@ class Headroom {
   // The same, if they bring no label.
   uint64_t bare_entries() const;
 
-  // The same for a node of this size that holds nothing yet. No measurement changes it.
+  // The same for the smallest owner, if it held nothing yet. No measurement changes it.
   uint64_t entries_if_empty(uint32_t rank) const;
 
   // Whether it has the memory for that many now.
-  bool has_room_as_if_empty() const { return usable_ - needed_ >= first_step_bytes(); }
+  bool has_room_as_if_empty() const { return free_bytes() >= first_step_bytes(); }
 
   // Whether it cannot measure its room, because it is recovering and has not had its share yet.
   bool is_blind() const;
@@ -114,6 +118,8 @@ class Headroom {
   uint64_t spare_entries(uint32_t rank) const;
 
  private:
+  bool has_smaller_peer() const;
+  double free_bytes() const;
   double first_step_bytes() const;
   double expected_bytes() const;
   double entry_bytes(uint32_t rank) const;

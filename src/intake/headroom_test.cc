@@ -52,6 +52,24 @@ TEST_F(HeadroomTest, ARefreshIsReservedForInProportionToTheShare) {
   EXPECT_EQ(headroom_.entries(32), 0);
 }
 
+TEST_F(HeadroomTest, ALargeNodeAcceptsOnlyWhatTheSmallestOwnerCanTake) {
+  see(Phase::kRounds, 50, 0);
+  const uint64_t own = headroom_.entries(32);
+  const uint64_t own_if_empty = headroom_.entries_if_empty(32);
+  const auto beside = [&](uint64_t room_mb, uint64_t share_mb) {
+    sample_.least_room_bytes = room_mb * kMb;
+    sample_.its_share_bytes = share_mb * kMb;
+    see(Phase::kRounds, 50, 0);
+    return headroom_.entries(32);
+  };
+  EXPECT_EQ(beside(950, 500), own);
+  EXPECT_NEAR(beside(95, 0), own / 10.0, 1);
+  EXPECT_LT(headroom_.entries_if_empty(32), own_if_empty / 10);
+  EXPECT_NEAR(beside(95, 38), own / 20.0, 1);
+  EXPECT_GT(beside(95, 90), 0);
+  EXPECT_FALSE(headroom_.is_full());
+}
+
 TEST_F(HeadroomTest, TheRiseOfANodeThatIsBeingFilledIsNotScaledWithoutBound) {
   see(Phase::kRounds, 100, 2);
   see(Phase::kRefreshing, 120, 2);

@@ -74,6 +74,9 @@ struct Policy {
   // Entries that would enlarge a share by more than `epoch_share` get only this part of the room.
   double unmeasured_room = 0.4;
 
+  // A peer with less than this share of a node's room is of a smaller kind.
+  double smaller_below_room = 0.9;
+
   // About what a node holds when it starts.
   double empty_node_bytes = 20e6;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/capacity.h"
+
 namespace tidecp::node {
 namespace {
 
@@ -61,10 +63,12 @@ void hand_over(const engine::Site& site, Presence& presence, const Copies& copie
     if (consensus.leader()) led_at = env.now();
     const std::vector<NodeId> staying = heirs(state, self);
     const Duration silence = leader::silence_limit(state.roster.members.size());
-    const auto takes_tiles = [&](NodeId node) { return !state.later.spared.contains(node); };
+    const size_t takers = std::ranges::count_if(staying, [&](NodeId node) {
+      return !state.later.spared.contains(node) && !state.later.spared_away.contains(node);
+    });
     switch (next_move({.has_arrived = presence.has_arrived(),
                        .others_suffice = 2 * staying.size() > state.roster.voters().size() &&
-                                         std::ranges::any_of(staying, takes_tiles),
+                                         leader::can_inherit(takers, state),
                        .is_leaderless = env.now() > led_at + silence,
                        .is_stalled = env.now() > progressed_at + kStallLimit,
                        .is_announced = state.is_stopping(self),

@@ -15,6 +15,7 @@ constexpr double kMargin = 1.25;  // At most so much more than it needs does a n
 struct Deal {
   fragments::NodeSet spared;
   double capacity = 0;
+  double room_each = 0;
 };
 
 fragments::NodeSet find_owners(const ledger::State& state) {
@@ -38,7 +39,11 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
   const fragments::NodeSet owners = find_owners(state);
   std::vector<NodeId> by_room(workers.begin(), workers.end());
   std::ranges::stable_sort(by_room, {}, [&](NodeId node) { return room_of(node, reports); });
-  const double tensor = state.later.sizing.tensor_bytes;
+  // The first measurement comes a moment after the first version, which may be of any size.
+  const ledger::Sizing& sizing = state.later.sizing;
+  const bool is_unknown =
+      sizing.tensor_bytes == 0 && sizing.least_room_bytes > 0 && owners.size() > 0;
+  const double tensor = is_unknown ? HUGE_VAL : sizing.tensor_bytes;
   Deal best;
   std::pair best_merit(-1.0, -1.0);
   fragments::NodeSet spared;
@@ -48,7 +53,7 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
     const size_t left = ledger::fewest_heirs(state.roster.members.size(), spared.size());
     const std::pair merit(std::min(capacity, tensor), std::min(room * left, kMargin * tensor));
     if (merit > best_merit) {
-      best = {spared, capacity};
+      best = {spared, capacity, room};
       best_merit = merit;
     }
     if (owners.contains(smallest)) break;
@@ -74,10 +79,9 @@ bool suffice_by_reports(std::span<const NodeId> workers, size_t voters, const Re
          });
 }
 
-}  // namespace
-
-std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports) {
-  if (state.roster.protocol() < kLevel5 || state.latest() == nullptr) return std::nullopt;
+// The first two figures of a record, if every owner can tell.
+std::optional<ledger::Sizing> measure_tensor(const ledger::State& state, const Reports& reports) {
+  if (state.latest() == nullptr) return std::nullopt;
   const fragments::NodeSet owners = find_owners(state);
   ledger::Sizing next{.planned_bytes = UINT64_MAX};
   uint64_t least_room = UINT64_MAX;
@@ -92,9 +96,40 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
   }
   if (next.planned_bytes == 0)
     next.planned_bytes = planned_before(state, owners.size(), least_room);
+  return next;
+}
+
+// Of the smallest node that takes tiles, if all of those have reported.
+std::optional<Footprint> smallest_footprint(const ledger::State& state, const Reports& reports) {
+  const auto heirs = state.heirs();
+  const auto has_reported = [&](NodeId node) { return reports.contains(node); };
+  if (heirs->empty() || !std::ranges::all_of(*heirs, has_reported)) return std::nullopt;
+  const auto room = [&](NodeId node) { return room_of(node, reports); };
+  return reports.at(std::ranges::min(*heirs, {}, room)).footprint.value;
+}
+
+// Nodes that have kept the room go on, whatever they have measured since.
+double needed_bytes(const ledger::Sizing& sizing, double margin = 1) {
+  return std::min(margin * sizing.tensor_bytes, kAlike * sizing.planned_bytes);
+}
+
+}  // namespace
+
+std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports) {
+  if (state.roster.protocol() < kLevel5) return std::nullopt;
   const ledger::Sizing& recorded = state.later.sizing;
+  ledger::Sizing next = recorded;
+  if (const auto measured = measure_tensor(state, reports)) {
+    next.tensor_bytes = measured->tensor_bytes;
+    next.planned_bytes = measured->planned_bytes;
+  }
+  if (const auto smallest = smallest_footprint(state, reports)) {
+    next.least_room_bytes = smallest->room_bytes;
+    if (smallest->share_bytes > 0) next.its_share_bytes = smallest->share_bytes;
+  }
   const bool is_new = differs(recorded.tensor_bytes, next.tensor_bytes) ||
-                      differs(recorded.planned_bytes, next.planned_bytes);
+                      differs(recorded.planned_bytes, next.planned_bytes) ||
+                      differs(recorded.least_room_bytes, next.least_room_bytes);
   return is_new ? std::optional(next) : std::nullopt;
 }
 
@@ -111,12 +146,23 @@ bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,
   }
   const fragments::NodeSet owners = find_owners(state);
   return owners.count_in(fragments::NodeSet(workers)) == owners.size() ||
-         best_deal(workers, state, reports).capacity >=
-             std::min<double>(sizing.tensor_bytes, kAlike * sizing.planned_bytes);
+         best_deal(workers, state, reports).capacity >= needed_bytes(sizing);
+}
+
+bool can_inherit(size_t heirs, const ledger::State& state) {
+  const ledger::Sizing& sizing = state.later.sizing;
+  return heirs > 0 &&
+         (sizing.least_room_bytes == 0 || sizing.least_room_bytes * heirs >= needed_bytes(sizing));
 }
 
 bool can_hold(std::span<const NodeId> workers, const ledger::State& state, const Reports& reports) {
-  return best_deal(workers, state, reports).capacity >= state.later.sizing.tensor_bytes;
+  const ledger::Sizing& sizing = state.later.sizing;
+  const Deal deal = best_deal(workers, state, reports);
+  const auto stays = [](const auto& entry) { return !entry.second.leaving; };
+  const size_t members = std::ranges::count_if(state.roster.members, stays) - 1;
+  const size_t left = ledger::fewest_heirs(members, deal.spared.size() + state.spared_members());
+  return deal.capacity >= sizing.tensor_bytes &&
+         deal.room_each * left >= needed_bytes(sizing, kMargin);
 }
 
 }  // namespace tidecp::leader

@@ -21,7 +21,11 @@ fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::
 bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,
                    const Reports& reports);
 
-// Whether the tensor fits these workers as it was last measured.
+// The same for so many that are not spared, by the record alone, so that any node can tell.
+bool can_inherit(size_t heirs, const ledger::State& state);
+
+// Whether the tensor fits these workers as it was last measured, with room for a minority of the
+// members to fail once one more has been removed.
 bool can_hold(std::span<const NodeId> workers, const ledger::State& state, const Reports& reports);
 
 }  // namespace tidecp::leader

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/leader/limits.h"
 #include "cluster/leader/removal.h"
 
 namespace tidecp::leader {
@@ -62,6 +63,12 @@ TEST_F(CapacityTest, ASmallJoinerTakesTilesOnlyIfItHasRoomForThem) {
   EXPECT_EQ(spared(), NodeSet{2});
 }
 
+TEST_F(CapacityTest, ASmallJoinerTakesNoTilesOfATensorThatIsNotMeasuredYet) {
+  found({1000, 1000, 200}, 2);
+  apply(ledger::Sizing{.least_room_bytes = 1000 * kMb});
+  EXPECT_EQ(spared(), NodeSet{2});
+}
+
 TEST_F(CapacityTest, AJoinerThatIsOnlyALittleSmallerRelievesAFullCluster) {
   found({1000, 1000, 950}, 2);
   measure(1500, 0);
@@ -102,6 +109,57 @@ TEST_F(CapacityTest, APairThatWasFullWhenASmallNodeJoinedHasNoRoomForAFailure) {
   measure(900, 0);
   EXPECT_FALSE(goes_on({0, 2}));
   EXPECT_TRUE(goes_on({0, 1}));
+}
+
+TEST_F(CapacityTest, ARemovalLeavesRoomForAMinorityOfTheRest) {
+  found({1000, 1000, 1000, 1000}, 4);
+  measure(350, 3000);
+  EXPECT_TRUE(have_room_without(3, state_, reports_));
+  measure(600, 3000);
+  EXPECT_FALSE(have_room_without(3, state_, reports_));
+}
+
+TEST_F(CapacityTest, AFullClusterCanLoseAMemberThatAddedNoRoom) {
+  found({1000, 1000, 1000, 1000, 1000}, 5);
+  measure(500, 3000);
+  measure(620, 0);
+  EXPECT_TRUE(have_room_without(4, state_, reports_));
+}
+
+TEST_F(CapacityTest, AStopHandsOverOnlyWhatACrashWould) {
+  found({1000, 1000, 100}, 2);
+  apply(ledger::SparingAttempt{{all_}, {2}});
+  measure(450, 2000);
+  EXPECT_TRUE(can_inherit(1, state_));
+  measure(900, 0);
+  EXPECT_FALSE(can_inherit(1, state_));
+  EXPECT_TRUE(can_inherit(2, state_));
+}
+
+TEST_F(CapacityTest, TheSmallestOwnerIsRecordedBeforeAnyShareIsMeasured) {
+  found({4000, 300, 500}, 3);
+  measure(0, 0);
+  EXPECT_EQ(state_.later.sizing.least_room_bytes, 300 * kMb);
+  measure(100, 600);
+  EXPECT_EQ(state_.later.sizing.its_share_bytes, 100 * kMb);
+}
+
+TEST_F(CapacityTest, ASparedNodeThatIsFullStopsNoIngest) {
+  found({1000, 1000, 100}, 2);
+  apply(ledger::SparingAttempt{{all_}, {2}});
+  reports_[2].memory = Memory::kFull;
+  EXPECT_EQ(refusal(state_, reports_), "");
+}
+
+TEST_F(CapacityTest, ASparedNodeIsNoHeirWhileItIsAway) {
+  found({1000, 1000, 100}, 2);
+  apply(ledger::SparingAttempt{{all_}, {2}});
+  for (int attempts = 0; attempts < 2; ++attempts) {
+    apply(ledger::Attempt{{0, 1}});
+    EXPECT_EQ(state_.spared_members(), 1);
+  }
+  apply(ledger::Attempt{all_});
+  EXPECT_EQ(state_.spared_members(), 0);
 }
 
 TEST_F(CapacityTest, TheOwnersGoOnWhateverTheyNeed) {

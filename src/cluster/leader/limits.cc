@@ -46,11 +46,13 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   std::vector<NodeId> full_disks;
   for (const NodeId worker : *state.workers) {
     const Report& report = reports.at(worker);
+    if (report.disk_full) full_disks.push_back(worker);
+    // No batch adds to what it holds, unless it takes that batch itself.
+    if (state.later.spared.contains(worker)) continue;
     if (report.memory == Memory::kFull) return fmt::format("node {} {}", worker, kLacksMemory);
     if (report.memory == Memory::kUnknown && state.refusing.ends_with(kLacksMemory)) {
       return state.refusing;
     }
-    if (report.disk_full) full_disks.push_back(worker);
   }
   // Writing around many full disks would only fill the others faster.
   const size_t tolerated = largest_minority(state.roster.voters().size());

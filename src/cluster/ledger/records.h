@@ -264,6 +264,10 @@ struct SparingAttempt {
 struct Sizing {
   uint64_t tensor_bytes = 0;   // What all shares take in a refresh.
   uint64_t planned_bytes = 0;  // The room that a failure would have left when none was last full.
+
+  // Of the smallest node that takes tiles. 0 if that is not known, or none has a limit.
+  uint64_t least_room_bytes = 0;
+  uint64_t its_share_bytes = 0;
 };
 
 // When the cluster was founded, in Unix time. It sets the pace of the numbers: see skip.h.

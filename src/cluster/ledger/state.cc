@@ -138,6 +138,10 @@ Relief State::relief_of(NodeId node) const {
   return found == relieved.end() ? Relief::kNone : found->second;
 }
 
+size_t State::spared_members() const {
+  return later.spared.size() + later.spared_away.count_in(roster.voters());
+}
+
 bool State::is_staying(NodeId node) const {
   const Member* member = roster.find(node);
   return member != nullptr && (is_worker(node) || member->booted_at > attempt) &&
@@ -233,6 +237,10 @@ void State::on(uint64_t index, const Attempt& next) {
   if (!ids.empty() && ids.back() >= kMaxNodes) return;
   attempt = index;
   workers = Shared(next.workers);
+  for (const NodeId node : later.spared.list()) later.spared_away.insert(node);
+  for (const NodeId node : later.spared_away.list()) {
+    if (is_worker(node) || roster.find(node) == nullptr) later.spared_away.erase(node);
+  }
   later.spared = {};
   oldest_era = index;  // An abandoned checkpoint would otherwise fill the disks.
   if (roster.protocol() >= kLevel5 && settings && !settings->schema.is_flows() &&

@@ -65,6 +65,9 @@ struct State {
     // The retained versions whose findings are only in the fragment store.
     std::set<Version> unlisted;
 
+    // Members that were spared when they last worked, and do not work now.
+    fragments::NodeSet spared_away;
+
     static Later read(wire::Reader& reader);
   };
 
@@ -144,6 +147,9 @@ struct State {
   std::vector<fragments::Receipt> receipts() const;
 
   bool is_worker(NodeId node) const;
+
+  // How many members get no tiles, whether they work or not.
+  size_t spared_members() const;
 
   // The workers that are not spared. They own the tiles, and hold the rows of their versions.
   Shared<std::vector<NodeId>> heirs() const;
