@@ -53,7 +53,7 @@ def test_script(script: Path, tmp_path: Path, worker_id: str) -> None:
 @pytest.mark.parametrize(("program", "name"), UNIT_TESTS)
 def test_disabled_unit_test(program: str, name: str) -> None:
     command = [str(TIDECP.with_name(program)), "--gtest_also_run_disabled_tests", f"--gtest_filter=*.{name}*"]
-    assert subprocess.run(command, check=False).returncode == 0
+    assert subprocess.run(command, env=os.environ | {"TIDECP_EPISODES": "2"}, check=False).returncode == 0
 
 
 def test_a_version_that_is_not_pinned_outlasts_any_minority(start_cluster: StartCluster) -> None:
