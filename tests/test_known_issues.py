@@ -20,7 +20,9 @@ from trial import ROOT, TIDECP, StartCluster, publish, tidecp
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 
-SCRIPTS = sorted(path for path in (ROOT / "tests" / "known_issues").glob("*/*.py") if path.stem != "kit")
+SCRIPTS = sorted(
+    path for path in (ROOT / "tests" / "known_issues").glob("*/*.py") if path.stem not in ("kit", "scenes")
+)
 DISABLED = re.compile(r"TEST(?:_[FP])?\(\s*\w+,\s*(DISABLED_\w+)")
 UNIT_TESTS = [
     (f"{path.parent.name}_test", name)

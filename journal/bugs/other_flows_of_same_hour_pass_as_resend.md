@@ -20,3 +20,8 @@ on.
 Two tests of spellings sent another second of the same hour as a resend, to show that it fell into the same bin. They
 now spell one second in every way, and the receipts' digests show the binning. A program that changes its rows' times
 between tries now gets 409. A batch that 0.4.0 admitted has no such digest, and none can be made later.
+
+At first every batch had that digest. A recorder that was written from the manual then got 409 for true resends, since
+it bins the times in its CSV and not in its binary bodies. So a batch whose times are all the starts of their bins says
+nothing of seconds, and has none. Other flows still pass for such a batch if they have as many rows and the same cells:
+the cluster cannot tell them from the same flows, binned.

@@ -12,7 +12,10 @@
 namespace tidecp::consensus {
 namespace {
 
-constexpr uint32_t kFormat = 2;
+// Format 3 only adds the cluster's former ids to a snapshot. A file with none is written in format
+// 2, which release 0.4.0 reads. It would take the ids for rot, but stops at a newer format.
+constexpr uint32_t kFormat = 3;
+constexpr uint32_t kFormatWithoutFormerIds = 2;
 constexpr std::array kNames = {"control-a", "control-b"};
 constexpr std::string_view kGenerationPrefix = "generation-";
 constexpr uint64_t kSpareBytes = 2 << 20;
@@ -79,7 +82,7 @@ Contents parse(BytesView bytes) {
   BytesView unread = bytes;
   try {
     wire::Reader first(get_frame(in, chain));
-    const bool old = first.format("the control log", 1, kFormat, Code::kInvalid) < kFormat;
+    const bool old = first.format("the control log", 1, kFormat, Code::kInvalid) == 1;
     contents.header = first.get<Header>();
     const auto decode_snapshot = old ? upgrade_snapshot : wire::decode<Snapshot>;
     const auto decode_update = old ? upgrade_update : wire::decode<Update>;
@@ -230,7 +233,8 @@ void Storage::start_file(const Write& write) {
   uint64_t chain = 1;
   const Bytes bytes = unlocked(env_, [&] {
     wire::Writer out;
-    put_frame(out, chain, wire::encode(std::pair(kFormat, header)));
+    const uint32_t format = write.snapshot->former.ids.empty() ? kFormatWithoutFormerIds : kFormat;
+    put_frame(out, chain, wire::encode(std::pair(format, header)));
     put_frame(out, chain, wire::encode(*write.snapshot));
     put_frame(out, chain, wire::encode(write.update));
     return out.take();

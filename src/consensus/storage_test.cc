@@ -257,6 +257,24 @@ TEST(Storage, AWitnessThatTheFolderHasOutlivedCountsAsNone) {
   EXPECT_EQ(bench.boot_from(bench.machine().drive().save(), false), Soundness::kUnproven);
 }
 
+TEST(Storage, OnlyAFileThatTheLastReleaseCannotReadHasANewerFormat) {
+  for (const Lineage& former : {Lineage(), Lineage{7}}) {
+    sim::World world(1);
+    world.machine(0).start([&](Env& env) {
+      const auto storage = std::make_shared<Storage>(env);
+      storage->load();
+      storage->write({std::make_shared<Snapshot>(Snapshot{.former = {former}})});
+      EXPECT_EQ(Storage(env).load().snapshot->former.ids, former);
+      return storage;
+    });
+    ASSERT_TRUE(world.run_until([&] { return world.machine(0).booted(); }, 1s));
+    const Bytes file = world.machine(0).drive().save().at("control-a");
+    wire::Reader header(file);
+    header.count();
+    EXPECT_EQ(header.get<uint32_t>(), former.empty() ? 2 : 3);
+  }
+}
+
 TEST(Storage, GoesOnWhenOthersHaveFilledTheDisk) {
   Bench bench(1);
   bench.world().call(0, [&] { bench.write_one(); });

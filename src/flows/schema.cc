@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <array>
 
 #include "flows/address.h"
@@ -51,6 +52,11 @@ void Schema::bin_times(std::span<Key> times) const {
     if (time.low - bin.low >= bin_seconds_) bin = bin_of(time.low);
     time = bin;
   }
+}
+
+bool Schema::are_bins(std::span<const Key> times) const {
+  return is_flows() &&
+         std::ranges::all_of(times, [&](Key time) { return time == bin_of(time.low); });
 }
 
 Schema Schema::described(const std::vector<std::string>& mode_names, uint64_t bin_seconds) {

@@ -46,6 +46,9 @@ class Schema {
   // Rounds each time down to its bin. A generic tensor's labels stay as they are.
   void bin_times(std::span<Key> times) const;
 
+  // Whether these are flows' times that have been rounded down to their bins already.
+  bool are_bins(std::span<const Key> times) const;
+
   // The same modes, with times kept to the second.
   Schema unbinned() const { return is_flows() ? flows(1) : *this; }
 

@@ -121,8 +121,11 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
     await_arrival();
     return window_.matters();
   });
-  const uint32_t rows_digest = intake::digest_rows(entries);
-  settings().schema.bin_times(entries.keys.back());
+  // A sender may bin the times itself, in one form of a batch and not in the other.
+  const flows::Schema schema = settings().schema;
+  const uint32_t rows_digest =
+      schema.are_bins(entries.keys.back()) ? 0 : intake::digest_rows(entries);
+  schema.bin_times(entries.keys.back());
   intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
   const auto horizon = locked(env_, [&] { return window_.horizon(times); });
   intake::Batch made = intake::make_batch({producer, seq}, std::move(entries), times, horizon);
