@@ -5,8 +5,10 @@
 **How it showed:** The only pinned list left the ledger, and without a quorum it got 503 despite `allow_stale`. Release
 0.4.0 kept all lists.
 
-**Cause:** `State::choose_listed_versions` counts unpinned versions against the budget.
+**Cause:** `State::choose_listed_versions` counted unpinned versions against the budget of the pins.
 
-**Open:** No fix was tried.
+**Fix:** It counts only the lists that are stored for a pin.
 
-**Test:** Its script in `tests/known_issues/`.
+**Test:** `StateTest.VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook`.
+
+**Cost:** The ledger may hold the pins' 64 MiB beside the lists of the last 10 s.

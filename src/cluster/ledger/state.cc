@@ -385,7 +385,7 @@ void State::restart_attempt(uint64_t index) {
   if (attempt != 0) on(index, SparingAttempt{{*workers}, later.spared});
 }
 
-// While the book is over its budget, it gives up the older half of the findings that are stored.
+// While the stored findings are over their budget, the book gives up the older half of them.
 std::vector<Version> State::choose_listed_versions() {
   for (;;) {
     std::vector<Version> listed;
@@ -393,12 +393,11 @@ std::vector<Version> State::choose_listed_versions() {
     for (const auto& [version, retained] : versions) {
       if (!lists_findings_of(version)) continue;
       listed.push_back(version);
-      if (version != latest_version() && has_stored_findings(version)) stored.push_back(version);
+      if (has_stored_findings(version)) stored.push_back(version);
     }
-    if (stored.empty() ||
-        findings::bytes_listed_in(*findings, listed) <= kPolicy.most_pinned_bytes) {
-      return listed;
-    }
+    if (findings::bytes_listed_in(*findings, stored) <= kPolicy.most_pinned_bytes) return listed;
+    std::erase(stored, latest_version());
+    if (stored.empty()) return listed;
     later.unlisted.insert(stored.begin(), stored.begin() + (stored.size() + 1) / 2);
   }
 }

@@ -235,6 +235,22 @@ TEST_F(StateTest, PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit) {
   }
 }
 
+TEST_F(StateTest, VersionsThatAreNotPinnedTakeNoPinnedFindingsFromTheBook) {
+  const std::vector<Key> one(1);
+  findings::Finding finding{.src = one, .dst = one, .port = one, .hours = one};
+  apply(Survey{state_.attempt, {.put = {finding}}});
+  publish();
+  apply(Keep{1, {{2, receipt()}, {Bundle::kFindings, receipt()}}});
+  apply(Pin{1min, "small"});
+  finding.id = state_.findings->revisions.front().finding->id;
+  finding.dst.resize(kPolicy.most_pinned_bytes / sizeof(Key) * 2 / 5);
+  for (int survey = 0; survey < 5; ++survey) {
+    apply(Survey{state_.attempt, {.put = {finding}}});
+    publish();
+    EXPECT_TRUE(state_.lists_findings_of(1));
+  }
+}
+
 TEST_F(StateTest, PinsKeepOnlySoManyBytesOfComponents) {
   const auto publish_large = [&] {
     Publication large = publication();
