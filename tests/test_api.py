@@ -1,10 +1,12 @@
 """The HTTP interface as docs/api.md and docs/batches.md state it, with sound and with bad input."""
 
+import http.client
 import io
 import ipaddress
 import socket
 import struct
 import time
+from contextlib import closing
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -345,3 +347,9 @@ def test_a_version_expires_unless_it_is_pinned(start_cluster: StartCluster) -> N
     assert all(client.factors(url, pinned) for url in cluster.urls)
     publish(client, "last", [workload.batch(seq)])
     judge(cluster, client.record)
+
+
+def test_a_change_of_known_good_hosts_in_a_chunked_body_is_refused(start_cluster: StartCluster) -> None:
+    with closing(http.client.HTTPConnection(urlsplit(start_cluster(1).urls[0]).netloc)) as connection:
+        connection.request("POST", "/v1/known-good", iter([b"add=10.0.0.1"]))
+        assert connection.getresponse().status == 400

@@ -211,7 +211,9 @@ void reply_known_good(Call& call, const std::set<std::string>& hosts) {
 
 void change_known_good(Service& service, Call& call) {
   const std::string_view length = call.exchange().header("Content-Length");
-  if (!call.text("add") && !call.text("remove") && !length.empty() && length != "0") {
+  const bool has_body =
+      (!length.empty() && length != "0") || !call.exchange().header("Transfer-Encoding").empty();
+  if (has_body && !call.text("add") && !call.text("remove")) {
     throw Error(Code::kInvalid, "the body is not read: give the change as ?add=A,B&remove=C");
   }
   // An entry is one network however it is written, and is listed as it was last added.
