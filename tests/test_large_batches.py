@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import latest, put, rows
@@ -42,7 +40,6 @@ def test_ingest_splits_a_batch_that_never_fits(start_cluster: StartCluster, tmp_
     assert sum(receipt["entries"] for receipt in receipts) == 150_000
 
 
-@pytest.mark.xfail(reason="the node may count as full, and then refuses the parts too", raises=AssertionError)
 def test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

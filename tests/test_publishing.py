@@ -60,17 +60,30 @@ def test_a_new_bin_does_not_take_a_node_past_its_memory(start_cluster: StartClus
 
 
 def test_a_new_bin_that_would_fit_an_empty_node_must_wait_on_a_fuller_one(start_cluster: StartCluster) -> None:
+    """The node learns from its second refresh what one takes, and then has room for under half of the new bin."""
     cluster = start_cluster(1, "--retain-hours", 24, "--memory-limit-mb", 200, rank=32)
 
-    def hosts(hour: int) -> str:
-        seconds = FIRST_HOUR + 3600 * hour
-        return "".join(f"2001:db8::{hour}:{i >> 16}:{i & 65535:x},10.0.0.1,80,{seconds},1\n" for i in range(160_000))
+    def hosts(hour: int, first: int, count: int) -> str:
+        seconds, sources = FIRST_HOUR + 3600 * hour, range(first, first + count)
+        return "".join(f"2001:db8::{hour}:{i >> 16}:{i & 65535:x},10.0.0.1,80,{seconds},1\n" for i in sources)
 
-    latest(cluster, put(cluster, "p/0", hosts(0)).json()["version"])
+    def store(seq: int) -> None:
+        body = hosts(0, seq * 80_000, 80_000)
+        latest(cluster, eventually("a 200", lambda: put(cluster, f"p/{seq}", body).json().get("version")))
+
+    store(0)
+    store(1)
     eventually("a window", lambda: bool(latest(cluster)["window_start"]))
-    reply = put(cluster, "p/1", hosts(1))
-    assert reply.status == 429
-    assert "memory" in reply.json()["error"]
+    new_bin = hosts(1, 0, 160_000)
+
+    def is_told_to_split_though_the_cluster_refuses() -> bool:
+        """The batch makes the cluster count as full, so that its window moves."""
+        refusal, reply = cluster.describe().get("refusal"), put(cluster, "p/2", new_bin)
+        assert reply.status == 429
+        assert "memory" in reply.json()["error"]
+        return bool(refusal) and "only for smaller batches" in reply.json()["error"]
+
+    eventually("the advice to split", is_told_to_split_though_the_cluster_refuses)
     assert put(cluster, "q/0", rows(100, FIRST_HOUR + 3600)).status == 200
     assert cluster.entry_of(cluster.nodes[0])["peak_memory_bytes"] < 200 << 20
 

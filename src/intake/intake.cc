@@ -113,14 +113,17 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   const bool full = !fits || !state.refusing.empty();
   if (!full) reserve_.release_all();
   if (has_room && (!full || reserve_.take(state, batch, room_))) return std::nullopt;
+  // Such a batch may itself be why the cluster counts as full, for as long as it is sent again.
+  const bool must_split =
+      !fits && !room_.is_provisional() && room_.on_its_way() == 0 && room_.is_large(batch);
+  if (must_split && (state.refusing.empty() || lacks_room_for_a_batch())) {
+    return Error(Code::kBusy, "node {} has {} now", rpc_.self(), kOnlySmallerBatches);
+  }
   if (!state.refusing.empty()) return Error(Code::kBusy, "{}", state.refusing);
   if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
   if (room_.is_provisional()) {
     return Error(Code::kBusy, "node {} takes few batches until it has recovered its tiles",
                  rpc_.self());
-  }
-  if (room_.on_its_way() == 0 && room_.is_large(batch)) {
-    return Error(Code::kBusy, "node {} has {} now", rpc_.self(), kOnlySmallerBatches);
   }
   return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
 }
@@ -184,7 +187,7 @@ void Intake::wait_for_queue(const Batch& batch) {
   };
   const Time deadline = rpc_.env().now() + kPolicy.wait_for_queue;
   // A node that has just started will soon know its room.
-  while (room_.is_provisional() && !room_.fits(batch) && ledger_.state().refusing.empty() &&
+  while (!room_.fits(batch) && room_.is_provisional() && ledger_.state().refusing.empty() &&
          rpc_.env().now() + kAllowanceGap < deadline) {
     rpc_.env().sleep(kAllowanceGap);
   }

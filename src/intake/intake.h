@@ -22,6 +22,7 @@ class Intake {
   uint64_t refused() const { return refused_; }
 
   void set_allowance(Allowance allowance) { room_.set_allowance(allowance); }
+  void renew_allowance_with(std::function<void()> renew) { room_.renew_with(std::move(renew)); }
 
   // Whether a batch lately did not fit, although no other was on its way.
   bool lacks_room_for_a_batch() const { return rpc_.env().now() < lacks_room_until_; }

@@ -24,6 +24,11 @@ double share_of(const Allowance::Limit& limit, size_t workers, const Batch& batc
 
 }  // namespace
 
+void Room::set_allowance(Allowance allowance) {
+  allowance_ = allowance;
+  allowed_at_ = state_.latest_version();
+}
+
 // Every writer's batches are spread over all workers, and each writer may have as many as this one.
 uint64_t Room::on_its_way() {
   for (; !heavy_.empty() && is_done(*heavy_.front()); heavy_.pop_front()) {
@@ -54,6 +59,7 @@ bool Room::finds_cluster_empty(const Batch& batch) const {
 }
 
 bool Room::fits(const Batch& batch) {
+  if (renew_ && allowed_at_ != state_.latest_version()) renew_();
   if (!allowance_) return true;
   const uint64_t ahead = on_its_way();
   return share_of(allowance_->usual, workers(), batch, ahead) <= 1 ||

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "intake/stripe_writer.h"
 
@@ -29,7 +30,12 @@ class Room {
       : topology_(topology), state_(state), writer_(writer) {}
 
   // Until this is called there is no limit.
-  void set_allowance(Allowance allowance) { allowance_ = allowance; }
+  void set_allowance(Allowance allowance);
+
+  // An allowance holds until the next version. What that publishes is no longer on its way, and
+  // only a new measurement counts it as held. `renew` takes one, and sets the allowance.
+  void renew_with(std::function<void()> renew) { renew_ = std::move(renew); }
+
   uint64_t spare() const { return allowance_ ? allowance_->spare : UINT64_MAX; }
 
   // The weight that is on its way to all workers, as far as this node can tell.
@@ -61,6 +67,8 @@ class Room {
   const ledger::State& state_;
   const StripeWriter& writer_;
   std::optional<Allowance> allowance_;
+  Version allowed_at_ = 0;
+  std::function<void()> renew_;
 
   // The queue and the ledger count entries. These are this node's unpublished batches that weigh
   // more than that, and the sum of what they do.

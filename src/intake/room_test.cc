@@ -41,5 +41,26 @@ TEST(Room, ThePresentRoomDecidesNoFinalAnswer) {
   world.run_for(1s);
 }
 
+TEST(Room, AnAllowanceFromBeforeTheLatestVersionAdmitsNothing) {
+  sim::World world(1);
+  world.machine(0).start([](Env& env) {
+    auto node = std::make_shared<EmptyNode>(env);
+    const Batch batch{.stub = {.entries = 90'000}};
+    int renewals = 0;
+    node->room.set_allowance({.usual = {100'000}});
+    node->room.renew_with([&] {
+      ++renewals;
+      node->room.set_allowance({.usual = {10'000}});
+    });
+    EXPECT_TRUE(node->room.fits(batch));
+    node->state.versions[1];
+    EXPECT_FALSE(node->room.fits(batch));
+    EXPECT_FALSE(node->room.fits(batch));
+    EXPECT_EQ(renewals, 1);
+    return node;
+  });
+  world.run_for(1s);
+}
+
 }  // namespace
 }  // namespace tidecp::intake

@@ -34,6 +34,7 @@ void MemoryWatch::start() {
   if (options_.memory_limit_bytes == 0) return;
   Env& env = site_.rpc.env();
   if (const auto lessons = read_lessons(env.disk())) headroom_.recall(*lessons);
+  intake_.renew_allowance_with([this] { look(); });
   env.spawn([this, &env, kept = headroom_.lessons()]() mutable {
     for (;; env.sleep(kLessonsGap)) {
       const intake::Headroom::Lessons lessons = headroom_.lessons();

@@ -41,8 +41,10 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
   std::ranges::stable_sort(by_room, {}, [&](NodeId node) { return room_of(node, reports); });
   // The first measurement comes a moment after the first version, which may be of any size.
   const ledger::Sizing& sizing = state.later.sizing;
-  const bool is_unknown =
-      sizing.tensor_bytes == 0 && sizing.least_room_bytes > 0 && owners.size() > 0;
+  const auto has_limit = [&](NodeId node) {
+    return sizing.least_room_bytes > 0 || room_of(node, reports) != HUGE_VAL;
+  };
+  const bool is_unknown = sizing.tensor_bytes == 0 && std::ranges::any_of(owners.list(), has_limit);
   const double tensor = is_unknown ? HUGE_VAL : sizing.tensor_bytes;
   Deal best;
   std::pair best_merit(-1.0, -1.0);

@@ -48,6 +48,11 @@ class CapacityTest : public testing::Test {
   bool goes_on(const Nodes& workers) const { return can_take_over(workers, state_, reports_); }
   NodeSet spared() const { return choose_spared(all_, state_, reports_); }
 
+  bool is_spared_with(uint64_t room_mb) {
+    reports_[all_.back()].footprint.value.room_bytes = room_mb * kMb;
+    return spared() == NodeSet{all_.back()};
+  }
+
   ledger::State state_;
   Reports reports_;
   Nodes all_;
@@ -61,6 +66,38 @@ TEST_F(CapacityTest, ASmallJoinerTakesTilesOnlyIfItHasRoomForThem) {
   EXPECT_EQ(spared(), NodeSet());
   measure(400, 2000);
   EXPECT_EQ(spared(), NodeSet{2});
+}
+
+// After a failure it has half of the tensor, which it plans for with a quarter more.
+TEST_F(CapacityTest, AJoinerGetsTilesOnlyIfAnEvenShareFits) {
+  found({1000, 1000, 300}, 2);
+  measure(320, 2000);
+  EXPECT_TRUE(is_spared_with(300));
+  EXPECT_TRUE(is_spared_with(399));
+  EXPECT_FALSE(is_spared_with(400));
+}
+
+TEST_F(CapacityTest, AJoinerWhoseShareFitsOnlyNowMustNotLessenTheRoomAfterAFailure) {
+  found({1000, 1000, 300}, 2);
+  measure(600, 2000);
+  for (const uint64_t room_mb : {300, 400, 499}) EXPECT_TRUE(is_spared_with(room_mb)) << room_mb;
+  EXPECT_FALSE(is_spared_with(500));
+}
+
+TEST_F(CapacityTest, AJoinerWithNoLimitAlwaysGetsTiles) {
+  found({1000, 1000, 0}, 2);
+  EXPECT_EQ(spared(), NodeSet());
+  measure(600, 2000);
+  EXPECT_EQ(spared(), NodeSet());
+}
+
+// The owners may have been full, and a third of that is 667 MB.
+TEST_F(CapacityTest, ARestartWithNoMeasurementGivesNoTileToASmallNodeThatHadNone) {
+  found({1000, 1000, 100}, 2);
+  EXPECT_TRUE(is_spared_with(100));
+  EXPECT_TRUE(is_spared_with(666));
+  EXPECT_FALSE(is_spared_with(667));
+  EXPECT_FALSE(is_spared_with(950));
 }
 
 TEST_F(CapacityTest, ASmallJoinerTakesNoTilesOfATensorThatIsNotMeasuredYet) {
