@@ -235,6 +235,31 @@ def test_a_node_that_missed_a_resume_returns_at_a_new_address(machines: Machines
     assert machines.publish(absent, "late") == {"early", "late"}
 
 
+def test_a_node_whose_log_lacks_its_last_boot_returns_at_a_new_address(machines: Machines) -> None:
+    """The others commit a boot without the node's own disk, which may then lose its power."""
+    *two, absent = nodes = machines.found(3)
+    machines.publish(absent, "early")
+    kill([absent])
+
+    def log_files() -> list[Path]:
+        return [*absent.folder.glob("control-*"), *absent.folder.glob("generation-*")]
+
+    synced = {file: file.read_bytes() for file in log_files()}
+    absent.start()
+    machines.await_up(nodes)
+    reboot(nodes)
+    for file in log_files():
+        file.unlink()
+    for file, contents in synced.items():
+        file.write_bytes(contents)
+    start(two)
+    machines.resume(two)
+    machines.readdress(absent)
+    absent.set_flag("--peers", ",".join(map(address, nodes)))
+    absent.start()
+    machines.await_up(nodes)
+
+
 @pytest.mark.parametrize("replaced", ["before a resume", "after a restore"])
 def test_a_replaced_machine_is_turned_away_at_a_new_address(machines: Machines, replaced: str) -> None:
     *two, old = machines.found(3)

@@ -10,7 +10,7 @@ import pytest
 
 from machines import Machines, address, machines_in, reboot
 from promises.client import Client
-from promises.nemesis import Node, kill, start
+from promises.nemesis import Node, eventually, kill, start
 from promises.workload import Workload
 from trial import TIDECP, publish, tidecp
 
@@ -52,6 +52,24 @@ def test_a_cluster_that_moved_before_its_upgrade_goes_on_after_a_reboot(machines
         node.argv[0] = str(TIDECP)
     start(nodes)
     assert machines.publish(nodes[0], "late") == {"early", "late"}
+
+
+def test_the_control_files_shut_the_last_release_out_once_it_cannot_return(machines: Machines) -> None:
+    """It refuses a newer format before it writes. A write of its own would make the node count as rebooted."""
+    first, last = nodes = found(machines, [TIDECP, PREVIOUS])
+
+    def newest_format() -> int:
+        """The number follows the size of a file's first frame."""
+        return max(max(file.read_bytes()[1:2], default=0) for file in first.folder.glob("control-*"))
+
+    machines.publish(first, "early")
+    assert (machines.describe(first)["protocol"], newest_format()) == (4, 2)
+    kill([last])
+    last.argv[0] = str(TIDECP)
+    last.start()
+    machines.await_up(nodes)
+    machines.publish(first, "late")
+    eventually("the newer format", lambda: newest_format() == 3)
 
 
 @pytest.mark.parametrize("upgraded", [False, True])

@@ -60,7 +60,9 @@ std::optional<Shortfall> Consensus::resume(BytesView old_record, bool only_copie
   return mandates_->resume(pack_record(old_record), only_copies);
 }
 
-int64_t Consensus::middle_wall_seconds() { return mandates_->middle_wall_seconds(); }
+std::optional<Founders> Consensus::founders() const { return mandates_->founders(); }
+
+std::optional<int64_t> Consensus::middle_wall_seconds() { return mandates_->middle_wall_seconds(); }
 
 std::string Consensus::obstacle() const {
   const Raft& raft = driver_->raft();

@@ -36,8 +36,11 @@ class Consensus {
   // id stays, and `old_record` takes the place of that record.
   std::optional<Shortfall> resume(BytesView old_record, bool only_copies);
 
-  // The time on the middle clock of a few voters. It waits briefly for their answers.
-  int64_t middle_wall_seconds();
+  // What they told this node, if it has carried out found().
+  std::optional<Founders> founders() const;
+
+  // The latest time that the clocks of half of the voters have reached, if so many answer soon.
+  std::optional<int64_t> middle_wall_seconds();
 
   // Empty, unless this node knows that there can be no leader until something changes. Then it says
   // what, for an operator.

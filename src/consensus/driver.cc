@@ -212,6 +212,7 @@ void Driver::write_forever() {
     }
     const bool has_company = !is_lone_voter(raft_->electorate().widest(), rpc_.self()) ||
                              (had_company_ && !raft_->caught_up());
+    if (machine_.protocol() >= kLevel5 && storage_.shut_out_last_release()) raft_->rewrite();
     const Write write = raft_->take_write();
     while (!try_write(write, has_company)) {
       awaits_room_ = true;
@@ -253,7 +254,6 @@ void Driver::mark_company(bool has_company) {
 bool Driver::try_write(const Write& write, bool has_company) {
   try {
     mark_company(has_company);
-    if (machine_.protocol() >= kLevel5) env_.witness().take_over();
     storage_.write(write);
     return true;
   } catch (const Error& error) {

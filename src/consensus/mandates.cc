@@ -2,13 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "base/bytes.h"
 
 namespace tidecp::consensus {
 namespace {
-
-// Every node of a new cluster may ask for the time at once.
-constexpr size_t kClocksAsked = 5;
 
 // How far the middle one of some clocks is ahead of this node's. Of two it is the later. A second
 // may be no more than the time that an answer took.
@@ -47,26 +46,25 @@ std::optional<Shortfall> Mandates::resume(Bytes packed_old_record, bool only_cop
   return carry_out({std::move(packed_old_record), only_copies});
 }
 
-int64_t Mandates::middle_wall_seconds() {
+// Those that are silent count as earliest, or a few fast clocks could be most of those that answer.
+std::optional<int64_t> Mandates::middle_wall_seconds() {
   Env& env = rpc_.env();
   const Members members = driver_.raft().log().members();
   net::Calls<Inquiry> calls(rpc_);
-  size_t asked = 0;
   for (const Member& member : members) {
-    if (!member.voter) continue;
-    calls.add(member.id, {});
-    if (++asked == kClocksAsked) break;
+    if (member.voter) calls.add(member.id, {});
   }
+  constexpr int64_t kSilent = std::numeric_limits<int32_t>::min();
   std::vector<int64_t> leads;
   const Time deadline = env.now() + Timing(members.size()).longest_election_timeout();
-  for (; asked > 0; --asked) {
-    const auto answer = calls.next(deadline);
-    if (!answer) break;
+  while (const auto answer = calls.next(deadline)) {
     if (answer->reply && answer->reply->background.value) {
       leads.push_back(answer->reply->background.value->wall_seconds - env.wall_seconds());
     }
   }
-  return env.wall_seconds() + middle_lead(std::move(leads));
+  leads.resize(count_voters(members), kSilent);
+  const int64_t lead = middle_lead(std::move(leads));
+  return lead == kSilent ? std::nullopt : std::optional(env.wall_seconds() + lead);
 }
 
 Mandates::Account Mandates::own_account() const {
@@ -77,7 +75,8 @@ Mandates::Account Mandates::own_account() const {
     account.addresses = checksum(member.address, account.addresses);
   }
   account.background.value = {driver_.address(), raft.badge().cluster,  raft.log().lineage(),
-                              raft.stranger(),   raft.stranger_calls(), rpc_.env().wall_seconds()};
+                              raft.stranger(),   raft.stranger_calls(), rpc_.env().wall_seconds(),
+                              kProtocol.newest};
   return account;
 }
 
@@ -204,8 +203,14 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
   const auto stranger = led && order.record ? std::nullopt : find_stranger(accounts, order);
   Mandate mandate{sorted.absent, order.record};
   for (const auto& [id, account] : accounts) mandate.boots[id] = account.voice.boot;
+  const int64_t now = rpc_.env().wall_seconds() + middle_lead(std::move(clock_leads));
   if (!order.record) {
     check_founders(accounts, sorted);
+    const auto protocol = [](const Account& account) {
+      return account.background.value.value_or(Background()).protocol;
+    };
+    founders_ = {std::ranges::min(accounts | std::views::values | std::views::transform(protocol)),
+                 now};
   } else if (is_quorum(electorate, sorted) && !stranger) {
     return std::nullopt;
   } else {
@@ -214,7 +219,6 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
         accounts, [](const auto& one) { return one.second.background.value.has_value(); });
     if (stranger) mandate.overruled = stranger->last;
     check_resumable(accounts, sorted, mandate, order);
-    const int64_t now = rpc_.env().wall_seconds() + middle_lead(std::move(clock_leads));
     if (mandate.renames) mandate.record = pack(machine_.resumption(now));
   }
   stand(std::move(mandate));

@@ -16,7 +16,8 @@ class Mandates {
   // These are described in Consensus.
   void found();
   std::optional<Shortfall> resume(Bytes packed_old_record, bool only_copies);
-  int64_t middle_wall_seconds();
+  std::optional<Founders> founders() const { return founders_; }
+  std::optional<int64_t> middle_wall_seconds();
 
  private:
   struct Inquiry;
@@ -30,6 +31,7 @@ class Mandates {
     std::optional<Stranger> stranger;
     bool stranger_calls = false;
     int64_t wall_seconds = 0;
+    uint32_t protocol = 0;
   };
 
   struct Account {
@@ -55,6 +57,7 @@ class Mandates {
   net::Rpc& rpc_;
   Driver& driver_;
   StateMachine& machine_;
+  std::optional<Founders> founders_;
 };
 
 }  // namespace tidecp::consensus

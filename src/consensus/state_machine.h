@@ -19,6 +19,12 @@ struct Member {
   friend bool operator==(const Member&, const Member&) = default;
 };
 
+// What all the founders of a cluster said at its founding.
+struct Founders {
+  uint32_t protocol = 0;     // The newest that all speak, or 0 if one did not say.
+  int64_t wall_seconds = 0;  // On their middle clock.
+};
+
 // What the control log drives. Every node makes the same calls in the order of their indexes, which
 // have gaps, except that restore() may stand in for any prefix. Each boot starts from an empty
 // state. Calls come under the node's lock, and must not wait.

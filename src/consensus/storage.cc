@@ -13,9 +13,9 @@ namespace tidecp::consensus {
 namespace {
 
 // Format 3 only adds the cluster's former ids to a snapshot. A file with none is written in format
-// 2, which release 0.4.0 reads. It would take the ids for rot, but stops at a newer format.
+// 2 while release 0.4.0 may return. That would take the ids for rot, but stops at a newer format.
 constexpr uint32_t kFormat = 3;
-constexpr uint32_t kFormatWithoutFormerIds = 2;
+constexpr uint32_t kFormatOfLastRelease = 2;
 constexpr std::array kNames = {"control-a", "control-b"};
 constexpr std::string_view kGenerationPrefix = "generation-";
 constexpr uint64_t kSpareBytes = 2 << 20;
@@ -59,11 +59,11 @@ std::optional<Testimony> decode_testimony(const std::optional<Bytes>& bytes) {
 }
 
 // Release 0.4.0 cannot see this release's witness, and leaves one of its own even if it stops at
-// once. That says nothing new while the log is as this release left it.
+// once. That says nothing new if it is empty, or while the log is as this release left it.
 std::optional<Testimony> testimony_of(Witness& witness) {
   const std::optional<Testimony> found = decode_testimony(witness.read());
   const std::optional<Testimony> own = decode_testimony(witness.read_unused());
-  return own && found && own->chain == found->chain ? own : found;
+  return own && (!found || own->chain == found->chain) ? own : found;
 }
 
 Bytes mark_of(uint64_t salt) { return {reinterpret_cast<const char*>(&salt), sizeof salt}; }
@@ -189,6 +189,11 @@ void Storage::write(const Write& write) {
   });
 }
 
+bool Storage::shut_out_last_release() {
+  env_.witness().take_over();
+  return !std::exchange(shuts_out_last_release_, true);
+}
+
 bool Storage::is_intact() {
   if (end_ == 0) return true;
   const uint64_t generation = generation_;
@@ -230,10 +235,11 @@ void Storage::append(const Update& update) {
 
 void Storage::start_file(const Write& write) {
   const Header header{generation_ + 1, env_.random()};
+  const bool is_for_last_release = !shuts_out_last_release_ && write.snapshot->former.ids.empty();
+  const uint32_t format = is_for_last_release ? kFormatOfLastRelease : kFormat;
   uint64_t chain = 1;
   const Bytes bytes = unlocked(env_, [&] {
     wire::Writer out;
-    const uint32_t format = write.snapshot->former.ids.empty() ? kFormatWithoutFormerIds : kFormat;
     put_frame(out, chain, wire::encode(std::pair(format, header)));
     put_frame(out, chain, wire::encode(*write.snapshot));
     put_frame(out, chain, wire::encode(write.update));

@@ -48,6 +48,16 @@ TEST_F(Witnesses, AStartOfTheLastReleaseThatWroteNothingIsNoReboot) {
   EXPECT_EQ(run_node(), Soundness::kSound);
 }
 
+TEST_F(Witnesses, NorIsAStartThatRefusedTheFormatAndLeftAnEmptyWitness) {
+  run_node();
+  {
+    os::RealEnv env(options_);
+    EXPECT_FALSE(os::WitnessFile(env, options_.witness_dir, options_.dir, "").read());
+  }
+  EXPECT_EQ(run_node(), Soundness::kSound);
+  EXPECT_EQ(run_node(), Soundness::kSound);
+}
+
 TEST_F(Witnesses, ALogThatWentBackBehindTheLastReleasesIsDamaged) {
   run_node();
   leave_former_witness(true);

@@ -104,6 +104,9 @@ class Network {
   // The member's last boot that the committed log has. The member may be this node.
   virtual void set_last_boot(NodeId /*member*/, BootId /*boot*/) {}
 
+  // Boots that this node's folder has run, which its own log may not show as committed.
+  virtual void set_own_boots(const std::vector<BootId>& /*boots*/) {}
+
   // Never waits. A message to this node itself is delivered later, like any other.
   virtual void send(NodeId to, Lane lane, Bytes message) = 0;
 

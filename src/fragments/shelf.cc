@@ -206,6 +206,11 @@ bool Shelf::has_room() {
   return has_room(env_.now() < refusal_expires_at_ ? refused_bytes_ : 0, Patience::kQuick);
 }
 
+uint64_t Shelf::room_bytes() {
+  const uint64_t free = env_.disk().free_bytes();
+  return free - std::min(free, options_.reserve_bytes);
+}
+
 std::optional<Bytes> Shelf::get(FragmentId id) {
   const auto found = index_.find(id);
   if (found == index_.end()) return std::nullopt;

@@ -51,6 +51,9 @@ class Shelf {
   // Whether a part of what it holds could be written again, as a change of members needs.
   bool has_room_to_rewrite() { return has_room(used_bytes_ / 4, Patience::kThorough); }
 
+  // How much a checkpoint may take.
+  uint64_t room_bytes();
+
  private:
   // A file is deleted when only `volumes_` still points to it, and it has no unread part.
   struct Volume {

@@ -73,7 +73,8 @@ class Store {
 
   // Whether this node's disk would take a stripe. It may release the lock.
   bool has_room();
-  bool has_room_to_rewrite();  // See Shelf.
+  bool has_room_to_rewrite();  // See Shelf for these two.
+  uint64_t room_bytes();
 
  private:
   struct Parts;

@@ -1,5 +1,7 @@
 #include "node/census.h"
 
+#include "cluster/leader/removal.h"
+
 namespace tidecp::node {
 namespace {
 
@@ -133,7 +135,7 @@ bool Census::lacks_pinned_rows(NodeId node) const {
   });
 }
 
-std::string Census::state_of(NodeId node, const ledger::Member& member) const {
+std::string Census::state_of(NodeId node, const ledger::Member& member, bool has_last_copy) const {
   const ledger::State& state = site_.ledger.state();
   const auto answer = answers_.find(node);
   if (answer == answers_.end()) return "down";
@@ -145,8 +147,8 @@ std::string Census::state_of(NodeId node, const ledger::Member& member) const {
   }
   if (!state.is_worker(node)) return "slow";
   if (state.latest() != nullptr && state.latest()->attempt < member.booted_at) return "joining";
-  return member.repairing || wanting_.contains(node) || lacks_pinned_rows(node) ? "repairing"
-                                                                                : "up";
+  const bool wants = member.repairing || wanting_.contains(node) || lacks_pinned_rows(node);
+  return wants || has_last_copy ? "repairing" : "up";
 }
 
 serve::ClusterStatus Census::cluster() {
@@ -158,9 +160,10 @@ serve::ClusterStatus Census::cluster() {
                               .refusing = intake_.refusing(),
                               .protocol = state.roster.protocol(),
                               .lineage = site_.ledger.consensus().lineage()};
+  const fragments::NodeSet exposed = leader::left_with_last_copies(state);
   for (const auto& [id, member] : state.roster.members) {
     serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);
-    node.state = state_of(id, member);
+    node.state = state_of(id, member, exposed.contains(id));
     node.up = node.state == "up";
     if (const auto answer = answers_.find(id); answer != answers_.end()) {
       node.metrics = answer->second.metrics;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/capacity.h"
+#include "cluster/leader/removal.h"
 
 namespace tidecp::node {
 namespace {
@@ -32,7 +33,8 @@ size_t count_duties(const engine::Site& site, const Copies& copies) {
   // Until a version is published without it, the latest has some rows on only one other node.
   const bool holds_latest = latest != nullptr && std::ranges::binary_search(*latest->workers, self);
   return state.tiles_of(self) + (state.is_worker(self) ? 1 : 0) + (holds_latest ? 1 : 0) +
-         site.writer.waiting_batches() + copies.owed();
+         site.writer.waiting_batches() + copies.owed() +
+         (leader::left_with_last_copies(state).contains(self) ? 1 : 0);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "node/boots.h"
 #include "node/departure.h"
 
 namespace tidecp::node {
@@ -60,6 +61,7 @@ Node::Node(Env& env, Options options)
 
 void Node::start() {
   log_.start();
+  show_marked_boots(env_);
   ledger_.consensus().start();
   writer_.start();
   model_log_.start();

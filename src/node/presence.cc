@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/leader/setbacks.h"
+#include "node/boots.h"
 
 namespace tidecp::node {
 namespace {
@@ -71,7 +72,7 @@ void Presence::register_forever() {
     });
     try {
       if (!site_.ledger.state().settings && consensus.is_leader()) {
-        site_.ledger.propose(ledger::Found{options_.settings});
+        site_.ledger.record_founding(options_.settings);
       }
       if (!consensus.caught_up()) continue;
       register_once();
@@ -97,8 +98,12 @@ void Presence::register_once() {
         state.roster.protocol(), kProtocol.newest));
   }
 
-  if (state.roster.find(options_.self) == nullptr) return;
-  if (!has_arrived()) ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
+  const ledger::Member* self = state.roster.find(options_.self);
+  if (self == nullptr) return;
+  if (!has_arrived()) {
+    mark_boot(env_, boot_, self->boot);
+    ledger.propose(ledger::Boot{options_.self, boot_, options_.url});
+  }
   ledger.record_birth();
   if (has_arrived()) audit_disk();
 }
@@ -150,6 +155,7 @@ void Presence::look_into_failure() {
 leader::Report Presence::compose_report() {
   const bool disk_full = !site_.log.has_room();
   const bool disk_is_spent = disk_full && !site_.log.has_room_to_rewrite();
+  const uint64_t disk_room_bytes = site_.log.room_bytes();
   const engine::Progress& progress = worker_.progress();
   // The gate may close for a moment in every round, while versions keep coming.
   const Version latest = site_.ledger.state().latest_version();
@@ -188,7 +194,8 @@ leader::Report Presence::compose_report() {
           .storing_for = {site_.log.storing_for()},
           .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
           .footprint = {memory_.footprint()},
-          .disk_is_spent = {disk_is_spent}};
+          .disk_is_spent = {disk_is_spent},
+          .disk_room_bytes = {disk_room_bytes}};
 }
 
 }  // namespace tidecp::node

@@ -1,11 +1,17 @@
 #include "cluster/leader/removal.h"
 
 #include "cluster/leader/capacity.h"
+#include "fragments/writer.h"
 
 namespace tidecp::leader {
 namespace {
 
 constexpr Duration kPatience = 5s;
+
+// A large tensor is saved in parts, each of which frees an older one. A disk holds up to this share
+// of the new fragments, and so many more bytes, beside those that they replace.
+constexpr uint64_t kPartsAtATime = 8;
+constexpr uint64_t kLeastOverlapBytes = uint64_t{256} << 20;
 
 struct AskRoom {
   static constexpr net::MessageKind kKind = 91;
@@ -21,7 +27,7 @@ bool is_staying(NodeId node, const ledger::State& state) {
 
 // Fewer nodes must each store more, and a write needs a majority of them.
 bool have_disk_without(NodeId node, const ledger::State& state, const Reports& reports) {
-  if (!is_staying(node, state)) return true;
+  if (state.is_drained(node) || !is_staying(node, state)) return true;
   size_t staying = 0;
   size_t full = 0;
   for (const NodeId voter : state.roster.voters().list()) {
@@ -50,12 +56,49 @@ bool have_room_without(NodeId node, const ledger::State& state, const Reports& r
          (staying.empty() ? state.later.spared.size() == 0 : can_hold(staying, state, reports));
 }
 
+// A writer lowers k until enough nodes have taken their fragments, which then grow.
+bool can_recode_without(NodeId node, const ledger::State& state, const Reports& reports) {
+  const fragments::NodeSet voters = state.roster.voters();
+  if (!voters.contains(node) || !is_staying(node, state)) return true;
+  fragments::NodeSet staying;
+  for (const NodeId voter : voters.list()) {
+    if (voter != node && is_staying(voter, state)) staying.insert(voter);
+  }
+  if (staying.size() == 0) return true;  // The ledger refuses that, and says why.
+  const std::array configurations{voters, staying};
+  uint64_t bytes = 0;
+  uint64_t freed_bytes = 0;  // On each node.
+  for (const fragments::Receipt& receipt : state.receipts()) {
+    if (ledger::is_safe(receipt, configurations)) continue;
+    bytes += receipt.bytes;
+    freed_bytes += receipt.bytes / receipt.k;
+  }
+  // Other nodes that are away may come back.
+  const fragments::NodeSet& takers = state.is_worker(node) ? voters : staying;
+  const uint32_t most_k = choose_k(takers, configurations, fragments::Patience::kThorough);
+  for (uint32_t k = most_k; k > 0; --k) {
+    const uint64_t each = bytes / k;
+    const uint64_t growth = each - std::min(each, freed_bytes);
+    const uint64_t needed = std::min(each, growth + each / kPartsAtATime + kLeastOverlapBytes);
+    fragments::Receipt written{.k = k};
+    for (const NodeId taker : takers.list()) {
+      const auto report = reports.find(taker);
+      if (report == reports.end() ||
+          report->second.disk_room_bytes.value.value_or(needed) >= needed)
+        written.holders.insert(taker);
+    }
+    if (written.holders.size() == takers.size() || ledger::is_safe(written, configurations))
+      return true;
+  }
+  return false;
+}
+
 bool has_last_copy(NodeId node, const ledger::State& state) {
   const auto is_there = [&](NodeId id) {
     return state.is_worker(id) && state.roster.find(id) != nullptr;
   };
   for (const auto& [version, retained] : state.versions) {
-    if (retained.pins > 0) continue;
+    if (state.later.kept.contains(version)) continue;
     const versions::Location location = retained.published->location();
     for (const NodeId owner : *location.workers) {
       const NodeId backup = location.backup_of(owner).value_or(owner);
@@ -67,6 +110,22 @@ bool has_last_copy(NodeId node, const ledger::State& state) {
   return false;
 }
 
+fragments::NodeSet left_with_last_copies(const ledger::State& state) {
+  fragments::NodeSet nodes;
+  if (state.roster.members.size() < 2) return nodes;
+  const auto is_member = [&](NodeId id) { return state.roster.find(id) != nullptr; };
+  for (const auto& [version, retained] : state.versions) {
+    if (retained.pins > 0 || state.later.kept.contains(version)) continue;
+    const versions::Location location = retained.published->location();
+    if (std::ranges::all_of(*location.workers, is_member)) continue;
+    for (const NodeId owner : *location.workers) {
+      const NodeId backup = location.backup_of(owner).value_or(owner);
+      if (is_member(owner) != is_member(backup)) nodes.insert(is_member(owner) ? owner : backup);
+    }
+  }
+  return nodes;
+}
+
 RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports)
     : rpc_(rpc), ledger_(ledger) {
   rpc.serve<AskRoom>([this, &reports](NodeId, const AskRoom& ask) {
@@ -75,7 +134,8 @@ RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports&
     // A new leader hears from all that run within a moment.
     ledger_.wait_until(rpc_.env().now() + silence_limit(0),
                        [&] { return std::ranges::all_of(*state.workers, has_reported); });
-    if (!have_disk_without(ask.without, state, reports)) {
+    if (!have_disk_without(ask.without, state, reports) ||
+        !can_recode_without(ask.without, state, reports)) {
       throw Error(Code::kConflict,
                   "the other nodes' disks are too full to take over from node {}: first add a "
                   "node, or make room",
@@ -87,7 +147,7 @@ RemovalCheck::RemovalCheck(net::Rpc& rpc, ledger::Ledger& ledger, const Reports&
 
 void RemovalCheck::insist_on_room_without(NodeId node) {
   const ledger::State& state = ledger_.state();
-  if (state.is_drained(node) || state.roster.protocol() < kLevel5) return;
+  if (state.roster.protocol() < kLevel5) return;
   const std::optional<NodeId> leader = ledger_.consensus().leader();
   if (!leader) throw ledger_.consensus().unavailable("the cluster has no leader");
   if (!rpc_.call(*leader, AskRoom{node}, kPatience)) {

@@ -8,9 +8,16 @@ namespace tidecp::leader {
 // Whether the workers that stay have the memory for the tiles of `node`, as far as they can tell.
 bool have_room_without(NodeId node, const ledger::State& state, const Reports& reports);
 
-// Whether some rows of a version that is readable, and not pinned, are on `node` and no other
+// Whether enough disks have room for what must be coded anew, for the voters that stay.
+bool can_recode_without(NodeId node, const ledger::State& state, const Reports& reports);
+
+// Whether some rows of a version that is readable, and not stored, are on `node` and no other
 // worker.
 bool has_last_copy(NodeId node, const ledger::State& state);
+
+// The members that alone have some rows of a readable version, since their other holder was
+// removed. That ends when the version expires, so those that are pinned are left to the Keeper.
+fragments::NodeSet left_with_last_copies(const ledger::State& state);
 
 // Only the leader has the reports, so any node asks it that. Use it under the node's lock. It
 // borrows what it is given, and lives as long as the node.

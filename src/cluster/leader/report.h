@@ -55,6 +55,7 @@ struct Report {
   wire::Added<std::optional<NodeId>> lost_from;  // In `stuck_in`. See net::Failure.
   wire::Added<Footprint> footprint;
   wire::Added<bool> disk_is_spent;  // See fragments::Shelf::has_room_to_rewrite().
+  wire::Added<std::optional<uint64_t>> disk_room_bytes;  // See fragments::Shelf::room_bytes().
 };
 
 // The newest from each node.

@@ -24,6 +24,11 @@ Bytes encode(const Record& record) {
   return encode(record.index() < kKindsOfLevel4 ? kFormatOfLevel4 : kFormat, record, 0);
 }
 
+// It is dated a day early, so that clocks which were all set to a wrong time zone do no harm.
+Birth birth_at(int64_t wall_seconds) {
+  return {is_plausible(wall_seconds) ? wall_seconds - 86'400 : 0};
+}
+
 }  // namespace
 
 Ledger::Ledger(net::Rpc& rpc, consensus::Options options)
@@ -74,11 +79,19 @@ Bytes Ledger::resumption(int64_t now) {
   return encode(Record(renumber_at(now, born, state_.next_version(), env_.random())));
 }
 
-// It is dated a day early, so that clocks which were all set to a wrong time zone do no harm.
+void Ledger::record_founding(const Settings& settings) {
+  const std::optional<consensus::Founders> founders = consensus_.founders();
+  if (founders && founders->protocol >= kLevel5) {
+    propose(Charter{settings, founders->protocol, birth_at(founders->wall_seconds)});
+  } else {
+    propose(Found{settings});
+  }
+}
+
 void Ledger::record_birth() {
-  if (!state_.awaits_birth()) return;
-  const int64_t now = consensus_.middle_wall_seconds();
-  if (state_.awaits_birth() && is_plausible(now)) propose(Birth{now - 86'400});
+  if (!state_.awaits_birth() || !consensus_.is_leader()) return;
+  const Birth birth = birth_at(consensus_.middle_wall_seconds().value_or(0));
+  if (state_.awaits_birth() && birth.wall_seconds != 0) propose(birth);
 }
 
 void Ledger::refuse_if_removed() const {

@@ -30,7 +30,10 @@ class Ledger : private consensus::StateMachine {
   // See Consensus::resume(). Version numbers then jump past any that the lost history gave out.
   std::optional<consensus::Shortfall> resume(bool only_copies);
 
-  // Commits the time of a founding that has just happened, if there is one.
+  // Commits the first record of a new cluster. It is for the leader.
+  void record_founding(const Settings& settings);
+
+  // On the leader, commits the time of a new cluster's founding if that record lacked it.
   void record_birth();
 
   // The leader sends nothing to a node that has left, so a wait there could only time out.

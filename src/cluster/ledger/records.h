@@ -275,8 +275,16 @@ struct Birth {
   int64_t wall_seconds = 0;
 };
 
+// Found and Birth in one, if every founder has said that it speaks protocol 5 or a later one. The
+// cluster then speaks it from the start, although a founder may be away before its first Boot.
+struct Charter {
+  Settings settings;
+  uint32_t protocol = 0;
+  Birth birth;  // 0 if the founders' clocks cannot be right.
+};
+
 using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
                             Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
-                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth>;
+                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter>;
 
 }  // namespace tidecp::ledger

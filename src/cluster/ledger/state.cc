@@ -199,6 +199,15 @@ void State::on(uint64_t /*index*/, const Found& found) {
   if (!settings) settings = found.settings;
 }
 
+void State::on(uint64_t index, const Charter& charter) {
+  if (settings) return;
+  settings = charter.settings;
+  for (auto& [id, member] : roster.members) {
+    if (member.protocol == 0) member.protocol = charter.protocol;
+  }
+  on(index, charter.birth);
+}
+
 void State::on(uint64_t index, const Boot& boot) {
   const auto found = roster.members.find(boot.node);
   if (found == roster.members.end() || found->second.boot == boot.boot) return;

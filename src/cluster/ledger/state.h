@@ -54,7 +54,7 @@ struct State {
     fragments::NodeSet spared;  // Of the workers. None of them owns a tile, and they are never all.
     Sizing sizing;
 
-    int64_t born = 0;  // From the Birth record, if there is one.
+    int64_t born = 0;  // From a Birth or the Charter, if there is one.
 
     // From this version on, no node of release 0.4.0 answers a read.
     std::optional<Version> first_of_level5;
@@ -179,6 +179,7 @@ struct State {
 
  private:
   void on(uint64_t index, const Found& found);
+  void on(uint64_t index, const Charter& charter);
   void on(uint64_t index, const Boot& boot);
   void on(uint64_t index, const Audit& audit);
   void on(uint64_t index, const Attempt& next);

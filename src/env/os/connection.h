@@ -39,9 +39,13 @@ struct Preamble {
 struct Home {
   uint64_t address = 0;  // Its checksum, since a greeting is short.
   uint64_t as_of = 0;
-  BootId last_boot = 0;  // See Network::set_last_boot().
+  BootId last_boot = 0;           // See Network::set_last_boot().
+  std::vector<BootId> own_boots;  // See Network::set_own_boots().
 
   bool is_at(std::string_view place) const { return as_of != 0 && address == checksum(place); }
+  bool knows(BootId boot) const {
+    return boot == last_boot || std::ranges::count(own_boots, boot) > 0;
+  }
 };
 
 struct Hello {

@@ -102,7 +102,8 @@ void TcpNetwork::expect(NodeId peer, const std::string& address, Incarnation com
 void TcpNetwork::set_home(NodeId member, const std::string& address, uint64_t as_of) {
   const std::lock_guard lock(mutex_);
   Home& home = peers_[member].home;
-  home = {checksum(address), as_of, home.last_boot};
+  home.address = checksum(address);
+  home.as_of = as_of;
 }
 
 void TcpNetwork::set_last_boot(NodeId member, BootId boot) {
@@ -110,11 +111,16 @@ void TcpNetwork::set_last_boot(NodeId member, BootId boot) {
   peers_[member].home.last_boot = boot;
 }
 
+void TcpNetwork::set_own_boots(const std::vector<BootId>& boots) {
+  const std::lock_guard lock(mutex_);
+  peers_[identity_.self].home.own_boots = boots;
+}
+
 // The resume has retired its incarnation, but has kept its place where it used to be. A machine
 // that was replaced at that address does not know the last boot there.
 bool TcpNetwork::has_missed_a_resume_and_moved(const Hello& hello, const Peer& peer) const {
   return descends_from(lineage_, badge_.cluster, hello.badge.cluster) &&
-         hello.home.value.is_at(peer.listed) && hello.home.value.last_boot == peer.home.last_boot;
+         hello.home.value.is_at(peer.listed) && hello.home.value.knows(peer.home.last_boot);
 }
 
 // Across a resume, a caller from after it may catch this node up. One from before it is a member

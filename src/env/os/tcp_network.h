@@ -29,6 +29,7 @@ class TcpNetwork final : public Network {
               Incarnation newest) override;
   void set_home(NodeId member, const std::string& address, uint64_t as_of) override;
   void set_last_boot(NodeId member, BootId boot) override;
+  void set_own_boots(const std::vector<BootId>& boots) override;
   void send(NodeId to, Lane lane, Bytes message) override;
   void dial(NodeId to, Lane lane) override;
   void vouch_for(const std::vector<NodeId>& ascending) override;

@@ -85,7 +85,14 @@ TEST_F(Disks, TheScrubMendsWhatTheNextStartWouldMiss) {
   demand_progress(cluster(), clients(), {0});
 }
 
-using Resumes = Scenario;
+class Resumes : public Scenario {
+ protected:
+  void put_three_clocks_ahead() {
+    for (const NodeId node : cluster().members()) {
+      cluster().machine(node).conditions().wall_skew_seconds = node < 3 ? 1'000'000 : 0;
+    }
+  }
+};
 
 TEST_F(Resumes, OneWrongClockDoesNotSetTheNumbers) {
   found(5);
@@ -118,6 +125,29 @@ TEST_F(Resumes, OneWrongClockDoesNotSetTheBirth) {
     const int64_t now = cluster().machine((wrong + 1) % 3).wall_seconds();
     EXPECT_NEAR(state().later.born, now - 86'400, 100);
   }
+}
+
+TEST_F(Resumes, FastClocksOnTheFirstNodesDoNotSetTheBirth) {
+  trial_.emplace(calm_plan(7));
+  put_three_clocks_ahead();
+  demand_convergence(cluster(), clients());
+  EXPECT_NEAR(state().later.born, cluster().machine(6).wall_seconds() - 86'400, 100);
+}
+
+TEST_F(Resumes, TheMiddleClockIsNotOneOfAFewThatAreFastWhileOthersAreSilent) {
+  found(7);
+  put_three_clocks_ahead();
+  for (const NodeId node : {4, 5, 6}) cluster().stop(node);
+  std::optional<int64_t> middle;
+  const auto ask = [&](node::Node& node) {
+    middle = node.ledger().consensus().middle_wall_seconds();
+  };
+  cluster().ask(0, ask);
+  EXPECT_NEAR(middle.value_or(0), cluster().machine(3).wall_seconds(), 100);
+  cluster().stop(3);
+  cluster().ask(0, ask);
+  EXPECT_EQ(middle, std::nullopt);
+  for (const NodeId node : {3, 4, 5, 6}) cluster().start(node);
 }
 
 TEST_F(Resumes, LatestAndResendsNameNoVersionFromBeforeTheJump) {

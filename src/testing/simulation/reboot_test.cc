@@ -156,6 +156,18 @@ TEST_F(Founding, AFirstLeaderWithASlowDiskStillFoundsTheCluster) {
   drive(first).conditions() = {};
 }
 
+TEST_F(Founding, AFounderThatCrashesBeforeItsFirstBootHoldsBackNoProtocol) {
+  trial_.emplace(calm_plan(3));
+  ASSERT_TRUE(world().run_until([&] { return cluster().leader().has_value(); }, 10s, 10us));
+  const NodeId away = (cluster().leader().value() + 1) % 3;
+  cluster().stop(away);
+  demand_progress(cluster(), clients(), all_but({away}));
+  ASSERT_EQ(state().roster.find(away)->booted_at, 0);
+  EXPECT_EQ(state().roster.protocol(), kProtocol.newest);
+  EXPECT_NE(state().later.born, 0);
+  cluster().start(away);
+}
+
 TEST_F(Founding, AFirstLeaderWhoseDiskHangsIsStartedAgain) {
   const NodeId first = slow_the_first_leader(200s);
   world().run_for(20s);

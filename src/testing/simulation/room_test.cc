@@ -70,6 +70,52 @@ TEST_F(Room, ARemovalGoesOnWhileDisksOnlyLackTheRoomForBatches) {
   for (const NodeId node : {0, 1}) enlarge(node);
 }
 
+TEST_F(Room, ARemovalIsRefusedUntilTheDisksHaveRoomForTheLargerFragments) {
+  found(4);
+  clients().flood(50);
+  ASSERT_TRUE(world().run_until([&] { return state().catalog.checkpoint_bytes() > 0; }, 5min));
+  // Room for half of what three nodes must each store.
+  const auto leave_room = [&](NodeId node) {
+    drive(node).conditions().capacity_bytes = drive(node).used_bytes() +
+                                              cluster().options().log.reserve_bytes +
+                                              state().catalog.checkpoint_bytes() / 4;
+  };
+  for (const NodeId node : cluster().members()) leave_room(node);
+  world().run_for(1s);
+  const auto error = cluster().ask(0, [](node::Node& node) { node.remove_node(3); });
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->code(), Code::kConflict);
+  for (const NodeId node : cluster().members()) enlarge(node);
+  world().run_for(1s);
+  ask_to_remove(3);
+  await_removal(3);
+}
+
+// Whether the next node waits for all to be up and is killed, or is told to stop at once.
+class AfterARemoval : public Room, public testing::WithParamInterface<bool> {};
+
+TEST_P(AfterARemoval, TheStopOfAnotherNodeLeavesEveryVersionReadable) {
+  found(5);
+  ask_to_remove(4);
+  await_removal(4);
+  if (GetParam()) {
+    ASSERT_TRUE(world().run_until([&] { return nodes_up(cluster()).size() == 4; }, 1min, 100ms));
+    cluster().stop(3);
+  } else {
+    cluster().terminate(3);
+    ASSERT_TRUE(world().run_until([&] { return !cluster().machine(3).up(); }, 1min));
+  }
+  const ledger::Versions readable = state().versions;
+  for (const auto& [version, retained] : readable | std::views::reverse) {
+    const std::vector<NodeId>& holders = *retained.published->workers;
+    EXPECT_EQ(std::ranges::count(holders, 4), 0) << "version " << version;
+  }
+  EXPECT_TRUE(clients().read_factors(0, state().latest_version()));
+  cluster().start(3);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AfterARemoval, testing::Bool());
+
 TEST_F(Room, AVersionOutlastsTwoRemovalsInARow) {
   found(4);
   demand_progress(cluster(), clients(), {0});

@@ -1,0 +1,55 @@
+#include "node/boots.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/error.h"
+
+namespace tidecp::node {
+namespace {
+
+constexpr std::string_view kPrefix = "boot-";
+
+// A greeting is short. There are over two only if a backup was copied over the folder.
+constexpr size_t kMostShown = 8;
+
+std::string name_of(BootId boot) { return fmt::format("{}{}", kPrefix, boot); }
+
+std::vector<BootId> marked_boots(Disk& disk) {
+  std::vector<BootId> boots;
+  for (const std::string& name : disk.list()) {
+    if (!name.starts_with(kPrefix)) continue;
+    BootId boot = 0;
+    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), boot);
+    if (name == name_of(boot)) boots.push_back(boot);
+  }
+  return boots;
+}
+
+}  // namespace
+
+void show_marked_boots(Env& env) {
+  std::vector<BootId> boots = marked_boots(env.disk());
+  boots.resize(std::min(boots.size(), kMostShown));
+  env.network().set_own_boots(boots);
+}
+
+void mark_boot(Env& env, BootId next, BootId last) {
+  Disk& disk = env.disk();
+  try {
+    const std::vector<BootId> earlier = marked_boots(disk);
+    if (std::ranges::count(earlier, next) > 0) return;
+    for (const BootId boot : earlier) {
+      if (boot != last) disk.remove(name_of(boot));
+    }
+    disk.open(name_of(next));
+    disk.sync_names();
+    show_marked_boots(env);
+  } catch (const Error& error) {
+    spdlog::debug("could not mark this boot: {}", error.what());
+  }
+}
+
+}  // namespace tidecp::node
