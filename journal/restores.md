@@ -34,7 +34,7 @@ So the pace starts at a billion a second, and halves whenever the cluster's age 
 | 4 years | 204 s |
 | From 8.5 years to the year 2160 | 1,000 s |
 
-The first resume never waits, nor does the restore of any backup that is older than that. The age counts from a `Birth` record, which is a day before the founding by the middle clock of a few voters. All backups of a cluster must agree on it,
+The first resume never waits, nor does the restore of any backup that is older than that. The age counts from the recorded birth, which is a day before the founding by the founders' middle clock. All backups of a cluster must agree on it,
 so a cluster that had a batch before it spoke protocol 5 never gets one, and counts from the start of 2027. Only a backup of before the first batch can lack a birth that later ones have.
 
 A clock that is implausible, before the birth or behind the numbers gives a billion or more, with no wait. With such a clock, restoring an older backup can lower the numbers,

@@ -7,7 +7,12 @@
 **Cause:** 0.4.0 may write the log before it meets the record that stops it, and the new build's witness is then out of
 date.
 
-**Open:** It is the rest of [refused_old_build_counts_as_reboot](refused_old_build_counts_as_reboot.md). Writing the
-control file in its newer format from protocol 5 on would stop 0.4.0 before it writes. That was not tried.
+**Fix:** At protocol 5 a node rewrites its control file in format 3, which 0.4.0 refuses before it writes.
 
-**Test:** Its script in `tests/known_issues/`.
+**Tests:** `test_the_control_files_shut_the_last_release_out_once_it_cannot_return` in `tests/test_previous_protocol.py`,
+and `Witnesses.NorIsAStartThatRefusedTheFormatAndLeftAnEmptyWitness`.
+
+**Cost:** One more write of the snapshot, once.
+
+**Wrong guess:** That the format was enough. 0.4.0 then leaves an empty witness, which passed for a reboot. This release
+now believes its own beside an empty one.
