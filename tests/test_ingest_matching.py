@@ -44,6 +44,48 @@ def test_a_rerun_that_reads_the_rows_in_another_way(site: Site, flags: list[str]
     site.await_rows(range(1, 6))
 
 
+@pytest.mark.parametrize("portless", [10, 11], ids=["first", "second"])
+@pytest.mark.parametrize("flags", [([], ["--portless"]), (["--portless"], [])], ids=["added", "dropped"])
+def test_portless_changes_the_rows_that_a_later_run_began_with(
+    site: Site, portless: int, flags: tuple[list[str], ...]
+) -> None:
+    rows = [
+        f"1767225600,{site.host},198.51.100.{i},{i},{'icmp' if i in (portless, 15) else 'tcp'}\n" for i in range(20)
+    ]
+    for end in (10, 20):
+        log = site.write("a.csv", "ts,src,dst,port,proto\n" + "".join(rows[:end]))
+        site.ingest(log, *flags[0])
+    assert "other flags" in site.ingest(log, *flags[1], status=1)
+    assert {cell["count"] for cell in eventually("the rows", site.cells)} == {1}
+
+
+@pytest.mark.parametrize(("header", "size"), [("ts,src,dst,port,proto\n", 9), ("", 83)], ids=["headers", "none"])
+def test_a_rerun_of_a_join_of_many_parts_with_portless(site: Site, header: str, size: int) -> None:
+    """Without headers, the part with ICMP begins just above line 1,000."""
+
+    def part(number: int) -> str:
+        odd = (1, 2, 3, 7) if number == (0 if header else 12) else ()
+        rows = (f"{1767225600 + number},{site.host},::1,{i + 1},{'icmp' if i in odd else 'tcp'}\n" for i in range(size))
+        return header + "".join(rows)
+
+    flags = [] if header else ["--fields", "ts,src,dst,port,proto"]
+    parts = [site.write(f"{number}.csv", part(number)) for number in range(40)]
+    site.ingest(*flags, *parts)
+    joined = site.write("all.csv", "".join(map(part, range(40))))
+    assert "other flags" in site.ingest(*flags, "--portless", joined, status=1)
+    site.await_rows([it for it in range(1, size + 1) if it not in (2, 3, 4, 8)], list(range(1, size + 1)) * 39)
+
+
+@pytest.mark.parametrize("counts", [(1, 1, 1), (1, 2, 3)], ids=["equal flows", "equal cells"])
+def test_a_join_of_many_parts_of_which_some_begin_alike(site: Site, counts: tuple[int, ...]) -> None:
+    parts = [site.rows(range(10 * i + 10, 10 * i + 20)) for i in range(50)]
+    for i, count in enumerate(counts, 2):
+        parts[i] = site.rows([1]).replace(",1\n", f",{count}\n") + parts[i]
+    for end in (3, 50, 50):
+        site.ingest(site.write("a.csv", "".join(HEADER + part for part in parts[:end])))
+    site.await_rows([1] * sum(counts), range(10, 510))
+
+
 def test_a_log_whose_broken_rows_were_mended_is_refused(site: Site) -> None:
     site.ingest(site.log("a.csv", [1], range(3, 50), range(51, 100)))
     assert "edited copy" in site.ingest(site.log("a.csv", range(1, 100)), status=1)

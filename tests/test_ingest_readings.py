@@ -60,21 +60,25 @@ def test_a_bare_row_of_zeek_waits_for_those_that_tell(site: Site, is_cut_down: b
     site.await_rows([100], range(1 if is_cut_down else 2, 30))
 
 
-@pytest.mark.xfail(strict=True, reason="closed with only that row, it is also a short log that was cut down")
-def test_a_closed_stream_of_zeek_grows_after_its_bare_row(site: Site) -> None:
-    log = site.write("zeek.json", zeek_rows(site, [1]))
-    run(*site.command, log)
-    site.append(log, zeek_rows(site, range(2, 20), proto="tcp"))
+@pytest.mark.parametrize("bare", [1, 5])
+def test_a_closed_stream_of_zeek_grows_after_its_bare_rows(site: Site, bare: int) -> None:
+    log = site.write("zeek.json", zeek_rows(site, range(1, bare + 1)))
     site.ingest(log)
+    site.append(log, zeek_rows(site, [9]) + zeek_rows(site, range(10, 30), proto="tcp"))
+    assert f"sent rows down to line {bare} that are now left out" in site.ingest(log)
+    assert site.ingest(log) == ""
+    site.await_rows(range(1, bare + 1), range(10, 30))
 
 
-OUT_OF_ORDER = pytest.mark.xfail(strict=True, reason="paired with the original's flows, the copy has another order")
+def test_a_stream_of_zeek_that_was_sent_past_its_bare_rows_is_refused(site: Site) -> None:
+    log = site.write("zeek.json", zeek_rows(site, [1, 2]) + zeek_rows(site, [3], proto="tcp"))
+    site.ingest("--all-records", log)
+    assert "other flags" in site.ingest(log, status=1)
+    site.await_rows([1, 2, 3])
 
 
-@pytest.mark.parametrize(
-    ("was_sent", "step", "at_once"),
-    [(False, 1, 1), (True, 1, 1), (True, 0, 1), pytest.param(True, 1, 2, marks=OUT_OF_ORDER)],
-)
+@pytest.mark.parametrize("at_once", [1, 2, 20])
+@pytest.mark.parametrize(("was_sent", "step"), [(False, 1), (True, 1), (True, 0)])
 def test_a_one_way_log_that_is_joined_to_its_copy(site: Site, was_sent: bool, step: int, at_once: int) -> None:
     def pairs(ports: range) -> str:
         replies = (f"{START + port // 4 * step}.5,::1,{site.host},123,{port},udp\n" for port in ports)
@@ -86,6 +90,16 @@ def test_a_one_way_log_that_is_joined_to_its_copy(site: Site, was_sent: bool, st
         site.ingest(*ONE_WAY, site.write("a.csv", text))
     assert "repeats itself" in site.ingest(*ONE_WAY, site.write("all.csv", 2 * text), status=1)
     site.await_rows(range(1, 41))
+
+
+def test_one_way_flows_that_come_again_in_another_order_all_count(site: Site) -> None:
+    def request(port: int) -> str:
+        return f"{START + port // 4}.1,{site.host},::1,{port},123,udp\n"
+
+    ports = [*range(1, 20), *range(19, 1, -1), 20]
+    reply = f"{START}.5,::1,{site.host},123,1,udp\n"
+    site.ingest(*ONE_WAY, site.write("a.csv", reply + "".join(map(request, ports))))
+    site.await_rows(ports)
 
 
 def test_replies_are_known_below_a_second_record_of_the_first_flow(site: Site) -> None:
@@ -141,5 +155,5 @@ def test_a_log_that_release_0_4_0_read_in_another_way(site: Site, name: str) -> 
     done = run(*site.command, "--sensor", name, site.write("a.log", SENT_LOGS[name]["log"]))
     assert (done.returncode, "could count twice" in done.stderr) == (1, True)
     # Only a first row that was left out is certain to be new.
-    is_first_new = name in ("empty_first", "hash_first", "dash_first")
+    is_first_new = name in {f"{it}_first" for it in ("empty", "hash", "dash", "pmacct", "silk", "gateway", "1969")}
     assert int(done.stdout.split(": ")[1].split()[0]) <= is_first_new

@@ -12,5 +12,13 @@
 
 **Cost:** The first 15 rows of a stream that was cut down come late.
 
-**Still open**, in `test_a_closed_stream_of_zeek_grows_after_its_bare_row`, which is expected to fail: a closed file with under 16 rows, all bare, is the same bytes as
-a short log that was cut down, and is sent. If a fuller row then comes among its first 16, the rest is refused with exit 1. No fix was built for that.
+**A closed file** with under 16 rows, all bare, is sent, and was refused for good if a fuller row then came among its first 16. Now the receipts are compared with the rows that are left
+out above the first entry. If they hold nothing else, no entry can count twice, so the log is sent, with a note.
+The tests are `test_a_closed_stream_of_zeek_grows_after_its_bare_rows` and `test_a_stream_of_zeek_that_was_sent_past_its_bare_rows_is_refused`.
+
+**No fix is possible for the bare rows that were sent.** Take a closed `zeek.json` of one line:
+
+    {"ts":1767225601,"uid":"C1","id.orig_h":"10.0.0.1","id.orig_p":40000,"id.resp_h":"::1","id.resp_p":445}
+
+`jq` makes that of a `conn.log` with one connection, which must be sent. Zeek writes it for an `ntlm` record with no member set, which must not be.
+To refuse it would fail every quiet hour of a site that cuts its logs down, and for good, since such a file never grows.

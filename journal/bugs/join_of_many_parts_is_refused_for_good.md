@@ -4,8 +4,9 @@
 
 **How it showed:** Every run refused 1,140 rows as sent by an earlier release. Release 0.4.0 sends them.
 
-**Cause:** `Log` keeps 32 parts, and `Log::other_names` then falls back on the top of the file.
+**Cause:** `Log` kept the first lines of 32 parts, and then fell back on the top of the file, whose name is known. Likewise it had the line of the last entry only,
+so a part that began with another's cell and a different count was refused after any reading ahead.
 
-**Open:** No fix was tried.
+**Fix:** [An entry holds its lines](join_of_many_parts_counts_twice.md).
 
-**Test:** Its script in `tests/known_issues/`.
+**Test:** `test_a_join_of_many_parts_of_which_some_begin_alike` in `tests/test_ingest_matching.py`.

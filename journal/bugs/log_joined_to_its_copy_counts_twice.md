@@ -19,7 +19,12 @@ A log of one time is doubted only where an earlier run ended, and only if it has
 **Cost:** A log can no longer be replayed with `cat` to make a load, so `bench/ingest_pipe.py` lost `--repeat`. A log of one time that was sent after exactly
 its first cycle is refused from there on, since it is the same bytes as a copy.
 
-**Still open**, in `test_a_copy_of_a_new_log_that_nothing_marks`, which is expected to fail:
+**Still open**, in `test_a_copy_of_a_new_log_that_nothing_marks`, which is expected to fail. Each case is the same bytes as a log whose rows must all count:
 
-- A new log of one time with its copy is the same bytes as two rounds of a poller, and both are sent.
-- In a join of new logs with no headers, nothing shows where the second begins. Its copy is then [a piece from the middle](k9_piece_counts_twice.md).
+| The file | As a copy | As flows |
+|---|---|---|
+| Calls to ports 1 to 39 at one time, twice over | `cat a a` | Two rounds of a poller, in one second or with times that are cut to the minute |
+| Rows A, then rows B of several times, then B again, with no header | `cat a b b` | The flows B last, and are exported at each timeout with the time of their start |
+
+To stop at the first is the fix that was undone, with an error in place of silence: such a poller's log could never be sent. To stop at the second would block such
+an exporter's log in the same way, and takes a mark in memory for every row of every log. Only a repeat of a log's own start is doubted, where a copy is by far the likelier.

@@ -10,7 +10,9 @@
 
 **A first fix was undone.** It started the pairing over at the log's first entry, and [turned replies into requests](repeated_first_flow_turns_replies_into_requests.md).
 
-**Test:** `test_a_one_way_log_that_is_joined_to_its_copy` in `tests/test_ingest_readings.py`.
+**The second left out a case**, which the first had handled: requests in another order than the replies above them. The copy's entries then have another order too.
+So if a request of the log's opening took its reply's place, a copy is now a run of entries that has all of the opening in any order, and nothing but entries from there or the next 256.
+The pairing is as it was.
 
-**Still open**, in a case of that test which is expected to fail: if the first requests come in another order than the replies above them, the copy's entries
-have another order too, and it counts twice. Left to try: look for the copy among the rows, before they are paired, and hold them back while they match.
+**Test:** `test_a_one_way_log_that_is_joined_to_its_copy` in `tests/test_ingest_readings.py`, with 1, 2 and 20 calls at once, which has all the cases of its earlier forms.
+`test_one_way_flows_that_come_again_in_another_order_all_count` is its control.

@@ -12,4 +12,14 @@ Each of these rows means one thing to some writers and another to others. A fix 
 
 The first two are choices and no bugs. The manual states them ([counts](../../docs/ingest.md#rows-that-are-left-out), [times](../../docs/batches.md#csv)), and tests hold them.
 
-**Still open:** the third, in `test_a_row_that_is_commented_out_at_a_word` in `tests/test_exporters.py`. It is expected to fail.
+**No fix is possible for the third.** These two lines are a whole file:
+
+    tag,src,dst,port,ts
+    #ops,10.0.0.1,10.0.0.2,443,1767225600
+
+One person has a row tagged `ops`, and commented it out. Another's tags are channels, and this one is `#ops`. The first must not be sent and the second must.
+
+To stop with an error is no safer. It would refuse every export whose first column has `#N/A`, a colour or a ticket number, which nobody can mend at the source, and a batch body takes the same line as a row.
+To comment a row out is an edit by hand, and `# ` with a blank is [never sent](hash_id_rows_vanish.md).
+
+**Test:** `test_a_row_that_is_commented_out_at_a_word` in `tests/test_exporters.py`. It is expected to fail.

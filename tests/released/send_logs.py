@@ -15,9 +15,22 @@ HEADER = "note,firstSeen,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes\n"
 Row = Callable[[int, bool], str]
 
 
-def nfdump(odd_row: str) -> Row:
-    usual = "x,2026-01-01 00:00:{0:02},17,10.0.0.1,40000,10.1.0.{0},443,1,900"
+def either(usual: str, odd_row: str) -> Row:
     return lambda i, is_odd: (odd_row if is_odd else usual).format(i) + "\n"
+
+
+def nfdump(odd_row: str) -> Row:
+    return either("x,2026-01-01 00:00:{0:02},17,10.0.0.1,40000,10.1.0.{0},443,1,900", odd_row)
+
+
+def received(first_seen: str) -> tuple[str, Row]:
+    rest = ",10.0.0.1,10.1.0.{0},40000,443,TCP,2026-01-01 00:01:00"
+    return "ts,sa,da,sp,dp,pr,tr\n", either("2026-01-01 00:00:{0:02}" + rest, first_seen + rest)
+
+
+def pmacct(i: int, is_odd: bool) -> str:
+    ends = {"ip_src": "10.0.0.1", "ip_dst": f"10.1.0.{i}", "port_src": 80 if is_odd else 40000, "port_dst": 3389}
+    return json.dumps(ends | {"tcp_flags": ["SYN"], "ip_proto": "tcp", "timestamp_start": 1767225600 + i}) + "\n"
 
 
 def zeek(i: int, is_odd: bool) -> str:
@@ -35,6 +48,29 @@ KINDS = {
     "empty": (HEADER, nfdump("x,2026-01-01 00:00:{0:02},17,10.0.0.1,53,10.1.0.{0},5000,1,28")),
     "hash": (HEADER, nfdump("#N/A,2026-01-01 00:00:{0:02},17,10.0.0.1,40000,10.1.0.{0},443,1,900")),
     "dash": (HEADER, nfdump("x,2026-01-01 00:00:{0:02},-,10.0.0.1,40000,10.1.0.{0},443,1,900")),
+    "local_1970": received("1970-01-01 01:00:00"),
+    "1969": received("1969-12-31 19:00:00"),
+    "pmacct": ("", pmacct),
+    "silk": (
+        "sIP|dIP|sPort|dPort|pro|flags|initialF|sTime|\n",
+        either(
+            "10.0.0.1|10.1.0.{0}|40000|443|6|FSPA|S|2026/01/01T00:00:{0:02}|",
+            "10.0.0.1|10.1.0.{0}|80|3389|6|S||2026/01/01T00:00:{0:02}|",
+        ),
+    ),
+    "dhcp": (
+        "IPV4_SRC_ADDR|IPV4_DST_ADDR|IPV6_SRC_ADDR|IPV6_DST_ADDR|L4_SRC_PORT|L4_DST_PORT|FIRST_SWITCHED|PROTOCOL\n",
+        either(
+            "10.0.0.1|10.1.0.{0}|::|::|40000|443|17672256{0:02}|6", "0.0.0.0|10.1.0.{0}|::|::|68|67|17672256{0:02}|17"
+        ),
+    ),
+    "gateway": (
+        "tgw-id srcaddr dstaddr srcport dstport protocol start tcp-flags log-status\n",
+        either(
+            "tgw-1 10.0.0.1 10.1.0.{0} 40000 443 6 17672256{0:02} 2 OK",
+            "tgw-1 10.0.0.1 10.1.0.{0} 40000 443 6 17672256{0:02} 18 OK",
+        ),
+    ),
 }
 
 

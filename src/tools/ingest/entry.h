@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "base/key.h"
@@ -8,6 +9,8 @@
 #include "tools/ingest/format.h"
 
 namespace tidecp::ingest {
+
+struct Excerpt;
 
 // A row that is to be counted, and what tells it from others.
 struct Entry {
@@ -22,6 +25,10 @@ struct Entry {
   // place, if the log then ended between the two.
   std::optional<uint64_t> reply_digest;
   std::optional<uint64_t> own_name;  // It then has the name of the reply, instead of this.
+
+  // Lines to read in other ways. They stay with the entry, however far the log is read ahead.
+  std::shared_ptr<const Excerpt> above;  // From its header on, if it begins a later part of a log.
+  std::shared_ptr<const Excerpt> below;  // From it on, if it has the name of a known log.
 
   bool may_be_reply = false;  // Its log ended while it waited for its opposite.
   bool follows_header = false;

@@ -19,6 +19,7 @@ constexpr uint8_t kUdp = 17;
 constexpr uint8_t kUnnamed = 255;
 constexpr uint8_t kSyn = 2;
 constexpr uint8_t kPush = 8;
+constexpr uint8_t kAck = 16;
 
 // Argus and others print a port by its name in /etc/services.
 std::optional<uint16_t> port_named(std::string_view name) {
@@ -116,12 +117,6 @@ bool may_name_protocol(std::string_view text) {
   return std::ranges::all_of(text, fits) && !text.ends_with('.');
 }
 
-bool is_in_1970(std::string_view time) {
-  return time.size() > 4 && (time[4] == '-' || time[4] == '/') &&
-         (time.starts_with("1970") ||
-          time.starts_with("1969"));  // The latter is west of Greenwich.
-}
-
 // Whether no packet of a UDP flow holds more than its headers.
 bool has_no_payload(const Fields& fields, Key src) {
   const auto packets = flows::read_index(fields[kPackets], DecimalMark::kPoint);
@@ -171,6 +166,12 @@ Row broken(const Fields& fields, Role role, std::string_view fault, std::string_
 }
 
 }  // namespace
+
+bool is_in_1970(std::string_view time) {
+  return time.size() > 4 && (time[4] == '-' || time[4] == '/') &&
+         (time.starts_with("1970") ||
+          time.starts_with("1969"));  // The latter is west of Greenwich.
+}
 
 bool is_unset(std::string_view text) {
   return text.empty() || text == "-" || text == "0" || text == "0.0.0.0" || text == "::" ||
@@ -244,9 +245,11 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
     }
     row.direction =
         direction_of(fields, *columns.exporter, row.cell[flows::kSrc], src_port.value, *protocol);
+    // Release 0.4.0 took any SYN with an ACK in a log of AWS for a reply.
+    const uint8_t flags = row.direction->tcp_flags;
+    const bool is_aws = columns.exporter->kinds == Exporter::Kinds::kAwsStatus;
     row.may_be_newly_sent =
-        *protocol == kUdp ? row.direction->tcp_flags != 0
-                          : columns.exporter->ack_marks_reply && !row.direction->ack_marks_reply;
+        *protocol == kUdp ? flags != 0 : is_aws && (flags & (kSyn | kAck)) == (kSyn | kAck);
   }
   row.may_be_newly_sent |= fields[kProto] == "-" && columns.exporter->only_ip_protocols;
   return row;

@@ -10,6 +10,9 @@ using Fields = std::array<std::string_view, kRoles>;
 // Whether exporters write this for a value that they do not have.
 bool is_unset(std::string_view text);
 
+// Whether this is a date in 1970, as exporters write for a time that they do not know.
+bool is_in_1970(std::string_view time);
+
 bool is_address(std::string_view text);
 
 // Whether a line has two addresses among its fields, as a flow does, whatever separates them.

@@ -15,20 +15,6 @@ constexpr size_t kMaxBrokenAtStart = 1000;
 // How long a pipe is read for an entry, before its reader gets a turn to send those that it has.
 constexpr Duration kMaxSearch = 200ms;
 
-// Entries are read ahead of their use, so the last excerpt may not be the one that is asked for.
-constexpr size_t kMaxExcerpts = 32;
-
-void keep(std::deque<Excerpt>& excerpts, Excerpt excerpt) {
-  if (excerpts.size() == kMaxExcerpts) excerpts.pop_front();
-  excerpts.push_back(std::move(excerpt));
-}
-
-// The last that begins at or above the line, or null.
-const Excerpt* excerpt_at(const std::deque<Excerpt>& excerpts, uint64_t line) {
-  const auto after = std::ranges::upper_bound(excerpts, line, {}, &Excerpt::first_line);
-  return after == excerpts.begin() ? nullptr : &*std::prev(after);
-}
-
 }  // namespace
 
 Log::Log(Input& input, const Options& options, Complaint complain, Lead lead, const Names* known)
@@ -48,8 +34,7 @@ void Log::rewind() {
   last_time_ = unclosed_lines_ = torn_ = 0;
   ended_ = false;
   complaints_.clear();
-  parts_.clear();
-  excerpts_.clear();
+  part_ = excerpt_ = earlier_excerpt_ = asked_ = nullptr;
   first_name_.reset();
   unfinished_.reset();
   is_as_zeek_wrote_ = false;
@@ -105,8 +90,9 @@ const Entry* Log::search(bool complete) {
     if (!line) return at_end(complete);
     if (tally_.entries == 0) start_.add(*line);
     if (lead_.skips_line && lines_->number() == 1) continue;
-    if (follows_header_ && !parts_.empty()) parts_.back().add(*line);
-    if (!excerpts_.empty()) excerpts_.back().add(*line);
+    for (Excerpt* const it : {part_.get(), excerpt_.get(), earlier_excerpt_.get(), asked_.get()}) {
+      if (it != nullptr) it->add(*line);
+    }
     // JSON may follow a comment, or the end of a line that rotation cut in two.
     if (tally_.rows() == tally_.broken && starts_json(*line) && !format_->doubt().empty()) {
       format_ = make_json_format(options_);
@@ -123,7 +109,7 @@ const Entry* Log::search(bool complete) {
       header_ = *line;
       follows_header_ = true;
       replies_.start_over();
-      if (first_name_) keep(parts_, {.header = header_, .first_line = lines_->number() + 1});
+      if (first_name_) part_ = std::make_shared<Excerpt>(header_, lines_->number() + 1);
     }
     if (row.kind != Kind::kNothing && !starts_json(*line)) {
       left_out_[left_out_count_++ % left_out_.size()] = *line;
@@ -197,10 +183,12 @@ bool Log::admit(const Row& row, std::string_view line) {
   if (known_ != nullptr && known_->contains(entry_.name)) {
     // A log that is joined to this one must give the entries that it gave by itself.
     if (first_name_ && entry_.name != first_name_) replies_.start_over();
-    if (excerpts_.empty() || excerpts_.back().is_full() || follows_header_) {
-      keep(excerpts_, {.header = header_, .first_line = lines_->number()});
-      excerpts_.back().add(line);
+    if (!excerpt_ || excerpt_->is_half_full() || follows_header_) {
+      earlier_excerpt_ = follows_header_ ? nullptr : excerpt_;
+      excerpt_ = std::make_shared<Excerpt>(header_, lines_->number());
+      excerpt_->add(line);
     }
+    entry_.below = excerpt_;
   }
   const Replies::Verdict verdict = replies_.judge(row);
   ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
@@ -209,6 +197,7 @@ bool Log::admit(const Row& row, std::string_view line) {
   entry_.line = lines_->number();
   entry_.is_whole = lines_->was_ended();
   entry_.follows_header = std::exchange(follows_header_, false);
+  entry_.above = std::move(part_);
   if (verdict == Replies::Verdict::kWait) {
     replies_.hold({entry_, std::string(line)});
     return false;
@@ -340,21 +329,38 @@ void Log::refuse() const {
   throw Error(Code::kInvalid, "no row of it can be read; line {}: {}", line, fault);
 }
 
-std::vector<uint64_t> Log::other_names(const Entry& first) const {
-  const Excerpt* const part = excerpt_at(parts_, first.line);
-  Excerpt start = part != nullptr ? *part : start_;
+Excerpt Log::down_to(const Entry& first) const {
+  Excerpt start = first.above ? *first.above : start_;
   start.lines.resize(std::min(first.line + 1 - start.first_line, start.lines.size()));
-  return ingest::other_names(start, options_);
+  return start;
+}
+
+std::vector<uint64_t> Log::other_names(const Entry& first) const {
+  return ingest::other_names(down_to(first), options_);
+}
+
+std::vector<Entry> Log::left_out_above(const Entry& first) const {
+  return entries_above(down_to(first), first.line, options_);
+}
+
+Entry Log::with_lines_below(Entry entry) {
+  if (entry.line != entry_.line || line_.empty()) return entry;
+  entry.below = asked_ = std::make_shared<Excerpt>(header_, entry.line);
+  asked_->add(line_);
+  return entry;
 }
 
 std::vector<uint64_t> Log::other_successors(const Entry& entry) const {
-  const Excerpt* const excerpt = excerpt_at(excerpts_, entry.line);
-  if (excerpt == nullptr) return {};
-  return ingest::other_successors(*excerpt, entry.line, options_);
+  if (!entry.below) return {};
+  return ingest::other_successors(*entry.below, entry.line, options_);
 }
 
 bool Log::may_differ_in_count(const Entry& entry, uint64_t digest) const {
-  return entry.line == entry_.line && ingest::may_differ_in_count(entry, line_, digest, options_);
+  std::string_view line = entry.line == entry_.line ? line_ : std::string_view();
+  for (const Excerpt* const excerpt : {entry.above.get(), entry.below.get()}) {
+    if (line.empty() && excerpt != nullptr) line = excerpt->at(entry.line);
+  }
+  return !line.empty() && ingest::may_differ_in_count(entry, line, digest, options_);
 }
 
 std::vector<Entry> Log::cut_forms(const Entry& entry) {

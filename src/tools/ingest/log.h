@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <functional>
 
 #include "tools/ingest/format.h"
@@ -91,6 +90,12 @@ class Log {
   std::vector<uint64_t> other_successors(const Entry& entry) const;
   bool may_differ_in_count(const Entry& entry, uint64_t digest) const;
 
+  // The entry, fit for other_successors() if it is the last given.
+  Entry with_lines_below(Entry entry);
+
+  // The entries that other flags would give above the first of a log, or of a part.
+  std::vector<Entry> left_out_above(const Entry& first) const;
+
   // The entries that have been read, and wait to see whether they are replies.
   std::vector<Entry> waiting() const { return replies_.waiting(); }
 
@@ -117,6 +122,7 @@ class Log {
   void give_up_quote();
   void give_up_quote(std::string_view fault);
   void flush_complaints();
+  Excerpt down_to(const Entry& first) const;
   [[noreturn]] void refuse() const;
 
   Input& input_;
@@ -133,9 +139,14 @@ class Log {
   Entry entry_;
   std::string_view line_;  // That of `entry_`, until the next call.
   std::string released_line_;
-  Excerpt start_;                 // Up to the first entry, if that comes early.
-  std::deque<Excerpt> parts_;     // The same from each of the last headers below that.
-  std::deque<Excerpt> excerpts_;  // From the last entries that have the names of known logs.
+  Excerpt start_;  // Up to the first entry, if that comes early.
+
+  // Those that still take lines. The entries that they are for keep them.
+  std::shared_ptr<Excerpt> part_;             // From a later header, until it has an entry.
+  std::shared_ptr<Excerpt> excerpt_;          // From an entry that has the name of a known log.
+  std::shared_ptr<Excerpt> earlier_excerpt_;  // It overlaps that, so none ends just below an entry.
+  std::shared_ptr<Excerpt> asked_;            // By with_lines_below().
+
   std::optional<Entry> unfinished_;
   std::optional<uint64_t> first_name_;
   std::array<std::string, 8> left_out_;  // A ring of the last such lines.

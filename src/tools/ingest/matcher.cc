@@ -104,7 +104,8 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
   }
   const bool begins_log = chains_ == 0 || first.follows_header;
   for (const uint64_t name : begins_log ? log_.other_names(first) : std::vector<uint64_t>()) {
-    if (name != first.name && starts_.known.contains(name) && !fetch(name).unchecked.empty()) {
+    if (name == first.name || !starts_.known.contains(name)) continue;
+    if (const Chain other = fetch(name); !other.unchecked.empty() && !ends_above(other, first)) {
       stop("it was sent by an earlier release or with other flags, which gave other entries");
     }
   }
@@ -186,9 +187,10 @@ Matcher::Step Matcher::place(bool complete) {
 // copy ends, or what was put into it. Returns whether more rows must come to tell.
 bool Matcher::refuse_copy(const Start& start, bool complete) {
   if (held_.front().follows_header) return false;
-  for (size_t i = 0; i < start.opening.size(); ++i) {
+  Opening::Copy copy(start.opening);
+  for (size_t i = 0; !copy.is_whole(); ++i) {
     if (i == held_.size() && !read(complete)) return !log_.ended();
-    if (!start.opening.has_at(i, held_[i])) return false;
+    if (!copy.goes_on_with(held_[i])) return false;
   }
   // A look-up sends what has been given for that producer.
   look_up_(start.producer);
@@ -237,6 +239,8 @@ bool Matcher::check(bool complete) {
   } else {
     return true;
   }
+  const bool is_lone_next = !chain_.unchecked.empty() && chain_.unchecked.front().entries == 1;
+  above_lone_ = is_lone_next ? log_.with_lines_below(entry) : Entry();
   drop_compared();
   is_placed_ = false;
   return true;
@@ -318,12 +322,8 @@ bool Matcher::is_repeat_in_one_second() const {
 void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_t second,
                                    bool complete) {
   const uint64_t digest = chain.unchecked.front().digest;
-  const auto is_given = [&] {
-    return std::ranges::count(log_.other_successors(first), digest) > 0;
-  };
   if (!log_.is_pipe() || second == 0) read_ahead(second + kOtherReadingEntries, complete);
-  if (is_given())
-    stop("it was sent by an earlier release or with other flags, which leave out other rows");
+  refuse_other_successor(first, digest);
 
   const auto is_long = [](const Receipt& it) { return it.entries >= kLongBatchEntries; };
   if (first.seconds == 0 || placed_ > kFewEntries ||
@@ -334,6 +334,13 @@ void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_
   if (std::ranges::count(few, digest, &Entry::digest) > 0) {
     stop(fmt::format("it is an edited copy of a log that was sent: line {} is put in",
                      held_[second].line));
+  }
+}
+
+// Stops if another reading of the log has an entry with this digest just after `entry`.
+void Matcher::refuse_other_successor(const Entry& entry, uint64_t digest) const {
+  if (std::ranges::count(log_.other_successors(entry), digest) > 0) {
+    stop("it was sent by an earlier release or with other flags, which leave out other rows");
   }
 }
 
@@ -379,6 +386,7 @@ Matcher::Step Matcher::mismatch(bool complete) {
                       first.line));
     }
     if (parts_here) {
+      refuse_other_successor(above_lone_, chain_.unchecked.front().digest);
       note_(
           fmt::format("it begins like a log that was sent, and is sent from line {}, where they "
                       "part",

@@ -93,6 +93,7 @@ class Matcher {
   bool trial_was_chance(bool complete);
   bool is_repeat_in_one_second() const;
   void refuse_other_reading(const Chain& chain, const Entry& first, size_t second, bool complete);
+  void refuse_other_successor(const Entry& entry, uint64_t digest) const;
   void accept_trial();
   bool resumes_later(bool complete);
   [[noreturn]] void stop(std::string_view how) const;
@@ -102,6 +103,7 @@ class Matcher {
   bool held_a_cut_row(uint64_t digest);
   bool held_left_rows();
   void pass_receipt();
+  bool ends_above(const Chain& chain, const Entry& first) const;
   bool drop_half_line(bool complete);
   bool was_sent_from_second_entry(bool complete);
 
@@ -127,6 +129,7 @@ class Matcher {
   Receipt checked_;         // What the log has given so far toward the next receipt.
   uint64_t checked_from_line_ = 0;
   std::map<uint64_t, uint64_t> overturned_;  // By line, what replies would add to its digest.
+  Entry above_lone_;  // The last that matched, if the next receipt has one entry.
   uint64_t matched_ = 0;
   uint64_t placed_ = 0;  // Entries that have been found to be sent or new.
   Entry entry_;

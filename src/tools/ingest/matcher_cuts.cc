@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "tools/ingest/matcher.h"
 
@@ -62,6 +63,25 @@ void Matcher::pass_receipt() {
   matched_ += checked_.entries;
   chain_.unchecked.pop_front();
   checked_ = {};
+}
+
+// Whether all that the chain holds is rows which are left out above `first`. A run sent them when
+// the log ended there, so no entry of the log can count twice.
+bool Matcher::ends_above(const Chain& chain, const Entry& first) const {
+  if (first.own_name || chain.has_gap) return false;
+  const std::vector<Entry> rows = log_.left_out_above(first);
+  auto row = std::ranges::find(rows, chain.name, &Entry::name);
+  for (const Receipt& receipt : chain.unchecked) {
+    if (std::cmp_less(rows.end() - row, receipt.entries)) return false;
+    uint64_t digest = 0;
+    for (uint64_t i = 0; i < receipt.entries; ++i) digest += (row++)->digest;
+    if (digest != receipt.digest) return false;
+  }
+  // A rival has the same first row, and may be this log.
+  if (!look_up_(producer_of(sensor_, chain.name, 1)).empty()) return false;
+  note_(fmt::format("an earlier run sent rows down to line {} that are now left out. They stay",
+                    std::prev(row)->line));
+  return true;
 }
 
 // The end of a line that rotation split may be a row by itself, and the file that has its start may

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "tools/ingest/entry.h"
@@ -12,12 +14,24 @@ namespace tidecp::ingest {
 // does not come again, so the opening lasts until it is such a run.
 class Opening {
  public:
+  // Follows the entries that may be a copy. Borrows the opening.
+  class Copy {
+   public:
+    explicit Copy(const Opening& opening) : opening_(opening) {}
+
+    bool goes_on_with(const Entry& entry);
+    bool is_whole() const { return found_ == opening_.marks_.size(); }
+
+   private:
+    const Opening& opening_;
+    absl::flat_hash_map<uint64_t, size_t> seen_;
+    size_t found_ = 0;
+  };
+
   // Takes each entry of the chain in turn.
   void add(const Entry& entry);
 
   uint64_t added() const { return added_; }
-  size_t size() const { return marks_.size(); }
-  bool has_at(size_t index, const Entry& entry) const { return marks_[index] == mark_of(entry); }
 
   // Whether only a copy can repeat it.
   bool is_unique() const { return spans_times_ && is_varied(); }
@@ -29,12 +43,21 @@ class Opening {
   static constexpr size_t kVariedFlows = 8;
   static constexpr size_t kMaxEntries = 1 << 16;
 
+  // How often a mark is among the entries of the opening, and among those and the next few.
+  struct Times {
+    size_t inside = 0;
+    size_t near = 0;
+  };
+
   static uint64_t mark_of(const Entry& entry) {
     return entry.own_name.value_or(entry.name) + entry.digest;
   }
   bool is_varied() const { return flows_.size() == kVariedFlows; }
 
   std::vector<uint64_t> marks_;
+  // Empty unless a request of the opening has the place of its reply. In a copy that reply may be
+  // known at once, so the request keeps its own place, and the order differs.
+  absl::flat_hash_map<uint64_t, Times> shuffled_;
   std::vector<uint64_t> flows_;  // The first that differ.
   uint64_t added_ = 0;
   uint64_t seconds_ = 0;  // Of the first.

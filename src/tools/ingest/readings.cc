@@ -94,12 +94,50 @@ Options widest_of(Options options) {
   return options;
 }
 
-// Whether this release may send a row that 0.4.0 left out: as a comment or as a reply.
-// `first` is the entry above it.
+// The fields that an exporter wrote for times that it does not know.
+std::vector<std::string_view> unknown_times(std::string_view line) {
+  std::vector<std::string_view> fields;
+  split_into(fields, line, absl::ByAnyChar("\t,;|\""), absl::SkipEmpty());
+  std::ranges::transform(fields, fields.begin(), trimmed);
+  std::erase_if(fields, std::not_fn(is_in_1970));
+  return fields;
+}
+
+// The entries that the row gives if no other column stands in for an unset one, or another does.
+// The first is the row as it is.
+std::vector<Entry> unset_forms(const Row& row, std::string_view line, const Options& options) {
+  std::vector<Row> rows = {row};
+  const Key unset4 = flows::read_address("0.0.0.0").value;
+  const Key unset6 = flows::read_address("::").value;
+  for (const auto host : {flows::kSrc, flows::kDst}) {
+    if (row.cell[host] != unset4 && row.cell[host] != unset6) continue;
+    rows.emplace_back(row).cell[host] = row.cell[host] == unset4 ? unset6 : unset4;
+  }
+  for (const std::string_view field : unknown_times(line)) {
+    const auto time = options.times.read(field, flows::DecimalMark::kPoint, flows::Epoch::kUnsure);
+    if (!time) continue;
+    rows.emplace_back(row).seconds = time.value;
+    rows.back().cell[flows::kHour] = options.schema.bin_of(time.value);
+  }
+  std::vector<Entry> forms(rows.size());
+  std::ranges::transform(rows, forms.begin(),
+                         [&](const Row& it) { return entry_of(it, line, options.schema.modes()); });
+  return forms;
+}
+
+// Whether this release may send a row that 0.4.0 left out: as a comment, for a time before 1970, or
+// as a reply, which it is unless its flags say otherwise. `first` is the entry above it.
 bool may_be_newly_sent(const Row& row, std::string_view line, const Row& first) {
-  if (row.may_be_newly_sent || line.starts_with('#')) return true;
-  return row.direction && row.cell[flows::kSrc] == first.cell[flows::kDst] &&
-         row.cell[flows::kDst] == first.cell[flows::kSrc];
+  const auto is_before_1970 = [](std::string_view time) { return time.starts_with("1969"); };
+  if (row.may_be_newly_sent || line.starts_with('#') ||
+      std::ranges::any_of(unknown_times(line), is_before_1970)) {
+    return true;
+  }
+  if (!row.direction) return false;
+  const uint16_t src_port = row.direction->src_port;
+  return (src_port != 0 && tier(src_port) < tier(row.cell[flows::kPort].low)) ||
+         (row.cell[flows::kSrc] == first.cell[flows::kDst] &&
+          row.cell[flows::kDst] == first.cell[flows::kSrc]);
 }
 
 // The second entry, whose `line` is its index in `lines`. With `as_before`, the rows that may be
@@ -139,7 +177,7 @@ void add_earlier_successors(std::span<const std::string> lines, std::string_view
   for (const std::string& line : lines.first(last ? last->line + 1 : lines.size()).subspan(1)) {
     Row row = reader.parse(line);
     if (row.kind != Kind::kEntry || line == lines.front()) continue;
-    digests.push_back(entry_of(row, line, options.schema.modes()).digest);
+    for (const Entry& form : unset_forms(row, line, widest)) digests.push_back(form.digest);
     row.cell[flows::kHour] = options.schema.bin_of(0);
     digests.push_back(entry_of(row, line, options.schema.modes()).digest);
   }
@@ -195,12 +233,18 @@ std::unique_ptr<Format> format_for(std::string_view line, std::string_view heade
   return table;
 }
 
-bool Excerpt::is_full() const {
-  return lines.size() >= kMaxExcerptLines || bytes >= kMaxExcerptBytes;
+bool Excerpt::is_half_full() const {
+  return lines.size() >= kMaxExcerptLines / 2 || bytes >= kMaxExcerptBytes / 2;
+}
+
+std::string_view Excerpt::at(uint64_t line) const {
+  if (line < first_line || line - first_line >= lines.size()) return {};
+  return lines[line - first_line];
 }
 
 void Excerpt::add(std::string_view line) {
-  if (!is_full()) bytes += lines.emplace_back(line.substr(0, kMaxLineBytes)).size();
+  if (lines.size() >= kMaxExcerptLines || bytes >= kMaxExcerptBytes) return;
+  bytes += lines.emplace_back(line.substr(0, kMaxLineBytes)).size();
 }
 
 std::vector<uint64_t> other_names(const Excerpt& start, const Options& options) {
@@ -216,7 +260,7 @@ std::vector<uint64_t> other_names(const Excerpt& start, const Options& options) 
     for (const std::string& line : start.lines) {
       const Row row = reader.parse(line);
       if (row.kind != Kind::kEntry) continue;
-      names.push_back(entry_of(row, line, options.schema.modes()).name);
+      for (const Entry& form : unset_forms(row, line, way)) names.push_back(form.name);
       if (&way == ways.data() && &line == &start.lines.back()) {
         add_moved_names(row, line, reader, way, names);
       }
@@ -225,13 +269,23 @@ std::vector<uint64_t> other_names(const Excerpt& start, const Options& options) 
   return names;
 }
 
+std::vector<Entry> entries_above(const Excerpt& start, uint64_t line, const Options& options) {
+  const Options widest = widest_of(options);
+  Reader reader(widest, start.header);
+  std::vector<Entry> entries;
+  for (size_t i = 0; i < start.lines.size() && start.first_line + i < line; ++i) {
+    const Row row = reader.parse(start.lines[i]);
+    if (row.kind != Kind::kEntry) continue;
+    entries.push_back(entry_of(row, start.lines[i], options.schema.modes()));
+    entries.back().line = start.first_line + i;
+  }
+  return entries;
+}
+
 std::vector<uint64_t> other_successors(const Excerpt& excerpt, uint64_t line,
                                        const Options& options) {
   std::vector<uint64_t> digests;
-  if (!options.schema.is_flows() || line < excerpt.first_line ||
-      line >= excerpt.first_line + excerpt.lines.size()) {
-    return digests;
-  }
+  if (!options.schema.is_flows() || excerpt.at(line).empty()) return digests;
   const auto lines = std::span(excerpt.lines).subspan(line - excerpt.first_line);
   for (int flags = 0; flags < 16; ++flags) {
     Options way = options;

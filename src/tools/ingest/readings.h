@@ -27,13 +27,17 @@ struct Excerpt {
   std::vector<std::string> lines;
   size_t bytes = 0;
 
-  bool is_full() const;
+  bool is_half_full() const;
+  std::string_view at(uint64_t line) const;  // Empty if it lacks that line.
   void add(std::string_view line);
 };
 
 // The names that a log with these first lines has under other flags: with the rows that are left
 // out, with the time of logging, as release 0.3.0 read it, with other columns, or in another zone.
 std::vector<uint64_t> other_names(const Excerpt& start, const Options& options);
+
+// The entries on the lines above `line`, under flags that leave out no row.
+std::vector<Entry> entries_above(const Excerpt& start, uint64_t line, const Options& options);
 
 // The digests of the entry that follows the one on `line`, under flags that leave out other rows,
 // and as release 0.4.0 may have read it.

@@ -6,7 +6,6 @@ namespace tidecp::ingest {
 namespace {
 
 constexpr size_t kSlots = 1 << 18;
-constexpr uint64_t kRowsOfDoubt = 256;
 constexpr uint64_t kZeekSampleRows = 16;
 constexpr uint64_t kMaxAnswerMicroseconds = 30'000'000;
 // Exporters cut a lasting flow into records of up to half an hour.
@@ -16,9 +15,6 @@ constexpr uint8_t kSyn = 2;
 constexpr uint8_t kRst = 4;
 constexpr uint8_t kPush = 8;
 constexpr uint8_t kAck = 16;
-
-// Lower for ports that are more likely to be a service's: well known, registered, ephemeral.
-int tier(uint64_t port) { return (port >= 1024) + (port >= 32768); }
 
 uint64_t flow_hash(Key from, uint64_t from_port, Key to, uint64_t to_port, uint8_t protocol) {
   return hash(from, hash(to, from_port << 24 | to_port << 8 | protocol));
@@ -43,6 +39,8 @@ void Replies::hold(Waiting waiting) {
   const Entry& reply = overturned_->entry;
   waiting.entry.own_name = std::exchange(waiting.entry.name, reply.name);
   waiting.entry.follows_header = reply.follows_header;
+  waiting.entry.above = reply.above;
+  waiting.entry.below = reply.below;
   waiting.entry.reply_digest = reply.digest;
   *overturned_ = std::move(waiting);
 }

@@ -9,6 +9,9 @@
 
 namespace tidecp::ingest {
 
+// Lower for ports that are more likely to be a service's: well known, registered, ephemeral.
+inline int tier(uint64_t port) { return (port >= 1024) + (port >= 32768); }
+
 // Picks out the replies in a log of one-way flows. A server answers each client at another port,
 // so its replies would look just like a port scan.
 //
@@ -18,6 +21,8 @@ namespace tidecp::ingest {
 // same order wherever the log ended before.
 class Replies {
  public:
+  static constexpr uint64_t kRowsOfDoubt = 256;  // How long a row waits for its opposite.
+
   struct Waiting {
     Entry entry;
     std::string line;
