@@ -70,6 +70,11 @@ def test_a_closed_stream_of_zeek_grows_after_its_bare_rows(site: Site, bare: int
     site.await_rows(range(1, bare + 1), range(10, 30))
 
 
+@pytest.mark.xfail(strict=True, reason="closed with only that row, it is also a short log that was cut down")
+def test_the_bare_row_of_a_closed_stream_of_zeek_is_left_out(site: Site) -> None:
+    assert run("ingest", "--dry-run", site.write("zeek.json", zeek_rows(site, [1]))).stdout.splitlines()[1:] == []
+
+
 def test_a_stream_of_zeek_that_was_sent_past_its_bare_rows_is_refused(site: Site) -> None:
     log = site.write("zeek.json", zeek_rows(site, [1, 2]) + zeek_rows(site, [3], proto="tcp"))
     site.ingest("--all-records", log)

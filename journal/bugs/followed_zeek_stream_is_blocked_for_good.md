@@ -22,3 +22,4 @@ The tests are `test_a_closed_stream_of_zeek_grows_after_its_bare_rows` and `test
 
 `jq` makes that of a `conn.log` with one connection, which must be sent. Zeek writes it for an `ntlm` record with no member set, which must not be.
 To refuse it would fail every quiet hour of a site that cuts its logs down, and for good, since such a file never grows.
+`test_the_bare_row_of_a_closed_stream_of_zeek_is_left_out` is expected to fail.
