@@ -24,7 +24,23 @@ To stop every regular sender is worse than the bug, so it was not built in. A co
 ([Collectors](../collectors.md)). A producer for every so many rows finds only longer pieces, and uses up the million producers. A file of marks on the sender
 helps on that machine only, and ends the promise that `ingest` keeps no state. None was built.
 
-**Left to try:** one marker for each run of a log, such as a producer named by a hash of its last eight entries. A `tail` ends where that run did, so the marker would find it,
-at a small cost. It would miss a piece that ends elsewhere, and a pipe would have to be held back to its end. It was not tried.
+**A marker of each run's end was built, and failed.** When a run had sent a log to its end, it sent an empty batch from a producer that was named by hashes of the last 8, 16 and so on up to 1,024
+entries. A new log was read ahead by 16,384 entries, or a pipe for a second. It was refused if it reached such an end, with every hash that its length allowed agreeing. On one node:
+
+| Case | Without the marker | With it |
+|---|---|---|
+| The last 100 or 10 rows of a sent log of 1,000 | Count twice | Refused |
+| An export that overlaps its end | The overlap counts twice | Refused |
+| Its last 5 rows, or rows 401 to 600 | Count twice | Count twice |
+| 24 exports of five minutes, sorted, with times cut to the hour, that each end with a poller's 50 flows | All sent | **7 refused** |
+| A log that begins with the 10 flows that the one before ended with, in the second of a rotation | All sent | **Refused** |
+| Producers after 300 small files | 300 | 600 |
+| Producers after 20 runs over one growing log | 1 | **21** |
+
+It was not kept, for two reasons. It refuses ordinary logs, since flows of one time do repeat. To doubt only ends that span two times would spare those, and miss the tail of a busy second.
+And a cluster takes a million producers in its life, after which it refuses every new log. A hundred sensors that run `ingest` each minute would get there in a week. To mark only a log's first run
+would still halve that allowance, and miss the tail of any log that has grown.
+
+**Left to try:** nothing in `ingest` alone that is known to be safe. It needs the cluster to keep marks of rows, and to let them expire.
 
 **Test:** `tests/test_ingest_matching.py`, `test_a_piece_of_a_sent_log_is_not_sent_again_by_itself`. It is expected to fail.
