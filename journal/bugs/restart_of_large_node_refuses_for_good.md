@@ -4,8 +4,11 @@
 
 **How it showed:** After one crash and return, every batch was refused while the large node held 33 of 4,000 MB.
 
-**Cause:** `best_deal` never spares a node that has tiles.
+**Cause:** Small members that had been spared took the lost tiles, as they should. But no attempt could spare an owner, so they kept even shares for good.
 
-**Open:** No fix was tried. It needs a way to move tiles off a node that lacks memory.
+**Fix:** The ledger remembers who was ever spared. If the cluster fills while such a node has tiles, and the others alone would have more room, the leader starts
+an attempt that spares it again. It drops its share, and the others rebuild the tiles as after a restart. That costs one recovery.
 
-**Test:** Its script in `tests/known_issues/`.
+A small node that always had tiles keeps them. Sparing it would let the tensor outgrow the room for a failure that the cluster has had from its start.
+
+**Test:** `test_a_small_member_gives_back_the_tiles_that_fill_it` in `tests/test_room_for_failures.py`, and `src/cluster/leader/capacity_test.cc`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cp/waiting.h"
 #include "engine/forecast.h"
 #include "engine/recovery.h"
 #include "engine/rounds.h"
@@ -100,7 +101,12 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   }
   progress_.recovering = true;
   if (recalled_ && recalled_->name.version != attempt.state().latest_version()) recalled_.reset();
-  const std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
+  std::optional<Remembered> remembered = recalled_ ? recalled_->rest : std::nullopt;
+  // A spared worker gives up its tiles, which the others rebuild as if it had restarted.
+  if (kept && attempt.is_spared() && attempt.state().tiles_of(attempt.self()) > 0) {
+    remembered = {kept->model.summary, cp::is_waiting(kept->model)};
+    kept.reset();
+  }
   Share share =
       unlocked(env, [&] { return recover(attempt, team, latest, std::move(kept), remembered); });
   progress_.recovering = false;

@@ -33,7 +33,19 @@ double room_of(NodeId node, const Reports& reports) {
   return room == 0 ? HUGE_VAL : room;
 }
 
+// Whether a node that was spared has since taken tiles, as in a failure, and the room has run out.
+bool is_held_back(const fragments::NodeSet& owners, const ledger::State& state,
+                  const Reports& reports) {
+  const auto is_full = [&](NodeId node) {
+    const auto report = reports.find(node);
+    return report != reports.end() && report->second.memory == Memory::kFull;
+  };
+  return owners.count_in(state.later.once_spared) > 0 &&
+         std::ranges::any_of(*state.heirs(), is_full);
+}
+
 // Holding the tensor now comes first, then holding it after a failure, and then using more nodes.
+// A cluster that is held back wants all the room that it can get after a failure.
 Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
                const Reports& reports) {
   const fragments::NodeSet owners = find_owners(state);
@@ -46,6 +58,8 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
   };
   const bool is_unknown = sizing.tensor_bytes == 0 && std::ranges::any_of(owners.list(), has_limit);
   const double tensor = is_unknown ? HUGE_VAL : sizing.tensor_bytes;
+  const bool wants_room = is_held_back(owners, state, reports);
+  const double wanted = wants_room ? HUGE_VAL : kMargin * tensor;
   Deal best;
   std::pair best_merit(-1.0, -1.0);
   fragments::NodeSet spared;
@@ -53,12 +67,13 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
     const double room = room_of(smallest, reports);
     const double capacity = room * (workers.size() - spared.size());
     const size_t left = ledger::fewest_heirs(state.roster.members.size(), spared.size());
-    const std::pair merit(std::min(capacity, tensor), std::min(room * left, kMargin * tensor));
+    const std::pair merit(std::min(capacity, tensor), std::min(room * left, wanted));
     if (merit > best_merit) {
       best = {spared, capacity, room};
       best_merit = merit;
     }
-    if (owners.contains(smallest)) break;
+    const bool may_give_back = wants_room && state.later.once_spared.contains(smallest);
+    if (owners.contains(smallest) && !may_give_back) break;
     spared.insert(smallest);
   }
   return best;
@@ -138,6 +153,15 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports) {
   return best_deal(workers, state, reports).spared;
+}
+
+bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& state,
+                          const Reports& reports) {
+  if (state.later.once_spared.size() == 0) return false;
+  const auto works_on_tiles = [&](NodeId node) {
+    return !state.later.spared.contains(node) && state.tiles_of(node) > 0;
+  };
+  return std::ranges::any_of(choose_spared(workers, state, reports).list(), works_on_tiles);
 }
 
 bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,

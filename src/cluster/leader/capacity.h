@@ -12,9 +12,14 @@ namespace tidecp::leader {
 std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports);
 
 // Tiles are shared evenly, so the smallest machine bounds them all. These are the ones of `workers`
-// that own no tile, and without which the others can hold more of the tensor.
+// that own no tile, and without which the others can hold more of the tensor. In a full cluster
+// they may own tiles, if they were spared before.
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports);
+
+// Whether a new attempt would spare such an owner.
+bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& state,
+                          const Reports& reports);
 
 // Whether these workers can take over the tiles of all others. They can if they have kept the room
 // for it, whatever they have measured since.

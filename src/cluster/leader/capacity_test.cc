@@ -214,6 +214,31 @@ TEST_F(CapacityTest, ASmallChangeOrAMissingShareIsNotRecorded) {
   EXPECT_EQ(state_.later.sizing.tensor_bytes, 1000 * kMb);
 }
 
+TEST_F(CapacityTest, SmallNodesThatStoodInForALargeOneGiveItsTilesBackOnceTheyAreFull) {
+  found({4000, 100, 100}, 1);
+  apply(ledger::SparingAttempt{{all_}, {1, 2}});
+  apply(ledger::Attempt{{1, 2}});
+  publish(Nodes{1, 2});
+  apply(ledger::Sizing{.tensor_bytes = 150 * kMb});
+  reports_[1].memory = Memory::kFull;
+  EXPECT_FALSE(must_take_tiles_back(Nodes{1, 2}, state_, reports_));
+  apply(ledger::Attempt{all_});
+  reports_[1].memory = Memory::kFree;
+  EXPECT_FALSE(must_take_tiles_back(all_, state_, reports_));
+  reports_[1].memory = Memory::kFull;
+  EXPECT_TRUE(must_take_tiles_back(all_, state_, reports_));
+  apply(ledger::SparingAttempt{{all_}, spared()});
+  EXPECT_EQ(*state_.heirs(), Nodes{0});
+  EXPECT_FALSE(must_take_tiles_back(all_, state_, reports_));
+}
+
+TEST_F(CapacityTest, SmallNodesThatAlwaysHadTilesKeepThemAndTheRoomForAFailure) {
+  found({4000, 100, 100}, 3);
+  measure(50, 200);
+  reports_[1].memory = Memory::kFull;
+  EXPECT_EQ(spared(), NodeSet());
+}
+
 TEST_F(CapacityTest, ASparedWorkerHoldsNoRowsAndAnOwnerIsNeverSpared) {
   found({1000, 1000, 100}, 2);
   apply(ledger::SparingAttempt{{all_}, {1, 2}});

@@ -1,5 +1,7 @@
 #include "cluster/leader/occasion.h"
 
+#include "cluster/leader/capacity.h"
+
 namespace tidecp::leader {
 namespace {
 
@@ -21,7 +23,8 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
   }
   if (roll.has_stuck_worker()) return Cause::kStuck;
 
-  Cause cause = Cause::kNone;
+  Cause cause =
+      must_take_tiles_back(choice.workers, state, roll.reports) ? Cause::kPlanned : Cause::kNone;
   for (const auto& [node, member] : state.roster.members) {
     const bool wanted = std::ranges::binary_search(choice.workers, node);
     if (wanted == state.is_worker(node) || !roll.is_available(node)) continue;

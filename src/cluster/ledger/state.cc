@@ -251,6 +251,9 @@ void State::on(uint64_t index, const Attempt& next) {
     if (is_worker(node) || roster.find(node) == nullptr) later.spared_away.erase(node);
   }
   later.spared = {};
+  for (const NodeId node : later.once_spared.list()) {
+    if (roster.find(node) == nullptr) later.once_spared.erase(node);
+  }
   oldest_era = index;  // An abandoned checkpoint would otherwise fill the disks.
   if (roster.protocol() >= kLevel5 && settings && !settings->schema.is_flows() &&
       catalog.last() == 0 && versions.empty()) {
@@ -263,9 +266,11 @@ void State::on(uint64_t index, const SparingAttempt& next) {
   on(index, next.attempt);
   if (attempt != index || latest() == nullptr || roster.protocol() < kLevel5) return;
   for (const NodeId node : next.spared.list()) {
-    if (is_worker(node) && tiles_of(node) == 0) later.spared.insert(node);
+    const bool may_be_spared = tiles_of(node) == 0 || later.once_spared.contains(node);
+    if (is_worker(node) && may_be_spared) later.spared.insert(node);
   }
   if (later.spared.size() == workers->size()) later.spared = {};
+  for (const NodeId node : later.spared.list()) later.once_spared.insert(node);
 }
 
 void State::on(uint64_t /*index*/, const Sizing& sizing) {

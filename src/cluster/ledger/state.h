@@ -51,7 +51,7 @@ struct State {
     // The last objects to have gone with a pin, which may have been too brief for a node to see.
     std::vector<fragments::ObjectId> freed;
 
-    fragments::NodeSet spared;  // Of the workers. None of them owns a tile, and they are never all.
+    fragments::NodeSet spared;  // Of the workers. They get no tile, and are never all.
     Sizing sizing;
 
     int64_t born = 0;  // From a Birth or the Charter, if there is one.
@@ -67,6 +67,9 @@ struct State {
 
     // Members that were spared when they last worked, and do not work now.
     fragments::NodeSet spared_away;
+
+    // Members that have ever been spared. One that has tiles may be spared again, and loses them.
+    fragments::NodeSet once_spared;
 
     static Later read(wire::Reader& reader);
   };
