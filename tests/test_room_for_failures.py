@@ -1,5 +1,6 @@
 """No failure takes a survivor past its memory limit, and a full cluster publishes what it has acknowledged."""
 
+import functools
 import itertools
 import signal
 import subprocess
@@ -39,6 +40,13 @@ def load(machines: Machines, nodes: list[Node]) -> None:
     machines.publish(nodes[0], "alone")
 
 
+def start_large(machines: Machines) -> Node:
+    large = machines.make("--memory-limit-mb", 4000)
+    large.set_flag("--rank", 32)
+    large.start()
+    return large
+
+
 def join_small(machines: Machines, nodes: list[Node]) -> None:
     nodes.append(machines.joiner(nodes, "--memory-limit-mb", SMALL_MB))
     nodes[-1].set_flag("--rank", 32)
@@ -47,9 +55,7 @@ def join_small(machines: Machines, nodes: list[Node]) -> None:
 
 
 def test_small_members_take_neither_the_rows_nor_the_tiles_of_a_large_one(machines: Machines) -> None:
-    large = machines.make("--memory-limit-mb", 4000)
-    large.set_flag("--rank", 32)
-    large.start()
+    large = start_large(machines)
     load(machines, nodes := [large])
     join_small(machines, nodes)
     join_small(machines, nodes)
@@ -63,6 +69,55 @@ def test_small_members_take_neither_the_rows_nor_the_tiles_of_a_large_one(machin
         assert "all" in machines.publish(large, "back")
         machines.await_up(nodes)
     assert max(map(peak_bytes, nodes[1:])) < SMALL_MB * MIB
+
+
+def test_a_small_member_gives_back_the_tiles_that_fill_it(machines: Machines) -> None:
+    """It gets them by a restart with more memory, which is surer than a failure that it just has the room for."""
+    load(machines, nodes := [start_large(machines)])
+    join_small(machines, nodes)
+    large, small = nodes
+
+    def restart_small(limit_mb: int) -> None:
+        kill([small])
+        small.set_flag("--memory-limit-mb", limit_mb)
+        small.start()
+        machines.await_up(nodes)
+
+    def has_cells() -> bool:
+        return bool(machines.describe(large)["nodes"][1]["nonzeros"])
+
+    restart_small(4000)
+    eventually("it to get tiles", lambda: machines.publish(large, "more") and has_cells())
+    restart_small(SMALL_MB)
+    for seq in range(1000):
+        url, body = f"{large.url}/v1/batches/fill/{seq}", f"{HEADER}\n{hosts(600_000 + seq * 20_000, 20_000)}"
+        eventually("a 200", lambda: machines.transport.request("PUT", url, body).status == 200)  # noqa: B023
+        assert "all" in machines.publish(large, "after")
+        if not has_cells():
+            break
+    assert not has_cells()
+
+
+def test_a_small_member_serves_a_pinned_version_that_it_could_not_hold(machines: Machines) -> None:
+    load(machines, nodes := [start_large(machines)])
+    join_small(machines, nodes)
+    join_small(machines, nodes)
+    machines.publish(nodes[0], "joined")
+    pin = f"{nodes[0].url}/v1/versions/latest/pin?seconds=600"
+    version = eventually("a pin", lambda: machines.transport.request("POST", pin).json().get("version"))
+
+    def read(node: Node, path: str) -> str | None:
+        reply = machines.transport.get(f"{node.url}/v1/versions/{version}/{path}")
+        return reply.text if reply.status == 200 else None
+
+    def answers(node: Node) -> list[str]:
+        paths = ("components?top=20", "rows/src/10.3.2.1", "factors/dst")
+        return [eventually(path, functools.partial(read, node, path)) for path in paths]
+
+    expected = answers(nodes[0])
+    kill(nodes[:1])
+    assert answers(nodes[1]) == expected
+    assert peak_bytes(nodes[1]) < SMALL_MB * MIB
 
 
 def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartCluster) -> None:

@@ -3,9 +3,29 @@
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
+namespace {
+
+// What the root then takes, as measured on the standard stream and on a flood of new sources.
+constexpr double kRowCopies = 9;
+constexpr double kBytesPerPiece = 200;
+
+}  // namespace
 
 bool worth_gathering(const Team& team, double pieces) {
   return team.size() > 1 && pieces < 500'000;
+}
+
+// A label that several members have counts for each, which errs towards leaving the tensor spread.
+bool should_gather(Context context, double pieces, const tensor::Cells& cells) {
+  if (!worth_gathering(context.team, pieces)) return false;
+  const Settings& settings = context.settings;
+  if (settings.mixed) return true;
+  double labels = 0;
+  for (const tensor::Labels& of_mode : cells.labels()) labels += of_mode.size();
+  context.team.sum({&labels, 1});
+  const double bytes =
+      kRowCopies * labels * settings.rank * sizeof(float) + kBytesPerPiece * pieces;
+  return context.team.agree(bytes <= settings.search_bytes);
 }
 
 void on_root(Context context, const Model& model, const tensor::Cells& cells,

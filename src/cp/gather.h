@@ -12,6 +12,9 @@ namespace tidecp::cp {
 // Whether a tensor of this many cells is worth gathering.
 bool worth_gathering(const Team& team, double pieces);
 
+// Whether it is, and the root has the memory to solve it. `cells` are this member's. Collective.
+bool should_gather(Context context, double pieces, const tensor::Cells& cells);
+
 // Brings all rows and cells to the root, and there calls `solve` with a team of one. With
 // `with_shown`, the model's `shown` comes too. Collective.
 void on_root(Context context, const Model& model, const tensor::Cells& cells,

@@ -62,7 +62,7 @@ Verification verify(Context context, const Model& model, const tensor::Cells& al
   double pieces = all.pieces();
   context.team.sum({&pieces, 1});
   Verification result;
-  if (worth_gathering(context.team, pieces)) {
+  if (should_gather(context, pieces, all)) {
     on_root(context, model, all, [&](Context solo, const Model& whole, const auto& cells) {
       result = refit(solo, whole, cells, effort, seed);
     });

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/key.h"
-#include "base/wire.h"
+#include "base/wire_stream.h"
 #include "factors/packing.h"
 #include "factors/strong.h"
 #include "factors/table.h"
@@ -88,6 +88,9 @@ class Rows {
   // Equal rows give equal bytes, however they are layered.
   void write(wire::Writer& writer) const;
   static Rows read(wire::Reader& reader);
+
+  // The same a megabyte at a time. The pieces share no row, and the first has only the shape.
+  static void read_in_pieces(wire::Stream& stream, absl::FunctionRef<void(const Rows&)> take);
 
  private:
   void push(int mode, std::shared_ptr<const Layer> layer);

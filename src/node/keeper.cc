@@ -15,6 +15,13 @@ constexpr uint32_t kFormat = 1;
 constexpr size_t kBundleBytes = 8 << 20;
 constexpr size_t kSegmentBytes = 2 << 20;
 
+// A share is read whole only if that leaves a node within this part of its limit. It takes up to
+// so many times its stored size.
+constexpr double kMostMemory = 0.85;
+constexpr uint64_t kReadBytesPerStored = 4;
+
+constexpr uint64_t kCachedFindingBytes = uint64_t{1} << 30;
+
 constexpr Duration kTick = 200ms;
 constexpr Duration kAskPatience = 2s;
 constexpr Duration kStallLimit = 10s;
@@ -36,11 +43,13 @@ Shared<findings::Book> excerpt(const findings::Book& book, Version version) {
   return Shared(std::move(part));
 }
 
+void check_format(wire::Reader& reader) { reader.format("a pinned version", kFormat, kFormat); }
+
 template <class Content>
 Content decode(Env& env, BytesView bytes) {
   return unlocked(env, [&] {
     wire::Reader reader(bytes);
-    reader.format("a pinned version", kFormat, kFormat);
+    check_format(reader);
     return wire::decode<Content>(reader.rest());
   });
 }
@@ -56,12 +65,13 @@ struct Keeper::Ask {
   Version least = 0;
 };
 
-Keeper::Keeper(const engine::Site& site, uint64_t cache_bytes)
+Keeper::Keeper(const engine::Site& site, uint64_t memory_limit_bytes)
     : site_(site),
       env_(site.rpc.env()),
       state_(site.ledger.state()),
       asked_(env_.make_signal()),
-      cache_bytes_(cache_bytes) {
+      memory_limit_bytes_(memory_limit_bytes == 0 ? UINT64_MAX : memory_limit_bytes),
+      cache_bytes_(std::min(memory_limit_bytes_ / 50, kCachedFindingBytes)) {
   site.rpc.serve<Ask>([this](NodeId, const Ask& ask) { return answer(ask); });
   site.holder.fall_back_on({.has =
                                 [this](const versions::Holding& share) {
@@ -70,7 +80,9 @@ Keeper::Keeper(const engine::Site& site, uint64_t cache_bytes)
                                              share.attempt;
                                 },
                             .read = [this](const versions::Holding& share) { return read(share); },
-                            .is_away = [this](NodeId node) { return !state_.is_worker(node); }});
+                            .is_away = [this](NodeId node) { return !state_.is_worker(node); },
+                            .fits = std::bind_front(&Keeper::fits, this),
+                            .scan = std::bind_front(&Keeper::scan, this)});
 }
 
 void Keeper::start() {
@@ -255,6 +267,27 @@ factors::Rows Keeper::read(const versions::Holding& share) const {
   return decode<Shares>(env_, read_bundle(share.version, share.owner))[share.owner];
 }
 
+bool Keeper::fits(const versions::Holding& share) const {
+  const uint64_t stored = find_bundle(share.version, share.owner).segments * kSegmentBytes;
+  return env_.memory_bytes() + kReadBytesPerStored * stored <= kMostMemory * memory_limit_bytes_;
+}
+
+void Keeper::scan(const versions::Holding& share, versions::Vault::Take take) const {
+  const fragments::Receipt receipt = find_bundle(share.version, share.owner);
+  size_t segment = 0;
+  wire::Stream stream([&] {
+    if (segment == receipt.segments) return Bytes();
+    return locked(env_, [&] { return read_segment(share.version, receipt, segment++); });
+  });
+  env_.unlocked([&] {
+    check_format(stream.reader(kSegmentBytes));
+    for (auto shares = stream.get<size_t>(); shares > 0; --shares) {
+      if (stream.get<NodeId>() == share.owner) return factors::Rows::read_in_pieces(stream, take);
+      factors::Rows::read_in_pieces(stream, [](const factors::Rows&) {});
+    }
+  });
+}
+
 // One read at a time. Those who wait hold threads that the latest version's readers need too, so a
 // failure answers all of them.
 Shared<findings::Book> Keeper::findings_of(Version version) const {
@@ -290,7 +323,7 @@ Shared<findings::Book> Keeper::findings_of(Version version) const {
   return books_.front().book;
 }
 
-Bytes Keeper::read_bundle(Version version, NodeId owner) const {
+fragments::Receipt Keeper::find_bundle(Version version, NodeId owner) const {
   if (!state_.later.kept.contains(version))
     throw Error(Code::kGone, "version {} has expired", version);
   const std::vector<ledger::Bundle>& bundles = state_.later.kept.at(version);
@@ -298,15 +331,26 @@ Bytes Keeper::read_bundle(Version version, NodeId owner) const {
   if (found == bundles.end() || (found->has_findings() && owner != found->last_owner)) {
     throw Error(Code::kGone, "node {} had no rows", owner);
   }
-  const fragments::Receipt receipt = found->receipt;
+  return found->receipt;
+}
+
+Bytes Keeper::read_bundle(Version version, NodeId owner) const {
+  const fragments::Receipt receipt = find_bundle(version, owner);
+  Bytes bytes;
+  bytes.reserve(receipt.segments * kSegmentBytes);
+  for (size_t segment = 0; segment < receipt.segments; ++segment) {
+    bytes += read_segment(version, receipt, segment);
+  }
+  return bytes;
+}
+
+Bytes Keeper::read_segment(Version version, const fragments::Receipt& receipt,
+                           size_t segment) const {
   for (const auto& [node, member] : state_.roster.members) {
     if (!state_.is_worker(node)) site_.log.doubt(node);
   }
-  Bytes bytes;
   try {
-    for (size_t segment = 0; segment < receipt.segments; ++segment) {
-      bytes += site_.log.read(receipt, segment);
-    }
+    return site_.log.read(receipt, segment);
   } catch (const Error& error) {
     // The copy may have been replaced meanwhile, or its holders may be starting.
     const auto kept = state_.later.kept.find(version);
@@ -317,7 +361,6 @@ Bytes Keeper::read_bundle(Version version, NodeId owner) const {
     if (std::ranges::any_of(kept->second, is_same_and_lost)) throw;
     throw Error(Code::kUnavailable, "version {} cannot be read now: {}", version, error.what());
   }
-  return bytes;
 }
 
 // The worker's collection of garbage would wait for a checkpoint, which a full cluster may not

@@ -13,8 +13,8 @@ namespace tidecp::node {
 // lives as long as the node, and borrows the site.
 class Keeper {
  public:
-  // `cache_bytes` is for the findings that it has read back.
-  Keeper(const engine::Site& site, uint64_t cache_bytes);
+  // A limit of 0 means none.
+  Keeper(const engine::Site& site, uint64_t memory_limit_bytes);
   void start();
 
   // Returns a version, `least` or a later one, whose rows are kept. Throws kBusy if the disks have
@@ -44,6 +44,10 @@ class Keeper {
   ledger::Bundle write_bundle(NodeId last_owner, const Content& content);
   void note_progress();
   factors::Rows read(const versions::Holding& share) const;
+  bool fits(const versions::Holding& share) const;
+  void scan(const versions::Holding& share, versions::Vault::Take take) const;
+  fragments::Receipt find_bundle(Version version, NodeId owner) const;
+  Bytes read_segment(Version version, const fragments::Receipt& receipt, size_t segment) const;
   Bytes read_bundle(Version version, NodeId owner) const;
   void free_forever();
   void free_unclaimed();
@@ -65,7 +69,8 @@ class Keeper {
   Time hold_at_;  // When that version must be pinned, lest it expire before it is written.
   uint64_t progress_ = 0;
 
-  const uint64_t cache_bytes_;
+  const uint64_t memory_limit_bytes_;
+  const uint64_t cache_bytes_;       // For the findings that it has read back.
   mutable std::list<Cached> books_;  // The last to be used comes first.
   mutable std::optional<Error> failure_;
   mutable Time failed_at_;

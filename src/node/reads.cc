@@ -7,7 +7,6 @@
 namespace tidecp::node {
 namespace {
 
-constexpr uint64_t kCachedFindingBytes = uint64_t{1} << 30;
 constexpr Duration kStartPatience = 2s;
 constexpr Duration kPeerPatience = 3s;
 constexpr Duration kStalePeerPatience = 300ms;
@@ -40,9 +39,7 @@ Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intak
       intake_(intake),
       bounds_(bounds),
       cells_(site, worker),
-      keeper_(site, memory_limit_bytes == 0
-                        ? kCachedFindingBytes
-                        : std::min(memory_limit_bytes / 50, kCachedFindingBytes)) {}
+      keeper_(site, memory_limit_bytes) {}
 
 void Reads::start() {
   keeper_.start();

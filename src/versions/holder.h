@@ -16,6 +16,12 @@ struct Vault {
   std::function<bool(const Holding&)> has = [](const Holding&) { return false; };
   std::function<factors::Rows(const Holding&)> read;  // Only for a share that it has. May wait.
   std::function<bool(NodeId)> is_away;                // As in Location.
+
+  // Whether this node has the memory for `read`. If not, `scan` passes the share to a function in
+  // pieces, without the lock.
+  using Take = absl::FunctionRef<void(const factors::Rows&)>;
+  std::function<bool(const Holding&)> fits = [](const Holding&) { return true; };
+  std::function<void(const Holding&, Take)> scan;
 };
 
 // Keeps in memory, for each recent version, this node's rows and the copy of its neighbour's, and
@@ -105,9 +111,13 @@ class Holder {
 
   void serve_reads();
   Held& held(const Holding& share);
-  factors::Rows rows_of(const Holding& share);
+  // Drops rows that a request does not need. If there is one, less than a share may be restored.
+  using Sieve = std::function<factors::Rows(const factors::Rows&)>;
+  factors::Rows rows_of(const Holding& share, const Sieve& sieve = {});
   std::optional<factors::Rows> held_rows(const Holding& share);
-  factors::Rows restore(const Holding& share);
+  factors::Rows restore(const Holding& share, const Sieve& sieve);
+  factors::Rows sift(const Holding& share, const Sieve& sieve) const;
+  void keep_leading(const Holding& share, const factors::Rows& rows);
 
   net::Rpc& rpc_;
   Env& env_;
@@ -119,6 +129,10 @@ class Holder {
   bool recalling_ = false;
   std::map<Holding, Held> held_;
   std::map<Holding, Arriving> arriving_;
+
+  // Of shares that were sifted, the row of each component's strongest label. Who has listed the
+  // components asks for those next, one at a time.
+  std::map<Holding, factors::Rows> leading_;
 };
 
 }  // namespace tidecp::versions

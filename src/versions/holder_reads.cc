@@ -11,9 +11,15 @@ namespace {
 // An export outlasts an unpinned version, so each page keeps the version for the next.
 constexpr Duration kExportLease = 30s;
 constexpr size_t kRangeBytes = 8 << 20;
+constexpr size_t kUnsiftedBytes = 2 << 20;
 
 // A worker with no tiles may have staged rows that have no shape.
 bool has_mode(const factors::Rows& rows, uint32_t mode) { return mode < uint32_t(rows.modes()); }
+
+Range range_of(uint32_t mode, Key key) {
+  const Position position = row_position(static_cast<int>(mode), key);
+  return {position, position};
+}
 
 ReadRows::Reply answer(const factors::Rows& rows, const ReadRows& request) {
   ReadRows::Reply found;
@@ -23,11 +29,18 @@ ReadRows::Reply answer(const factors::Rows& rows, const ReadRows& request) {
   return found;
 }
 
+factors::Table page_of(const factors::Rows& rows, const ReadPage& request) {
+  if (!has_mode(rows, request.mode)) return {};
+  return rows.page(request.mode, request.after,
+                   std::min<size_t>(request.limit, ReadPage::kMaxRows));
+}
+
+uint64_t rows_in_all(const factors::Rows& rows, const ReadPage& request) {
+  return request.after || !has_mode(rows, request.mode) ? 0 : rows.count(request.mode);
+}
+
 ReadPage::Reply answer(const factors::Rows& rows, const ReadPage& request) {
-  if (!has_mode(rows, request.mode)) return {0, wire::encode(factors::Table())};
-  const size_t limit = std::min<size_t>(request.limit, ReadPage::kMaxRows);
-  return {request.after ? 0 : rows.count(request.mode),
-          wire::encode(rows.page(request.mode, request.after, limit))};
+  return {rows_in_all(rows, request), wire::encode(page_of(rows, request))};
 }
 
 ReadRange::Reply answer(const factors::Rows& rows, const ReadRange& request) {
@@ -41,7 +54,7 @@ ReadRange::Reply answer(const factors::Rows& rows, const ReadRange& request) {
   return {wire::encode(front.within(request.ranges)), last == span.last ? ~Position{0} : last};
 }
 
-ReadTop::Reply answer(const factors::Rows& rows, const ReadTop& request) {
+std::vector<Top> tops_of(const factors::Rows& rows, const ReadTop& request) {
   const auto [only, depth] = request.query;
   std::vector<Top> tops;
   for (size_t component = 0; component < rows.width(); ++component) {
@@ -51,7 +64,32 @@ ReadTop::Reply answer(const factors::Rows& rows, const ReadTop& request) {
       top.push_back(rows.top(mode, component, std::min<size_t>(depth, kMaxTop)));
     }
   }
-  return wire::encode(tops);
+  return tops;
+}
+
+ReadTop::Reply answer(const factors::Rows& rows, const ReadTop& request) {
+  return wire::encode(tops_of(rows, request));
+}
+
+// Where the rows lie that the answer is made of.
+std::vector<Range> needed(const factors::Rows& /*rows*/, const ReadRows& request) {
+  std::vector<Range> ranges;
+  for (const Key key : request.keys) ranges.push_back(range_of(request.mode, key));
+  return ranges;
+}
+
+std::vector<Range> needed(const factors::Rows& rows, const ReadPage& request) {
+  return needed(rows, ReadRows{{}, request.mode, page_of(rows, request).keys});
+}
+
+std::vector<Range> needed(const factors::Rows& rows, const ReadTop& request) {
+  std::vector<Range> ranges;
+  for (const Top& top : tops_of(rows, request)) {
+    for (size_t mode = 0; mode < top.size(); ++mode) {
+      for (const factors::Strong& label : top[mode]) ranges.push_back(range_of(mode, label.key));
+    }
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -71,8 +109,31 @@ typename Request::Reply Holder::read(const Request& request) {
       !vault_.has(request.share)) {
     throw Error(Code::kUnavailable, "node {} has just started", rpc_.self());
   }
-  const factors::Rows rows = rows_of(request.share);
-  return unlocked(env_, [&] { return answer(rows, request); });
+  if constexpr (std::is_same_v<Request, ReadRows>) {
+    if (const auto found = leading_.find(request.share); found != leading_.end()) {
+      auto reply = answer(found->second, request);
+      if (std::ranges::all_of(reply, [](const auto& row) { return row.has_value(); })) return reply;
+    }
+  }
+  Sieve sieve;
+  [[maybe_unused]] uint64_t dropped = 0;
+  // Who asks for ranges is going to hold them all.
+  if constexpr (!std::is_same_v<Request, ReadRange>) {
+    sieve = [&](const factors::Rows& rows) {
+      factors::Rows kept = rows.within(needed(rows, request));
+      if constexpr (std::is_same_v<Request, ReadPage>) {
+        dropped += rows_in_all(rows, request) - rows_in_all(kept, request);
+      }
+      return kept;
+    };
+  }
+  const factors::Rows rows = rows_of(request.share, sieve);
+  auto reply = unlocked(env_, [&] { return answer(rows, request); });
+  if constexpr (std::is_same_v<Request, ReadPage>) reply.rows_in_all += dropped;
+  if constexpr (std::is_same_v<Request, ReadTop>) {
+    if (!holds(request.share)) keep_leading(request.share, rows);
+  }
+  return reply;
 }
 
 template ReadRows::Reply Holder::read(const ReadRows&);
@@ -88,9 +149,9 @@ void Holder::serve_reads() {
   rpc_.serve<ReadTop>(handler);
 }
 
-factors::Rows Holder::rows_of(const Holding& share) {
+factors::Rows Holder::rows_of(const Holding& share, const Sieve& sieve) {
   if (auto rows = held_rows(share)) return *std::move(rows);
-  return restore(share);
+  return restore(share, sieve);
 }
 
 // Nothing if they are only in the vault.
@@ -106,7 +167,7 @@ std::optional<factors::Rows> Holder::held_rows(const Holding& share) {
 }
 
 // One at a time, so that many readers of one share wait for one read, which takes bounded memory.
-factors::Rows Holder::restore(const Holding& share) {
+factors::Rows Holder::restore(const Holding& share, const Sieve& sieve) {
   restored_->wait_until(kNever, [this] { return !restoring_; });
   restoring_ = true;
   const absl::Cleanup done = [this] {
@@ -114,10 +175,31 @@ factors::Rows Holder::restore(const Holding& share) {
     restored_->notify();
   };
   if (auto rows = held_rows(share)) return *std::move(rows);
+  if (sieve && !vault_.fits(share)) return sift(share, sieve);
   factors::Rows rows = vault_.read(share);
   if (!find(share.version, share.attempt, share.owner))
     held_[share].archived = archive_.cache(rows);
   return rows;
+}
+
+factors::Rows Holder::sift(const Holding& share, const Sieve& sieve) const {
+  factors::Rows kept;
+  size_t unsifted_bytes = 0;
+  vault_.scan(share, [&](const factors::Rows& piece) {
+    kept = kept.with(piece);
+    unsifted_bytes += piece.bytes();
+    if (unsifted_bytes < kUnsiftedBytes) return;
+    kept = sieve(kept);
+    unsifted_bytes = 0;
+  });
+  return kept;
+}
+
+void Holder::keep_leading(const Holding& share, const factors::Rows& rows) {
+  const ReadTop strongest{.query = {.depth = 1}};
+  factors::Rows leading = unlocked(env_, [&] { return rows.within(needed(rows, strongest)); });
+  std::erase_if(leading_, [&](const auto& kept) { return kept.first.version != share.version; });
+  leading_[share] = std::move(leading);
 }
 
 Holder::Held& Holder::held(const Holding& share) {

@@ -184,6 +184,32 @@ std::optional<Code> top_failure(Cluster& cluster, const Location& location, size
       [&] { cluster.read([&](Reader& reader) { return reader.top(location, component, 5); }); });
 }
 
+TEST(Versions, AShareThatDoesNotFitIsReadFromTheVaultInPieces) {
+  Cluster cluster(1);
+  cluster.fill(200'000);
+  const Bytes stored = wire::encode(cluster.whole);
+  size_t whole_reads = 0;
+  const auto scan = [&](const Holding&, Vault::Take take) {
+    size_t at = 0;
+    wire::Stream stream([&] {
+      return stored.substr(std::exchange(at, std::min(at + 99'999, stored.size())), 99'999);
+    });
+    factors::Rows::read_in_pieces(stream, take);
+  };
+  cluster.holder(cluster.outsider)
+      .fall_back_on({.has = [](const Holding&) { return true; },
+                     .read = [&](const Holding&) { return ++whole_reads, cluster.whole; },
+                     .is_away = [](NodeId) { return true; },
+                     .fits = [](const Holding&) { return false; },
+                     .scan = scan});
+  cluster.world.machine(0).crash();
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.read([&](Reader& reader) { return reader.top(cluster.location, 1, 5); }),
+            cluster.expected_top(1, 5));
+  EXPECT_EQ(whole_reads, 0);
+  cluster.expect_readable();
+}
+
 TEST(Versions, EverySizeOfClusterReadsTheSameRowsBeforeAndAfterAFailure) {
   for (const size_t workers : {1, 2, 5, 40}) {
     Cluster cluster(workers);
