@@ -33,6 +33,10 @@ struct Deposit {
   Batch batch;
 };
 
+Error no_memory(NodeId node) {
+  return Error(Code::kBusy, "node {} has no memory for more batches now", node);
+}
+
 }  // namespace
 
 Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries)
@@ -125,7 +129,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
     return Error(Code::kBusy, "node {} takes few batches until it has recovered its tiles",
                  rpc_.self());
   }
-  return Error(Code::kBusy, "node {} has no memory for more batches now", rpc_.self());
+  return no_memory(rpc_.self());
 }
 
 NodeId Intake::choose_writer(const Batch& batch) const {
@@ -195,6 +199,16 @@ void Intake::wait_for_queue(const Batch& batch) {
       deadline, [&] { return has_room_in_queue(entries) || !ledger_.state().refusing.empty(); });
 }
 
+// What may be ahead of a new batch, if this node would take it but for the other writers.
+std::optional<uint64_t> Intake::must_claim(const Batch& batch) {
+  const ledger::State& state = ledger_.state();
+  if (state.roster.protocol() < kLevel5 || !state.refusing.empty() || is_admitted(batch.stub) ||
+      writer_.find(batch.stub.id) || !has_room_in_queue(batch.stub.entries)) {
+    return std::nullopt;
+  }
+  return room_.most_ahead_of(batch);
+}
+
 Admission Intake::write_here(Batch batch) {
   const ledger::BatchStub stub = batch.stub;
   const auto led = [&] { return ledger_.consensus().leader() && ledger_.state().attempt != 0; };
@@ -204,9 +218,17 @@ Admission Intake::write_here(Batch batch) {
 
   if (!writer_.find(stub.id)) wait_for_queue(batch);
 
+  const std::optional<uint64_t> most_ahead = must_claim(batch);
+  const bool is_denied = most_ahead && !claims_.claim(batch, *most_ahead);
+  const auto turn_away = [&](const Error& cause) {
+    if (most_ahead && !is_denied) claims_.withdraw(stub.id);
+    return refuse(stub, cause);
+  };
+
   auto ticket = writer_.find(stub.id);
   if (!ticket && !is_admitted(stub)) {
-    if (const auto cause = refusal(batch)) return refuse(stub, *cause);
+    if (const auto cause = is_denied ? no_memory(rpc_.self()) : refusal(batch))
+      return turn_away(*cause);
     ticket = writer_.submit(std::move(batch));
     room_.note(ticket);
   }
@@ -225,7 +247,7 @@ Admission Intake::write_here(Batch batch) {
     throw Error(Code::kUnavailable, "the batch is not admitted yet{}{}", cause.empty() ? "" : ": ",
                 cause);
   }
-  if (ticket->failure->code() == Code::kBusy) return refuse(stub, *ticket->failure);
+  if (ticket->failure->code() == Code::kBusy) return turn_away(*ticket->failure);
   throw Error(*ticket->failure);
 }
 

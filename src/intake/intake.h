@@ -1,5 +1,6 @@
 #pragma once
 
+#include "intake/claims.h"
 #include "intake/reserve.h"
 #include "intake/stripe_writer.h"
 
@@ -36,6 +37,7 @@ class Intake {
   NodeId choose_writer(const Batch& batch) const;
   ledger::Admission forward(Batch batch);
   void wait_for_queue(const Batch& batch);
+  std::optional<uint64_t> must_claim(const Batch& batch);
   ledger::Admission write_here(Batch batch);
   ledger::Admission refuse(const ledger::BatchStub& stub, const Error& cause);
 
@@ -44,6 +46,7 @@ class Intake {
   StripeWriter& writer_;
   const uint64_t queue_entries_;
   Reserve reserve_;
+  Claims claims_{rpc_, ledger_};
   Room room_{rpc_.topology(), ledger_.state(), writer_};
   Time lacks_room_until_ = Time::min();
   size_t batches_in_line_ = 0;  // They wait for a place in the queue.

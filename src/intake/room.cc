@@ -13,13 +13,13 @@ uint64_t excess_of(const Batch& batch) { return batch.weight() - batch.stub.entr
 // labels is priced by those and its bare entries. These are not divided among the workers, since
 // each of them may take such a batch at the same moment.
 double share_of(const Allowance::Limit& limit, size_t workers, const Batch& batch,
-                uint64_t ahead = 0) {
+                uint64_t ahead = 0, size_t copies = 1) {
   if (limit.weight == 0) return ahead + batch.weight() == 0 ? 0 : HUGE_VAL;
   const double all = static_cast<double>(limit.weight) * workers;
-  const double by_weight = (ahead + batch.weight()) / all;
+  const double by_weight = (ahead + copies * batch.weight()) / all;
   if (batch.labels.value == 0 || limit.bare_entries == 0) return by_weight;
   const double bare = static_cast<double>(batch.stub.entries) / limit.bare_entries;
-  return std::min(by_weight, (ahead + batch.labels.value) / all + bare);
+  return std::min(by_weight, (ahead + copies * batch.labels.value) / all + bare);
 }
 
 }  // namespace
@@ -34,9 +34,12 @@ uint64_t Room::on_its_way() {
   for (; !heavy_.empty() && is_done(*heavy_.front()); heavy_.pop_front()) {
     excess_ -= excess_of(heavy_.front()->batch);
   }
+  return state_.pending_entries + writers() * (writer_.waiting_entries() + excess_);
+}
+
+size_t Room::writers() const {
   const size_t all = std::max<size_t>(state_.workers->size(), 1);
-  const size_t writers = topology_.is_sparse(all) ? topology_.writers(all) : all;
-  return state_.pending_entries + writers * (writer_.waiting_entries() + excess_);
+  return topology_.is_sparse(all) ? topology_.writers(all) : all;
 }
 
 // Those that take tiles.
@@ -65,6 +68,14 @@ bool Room::fits(const Batch& batch) {
   return share_of(allowance_->usual, workers(), batch, ahead) <= 1 ||
          (ahead == 0 && finds_cluster_empty(batch) &&
           share_of(allowance_->if_empty, workers(), batch) <= 1);
+}
+
+std::optional<uint64_t> Room::most_ahead_of(const Batch& batch) {
+  if (!allowance_ || writers() == 1 || !fits(batch)) return std::nullopt;
+  const Allowance::Limit& usual = allowance_->usual;
+  if (share_of(usual, workers(), batch, on_its_way(), writers()) <= 1) return std::nullopt;
+  const double left = std::max(1 - share_of(usual, workers(), batch), 0.0);
+  return static_cast<uint64_t>(left * usual.weight * workers());
 }
 
 bool Room::is_large(const Batch& batch) const {

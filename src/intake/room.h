@@ -45,6 +45,10 @@ class Room {
 
   bool fits(const Batch& batch);
 
+  // For a batch that fits, but not if every writer takes one like it: the weight that may be on its
+  // way beside it. See Claims.
+  std::optional<uint64_t> most_ahead_of(const Batch& batch);
+
   // Whether it is so large that its not fitting says little about how full the node is.
   bool is_large(const Batch& batch) const;
 
@@ -59,6 +63,7 @@ class Room {
 
  private:
   size_t workers() const;
+  size_t writers() const;
   double share_of_empty_cluster(const Batch& batch) const;
   bool finds_cluster_empty(const Batch& batch) const;
   bool is_done(const StripeWriter::Ticket& ticket) const;

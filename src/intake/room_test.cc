@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "env/sim/world.h"
+#include "intake/claims.h"
 
 namespace tidecp::intake {
 namespace {
@@ -21,6 +22,7 @@ struct EmptyNode {
   StripeWriter writer;
   ledger::State state;
   Room room;
+  Claims claims{rpc, ledger};
 };
 
 TEST(Room, ThePresentRoomDecidesNoFinalAnswer) {
@@ -60,6 +62,36 @@ TEST(Room, AnAllowanceFromBeforeTheLatestVersionAdmitsNothing) {
     return node;
   });
   world.run_for(1s);
+}
+
+TEST(Room, WritersThatEachHaveRoomForABatchDoNotAllTakeOne) {
+  sim::World world(1);
+  world.machine(0).start([](Env& env) {
+    auto node = std::make_shared<EmptyNode>(env);
+    node->state.workers = Shared(std::vector<NodeId>{0, 1, 2, 3});
+    node->room.set_allowance({.usual = {100'000}});
+    EXPECT_EQ(node->room.most_ahead_of({.stub = {.entries = 100'000}}), std::nullopt);
+    EXPECT_EQ(node->room.most_ahead_of({.stub = {.entries = 200'000}}), 200'000);
+
+    const auto claim = [&](uint64_t seq, uint64_t weight = 200'000) {
+      return node->claims.grant({{"p", seq}, weight, 200'000}, node->state);
+    };
+    EXPECT_TRUE(claim(0));
+    EXPECT_TRUE(claim(1));
+    EXPECT_FALSE(claim(2));
+    EXPECT_TRUE(claim(1)) << "a resend is not ahead of itself";
+    claim(1, 0);
+    node->state.pending_entries = 1;
+    EXPECT_FALSE(claim(2));
+    node->state.pending_entries = 0;
+    EXPECT_TRUE(claim(2));
+    env.spawn([&env, node] {
+      env.sleep(1min);
+      EXPECT_TRUE(node->claims.grant({{"p", 3}, 200'000, 0}, node->state)) << "they run out";
+    });
+    return node;
+  });
+  world.run_for(2min);
 }
 
 }  // namespace

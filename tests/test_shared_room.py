@@ -1,0 +1,39 @@
+"""A cluster's room for batches is the sum of its nodes', so they must share both the work and the offer of it."""
+
+import http.client
+from contextlib import ExitStack, closing
+
+import pytest
+
+from promises.cap import MIB, peak_bytes
+from promises.nemesis import eventually
+from promises.workload import FIRST_HOUR, HEADER
+from test_large_batches import new_hosts
+from test_ledger import latest, put, rows
+from trial import StartCluster
+
+
+def test_batches_that_reach_all_nodes_at_once_do_not_each_get_all_the_room(
+    start_cluster: StartCluster, held: ExitStack
+) -> None:
+    """Each takes four fifths of it. A second may fit once the first has been measured."""
+    cluster = start_cluster(5, "--memory-limit-mb", 200, rank=128)
+    latest(cluster, put(cluster, "first/0", rows(10, FIRST_HOUR)).json()["version"])
+    links = []
+    for i, url in enumerate(cluster.urls):
+        lines = (f"2{i}.{n >> 16}.{n >> 8 & 255}.{n & 255},11.0.0.1,80,{FIRST_HOUR},1\n" for n in range(140_000))
+        body = f"{HEADER}\n{''.join(lines)}".encode()
+        links.append(held.enter_context(closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=120))))
+        links[-1].request("PUT", f"/v1/batches/at-once/{i}", body[:-1], {"Content-Length": str(len(body))})
+    for link in links:
+        link.send(b"\n")
+    statuses = [link.getresponse().status for link in links]
+    assert 413 not in statuses
+    assert statuses.count(200) <= 2, statuses
+
+
+@pytest.mark.xfail(reason="a batch is decoded whole before it is priced", raises=AssertionError, strict=True)
+def test_a_batch_that_is_refused_does_not_take_a_node_past_its_limit(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--memory-limit-mb", 64, rank=32)
+    assert put(cluster, "p/0", new_hosts(1_000_000)).status == 413
+    assert peak_bytes(cluster.nodes[0]) < 64 * MIB
