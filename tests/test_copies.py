@@ -235,6 +235,28 @@ def test_a_node_that_missed_a_resume_returns_at_a_new_address(machines: Machines
     assert machines.publish(absent, "late") == {"early", "late"}
 
 
+def test_the_changes_since_a_version_that_a_restore_undid_are_refused(machines: Machines) -> None:
+    (node,) = nodes = machines.found(1)
+
+    def publish_version(producer: str) -> int:
+        machines.publish(node, producer)
+        return int(machines.transport.get(f"{node.url}/v1/versions/latest").json()["version"])
+
+    kept = publish_version("early")
+    kill(nodes)
+    node.back_up()
+    start(nodes)
+    undone = [publish_version(f"undone-{day}") for day in range(4)][-1]
+    kill(nodes)
+    node.restore()
+    start(nodes)
+    machines.resume(nodes)
+    later = publish_version("late")
+    url = f"{node.url}/v1/versions/latest/changes"
+    statuses = [machines.transport.get(f"{url}?since={since}").status for since in (0, kept, undone, later)]
+    assert statuses == [200, 200, 410, 200]
+
+
 def test_a_node_whose_log_lacks_its_last_boot_returns_at_a_new_address(machines: Machines) -> None:
     """The others commit a boot without the node's own disk, which may then lose its power."""
     *two, absent = nodes = machines.found(3)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from machines import Machines, address, machines_in, reboot
+from machines import Machines, address, flag, machines_in, reboot
 from promises.client import Client
 from promises.nemesis import Node, eventually, kill, start
 from promises.workload import Workload
@@ -70,6 +70,25 @@ def test_the_control_files_shut_the_last_release_out_once_it_cannot_return(machi
     machines.await_up(nodes)
     machines.publish(first, "late")
     eventually("the newer format", lambda: newest_format() == 3)
+
+
+def test_a_witness_is_where_the_last_release_looks_until_that_cannot_return(machines: Machines) -> None:
+    """Also one that is made anew, as after a reboot. That release names it after the folder alone."""
+    first, last = nodes = found(machines, [TIDECP, PREVIOUS])
+
+    def witnesses() -> list[str]:
+        return [file.name for file in Path(flag(first, "--witness-dir")).iterdir()]
+
+    reboot([first])
+    first.start()
+    machines.await_up(nodes)
+    machines.publish(first, "early")
+    (former,) = witnesses()
+    kill([last])
+    last.argv[0] = str(TIDECP)
+    last.start()
+    machines.await_up(nodes)
+    eventually("this release's name", lambda: former not in witnesses())
 
 
 @pytest.mark.parametrize("upgraded", [False, True])

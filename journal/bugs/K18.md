@@ -17,6 +17,9 @@ With 4 lossy nodes of 9 at 50%, 200 simulated reboots published after 35 s in th
 
 **Cost:** Up to nine times the control messages during such a wait.
 
-**Still open above 64 nodes** (`Reboots.DISABLED_CutLinksOnlyDelayAWideCluster`). No copies are sent there, since an ordinary election of hundreds outlasts the 5 s and would have them all dial further peers. That was not tried.
+**Still open above 64 nodes** (`Reboots.DISABLED_CutLinksOnlyDelayAWideCluster`). No copies are sent there, since an ordinary election of hundreds outlasts the 5 s and would have them all dial further peers.
+
+Copies to only those peers that had been silent for two elections were tried in the simulation, with one or two seeds each, and left out. With cut links, 70 nodes then published after 58 to 100 s, but 200 not
+within 400 s, even with copies through all members. With lossy nodes, 70 took about 40 s in place of 244, but 200 took 200 s in place of 94. And while a third of 200 nodes were still off, the control traffic doubled.
 
 **Wrong guesses:** Longer waits alone: with 256 s, 3 reboots of 25 published within 300 s. And copies only while a peer was silent, with no repeated entries: the third reboot failed.

@@ -10,4 +10,4 @@
 
 **Test:** `RealEnvTest.TheWitnessOfTheLastReleaseKeepsItsNameUntilItIsTakenOver`. The way back itself was checked by hand with 0.4.0.
 
-**Cost:** None. A node that has rebooted since it last ran 0.4.0 has no such witness, and going back then counts as that reboot again.
+**Cost:** None. A node that has rebooted since it last ran 0.4.0 had no such witness, which was [mended later](going_back_after_reboot_counts_as_reboot.md).

@@ -212,7 +212,7 @@ void Driver::write_forever() {
     }
     const bool has_company = !is_lone_voter(raft_->electorate().widest(), rpc_.self()) ||
                              (had_company_ && !raft_->caught_up());
-    if (machine_.protocol() >= kLevel5 && storage_.shut_out_last_release()) raft_->rewrite();
+    heed_protocol();
     const Write write = raft_->take_write();
     while (!try_write(write, has_company)) {
       awaits_room_ = true;
@@ -221,6 +221,16 @@ void Driver::write_forever() {
     awaits_room_ = false;
     raft_->finish_write();
     hurry();
+  }
+}
+
+// A node may go back to release 0.4.0 for as long as the cluster speaks that one's protocol.
+void Driver::heed_protocol() {
+  const uint32_t protocol = machine_.protocol();
+  if (protocol >= kLevel5) {
+    if (storage_.shut_out_last_release()) raft_->rewrite();
+  } else if (protocol != 0) {
+    env_.witness().hand_back();
   }
 }
 

@@ -188,6 +188,9 @@ class Witness {
   virtual bool is_borrowed() const { return false; }
   virtual void take_over() {}
 
+  // The reverse, while it can. Nothing happens if that release's name is taken.
+  virtual void hand_back() {}
+
   // This release's own witness, which lies unused while the other is borrowed.
   virtual std::optional<Bytes> read_unused() { return std::nullopt; }
 };

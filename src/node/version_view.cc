@@ -47,6 +47,10 @@ serve::Coverage VersionView::coverage(Version known) const {
   return locked(env_, [&] { return reads_.coverage(published_->version, known); });
 }
 
+bool VersionView::was_skipped(Version version) const {
+  return locked(env_, [&] { return reads_.site().ledger.state().was_skipped(version); });
+}
+
 serve::Staleness VersionView::staleness() const {
   return locked(env_, [&] { return reads_.staleness(*published_, learnt_at_, confirmed_); });
 }

@@ -99,6 +99,12 @@ void get_changes(Service& service, Call& call) {
   const std::optional<Version> since = call.integer("since");
   if (!since) throw Error(Code::kInvalid, "name the earlier version, as in ?since=40");
   const auto view = service.view(call.query());
+  if (view->was_skipped(*since)) {
+    // Unlike lost rows, this is not mended by the next version, so it is 410 for `latest` too.
+    throw Rejection(410, fmt::format("a resume skipped version {}, so it is not of this history: "
+                                     "read the components anew",
+                                     *since));
+  }
   const VersionInfo& info = view->info();
   call.reply(*view, json::object{{"version", info.version},
                                  {"since", *since},

@@ -47,6 +47,11 @@ const Published* State::latest() const {
   return versions.empty() ? nullptr : &*versions.rbegin()->second.published;
 }
 
+bool State::was_skipped(Version version) const {
+  const auto jump = later.jumps.upper_bound(version);
+  return jump != later.jumps.end() && jump->second < version;
+}
+
 std::optional<uint64_t> State::window_end() const {
   if (retained_bins == 0 || versions.empty() || !settings) return std::nullopt;
   const std::optional<Key> start = latest()->figures.window_start;
@@ -461,6 +466,7 @@ void State::publish(uint64_t index, const Publication& publication) {
                  .figures = publication.figures};
   trace_components(before, next);
   if (next.version > before.version + 1 && roster.protocol() >= kLevel5) {
+    later.jumps[next.version] = before.version;
     book.renumber(before.version, next.version);
     findings::Book renumbered = *findings;
     renumbered.renumber(before.version, next.version);

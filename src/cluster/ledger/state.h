@@ -71,6 +71,9 @@ struct State {
     // Members that have ever been spared. One that has tiles may be spared again, and loses them.
     fragments::NodeSet once_spared;
 
+    // For each jump of the numbers at a resume, the version after it and the one before.
+    std::map<Version, Version> jumps;
+
     static Later read(wire::Reader& reader);
   };
 
@@ -112,6 +115,7 @@ struct State {
   const Published* latest() const;
   Version latest_version() const { return versions.empty() ? 0 : versions.rbegin()->first; }
   Version next_version() const { return std::max(latest_version() + 1, least_version); }
+  bool was_skipped(Version version) const;
   StripeNumber published_through() const { return versions.empty() ? 0 : latest()->through; }
   // Whether a load has saved cells that no version has yet. The latest version's own cells can then
   // not be rebuilt.

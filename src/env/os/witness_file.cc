@@ -58,6 +58,12 @@ void WitnessFile::take_over() {
   }
 }
 
+void WitnessFile::hand_back() {
+  if (is_borrowed_) return;
+  is_borrowed_ =
+      renameat2(AT_FDCWD, path_.c_str(), AT_FDCWD, former_path_.c_str(), RENAME_NOREPLACE) == 0;
+}
+
 int WitnessFile::descriptor() {
   if (!file_) {
     boot_id_ = read_small(Descriptor(open(kBootId, O_RDONLY | O_CLOEXEC), kBootId).get(), kBootId);

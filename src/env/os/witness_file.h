@@ -21,6 +21,7 @@ class WitnessFile final : public Witness {
   void write(BytesView bytes) override;
   bool is_borrowed() const override { return is_borrowed_; }
   void take_over() override;
+  void hand_back() override;
   std::optional<Bytes> read_unused() override;
 
  private:

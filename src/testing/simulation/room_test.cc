@@ -71,16 +71,16 @@ TEST_F(Room, ARemovalGoesOnWhileDisksOnlyLackTheRoomForBatches) {
 }
 
 TEST_F(Room, ARemovalIsRefusedUntilTheDisksHaveRoomForTheLargerFragments) {
-  found(4);
-  clients().flood(50);
-  ASSERT_TRUE(world().run_until([&] { return state().catalog.checkpoint_bytes() > 0; }, 5min));
-  // Room for half of what three nodes must each store.
-  const auto leave_room = [&](NodeId node) {
-    drive(node).conditions().capacity_bytes = drive(node).used_bytes() +
-                                              cluster().options().log.reserve_bytes +
-                                              state().catalog.checkpoint_bytes() / 4;
-  };
-  for (const NodeId node : cluster().members()) leave_room(node);
+  Plan plan = calm_plan(4);
+  plan.producers = 0;
+  found(plan);
+  clients().flood(300);
+  world().run_for(3min);
+  // Each has room for a third of what it holds, and must store half as much again.
+  for (const NodeId node : cluster().members()) {
+    drive(node).conditions().capacity_bytes =
+        drive(node).used_bytes() + cluster().options().log.reserve_bytes + fragment_bytes(node) / 3;
+  }
   world().run_for(1s);
   const auto error = cluster().ask(0, [](node::Node& node) { node.remove_node(3); });
   ASSERT_TRUE(error);
