@@ -104,7 +104,7 @@ def test_a_small_member_serves_a_pinned_version_that_it_could_not_hold(machines:
     join_small(machines, nodes)
     machines.publish(nodes[0], "joined")
     pin = f"{nodes[0].url}/v1/versions/latest/pin?seconds=600"
-    version = eventually("a pin", lambda: machines.transport.request("POST", pin).json().get("version"))
+    version: int = eventually("a pin", lambda: machines.transport.request("POST", pin).json().get("version"))
 
     def read(node: Node, path: str) -> str | None:
         reply = machines.transport.get(f"{node.url}/v1/versions/{version}/{path}")
