@@ -51,18 +51,19 @@ std::vector<int> time_near_last(int modes) {
 
 }  // namespace
 
-Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core) {
+Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core, Signs signs) {
   Shards rows{.core = core};
   for (int mode = 0; mode < layout.modes(); ++mode) {
     const std::span<const Key> keys = layout.keys(mode);
     const tensor::Subset* some = core[mode].get();
     tensor::Matrix& own =
         rows.own.emplace_back(some != nullptr ? some->size() + 1 : keys.size(), width);
+    const float centre = signs == Signs::kBoth && mode + 1 < layout.modes() ? 0.5F : 0;
     for_each_row(keys.size(), [&](size_t i) {
       if (some != nullptr && !some->labels().contains(i)) return;
       const std::span<float> row = own.row(some != nullptr ? (*some)[i] : i);
       const uint64_t row_seed = hash(keys[i], mix(seed) + mode);
-      for (int r = 0; r < width; ++r) row[r] = (mix(row_seed + r) >> 40) * 0x1p-24F;
+      for (int r = 0; r < width; ++r) row[r] = (mix(row_seed + r) >> 40) * 0x1p-24F - centre;
     });
   }
   return rows;
@@ -176,8 +177,8 @@ Factors Als::zeros(int width) const {
   return factors(layout_.read(empty_model({layout_.modes(), width})));
 }
 
-Factors Als::random(int width, uint64_t seed, const Core& core) const {
-  Factors start = factors(random_rows(layout_, width, seed, core));
+Factors Als::random(int width, uint64_t seed, const Core& core, Signs signs) const {
+  Factors start = factors(random_rows(layout_, width, seed, core, signs));
   const double norm = std::pow(energy_, 0.5 / layout_.modes());
   for (int mode = 0; mode < layout_.modes(); ++mode) {
     scale_columns(start.rows.own[mode], norm * inverse_norms(start.grams[mode]));

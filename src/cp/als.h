@@ -34,9 +34,17 @@ enum class Order : uint8_t {
 };
 inline constexpr std::array kOrders{Order::kByNumber, Order::kTimeFirst};
 
-// The owners' rows, uniform in [0, 1) and by key: the same model however they are spread. Labels
+// Positive columns begin alike, near the broadest patterns. Those with both signs find what tells
+// the parts of such a pattern apart.
+enum class Signs : uint8_t {
+  kPositive,  // Entries are uniform in [0, 1).
+  kBoth,      // They are centred on zero, except in time, over which most patterns last.
+};
+
+// The owners' rows, drawn by key: the same model however they are spread. Labels
 // outside a given core get zeros. Local.
-Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core = {});
+Shards random_rows(const Layout& layout, int width, uint64_t seed, const Core& core = {},
+                   Signs signs = Signs::kPositive);
 
 // Exact alternating least squares on all of a team's cells. Methods are collective.
 class Als {
@@ -62,7 +70,8 @@ class Als {
   void drop_faint(Shards& rows, const PerMode& grams) const;
   Factors zeros(int width) const;
   // Those of random_rows(), with about the tensor's energy.
-  Factors random(int width, uint64_t seed, const Core& core = {}) const;
+  Factors random(int width, uint64_t seed, const Core& core = {},
+                 Signs signs = Signs::kPositive) const;
 
   // Sets `inner` and `grams` in doubles, in one slow pass over the cells.
   void measure(Factors& factors) const;

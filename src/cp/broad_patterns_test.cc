@@ -57,7 +57,7 @@ TEST_P(BroadPatternsTest, ALatinSquareOfClientsServersAndPortsIsFoundWhole) {
 }
 
 // Twice as many thin services as components, of uneven sizes, in noise. The fit is about 0.015.
-TEST_P(BroadPatternsTest, DISABLED_ManyThinLatinSquaresKeepThePromise) {
+TEST_P(BroadPatternsTest, ManyThinLatinSquaresKeepThePromise) {
   for (uint64_t seed = 1; seed <= 8 && !HasFailure(); ++seed) {
     tensor::Entries entries = noise(12'000, 0, 20'000, seed);
     for (uint64_t service = 0; service < 32; ++service) {
@@ -74,6 +74,37 @@ TEST_P(BroadPatternsTest, DISABLED_ManyThinLatinSquaresKeepThePromise) {
     Replay replay({.settings = {.rank = 16}, .members = GetParam(), .seed = seed});
     replay.ingest(entries);
     EXPECT_GE(replay.verify({.most_sweeps = 60, .contests = 0}).ratio(), kPromisedRatio) << seed;
+  }
+}
+
+// The first mode is the parity of client and server, so a service with two servers is four blocks.
+// Each block is weaker than either rival. But two components hold all four, if one has both signs.
+TEST_P(BroadPatternsTest, TwoComponentsOfWhichOneHasBothSignsHoldAServiceWhole) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    const uint64_t scale = seed <= 3 ? 20 : 1;
+    tensor::Entries entries(5);
+    // Returns the energy of the service's mean.
+    const auto serve = [&](uint64_t service, uint64_t clients, uint64_t servers) {
+      const uint64_t cells = clients * servers * 20;
+      const size_t before = entries.size();
+      for (uint64_t cell = 0; cell < cells; ++cell) {
+        const uint64_t client = cell / 20 / servers, server = 10 * service + cell / 20 % servers;
+        if (mix(mix(10 * seed + service) + cell) % 10 >= 3) continue;
+        entries.append({key((client + server) % 2), key(client), key(server),
+                        key(10 * service + cell % 2), key(cell / 2 % 10)},
+                       1);
+      }
+      return std::pow(entries.size() - before, 2) / cells;
+    };
+    const double held = serve(0, 75 * scale, 2);
+    for (const uint64_t rival : {1, 2}) serve(rival, 110 * scale, 1);
+    Replay replay({.settings = {.modes = 5, .rank = 2},
+                   .values = tensor::Values::kBinary,
+                   .members = GetParam(),
+                   .seed = seed});
+    replay.ingest(entries);
+    EXPECT_GE(replay.exact_fit(), kPromisedRatio * (1 - std::sqrt(1 - held / entries.size())))
+        << seed;
   }
 }
 

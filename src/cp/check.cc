@@ -28,7 +28,8 @@ Model check(Context context, Model model, const tensor::Cells& all, const tensor
   // No look can vouch for a model that holds a ride.
   if (!probed && kind == Check::kProbeOrLook &&
       team.agree(!holds_a_ride(unflattened(summary.grams, summary.ids.size())))) {
-    if (const std::optional<Miniature> miniature = Miniature::of(context, all, seed)) {
+    if (const std::optional<Miniature> miniature =
+            Miniature::of(context, all, seed, Miniature::Of::kAllCells, fineness_for(summary))) {
       look_for_rivals(context, *miniature, model, seed, watch);
       clears({});
     }

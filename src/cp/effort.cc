@@ -55,6 +55,7 @@ struct Policy {
   double marks_for_a_random_contest = 4;
   double marks_if_lucky = 0.5;
   int most_random_contests = 10;
+  int most_idle_after_a_load = 4;  // Of those in a row, in a small tensor.
 
   // A model that fits very poorly and is not crowded
   // gets a wide contest at each of those marks, if its refreshes gain this share of the allowance.
@@ -107,6 +108,9 @@ struct Policy {
   double contest_sweeps = 6;          // About what one takes.
 };
 constexpr Policy kPolicy;
+
+// Each kind of random start finds optima that the other misses, so they take turns.
+Signs signs_of(int start) { return start % 2 == 0 ? Signs::kPositive : Signs::kBoth; }
 
 // Every member must make the same moves, so each choice is the root's.
 class Improver {
@@ -195,12 +199,14 @@ class Improver {
 
   // Where one random start has won, others often do.
   double hold_random_contests() {
+    const bool loaded = effort_.small() && effort_.growth >= kPolicy.growth_of_a_load;
+    const int most_idle = loaded ? kPolicy.most_idle_after_a_load : kPolicy.most_idle_escapes;
     double total = 0;
-    for (int held = 0, idle = 0; held < kPolicy.most_random_contests; ++held) {
+    for (int held = 0, idle = 0; held < kPolicy.most_random_contests && idle < most_idle; ++held) {
       const bool lucky = agree(lucky_ || total > 0);
-      if (idle == (lucky ? kPolicy.most_idle_escapes : 1)) break;
-      const double gain = search_.random_contest(
-          lucky ? kPolicy.settling_sweeps : kPolicy.random_sweeps, kPolicy.settling_sweeps);
+      const double gain =
+          search_.random_contest(lucky ? kPolicy.settling_sweeps : kPolicy.random_sweeps,
+                                 kPolicy.settling_sweeps, signs_of(held));
       total += gain;
       idle = agree(gain > 0) ? 0 : idle + 1;
     }
@@ -239,6 +245,7 @@ class Improver {
           search_.escape({.from_nothing = (made == 0 || (restarts && made % 3 == 0)) &&
                                           effort_.small() && sweeps_ >= kPolicy.sweeps_from_nothing,
                           .random_sweeps = std::max(length, kPolicy.random_sweeps),
+                          .signs = signs_of(made),
                           .most_sweeps = std::max(length, kPolicy.settling_sweeps)});
       idle = agree(won > 0) ? 0 : idle + 1;
       gain += won;

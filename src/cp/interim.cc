@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cp/layout.h"
+#include "cp/mend.h"
 #include "cp/row_ops.h"
 #include "cp/step.h"
 #include "cp/sums.h"
@@ -36,6 +37,7 @@ class Interim {
     const Summary& summary = next_.summary;
     const bool is_time = mode == layout_.modes() - 1;
     layout_.replace_cells(std::move(cells));
+    if (mode < std::ssize(kHostModes)) next_.early = early_hosts(next_, layout_, rows_, {&mode, 1});
     Matrix mttkrp;
     layout_.mttkrp(rows_, mode, mttkrp);
     const Indexes chosen = choose(mode, mttkrp);

@@ -33,7 +33,10 @@ constexpr double kMostKnown = 0.5;
 
 constexpr size_t kMostEarlyHosts = 1 << 15;  // That a member keeps in mind.
 
-constexpr std::array kHostModes{0, 1};
+// Each label that their cells name takes a dense row. So in a large tensor they wait for a full
+// refresh if they have over this share of the cells, as the victim of a flood may.
+constexpr double kMostCells = 0.02;
+constexpr double kFewCells = 100'000;
 
 // The union of the members' sets, on each.
 template <class T>
@@ -95,7 +98,8 @@ void mend_mode(const Layout& layout, int mode, Model& model) {
 }  // namespace
 
 std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
-                                                          const Shards& rows) {
+                                                          const Shards& rows,
+                                                          std::span<const int> modes) {
   const Summary& summary = model.summary;
   const tensor::Cells& changes = layout.cells();
   if (changes.empty()) return model.early;
@@ -116,7 +120,7 @@ std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, co
                        std::pow(layout.team().size(), 2);
 
   std::vector<EarlyHost> found;
-  for (const int mode : kHostModes) {
+  for (const int mode : modes) {
     tensor::Factors factors(filled, known.subsets);
     const tensor::Subset* subset = std::exchange(factors.subsets[mode], nullptr);
     Matrix pulls;
@@ -163,15 +167,9 @@ std::vector<Growth> growth(const Model& model, std::span<const Key> bins, const 
   return grown;
 }
 
-Model mend(Context context, Model model, const tensor::Cells& all) {
-  const Summary& summary = model.summary;
+bool solve_early(Context context, Model& model, const tensor::Cells& all) {
   const std::vector<Growth> mine = std::exchange(model.grown, {});
-  // The refresh that opens the gate of an overdue model solves all rows.
-  const bool superfluous = need(summary) == Need::kRefreshNow && sweep_due(summary);
-  if (!std::exchange(model.unmended, false) || !summary.accounts.trusted() || superfluous ||
-      is_doubtful(summary) || may_lag(context, model))
-    return model;
-
+  model.unmended = 0;
   const std::vector<Growth> grown = united(context.team, std::set(mine.begin(), mine.end()));
   std::set<std::pair<int, Key>> due;
   for (const EarlyHost& host :
@@ -182,10 +180,29 @@ Model mend(Context context, Model model, const tensor::Cells& all) {
   }
   std::array<absl::flat_hash_set<Key>, kHostModes.size()> hosts;
   for (const auto& [mode, key] : united(context.team, due)) hosts.at(mode).insert(key);
+  const bool limited = may_lag(context, model);
+  bool solved = false;
   for (const int mode : kHostModes) {
-    if (!hosts[mode].empty())
-      mend_mode(Layout(context, cells_of(all, mode, hosts[mode])), mode, model);
+    if (hosts[mode].empty()) continue;
+    tensor::Cells cells = cells_of(all, mode, hosts[mode]);
+    double pieces = cells.pieces();
+    if (limited) context.team.sum({&pieces, 1});
+    if (limited && pieces > std::max(kMostCells * model.summary.nonzeros, kFewCells)) continue;
+    mend_mode(Layout(context, std::move(cells)), mode, model);
+    solved = true;
   }
+  return solved;
+}
+
+Model mend(Context context, Model model, const tensor::Cells& all) {
+  const Summary& summary = model.summary;
+  if (model.unmended == 0 || may_lag(context, model)) return model;
+  // The refresh that opens the gate of an overdue model solves all rows.
+  const bool superfluous = need(summary) == Need::kRefreshNow && sweep_due(summary);
+  if (summary.accounts.trusted() && !superfluous && !is_doubtful(summary))
+    solve_early(context, model, all);
+  model.grown.clear();
+  model.unmended = 0;
   return model;
 }
 

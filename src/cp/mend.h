@@ -18,18 +18,25 @@ struct EarlyHost {
   Key last_bin;
 };
 
-// Local: the model's early hosts, and those of the layout's changes, which it has yet to take in.
-// `rows` are its shared rows.
+inline constexpr std::array kHostModes{0, 1};
+
+// Local: the model's early hosts, and those in these modes of the layout's changes, which it has
+// yet to take in. `rows` are its shared rows.
 std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
-                                                          const Shards& rows);
+                                                          const Shards& rows,
+                                                          std::span<const int> modes = kHostModes);
 
 // Local: the components that have grown in the model's open bins, whose rows went from `before` to
 // `now`. A round that sees any leaves the model *unmended*.
 std::vector<Growth> growth(const Model& model, std::span<const Key> bins,
                            const tensor::Matrix& before, const tensor::Matrix& now);
 
-// Solves the early hosts of what has grown again from their own cells, if the tensor is one in
-// which no rows may lag. `all` are this member's cells as of the model. Collective.
+// Solves the early hosts of what has grown again from their own cells. `all` are this member's
+// cells as of the model, in which no changes wait. Returns whether there were any. Collective.
+bool solve_early(Context context, Model& model, const tensor::Cells& all);
+
+// The same after a round that has left the model unmended. It takes a pass over the cells, so in a
+// tensor whose rows may lag it is left to the next flush.
 Model mend(Context context, Model model, const tensor::Cells& all);
 
 }  // namespace tidecp::cp

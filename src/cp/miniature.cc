@@ -7,7 +7,10 @@
 #include <cmath>
 
 #include "base/parallel.h"
+#include "cp/gate.h"
+#include "cp/prune.h"
 #include "cp/row_ops.h"
+#include "cp/verify.h"
 #include "tensor/large_pieces.h"
 #include "tensor/loops.h"
 #include "tensor/run.h"
@@ -21,24 +24,33 @@ using tensor::Matrix;
 // The place of a label that is still known, though no cell of the whole tensor names it.
 constexpr Index kNowhere = ~Index{0};
 
+// What the patterns that a miniature may miss could gain, as a share of the gate's allowance.
+constexpr double kMostMissed = 0.5;
+constexpr double kMostFineness = 64'000;  // That bounds the memory for a model of mere noise.
+
 struct Grain {
   // A community's hosts grow with the square root of the cells, and too few of them in the
   // miniature would misjudge its energy. So a large tensor's grain follows that root in mode 0.
   // Servers are too few for that.
-  Grain(double pieces, Miniature::Of what) {
+  Grain(double pieces, Miniature::Of what, double fineness) : finest_sources(fineness) {
     const bool recent = what == Miniature::Of::kRecentChanges;
     const double scale = pieces / (recent ? 25'000 : 400'000);
     pays = scale >= 5;
     const double root = pays ? std::sqrt(scale) : 0;  // A peer's sum may be no number.
     const int coarseness = std::clamp(root, 3.0, 32.0);
     one_in.fill(recent ? coarseness : std::min(coarseness, 16));
-    most_heavy.fill(recent ? 250 * coarseness : std::max(5000, 1500 * coarseness));
+    most_heavy.fill(recent ? 250 * coarseness : std::max<int>(kUsualFineness, 1500 * coarseness));
     if (recent) return;
     const double beyond = std::clamp(root / 48, 1.0, 6.0);
     one_in[0] = static_cast<int>(one_in[0] * beyond);
     most_heavy[0] = static_cast<size_t>(most_heavy[0] * beyond);
+    for (size_t& most : most_heavy) most = std::max<size_t>(most, fineness);
   }
 
+  // A miniature is mostly the cells of its sources, so heavy ones are thinned too: each that is
+  // kept stands for one part in this many of the energy at most. A pattern that matters keeps
+  // twenty.
+  double finest_sources;
   bool pays;
   std::array<int, kMaxModes> one_in;  // By mode: one light label in this many is kept.
   // A label is heavy if its slice has one part in this many of the energy. A pattern that matters
@@ -56,10 +68,6 @@ constexpr double kLargePiece = 4;
 // Of the work of scouting. A source's row takes about as much of that as this many cells.
 constexpr double kMostKeptShare = 0.4;
 constexpr double kCellsForARow = 16;
-
-// A miniature is mostly the cells of its sources, so heavy ones are thinned too: each that is kept
-// stands for one part in this many of the energy at most. A pattern that matters keeps twenty.
-constexpr double kFinestSources = 5000;
 
 // In other modes a label may fall short of heavy by up to this factor, and stand for as many. A
 // community's few servers are alike, and would be misjudged if half of them counted as light.
@@ -109,9 +117,12 @@ Bytes merge_slices(BytesView earlier, BytesView later, const Grain& grain) {
 struct Glimpse {
   static constexpr size_t kGap = tensor::kBlockCells / 4;
 
-  Glimpse(const tensor::Cells& cells, size_t wanted) {
-    const size_t blocks_apart = cells.pieces() / std::max(wanted, kLeastGlimpsedCells) / kGap + 1;
-    step = blocks_apart * kGap;
+  // For a fine miniature it takes more from each block, if there are too few blocks.
+  Glimpse(const tensor::Cells& cells, size_t wanted, bool fine) {
+    const size_t apart = cells.pieces() / std::max(wanted, kLeastGlimpsedCells);
+    const size_t gap = fine ? std::clamp<size_t>(apart, 1, kGap) : kGap;
+    const size_t blocks_apart = apart / kGap + 1;
+    step = blocks_apart * gap;
     std::vector<std::vector<tensor::Piece>> by_run(cells.runs().size());
     parallel_for(by_run.size(), [&](size_t r, int /*slot*/) {
       const tensor::Run& run = *cells.runs()[r];
@@ -119,7 +130,7 @@ struct Glimpse {
       for (size_t b = mix(r) % blocks_apart; b < run.blocks(); b += blocks_apart) {
         if (b + blocks_apart < run.blocks()) run.prefetch(b + blocks_apart);
         const size_t size = run.decode(b, block).size();
-        for (size_t i = mix(~r + b) % kGap; i < size; i += kGap) by_run[r].push_back(block[i]);
+        for (size_t i = mix(~r + b) % gap; i < size; i += gap) by_run[r].push_back(block[i]);
       }
     });
     for (const auto& some : by_run) pieces.insert(pieces.end(), some.begin(), some.end());
@@ -177,7 +188,7 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Sampled& sample
       const size_t most = grain.most_heavy[mode];
       for (const auto& [key, slice] : slices[mode]) {
         if (slice * most * (mode == 0 ? 1 : kNearlyHeavy) < energy) continue;
-        heavy[mode].emplace_back(key, energy / (slice * (mode == 0 ? kFinestSources : most)));
+        heavy[mode].emplace_back(key, energy / (slice * (mode == 0 ? grain.finest_sources : most)));
       }
     }
   }
@@ -185,6 +196,20 @@ Heavy heavy_labels(Team& team, const tensor::Cells& cells, const Sampled& sample
 }
 
 }  // namespace
+
+double fineness_for(const PerMode& grams, double fit, double energy) {
+  if (!(fit < kPromisedRatio && energy > 0)) return kUsualFineness;
+  // Patterns of energy e gain e - loss for each component that is weaker.
+  double bar = energy;
+  double sum = kMostMissed * allowance(fit, energy);
+  int weaker = 0;
+  for (const double loss : losses(grams)) bar = std::min(bar, (sum += loss) / ++weaker);
+  return bar > 0 ? std::clamp(energy / bar, kUsualFineness, kMostFineness) : kMostFineness;
+}
+
+double fineness_for(const Summary& summary) {
+  return fineness_for(unflattened(summary.grams, summary.ids.size()), fit(summary), summary.energy);
+}
 
 // Which labels are kept. It is the same on every member.
 class Miniature::Choice {
@@ -237,7 +262,7 @@ class Miniature::Choice {
 };
 
 std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& given, uint64_t seed,
-                                       Of what) {
+                                       Of what, double fineness) {
   Team& team = context.team;
   // A member with no cells may not know how many modes they have.
   tensor::Cells cells =
@@ -245,11 +270,12 @@ std::optional<Miniature> Miniature::of(Context context, const tensor::Cells& giv
   std::array<double, 2> totals{static_cast<double>(cells.pieces()), cells.energy()};
   team.sum(totals);
   const auto [pieces, energy] = totals;
-  const Grain grain(pieces, what);
+  const Grain grain(pieces, what, fineness);
   // Much of the energy of raw counts is in a few cells, so a sample of labels would misjudge it.
   if (!grain.pays || cells.values() == tensor::Values::kCount) return std::nullopt;
 
-  const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size());
+  const Glimpse glimpse(cells, kGlimpsedForEachHeavy * grain.most_heavy[0] / team.size(),
+                        fineness > kUsualFineness);
   const Sampled sampled = sample_energy(cells, glimpse, energy / pieces, seed);
   const Choice choice(heavy_labels(team, cells, sampled, energy, grain), grain, seed);
   const double kept = glimpse.step * std::ranges::count_if(glimpse.pieces, [&](const auto& piece) {

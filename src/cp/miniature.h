@@ -2,12 +2,21 @@
 
 #include <optional>
 
+#include "cp/algebra.h"
 #include "cp/layout.h"
 
 namespace tidecp::cp {
 
 // For each mode and each of a member's own rows, how many labels it stands for.
 using Weights = std::vector<std::vector<float>>;
+
+// A miniature is sure to show a pattern only if that has one part in so many of the energy.
+inline constexpr double kUsualFineness = 5000;
+
+// The fineness that a model calls for. It is more than the usual one if lighter patterns could take
+// the places of so many components that together they would matter to its fit.
+double fineness_for(const PerMode& grams, double fit, double energy);
+double fineness_for(const Summary& summary);
 
 // A large tensor in small: the cells among its heavy labels and a random few of its light ones.
 // Sampling labels, and not cells, leaves a rank-1 pattern rank-1. With each light label weighted
@@ -19,7 +28,7 @@ class Miniature {
 
   // Nothing if it would not be much smaller than the team's cells. Collective.
   static std::optional<Miniature> of(Context context, const tensor::Cells& cells, uint64_t seed,
-                                     Of what = Of::kAllCells);
+                                     Of what = Of::kAllCells, double fineness = kUsualFineness);
 
   const Layout& layout() const { return layout_; }
   const Weights& weights() const { return weights_; }

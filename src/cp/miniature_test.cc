@@ -95,6 +95,31 @@ TEST(Miniature, PatternsOfFewLargeCellsGetComponents) {
   }
 }
 
+// Each pair has 1/10,000 of the energy, and together they are nearly a tenth of the fit.
+TEST(Miniature, ManyLightPatternsGetComponentsIfTheFitIsPoor) {
+  constexpr uint64_t kPairs = 14;
+  constexpr size_t kNoise = 2'050'000;
+  for (const auto [members, with_the_load] : {std::pair<size_t, bool>(1, true), {3, false}}) {
+    study::Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
+    tensor::Entries usual(4);
+    for (uint64_t hour = 0; hour < 10; ++hour)
+      usual.append(noise(kNoise / 10, hour, 100'000, hour));
+    for (uint64_t cell = 0; cell < 30'000; ++cell)
+      usual.append(
+          {key(200'000 + cell / 100), key(200'000 + cell / 10 % 10), key(0), key(cell % 10)}, 1);
+    tensor::Entries pairs(4);
+    for (uint64_t pair = 3'000'000; pair < 3'000'000 + kPairs; ++pair) {
+      for (uint64_t hour = 0; hour < 10; ++hour)
+        pairs.append({key(pair), key(pair), key(pair), key(hour)}, 23);
+    }
+    replay.load(usual);
+    if (!with_the_load) refresh_now(replay);
+    replay.ingest(pairs);
+    const double best = fit(kNoise * std::pow(std::log(2), 2), replay.summary().energy);
+    EXPECT_GE(replay.exact_fit(), kPromisedRatio * best) << with_the_load;
+  }
+}
+
 TEST(Miniature, IsNotMadeIfMostLabelsAreHeavy) {
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);

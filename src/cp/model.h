@@ -97,8 +97,8 @@ struct Model {
   // owns. See mend.h. The list may be null.
   std::shared_ptr<const std::vector<EarlyHost>> early;
   std::vector<Growth> grown;
-  bool unmended = false;  // Some member has seen growth. It is the same on every member.
-  double patience = 1;    // Scales how much may wait. It is the same on every member.
+  int unmended = 0;     // Rounds in which some member saw growth. It is the same on every member.
+  double patience = 1;  // Scales how much may wait. It is the same on every member.
 };
 
 Model empty_model(Settings settings);

@@ -57,6 +57,9 @@ struct Policy {
   // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.
   double least_lead = 5e-4;
 
+  // A search is made again if its result calls for a miniature this many times as fine.
+  double much_finer = 1.4;
+
   // A measurement is good enough if it leaves the fit no more uncertain than this.
   double nearly_sure = 0.0007;
 };
@@ -172,7 +175,9 @@ class Refresher {
   // Makes the miniature, and measures the model on it.
   void shrink() {
     if (team_.agree(effort_.small())) return;
-    std::optional<Miniature> made = Miniature::of(context_, all_, seed_);
+    if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
+    std::optional<Miniature> made =
+        Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_);
     if (!made) return;
     miniature_.emplace(*std::move(made));
     if (!team_.agree(summary_.accounts.trusted())) return;
@@ -218,6 +223,7 @@ class Refresher {
   Effort effort_;
   bool expired_ = false;                // The summary counts cells that are gone.
   std::optional<Miniature> miniature_;  // The search moves it out, and leaves this set.
+  double fineness_ = kUsualFineness;    // Of that.
   std::optional<Excess> excess_;        // If the miniature gave a good estimate.
 };
 
@@ -263,7 +269,14 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (!frozen.shown) start = pack(incumbent);
   if (miniature_) appraise(als, search, report);
   const int luck = frozen_.watch ? frozen_.watch->luck : 0;
-  const double gain = improve(als, search, effort_, luck > 0);
+  double gain = improve(als, search, effort_, luck > 0);
+  if (miniature_ && !context.settings.mixed) {
+    const double fineness = fineness_for(incumbent.grams, als.fit(incumbent), als.energy());
+    if (context.team.agree(fineness > kPolicy.much_finer * fineness_)) {
+      search.scout_in(Miniature::of(context, all, seed_, Miniature::Of::kAllCells, fineness));
+      gain += improve(als, search, effort_, luck > 0);
+    }
+  }
   als.complete(incumbent);
   als.measure_if_close(incumbent, als.fit(incumbent));
   // A rival that is stronger than the weakest component has just taken a place, or failed to.

@@ -13,7 +13,6 @@
 #include "cp/row_ops.h"
 #include "cp/step.h"
 #include "cp/sums.h"
-#include "cp/waiting.h"
 
 namespace tidecp::cp {
 namespace {
@@ -124,8 +123,6 @@ class Round {
         rows_(layout_.read(model)),
         cache_(unflattened(before_.grams, before_.ids.size())) {
     layout_.share(rows_);
-    if (!mixed_)
-      next_.early = may_lag(context, model) ? nullptr : early_hosts(model, layout_, rows_);
   }
 
   // Given the residual that interim rounds left, it is a large one.
@@ -134,6 +131,8 @@ class Round {
         weigh(layout_, rows_, cache_.grams(), unit_energy(before_.energy, before_.nonzeros));
     if (batch.pieces == 0) return std::move(next_);
     const bool large = interim_residual.has_value();
+    // The interim rounds have noted those of a large one.
+    if (!mixed_ && !large) next_.early = early_hosts(model_, layout_, rows_);
     const std::vector<int> order = order_for(large, batch);
     for (const int mode : order) solve_mode(mode, mode == order.back(), large ? &sweep_ : nullptr);
     batch.news.usual = usual_;
@@ -195,7 +194,7 @@ class Round {
     }
     sum_over(layout_.team(),
              {&move.previous_by_previous, &move.previous_by_step, &move.step_by_step, &inners});
-    next_.unmended |= watches && inners(2) > 0;
+    if (watches && inners(2) > 0) ++next_.unmended;
     usual_ += inners(0);
     inner_ += inners(1);
     auto scales = as_vector(next_.summary.scales[mode]);

@@ -62,8 +62,8 @@ Entries calls(uint64_t service, uint64_t first, uint64_t end, uint64_t hour) {
 }
 
 // Twelve services in twenty hours. The first has yet to begin the last hour.
-Replay before_a_service_begins(size_t members) {
-  Replay replay({.settings = {.rank = 12, .effort = 0.1},
+Replay before_a_service_begins(size_t members, double effort = 0.1) {
+  Replay replay({.settings = {.rank = 12, .effort = effort},
                  .values = tensor::Values::kBinary,
                  .members = members});
   Entries before(4);
@@ -86,6 +86,21 @@ TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
     // It sends what its peers do, in one of the twenty hours.
     EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
   }
+}
+
+// With so little effort the tensor counts as large.
+TEST_P(RowsAndIdsTest, InALargeTensorAnEarlyHostGetsItsRowAtTheNextFlush) {
+  Replay replay = before_a_service_begins(GetParam(), 0.05);
+  replay.round(calls(1, 60, 61, 19));
+  replay.start_flush();
+  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
+  replay.finish_flush();
+  EXPECT_TRUE(awaits_flush(replay.members()[0].model));
+  replay.start_flush();
+  replay.finish_flush();
+  EXPECT_FALSE(awaits_flush(replay.members()[0].model));
+  EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+  EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-3);
 }
 
 TEST(Mending, CostsOnlyWhatTheEarlyHostsNeed) {

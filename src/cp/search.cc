@@ -74,6 +74,12 @@ Search::Search(Als& als, Factors start, uint64_t seed, std::optional<Miniature> 
   if (miniature_) miniature_->place_in(als.layout());
 }
 
+void Search::scout_in(std::optional<Miniature> miniature) {
+  miniature_.reset();
+  if (miniature) miniature_.emplace(*std::move(miniature)).place_in(als_.layout());
+  sample_ = search_sample(scouted(), ++seed_);
+}
+
 void Search::estimate_incumbent(double inner, double doubt) {
   incumbent_.inner = inner;
   doubt_ = doubt;
@@ -257,16 +263,16 @@ double Search::escape(Escape plan) {
     regrow(als_.factors(
         remixed(agreed_mix(als_.layout().team(), held.grams, held.width(), untangle))));
   }
-  const bool rides =
-      plan.random_sweeps > 0 && wins(crossed(random_start(plan.random_sweeps))) && has_ride();
+  const bool rides = plan.random_sweeps > 0 &&
+                     wins(crossed(random_start(plan.random_sweeps, plan.signs))) && has_ride();
   if (auto challenger = rides ? std::nullopt : ridden()) wins(*std::move(challenger));
   std::swap(held, incumbent_);
   return judge(std::move(held), kClearWin * allowance());
 }
 
-double Search::random_contest(int random_sweeps, int most_sweeps) {
+double Search::random_contest(int random_sweeps, int most_sweeps, Signs signs) {
   std::optional<Factors> other =
-      miniature_ ? rehearsed_start(random_sweeps) : random_start(random_sweeps);
+      miniature_ ? rehearsed_start(random_sweeps, signs) : random_start(random_sweeps, signs);
   const double gain = other ? judge_settled(crossed(*std::move(other)), most_sweeps) : 0;
   was_lucky_ |= gain > kLuckyWin * allowance();
   if (als_.layout().team().is_root())
@@ -297,15 +303,15 @@ Shards Search::remixed(const PerMode& mix) const {
   return rows;
 }
 
-Factors Search::random_start(int sweeps) {
-  Factors other = als_.random(incumbent_.width(), ++seed_, incumbent_.rows.core);
+Factors Search::random_start(int sweeps, Signs signs) {
+  Factors other = als_.random(incumbent_.width(), ++seed_, incumbent_.rows.core, signs);
   for (int done = 0; done < std::min(sweeps, kFirstSweeps); ++done) als_.quick_sweep(other);
   als_.accelerate(other, sweeps - kFirstSweeps, kEscapeTolerance / 10);
   return other;
 }
 
-std::optional<Factors> Search::rehearsed_start(int sweeps) {
-  Shards start = random_rows(scouted(), incumbent_.width(), ++seed_);
+std::optional<Factors> Search::rehearsed_start(int sweeps, Signs signs) {
+  Shards start = random_rows(scouted(), incumbent_.width(), ++seed_, {}, signs);
   const Rehearsal trial =
       rehearse(*miniature_, explained(), std::move(start), sweeps, als_.mean_energy());
   if (!als_.layout().team().agree(trial.gain > kRehearsedWin * allowance())) return std::nullopt;

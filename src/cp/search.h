@@ -26,6 +26,9 @@ class Search {
 
   Factors& incumbent() { return incumbent_; }
 
+  // From now on scouts read this miniature, or with none all cells.
+  void scout_in(std::optional<Miniature> miniature);
+
   // The incumbent's <X, M> is within about `doubt` of `inner`. A quick contest then reads the cells
   // to measure it only if that could explain the challenger's lead.
   void estimate_incumbent(double inner, double doubt);
@@ -62,6 +65,7 @@ class Search {
     bool from_nothing = false;
     // It is crossed with a random start that has had this many sweeps, if any.
     int random_sweeps = 0;
+    Signs signs = Signs::kPositive;  // Of that start.
     // Unless that brought a ride, a label then rides on its largest family, as in tangle.h. The
     // last two steps each end with up to this many sweeps, and each is undone unless it gains.
     int most_sweeps = 0;
@@ -71,7 +75,7 @@ class Search {
   // A challenger that is crossed with a random start, as in an escape, and must win as clearly.
   // Contests change one component at a time, and this finds those that only gain together. Given a
   // miniature, it reads all cells only if it gains there.
-  double random_contest(int random_sweeps, int most_sweeps);
+  double random_contest(int random_sweeps, int most_sweeps, Signs signs = Signs::kPositive);
   bool was_lucky() const { return was_lucky_; }  // Whether one of those has gained much.
 
   double allowance() const;  // The gate's, for the incumbent.
@@ -94,8 +98,8 @@ class Search {
   Weights weights() const { return miniature_ ? miniature_->weights() : Weights(); }
   void regrow(Factors start);
   Shards remixed(const PerMode& mix) const;  // The incumbent's rows times that.
-  Factors random_start(int sweeps);
-  std::optional<Factors> rehearsed_start(int sweeps);
+  Factors random_start(int sweeps, Signs signs);
+  std::optional<Factors> rehearsed_start(int sweeps, Signs signs);
   Factors crossed(Factors other);
   double judge_settled(Factors challenger, int most_sweeps);
   std::optional<Factors> ridden();

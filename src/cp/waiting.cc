@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "cp/combine.h"
 #include "cp/gate.h"
 #include "cp/interim.h"
+#include "cp/mend.h"
 #include "cp/outsize.h"
 #include "cp/probe.h"
 #include "cp/young.h"
@@ -337,7 +339,9 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   }
   flushed.after.settled = settled_after(waiting, frozen.settled);
   flushed.solved = is_waiting(frozen);
-  if (all != nullptr) flushed.solved |= solve_young(context, flushed.after, *all);
+  if (all == nullptr) return flushed;
+  flushed.solved |= solve_young(context, flushed.after, *all);
+  if (!context.settings.mixed) flushed.solved |= solve_early(context, flushed.after, *all);
   return flushed;
 }
 
@@ -374,6 +378,13 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
           std::max(after.summary.accounts.now.*total - before.summary.accounts.now.*total, 0.0);
     }
   }
+  // Rows that were solved beside the first interim rounds are not added, so they are still due.
+  if (!solved || is_waiting(before) || !is_waiting(live)) {
+    next.unmended = after.unmended + std::max(live.unmended - before.unmended, 0);
+    next.grown = after.grown;
+    std::ranges::copy(live.grown | std::views::drop(before.grown.size()),
+                      std::back_inserter(next.grown));
+  }
   next.waiting = std::make_shared<const Waiting>(std::move(left));
   next.settled = after.settled;
   return next;
@@ -395,13 +406,17 @@ Model regroup(Team& team, Model model) {
   std::tie(lost, model.patience) =
       bytes.empty() ? std::pair(0.0, 1.0) : wire::decode<std::pair<double, double>>(bytes);
   if (lost > 0) call_for_sweep(model.summary);
-  model.unmended = false;
+  model.unmended = 0;
   model.watch = shared_watch(team, model.watch.get(), lost);
   model.waiting = std::make_shared<const Waiting>(std::move(waiting));
   return model;
 }
 
 bool is_waiting(const Model& model) { return model.waiting && model.waiting->base; }
+
+bool awaits_flush(const Model& model) {
+  return is_waiting(model) || (model.waiting && model.unmended > 0);
+}
 
 bool may_lag(Context context, const Model& model) {
   return is_waiting(model) || is_large(context, model.summary);

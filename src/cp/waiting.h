@@ -30,7 +30,8 @@ struct Flushed {
 };
 
 // Solves the rows for all changes that wait. Given `all` of this member's cells as of that model,
-// it then solves the rows of young sources from those. Every member gives them, or none does.
+// it then solves the rows of young sources and early hosts from those. Every member gives them, or
+// none does.
 Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = nullptr);
 
 // Adds a flush to the model that rounds have made of the frozen one meanwhile. What they have left
@@ -43,6 +44,7 @@ Model regroup(Team& team, Model model);
 
 // The rest is local, and about the whole team.
 bool is_waiting(const Model& model);
+bool awaits_flush(const Model& model);              // That, or early hosts may be due.
 bool may_lag(Context context, const Model& model);  // Whether it is so large that changes may wait.
 
 // How much there is for a flush to do. From 1 on it is due.

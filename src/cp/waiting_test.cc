@@ -82,6 +82,25 @@ TEST_P(WaitingTest, AFlushGivesYoungSourcesTheirLeastSquaresRows) {
   EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 2e-3);
 }
 
+TEST_P(WaitingTest, AFlushGivesHostsThatCameBeforeTheirPeersTheirRows) {
+  Replay replay = grown(GetParam());
+  send_parts(replay, 5);
+  tensor::Entries early = service(kHours, 11, 100);
+  for (uint64_t dst = 0; dst < kServers; ++dst)
+    early.append({key(99'999), key(dst), key(0), key(kHours + 1)}, 3);
+  for (uint64_t src = 0; src < 10; ++src)
+    early.append({key(src), key(99'999), key(0), key(kHours + 1)}, 3);
+  replay.round(early);
+  ASSERT_TRUE(is_waiting(root_model(replay)));
+  flush_now(replay);
+  for (uint64_t part = 0; part < 50; ++part) replay.round(service(kHours + 1, part, 50));
+  flush_now(replay);
+  // Each was there for one hour, and the hours' squares add up to 9.3.
+  EXPECT_NEAR(predicted(replay, {key(99'999), key(2), key(0), key(3)}), 3 / 9.3, 0.02);
+  EXPECT_NEAR(predicted(replay, {key(2), key(99'999), key(0), key(3)}) * kClients / 10, 3 / 9.3,
+              0.02);
+}
+
 TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
   Replay replay = grown(GetParam());
   const Bytes rows = host_rows(replay);

@@ -132,9 +132,11 @@ void Conductor::plan_flush(const Situation& now, Step& step) {
   const double urgency = pointless ? 0 : cp::flush_urgency(model);
   // Any refresh may turn out to be a full one, which would make the flush obsolete.
   if (!now.flushing && (!now.refreshing || urgency > kFlushBesideRefresh)) {
-    step.start_flush =
-        flushes_.take(attempt_.env().now(), {cp::is_waiting(model), urgency >= 1,
-                                             now.share.through == attempt_.state().catalog.last()});
+    // Early hosts are solved from all of their cells.
+    const bool awaited = now.share.arrears ? cp::is_waiting(model) : cp::awaits_flush(model);
+    step.start_flush = flushes_.take(
+        attempt_.env().now(),
+        {awaited, urgency >= 1, now.share.through == attempt_.state().catalog.last()});
   }
   step.finish_flush = now.flush_done || (cp::is_waiting(model) && urgency > cp::kFlushOverdue);
 }

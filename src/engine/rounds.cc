@@ -281,9 +281,9 @@ void Rounds::mend_rows() {
 void Rounds::start_flush() {
   // Young sources are solved from all of their cells, so not while some have yet to be read.
   auto flush = [model = share_.model, cells = share_.store.cells(), whole = !share_.arrears,
-                placement = share_.placement](const Attempt& attempt, Team& team) {
+                placement = share_.placement, mixed = mixed_](const Attempt& attempt, Team& team) {
     cp::Flushed flushed =
-        cp::flush(attempt.context(team, *placement), model, whole ? &cells : nullptr);
+        cp::flush(attempt.context(team, *placement, mixed), model, whole ? &cells : nullptr);
     if (flushed.solved) send_ahead(attempt, team, flushed.after.rows);
     return flushed;
   };
@@ -296,7 +296,7 @@ bool Rounds::finish_flush() {
     cp::Flushed result = flush_->take(attempt_);
     const Duration took = std::exchange(flush_, {})->took();
     if (team_.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
-    if (cp::is_waiting(result.before)) conductor_.note_flush(took);
+    if (cp::awaits_flush(result.before)) conductor_.note_flush(took);
     return result;
   });
   const bool solved = flushed.solved;
