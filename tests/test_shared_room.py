@@ -13,6 +13,15 @@ from test_ledger import latest, put, rows
 from trial import StartCluster
 
 
+def test_a_young_tensor_is_not_gathered_on_a_node_that_cannot_hold_it(start_cluster: StartCluster) -> None:
+    """Each node takes half of its limit, and one alone would take half as much again as its limit."""
+    cluster = start_cluster(5, "--memory-limit-mb", 300, rank=32)
+    hosts = (f"{i >> 16}.{i >> 8 & 255}.{i & 255}" for i in range(350_000))
+    lines = "".join(f"20.{host},30.{host},443,{FIRST_HOUR},1\n" for host in hosts)
+    latest(cluster, eventually("a 200", lambda: put(cluster, "p/0", lines).json().get("version")))
+    assert max(map(peak_bytes, cluster.nodes)) < 300 * MIB
+
+
 def test_batches_that_reach_all_nodes_at_once_do_not_each_get_all_the_room(
     start_cluster: StartCluster, held: ExitStack
 ) -> None:

@@ -5,19 +5,17 @@
 namespace tidecp::cp {
 namespace {
 
-// What the root then takes, as measured on the standard stream and on a flood of new sources.
+constexpr double kMostPieces = 500'000;
+
+// What the root takes, as measured on the standard stream and on a flood of new sources.
 constexpr double kRowCopies = 9;
 constexpr double kBytesPerPiece = 200;
 
 }  // namespace
 
-bool worth_gathering(const Team& team, double pieces) {
-  return team.size() > 1 && pieces < 500'000;
-}
-
 // A label that several members have counts for each, which errs towards leaving the tensor spread.
 bool should_gather(Context context, double pieces, const tensor::Cells& cells) {
-  if (!worth_gathering(context.team, pieces)) return false;
+  if (context.team.size() == 1 || pieces >= kMostPieces) return false;
   const Settings& settings = context.settings;
   if (settings.mixed) return true;
   double labels = 0;

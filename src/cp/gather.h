@@ -9,10 +9,8 @@
 
 namespace tidecp::cp {
 
-// Whether a tensor of this many cells is worth gathering.
-bool worth_gathering(const Team& team, double pieces);
-
-// Whether it is, and the root has the memory to solve it. `cells` are this member's. Collective.
+// Whether a tensor of this many cells is worth gathering, and the root has the memory to solve it.
+// `cells` are this member's. Collective.
 bool should_gather(Context context, double pieces, const tensor::Cells& cells);
 
 // Brings all rows and cells to the root, and there calls `solve` with a team of one. With

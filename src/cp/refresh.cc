@@ -320,7 +320,7 @@ Refreshed Refresher::sweep(Report report) {
   Swept swept{empty_model(context_.settings)};
   Model frozen = frozen_;
   frozen.shown = shown_on_all(context_, frozen_);
-  if (worth_gathering(team_, census_.pieces)) {
+  if (should_gather(context_, census_.pieces, all_)) {
     on_root(
         context_, frozen, all_,
         [&](Context solo, const Model& model, const auto& cells) {

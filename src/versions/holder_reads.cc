@@ -74,6 +74,7 @@ ReadTop::Reply answer(const factors::Rows& rows, const ReadTop& request) {
 // Where the rows lie that the answer is made of.
 std::vector<Range> needed(const factors::Rows& /*rows*/, const ReadRows& request) {
   std::vector<Range> ranges;
+  ranges.reserve(request.keys.size());
   for (const Key key : request.keys) ranges.push_back(range_of(request.mode, key));
   return ranges;
 }
