@@ -156,6 +156,15 @@ TEST_F(CapacityTest, ARemovalLeavesRoomForAMinorityOfTheRest) {
   EXPECT_FALSE(have_room_without(3, state_, reports_));
 }
 
+TEST_F(CapacityTest, SoDoesThatOfANodeThatWasStoppedFirst) {
+  found({1000, 1000, 1000, 1000}, 4);
+  measure(350, 3000);
+  apply(ledger::Attempt{{0, 1, 2}});
+  EXPECT_TRUE(have_room_without(3, state_, reports_));
+  measure(600, 3000);
+  EXPECT_FALSE(have_room_without(3, state_, reports_));
+}
+
 TEST_F(CapacityTest, AFullClusterCanLoseAMemberThatAddedNoRoom) {
   found({1000, 1000, 1000, 1000, 1000}, 5);
   measure(500, 3000);

@@ -42,7 +42,11 @@ bool have_disk_without(NodeId node, const ledger::State& state, const Reports& r
 }  // namespace
 
 bool have_room_without(NodeId node, const ledger::State& state, const Reports& reports) {
-  if (state.is_drained(node) || !is_staying(node, state)) return true;
+  if (!is_staying(node, state)) return true;
+  // The room for a later failure counts on a voter that is away, unless it would get no tiles.
+  const bool is_awaited = !state.is_worker(node) && state.roster.find(node)->voter &&
+                          !state.later.spared_away.contains(node);
+  if (state.is_drained(node) && !is_awaited) return true;
   std::vector<NodeId> staying;
   uint32_t fewest = 0;
   for (const NodeId worker : *state.heirs()) {
@@ -52,7 +56,7 @@ bool have_room_without(NodeId node, const ledger::State& state, const Reports& r
       fewest = std::max(fewest, report->second.fewest_workers);
     }
   }
-  return staying.size() >= fewest &&
+  return (is_awaited || staying.size() >= fewest) &&
          (staying.empty() ? state.later.spared.size() == 0 : can_hold(staying, state, reports));
 }
 
