@@ -193,8 +193,17 @@ class Improver {
     // At so high a fit, all that it could add is arbitrary blends.
     if (als_.mixed() || agree(als_.fit(search_.incumbent()) >= kPromisedRatio)) return false;
     const double every = lucky_ ? kPolicy.marks_if_lucky : kPolicy.marks_for_a_random_contest;
-    return agree(marks(every) > 0) ||
+    return agree(marks(every) > 0 || may_hide_patterns()) ||
            exceeds(gained, effort_.small() ? kStillShare : kPolicy.large_gain);
+  }
+
+  // Whether enough is new to matter, even if it is in patterns so light that few seeds fall on
+  // them.
+  bool may_hide_patterns() const {
+    const Factors& model = search_.incumbent();
+    const double fit = als_.fit(model);
+    return fit > 0 && fit < kVeryPoorFit && marks_apart(search_.allowance()) > 0 &&
+           fineness_for(model.grams, fit, als_.energy()) > kUsualFineness;
   }
 
   // Where one random start has won, others often do.
@@ -264,8 +273,10 @@ class Improver {
   // Slow moves fall at marks on the running total of changes. These are a power of two apart, so
   // that they stay where they are as the tensor grows. Counts those since the last search, or one
   // in `every`.
-  double marks(double every) const {
-    const double apart = every * std::exp2(std::floor(std::log2(als_.energy() / kPolicy.marks)));
+  double marks(double every) const { return marks_apart(als_.energy() / kPolicy.marks, every); }
+
+  double marks_apart(double energy, double every = 1) const {
+    const double apart = every * std::exp2(std::floor(std::log2(energy)));
     return std::floor(effort_.changed / apart) -
            std::floor((effort_.changed - unsearched()) / apart);
   }

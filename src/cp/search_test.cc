@@ -52,6 +52,31 @@ TEST_P(SearchTest, SweepsGoOnWhileScansThatCrossGain) {
   EXPECT_GE(replay.exact_fit(), kPromisedRatio);
 }
 
+// Most seeds fall on the noise, and most components hold single cells of it.
+TEST(Search, ManySmallScansInNoiseGetComponents) {
+  tensor::Entries usual(4);
+  for (uint64_t hour = 0; hour < 24; ++hour) usual.append(noise(25'000, hour, 20'000, hour));
+  const double strays = usual.size();
+  for (uint64_t cell = 0; cell < 60'000; ++cell)
+    usual.append({key(30'000 + cell / 240), key(30'000 + cell / 24 % 10), key(0), key(cell % 24)},
+                 1);
+  Replay before({.settings = {.rank = 32}, .values = tensor::Values::kBinary});
+  before.ingest(usual);
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    tensor::Entries scans(4);
+    for (uint64_t cell = 0; cell < 30 * 120; ++cell) {
+      const uint64_t scan = cell / 120;
+      scans.append(
+          {key(40'000 * seed + scan % 8), key(40'000 + scan / 8),
+           key(2000 + 100 * scan + cell % 30), key((mix(seed + scan) + cell % 120 / 30 * 5) % 24)},
+          1);
+    }
+    Replay replay = before;
+    replay.ingest(scans);
+    EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(strays, replay.summary().energy)) << seed;
+  }
+}
+
 // Little services that share hosts and ports, among four times their cells in noise. The best model
 // has components that cancel, and only about one random start in three finds it.
 tensor::Entries overlapping_services() {
