@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "cp/gate.h"
@@ -47,13 +48,12 @@ std::vector<T> united(Team& team, const std::set<T>& mine) {
   return team.agree(std::vector(all.begin(), all.end()));
 }
 
-// The cells that name one of these hosts, with only their own labels.
-tensor::Cells cells_of(const tensor::Cells& all, int mode, const absl::flat_hash_set<Key>& hosts) {
+// The cells that name a wanted label, with only their own labels.
+tensor::Cells cells_of(const tensor::Cells& all, int mode, absl::FunctionRef<bool(Key)> wanted) {
   if (all.empty()) return all;
   const tensor::Labels& keys = all.labels(mode);
   Core chosen;
-  chosen.set(mode, tensor::LabelSet::where(keys.size(),
-                                           [&](size_t i) { return hosts.contains(keys[i]); }));
+  chosen.set(mode, tensor::LabelSet::where(keys.size(), [&](size_t i) { return wanted(keys[i]); }));
   return all.among(chosen.subsets()).narrowed();
 }
 
@@ -93,6 +93,21 @@ void mend_mode(const Layout& layout, int mode, Model& model) {
   scale_columns(own, as_vector(summary.scales[mode]).cwiseInverse(), best);
   model.rows =
       model.rows.with(mode, layout.keys(mode), best, [&](size_t i) { return changed[i] != 0; });
+}
+
+// If any member has lost its notes, makes them again from the cells of the bins that have grown and
+// of later ones.
+void recall_early(Context context, Model& model, const tensor::Cells& all,
+                  std::span<const Growth> grown) {
+  double forgot = std::exchange(model.forgot_early, false) ? 1 : 0;
+  context.team.sum({&forgot, 1});
+  if (forgot == 0) return;
+  const Key first = std::ranges::min(grown | std::views::values);
+  const Layout layout(
+      context, cells_of(all, context.settings.modes - 1, [&](Key bin) { return bin >= first; }));
+  Shards rows = layout.read(model);
+  layout.share(rows);
+  model.early = early_hosts(model, layout, rows);
 }
 
 }  // namespace
@@ -171,6 +186,8 @@ bool solve_early(Context context, Model& model, const tensor::Cells& all) {
   const std::vector<Growth> mine = std::exchange(model.grown, {});
   model.unmended = 0;
   const std::vector<Growth> grown = united(context.team, std::set(mine.begin(), mine.end()));
+  const bool limited = may_lag(context, model);
+  if (!limited && !grown.empty()) recall_early(context, model, all, grown);
   std::set<std::pair<int, Key>> due;
   for (const EarlyHost& host :
        model.early ? std::span(*model.early) : std::span<const EarlyHost>()) {
@@ -180,11 +197,10 @@ bool solve_early(Context context, Model& model, const tensor::Cells& all) {
   }
   std::array<absl::flat_hash_set<Key>, kHostModes.size()> hosts;
   for (const auto& [mode, key] : united(context.team, due)) hosts.at(mode).insert(key);
-  const bool limited = may_lag(context, model);
   bool solved = false;
   for (const int mode : kHostModes) {
     if (hosts[mode].empty()) continue;
-    tensor::Cells cells = cells_of(all, mode, hosts[mode]);
+    tensor::Cells cells = cells_of(all, mode, [&](Key key) { return hosts[mode].contains(key); });
     double pieces = cells.pieces();
     if (limited) context.team.sum({&pieces, 1});
     if (limited && pieces > std::max(kMostCells * model.summary.nonzeros, kFewCells)) continue;

@@ -96,6 +96,7 @@ struct Model {
   // The hosts that this member saw come early, oldest first, and what has grown in the bins that it
   // owns. See mend.h. The list may be null.
   std::shared_ptr<const std::vector<EarlyHost>> early;
+  bool forgot_early = false;  // Some of this member's cells may have come without such notes.
   std::vector<Growth> grown;
   int unmended = 0;     // Rounds in which some member saw growth. It is the same on every member.
   double patience = 1;  // Scales how much may wait. It is the same on every member.

@@ -88,6 +88,16 @@ TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
   }
 }
 
+TEST_P(RowsAndIdsTest, AnEarlyHostGetsItsRowAlthoughTheNotesWereLost) {
+  Replay replay = before_a_service_begins(GetParam());
+  replay.round(calls(1, 60, 61, 19));
+  for (Replay::Member& member : replay.members()) member.model.early.reset();
+  replay.members().back().model.forgot_early = true;
+  refresh_now(replay);
+  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
+  EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+}
+
 // With so little effort the tensor counts as large.
 TEST_P(RowsAndIdsTest, InALargeTensorAnEarlyHostGetsItsRowAtTheNextFlush) {
   Replay replay = before_a_service_begins(GetParam(), 0.05);

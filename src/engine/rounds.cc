@@ -57,6 +57,7 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
       conductor_(attempt) {}
 
 void Rounds::run() {
+  share_.model.forgot_early = !share_.store.cells().empty();
   adopt_new_tiles();
   for (bool first = true;; first = false) {
     const Step step =
