@@ -9,7 +9,7 @@ mends that, and a trickle started none.
 
 **Fix:** Below a million cells, a round that makes a component grow in an open bin solves its new hosts again from their cells (`cp::mend`).
 So the host has its row in the first version that covers its peers. Before that its least-squares row is zero, or nearly. In a larger
-tensor it waits for a full refresh, as the other rows of [K8](K8.md) do.
+tensor it waits for the next flush: see [K8](K8.md).
 
 **Test:** `src/cp/rows_and_ids_test.cc`, `ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome`.
 

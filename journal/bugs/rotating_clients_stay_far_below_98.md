@@ -18,10 +18,13 @@ A replay in 40 batches, with noise, had 0.41. Tiny tensors of five modes with a 
 
 **Other structures:** 160 throwaway replays had rotations, shifts, Latin squares, bands and diagonals, in 1 to 30 batches. They had 10,000 to 60,000 cells and no free work, to stand for large tensors.
 Of 362 versions, 45 were under 0.98 of the best of ten random starts with only broad scouts. With all three fixes 7 were, and the worst had 0.77.
-With the usual free work, and in those that were also run at 300,000 cells or more, only one kind stayed below: [thin_latin_squares_stay_below_98](thin_latin_squares_stay_below_98.md).
+With the usual free work, and in those that were also run at 300,000 cells or more, only one kind stayed below, until starts had both signs: [thin_latin_squares_stay_below_98](thin_latin_squares_stay_below_98.md).
 
-**Starts with both signs:** One of the five-mode scenes, of 1,900 cells at rank 2, still had 0.87 in one cluster of eight. That is against a start with both signs, which the promise's refits do not make.
-In NumPy, 11 of 25 such starts reached a fit of 0.0764, and the best of 25 positive ones had 0.0665, as the version did. The search's random starts are all positive too. Giving some of them both signs was not tried.
+**Starts with both signs:** One of the five-mode scenes, of 1,900 cells at rank 2, still had 0.87 in one cluster of eight. Its best model is a broad component and a partner with signs, which
+positive starts seldom reach. Now every other start of random contests and free escapes has both signs, in all modes but time. Random contests end after two losses, one of each kind, or four after a small load.
+In 80 replays of that scene's first six batches, 38 of 480 versions were below 0.98, and now none is. Of 40 like loads with 44,000 or 220,000 cells, 16 were below, and now none of 80 with 22,000 or 67,000 is.
+The test is `TwoComponentsOfWhichOneHasBothSignsHoldAServiceWhole`. It costs one more random contest wherever one is due.
+Signs in every start broke `SweepsGoOnWhileScansThatCrossGain`, which needs a positive one. With signs in time too, or in only half the columns, 5 to 12 of those 80 loads stayed below.
 
 **Cost:** Refreshes of the standard stream took 10.9 us an entry where they had taken 10.1, and the full ones among them 6.0 for 4.7. That was one run each on a busy machine, of
 `fit_study --entries 12000000 --hours 12 --retain-bins 8 --batch-entries 60000 --checks 0 --seed 6`. Real logs and the largest tensors were not timed.

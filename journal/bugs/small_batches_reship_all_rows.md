@@ -11,4 +11,4 @@ from their own cells. The same batch costs 8 kB again.
 
 **Test:** `src/cp/rows_and_ids_test.cc`, `CostsOnlyWhatTheEarlyHostsNeed`.
 
-**Cost:** Established hosts are no longer mended, so their rows lag as they did in 0.4.0 ([K8](K8.md)). Each member keeps only the last 32,768 notes, in memory. A host whose note is lost waits for a full refresh.
+**Cost:** Established hosts are no longer mended, so their rows lag as they did in 0.4.0 ([K8](K8.md)). Each member keeps only the last 32,768 notes, in memory. A host whose note is lost waits for a full refresh, unless [a restart lost it](restart_forgets_early_hosts.md).
