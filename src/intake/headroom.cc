@@ -36,6 +36,7 @@ void Headroom::note(const MemorySample& sample) {
   const double resident = sample.resident_bytes;
   if (!last_) fixed_ = resident;
   fixed_ = std::min(fixed_, resident);
+  was_full_before_upgrade_ |= sample.cluster_is_full && sample.is_of_level4;
 
   // A new record was set between two samples, and may be over already.
   const bool has_record = last_ && sample.peak_bytes > last_->peak_bytes;
@@ -60,6 +61,7 @@ void Headroom::note(const MemorySample& sample) {
     learn_overhead(sample, overhead);
     const double at_rest = sample.share_bytes + overhead;
     if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
+    if (!known_ && was_full_before_upgrade_) guess_rise(sample, at_rest);
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
     const bool has_had_room = sample.peak_bytes < kPolicy.near_limit_peak * usable_;
     if (sample.is_swept && !refreshed && has_had_room) stop_scaling();
@@ -133,6 +135,16 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   if (bytes > rises_[0].scaled_to(sample)) rises_[0] = {bytes, share, most_scaling};
   if (last_ && sample.entries_applied != last_->entries_applied) of_this_share_ = {};
   if (bytes > of_this_share_.bytes) of_this_share_ = {bytes, share, most_scaling};
+}
+
+// Release 0.4.0 left no lessons. The guess is no more than fills this limit, so that a higher one
+// ends the refusal.
+void Headroom::guess_rise(const MemorySample& sample, double at_rest) {
+  if (sample.share_bytes == 0 || rises_[0].bytes > 0 || rises_[1].bytes > 0) return;
+  const double bytes = kPolicy.guessed_row_copies * sample.unpacked_row_bytes;
+  rises_[0] = {std::clamp(usable_ - at_rest, 0.0, bytes), sample.refreshed_bytes(),
+               kPolicy.most_scaling};
+  epoch_began_ = sample.entries_applied;
 }
 
 // A full refresh of this share has been seen, so no rise need be scaled up to it any more. That of

@@ -20,6 +20,7 @@ struct MemorySample {
   Phase phase = Phase::kRounds;
   bool refreshes_to_recover = false;  // Its recovery has got as far as a refresh.
   bool cluster_is_full = false;       // It refuses batches for memory.
+  bool is_of_level4 = false;          // The latest version is of release 0.4.0.
   bool is_swept = false;              // No entry has come since a full refresh.
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;   // The most that was ever resident.
@@ -126,6 +127,7 @@ class Headroom {
   uint64_t entries_at(double bytes_each) const;
   double resting_overhead(const MemorySample& sample);
   void learn_overhead(const MemorySample& sample, double overhead);
+  void guess_rise(const MemorySample& sample, double at_rest);
   void stop_scaling();
   void judge_fullness(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
@@ -154,6 +156,7 @@ class Headroom {
   bool known_ = false;
   bool full_ = false;
   bool started_full_ = false;  // And it has had no room since.
+  bool was_full_before_upgrade_ = false;
 };
 
 }  // namespace tidecp::intake

@@ -267,6 +267,22 @@ TEST_F(HeadroomTest, ARestartThatSavesALittleEndsNoRefusal) {
   }
 }
 
+TEST_F(HeadroomTest, ANodeThatWasFullBeforeItsUpgradeGuessesARiseThatAHigherLimitHolds) {
+  sample_.cluster_is_full = sample_.is_of_level4 = true;
+  restart();
+  sample_.is_of_level4 = false;
+  sample_.unpacked_row_bytes = 1000 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 1200);
+  EXPECT_TRUE(headroom_.is_full());
+}
+
+TEST_F(HeadroomTest, ANodeThatHadRoomBeforeItsUpgradeGuessesNothing) {
+  sample_.is_of_level4 = true;
+  restart();
+  sample_.unpacked_row_bytes = 1000 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 200);
+}
+
 TEST_F(HeadroomTest, ARiseIsRememberedThoughTheRowsThatCausedItPackSmall) {
   sample_.owed_row_bytes = 200 * kMb;
   see(Phase::kRounds, 100, 10);

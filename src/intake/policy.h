@@ -54,6 +54,9 @@ struct Policy {
   // The next refresh may search harder than those that were seen, above all after a restart.
   double rise_margin = 1.25;
 
+  // A refresh that nobody has measured is taken to hold so many copies of the rows, as in a flood.
+  double guessed_row_copies = 4;
+
   // Much of a small share's rise is fixed, so it is not scaled further as the node is filled.
   double most_scaling = 2;
   double most_marginal_rise =

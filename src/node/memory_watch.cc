@@ -133,6 +133,8 @@ intake::MemorySample MemoryWatch::sample() const {
       .at = site_.rpc.env().now(),
       .phase = progress.refreshing_since ? Phase::kRefreshing : Phase::kRounds,
       .cluster_is_full = state.refusing.ends_with(ledger::kLacksMemory),
+      .is_of_level4 = state.latest() != nullptr &&
+                      state.latest_version() < state.later.first_of_level5.value_or(~Version{0}),
       .resident_bytes = site_.rpc.env().memory_bytes(),
       .peak_bytes = options_.usage().peak_memory_bytes,
       .entries_applied = progress.entries_applied};

@@ -2,8 +2,8 @@
 
 Promise: C17. The thresholds are those of k21_small_node_refuses_for_good, applied to the node that holds most.
 Trigger: plain use. Three nodes of 300 MB are fed the standard stream until they have taken nothing for 40 s. The control feeds 100k entries.
-Cause (from reading): the root alone has a large rise in a refresh, and little of it grows with its share. Headroom::note
-(src/intake/headroom.cc) multiplies all of it by rise_margin and by `failover`.
+Cause: Headroom::note (src/intake/headroom.cc) multiplies all of a refresh's rise by rise_margin and by `failover`, though not all of it
+grows with the share.
 """
 
 import time
