@@ -210,7 +210,9 @@ void Keeper::write_or_discard(Version version) {
 
 void Keeper::write(Version version) {
   if (!state_.versions.contains(version)) return;
-  const versions::Location location = state_.versions.at(version).published->location();
+  versions::Location location = state_.versions.at(version).published->location();
+  // New pins wait for this task, and a node that was removed will never answer.
+  location.is_away = [this](NodeId node) { return state_.roster.find(node) == nullptr; };
   writing_ = version;
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
   ledger::Keep record{version};

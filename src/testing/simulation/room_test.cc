@@ -127,6 +127,34 @@ TEST_F(Room, AVersionOutlastsTwoRemovalsInARow) {
   if (state().versions.contains(version)) EXPECT_TRUE(clients().read_factors(0, version));
 }
 
+// Release 0.4.0 leaves such pins, since it stores no rows.
+TEST_F(Room, APinWhoseRowsWentWithARemovedNodeHoldsUpNoOther) {
+  Plan plan = calm_plan(4);
+  plan.producers = 0;
+  found(plan);
+  const Version lost = state().latest_version();
+  ask_to_remove(3);
+  await_removal(3);
+  cluster().stop(0, true);
+  drive(0).wipe();
+  cluster().start(0);
+  const auto is_pinned = [&] {
+    cluster().ask(
+        1, [&](node::Node& node) { node.ledger().propose(ledger::PinVersion{lost, {1h, "old"}}); });
+    return state().pins.contains("old");
+  };
+  ASSERT_TRUE(world().run_until(is_pinned, 10s, 100ms));
+  for (int turn = 0; turn < 6; ++turn) {
+    demand_progress(cluster(), clients(), {1, 2});
+    world().run_for(4s);
+    const Time began = world().now();
+    EXPECT_FALSE(cluster().ask(1, [](node::Node& node) { node.pin(1s, "new"); }));
+    EXPECT_LT(world().now() - began, 5s);
+  }
+  EXPECT_FALSE(state().later.kept.contains(lost));
+  cluster().ask(1, [](node::Node& node) { node.unpin("old"); });
+}
+
 TEST_F(Room, APinThatFindsNoneLeavesNoFragments) {
   found(3);
   world().run_for(2min);
