@@ -4,8 +4,11 @@
 
 **How it showed:** Nodes of 600, 600 and 200 MB filled while the small one was down. It returned and was spared. After one crash an acknowledged batch was not published.
 
-**Cause:** `State::spared_members` counts an absent node only if it was spared when it left. One that had tiles counts as a full heir, and `smallest_footprint` forgets its limit.
+**Cause:** An absent node counted as no heir only if it was spared when it left. One that had tiles counted as a full heir, and its limit was forgotten.
 
-**Open.** No fix was tried. Keeping its limit in the `Sizing` record would not do, since only a node itself says that it is full. The ledger must know which absent members are small.
+**Fix:** The attempt that leaves an owner out also spares it, if the others would have more room after a failure without it than with it. They then keep the room for a failure
+by themselves. That is never less than the cluster had with it.
 
-**Test:** Its script in `tests/known_issues/`.
+An absent node that is less small, over half of the others' size among three, still counts in full. With 340 and 400 MB the batch was published in all four runs, but no rule ensures that.
+
+**Test:** `AFarSmallerOwnerIsNoHeirWhileItIsAway` in `src/cluster/leader/capacity_test.cc`.

@@ -152,7 +152,22 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
 
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports) {
-  return best_deal(workers, state, reports).spared;
+  Deal deal = best_deal(workers, state, reports);
+  // The workers must not count on a heir that leaves, if it would be spared once they had filled.
+  const fragments::NodeSet staying(workers);
+  size_t spared = deal.spared.size();
+  for (const NodeId away : state.later.spared_away.list()) spared += !staying.contains(away);
+  uint64_t unclaimed_room = state.later.sizing.least_room_bytes;
+  for (const NodeId heir : *state.heirs()) {
+    if (staying.contains(heir)) continue;
+    const double room =
+        reports.contains(heir) ? room_of(heir, reports) : std::exchange(unclaimed_room, 0);
+    const size_t left = ledger::fewest_heirs(state.roster.members.size(), spared);
+    if (room == 0 || left == 1 || room * left >= deal.room_each * (left - 1)) continue;
+    deal.spared.insert(heir);
+    ++spared;
+  }
+  return deal.spared;
 }
 
 bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& state,
@@ -161,7 +176,7 @@ bool must_take_tiles_back(std::span<const NodeId> workers, const ledger::State& 
   const auto works_on_tiles = [&](NodeId node) {
     return !state.later.spared.contains(node) && state.tiles_of(node) > 0;
   };
-  return std::ranges::any_of(choose_spared(workers, state, reports).list(), works_on_tiles);
+  return std::ranges::any_of(best_deal(workers, state, reports).spared.list(), works_on_tiles);
 }
 
 bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,

@@ -208,6 +208,18 @@ TEST_F(CapacityTest, ASparedNodeIsNoHeirWhileItIsAway) {
   EXPECT_EQ(state_.spared_members(), 0);
 }
 
+TEST_F(CapacityTest, AFarSmallerOwnerIsNoHeirWhileItIsAway) {
+  found({600, 600, 200}, 3);
+  measure(10, 400);
+  EXPECT_EQ(choose_spared(Nodes{0, 2}, state_, reports_), NodeSet());
+  EXPECT_EQ(choose_spared(Nodes{0, 1}, state_, reports_), NodeSet{2});
+  reports_[2].footprint.value.room_bytes = 300 * kMb;
+  EXPECT_EQ(choose_spared(Nodes{0, 1}, state_, reports_), NodeSet());
+  reports_.erase(2);
+  apply(ledger::SparingAttempt{{{0, 1}}, choose_spared(Nodes{0, 1}, state_, reports_)});
+  EXPECT_EQ(state_.spared_members(), 1);
+}
+
 TEST_F(CapacityTest, TheOwnersGoOnWhateverTheyNeed) {
   found({1000}, 1);
   measure(500, 1000);

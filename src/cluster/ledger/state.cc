@@ -273,6 +273,7 @@ void State::on(uint64_t index, const SparingAttempt& next) {
   for (const NodeId node : next.spared.list()) {
     const bool may_be_spared = tiles_of(node) == 0 || later.once_spared.contains(node);
     if (is_worker(node) && may_be_spared) later.spared.insert(node);
+    if (!is_worker(node) && roster.find(node) != nullptr) later.spared_away.insert(node);
   }
   if (later.spared.size() == workers->size()) later.spared = {};
   for (const NodeId node : later.spared.list()) later.once_spared.insert(node);

@@ -65,7 +65,7 @@ struct State {
     // The retained versions whose findings are only in the fragment store.
     std::set<Version> unlisted;
 
-    // Members that were spared when they last worked, and do not work now.
+    // Members that do not work now, and were spared when they last did or as they left.
     fragments::NodeSet spared_away;
 
     // Members that have ever been spared. One that has tiles may be spared again, and loses them.
