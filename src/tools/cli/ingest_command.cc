@@ -25,6 +25,8 @@ struct Flags {
 // How long a follower that is told to stop waits for the cluster.
 constexpr Duration kGrace = 5s;
 
+constexpr double kForEverSeconds = 1e9;
+
 std::atomic<bool> stop = false;
 
 // A second signal ends the process at once, which loses nothing.
@@ -98,9 +100,11 @@ void run(Flags& flags) {
     plan.paths = {"-"};
   }
   // A pipe is read until it closes, which would hold up the following of files.
-  if (std::ranges::count(plan.paths, "-") > 0 && std::exchange(plan.follow, false) &&
-      plan.paths.size() > 1) {
-    throw Error(Code::kInvalid, "--follow takes either files or standard input");
+  if (std::ranges::count(plan.paths, "-") > 0 && std::exchange(plan.follow, false)) {
+    if (plan.paths.size() > 1) {
+      throw Error(Code::kInvalid, "--follow takes either files or standard input");
+    }
+    flags.patience_seconds = kForEverSeconds;  // Its rows cannot be read again later.
   }
 
   if (flags.client.urls.empty() && !flags.dry_run) {

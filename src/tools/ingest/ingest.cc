@@ -83,6 +83,7 @@ class Ingest {
   void send(const std::vector<Source*>& due, const std::atomic<bool>& stop) {
     cluster_failed_ = false;
     if (std::ranges::any_of(due, &Source::starts_anew) && !learn_starts()) return;
+    name_live_logs(due);
     for (const std::vector<Source*>& wave : into_waves(due)) visit(wave, stop);
     starts_.unfinished = std::exchange(starts_.pending, {});
     for (const auto& [source, name] : std::exchange(names_, {})) {
@@ -129,6 +130,21 @@ class Ingest {
       if (!plan_.follow || error.code() != Code::kUnavailable) throw;
       report_.say(fmt::format("waiting: {}", error.what()));
       return false;
+    }
+  }
+
+  // A rotated file may end with the very flows that are all that its live log has so far.
+  void name_live_logs(const std::vector<Source*>& due) {
+    std::map<std::string_view, std::vector<Source*>> rotated;
+    for (Source* const source : due) {
+      if (!source->file().is_live) rotated[source->file().log].push_back(source);
+    }
+    for (const auto& [id, live] : sources_) {
+      const auto earlier = rotated.find(live.file().log);
+      if (!live.file().is_live || earlier == rotated.end()) continue;
+      const auto glance = live.glance();
+      if (!glance) continue;
+      for (Source* const source : earlier->second) source->precede(glance->opening.front().name);
     }
   }
 

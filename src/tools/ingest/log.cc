@@ -176,8 +176,7 @@ bool Log::admit(const Row& row, std::string_view line) {
   if (std::exchange(is_printed_, false)) {
     // Release 0.4.0 named a printed object by its last line alone, and clusters hold such names.
     const uint64_t old_name = entry_.name;
-    entry_.name =
-        checksum(std::string_view(unclosed_).substr(0, unclosed_.rfind('\n')), entry_.name);
+    entry_.name = printed_name(old_name);
     if (known_ != nullptr && known_->contains(old_name)) entry_.name = old_name;
   }
   if (known_ != nullptr && known_->contains(entry_.name)) {
@@ -204,6 +203,11 @@ bool Log::admit(const Row& row, std::string_view line) {
   }
   line_ = line;
   return true;
+}
+
+// That of the last printed object, whose last line gives `name`.
+uint64_t Log::printed_name(uint64_t name) const {
+  return checksum(std::string_view(unclosed_).substr(0, unclosed_.rfind('\n')), name);
 }
 
 bool Log::release(bool hurry) {
@@ -367,6 +371,13 @@ std::vector<Entry> Log::cut_forms(const Entry& entry) {
   std::vector<Entry> forms;
   if (entry.line == entry_.line && !starts_json(line_)) add_cut_forms(line_, forms);
   return forms;
+}
+
+std::vector<uint64_t> Log::names_as_last(const Entry& entry) const {
+  if (entry.line != entry_.line || !line_.ends_with("},")) return {};
+  const Row row{.cell = entry.cell, .seconds = entry.seconds};
+  const uint64_t name = entry_of(row, line_.substr(0, line_.size() - 1), modes_).name;
+  return {name, printed_name(name)};
 }
 
 std::vector<Entry> Log::left_out_forms() {

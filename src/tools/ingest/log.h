@@ -62,6 +62,10 @@ class Log {
   // Says whether its file has the name of one of Zeek's other logs.
   void expect_other_records(bool is_named_so) { is_named_as_other_ = is_named_so; }
 
+  // Names the live log that it was rotated from, which therefore is not joined into it.
+  void precede(std::optional<uint64_t> name) { live_name_ = name; }
+  bool precedes(uint64_t name) const { return live_name_ == name; }
+
   void rewind();
 
   // Whether the entry may be no more than the end of a line that began in another file.
@@ -82,7 +86,10 @@ class Log {
   // What `entry` would have been had its line been cut short. Empty unless it is the last given.
   std::vector<Entry> cut_forms(const Entry& entry);
 
-  // The same of the rows that were left out just before it, or before the end.
+  // The names that it would have had as the last object of a JSON array, with no comma after it.
+  std::vector<uint64_t> names_as_last(const Entry& entry) const;
+
+  // The cut forms of the rows that were left out just before it, or before the end.
   std::vector<Entry> left_out_forms();
 
   // As the functions of these names in readings.h give them.
@@ -122,6 +129,7 @@ class Log {
   void give_up_quote();
   void give_up_quote(std::string_view fault);
   void flush_complaints();
+  uint64_t printed_name(uint64_t name) const;
   Excerpt down_to(const Entry& first) const;
   [[noreturn]] void refuse() const;
 
@@ -132,6 +140,7 @@ class Log {
   const Lead lead_;
   const Names* const known_;
   bool is_cut_ = false;
+  std::optional<uint64_t> live_name_;
   std::optional<ReadAhead> lines_;
   std::unique_ptr<Format> format_;
   Replies replies_;

@@ -1,21 +1,9 @@
 #include "tools/ingest/matcher.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace tidecp::ingest {
 namespace {
-
-// How many entries an edit may have put in, for the copy still to be known as edited.
-constexpr size_t kMaxInsertedEntries = 1 << 14;
-
-// How many entries are read to tell whether other flags would give the second one that was sent.
-constexpr size_t kOtherReadingEntries = 300;
-
-// A log with a batch of this size is too long to share its first second with the next log. So where
-// its second entry comes within a few rows of its first, rows were put in between.
-constexpr size_t kLongBatchEntries = 64;
-constexpr size_t kFewEntries = 16;
 
 // How long a pipe may be quiet while entries are read ahead to settle a doubt.
 constexpr Duration kPipePatience = 10s;
@@ -23,16 +11,6 @@ constexpr Duration kPipePatience = 10s;
 // A first line that may have been cut short gets a name apart, so that the whole line can later
 // find it, and never takes another log's first line for a part of itself.
 uint64_t unended(uint64_t name) { return mix(name); }
-
-bool holds_run(const std::deque<Entry>& entries, const Receipt& receipt) {
-  uint64_t digest = 0;
-  for (size_t i = 0; i < entries.size(); ++i) {
-    digest += entries[i].digest;
-    if (i >= receipt.entries) digest -= entries[i - receipt.entries].digest;
-    if (i + 1 >= receipt.entries && digest == receipt.digest) return true;
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -101,6 +79,13 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
   forms.insert(forms.begin(), first);
   for (const Entry& form : forms) {
     if (starts_.known.contains(unended(form.name))) return fetch(unended(form.name));
+  }
+  for (const uint64_t as_last : log_.names_as_last(first)) {
+    for (const uint64_t name : {as_last, unended(as_last)}) {
+      if (!starts_.known.contains(name)) continue;
+      Chain alone = fetch(name);
+      if (alone.next_seq == 1 && alone.unchecked.size() == 1) return alone;
+    }
   }
   const bool begins_log = chains_ == 0 || first.follows_header;
   for (const uint64_t name : begins_log ? log_.other_names(first) : std::vector<uint64_t>()) {
@@ -234,6 +219,9 @@ bool Matcher::check(bool complete) {
   checked_ = {};
   if (!trial_) {
     matched_ += receipt.entries;
+  } else if (chain.unchecked.empty() && trial_goes_on_otherwise(complete)) {
+    drop_trial();
+    return true;
   } else if (receipt.entries > 1 || chain.unchecked.empty()) {
     accept_trial();
   } else {
@@ -259,111 +247,6 @@ void Matcher::drop_compared() {
 void Matcher::accept_trial() {
   begin_chain(*std::exchange(trial_, std::nullopt));
   matched_ += chain_.matched;
-}
-
-// Equal flows in one second are common, so one entry that equals another log's first is no sign of
-// that log, and neither are two in a log that repeats them. If the trial was not chance, it becomes
-// the chain.
-bool Matcher::trial_was_chance(bool complete) {
-  const uint64_t name = trial_->name;
-  const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
-  if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1) {
-    refuse_other_reading(*trial_, held_.front(), 1, complete);
-  }
-  if (lone_entry_differs && (cursor_ > 1 || trial_->matched == 0) && !repeated_.contains(name)) {
-    // A rival that shows only its first entry so far tells nothing.
-    if (Chain rival = fetch(name, trial_->rival + 1); rival.next_seq > 1) {
-      trial_ = std::move(rival);
-      cursor_ = 0;
-      checked_ = {};
-      return true;
-    }
-  }
-  if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) || is_repeat_in_one_second() ||
-      std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
-    repeated_.try_emplace(name, std::move(fetched_));
-    trial_.reset();
-    cursor_ = 0;
-    checked_ = {};
-    is_placed_ = true;
-    return true;
-  }
-  accept_trial();
-  for (uint64_t i = 0; i < chain_.matched; ++i, --cursor_) pop_held();
-  return false;
-}
-
-// Whether the entries that agree with the trial are all of one second, and then the log ends or is
-// seen to part from the trial's. A host repeats some flows in the second of a rotation.
-bool Matcher::is_repeat_in_one_second() const {
-  size_t agreeing = cursor_;
-  const auto [first, last] = starts_.openings.equal_range(trial_->name);
-  size_t longest = 0;
-  bool parts = first != last;
-  for (auto it = first; it != last; ++it) {
-    const std::vector<Entry>& opening = it->second;
-    const auto [ours, theirs] =
-        std::ranges::mismatch(held_, opening, {}, &Entry::name, &Entry::name);
-    parts &= ours != held_.end() && theirs != opening.end();
-    longest = std::max<size_t>(longest, theirs - opening.begin());
-  }
-  if (parts) {
-    agreeing = longest;
-  } else if (checked_.entries >= trial_->unchecked.front().entries ||
-             cursor_ > Pieces::kOpeningEntries) {
-    return false;
-  }
-  return std::all_of(held_.begin(), held_.begin() + agreeing,
-                     [&](const Entry& entry) { return entry.seconds == held_.front().seconds; });
-}
-
-// The chain's first entry is `first`, and its second is not held_[second]. Stops if this is its log
-// all the same, with rows put in or left out.
-void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_t second,
-                                   bool complete) {
-  const uint64_t digest = chain.unchecked.front().digest;
-  if (!log_.is_pipe() || second == 0) read_ahead(second + kOtherReadingEntries, complete);
-  refuse_other_successor(first, digest);
-
-  const auto is_long = [](const Receipt& it) { return it.entries >= kLongBatchEntries; };
-  if (first.seconds == 0 || placed_ > kFewEntries ||
-      std::ranges::none_of(chain.unchecked, is_long)) {
-    return;
-  }
-  const auto few = held_ | std::views::drop(second) | std::views::take(kFewEntries);
-  if (std::ranges::count(few, digest, &Entry::digest) > 0) {
-    stop(fmt::format("it is an edited copy of a log that was sent: line {} is put in",
-                     held_[second].line));
-  }
-}
-
-// Stops if another reading of the log has an entry with this digest just after `entry`.
-void Matcher::refuse_other_successor(const Entry& entry, uint64_t digest) const {
-  if (std::ranges::count(log_.other_successors(entry), digest) > 0) {
-    stop("it was sent by an earlier release or with other flags, which leave out other rows");
-  }
-}
-
-// If only the first entry is alike, or only its cell, this is a log apart, and that entry counts in
-// it too.
-bool Matcher::start_was_chance(bool complete) {
-  if (rival_ > 0 || chain_.matched > 1 || chain_.unchecked.front().entries != 1) return false;
-  if (chain_.matched == 0) {
-    const uint64_t digest = chain_.unchecked.front().digest;
-    if ((chain_.rival == 0 && !log_.may_differ_in_count(held_.front(), digest)) ||
-        !held_.front().is_whole || resumes_later(complete)) {
-      return false;
-    }
-    enter(fetch(chain_.name, chain_.rival + 1));
-    return true;
-  }
-  if (!held_.front().is_whole || held_.front().follows_header) return false;
-  if (resumes_later(complete)) return false;
-  refuse_other_reading(chain_, start_.entry, 0, complete);
-  held_.push_front(start_.entry);
-  --matched_;
-  enter(fetch(chain_.name, chain_.rival + 1));
-  return true;
 }
 
 // The next receipt does not match, or the log has ended inside it.
@@ -403,20 +286,6 @@ Matcher::Step Matcher::mismatch(bool complete) {
                        ? "may be an older copy: it ends inside"
                        : "may be edited, or read with other flags: it differs from",
                    size, size == 1 ? "entry" : "entries"));
-}
-
-// Whether one of the batches that the chain has next is further on in the log.
-bool Matcher::resumes_later(bool complete) {
-  const size_t receipts = std::min(chain_.unchecked.size(), kLoneEntries + 1);
-  for (size_t i = 0; i < receipts; ++i) {
-    const Receipt& receipt = chain_.unchecked[i];
-    // One equal entry may be chance, so it counts only if there is nothing larger to look for.
-    if (receipt.entries == 1 && chain_.unchecked[receipts - 1].entries > 1) continue;
-    const size_t wanted = std::min(receipt.entries, kMaxHeldEntries) + kMaxInsertedEntries;
-    read_ahead(wanted, complete);
-    if (holds_run(held_, receipt)) return true;
-  }
-  return false;
 }
 
 void Matcher::stop(std::string_view how) const {

@@ -89,14 +89,19 @@ class Matcher {
   void pop_held();
   void begin_chain(Chain chain);
   Step mismatch(bool complete);
-  bool start_was_chance(bool complete);
+  void accept_trial();
+  [[noreturn]] void stop(std::string_view how) const;
+
+  // In matcher_chance.cc.
+  void drop_trial();
+  bool trial_goes_on_otherwise(bool complete);
+  bool is_of_one_second(size_t entries) const;
   bool trial_was_chance(bool complete);
   bool is_repeat_in_one_second() const;
   void refuse_other_reading(const Chain& chain, const Entry& first, size_t second, bool complete);
   void refuse_other_successor(const Entry& entry, uint64_t digest) const;
-  void accept_trial();
+  bool start_was_chance(bool complete);
   bool resumes_later(bool complete);
-  [[noreturn]] void stop(std::string_view how) const;
 
   // In matcher_cuts.cc.
   bool was_cut(const Entry& last, const Receipt& receipt);

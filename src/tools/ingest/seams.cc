@@ -32,6 +32,17 @@ bool may_be_header(std::string_view line) {
          (!contains(line, "::") && std::ranges::adjacent_find(line, in_number) == line.end());
 }
 
+// Whether the next file's `first` line begins with an epoch time as long as that of the row
+// `above`, and the `joined` line with a longer one. That would pass for a time in finer units.
+bool lengthens_time(std::string_view joined, std::string_view first, std::string_view above) {
+  constexpr size_t kEpochDigits = 10;
+  const auto digits = [](std::string_view line) {
+    return std::min(line.find_first_not_of("0123456789"), line.size());
+  };
+  return digits(above) >= kEpochDigits && digits(first) == digits(above) &&
+         digits(joined) > digits(above);
+}
+
 bool has_writer(const Watched& file) try {
   return !file.is_lost && file.handle && file.handle->writer() == Writer::kLikely;
 } catch (const Error&) {
@@ -52,7 +63,9 @@ std::map<FileId, Edges> Seams::join(std::span<const Watched> files) {
   for (auto& [log, parts] : logs_) {
     for (auto& [key, part] : parts) part.is_there = part.file.awaits_copy = false;
   }
+  std::map<Parts::key_type, Stamp> stamps;
   for (const Watched& file : files) {
+    stamps[{file.id, file.life}] = file.stamp;
     if (!file.is_regular || (file.head.empty() && !file.is_live)) continue;
     Part& part = logs_[file.log][{file.id, file.life}];
     if (part.file.stamp != file.stamp || file.is_lost) part = {};
@@ -62,9 +75,12 @@ std::map<FileId, Edges> Seams::join(std::span<const Watched> files) {
   std::map<FileId, Edges> edges;
   for (auto log = logs_.begin(); log != logs_.end();) {
     Parts& parts = log->second;
-    std::erase_if(parts, [](const auto& it) {
+    std::erase_if(parts, [&](const auto& it) {
       const Part& part = it.second;
-      return !part.is_there && !part.file.is_lost && (!part.end || part.file.is_live);
+      // It may have been moved to another folder, where its writer went on.
+      const auto moved = stamps.find(it.first);
+      const bool is_stale = moved != stamps.end() && moved->second != part.file.stamp;
+      return !part.is_there && !part.file.is_lost && (!part.end || part.file.is_live || is_stale);
     });
     const std::vector<Copies> lives = in_order(parts);
     const auto awaits_copy = [](const auto& it) { return it.second.file.awaits_copy; };
@@ -144,7 +160,8 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
     if (i > 0 && !stands_alone(part) && !needs_no_header(first, before)) {
       const std::string line(first_line(fmt::format("{}{}{}", before.rest, between, first)));
       const bool is_split = !before.rest.empty();
-      const bool joins = is_split && before.is_sure && is_sound(line, before);
+      const bool joins = is_split && before.is_sure && is_sound(line, before) &&
+                         !lengthens_time(line, first, before.last_line);
       const bool is_row = is_sound(first, before) && (before.is_sure || !is_split) && !head.empty();
       const bool has_live = lives.back().back()->file.is_live;
       const bool is_banner = first == first_line(longest(lives[i - 1]).file.head);

@@ -26,6 +26,9 @@ class Source {
   // The next visit is the last, and reads the file to its end.
   void finish() { is_last_visit_ = true; }
 
+  // Names the live log that the file was rotated from.
+  void precede(uint64_t name) { live_name_ = name; }
+
   const Watched& file() const { return file_; }
   bool is_blocked() const;
   bool is_ready() const { return !file_.awaits_copy && edges_.is_ready; }
@@ -65,6 +68,7 @@ class Source {
   Edges edges_;
   bool is_lead_fixed_ = false;
   bool is_last_visit_ = false;
+  std::optional<uint64_t> live_name_;
   std::unique_ptr<Open> open_;
   std::optional<Stamp> caught_up_at_;
   std::optional<Stamp> closed_at_;

@@ -251,8 +251,13 @@ bool Watcher::refresh(Item& item) try {
       item.mark = std::move(last);
     }
   }
+  // A packed file that is not kept open may be deleted, and a new file may get its inode.
+  const bool is_other_file = !item.packed_path.empty() && item.packed_path != item.path;
+  item.packed_path.clear();
   if (was_truncated) {
-    const bool may_have_had_more = item.is_live || item.caught_up_at != item.stamp;
+    if (is_other_file && std::exchange(item.is_adopted, false)) next.log = log_of(item.path);
+    const bool may_have_had_more =
+        !is_other_file && (item.is_live || item.caught_up_at != item.stamp);
     if (item.is_wanted && may_have_had_more && !item.head.empty() &&
         !is_other_zeek_log(item.path)) {
       truncated_.push_back({static_cast<const Watched&>(item), now()});
@@ -348,7 +353,10 @@ void Watcher::let_go() {
       continue;
     }
     // Nothing writes to a packed file again.
-    if (is_listed && is_done && item.is_wanted && item.path.ends_with(".gz")) item.handle = nullptr;
+    if (is_listed && is_done && item.is_wanted && item.path.ends_with(".gz")) {
+      item.handle = nullptr;
+      item.packed_path = item.path;
+    }
     handles_ += item.handle != nullptr;
     ++it;
   }

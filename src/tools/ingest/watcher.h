@@ -60,6 +60,7 @@ class Watcher {
     bool is_adopted = false;  // Its content showed whose copy it is, and its name did not.
     bool is_closed = false;
     std::optional<Stamp> caught_up_at;
+    std::string packed_path;  // Where it lay while it was not kept open, being packed and done.
   };
 
   struct Truncated {

@@ -1,0 +1,215 @@
+// How a Matcher tells a log that was sent from one that has a few of its flows by chance.
+
+#include <algorithm>
+#include <ranges>
+
+#include "tools/ingest/matcher.h"
+
+namespace tidecp::ingest {
+namespace {
+
+// How many entries an edit may have put in, for the copy still to be known as edited.
+constexpr size_t kMaxInsertedEntries = 1 << 14;
+
+// How many entries are read to tell whether other flags would give the second one that was sent.
+constexpr size_t kOtherReadingEntries = 300;
+
+// A log with a batch of this size is too long to share its first second with the next log. So where
+// its second entry comes within a few rows of its first, rows were put in between.
+constexpr size_t kLongBatchEntries = 64;
+constexpr size_t kFewEntries = 16;
+
+// A sum can be searched for this many terms too many.
+constexpr size_t kPutInEntries = 2;
+
+bool has_whole_minutes(const std::deque<Entry>& entries) {
+  return std::ranges::all_of(entries, [](const Entry& it) { return it.seconds % 60 == 0; });
+}
+
+bool holds_run(const std::deque<Entry>& entries, const Receipt& receipt) {
+  uint64_t digest = 0;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    digest += entries[i].digest;
+    if (i >= receipt.entries) digest -= entries[i - receipt.entries].digest;
+    if (i + 1 >= receipt.entries && digest == receipt.digest) return true;
+  }
+  return false;
+}
+
+// Whether the entries from `first` on are the batch, with at most kPutInEntries more among them.
+bool nearly_holds_run(const std::deque<Entry>& entries, size_t first, const Receipt& receipt) {
+  absl::flat_hash_set<uint64_t> digests = {0};
+  uint64_t excess = -receipt.digest;
+  const size_t end = std::min(entries.size(), first + receipt.entries + kPutInEntries);
+  for (size_t i = first; i < end; ++i) {
+    digests.insert(entries[i].digest);
+    excess += entries[i].digest;
+  }
+  return std::ranges::any_of(digests, [&](uint64_t it) { return digests.contains(excess - it); });
+}
+
+}  // namespace
+
+void Matcher::drop_trial() {
+  repeated_.try_emplace(trial_->name, std::move(fetched_));
+  trial_.reset();
+  cursor_ = 0;
+  checked_ = {};
+  is_placed_ = true;
+}
+
+// All the trial's receipts match. But a few flows of one second stand for a whole log only if it
+// has no more. Returns whether it is live and may get more, or its file has others than follow
+// here.
+bool Matcher::trial_goes_on_otherwise(bool complete) {
+  if (trial_->matched >= Pieces::kOpeningEntries || !is_of_one_second(cursor_)) return false;
+  if (log_.precedes(trial_->name)) return true;
+  bool parts = false;
+  const auto [first, last] = starts_.openings.equal_range(trial_->name);
+  for (const auto& [name, opening] : std::ranges::subrange(first, last)) {
+    size_t agreeing = 0;
+    while (agreeing < opening.size() && (agreeing < held_.size() || read(complete)) &&
+           held_[agreeing].name == opening[agreeing].name) {
+      ++agreeing;
+    }
+    if (agreeing < cursor_) continue;  // That of a rival.
+    if (agreeing == opening.size() || !is_of_one_second(agreeing)) return false;
+    parts = true;
+  }
+  return parts;
+}
+
+bool Matcher::is_of_one_second(size_t entries) const {
+  return std::all_of(held_.begin(), held_.begin() + entries,
+                     [&](const Entry& entry) { return entry.seconds == held_.front().seconds; });
+}
+
+// Equal flows in one second are common, so one entry that equals another log's first is no sign of
+// that log, and neither are two in a log that repeats them. If the trial was not chance, it becomes
+// the chain.
+bool Matcher::trial_was_chance(bool complete) {
+  const uint64_t name = trial_->name;
+  const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
+  if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1) {
+    refuse_other_reading(*trial_, held_.front(), 1, complete);
+  }
+  if (lone_entry_differs && (cursor_ > 1 || trial_->matched == 0) && !repeated_.contains(name)) {
+    // A rival that shows only its first entry so far tells nothing.
+    if (Chain rival = fetch(name, trial_->rival + 1); rival.next_seq > 1) {
+      trial_ = std::move(rival);
+      cursor_ = 0;
+      checked_ = {};
+      return true;
+    }
+  }
+  if (cursor_ == 1 || lone_entry_differs || repeated_.contains(name) || is_repeat_in_one_second() ||
+      std::ranges::count(held_, held_.front().name, &Entry::name) > 1) {
+    drop_trial();
+    return true;
+  }
+  accept_trial();
+  for (uint64_t i = 0; i < chain_.matched; ++i, --cursor_) pop_held();
+  return false;
+}
+
+// Whether the entries that agree with the trial are all of one second, and then the log ends or is
+// seen to part from the trial's. A host repeats some flows in the second of a rotation.
+bool Matcher::is_repeat_in_one_second() const {
+  size_t agreeing = cursor_;
+  const auto [first, last] = starts_.openings.equal_range(trial_->name);
+  size_t longest = 0;
+  bool parts = first != last;
+  for (auto it = first; it != last; ++it) {
+    const std::vector<Entry>& opening = it->second;
+    const auto [ours, theirs] =
+        std::ranges::mismatch(held_, opening, {}, &Entry::name, &Entry::name);
+    parts &= ours != held_.end() && theirs != opening.end();
+    longest = std::max<size_t>(longest, theirs - opening.begin());
+  }
+  if (parts) {
+    agreeing = longest;
+  } else if (checked_.entries >= trial_->unchecked.front().entries ||
+             cursor_ > Pieces::kOpeningEntries) {
+    return false;
+  }
+  return is_of_one_second(agreeing);
+}
+
+// The chain's first entry is `first`, and its second is not held_[second]. Stops if this is its log
+// all the same, with rows put in or left out.
+void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_t second,
+                                   bool complete) {
+  const uint64_t digest = chain.unchecked.front().digest;
+  if (!log_.is_pipe() || second == 0) read_ahead(second + kOtherReadingEntries, complete);
+  refuse_other_successor(first, digest);
+
+  const auto is_long = [](const Receipt& it) { return it.entries >= kLongBatchEntries; };
+  if (first.seconds == 0 || placed_ > kFewEntries ||
+      std::ranges::none_of(chain.unchecked, is_long)) {
+    return;
+  }
+  const auto few = held_ | std::views::drop(second) | std::views::take(kFewEntries);
+  const auto found = std::ranges::find(few, digest, &Entry::digest);
+  if (found == few.end()) return;
+  // Logs whose times are cut to the minute do share their first, so the next batch must match too.
+  const size_t next = second + (found - few.begin()) + 1;
+  if (has_whole_minutes(held_)) {
+    const Receipt& receipt = chain.unchecked[1];
+    const size_t wanted = std::min(receipt.entries, kMaxHeldEntries) + next + kPutInEntries;
+    if (!log_.is_pipe()) read_ahead(wanted, complete);
+    if (!nearly_holds_run(held_, next, receipt)) return;
+  }
+  stop(fmt::format("it is an edited copy of a log that was sent: line {} is put in",
+                   held_[second].line));
+}
+
+// Stops if another reading of the log has an entry with this digest just after `entry`.
+void Matcher::refuse_other_successor(const Entry& entry, uint64_t digest) const {
+  if (std::ranges::count(log_.other_successors(entry), digest) > 0) {
+    stop("it was sent by an earlier release or with other flags, which leave out other rows");
+  }
+}
+
+// If only the first entry is alike, or only its cell, this is a log apart, and that entry counts in
+// it too.
+bool Matcher::start_was_chance(bool complete) {
+  if (rival_ > 0 || chain_.matched > 1 || chain_.unchecked.front().entries != 1) return false;
+  if (chain_.matched == 0) {
+    const uint64_t digest = chain_.unchecked.front().digest;
+    if ((chain_.rival == 0 && !log_.may_differ_in_count(held_.front(), digest)) ||
+        !held_.front().is_whole || resumes_later(complete)) {
+      return false;
+    }
+    enter(fetch(chain_.name, chain_.rival + 1));
+    return true;
+  }
+  if (!held_.front().is_whole || held_.front().follows_header) return false;
+  if (resumes_later(complete)) return false;
+  refuse_other_reading(chain_, start_.entry, 0, complete);
+  held_.push_front(start_.entry);
+  --matched_;
+  enter(fetch(chain_.name, chain_.rival + 1));
+  return true;
+}
+
+// Whether one of the batches that the chain has next is further on in the log.
+bool Matcher::resumes_later(bool complete) {
+  const size_t receipts = std::min(chain_.unchecked.size(), kLoneEntries + 1);
+  for (size_t i = 0; i < receipts; ++i) {
+    const Receipt& receipt = chain_.unchecked[i];
+    // One equal entry may be chance, so it counts only if there is nothing larger to look for.
+    if (receipt.entries == 1 && chain_.unchecked[receipts - 1].entries > 1) continue;
+    const size_t wanted = std::min(receipt.entries, kMaxHeldEntries) + kMaxInsertedEntries;
+    read_ahead(wanted, complete);
+    // Files of one time that begin alike share their busy flows too. Their first batches are small
+    // if they waited for other files.
+    if (receipt.entries < Pieces::kOpeningEntries && chain_.matched <= 1 &&
+        starts_.openings.count(chain_.name) > 1 && has_whole_minutes(held_)) {
+      continue;
+    }
+    if (holds_run(held_, receipt)) return true;
+  }
+  return false;
+}
+
+}  // namespace tidecp::ingest

@@ -1,0 +1,93 @@
+"""Logs that have a few flows of one second in common, by chance, are each sent whole, and once."""
+
+import json
+import os
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import Cluster
+from sensor import HEADER, Site
+
+
+@pytest.fixture
+def site(cluster: Cluster, tmp_path: Path) -> Site:
+    return Site(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("shared", [[1, 2], [1, 2, 3, 4]], ids=["two", "four"])
+def test_a_log_has_the_first_flows_of_one_that_waits_for_a_third(site: Site, shared: list[int]) -> None:
+    site.log("a.csv", range(10, 20), shared, range(20, 30))
+    site.log("b.csv", shared, [5], range(30, 40))
+    site.log("c.csv", [5], range(40, 50))
+    for _ in range(2):
+        assert site.ingest("--jobs", 1, site.folder) == ""
+        site.await_rows(shared, shared, [5, 5], range(10, 50))
+
+
+@pytest.mark.parametrize("shared", [[1], [1, 2, 3]], ids=["one", "three"])
+def test_a_rotated_log_ends_with_all_that_the_live_one_has(site: Site, shared: list[int]) -> None:
+    log = site.log("flows.csv", range(10, 20))
+    with site.following(log):
+        site.await_rows(range(10, 20))
+        with site.between_two_looks():
+            site.append(log, site.rows(shared))
+            log.rename(site.folder / "flows.csv.1")
+            site.log("flows.csv", shared)
+        site.await_rows(range(10, 20), shared, shared)
+    assert site.ingest(site.folder) == ""
+    site.await_rows(range(10, 20), shared, shared)
+
+
+def test_a_short_live_log_is_still_found_in_a_join(site: Site) -> None:
+    site.log("flows.csv.1", range(10, 20))
+    site.log("flows.csv", [1, 2])
+    site.log("all.csv", range(20, 30), [1, 2])
+    site.ingest(site.folder)
+    site.await_rows([1, 2], range(10, 30))
+
+
+def test_logs_of_one_hour_begin_with_the_same_busy_flows(site: Site) -> None:
+    site.ingest(site.log("a.csv", [1, 2], range(100, 200)))
+    site.ingest(site.log("b.csv", [1], range(200, 205), [2], range(205, 300)))
+    site.await_rows([1, 2, 1, 2], range(100, 300))
+
+
+def test_a_log_with_seconds_is_refused_however_many_rows_were_put_in(site: Site) -> None:
+    def log(ports: list[int]) -> Path:
+        return site.write("a.csv", HEADER + site.rows(ports).replace("1767225600", "1767225601"))
+
+    sent = [port for port in range(1, 100) if port % 10 != 2]
+    site.ingest(log(sent))
+    assert "edited copy" in site.ingest(log(list(range(1, 100))), status=1)
+    site.await_rows(sent)
+
+
+def test_logs_that_begin_alike_wait_for_others_at_their_second_flow(site: Site) -> None:
+    site.log("a.csv", [1, 2, 3], range(10, 20))
+    site.log("b.csv", [1, 3, 2], range(20, 40))
+    site.log("c.csv", [3], range(40, 50))
+    for _ in range(2):
+        assert site.ingest("--jobs", 1, site.folder) == ""
+        site.await_rows([1, 2, 3, 1, 3, 2, 3], range(10, 50))
+
+
+@pytest.mark.parametrize("indent", [2, None], ids=["printed", "a line each"])
+def test_an_array_grows_from_one_flow(site: Site, indent: int | None) -> None:
+    flow = {"ts": 1767225600, "src": site.host, "dst": "::1"}
+    for size in (1, 2, 3, 20, 20):
+        objects = (json.dumps(flow | {"port": port}, indent=indent) for port in range(1, size + 1))
+        site.ingest("--strict", site.write("a.json", "[\n" + textwrap.indent(",\n".join(objects), "  ") + "\n]"))
+        site.await_rows(range(1, size + 1))
+
+
+@pytest.mark.parametrize("digits", [3, 6, 9])
+def test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row(site: Site, digits: int) -> None:
+    def rows(*ports: int) -> str:
+        return "".join(f"1767225600,{site.host},::1,{port}\n" for port in ports)
+
+    os.utime(site.write("flows-20260101.csv", rows(1, 2, 3) + "1767225600"[:digits]), (1767225600, 1767225600))
+    site.write("flows-20260102.csv", rows(4, 5, 6))
+    assert "line 4: " in site.ingest("--fields", "ts,src,dst,port", site.folder)
+    site.await_rows(range(1, 7))
