@@ -3,7 +3,10 @@
 import shutil
 import socket
 from collections.abc import Iterator
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -347,3 +350,24 @@ def test_a_founder_is_copied_to_a_new_address_after_one_node_came_and_another_we
     nodes[0] = founders[0]
     nodes[0].start()
     machines.await_up(nodes)
+
+
+def test_rows_for_a_copy_do_not_reach_the_original(machines: Machines, tmp_path: Path) -> None:
+    original = machines.found(3)
+    machines.publish(original[0], "early")
+    kill(original)
+    copies = machines.copy(original[:2])
+    start(original)
+    machines.resume(copies)
+    machines.await_up(copies)
+    machines.await_up(original)
+    assert machines.describe(copies[0])["nodes"][2]["url"] == ""
+    for node, meant, status in ((original[0], copies[0], 421), (copies[0], original[0], 200)):
+        with closing(HTTPConnection(urlsplit(node.url).netloc)) as connection:
+            connection.request("GET", "/v1/cluster", headers={"Tidecp-Cluster": machines.describe(meant)["ids"][-1]})
+            assert connection.getresponse().status == status
+    (logs := tmp_path / "logs").mkdir()
+    for port in range(24):
+        (logs / f"{port}.csv").write_text(f"src,dst,port,ts\n10.0.0.1,10.0.0.2,{port},1767225600\n")
+    tidecp("ingest", "--url", copies[0].url, logs)
+    assert machines.publish(original[0], "late") == {"early", "late"}

@@ -190,3 +190,15 @@ def test_a_token_is_not_sent_in_the_clear() -> None:
             heard = caller.recv(65536)
     assert b" HTTP/1.1" in heard
     assert b"secret" not in heard
+
+
+class ArrowColumn(list[str]):
+    """Like a chunked dictionary array of Arrow, whose null becomes another row's value in NumPy."""
+
+    def is_null(self) -> list[bool]:
+        return [True]
+
+
+def test_a_null_in_an_arrow_column_is_refused(cluster: Cluster) -> None:
+    with pytest.raises(ValueError, match="src has no value in row 0"):
+        Client(cluster.urls).send("bad", 0, ONE_FLOW | {"src": ArrowColumn(["10.0.0.1"])})

@@ -163,6 +163,8 @@ serve::ClusterStatus Census::cluster() {
   const fragments::NodeSet exposed = leader::left_with_last_copies(state);
   for (const auto& [id, member] : state.roster.members) {
     serve::NodeStatus& node = status.nodes.emplace_back(id, member.url, member.address);
+    if (node.address.empty())
+      node.url.clear();  // A move left it behind, so that is the original's.
     node.state = state_of(id, member, exposed.contains(id));
     node.up = node.state == "up";
     if (const auto answer = answers_.find(id); answer != answers_.end()) {

@@ -190,6 +190,13 @@ std::set<std::string> Node::known_good(const ledger::Trust& change) {
   });
 }
 
+Lineage Node::lineage() {
+  return locked(env_, [this] {
+    if (ledger_.consensus().lineage().empty()) await_arrival();
+    return ledger_.consensus().lineage();
+  });
+}
+
 serve::ClusterStatus Node::cluster() {
   return locked(env_, [this] {
     await_arrival();

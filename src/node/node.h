@@ -29,6 +29,7 @@ class Node final : public serve::Service {
   serve::ClusterStatus cluster() override;
   serve::NodeMetrics metrics() override;
   bool is_ready() override;
+  Lineage lineage() override;
   serve::Verification verify(uint64_t seed) override;
   void found() override;
   std::optional<consensus::Shortfall> resume(bool only_copies) override;

@@ -20,7 +20,7 @@ void get_cluster(Service& service, std::optional<int64_t> certificate_expiry, Ca
                         {"refusing", !status.refusing.empty()},
                         {"refusal", status.refusing}};
   json::array& ids = document["ids"].emplace_array();
-  for (const ClusterId id : status.lineage) ids.emplace_back(fmt::format("{:016x}", id));
+  for (const ClusterId id : status.lineage) ids.emplace_back(cluster_name(id));
   if (certificate_expiry) {
     document["certificate"] = {{"expires", *certificate_expiry},
                                {"warning", os::expiry_warning(*certificate_expiry, time(nullptr))}};

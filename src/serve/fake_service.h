@@ -160,6 +160,7 @@ class FakeService final : public Service {
     return {.nonzeros = 125, .control_bytes_sent = 1, .round_bytes_sent = 2, .bulk_bytes_sent = 4};
   }
 
+  Lineage lineage() override { return {1}; }
   bool is_ready() override { return false; }
   Verification verify(uint64_t seed) override { return {.version = seed, .seeded_fit = 0.5}; }
 

@@ -13,7 +13,8 @@ namespace tidecp::serve {
 class Server::Impl {
  public:
   Impl(Service& service, const Options& options)
-      : tls_(options.credentials ? std::optional(options.credentials->server_context())
+      : service_(service),
+        tls_(options.credentials ? std::optional(options.credentials->server_context())
                                  : std::nullopt),
         listener_(options.host, options.port, tls_ ? tls_->native_handle() : nullptr,
                   options.policy, options.prepare_batch_thread) {
@@ -65,7 +66,24 @@ class Server::Impl {
     access_->require(route.audience, exchange);
     const bool wants_hundreds = call.text("top").value_or("").size() > 2;
     plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
-    plan.answer = [&route, call = std::move(call)]() mutable { answer(route, call); };
+    plan.answer = [this, &route, call = std::move(call)]() mutable {
+      if (route.audience != Audience::kAnyone) insist_on_cluster(call.exchange());
+      answer(route, call);
+    };
+  }
+
+  // A URL that a client has learnt may lead to another cluster: a later one on a removed machine,
+  // or the original of a copy. A resumed cluster answers for its former ids.
+  void insist_on_cluster(Exchange& exchange) {
+    const std::string_view meant = exchange.header("Tidecp-Cluster");
+    if (meant.empty()) return;
+    std::string own;
+    for (const ClusterId id : service_.lineage()) {
+      own = cluster_name(id);
+      if (own == meant) return;
+    }
+    exchange.set_header("Tidecp-Cluster", own);
+    throw Rejection(421, "this node belongs to another cluster than the one that was meant");
   }
 
   // Only a version can be gone for good. `latest` will name the next one.
@@ -94,6 +112,7 @@ class Server::Impl {
     throw Rejection(405, "this path takes only " + methods);
   }
 
+  Service& service_;
   Routes routes_;
   Metrics metrics_;
   std::optional<Access> access_;

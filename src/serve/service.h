@@ -3,6 +3,7 @@
 // What the HTTP layer needs of a node. Every call is thread-safe, may block, and throws Error.
 
 #include <absl/functional/function_ref.h>
+#include <fmt/format.h>
 
 #include <map>
 #include <memory>
@@ -188,6 +189,8 @@ struct ClusterStatus {
   Lineage lineage;
 };
 
+inline std::string cluster_name(ClusterId id) { return fmt::format("{:016x}", id); }
+
 struct Verification {
   Version version = 0;
   double reported_fit = 0;
@@ -227,6 +230,9 @@ class Service {
 
   // Makes the change, if there is any and the list has room, and returns the list.
   virtual std::set<std::string> known_good(const ledger::Trust& change) = 0;
+
+  // The ids that the node's cluster has had. Throws kUnavailable until it knows them.
+  virtual Lineage lineage() = 0;
 
   virtual ClusterStatus cluster() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;    // This node's.

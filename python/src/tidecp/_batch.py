@@ -62,6 +62,8 @@ def _column(columns: Columns, name: str) -> NDArray[Any]:
         raise ValueError(f"{name} must have one dimension")
     if hasattr(values, "isna"):
         _refuse_missing(name, np.asarray(values.isna()))
+    if hasattr(values, "is_null"):  # Arrow, which may hand over another row's value in place of a null.
+        _refuse_missing(name, np.asarray(values.is_null()))
     if isinstance(values, np.ma.MaskedArray):
         _refuse_missing(name, np.asarray(values.mask))
     if column.dtype.kind != "O":
@@ -126,6 +128,8 @@ def _epoch_seconds(column: NDArray[Any]) -> NDArray[Any]:
 def _addresses(name: str, column: NDArray[Any]) -> NDArray[Any]:
     if column.dtype.kind in "iuf":
         return _unsigned(name, column, bits=32).astype(">u4")
+    if column.dtype.kind == "T":  # The strings of NumPy 2 have no cast to a fixed width.
+        column = column.astype(object)
     distinct, where = np.unique(column.astype(str), return_inverse=True)
     try:
         packed = [ipaddress.ip_address(text).packed for text in distinct.tolist()]

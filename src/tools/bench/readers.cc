@@ -32,7 +32,7 @@ class Visitor {
       if (error.code() == Code::kInvalid)
         record_.note_fault(fmt::format("GET {}: {}", target, error.what()));
       was_answered_ = response.status != 0;
-      cluster_.report_failure(connection_->url(), response.status != 0);
+      cluster_.report_failure(connection_->url(), response);
       connection_.reset();
       return std::nullopt;
     }

@@ -31,12 +31,12 @@ Settings settings_of(const json::value& document) {
 Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
     : credentials_(std::move(credentials)) {
   if (urls.empty()) throw Error(Code::kInvalid, "no node's URL was given");
-  for (const std::string& url : urls) add(url);
+  for (const std::string& url : urls) add(url, true);
 }
 
-void Cluster::add(std::string_view url) {
+void Cluster::add(std::string_view url, bool is_given) {
   const std::string normal = normal_url(url);
-  if (std::ranges::count(nodes_, normal, &Node::url) == 0) nodes_.push_back({normal, Time()});
+  if (std::ranges::count(nodes_, normal, &Node::url) == 0) nodes_.push_back({normal, is_given});
 }
 
 Response Cluster::ask(absl::FunctionRef<Response(Connection&)> request, Duration timeout,
@@ -44,15 +44,16 @@ Response Cluster::ask(absl::FunctionRef<Response(Connection&)> request, Duration
   const Time deadline = Clock::now() + patience;
   const size_t least_attempts = std::min<size_t>(urls().size(), 8);
   for (size_t attempt = 1;; ++attempt) {
-    Connection node(pick(), credentials_, timeout);
+    Connection node(pick(), credentials(), timeout);
     Response response;
     try {
       response = request(node);
       response.require_success();
+      report_success();
       return response;
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable) throw;
-      report_failure(node.url(), response.status != 0);
+      report_failure(node.url(), response);
       if (attempt >= least_attempts && Clock::now() >= deadline) throw;
     }
     if (attempt >= least_attempts) std::this_thread::sleep_for(100ms);
@@ -68,6 +69,11 @@ json::value Cluster::get_json(std::string_view target, Duration patience) {
 Settings Cluster::discover(bool adopt_nodes, Duration patience) {
   const json::value document = get_json("/v1/cluster", patience);
   const Settings settings = settings_of(document);
+  const std::lock_guard lock(mutex_);
+  const json::value* ids = document.as_object().if_contains("ids");  // Release 0.4.0 has none.
+  if (ids != nullptr && !ids->as_array().empty()) {
+    credentials_.cluster = ids->as_array().back().as_string();
+  }
   if (!adopt_nodes) return settings;
 
   std::vector<std::string> listed;
@@ -75,9 +81,8 @@ Settings Cluster::discover(bool adopt_nodes, Duration patience) {
     if (const auto* url = node.at("url").if_string(); url && !url->empty())
       listed.emplace_back(*url);
   }
-  const std::lock_guard lock(mutex_);
   if (std::ranges::find_first_of(nodes_, listed, {}, &Node::url) == nodes_.end()) return settings;
-  for (const std::string& url : listed) add(url);
+  for (const std::string& url : listed) add(url, false);
   next_ = std::random_device()();  // So that many clients do not all start at one node.
   return settings;
 }
@@ -87,6 +92,11 @@ std::vector<std::string> Cluster::urls() const {
   std::vector<std::string> urls(nodes_.size());
   std::ranges::transform(nodes_, urls.begin(), &Node::url);
   return urls;
+}
+
+Credentials Cluster::credentials() const {
+  const std::lock_guard lock(mutex_);
+  return credentials_;
 }
 
 std::string Cluster::pick(std::string_view other_than) {
@@ -102,11 +112,28 @@ std::string Cluster::pick(std::string_view other_than) {
   return best != nullptr ? best->url : nodes_.front().url;
 }
 
-void Cluster::report_failure(const std::string& url, bool answered) {
+void Cluster::report_failure(const std::string& url, const Response& response) {
   const std::lock_guard lock(mutex_);
   const auto node = std::ranges::find(nodes_, url, &Node::url);
-  if (node != nodes_.end())
-    node->shunned_until = Clock::now() + (answered ? kShunAfterAnswer : kShunAfterSilence);
+  if (node == nodes_.end()) return;
+  const bool answered = response.status != 0;
+  node->shunned_until = Clock::now() + (answered ? kShunAfterAnswer : kShunAfterSilence);
+  const auto other = response.headers.find("tidecp-cluster");
+  node->instead.reset();
+  if (!answered) node->instead = "";
+  if (other != response.headers.end()) node->instead = other->second;
+
+  if (std::ranges::any_of(nodes_, [](const Node& it) { return !it.instead; })) return;
+  const auto heir =
+      std::ranges::find_if(nodes_, [](const Node& it) { return it.is_given && it.instead != ""; });
+  if (heir == nodes_.end()) return;
+  credentials_.cluster = *heir->instead;
+  for (Node& it : nodes_) it.instead.reset();
+}
+
+void Cluster::report_success() {
+  const std::lock_guard lock(mutex_);
+  for (Node& node : nodes_) node.instead.reset();
 }
 
 }  // namespace tidecp::client

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,28 +35,35 @@ class Cluster {
   boost::json::value get_json(std::string_view target, Duration patience = 10s);
 
   // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided
-  // that it lists a known one: behind a proxy or a tunnel, its URLs mean nothing here.
+  // that it lists a known one: behind a proxy or a tunnel, its URLs mean nothing here. From then
+  // on, requests are for this cluster only.
   Settings discover(bool adopt_nodes = true, Duration patience = 10s);
 
   std::vector<std::string> urls() const;
-  const Credentials& credentials() const { return credentials_; }
+  Credentials credentials() const;
 
   // The next node in turn, passing over `other_than` and those that failed lately, if it can.
   std::string pick(std::string_view other_than = {});
 
   // A node that did not even answer is passed over for longer, since trying it costs a timeout.
-  void report_failure(const std::string& url, bool answered = false);
+  // If every node is silent or of another cluster, as after a restore of an older backup, requests
+  // go on to the cluster at a given URL, as those of a new client would.
+  void report_failure(const std::string& url, const Response& response = {});
+  void report_success();
 
  private:
   struct Node {
     std::string url;
+    bool is_given = false;
     Time shunned_until;
+    // If it was tried since the last success: the other cluster that it serves, or empty if silent.
+    std::optional<std::string> instead;
   };
 
-  void add(std::string_view url);
+  void add(std::string_view url, bool is_given);
 
-  const Credentials credentials_;
   mutable std::mutex mutex_;
+  Credentials credentials_;
   std::vector<Node> nodes_;
   size_t next_ = 0;
 };

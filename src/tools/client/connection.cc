@@ -58,7 +58,7 @@ Code code_of(int status) {
   if (status == 410) return Code::kGone;
   if (status == 413) return Code::kTooLarge;
   if (status == 429) return Code::kBusy;
-  return status >= 500 || status == 408 ? Code::kUnavailable : Code::kInvalid;
+  return status >= 500 || status == 408 || status == 421 ? Code::kUnavailable : Code::kInvalid;
 }
 
 }  // namespace
@@ -84,6 +84,7 @@ class Connection::Impl {
     if (!credentials_.token.empty() && tls_context_ != nullptr) {
       request.set(http::field::authorization, "Bearer " + credentials_.token);
     }
+    if (!credentials_.cluster.empty()) request.set("Tidecp-Cluster", credentials_.cluster);
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};
     request.prepare_payload();

@@ -51,6 +51,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
     try {
       response = connection_->put(target, content_type, body);
       response.require_success();
+      cluster_.report_success();
       return ack_of(response, connection_->url());
     } catch (const Error& error) {
       const bool refused = error.code() == Code::kBusy;
@@ -59,7 +60,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
         throw Error(Code::kTooLarge, "{}", error.what());
       }
       ++(refused ? counters_.refusals : counters_.failures);
-      if (!refused) cluster_.report_failure(connection_->url(), response.status != 0);
+      if (!refused) cluster_.report_failure(connection_->url(), response);
       connection_.reset();  // Even a refusal may be this node's alone.
       const Duration pause = refused ? retry_after(response) : backoff;
       if (Clock::now() + pause > deadline) throw;

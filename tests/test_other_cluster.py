@@ -1,0 +1,54 @@
+"""A URL that a sender knows may come to serve another cluster."""
+
+from pathlib import Path
+
+from promises.nemesis import Cluster, Node, eventually, kill
+from sensor import Site
+from trial import StartCluster, tidecp
+
+
+def found_anew(cluster: Cluster, node: Node) -> None:
+    """Its machine becomes a cluster of one, at the same URL."""
+    kill([node])
+    node.wipe()
+    node.set_flag("--peers", f"127.0.0.1:{node.argv[node.argv.index('--peer-port') + 1]}")
+    node.start()
+    eventually("a founding", lambda: cluster.transport.request("POST", f"{node.url}/v1/cluster/init").status == 200)
+
+
+def test_a_follower_sends_nothing_to_the_new_cluster_of_a_removed_machine(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(2)
+    site, removed = Site(cluster, tmp_path), cluster.nodes[1]
+    (tmp_path / "logs").mkdir()
+    site.log("logs/1.csv", [1])
+    ports = [1]
+
+    def was_turned_away() -> bool:
+        ports.append(len(ports) + 1)
+        site.log(f"logs/{ports[-1]}.csv", ports[-1:])
+        site.await_rows(ports)
+        return b'"421"' in cluster.transport.get(f"{removed.url}/metrics").body
+
+    with site.following(tmp_path / "logs"):
+        site.await_rows(ports)
+        tidecp("members", "--url", cluster.urls[0], "remove", cluster.id_of(removed))
+        found_anew(cluster, removed)
+        eventually("a request to the removed machine", was_turned_away)
+    assert cluster.transport.get(f"{removed.url}/v1/producers").json()["producers"] == []
+
+
+def test_a_follower_goes_on_with_a_cluster_that_is_founded_anew_in_place(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1)
+    site = Site(cluster, tmp_path)
+    (tmp_path / "logs").mkdir()
+    old = site.log("logs/old.csv", [1])
+    with site.following(tmp_path / "logs"):
+        site.await_rows([1])
+        old.unlink()
+        found_anew(cluster, cluster.nodes[0])
+        site.log("logs/new.csv", [2])
+        site.await_rows([2])
