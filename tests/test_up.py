@@ -93,3 +93,9 @@ def test_keys_that_nobody_would_accept_are_refused(tmp_path: Path, hosts: str) -
     before = {file.name: file.read_bytes() for file in tmp_path.iterdir()}
     assert "no client would accept" in run("keys", "--dir", tmp_path, "--renew", "--host", hosts).stderr
     assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == before
+
+
+def test_a_second_renewal_recalls_the_authority_of_the_first(tmp_path: Path) -> None:
+    tidecp("keys", "--dir", tmp_path, "--host", "n1")
+    assert "new authority" in tidecp("keys", "--dir", tmp_path, "--renew", "--host", "n2")
+    assert "ca.pem" in tidecp("keys", "--dir", tmp_path, "--renew")

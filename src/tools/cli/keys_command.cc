@@ -30,7 +30,8 @@ void run(const Options& options) {
   } else {
     fmt::print(
         "Renewed node.pem. Give it to every node, and restart them one at a time. Clients need "
-        "nothing.\n");
+        "nothing.\nIf an earlier renewal changed ca.pem, every client and node must have that "
+        "first.\n");
   }
   fmt::print("node.pem lasts until {}. Before then, run this command with --renew.\n",
              os::date_of(os::Credentials::load(options.dir).expiry()));
