@@ -91,3 +91,18 @@ def test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row(site: Site
     site.write("flows-20260102.csv", rows(4, 5, 6))
     assert "line 4: " in site.ingest("--fields", "ts,src,dst,port", site.folder)
     site.await_rows(range(1, 7))
+
+
+ABOVE_HEADERS = pytest.mark.xfail(strict=True, reason="above the second header, it may begin a log that is joined")
+
+
+@pytest.mark.parametrize("parts", ["1|2(2)3", "1|3(2)4|2", pytest.param("1(2)3|2", marks=ABOVE_HEADERS)])
+def test_a_one_way_flow_equals_the_first_of_a_part(site: Site, parts: str) -> None:
+    """A bar stands for a header, a digit for a flow to that port, and brackets for a call and its answer."""
+    header = "ts,sa,da,sp,dp,pr\n"
+    lines = {str(port): f"1767225600,{site.host},::1,40000,{port},udp\n" for port in range(1, 5)}
+    lines |= {"(": f"1767225600.1,::1,{site.host},123,123,udp\n", ")": f"1767225600.2,{site.host},::1,123,123,udp\n"}
+    log = site.write("a.csv", header + "".join(lines.get(it, header) for it in parts))
+    for _ in range(2):
+        assert site.ingest(log) == ""
+    site.await_rows(int(it) for it in parts if it.isdigit())

@@ -37,7 +37,7 @@ void Log::rewind() {
   part_ = excerpt_ = earlier_excerpt_ = asked_ = nullptr;
   first_name_.reset();
   unfinished_.reset();
-  is_as_zeek_wrote_ = false;
+  is_as_zeek_wrote_ = has_parts_ = false;
   unread_line_.clear();
   begin();
 }
@@ -109,6 +109,7 @@ const Entry* Log::search(bool complete) {
       header_ = *line;
       follows_header_ = true;
       replies_.start_over();
+      has_parts_ |= first_name_.has_value();
       if (first_name_) part_ = std::make_shared<Excerpt>(header_, lines_->number() + 1);
     }
     if (row.kind != Kind::kNothing && !starts_json(*line)) {
@@ -180,8 +181,9 @@ bool Log::admit(const Row& row, std::string_view line) {
     if (known_ != nullptr && known_->contains(old_name)) entry_.name = old_name;
   }
   if (known_ != nullptr && known_->contains(entry_.name)) {
-    // A log that is joined to this one must give the entries that it gave by itself.
-    if (first_name_ && entry_.name != first_name_) replies_.start_over();
+    // A log that is joined to this one must give the entries that it gave by itself. But where
+    // headers mark the joins, this is an equal flow, which was not known at an earlier run.
+    if (first_name_ && entry_.name != first_name_ && !has_parts_) replies_.start_over();
     if (!excerpt_ || excerpt_->is_half_full() || follows_header_) {
       earlier_excerpt_ = follows_header_ ? nullptr : excerpt_;
       excerpt_ = std::make_shared<Excerpt>(header_, lines_->number());

@@ -163,6 +163,7 @@ class Log {
   std::string header_;
   bool gave_entry_ = false;
   bool follows_header_ = false;
+  bool has_parts_ = false;  // A header has come below an entry.
   uint64_t last_time_ = 0;
   bool ended_ = false;
   bool is_named_as_other_ = false;
