@@ -189,9 +189,12 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
   }
   const auto best =
       std::ranges::max_element(accounts, {}, [](const auto& one) { return one.second.last; });
-  if (best->second.last > log.last() || (answered && !accounts.contains(rpc_.self()))) {
+  const auto pass_to = [&](NodeId node) {
     const Timing timing(log.members().size());
-    return rpc_.call(best->first, order, 4 * timing.longest_election_timeout() + timing.patience);
+    return rpc_.call(node, order, 4 * timing.longest_election_timeout() + timing.patience);
+  };
+  if (best->second.last > log.last() || (answered && !accounts.contains(rpc_.self()))) {
+    return pass_to(best->first);
   }
 
   Shortfall sorted = sort_voters(electorate, [&](NodeId id) {
@@ -199,8 +202,8 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
     return account == accounts.end() ? nullptr : &account->second.voice;
   });
   // A node that is only catching up has heard of strangers too.
-  const bool led = driver_.raft().leader().has_value();
-  const auto stranger = led && order.record ? std::nullopt : find_stranger(accounts, order);
+  const std::optional<NodeId> leader = driver_.raft().leader();
+  const auto stranger = leader && order.record ? std::nullopt : find_stranger(accounts, order);
   Mandate mandate{sorted.absent, order.record};
   for (const auto& [id, account] : accounts) mandate.boots[id] = account.voice.boot;
   const int64_t now = rpc_.env().wall_seconds() + middle_lead(std::move(clock_leads));
@@ -213,6 +216,10 @@ std::optional<Shortfall> Mandates::carry_out(const Order& order) {
                  now};
   } else if (is_quorum(electorate, sorted) && !stranger) {
     return std::nullopt;
+  } else if (leader && leader != rpc_.self() && accounts.contains(*leader) &&
+             accounts.at(*leader).last == best->second.last) {
+    // It may wait long for its first commit, and its followers back nobody else meanwhile.
+    return pass_to(*leader);
   } else {
     mandate.addresses = gather_addresses(accounts);
     mandate.renames = std::ranges::all_of(

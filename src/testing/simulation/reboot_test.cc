@@ -75,6 +75,25 @@ TEST_F(Reboots, TheOperatorResumesWithoutASlowDisk) {
   }
 }
 
+TEST_F(Reboots, AFollowerResumesPastALeaderThatAwaitsAStoppedNode) {
+  found(5);
+  cut_power();
+  for (const NodeId node : cluster().members()) cluster().start(node);
+  NodeId leader = 0;
+  const auto leads = [&] {
+    leader = (leader + 1) % 5;
+    return cluster().ledger(leader) != nullptr &&
+           cluster().ledger(leader)->consensus().leader() == leader;
+  };
+  ASSERT_TRUE(world().run_until(leads, 20s, 5us));
+  const NodeId stopped = (leader + 1) % 5;
+  cluster().stop(stopped);
+  world().run_for(1s);
+  EXPECT_FALSE(cluster().ask((leader + 2) % 5, [](node::Node& node) { node.resume(false); }));
+  demand_progress(cluster(), clients(), all_but({stopped}), 20s);
+  cluster().start(stopped);
+}
+
 TEST_F(Reboots, ACandidateThatCannotWinDoesNotSilenceOneThatCan) {
   found(7);
   cut_power();
