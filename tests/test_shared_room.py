@@ -3,12 +3,9 @@
 import http.client
 from contextlib import ExitStack, closing
 
-import pytest
-
 from promises.cap import MIB, peak_bytes
 from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR, HEADER
-from test_large_batches import new_hosts
 from test_ledger import latest, put, rows
 from trial import StartCluster
 
@@ -39,10 +36,3 @@ def test_batches_that_reach_all_nodes_at_once_do_not_each_get_all_the_room(
     statuses = [link.getresponse().status for link in links]
     assert 413 not in statuses
     assert statuses.count(200) <= 2, statuses
-
-
-@pytest.mark.xfail(reason="a batch is decoded whole before it is priced", raises=AssertionError, strict=True)
-def test_a_batch_that_is_refused_does_not_take_a_node_past_its_limit(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(1, "--memory-limit-mb", 64, rank=32)
-    assert put(cluster, "p/0", new_hosts(1_000_000)).status == 413
-    assert peak_bytes(cluster.nodes[0]) < 64 * MIB

@@ -4,9 +4,14 @@
 
 **How it showed:** A batch of a million rows got 413 from an empty node of 64 or 100 MB, which peaked at 126 MB for CSV and 116 MB for the binary form.
 
-**Cause:** A batch is read and decoded whole before it is priced, at about 100 bytes a row. The clients' budget lets one request in whatever its size.
+**Cause:** A batch was read and decoded whole before it was priced, at about 100 bytes a row. The clients' budget lets one request in whatever its size.
 
-**Open.** No fix was tried. A bound by the limit alone would save only nodes that are nearly empty. The body's size must be weighed against the room of the moment
-before it is read, and its rows before they are decoded.
+**Fix:** A batch that overdraws that budget is weighed against the node's free memory, as its body grows and again before its rows are decoded (`intake/reading.h`).
+It gets 413 if an empty node could not read it, and otherwise the 429 that asks for smaller batches. The rest of its body is read and dropped.
 
-**Test:** `test_a_batch_that_is_refused_does_not_take_a_node_past_its_limit` in `tests/test_shared_room.py`, which is expected to fail.
+An id that is already admitted gets 503 instead, since its sender would split it and the rows would count twice.
+
+**Test:** `tests/test_unread_batches.py`.
+
+**Cost:** A pass over a large CSV body to count its lines. A body counts twice, since it is copied as it grows, so a node of 100 MB takes none over 30 MB.
+Only the memory of the moment is weighed: a refresh that starts during the decoding is not foreseen.

@@ -3,11 +3,22 @@
 #include <cmath>
 
 namespace tidecp::flows {
+namespace {
+
+bool is_binary(std::string_view content_type, BytesView body) {
+  return content_type.starts_with(kBinaryType) || body.starts_with(kBinaryMagic);
+}
+
+}  // namespace
 
 tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
                              std::string_view content_type, BytesView body) {
-  const bool binary = content_type.starts_with(kBinaryType) || body.starts_with(kBinaryMagic);
-  return binary ? decode_binary(schema, values, body) : decode_csv(schema, values, body);
+  return is_binary(content_type, body) ? decode_binary(schema, values, body)
+                                       : decode_csv(schema, values, body);
+}
+
+size_t most_entries(const Schema& schema, std::string_view content_type, BytesView body) {
+  return is_binary(content_type, body) ? binary_entries(schema, body) : most_csv_entries(body);
 }
 
 const char* count_fault(const Schema& schema, tensor::Values values, double count) {

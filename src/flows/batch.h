@@ -25,6 +25,11 @@ inline constexpr double kMaxCount = 1e15;
 tensor::Entries decode_batch(const Schema& schema, tensor::Values values,
                              std::string_view content_type, BytesView body);
 
+// The most entries that decode_batch() could give. It takes no memory, and may throw as that does.
+size_t most_entries(const Schema& schema, std::string_view content_type, BytesView body);
+size_t most_csv_entries(BytesView body);
+size_t binary_entries(const Schema& schema, BytesView body);
+
 tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body);
 tensor::Entries decode_binary(const Schema& schema, tensor::Values values, BytesView body);
 

@@ -169,6 +169,10 @@ uint8_t append_counts(Bytes& body, const std::vector<double>& counts) {
 
 }  // namespace
 
+size_t binary_entries(const Schema& schema, BytesView body) {
+  return read_header(schema, body).entries;
+}
+
 tensor::Entries decode_binary(const Schema& schema, tensor::Values values, BytesView body) {
   const Header header = read_header(schema, body);
   tensor::Entries entries(schema.modes());

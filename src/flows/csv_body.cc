@@ -181,6 +181,14 @@ class CsvDecoder {
 
 }  // namespace
 
+// Every row begins after a line end.
+size_t most_csv_entries(BytesView body) {
+  const auto ends_line = [](char byte) -> uint32_t { return (byte == '\n') | (byte == '\r'); };
+  uint32_t rows = 0;
+  for (size_t i = 1; i < body.size(); ++i) rows += ends_line(body[i - 1]) & ~ends_line(body[i]);
+  return std::min<size_t>(rows, kMaxBatchEntries);
+}
+
 tensor::Entries decode_csv(const Schema& schema, tensor::Values values, BytesView body) {
   return CsvDecoder(schema, values, body).decode();
 }

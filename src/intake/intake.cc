@@ -37,6 +37,10 @@ Error no_memory(NodeId node) {
   return Error(Code::kBusy, "node {} has no memory for more batches now", node);
 }
 
+Error only_smaller_batches(NodeId node) {
+  return Error(Code::kBusy, "node {} has {} now", node, kOnlySmallerBatches);
+}
+
 }  // namespace
 
 Intake::Intake(net::Rpc& rpc, ledger::Ledger& ledger, StripeWriter& writer, uint64_t queue_entries)
@@ -57,6 +61,27 @@ Admission Intake::put(Batch batch) {
   }
   return choose_writer(batch) == rpc_.self() ? write_here(std::move(batch))
                                              : forward(std::move(batch));
+}
+
+// A sender would split a resend that is refused, and its rows would count twice.
+void Intake::check_unread(const ledger::BatchId& id, const Reading& reading) {
+  ledger_.confirm();
+  const bool is_resend = is_admitted({.id = id}) || writer_.find(id);
+  if (!is_resend && reading.never_fits()) {
+    throw Error(Code::kTooLarge,
+                "reading this batch takes up to {} MB, which is too much for the memory limit of "
+                "node {}: send it in smaller batches",
+                reading.total >> 20, rpc_.self());
+  }
+  if (reading.fits(rpc_.env().memory_bytes())) return;
+  if (is_resend) {
+    throw Error(Code::kUnavailable,
+                "batch {} of {} was already sent, and node {} lacks the memory to compare this one "
+                "with it now",
+                id.seq, id.producer, rpc_.self());
+  }
+  ++refused_;
+  throw only_smaller_batches(rpc_.self());
 }
 
 // Applied records are committed, so even a node that lags can answer for the batches that it knows.
@@ -121,7 +146,7 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   const bool must_split =
       !fits && !room_.is_provisional() && room_.on_its_way() == 0 && room_.is_large(batch);
   if (must_split && (state.refusing.empty() || lacks_room_for_a_batch())) {
-    return Error(Code::kBusy, "node {} has {} now", rpc_.self(), kOnlySmallerBatches);
+    return only_smaller_batches(rpc_.self());
   }
   if (!state.refusing.empty()) return Error(Code::kBusy, "{}", state.refusing);
   if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "intake/claims.h"
+#include "intake/reading.h"
 #include "intake/reserve.h"
 #include "intake/stripe_writer.h"
 
@@ -17,6 +18,9 @@ class Intake {
   // could never hold it, kBusy if this attempt had no effect, or kUnavailable if the outcome is
   // unknown.
   ledger::Admission put(Batch batch);
+
+  // For a batch that may take too much memory to read. Throws as put() does, unless it may be read.
+  void check_unread(const ledger::BatchId& id, const Reading& reading);
 
   // Why a new batch would be refused here, or empty.
   std::string refusing() const;

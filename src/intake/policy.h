@@ -102,6 +102,7 @@ struct Policy {
   // more than this. A limit that has no room for less is at fault, and not the batch.
   double large_batch_share = 0.25;
   uint64_t least_large_batch = 20'000;
+  uint64_t least_large_reading_bytes = uint64_t{4} << 20;  // Likewise, to read and decode it.
 
   // A batch that does not fit by itself makes the cluster count as full for this long.
   Duration full_after_large_batch = 3s;

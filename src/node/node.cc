@@ -110,10 +110,25 @@ const char* Node::hindrance() const {
   return presence_.is_sidelined() ? "is losing packets" : nullptr;
 }
 
+void Node::await_intake() {
+  await_quorum();
+  if (const char* cause = hindrance())
+    throw Error(Code::kUnavailable, "this node {}: use another", cause);
+}
+
 serve::Settings Node::settings() {
   return locked(env_, [this] {
     if (!ledger_.state().settings) await_arrival();
     return *ledger_.state().settings;
+  });
+}
+
+void Node::check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) {
+  const intake::Reading reading{.held = held, .total = total, .limit = options_.memory_limit_bytes};
+  env_.locked([&] {
+    if (!reading.never_fits() && reading.fits(env_.memory_bytes())) return;
+    await_intake();
+    intake_.check_unread({producer, seq}, reading);
   });
 }
 
@@ -134,9 +149,7 @@ serve::Acknowledgement Node::put(const std::string& producer, uint64_t seq, tens
   made.stub.rows.digest = rows_digest;
   packed(made.entries.size());
   return locked(env_, [&] {
-    await_quorum();
-    if (const char* cause = hindrance())
-      throw Error(Code::kUnavailable, "this node {}: use another", cause);
+    await_intake();
     const ledger::Admission batch = intake_.put(std::move(made));
     const uint64_t late = window_.count_late(times, batch.version);
     return serve::Acknowledgement{batch.entries, batch.version,

@@ -18,6 +18,7 @@ class Node final : public serve::Service {
   Node(Env& env, Options options);
 
   serve::Settings settings() override;
+  void check_memory(const std::string& producer, uint64_t seq, size_t held, size_t total) override;
   serve::Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
                              Packed packed) override;
   std::vector<ledger::Account> receipts(const std::string& producer) override;
@@ -53,6 +54,7 @@ class Node final : public serve::Service {
   Duration team_silence() const;
   void await_arrival();
   void await_quorum();
+  void await_intake();
   const char* hindrance() const;
 
   Env& env_;

@@ -10,6 +10,8 @@
 namespace tidecp::serve {
 namespace {
 
+constexpr size_t kPackingBytes = 32;  // For each entry, while it is encoded for the log.
+
 // Any type but these is read as a batch, because curl calls every body a form.
 void refuse_other_formats(const Exchange& exchange) {
   const std::string_view type = exchange.header("Content-Type");
@@ -26,14 +28,32 @@ void refuse_other_formats(const Exchange& exchange) {
   }
 }
 
-tensor::Entries read_entries(Exchange& exchange, const Settings& settings,
+ledger::BatchId id_of(Call& call) {
+  return {name_of(call, "producer"), *call.integer("seq", 0, kMaxSeq)};
+}
+
+void check_memory(Service& service, Call& call, size_t held, size_t total) {
+  const auto [producer, seq] = id_of(call);
+  service.check_memory(producer, seq, held, total);
+}
+
+tensor::Entries read_entries(Service& service, Call& call, size_t share,
                              Budget::Lease& entry_memory) {
+  const Settings settings = service.settings();
+  Exchange& exchange = call.exchange();
+  const std::string_view type = exchange.header("Content-Type");
   Bytes body = exchange.take_body();
   // How many entries a body holds shows only on decoding, so first allow for one in four bytes.
   const size_t entry_bytes = settings.schema.modes() * sizeof(Key) + sizeof(double);
-  entry_memory.grow_to(std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes);
-  tensor::Entries entries = flows::decode_batch(settings.schema.unbinned(), settings.values,
-                                                exchange.header("Content-Type"), body);
+  const size_t most_bytes = std::min(body.size() / 4, flows::kMaxBatchEntries) * entry_bytes;
+  entry_memory.grow_to(most_bytes);
+  if (most_bytes > share) {
+    const size_t more =
+        flows::most_entries(settings.schema, type, body) * (entry_bytes + kPackingBytes);
+    if (more > share) check_memory(service, call, body.size(), body.size() + more);
+  }
+  tensor::Entries entries =
+      flows::decode_batch(settings.schema.unbinned(), settings.values, type, body);
   entry_memory.settle(entries.size() * entry_bytes);
   Bytes().swap(body);
   exchange.note_body_freed();
@@ -41,12 +61,11 @@ tensor::Entries read_entries(Exchange& exchange, const Settings& settings,
 }
 
 void put_batch(Service& service, Budget& memory, Call& call) {
-  const std::string producer = name_of(call, "producer");
-  const uint64_t seq = *call.integer("seq", 0, kMaxSeq);
+  const auto [producer, seq] = id_of(call);
   refuse_other_formats(call.exchange());
   Budget::Lease entry_memory(memory);
   const Acknowledgement ack =
-      service.put(producer, seq, read_entries(call.exchange(), service.settings(), entry_memory),
+      service.put(producer, seq, read_entries(service, call, memory.capacity(), entry_memory),
                   [&](size_t bytes) { entry_memory.settle(bytes); });
   call.reply(json::object{{"producer", producer},
                           {"seq", seq},
@@ -89,7 +108,8 @@ Routes batch_routes(Service& service, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
       {"PUT", "/v1/batches/{producer}/{seq}", Audience::kCollector,
-       [&service, memory](Call& call) { put_batch(service, *memory, call); }, Work::kBatch},
+       [&service, memory](Call& call) { put_batch(service, *memory, call); }, Work::kBatch,
+       std::bind_front(check_memory, std::ref(service))},
       {"GET", "/v1/producers", Audience::kAnyToken,
        std::bind_front(list_producers, std::ref(service))},
       {"GET", "/v1/producers/{producer}", Audience::kAnyToken,

@@ -35,6 +35,8 @@ class Budget {
   Budget(std::string holders, size_t capacity, Duration patience)
       : holders_(std::move(holders)), capacity_(capacity), patience_(patience) {}
 
+  size_t capacity() const { return capacity_; }
+
  private:
   const std::string holders_;
   const size_t capacity_;

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/beast/core/string.hpp>
 
+#include "base/error.h"
 #include "serve/errors.h"
 
 namespace tidecp::serve {
@@ -84,7 +85,7 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
   memory.emplace(is_small_batch ? workers_.small_body_memory() : workers_.memory(plan.work),
                  socket_);
   if (plan.work == Work::kBatch) {
-    co_await read_body(message, *memory);
+    co_await read_body(message, plan, *memory);
     // The handler's end is posted after this, so the lease is still there.
     message.on_body_freed([&memory, loop = co_await boost::asio::this_coro::executor] {
       boost::asio::post(loop, [&memory] { memory->settle(0); });
@@ -117,7 +118,7 @@ awaitable<void> Connection::read_header(Message& message, Quota::Lease& memory) 
 }
 
 // Memory is taken for what has arrived and as much again, and never for what is only declared.
-awaitable<void> Connection::read_body(Message& message, Quota::Lease& memory) {
+awaitable<void> Connection::read_body(Message& message, const Plan& plan, Quota::Lease& memory) {
   if (message.is_whole()) co_return;
   if (boost::beast::iequals(message.header("Expect"), "100-continue")) {
     co_await send("HTTP/1.1 100 Continue\r\n\r\n", memory);
@@ -135,15 +136,45 @@ awaitable<void> Connection::read_body(Message& message, Quota::Lease& memory) {
                       length.value_or(kMaxBodyBytes + 1));
       if (length) memory.note_unread(*length - body.size());
       co_await memory.grow_to(room);
+      // A body that grows is there twice for a moment.
+      const size_t total = length ? 2 * *length : body.size() + room;
+      if (room >= policy_.small_body_bytes) co_await check_memory(message, plan, memory, total);
       reserve_exactly(body, room);
     }
     memory.note_progress(body.size(), length.value_or(2 * body.size()));
-    socket_.extend(policy_.patience +
-                   1s * (body.size() / ConnectionPolicy::kSlowestBytesPerSecond));
+    allow_for_body(body.size());
     co_await read_more(message, room - body.size());
   }
   memory.note_unread(0);
   if (room == 0) co_await memory.grow_to(body.size());
+}
+
+// A body that is refused is read to its end, or a slow client would get a reset for an answer.
+awaitable<void> Connection::check_memory(Message& message, const Plan& plan, Quota::Lease& memory,
+                                         size_t total) {
+  const size_t share = policy_.work[static_cast<size_t>(plan.work)].mebibytes << 20;
+  if (!plan.check_memory || total <= share) co_return;
+  Bytes& body = message.body();
+  std::exception_ptr refusal;
+  try {
+    Quota::Lease thread(workers_.threads(plan.work), memory);
+    co_await thread.grow_to(1);
+    co_await workers_.run(plan.work, [&] { plan.check_memory(body.size(), total); });
+    co_return;
+  } catch (const Error&) {
+    refusal = std::current_exception();
+  }
+  memory.settle(0);
+  for (size_t bytes_read = 0; !message.is_whole();) {
+    bytes_read += std::exchange(body, {}).size();
+    allow_for_body(bytes_read);
+    co_await read_more(message, ConnectionPolicy::kStepBytes);
+  }
+  std::rethrow_exception(refusal);
+}
+
+void Connection::allow_for_body(size_t bytes_read) {
+  socket_.extend(policy_.patience + 1s * (bytes_read / ConnectionPolicy::kSlowestBytesPerSecond));
 }
 
 awaitable<void> Connection::read_more(Message& message, size_t most) {

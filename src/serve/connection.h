@@ -13,6 +13,10 @@ struct Plan {
   Work work = Work::kInstant;
   std::function<void()> answer;  // It replies. If it throws instead, the client gets the error.
   std::function<void()> done;    // Optional. It is called once a reply has ended, whole or not.
+
+  // Optional. It is called on a thread as a body grows past its share, with the bytes that it takes
+  // now and may take at most. If it throws, the body is dropped and the client gets the error.
+  std::function<void(size_t held, size_t total)> check_memory;
 };
 
 // Fills in the plan from a request's header. It runs on the event loop, so it must never wait. If
@@ -34,7 +38,10 @@ class Connection {
   awaitable<bool> serve_one();
   awaitable<void> answer(Message& message, Plan& plan, std::optional<Quota::Lease>& memory);
   awaitable<void> read_header(Message& message, Quota::Lease& memory);
-  awaitable<void> read_body(Message& message, Quota::Lease& memory);
+  awaitable<void> read_body(Message& message, const Plan& plan, Quota::Lease& memory);
+  awaitable<void> check_memory(Message& message, const Plan& plan, Quota::Lease& memory,
+                               size_t total);
+  void allow_for_body(size_t bytes_read);
   awaitable<void> read_more(Message& message, size_t most);
   void parse(Message& message, BytesView fresh);
   awaitable<void> run(Work work, const Message& message, Quota::Lease& memory,

@@ -116,6 +116,9 @@ class FakeService final : public Service {
   Settings settings() override { return {.rank = 2}; }
 
   // The producers "busy" and "unsure" are always refused.
+  void check_memory(const std::string& /*producer*/, uint64_t /*seq*/, size_t /*held*/,
+                    size_t /*total*/) override {}
+
   Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,
                       Packed /*packed*/) override {
     if (producer == "busy") throw Error(Code::kBusy, "the backlog is full");

@@ -20,6 +20,7 @@ struct Route {
   Audience audience;
   std::function<void(Call&)> answer;
   Work work = Work::kRead;
+  std::function<void(Call&, size_t held, size_t total)> check_memory;  // See Plan.
 };
 
 using Routes = std::vector<Route>;

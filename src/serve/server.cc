@@ -66,6 +66,12 @@ class Server::Impl {
     access_->require(route.audience, exchange);
     const bool wants_hundreds = call.text("top").value_or("").size() > 2;
     plan.work = route.work == Work::kRead && wants_hundreds ? Work::kList : route.work;
+    if (route.check_memory) {
+      plan.check_memory = [this, &route, call](size_t held, size_t total) mutable {
+        insist_on_cluster(call.exchange());
+        route.check_memory(call, held, total);
+      };
+    }
     plan.answer = [this, &route, call = std::move(call)]() mutable {
       if (route.audience != Audience::kAnyone) insist_on_cluster(call.exchange());
       answer(route, call);

@@ -210,6 +210,11 @@ class Service {
   // Throws kUnavailable until the node knows them.
   virtual Settings settings() = 0;
 
+  // Throws kTooLarge, kBusy or kUnavailable unless the node has the memory to go on reading a batch
+  // that takes `held` bytes now, and will take up to `total`.
+  virtual void check_memory(const std::string& producer, uint64_t seq, size_t held,
+                            size_t total) = 0;
+
   // The times are as they were sent, not yet binned.
   // Returns once the batch is admitted. Throws kConflict, kGone, kInvalid, kBusy or kUnavailable.
   virtual Acknowledgement put(const std::string& producer, uint64_t seq, tensor::Entries entries,

@@ -1,0 +1,47 @@
+"""A batch that a node has no memory to read or decode is refused before that."""
+
+import http.client
+import struct
+from contextlib import closing
+
+import pytest
+
+from promises.cap import MIB, peak_bytes
+from promises.workload import FIRST_HOUR, HEADER
+from test_ledger import ask, put, rows
+from trial import StartCluster
+
+ROWS = 1_000_000
+ROW = f"10.0.0.1,11.0.0.1,80,{FIRST_HOUR},1"
+
+
+def body_of(form: str) -> bytes:
+    """Either the body or its decoded rows take more than 100 MB."""
+    if form == "binary":
+        return struct.pack("<4s3B5BI", b"\x89TCB", 1, 0, 4, 4, 4, 1, 1, 0, ROWS) + bytes(10 * ROWS)
+    if form == "short rows":
+        return f"{HEADER}\r".encode() + b"::,::,1,1700000000,\r" * ROWS
+    return f"{HEADER},note\n".encode() + f"{ROW},{'x' * 6000}\n".encode() * 10_000
+
+
+@pytest.mark.parametrize("form", ["binary", "short rows", "long rows", "chunks"])
+def test_a_batch_that_is_refused_does_not_take_a_node_past_its_limit(start_cluster: StartCluster, form: str) -> None:
+    cluster, body = start_cluster(1, "--memory-limit-mb", 100, rank=32), body_of(form)
+    assert put(cluster, "first/0", rows(10, FIRST_HOUR)).status == 200
+    with closing(http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=120)) as link:
+        link.request("PUT", "/v1/batches/p/0", iter([body]) if form == "chunks" else body)
+        reply = link.getresponse()
+        assert reply.status == 413
+        assert b"smaller batches" in reply.read()
+        link.request("PUT", "/v1/batches/p/0", f"{HEADER}\n{ROW}\n")
+        assert link.getresponse().status == 200
+    assert peak_bytes(cluster.nodes[0]) < 100 * MIB
+
+
+def test_an_admitted_batch_is_never_refused_unread(start_cluster: StartCluster) -> None:
+    """Its sender would split it, and its rows would count twice."""
+    cluster = start_cluster(1, "--memory-limit-mb", 100, rank=32)
+    assert ask(cluster, "PUT", "/v1/batches/p/0", f"{HEADER}\n" + f"{ROW}\n" * 10_000).status == 200
+    reply = cluster.transport.request("PUT", f"{cluster.urls[0]}/v1/batches/p/0", body_of("long rows"))
+    assert reply.status == 503
+    assert "already sent" in reply.json()["error"]
