@@ -1,8 +1,10 @@
 """A batch that is large for the memory limit is taken or told so, and shuts out nobody."""
 
+import itertools
+from collections.abc import Callable
 from pathlib import Path
 
-from promises.nemesis import eventually
+from promises.nemesis import Cluster, eventually
 from promises.workload import FIRST_HOUR, HEADER
 from test_ledger import latest, put, rows
 from trial import StartCluster, tidecp
@@ -40,11 +42,8 @@ def test_ingest_splits_a_batch_that_never_fits(start_cluster: StartCluster, tmp_
     assert sum(receipt["entries"] for receipt in receipts) == 150_000
 
 
-def test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for(
-    start_cluster: StartCluster, tmp_path: Path
-) -> None:
-    """The log's rows have expired when they come, so its parts take no room once they are in."""
-    cluster, log = start_cluster(1, "--memory-limit-mb", 300, "--retain-hours", 1, rank=128), tmp_path / "flows.csv"
+def fill_partly(cluster: Cluster) -> Callable[[], int]:
+    """Returns a step of the search for a batch that must be split. Its rows have expired, so they take no room."""
     held = "".join(f"12.0.0.{i % 250},13.0.0.{i // 250},80,{FIRST_HOUR + 36_000},1\n" for i in range(50_000))
     latest(cluster, put(cluster, "now/0", held).json()["version"])
     eventually("a window", lambda: bool(latest(cluster)["window_start"]))
@@ -60,6 +59,28 @@ def test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for(
             never_fits = size
         return size if "only for smaller batches" in reply.json().get("error", "") else 0
 
-    size = 2 + eventually("the refusal", size_that_fits_only_an_empty_node)  # The first two rows go by themselves.
+    return size_that_fits_only_an_empty_node
+
+
+def test_a_large_batch_that_waits_for_the_window_shuts_out_nobody(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--memory-limit-mb", 300, "--retain-hours", 1, rank=128)
+    send_large_batch, attempts = fill_partly(cluster), itertools.count()
+
+    def small_batch_is_taken_while_the_cluster_counts_as_full() -> bool:
+        send_large_batch()
+        if not (refusal := cluster.describe().get("refusal")):
+            return False
+        reply = put(cluster, f"small/{next(attempts)}", rows(10, FIRST_HOUR + 36_000))
+        return reply.status == 200 and cluster.describe().get("refusal") == refusal
+
+    eventually("a small batch", small_batch_is_taken_while_the_cluster_counts_as_full)
+
+
+def test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The log's rows have expired when they come, so its parts take no room once they are in."""
+    cluster, log = start_cluster(1, "--memory-limit-mb", 300, "--retain-hours", 1, rank=128), tmp_path / "flows.csv"
+    size = 2 + eventually("the refusal", fill_partly(cluster))  # The first two rows go by themselves.
     log.write_text(f"{HEADER}\n{new_hosts(size)}")
     assert f"{size} sent" in tidecp("ingest", "--url", cluster.urls[0], "--patience", 60, log)

@@ -12,4 +12,4 @@
 
 **Test:** `tests/test_large_batches.py`. Two tests in `tests/test_publishing.py` expected 429 for a batch that can never fit, and now expect 413.
 
-**What is left:** With retention, a large batch that would fit an empty cluster still makes it count as full, since only that moves the window for it. `ingest` waits for such a batch to fit, and does not split it. The Python client raises the 413, since an id names one batch.
+**What is left:** The case of retention was [another bug](large_batch_shuts_out_all_with_retention.md). The Python client raises the 413, since an id names one batch.

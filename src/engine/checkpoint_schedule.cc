@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/ledger/refusals.h"
 #include "engine/checkpoint_plan.h"
 
 namespace tidecp::engine {
@@ -78,7 +79,8 @@ bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
     return true;
   if (occasion.through == catalog.saved_through) return false;
   // Cells take less room than the log that made them, so a checkpoint may end a refusal.
-  return !state.refusing.empty() || log_bytes(state) > most_log_bytes(attempt, occasion);
+  return ledger::refuses_all(state.refusing) ||
+         log_bytes(state) > most_log_bytes(attempt, occasion);
 }
 
 double foreseen_growth(const std::map<Key, int64_t>& nonzeros_by_time, uint64_t retained_bins) {
@@ -106,7 +108,7 @@ double await_checkpoint_wave(const Attempt& attempt) {
   const auto can_wait = [&] {
     const bool streaming =
         state.pending_entries > 0 && 8 * state.pending_entries < attempt.version_entries();
-    return streaming && !state.needs_repair && state.refusing.empty() &&
+    return streaming && !state.needs_repair && !ledger::refuses_all(state.refusing) &&
            log_bytes(state) < kPolicy.log_overrun * most_log_bytes(attempt);
   };
   const ledger::StripeNumber last = state.catalog.last();

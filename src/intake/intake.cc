@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/causes.h"
+#include "cluster/ledger/refusals.h"
 #include "intake/policy.h"
 
 namespace tidecp::intake {
@@ -104,6 +105,8 @@ std::optional<Admission> Intake::outcome(const ledger::BatchStub& stub) const {
               book.admitted.at(stub.id.producer).back().second + 1);
 }
 
+bool Intake::cluster_refuses_all() const { return ledger::refuses_all(ledger_.state().refusing); }
+
 bool Intake::has_room_in_queue(uint64_t entries) const {
   const bool few_write = rpc_.topology().is_sparse(ledger_.state().workers->size());
   const uint64_t most = queue_entries_ * (few_write ? kFewWritersQueues : 1);
@@ -114,15 +117,15 @@ bool Intake::has_room_in_queue(uint64_t entries) const {
 
 bool Intake::fits_in_memory(const Batch& batch) {
   if (room_.fits(batch)) return true;
-  // A large batch must not shut out those that fit, unless counting as full would make room for it
-  // by moving the window.
+  // A large batch is reported only if that would make room for it, by moving the window.
   if (room_.is_provisional() || room_.never_fits(batch) ||
       (room_.is_large(batch) && ledger_.state().retained_bins == 0)) {
     return false;
   }
   // A refusal that has another cause must end with that cause.
-  if (room_.on_its_way() == 0 && (ledger_.state().refusing.empty() || lacks_room_for_a_batch())) {
+  if (room_.on_its_way() == 0 && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
+    if (!room_.is_large(batch)) lacks_small_room_until_ = lacks_room_until_;
   }
   return false;
 }
@@ -139,16 +142,16 @@ std::optional<Error> Intake::refusal(const Batch& batch) {
   }
   const bool has_room = has_room_in_queue(batch.stub.entries);
   const bool fits = fits_in_memory(batch);
-  const bool full = !fits || !state.refusing.empty();
+  const bool full = !fits || cluster_refuses_all();
   if (!full) reserve_.release_all();
   if (has_room && (!full || reserve_.take(state, batch, room_))) return std::nullopt;
   // Such a batch may itself be why the cluster counts as full, for as long as it is sent again.
   const bool must_split =
       !fits && !room_.is_provisional() && room_.on_its_way() == 0 && room_.is_large(batch);
-  if (must_split && (state.refusing.empty() || lacks_room_for_a_batch())) {
+  if (must_split && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     return only_smaller_batches(rpc_.self());
   }
-  if (!state.refusing.empty()) return Error(Code::kBusy, "{}", state.refusing);
+  if (cluster_refuses_all()) return Error(Code::kBusy, "{}", state.refusing);
   if (!has_room) return Error(Code::kBusy, "{}", kQueueIsFull);
   if (room_.is_provisional()) {
     return Error(Code::kBusy, "node {} takes few batches until it has recovered its tiles",
@@ -216,18 +219,17 @@ void Intake::wait_for_queue(const Batch& batch) {
   };
   const Time deadline = rpc_.env().now() + kPolicy.wait_for_queue;
   // A node that has just started will soon know its room.
-  while (!room_.fits(batch) && room_.is_provisional() && ledger_.state().refusing.empty() &&
+  while (!room_.fits(batch) && room_.is_provisional() && !cluster_refuses_all() &&
          rpc_.env().now() + kAllowanceGap < deadline) {
     rpc_.env().sleep(kAllowanceGap);
   }
-  writer_.wait_until(
-      deadline, [&] { return has_room_in_queue(entries) || !ledger_.state().refusing.empty(); });
+  writer_.wait_until(deadline, [&] { return has_room_in_queue(entries) || cluster_refuses_all(); });
 }
 
 // What may be ahead of a new batch, if this node would take it but for the other writers.
 std::optional<uint64_t> Intake::must_claim(const Batch& batch) {
   const ledger::State& state = ledger_.state();
-  if (state.roster.protocol() < kLevel5 || !state.refusing.empty() || is_admitted(batch.stub) ||
+  if (state.roster.protocol() < kLevel5 || cluster_refuses_all() || is_admitted(batch.stub) ||
       writer_.find(batch.stub.id) || !has_room_in_queue(batch.stub.entries)) {
     return std::nullopt;
   }

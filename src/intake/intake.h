@@ -31,10 +31,12 @@ class Intake {
 
   // Whether a batch lately did not fit, although no other was on its way.
   bool lacks_room_for_a_batch() const { return rpc_.env().now() < lacks_room_until_; }
+  bool lacks_room_for_a_small_batch() const { return rpc_.env().now() < lacks_small_room_until_; }
 
  private:
   bool is_admitted(const ledger::BatchStub& stub) const;
   std::optional<ledger::Admission> outcome(const ledger::BatchStub& stub) const;
+  bool cluster_refuses_all() const;
   bool has_room_in_queue(uint64_t entries) const;
   bool fits_in_memory(const Batch& batch);
   std::optional<Error> refusal(const Batch& batch);
@@ -53,6 +55,7 @@ class Intake {
   Claims claims_{rpc_, ledger_};
   Room room_{rpc_.topology(), ledger_.state(), writer_};
   Time lacks_room_until_ = Time::min();
+  Time lacks_small_room_until_ = Time::min();
   size_t batches_in_line_ = 0;  // They wait for a place in the queue.
   uint64_t entries_in_line_ = 0;
   uint64_t refused_ = 0;

@@ -63,6 +63,10 @@ leader::Memory MemoryWatch::look() {
   return recovering && !headroom_.is_known() ? leader::Memory::kUnknown : leader::Memory::kFree;
 }
 
+bool MemoryWatch::takes_smaller_batches() const {
+  return !headroom_.is_full() && !intake_.lacks_room_for_a_small_batch();
+}
+
 // Its part of the entries that are not published, but already counted in its share.
 uint64_t MemoryWatch::stored_entries() const {
   const ledger::State& state = site_.ledger.state();

@@ -26,6 +26,7 @@ class MemoryWatch {
   // See leader::Report.
   uint32_t fewest_workers() const { return fewest_workers_; }
   leader::Footprint footprint() const { return footprint_; }
+  bool takes_smaller_batches() const;
 
  private:
   intake::MemorySample sample() const;

@@ -195,7 +195,8 @@ leader::Report Presence::compose_report() {
           .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
           .footprint = {memory_.footprint()},
           .disk_is_spent = {disk_is_spent},
-          .disk_room_bytes = {disk_room_bytes}};
+          .disk_room_bytes = {disk_room_bytes},
+          .takes_smaller_batches = {memory_.takes_smaller_batches()}};
 }
 
 }  // namespace tidecp::node

@@ -10,7 +10,7 @@
 namespace tidecp::serve {
 namespace {
 
-constexpr size_t kPackingBytes = 32;  // For each entry, while it is encoded for the log.
+constexpr size_t kPackingBytes = 48;  // For each entry, while it is encoded for the log.
 
 // Any type but these is read as a batch, because curl calls every body a form.
 void refuse_other_formats(const Exchange& exchange) {

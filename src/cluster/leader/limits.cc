@@ -44,12 +44,18 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
     if (!failure.empty()) return fmt::format("node {} cannot compute ({})", worker, failure);
   }
   std::vector<NodeId> full_disks;
+  std::string of_large_batches;
   for (const NodeId worker : *state.workers) {
     const Report& report = reports.at(worker);
     if (report.disk_full) full_disks.push_back(worker);
     // No batch adds to what it holds, unless it takes that batch itself.
     if (state.later.spared.contains(worker)) continue;
-    if (report.memory == Memory::kFull) return fmt::format("node {} {}", worker, kLacksMemory);
+    if (report.memory == Memory::kFull) {
+      if (!report.takes_smaller_batches.value || state.roster.protocol() < kLevel5) {
+        return fmt::format("node {} {}", worker, kLacksMemory);
+      }
+      of_large_batches = fmt::format("node {} has {}", worker, kOnlySmallerBatches);
+    }
     if (report.memory == Memory::kUnknown && state.refusing.ends_with(kLacksMemory)) {
       return state.refusing;
     }
@@ -63,7 +69,7 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   if (state.is_degraded() && state.catalog.degraded_bytes_per_node > kMostDegradedBytesPerNode) {
     return "too much was written while many nodes were down";
   }
-  return {};
+  return of_large_batches;
 }
 
 uint64_t retention(const ledger::State& state, const Reports& reports) {

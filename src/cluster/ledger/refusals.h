@@ -4,6 +4,8 @@
 
 #include <string_view>
 
+#include "base/causes.h"
+
 namespace tidecp::ledger {
 
 inline constexpr std::string_view kLacksMemory = "is near its memory limit";
@@ -11,7 +13,14 @@ inline constexpr std::string_view kLacksDisk = "is full";
 
 // Whether expiry could end that refusal.
 inline bool is_for_room(std::string_view cause) {
-  return cause.ends_with(kLacksMemory) || cause.ends_with(kLacksDisk);
+  return cause.ends_with(kLacksMemory) || cause.ends_with(kLacksDisk) ||
+         cause.ends_with(kOnlySmallerBatches);
+}
+
+// A cluster that lacks room only for a large batch moves its window as a full one does, but still
+// takes the batches that fit.
+inline bool refuses_all(std::string_view cause) {
+  return !cause.empty() && !cause.ends_with(kOnlySmallerBatches);
 }
 
 }  // namespace tidecp::ledger
