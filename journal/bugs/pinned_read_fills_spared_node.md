@@ -7,7 +7,7 @@
 **Cause:** A node that finds neither holder of a pinned share reads it back from the fragment store, and it read all of it into memory.
 
 **Fix:** If the share may not fit, the node passes over it a megabyte at a time, and keeps only the rows that the request needs. The same read then peaked at 37 MB.
-Each request, and each page of an export, costs a pass. That lasts only while both holders are away. Answering 503 would have been simpler, but a pin is promised through any minority.
+Each list, and each page of an export, costs a pass, and [lookups of rows share one](sifted_reads_shut_out_others.md). That lasts only while both holders are away. Answering 503 would have been simpler, but a pin is promised through any minority.
 
 **Test:** `AShareThatDoesNotFitIsReadFromTheVaultInPieces` in `src/versions/versions_test.cc`, and
 `test_a_small_member_serves_a_pinned_version_that_it_could_not_hold` in `tests/test_room_for_failures.py`.

@@ -58,6 +58,16 @@ using Shares = std::map<NodeId, factors::Rows>;
 
 }  // namespace
 
+NodeId stand_in_writer(const ledger::State& state, NodeId self, size_t turn) {
+  if (state.latest() == nullptr || !state.later.once_spared.contains(self) ||
+      state.tiles_of(self) > 0)
+    return self;
+  const partition::Placement& placement = *state.latest()->placement;
+  fragments::NodeSet owners;
+  for (size_t tile = 0; tile < placement.size(); ++tile) owners.insert(placement.owner(tile));
+  return owners.list()[turn % owners.size()];
+}
+
 struct Keeper::Ask {
   static constexpr net::MessageKind kKind = 80;
   static constexpr Lane kLane = Lane::kControl;
@@ -105,21 +115,22 @@ Version Keeper::keep(Version least) {
   const Time began = env_.now();
   Time progressed_at = began;
   uint64_t progress = 0;
-  bool by_itself = false;
+  size_t failures = 0;
   for (;;) {
     if (env_.now() > std::min(progressed_at + kStallLimit, began + kLongestWait)) {
       throw Error(Code::kUnavailable, "the rows of version {} could not be stored in time", least);
     }
     if (const std::optional<Version> version = kept_from(least)) return *version;
-    by_itself |= state_.workers->empty();
-    const NodeId writer = by_itself ? site_.rpc.self() : state_.heirs()->back();
+    const bool asks_another = failures > 0 || state_.workers->empty();
+    const NodeId writer =
+        asks_another ? stand_in_writer(state_, site_.rpc.self(), failures) : state_.heirs()->back();
     try {
       const uint64_t reported = site_.rpc.call(writer, Ask{least}, kAskPatience,
                                                [&] { return kept_from(least).has_value(); });
       if (std::exchange(progress, reported) != reported) progressed_at = env_.now();
     } catch (const Error& error) {
       if (error.code() == Code::kFull) throw Error(Code::kBusy, "{}", error.what());
-      by_itself = true;
+      ++failures;
     }
     site_.ledger.wait_until(env_.now() + kTick, [&] { return kept_from(least).has_value(); });
   }

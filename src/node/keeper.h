@@ -7,6 +7,10 @@
 
 namespace tidecp::node {
 
+// Who writes a pin if the usual writer does not answer: the node that wants it. But a writer holds
+// whole shares, so a node that is too small for one asks the owners in turn.
+NodeId stand_in_writer(const ledger::State& state, NodeId self, size_t turn);
+
 // Keeps the rows and large findings of pinned versions in the fragment store, where they are as
 // safe as the batches, and reads them back for the Holder. One worker writes for all, and writes
 // again what a lost disk or a new membership has left unsafe. Use it under the node's lock. It

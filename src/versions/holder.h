@@ -113,7 +113,13 @@ class Holder {
   Held& held(const Holding& share);
   // Drops rows that a request does not need. If there is one, less than a share may be restored.
   using Sieve = std::function<factors::Rows(const factors::Rows&)>;
+  // The lookups of rows that wait for one share. One pass over it serves them all.
+  struct Lookups {
+    std::vector<Range> ranges;
+    std::optional<factors::Rows> rows;
+  };
   factors::Rows rows_of(const Holding& share, const Sieve& sieve = {});
+  factors::Rows look_up(const ReadRows& request);
   std::optional<factors::Rows> held_rows(const Holding& share);
   factors::Rows restore(const Holding& share, const Sieve& sieve);
   factors::Rows sift(const Holding& share, const Sieve& sieve) const;
@@ -133,6 +139,7 @@ class Holder {
   // Of shares that were sifted, the row of each component's strongest label. Who has listed the
   // components asks for those next, one at a time.
   std::map<Holding, factors::Rows> leading_;
+  std::map<Holding, std::shared_ptr<Lookups>> lookups_;  // Those whose pass has not begun.
 };
 
 }  // namespace tidecp::versions

@@ -115,6 +115,8 @@ typename Request::Reply Holder::read(const Request& request) {
       auto reply = answer(found->second, request);
       if (std::ranges::all_of(reply, [](const auto& row) { return row.has_value(); })) return reply;
     }
+    const factors::Rows rows = look_up(request);
+    return unlocked(env_, [&] { return answer(rows, request); });
   }
   Sieve sieve;
   [[maybe_unused]] uint64_t dropped = 0;
@@ -153,6 +155,18 @@ void Holder::serve_reads() {
 factors::Rows Holder::rows_of(const Holding& share, const Sieve& sieve) {
   if (auto rows = held_rows(share)) return *std::move(rows);
   return restore(share, sieve);
+}
+
+factors::Rows Holder::look_up(const ReadRows& request) {
+  const Holding& share = request.share;
+  if (auto rows = held_rows(share)) return *std::move(rows);
+  const auto all = lookups_.try_emplace(share, std::make_shared<Lookups>()).first->second;
+  std::ranges::copy(needed({}, request), std::back_inserter(all->ranges));
+  restored_->wait_until(kNever, [&] { return !restoring_ || all->rows; });
+  if (all->rows) return *all->rows;
+  std::erase_if(lookups_, [&](const auto& waiting) { return waiting.second == all; });
+  all->rows = restore(share, [&](const factors::Rows& rows) { return rows.within(all->ranges); });
+  return *all->rows;
 }
 
 // Nothing if they are only in the vault.

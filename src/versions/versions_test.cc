@@ -148,6 +148,7 @@ class Cluster {
         through);
   }
 
+  Env& env(NodeId id) { return nodes_[id]->rpc.env(); }
   Holder& holder(NodeId id) { return nodes_[id]->holder; }
 
   uint64_t sent_bytes() {
@@ -208,6 +209,39 @@ TEST(Versions, AShareThatDoesNotFitIsReadFromTheVaultInPieces) {
             cluster.expected_top(1, 5));
   EXPECT_EQ(whole_reads, 0);
   cluster.expect_readable();
+}
+
+TEST(Versions, LookupsThatWaitForTheVaultShareAPass) {
+  Cluster cluster(1);
+  cluster.fill(200'000);
+  Env& env = cluster.env(cluster.outsider);
+  size_t passes = 0;
+  const auto scan = [&](const Holding&, Vault::Take take) {
+    ++passes;
+    env.sleep(300ms);
+    take(cluster.whole);
+  };
+  cluster.holder(cluster.outsider)
+      .fall_back_on({.has = [](const Holding&) { return true; },
+                     .is_away = [](NodeId) { return true; },
+                     .fits = [](const Holding&) { return false; },
+                     .scan = scan});
+  cluster.world.machine(0).crash();
+  cluster.world.run_for(1s);
+  const std::vector<Key> keys = cluster.whole.page(0, {}, 30).keys;
+  size_t answers = 0;
+  cluster.read([&](Reader& reader) {
+    for (size_t i = 0; i < 50; ++i) {
+      env.spawn([&, key = keys[i % keys.size()]] {
+        EXPECT_EQ(reader.rows(cluster.location, 0, {&key, 1})[0], cluster.whole.find(0, key));
+        ++answers;
+      });
+    }
+    return true;
+  });
+  cluster.world.run_for(60s);
+  EXPECT_EQ(answers, 50);
+  EXPECT_LE(passes, 2);
 }
 
 TEST(Versions, EverySizeOfClusterReadsTheSameRowsBeforeAndAfterAFailure) {

@@ -158,7 +158,13 @@ fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::
   size_t spared = deal.spared.size();
   for (const NodeId away : state.later.spared_away.list()) spared += !staying.contains(away);
   uint64_t unclaimed_room = state.later.sizing.least_room_bytes;
-  for (const NodeId heir : *state.heirs()) {
+  // One that left earlier may then have been no smaller than a node that leaves now.
+  std::vector<NodeId> heirs = *state.heirs();
+  for (const NodeId voter : state.roster.voters().list()) {
+    const bool counts = !state.is_worker(voter) && !state.later.spared_away.contains(voter);
+    if (counts && reports.contains(voter)) heirs.push_back(voter);
+  }
+  for (const NodeId heir : heirs) {
     if (staying.contains(heir)) continue;
     const double room =
         reports.contains(heir) ? room_of(heir, reports) : std::exchange(unclaimed_room, 0);

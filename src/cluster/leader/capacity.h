@@ -13,7 +13,7 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
 
 // Tiles are shared evenly, so the smallest machine bounds them all. These are the ones of `workers`
 // that own no tile, and without which the others can hold more of the tensor. In a full cluster
-// they may own tiles, if they were spared before. Far smaller heirs that are no longer among
+// they may own tiles, if they were spared before. Far smaller members that are not among
 // `workers` are included.
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports);

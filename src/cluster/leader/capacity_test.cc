@@ -220,6 +220,28 @@ TEST_F(CapacityTest, AFarSmallerOwnerIsNoHeirWhileItIsAway) {
   EXPECT_EQ(state_.spared_members(), 1);
 }
 
+TEST_F(CapacityTest, TwoFarSmallerOwnersThatLeaveInTurnAreNoHeirs) {
+  found({600, 600, 600, 130, 130}, 5);
+  measure(10, 390);
+  for (const Nodes& workers : {Nodes{0, 1, 2, 4}, Nodes{0, 1, 2}}) {
+    apply(ledger::SparingAttempt{{workers}, choose_spared(workers, state_, reports_)});
+  }
+  EXPECT_EQ(state_.spared_members(), 2);
+}
+
+// The others must either plan without it, or with its room.
+TEST_F(CapacityTest, DISABLED_AMidSizedOwnerBoundsTheRoomWhileItIsAway) {
+  found({600, 600, 315}, 3);
+  measure(10, 630);
+  const Nodes workers = {0, 1};
+  apply(ledger::SparingAttempt{{workers}, choose_spared(workers, state_, reports_)});
+  publish(workers);
+  owners_ = 2;
+  measure(15, 1200);
+  const size_t heirs = ledger::fewest_heirs(3, state_.spared_members());
+  EXPECT_LE(heirs * state_.later.sizing.least_room_bytes, 630 * kMb);
+}
+
 TEST_F(CapacityTest, TheOwnersGoOnWhateverTheyNeed) {
   found({1000}, 1);
   measure(500, 1000);
