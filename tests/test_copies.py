@@ -364,7 +364,8 @@ def test_rows_for_a_copy_do_not_reach_the_original(machines: Machines, tmp_path:
     assert machines.describe(copies[0])["nodes"][2]["url"] == ""
     for node, meant, status in ((original[0], copies[0], 421), (copies[0], original[0], 200)):
         with closing(HTTPConnection(urlsplit(node.url).netloc)) as connection:
-            connection.request("GET", "/v1/cluster", headers={"Tidecp-Cluster": machines.describe(meant)["ids"][-1]})
+            ids = ",".join(machines.describe(meant)["ids"])
+            connection.request("GET", "/v1/cluster", headers={"Tidecp-Cluster": ids})
             assert connection.getresponse().status == status
     (logs := tmp_path / "logs").mkdir()
     for port in range(24):

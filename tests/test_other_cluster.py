@@ -1,6 +1,9 @@
 """A URL that a sender knows may come to serve another cluster."""
 
+import shutil
 from pathlib import Path
+
+import pytest
 
 from promises.nemesis import Cluster, Node, eventually, kill
 from sensor import Site
@@ -14,6 +17,12 @@ def found_anew(cluster: Cluster, node: Node) -> None:
     node.set_flag("--peers", f"127.0.0.1:{node.argv[node.argv.index('--peer-port') + 1]}")
     node.start()
     eventually("a founding", lambda: cluster.transport.request("POST", f"{node.url}/v1/cluster/init").status == 200)
+
+
+def resume(cluster: Cluster) -> None:
+    cluster.nodes[0].start()
+    url = f"{cluster.urls[0]}/v1/cluster/resume"
+    eventually("a resume", lambda: cluster.transport.request("POST", url).status == 200)
 
 
 def test_a_follower_sends_nothing_to_the_new_cluster_of_a_removed_machine(
@@ -39,16 +48,50 @@ def test_a_follower_sends_nothing_to_the_new_cluster_of_a_removed_machine(
     assert cluster.transport.get(f"{removed.url}/v1/producers").json()["producers"] == []
 
 
-def test_a_follower_goes_on_with_a_cluster_that_is_founded_anew_in_place(
+def test_a_follower_waits_for_its_own_cluster_and_says_so(
+    start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    cluster = start_cluster(1)
+    site, node = Site(cluster, tmp_path), cluster.nodes[0]
+    (tmp_path / "logs").mkdir()
+    site.log("logs/old.csv", [1])
+    with site.following(tmp_path / "logs"):
+        site.await_rows([1])
+        kill([node])
+        own = node.folder.rename(tmp_path / "own")
+        node.folder.mkdir()
+        found_anew(cluster, node)
+        site.log("logs/new.csv", [2])
+        eventually("a warning", lambda: "serves another cluster" in capfd.readouterr().err)
+        assert cluster.transport.get(f"{node.url}/v1/producers").json()["producers"] == []
+        kill([node])
+        node.wipe()
+        own.rename(node.folder)
+        resume(cluster)
+        site.await_rows([1, 2])
+
+
+def test_a_follower_goes_on_after_the_restore_of_a_backup_from_before_a_resume(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     cluster = start_cluster(1)
-    site = Site(cluster, tmp_path)
+    site, node = Site(cluster, tmp_path), cluster.nodes[0]
+    cluster.await_repair()
+    kill([node])
+    backup = shutil.copytree(node.folder, tmp_path / "backup")
+
+    def restore() -> None:
+        kill([node])
+        node.wipe()
+        shutil.copytree(backup, node.folder)
+        resume(cluster)
+
+    restore()
     (tmp_path / "logs").mkdir()
     old = site.log("logs/old.csv", [1])
     with site.following(tmp_path / "logs"):
         site.await_rows([1])
         old.unlink()
-        found_anew(cluster, cluster.nodes[0])
+        restore()
         site.log("logs/new.csv", [2])
         site.await_rows([2])

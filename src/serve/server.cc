@@ -1,5 +1,6 @@
 #include "serve/server.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -79,17 +80,17 @@ class Server::Impl {
   }
 
   // A URL that a client has learnt may lead to another cluster: a later one on a removed machine,
-  // or the original of a copy. A resumed cluster answers for its former ids.
-  void insist_on_cluster(Exchange& exchange) {
-    const std::string_view meant = exchange.header("Tidecp-Cluster");
-    if (meant.empty()) return;
-    std::string own;
-    for (const ClusterId id : service_.lineage()) {
-      own = cluster_name(id);
-      if (own == meant) return;
+  // which shares no id, or the original of a copy, whose newest id the copy has left behind.
+  void insist_on_cluster(const Exchange& exchange) {
+    const std::string_view header = exchange.header("Tidecp-Cluster");
+    if (header.empty()) return;
+    const std::vector<std::string> meant = absl::StrSplit(std::string(header), ',');
+    const auto find = [&](ClusterId id) { return std::ranges::find(meant, cluster_name(id)); };
+    const Lineage own = service_.lineage();
+    if (std::ranges::all_of(own, [&](ClusterId id) { return find(id) == meant.end(); }) ||
+        find(own.back()) < meant.end() - 1) {
+      throw Rejection(421, "this node belongs to another cluster than the one that was meant");
     }
-    exchange.set_header("Tidecp-Cluster", own);
-    throw Rejection(421, "this node belongs to another cluster than the one that was meant");
   }
 
   // Only a version can be gone for good. `latest` will name the next one.

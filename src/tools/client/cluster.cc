@@ -1,5 +1,8 @@
 #include "tools/client/cluster.h"
 
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
 #include <boost/json.hpp>
 #include <random>
 #include <thread>
@@ -31,12 +34,12 @@ Settings settings_of(const json::value& document) {
 Cluster::Cluster(std::vector<std::string> urls, Credentials credentials)
     : credentials_(std::move(credentials)) {
   if (urls.empty()) throw Error(Code::kInvalid, "no node's URL was given");
-  for (const std::string& url : urls) add(url, true);
+  for (const std::string& url : urls) add(url);
 }
 
-void Cluster::add(std::string_view url, bool is_given) {
+void Cluster::add(std::string_view url) {
   const std::string normal = normal_url(url);
-  if (std::ranges::count(nodes_, normal, &Node::url) == 0) nodes_.push_back({normal, is_given});
+  if (std::ranges::count(nodes_, normal, &Node::url) == 0) nodes_.push_back({normal, Time()});
 }
 
 Response Cluster::ask(absl::FunctionRef<Response(Connection&)> request, Duration timeout,
@@ -49,7 +52,6 @@ Response Cluster::ask(absl::FunctionRef<Response(Connection&)> request, Duration
     try {
       response = request(node);
       response.require_success();
-      report_success();
       return response;
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable) throw;
@@ -70,9 +72,8 @@ Settings Cluster::discover(bool adopt_nodes, Duration patience) {
   const json::value document = get_json("/v1/cluster", patience);
   const Settings settings = settings_of(document);
   const std::lock_guard lock(mutex_);
-  const json::value* ids = document.as_object().if_contains("ids");  // Release 0.4.0 has none.
-  if (ids != nullptr && !ids->as_array().empty()) {
-    credentials_.cluster = ids->as_array().back().as_string();
+  if (const json::value* ids = document.as_object().if_contains("ids")) {  // Not in release 0.4.0.
+    credentials_.cluster = absl::StrJoin(json::value_to<std::vector<std::string>>(*ids), ",");
   }
   if (!adopt_nodes) return settings;
 
@@ -82,7 +83,7 @@ Settings Cluster::discover(bool adopt_nodes, Duration patience) {
       listed.emplace_back(*url);
   }
   if (std::ranges::find_first_of(nodes_, listed, {}, &Node::url) == nodes_.end()) return settings;
-  for (const std::string& url : listed) add(url, false);
+  for (const std::string& url : listed) add(url);
   next_ = std::random_device()();  // So that many clients do not all start at one node.
   return settings;
 }
@@ -118,22 +119,12 @@ void Cluster::report_failure(const std::string& url, const Response& response) {
   if (node == nodes_.end()) return;
   const bool answered = response.status != 0;
   node->shunned_until = Clock::now() + (answered ? kShunAfterAnswer : kShunAfterSilence);
-  const auto other = response.headers.find("tidecp-cluster");
-  node->instead.reset();
-  if (!answered) node->instead = "";
-  if (other != response.headers.end()) node->instead = other->second;
-
-  if (std::ranges::any_of(nodes_, [](const Node& it) { return !it.instead; })) return;
-  const auto heir =
-      std::ranges::find_if(nodes_, [](const Node& it) { return it.is_given && it.instead != ""; });
-  if (heir == nodes_.end()) return;
-  credentials_.cluster = *heir->instead;
-  for (Node& it : nodes_) it.instead.reset();
-}
-
-void Cluster::report_success() {
-  const std::lock_guard lock(mutex_);
-  for (Node& node : nodes_) node.instead.reset();
+  if (response.status == 421 && !std::exchange(node->was_foreign, true)) {
+    spdlog::warn(
+        "{} serves another cluster now, and gets nothing: to use that one, start this command "
+        "again",
+        url);
+  }
 }
 
 }  // namespace tidecp::client

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <mutex>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,21 +45,17 @@ class Cluster {
   std::string pick(std::string_view other_than = {});
 
   // A node that did not even answer is passed over for longer, since trying it costs a timeout.
-  // If every node is silent or of another cluster, as after a restore of an older backup, requests
-  // go on to the cluster at a given URL, as those of a new client would.
+  // One that serves another cluster is reported in the log, once.
   void report_failure(const std::string& url, const Response& response = {});
-  void report_success();
 
  private:
   struct Node {
     std::string url;
-    bool is_given = false;
     Time shunned_until;
-    // If it was tried since the last success: the other cluster that it serves, or empty if silent.
-    std::optional<std::string> instead;
+    bool was_foreign = false;
   };
 
-  void add(std::string_view url, bool is_given);
+  void add(std::string_view url);
 
   mutable std::mutex mutex_;
   Credentials credentials_;

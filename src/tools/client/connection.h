@@ -15,7 +15,7 @@ namespace tidecp::client {
 struct Credentials {
   std::string token;    // Sent as a bearer token, unless empty, and only over TLS.
   std::string ca_file;  // The authority that https:// nodes must be signed by; else the system's.
-  std::string cluster;  // Its id. Unless this is empty, the nodes of any other cluster answer 421.
+  std::string cluster;  // Its ids. Unless this is empty, the nodes of any other cluster answer 421.
 };
 
 struct Response {

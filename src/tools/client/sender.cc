@@ -51,7 +51,6 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
     try {
       response = connection_->put(target, content_type, body);
       response.require_success();
-      cluster_.report_success();
       return ack_of(response, connection_->url());
     } catch (const Error& error) {
       const bool refused = error.code() == Code::kBusy;

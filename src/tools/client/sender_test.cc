@@ -108,18 +108,6 @@ TEST(Sender, GivesUpOnRejectionAndWhenPatienceEnds) {
   EXPECT_EQ(failure_of(send).code(), Code::kUnavailable);
 }
 
-TEST(Cluster, TurnsToTheClusterAtAGivenUrlOnlyOnceItsOwnIsGone) {
-  Cluster cluster({"http://127.0.0.1:1", "http://127.0.0.1:2"}, {.cluster = "own"});
-  const Response foreign{421, {{"tidecp-cluster", "other"}}};
-  cluster.report_failure("http://127.0.0.1:1");
-  cluster.report_success();
-  cluster.report_failure("http://127.0.0.1:2", foreign);
-  cluster.report_failure("http://127.0.0.1:1", {503});
-  EXPECT_EQ(cluster.credentials().cluster, "own");
-  cluster.report_failure("http://127.0.0.1:1");
-  EXPECT_EQ(cluster.credentials().cluster, "other");
-}
-
 TEST(Cluster, AdoptsListedNodesOnlyIfTheyIncludeAKnownOne) {
   FakeNode other(script({kAck}));
   std::string listed = other.url();
