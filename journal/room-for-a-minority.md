@@ -38,3 +38,6 @@ Nobody is spared until the whole cluster speaks protocol 5, and the old reserve 
 
 A small node that joins between the first version and the first measurement is spared too, since that version may be of any size.
 A test whose joiner came within a second of the load once saw it get tiles. That cause is from reading the code.
+
+With no measurement, an earlier test wanted a node of 800 MB spared beside two owners of 1,000. That is the worse choice for any tensor that the two can hold. It takes at most 2,000 MB,
+so an even third fits in 667. After a failure the three have 1,600 MB, and the two alone 1,000. So `capacity_test.cc` has the bound at 667, and checks both sides of it.

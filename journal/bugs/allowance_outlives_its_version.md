@@ -14,3 +14,6 @@ as on their way. A version ends the second, and until the next report the same m
 
 **The test that showed it was also too narrow.** A node learns nothing from its first refresh, so the batch was refused by a few MB of resident memory.
 It now sends the same first hour in two batches, which leaves room for under half of the new bin.
+
+We tried to bring the old scene back beside it. It passed 24 of 24 runs on two busy cores, but also 4 of 4 with the fix unwired in `MemoryWatch::start`. And it is still narrow:
+after a like first batch, the node took 145,000 hosts and refused 172,000. So it stays out, and no test covers that one line of wiring.
