@@ -100,6 +100,7 @@ struct Policy {
   double most_growth_to_follow_up = 0.25;
 
   int most_contests = 60;
+  int most_fine_contests = 24;
   int most_faint_contests = 8;
   int most_split_contests = 12;
   int most_idle_splits = 3;
@@ -120,6 +121,7 @@ class Improver {
 
   double run() {
     double gain = hold_contests();
+    gain += hold_fine_contests();
     const bool roomy = has_room();
     if (roomy && random_contest_is_due(gain)) gain += hold_random_contests();
     if (roomy && wide_contest_is_due(gain)) gain += search_.wide_contest();
@@ -189,11 +191,24 @@ class Improver {
     return total;
   }
 
+  // A small tensor's seeds are drawn among all of its cells anyway.
+  double hold_fine_contests() {
+    if (als_.mixed() || effort_.small() || !agree(may_hide_patterns())) return 0;
+    double total = 0;
+    for (int held = 0; held < kPolicy.most_fine_contests; ++held) {
+      const double gain = search_.fine_contest(kPolicy.some_gain * search_.allowance());
+      total += gain;
+      if (!exceeds(gain, kPolicy.some_gain)) break;
+    }
+    return total;
+  }
+
   bool random_contest_is_due(double gained) const {
     // At so high a fit, all that it could add is arbitrary blends.
     if (als_.mixed() || agree(als_.fit(search_.incumbent()) >= kPromisedRatio)) return false;
     const double every = lucky_ ? kPolicy.marks_if_lucky : kPolicy.marks_for_a_random_contest;
-    return agree(marks(every) > 0 || may_hide_patterns()) ||
+    const bool very_poor = als_.fit(search_.incumbent()) < kVeryPoorFit;
+    return agree(marks(every) > 0 || (very_poor && may_hide_patterns())) ||
            exceeds(gained, effort_.small() ? kStillShare : kPolicy.large_gain);
   }
 
@@ -202,7 +217,7 @@ class Improver {
   bool may_hide_patterns() const {
     const Factors& model = search_.incumbent();
     const double fit = als_.fit(model);
-    return fit > 0 && fit < kVeryPoorFit && marks_apart(search_.allowance()) > 0 &&
+    return fit > 0 && marks_apart(search_.allowance()) > 0 &&
            fineness_for(model.grams, fit, als_.energy()) > kUsualFineness;
   }
 

@@ -178,9 +178,16 @@ class Refresher {
     if (summary_.accounts.trusted()) fineness_ = fineness_for(summary_);
     std::optional<Miniature> made =
         Miniature::of(context_, all_, seed_, Miniature::Of::kAllCells, fineness_);
+    // A search can begin in the usual one and go on in all cells, but no look may rely on it.
+    const bool coarse =
+        !made && !context_.settings.mixed && team_.agree(fineness_ > kUsualFineness);
+    if (coarse) {
+      fineness_ = kUsualFineness;
+      if (auto usual = Miniature::of(context_, all_, seed_)) made.emplace(*std::move(usual));
+    }
     if (!made) return;
     miniature_.emplace(*std::move(made));
-    if (!team_.agree(summary_.accounts.trusted())) return;
+    if (coarse || !team_.agree(summary_.accounts.trusted())) return;
     const Excess excess = estimate_excess(*miniature_, frozen_);
     const double doubt =
         fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "cp/gate.h"
 #include "cp/prune.h"
@@ -122,6 +123,16 @@ double Search::hopeful_contest(double least) {
   tried_.resize(tried);
   seed_ = seed;
   return judge_quickly(quick_challenger(0, rival, /*most_joining=*/1));
+}
+
+// The gate goes by what the usual scouts saw, since those look for every kind of pattern.
+double Search::fine_contest(double least) {
+  const auto seen = std::tuple(rivals_, holes_, tried_);
+  fine_ = true;
+  const double gain = hopeful_contest(least);
+  fine_ = false;
+  std::tie(rivals_, holes_, tried_) = seen;
+  return gain;
 }
 
 double Search::judge_quickly(std::optional<Factors> challenger) {
@@ -392,7 +403,8 @@ Scouts Search::scout_miniature(PerMode& grams) {
 Scouts Search::scout(const Shards& explained, int passes) {
   const Party party(search_scouts(incumbent_.width(), sample_.values()), als_.settings());
   const std::vector<Seed> seeds =
-      draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
+      fine_ ? draw_fine_seeds(scouted(), sample_, explained, party.seeds, ++seed_)
+            : draw_seeds(scouted(), sample_, explained, party.seeds, ++seed_, tried_);
   tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts =
       send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(), weights(), party.broad);

@@ -45,6 +45,9 @@ class Search {
   // The same after one of those, but with no sweep unless the scouts promise to gain `least`.
   double hopeful_contest(double least);
 
+  // The same with the seeds of draw_fine_seeds(), for many light patterns in much noise.
+  double fine_contest(double least);
+
   // A contest after those, for which the wide model is swept too. That shows what a scout is worth
   // once the incumbent makes way for it, as when a community that drifts needs a second component.
   double wide_contest();
@@ -120,6 +123,7 @@ class Search {
   std::vector<double> rivals_;
   std::vector<Holes> holes_;
   bool regrowing_ = false;
+  bool fine_ = false;  // During such a contest.
   bool was_lucky_ = false;
 };
 

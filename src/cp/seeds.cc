@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cmath>
 #include <functional>
@@ -20,6 +21,13 @@ constexpr std::array kHostModes{0, 1};
 // A cell with so many times the mean energy is sampled by its size, or a pattern of a few such
 // cells would get no seed. That adds at most one part in as many to the sample.
 constexpr double kLargeCell = 16;
+
+// Of the sieve for long fibers: the most sums that it holds, the cells that pass on each member,
+// and what the usual missed cell and the largest add to a sum.
+constexpr size_t kMostFiberSums = 1 << 22;
+constexpr double kSiftedCells = 50'000;
+constexpr double kUsualCount = 16;
+constexpr double kMostCount = 1 << 16;
 
 struct Missed {
   std::array<tensor::Index, kMaxModes> index;
@@ -52,24 +60,77 @@ using Races = std::array<Race, kDraws.size()>;
 
 uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
 
-std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
-  std::vector<std::vector<Missed>> by_slot(thread_count());
-  tensor::predict(sample, explained, [&](const tensor::Block& block, auto predicted, int slot) {
+Missed located(const tensor::Block& block, size_t i, int modes) {
+  Missed cell{};
+  for (int mode = 0; mode < modes; ++mode) {
+    cell.index[mode] = block.index[mode][i];
+    cell.hash += hash_in(mode, cell.index[mode]);
+  }
+  return cell;
+}
+
+// Calls visit(cell, slot) inside a parallel_for.
+template <class Visit>
+void for_each_missed(const tensor::Cells& cells, tensor::Factors explained, Visit visit) {
+  tensor::predict(cells, explained, [&](const tensor::Block& block, auto predicted, int slot) {
     for (size_t i = 0; i < block.size; ++i) {
       const double residual = block.value[i] - predicted[i];
       if (residual * block.value[i] <= 0) continue;
       const double energy = residual * residual;
       const double share = std::min(energy / block.value[i] / block.value[i], 1.0);
-      Missed& cell = by_slot[slot].emplace_back(Missed{{}, 0, energy, energy * share * share});
-      for (int mode = 0; mode < sample.modes(); ++mode) {
-        cell.index[mode] = block.index[mode][i];
-        cell.hash += hash_in(mode, cell.index[mode]);
-      }
+      Missed cell = located(block, i, cells.modes());
+      cell.energy = energy;
+      cell.unknown = energy * share * share;
+      visit(cell, slot);
     }
   });
+}
+
+std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
+  std::vector<std::vector<Missed>> by_slot(thread_count());
+  for_each_missed(sample, explained,
+                  [&](const Missed& cell, int slot) { by_slot[slot].push_back(cell); });
   std::vector<Missed> cells;
   for (const auto& part : by_slot) cells.insert(cells.end(), part.begin(), part.end());
   return cells;
+}
+
+// The cells on whose fibers most is missed. A sample cuts fibers short, until those of a light
+// pattern look like chance, so these are summed over all cells. `usual` are the missed cells of a
+// sample. The sums are whole numbers, and so the same in any order.
+tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
+                             const std::vector<Missed>& usual, uint64_t seed) {
+  const tensor::Cells& all = layout.cells();
+  double mean = 0;
+  for (const Missed& cell : usual) mean += cell.unknown / usual.size();
+  if (!(mean > 0) || all.pieces() <= kSiftedCells) return all.sample(mean > 0 ? 1 : 0, seed);
+
+  const int modes = all.modes();
+  std::vector<std::atomic<uint32_t>> sums(
+      std::min(std::bit_ceil(modes * all.pieces()), kMostFiberSums));
+  const auto fiber = [&](const Missed& cell, int mode) -> auto& {
+    return sums[mix(cell.hash - hash_in(mode, cell.index[mode]) + seed) & (sums.size() - 1)];
+  };
+  for_each_missed(all, layout.for_cells(explained, all), [&](const Missed& cell, int /*slot*/) {
+    const uint32_t count = std::min(kMostCount, kUsualCount * cell.unknown / mean + 0.5);
+    for (int mode = 0; mode < modes && count > 0; ++mode)
+      fiber(cell, mode).fetch_add(count, std::memory_order_relaxed);
+  });
+  const auto score = [&](const Missed& cell) {
+    uint64_t sum = 0;
+    for (int mode = 0; mode < modes; ++mode)
+      sum += fiber(cell, mode).load(std::memory_order_relaxed);
+    return sum << 24 | mix(cell.hash + seed) >> 40;  // Chance breaks ties.
+  };
+  std::vector<uint64_t> scores(usual.size());
+  std::ranges::transform(usual, scores.begin(), score);
+  const auto bar =
+      scores.begin() + static_cast<size_t>(kSiftedCells / all.pieces() * scores.size());
+  std::ranges::nth_element(scores, bar, std::greater());
+  const tensor::Cells kept = all.filter([&](const tensor::Block& block, size_t i) {
+    return score(located(block, i, modes)) >= *bar;
+  });
+  return kept.sample(std::min(2 * kSiftedCells / (kept.pieces() + 1), 1.0), seed);
 }
 
 // For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
@@ -259,6 +320,19 @@ Bytes merge_races(BytesView earlier, BytesView later, size_t count, int modes) {
   return wire::encode(races);
 }
 
+Races team_races(Team& team, const Races& mine, size_t count, int modes) {
+  return wire::decode<Races>(
+      team.broadcast(team.reduce(wire::encode(mine), [&](Bytes earlier, Bytes later) {
+        return merge_races(earlier, later, count, modes);
+      })));
+}
+
+std::vector<Seed> seeds_of(const Race& race) {
+  std::vector<Seed> seeds;
+  for (const Candidate& candidate : race) seeds.push_back(candidate.cell);
+  return seeds;
+}
+
 }  // namespace
 
 tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
@@ -275,19 +349,28 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
   Team& team = layout.team();
   const Races mine = run_races(sample, missed_cells(sample, layout.for_cells(explained, sample)),
                                count, mix(mix(seed) + team.seat()), tried);
-  const auto races = wire::decode<Races>(
-      team.broadcast(team.reduce(wire::encode(mine), [&](Bytes earlier, Bytes later) {
-        return merge_races(earlier, later, count, modes);
-      })));
+  const Races races = team_races(team, mine, count, modes);
   Race drawn;
   double share = 0;
   for (size_t i = 0; i < races.size(); ++i) {
     share = std::min(share + kDraws[i].share, 1.0);
     fill(drawn, races[i], share * count, modes, kDraws[i].one_per_host);
   }
-  std::vector<Seed> seeds;
-  for (const Candidate& candidate : drawn) seeds.push_back(candidate.cell);
-  return seeds;
+  return seeds_of(drawn);
+}
+
+std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sample,
+                                  const Shards& explained, size_t count, uint64_t seed) {
+  const int modes = layout.modes();
+  seed = mix(mix(seed) + layout.team().seat());
+  const tensor::Cells sifted = on_long_fibers(
+      layout, explained, missed_cells(sample, layout.for_cells(explained, sample)), seed);
+  const std::vector<Missed> cells = missed_cells(sifted, layout.for_cells(explained, sifted));
+  Odds unknown(cells.size());
+  std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
+  Races mine;
+  mine.back() = run_race(sifted, cells, by_fiber(cells, unknown, modes), count, false, seed);
+  return seeds_of(team_races(layout.team(), mine, count, modes).back());
 }
 
 Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed) {
