@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 from promises.cap import MIB, peak_bytes
 from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR, HEADER
-from test_ledger import latest, put, rows
+from test_ledger import ask, latest, put, rows
 from trial import StartCluster
 
 
@@ -16,6 +16,13 @@ def test_a_young_tensor_is_not_gathered_on_a_node_that_cannot_hold_it(start_clus
     hosts = (f"{i >> 16}.{i >> 8 & 255}.{i & 255}" for i in range(350_000))
     lines = "".join(f"20.{host},30.{host},443,{FIRST_HOUR},1\n" for host in hosts)
     latest(cluster, eventually("a 200", lambda: put(cluster, "p/0", lines).json().get("version")))
+    assert max(map(peak_bytes, cluster.nodes)) < 300 * MIB
+
+
+def test_nor_is_one_of_rank_1_whose_rows_are_mostly_padding(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(5, "--memory-limit-mb", 300, "--modes", 5, rank=1)
+    body = "mode1,mode2,mode3,mode4,mode5,value\n" + "".join(f"{i},{i},{i},{i},0,1\n" for i in range(320_000))
+    latest(cluster, eventually("a 200", lambda: ask(cluster, "PUT", "/v1/batches/p/0", body).json().get("version")))
     assert max(map(peak_bytes, cluster.nodes)) < 300 * MIB
 
 

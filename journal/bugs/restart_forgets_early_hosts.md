@@ -12,3 +12,10 @@ From a million cells on it does not, since each label of those bins takes a dens
 **Test:** `src/cp/rows_and_ids_test.cc`, `AnEarlyHostGetsItsRowAlthoughTheNotesWereLost`.
 
 **Cost:** That one round also fetches the rows that those bins name.
+
+**Two faults of that fix,** which a model testing it saw:
+
+- It held a dense row for every label of those bins at once. So the hosts are now taken in parts, each of about a tenth of a search's memory.
+  A part still holds all peers of its hosts, and so all sources of a flood on one victim.
+- A host's flows in many bins added up, so established hosts were noted too, and could push early ones off the list. The bar now rises with the number of bins.
+  The test is `EstablishedHostsAreNotRecalledAsEarly`.

@@ -1,5 +1,8 @@
 #include "cp/gather.h"
 
+#include <algorithm>
+
+#include "cp/search.h"
 #include "factors/redeal.h"
 
 namespace tidecp::cp {
@@ -21,8 +24,10 @@ bool should_gather(Context context, double pieces, const tensor::Cells& cells) {
   double labels = 0;
   for (const tensor::Labels& of_mode : cells.labels()) labels += of_mode.size();
   context.team.sum({&labels, 1});
-  const double bytes =
-      kRowCopies * labels * settings.rank * sizeof(float) + kBytesPerPiece * pieces;
+  // At a low rank the scouts' rows are the wider ones, and the model's are mostly padding.
+  const size_t width =
+      std::max<size_t>(settings.rank, search_scouts(settings.rank, cells.values()));
+  const double bytes = kRowCopies * labels * width * sizeof(float) + kBytesPerPiece * pieces;
   return context.team.agree(bytes <= settings.search_bytes);
 }
 

@@ -39,6 +39,10 @@ constexpr size_t kMostEarlyHosts = 1 << 15;  // That a member keeps in mind.
 constexpr double kMostCells = 0.02;
 constexpr double kFewCells = 100'000;
 
+// Early hosts are recalled in parts, whose dense rows take about this share of a search's memory.
+constexpr double kRecallShare = 0.1;
+constexpr double kMostRecallParts = 64;
+
 // The union of the members' sets, on each.
 template <class T>
 std::vector<T> united(Team& team, const std::set<T>& mine) {
@@ -103,18 +107,33 @@ void recall_early(Context context, Model& model, const tensor::Cells& all,
   context.team.sum({&forgot, 1});
   if (forgot == 0) return;
   const Key first = std::ranges::min(grown | std::views::values);
-  const Layout layout(
-      context, cells_of(all, context.settings.modes - 1, [&](Key bin) { return bin >= first; }));
-  Shards rows = layout.read(model);
-  layout.share(rows);
-  model.early = early_hosts(model, layout, rows);
+  const Settings& settings = context.settings;
+  const tensor::Cells later =
+      cells_of(all, settings.modes - 1, [&](Key bin) { return bin >= first; });
+  double labels = later.empty() ? 0 : later.label_count();
+  context.team.sum({&labels, 1});
+  const size_t width = std::max<size_t>(settings.rank, Matrix::kPadding);
+  const double bytes = labels * width * sizeof(float) / context.team.size();
+  const uint64_t parts = context.team.agree<uint64_t>(
+      1 + std::min(bytes / (kRecallShare * settings.search_bytes), kMostRecallParts));
+  for (const int mode : kHostModes) {
+    for (uint64_t part = 0; part < parts; ++part) {
+      const Layout layout(context, cells_of(later, mode, [&](Key host) {
+                            return hash(host, mode) % parts == part;
+                          }));
+      Shards rows = layout.read(model);
+      layout.share(rows);
+      model.early = early_hosts(model, layout, rows, {&mode, 1}, /*recalled=*/true);
+    }
+  }
 }
 
 }  // namespace
 
 std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
                                                           const Shards& rows,
-                                                          std::span<const int> modes) {
+                                                          std::span<const int> modes,
+                                                          bool recalled) {
   const Summary& summary = model.summary;
   const tensor::Cells& changes = layout.cells();
   if (changes.empty()) return model.early;
@@ -145,7 +164,8 @@ std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, co
       const float* row = known[mode].row(subset != nullptr ? (*subset)[i] : i).data();
       const double held =
           (Eigen::ArrayXf::Map(row, pulls.cols()).cast<double>().square() * weights * spread).sum();
-      const double bar = std::max(least, held / kMostKnown);
+      // Flows that a row holds already pull on it once for each of their bins.
+      const double bar = std::max(least, (recalled ? bins.size() : 1) * held / kMostKnown);
       for (size_t r = 0; r < pulls.cols(); ++r) {
         if (std::pow(double{pulls(i, r)}, 2) <= bar * weights[r]) continue;
         found.push_back(

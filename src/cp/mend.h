@@ -21,10 +21,11 @@ struct EarlyHost {
 inline constexpr std::array kHostModes{0, 1};
 
 // Local: the model's early hosts, and those in these modes of the layout's changes, which it has
-// yet to take in. `rows` are its shared rows.
+// yet to take in, or if they are `recalled` has taken in. `rows` are its shared rows.
 std::shared_ptr<const std::vector<EarlyHost>> early_hosts(const Model& model, const Layout& layout,
                                                           const Shards& rows,
-                                                          std::span<const int> modes = kHostModes);
+                                                          std::span<const int> modes = kHostModes,
+                                                          bool recalled = false);
 
 // Local: the components that have grown in the model's open bins, whose rows went from `before` to
 // `now`. A round that sees any leaves the model *unmended*.

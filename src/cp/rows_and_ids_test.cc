@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cp/fixtures_test.h"
+#include "cp/mend.h"
 
 namespace tidecp::cp {
 namespace {
@@ -62,8 +63,8 @@ Entries calls(uint64_t service, uint64_t first, uint64_t end, uint64_t hour) {
 }
 
 // Twelve services in twenty hours. The first has yet to begin the last hour.
-Replay before_a_service_begins(size_t members, double effort = 0.1) {
-  Replay replay({.settings = {.rank = 12, .effort = effort},
+Replay before_a_service_begins(size_t members, double effort = 0.1, double search_bytes = 1e18) {
+  Replay replay({.settings = {.rank = 12, .effort = effort, .search_bytes = search_bytes},
                  .values = tensor::Values::kBinary,
                  .members = members});
   Entries before(4);
@@ -88,14 +89,36 @@ TEST_P(RowsAndIdsTest, ANewHostThatComesBeforeItsPeersGetsItsRowWhenTheyCome) {
   }
 }
 
+// With little memory they are made again in several parts.
 TEST_P(RowsAndIdsTest, AnEarlyHostGetsItsRowAlthoughTheNotesWereLost) {
+  for (const double search_bytes : {1e18, 3e5}) {
+    Replay replay = before_a_service_begins(GetParam(), 0.1, search_bytes);
+    replay.round(calls(1, 60, 61, 19));
+    for (Replay::Member& member : replay.members()) member.model.early.reset();
+    replay.members().back().model.forgot_early = true;
+    refresh_now(replay);
+    for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
+    EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+  }
+}
+
+// The cells of all later bins are read then, and a host's flows in those add up.
+TEST_P(RowsAndIdsTest, EstablishedHostsAreNotRecalledAsEarly) {
   Replay replay = before_a_service_begins(GetParam());
-  replay.round(calls(1, 60, 61, 19));
+  replay.round(calls(1, 0, 60, 19));
+  Entries later(4);
+  for (uint64_t hour = 20; hour < 35; ++hour) {
+    for (uint64_t service = 2; service <= 12; ++service) later.append(calls(service, 0, 60, hour));
+  }
+  replay.ingest(later);
   for (Replay::Member& member : replay.members()) member.model.early.reset();
   replay.members().back().model.forgot_early = true;
-  refresh_now(replay);
-  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
-  EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 20));
+  for (const Replay::Member& member : replay.members()) {
+    EXPECT_FALSE(member.model.forgot_early);
+    if (!member.model.early) continue;
+    EXPECT_EQ(std::ranges::count(*member.model.early, key(2000), &EarlyHost::key), 0);
+  }
 }
 
 // With so little effort the tensor counts as large.
