@@ -40,6 +40,26 @@ def test_a_rotated_log_ends_with_all_that_the_live_one_has(site: Site, shared: l
     site.await_rows(range(10, 20), shared, shared)
 
 
+def test_a_dated_log_ends_with_all_that_the_next_has(site: Site) -> None:
+    os.utime(site.log("flows-2026010100.csv", range(10, 20), [1]), (1e9, 1e9))
+    log = site.log("flows-2026010101.csv", [1])
+    site.ingest(site.folder)
+    site.await_rows(range(10, 20), [1, 1])
+    site.append(log, site.rows([2, 3]))
+    site.ingest(site.folder)
+    site.await_rows(range(10, 20), [1, 1, 2, 3])
+
+
+@pytest.mark.parametrize("order", ["abc", "cba", "acd"])
+def test_logs_that_begin_alike_are_joined_with_no_headers(site: Site, order: str) -> None:
+    logs = {name: [1, *range(20 * i, 20 * i + 12)] for i, name in enumerate("abcd", 1)}
+    for name in "abc":
+        site.ingest(site.log(f"{name}.csv", logs[name]))
+    for _ in range(2):
+        site.ingest(site.log("all.csv", *(logs[name] for name in order)))
+        site.await_rows(*(logs[name] for name in {*"abc", *order}))
+
+
 def test_a_short_live_log_is_still_found_in_a_join(site: Site) -> None:
     site.log("flows.csv.1", range(10, 20))
     site.log("flows.csv", [1, 2])
@@ -52,6 +72,14 @@ def test_logs_of_one_hour_begin_with_the_same_busy_flows(site: Site) -> None:
     site.ingest(site.log("a.csv", [1, 2], range(100, 200)))
     site.ingest(site.log("b.csv", [1], range(200, 205), [2], range(205, 300)))
     site.await_rows([1, 2, 1, 2], range(100, 300))
+
+
+def test_a_log_of_one_hour_has_the_first_flows_of_one_that_waited(site: Site) -> None:
+    site.log("a.csv", [1, 2, 3, 4], range(100, 200))
+    site.log("c.csv", [4], range(10, 20))
+    site.ingest(site.folder)
+    site.ingest(site.log("b.csv", [1, 200, 2, 201, 3], range(202, 300)))
+    site.await_rows([1, 2, 3, 4] * 2, range(10, 20), range(100, 300))
 
 
 def test_a_log_with_seconds_is_refused_however_many_rows_were_put_in(site: Site) -> None:
@@ -82,12 +110,28 @@ def test_an_array_grows_from_one_flow(site: Site, indent: int | None) -> None:
         site.await_rows(range(1, size + 1))
 
 
-@pytest.mark.parametrize("digits", [3, 6, 9])
+@pytest.mark.parametrize("indent", [2, None], ids=["printed", "a line each"])
+@pytest.mark.parametrize("ports", [[1, 1], [1, 1, 1, 2], [1, 2, 1]], ids=str)
+@pytest.mark.parametrize("waits", [False, True], ids=["two-way", "one-way"])
+def test_an_array_of_one_flow_grows_by_equal_ones(
+    site: Site, indent: int | None, ports: list[int], waits: bool
+) -> None:
+    def array(*some: int) -> str:
+        flow = {"ts": 1767225600, "src": site.host, "dst": "::1", "sport": 123, "proto": "udp"}
+        objects = (json.dumps(flow | {"port": port}, indent=indent) for port in some)
+        return "[\n" + textwrap.indent(",\n".join(objects), "  ") + "\n]\n"
+
+    for text in (array(1), array(*ports), array(*ports), array(7, 8) + array(*ports)):
+        site.ingest("--strict", "--one-way" if waits else "--two-way", site.write("a.json", text))
+    site.await_rows(ports, [7, 8])
+
+
+@pytest.mark.parametrize("digits", [3, 6, 9, 11, 12])
 def test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row(site: Site, digits: int) -> None:
     def rows(*ports: int) -> str:
         return "".join(f"1767225600,{site.host},::1,{port}\n" for port in ports)
 
-    os.utime(site.write("flows-20260101.csv", rows(1, 2, 3) + "1767225600"[:digits]), (1767225600, 1767225600))
+    os.utime(site.write("flows-20260101.csv", rows(1, 2, 3) + "1767225600.25"[:digits]), (1767225600, 1767225600))
     site.write("flows-20260102.csv", rows(4, 5, 6))
     assert "line 4: " in site.ingest("--fields", "ts,src,dst,port", site.folder)
     site.await_rows(range(1, 7))
@@ -106,3 +150,21 @@ def test_a_one_way_flow_equals_the_first_of_a_part(site: Site, parts: str) -> No
     for _ in range(2):
         assert site.ingest(log) == ""
     site.await_rows(int(it) for it in parts if it.isdigit())
+
+
+@pytest.mark.xfail(strict=True, reason="the flow may begin a log that is joined, so the pairing starts over")
+def test_a_one_way_flow_equals_the_first_of_a_later_log(site: Site) -> None:
+    header = "ts,sa,da,sp,dp,pr\n"
+    one, two, three = (f"1767225600,{site.host},::1,40000,{port},udp\n" for port in (1, 2, 3))
+    call, answer = f"1767225600.1,::1,{site.host},123,123,udp\n", f"1767225600.2,{site.host},::1,123,123,udp\n"
+    site.ingest(site.write("a.csv", header + one + call + two + answer))
+    site.write("b.csv", header + two + three)
+    site.ingest(site.folder)
+    site.await_rows([1, 2, 2, 3])
+
+
+@pytest.mark.xfail(strict=True, reason="it exits with 0 while the row waits to be told from a known log")
+def test_a_follower_is_stopped_at_a_row_that_begins_another_log(site: Site) -> None:
+    site.ingest(site.log("a.csv", [1, 2, 3]))
+    with site.following(site.log("b.csv", [4, 5, 6, 1]), status=1):
+        site.await_rows(range(1, 7))

@@ -17,6 +17,7 @@ struct Flags {
   std::string time_zone = "UTC";
   double patience_seconds = 600;
   int modes = 0;
+  Duration look_up_round = ingest::kLookUpRound;
   bool strict = false;
   bool dry_run = false;
   bool progress = isatty(STDERR_FILENO) != 0;
@@ -64,9 +65,10 @@ ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& repo
     options.schema = flows::Schema::tensor(flags.modes);
     options.values = tensor::Values::kCount;
   }
-  const auto destination = flags.dry_run ? ingest::to_standard_output(options.schema)
-                                         : ingest::to_cluster(*cluster, options.schema,
-                                                              from_seconds(flags.patience_seconds));
+  const auto destination =
+      flags.dry_run ? ingest::to_standard_output(options.schema)
+                    : ingest::to_cluster(*cluster, options.schema,
+                                         from_seconds(flags.patience_seconds), flags.look_up_round);
   return ingest::ingest(flags.plan, watcher, *destination, report, stop);
 }
 
@@ -104,6 +106,7 @@ void run(Flags& flags) {
     if (plan.paths.size() > 1) {
       throw Error(Code::kInvalid, "--follow takes either files or standard input");
     }
+    flags.look_up_round = std::min(flags.look_up_round, from_seconds(flags.patience_seconds));
     flags.patience_seconds = kForEverSeconds;  // Its rows cannot be read again later.
   }
 

@@ -11,12 +11,11 @@ namespace {
 
 class ToCluster final : public Destination {
  public:
-  ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience)
-      : cluster_(cluster), schema_(schema), patience_(patience) {}
+  ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience, Duration round)
+      : cluster_(cluster), schema_(schema), patience_(patience), round_(round) {}
 
   std::vector<std::string> producers(const std::string& prefix) override {
-    const auto document =
-        cluster_.get_json("/v1/producers?prefix=" + client::percent_encode(prefix), patience_);
+    const auto document = get("/v1/producers?prefix=" + client::percent_encode(prefix));
     try {
       return boost::json::value_to<std::vector<std::string>>(document.at("producers"));
     } catch (const std::exception&) {
@@ -25,8 +24,7 @@ class ToCluster final : public Destination {
   }
 
   std::vector<Receipt> receipts(const std::string& producer) override {
-    const auto document =
-        cluster_.get_json("/v1/producers/" + client::percent_encode(producer), patience_);
+    const auto document = get("/v1/producers/" + client::percent_encode(producer));
     std::vector<Receipt> receipts;
     try {
       for (const boost::json::value& receipt : document.at("receipts").as_array()) {
@@ -44,9 +42,8 @@ class ToCluster final : public Destination {
 
   void require_all_before(const std::string& producer, uint64_t seq) override {
     if (seq == 0) return;
-    const auto document = cluster_.get_json(
-        fmt::format("/v1/producers/{}?receipts=false", client::percent_encode(producer)),
-        patience_);
+    const auto document =
+        get(fmt::format("/v1/producers/{}?receipts=false", client::percent_encode(producer)));
     boost::json::error_code absent;
     const boost::json::value* const last = document.find_pointer("/admitted/0/1", absent);
     if (last == nullptr || last->to_number<uint64_t>(absent) < seq - 1) {
@@ -65,9 +62,23 @@ class ToCluster final : public Destination {
   }
 
  private:
+  // One attempt may take all the time that it is given, on a connection that has gone dead.
+  boost::json::value get(std::string_view target) {
+    const Time deadline = std::chrono::steady_clock::now() + patience_;
+    for (Duration left = patience_;;) {
+      try {
+        return cluster_.get_json(target, std::min(left, round_));
+      } catch (const Error& error) {
+        left = deadline - std::chrono::steady_clock::now();
+        if (error.code() != Code::kUnavailable || left <= 0s) throw;
+      }
+    }
+  }
+
   client::Cluster& cluster_;
   const flows::Schema schema_;
   const Duration patience_;
+  const Duration round_;
 };
 
 class ToStandardOutput final : public Destination {
@@ -98,8 +109,8 @@ class ToStandardOutput final : public Destination {
 }  // namespace
 
 std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
-                                        Duration patience) {
-  return std::make_unique<ToCluster>(cluster, schema, patience);
+                                        Duration patience, Duration round) {
+  return std::make_unique<ToCluster>(cluster, schema, patience, round);
 }
 
 std::unique_ptr<Destination> to_standard_output(flows::Schema schema) {

@@ -42,9 +42,12 @@ class Destination {
                        const tensor::Entries& entries) = 0;
 };
 
-// Borrows `cluster`, and tries each request for up to `patience`.
+inline constexpr Duration kLookUpRound = 30s;
+
+// Borrows `cluster`, and tries each request for up to `patience`. A look-up that has had no
+// answer for `round` is made again.
 std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
-                                        Duration patience);
+                                        Duration patience, Duration round = kLookUpRound);
 
 // Prints the batches as one CSV table.
 std::unique_ptr<Destination> to_standard_output(flows::Schema schema);

@@ -26,6 +26,9 @@ struct Entry {
   std::optional<uint64_t> reply_digest;
   std::optional<uint64_t> own_name;  // It then has the name of the reply, instead of this.
 
+  // If it begins a JSON array, the name that the array had while no comma followed it. Else 0.
+  uint64_t name_alone = 0;
+
   // Lines to read in other ways. They stay with the entry, however far the log is read ahead.
   std::shared_ptr<const Excerpt> above;  // From its header on, if it begins a later part of a log.
   std::shared_ptr<const Excerpt> below;  // From it on, if it has the name of a known log.

@@ -134,17 +134,25 @@ class Ingest {
   }
 
   // A rotated file may end with the very flows that are all that its live log has so far.
+  // Where all the files of a log are named by date, the one that was written last is live.
   void name_live_logs(const std::vector<Source*>& due) {
-    std::map<std::string_view, std::vector<Source*>> rotated;
-    for (Source* const source : due) {
-      if (!source->file().is_live) rotated[source->file().log].push_back(source);
+    const auto recency = [](const Source* it) {
+      return std::tie(it->file().is_live, it->file().stamp.written, it->file().path);
+    };
+    std::map<std::string_view, const Source*> latest;
+    for (const auto& [id, source] : sources_) {
+      const Source*& live = latest[source.file().log];
+      if (live == nullptr || recency(live) < recency(&source)) live = &source;
     }
-    for (const auto& [id, live] : sources_) {
-      const auto earlier = rotated.find(live.file().log);
-      if (!live.file().is_live || earlier == rotated.end()) continue;
-      const auto glance = live.glance();
+    std::map<const Source*, std::vector<Source*>> rotated;
+    for (Source* const source : due) {
+      const Source* const live = latest.at(source->file().log);
+      if (source != live) rotated[live].push_back(source);
+    }
+    for (const auto& [live, earlier] : rotated) {
+      const auto glance = live->glance();
       if (!glance) continue;
-      for (Source* const source : earlier->second) source->precede(glance->opening.front().name);
+      for (Source* const source : earlier) source->precede(glance->opening.front().name);
     }
   }
 

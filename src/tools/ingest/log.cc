@@ -104,6 +104,7 @@ const Entry* Log::search(bool complete) {
     if (row.kind == Kind::kEntry) last_time_ = row.seconds;
     is_printed_ &= row.kind == Kind::kEntry;
     if (count(row) && admit(row, *line)) return &entry_;
+    opens_array_ |= row.kind == Kind::kNothing && line->ends_with('[');
     if (row.kind == Kind::kNothing && !line->empty() &&
         (*line == header_ || is_header(*line, options_))) {
       header_ = *line;
@@ -174,12 +175,12 @@ const Entry* Log::at_end(bool complete) {
 bool Log::admit(const Row& row, std::string_view line) {
   const ReadAhead::Parsed* const parsed = lines_->parsed();
   entry_ = parsed && parsed->row.kind == Kind::kEntry ? parsed->entry : entry_of(row, line, modes_);
-  if (std::exchange(is_printed_, false)) {
-    // Release 0.4.0 named a printed object by its last line alone, and clusters hold such names.
-    const uint64_t old_name = entry_.name;
-    entry_.name = printed_name(old_name);
-    if (known_ != nullptr && known_->contains(old_name)) entry_.name = old_name;
+  if (is_printed_) entry_.name = printed_name(entry_.name);
+  if ((opens_array_ || !first_name_) && line.ends_with("},")) {
+    const uint64_t name = entry_of(row, line.substr(0, line.size() - 1), modes_).name;
+    entry_.name_alone = is_printed_ ? printed_name(name) : name;
   }
+  is_printed_ = false;
   if (known_ != nullptr && known_->contains(entry_.name)) {
     // A log that is joined to this one must give the entries that it gave by itself. But where
     // headers mark the joins, this is an equal flow, which was not known at an earlier run.
@@ -195,6 +196,7 @@ bool Log::admit(const Row& row, std::string_view line) {
   ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
   if (verdict == Replies::Verdict::kReply) return false;
   if (!first_name_) first_name_ = entry_.name;
+  opens_array_ = false;
   entry_.line = lines_->number();
   entry_.is_whole = lines_->was_ended();
   entry_.follows_header = std::exchange(follows_header_, false);
@@ -209,6 +211,8 @@ bool Log::admit(const Row& row, std::string_view line) {
 
 // That of the last printed object, whose last line gives `name`.
 uint64_t Log::printed_name(uint64_t name) const {
+  // Release 0.4.0 named it by that line alone, and clusters hold such names.
+  if (known_ != nullptr && known_->contains(name)) return name;
   return checksum(std::string_view(unclosed_).substr(0, unclosed_.rfind('\n')), name);
 }
 
@@ -373,13 +377,6 @@ std::vector<Entry> Log::cut_forms(const Entry& entry) {
   std::vector<Entry> forms;
   if (entry.line == entry_.line && !starts_json(line_)) add_cut_forms(line_, forms);
   return forms;
-}
-
-std::vector<uint64_t> Log::names_as_last(const Entry& entry) const {
-  if (entry.line != entry_.line || !line_.ends_with("},")) return {};
-  const Row row{.cell = entry.cell, .seconds = entry.seconds};
-  const uint64_t name = entry_of(row, line_.substr(0, line_.size() - 1), modes_).name;
-  return {name, printed_name(name)};
 }
 
 std::vector<Entry> Log::left_out_forms() {

@@ -86,9 +86,6 @@ class Log {
   // What `entry` would have been had its line been cut short. Empty unless it is the last given.
   std::vector<Entry> cut_forms(const Entry& entry);
 
-  // The names that it would have had as the last object of a JSON array, with no comma after it.
-  std::vector<uint64_t> names_as_last(const Entry& entry) const;
-
   // The cut forms of the rows that were left out just before it, or before the end.
   std::vector<Entry> left_out_forms();
 
@@ -163,7 +160,8 @@ class Log {
   std::string header_;
   bool gave_entry_ = false;
   bool follows_header_ = false;
-  bool has_parts_ = false;  // A header has come below an entry.
+  bool opens_array_ = false;  // A bracket has come since the last entry.
+  bool has_parts_ = false;    // A header has come below an entry.
   uint64_t last_time_ = 0;
   bool ended_ = false;
   bool is_named_as_other_ = false;

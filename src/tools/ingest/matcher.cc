@@ -1,5 +1,7 @@
 #include "tools/ingest/matcher.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 namespace tidecp::ingest {
@@ -11,6 +13,12 @@ constexpr Duration kPipePatience = 10s;
 // A first line that may have been cut short gets a name apart, so that the whole line can later
 // find it, and never takes another log's first line for a part of itself.
 uint64_t unended(uint64_t name) { return mix(name); }
+
+// Those of the chains that it may begin.
+absl::InlinedVector<uint64_t, 4> names_of(const Entry& entry) {
+  if (entry.name_alone == 0) return {entry.name, unended(entry.name)};
+  return {entry.name, unended(entry.name), entry.name_alone, unended(entry.name_alone)};
+}
 
 }  // namespace
 
@@ -80,12 +88,9 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
   for (const Entry& form : forms) {
     if (starts_.known.contains(unended(form.name))) return fetch(unended(form.name));
   }
-  for (const uint64_t as_last : log_.names_as_last(first)) {
-    for (const uint64_t name : {as_last, unended(as_last)}) {
-      if (!starts_.known.contains(name)) continue;
-      Chain alone = fetch(name);
-      if (alone.next_seq == 1 && alone.unchecked.size() == 1) return alone;
-    }
+  for (const uint64_t name : {first.name_alone, unended(first.name_alone)}) {
+    if (first.name_alone == 0 || !starts_.known.contains(name)) continue;
+    if (Chain grown = fetch(name); !grown.unchecked.empty()) return grown;
   }
   const bool begins_log = chains_ == 0 || first.follows_header;
   for (const uint64_t name : begins_log ? log_.other_names(first) : std::vector<uint64_t>()) {
@@ -118,6 +123,7 @@ void Matcher::begin_chain(Chain chain) {
   }
   chain_ = std::move(chain);
   start_ = {chain_.producer, held_.front()};
+  own_rivals_.reset();
   ++chains_;
 }
 
@@ -144,14 +150,14 @@ Matcher::Step Matcher::place(bool complete) {
   }
   // A join would not find a chain that is named after a cut line, so the rest gets one of its own.
   const bool follows_cut_name = chain_.next_seq == 1 && chain_.matched == 1 &&
-                                chain_.name != start_.entry.name &&
-                                chain_.name != unended(start_.entry.name);
+                                !std::ranges::count(names_of(start_.entry), chain_.name);
   if (!is_placed_ && (first.follows_header || follows_cut_name)) {
     if (first.name != chain_.name && starts_.pending.contains(first.name)) return Step::kBlocked;
     enter(chain_for(first));
     return Step::kProgress;
   }
-  for (const uint64_t name : {first.name, unended(first.name)}) {
+  for (const uint64_t name : names_of(first)) {
+    if (!is_placed_ && name == chain_.name && try_own_rival(0)) return Step::kProgress;
     if (is_placed_ || name == chain_.name || !starts_.known.contains(name)) continue;
     if (starts_.pending.contains(name)) return Step::kBlocked;
     const auto seen = repeated_.find(name);
@@ -253,7 +259,10 @@ void Matcher::accept_trial() {
 Matcher::Step Matcher::mismatch(bool complete) {
   if (trial_ && (trial_was_chance(complete) || checked_.entries == 0)) return Step::kProgress;
   if (start_was_chance(complete)) return Step::kProgress;
-  if (chains_ == 1 && !fetch(chain_.name, rival_ + 1).unchecked.empty()) return Step::kRestart;
+  if (chains_ == 1 && chain_.name == start_.entry.name &&
+      !fetch(chain_.name, rival_ + 1).unchecked.empty()) {
+    return Step::kRestart;
+  }
 
   const uint64_t size = chain_.unchecked.front().entries;
   if (chain_.matched > 0 && checked_.entries == cursor_) {

@@ -94,6 +94,7 @@ class Matcher {
 
   // In matcher_chance.cc.
   void drop_trial();
+  bool try_own_rival(size_t from);
   bool trial_goes_on_otherwise(bool complete);
   bool is_of_one_second(size_t entries) const;
   bool trial_was_chance(bool complete);
@@ -127,6 +128,7 @@ class Matcher {
   std::optional<Chain> trial_;  // A known log that may begin at the first held entry.
   Chain fetched_;               // The same, as it was before any of it was compared.
   absl::flat_hash_map<uint64_t, Chain> repeated_;  // Logs whose first entry came up by chance.
+  std::optional<std::vector<Chain>> own_rivals_;   // The long ones of `chain_`, once looked up.
 
   std::deque<Entry> held_;  // Read, and not yet found to be sent or new.
   size_t cursor_ = 0;       // How many of them have been compared.

@@ -26,6 +26,16 @@ bool has_whole_minutes(const std::deque<Entry>& entries) {
   return std::ranges::all_of(entries, [](const Entry& it) { return it.seconds % 60 == 0; });
 }
 
+// The receipts from `first` on as one, up to where they have too many entries to match by chance.
+Receipt merged(const std::deque<Receipt>& receipts, size_t first) {
+  Receipt sum;
+  for (size_t i = first; i < receipts.size() && sum.entries < Pieces::kOpeningEntries; ++i) {
+    sum.entries += receipts[i].entries;
+    sum.digest += receipts[i].digest;
+  }
+  return sum;
+}
+
 bool holds_run(const std::deque<Entry>& entries, const Receipt& receipt) {
   uint64_t digest = 0;
   for (size_t i = 0; i < entries.size(); ++i) {
@@ -51,11 +61,32 @@ bool nearly_holds_run(const std::deque<Entry>& entries, size_t first, const Rece
 }  // namespace
 
 void Matcher::drop_trial() {
-  repeated_.try_emplace(trial_->name, std::move(fetched_));
+  if (trial_->name != chain_.name) repeated_.try_emplace(trial_->name, std::move(fetched_));
   trial_.reset();
   cursor_ = 0;
   checked_ = {};
   is_placed_ = true;
+}
+
+// The chain's first entry has come again, and may begin a rival that is joined to it. Logs repeat
+// their busy flows, so a short rival proves nothing. Returns whether one from `from` on is tried.
+bool Matcher::try_own_rival(size_t from) {
+  if (!own_rivals_) {
+    own_rivals_.emplace();
+    for (size_t number = 0;; ++number) {
+      if (number == chain_.rival) continue;
+      Chain rival = fetch(chain_.name, number);
+      if (rival.unchecked.empty()) break;
+      if (merged(rival.unchecked, 0).entries < Pieces::kOpeningEntries) continue;
+      own_rivals_->push_back(std::move(rival));
+    }
+  }
+  const auto next = std::ranges::lower_bound(*own_rivals_, from, {}, &Chain::rival);
+  if (next == own_rivals_->end()) return false;
+  trial_ = *next;
+  cursor_ = 0;
+  checked_ = {};
+  return true;
 }
 
 // All the trial's receipts match. But a few flows of one second stand for a whole log only if it
@@ -89,6 +120,10 @@ bool Matcher::is_of_one_second(size_t entries) const {
 // the chain.
 bool Matcher::trial_was_chance(bool complete) {
   const uint64_t name = trial_->name;
+  if (name == chain_.name) {
+    if (!try_own_rival(trial_->rival + 1)) drop_trial();
+    return true;
+  }
   const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
   if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1) {
     refuse_other_reading(*trial_, held_.front(), 1, complete);
@@ -151,10 +186,10 @@ void Matcher::refuse_other_reading(const Chain& chain, const Entry& first, size_
   const auto few = held_ | std::views::drop(second) | std::views::take(kFewEntries);
   const auto found = std::ranges::find(few, digest, &Entry::digest);
   if (found == few.end()) return;
-  // Logs whose times are cut to the minute do share their first, so the next batch must match too.
+  // Logs whose times are cut to the minute do share their first, so the next ones must match too.
   const size_t next = second + (found - few.begin()) + 1;
   if (has_whole_minutes(held_)) {
-    const Receipt& receipt = chain.unchecked[1];
+    const Receipt receipt = merged(chain.unchecked, 1);
     const size_t wanted = std::min(receipt.entries, kMaxHeldEntries) + next + kPutInEntries;
     if (!log_.is_pipe()) read_ahead(wanted, complete);
     if (!nearly_holds_run(held_, next, receipt)) return;

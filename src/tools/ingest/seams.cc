@@ -33,14 +33,20 @@ bool may_be_header(std::string_view line) {
 }
 
 // Whether the next file's `first` line begins with an epoch time as long as that of the row
-// `above`, and the `joined` line with a longer one. That would pass for a time in finer units.
+// `above`, and the `joined` line with a longer one, or with a fraction that holds all of that time.
+// Either would pass for a finer time.
 bool lengthens_time(std::string_view joined, std::string_view first, std::string_view above) {
   constexpr size_t kEpochDigits = 10;
   const auto digits = [](std::string_view line) {
     return std::min(line.find_first_not_of("0123456789"), line.size());
   };
+  const auto has_long_fraction = [&](std::string_view line) {
+    line.remove_prefix(digits(line));
+    return line.starts_with('.') && digits(line.substr(1)) >= kEpochDigits;
+  };
   return digits(above) >= kEpochDigits && digits(first) == digits(above) &&
-         digits(joined) > digits(above);
+         (digits(joined) > digits(above) ||
+          (has_long_fraction(joined) && !has_long_fraction(above) && !has_long_fraction(first)));
 }
 
 bool has_writer(const Watched& file) try {
