@@ -40,6 +40,14 @@ def test_a_rotated_log_ends_with_all_that_the_live_one_has(site: Site, shared: l
     site.await_rows(range(10, 20), shared, shared)
 
 
+def test_a_dated_log_ends_with_all_that_a_closed_one_has(site: Site) -> None:
+    for hour, ports in enumerate([[*range(10, 20), 1], [1], [2, 3]]):
+        os.utime(site.log(f"flows-202601010{hour}.csv", ports), (1e9, 1e9))
+    for _ in range(2):
+        site.ingest(site.folder)
+        site.await_rows(range(10, 20), [1, 1, 2, 3])
+
+
 def test_a_dated_log_ends_with_all_that_the_next_has(site: Site) -> None:
     os.utime(site.log("flows-2026010100.csv", range(10, 20), [1]), (1e9, 1e9))
     log = site.log("flows-2026010101.csv", [1])

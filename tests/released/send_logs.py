@@ -33,6 +33,13 @@ def pmacct(i: int, is_odd: bool) -> str:
     return json.dumps(ends | {"tcp_flags": ["SYN"], "ip_proto": "tcp", "timestamp_start": 1767225600 + i}) + "\n"
 
 
+def uptime(i: int, is_odd: bool) -> str:
+    first = "1970-01-03T07:00:00.000" if is_odd else f"2026-01-01T00:00:{i:02}.000"
+    times = {"type": "FLOW", "first": first, "received": "2026-01-01T00:01:00.000", "proto": 6}
+    ends = {"src_port": 40000, "dst_port": 443, "src4_addr": "10.0.0.1", "dst4_addr": f"10.1.0.{i}"}
+    return json.dumps(times | ends) + "\n"
+
+
 def zeek(i: int, is_odd: bool) -> str:
     ends = {"id.orig_h": "10.0.0.1", "id.orig_p": 40000, "id.resp_h": f"10.1.0.{i}", "id.resp_p": 443}
     more: dict[str, object] = (
@@ -50,6 +57,7 @@ KINDS = {
     "dash": (HEADER, nfdump("x,2026-01-01 00:00:{0:02},-,10.0.0.1,40000,10.1.0.{0},443,1,900")),
     "local_1970": received("1970-01-01 01:00:00"),
     "1969": received("1969-12-31 19:00:00"),
+    "uptime": ("", uptime),
     "pmacct": ("", pmacct),
     "silk": (
         "sIP|dIP|sPort|dPort|pro|flags|initialF|sTime|\n",
@@ -81,6 +89,10 @@ def logs() -> dict[str, str]:
             made[f"{kind}_{place}"] = header + "".join(row(i, i in odd) for i in range(8))
     row = KINDS["1970"][1]
     made["joined"] = "".join(HEADER + "".join(row(i, i in (4, 7)) for i in part) for part in (range(4), range(4, 10)))
+    made["many_parts"] = "".join(
+        HEADER + "".join(row(i, part < 5 and i in (1, 3)).replace("10.1.0.", f"10.1.{part}.") for i in range(4))
+        for part in range(40)
+    )
     # Its second row answers the first, but two minutes later.
     call = "x,2026-01-01 00:0{}:00,17,10.0.0.{},123,10.0.0.{},123,1,76\n"
     made["late"] = HEADER + "".join(
@@ -94,13 +106,23 @@ def main(program: str, url: str) -> None:
         with urllib.request.urlopen(f"{url}/v1/producers{path}") as reply:
             return json.load(reply)
 
+    def producers_of_parts(name: str, log: str) -> list[str]:
+        found = []
+        for number, part in enumerate(log.split(HEADER)[1:]):
+            sensor = f"part{number}_{name}"
+            command = [program, "ingest", "--url", url, "--sensor", sensor]
+            subprocess.run(command, input=HEADER + part, text=True, check=True)
+            found += [it.replace(sensor, name) for it in get(f"?prefix={sensor}-")["producers"]]
+        return found
+
     sent = {}
     for name, log in logs().items():
         subprocess.run([program, "ingest", "--url", url, "--sensor", name], input=log, text=True, check=True)
         rows = subprocess.check_output([program, "ingest", "--dry-run"], input=log, text=True).splitlines()
         receipts = {it: get(f"/{it}")["receipts"] for it in get(f"?prefix={name}-")["producers"]}
-        # The producers go in the order of the rows. Of two joined parts, the first is the shorter.
-        receipts = dict(sorted(receipts.items(), key=lambda pair: int(pair[1][-1]["entries"])))
+        # The producers go in the order of the rows. Each joined part is looked up by sending it alone.
+        if log.count(HEADER) > 1:
+            receipts = {it: receipts[it] for it in producers_of_parts(name, log)}
         sent[name] = {"log": log, "rows": rows, "receipts": receipts}
     lines = (f"{json.dumps(name)}: {json.dumps(it)}" for name, it in sent.items())
     Path(__file__).with_name("sent_logs.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")

@@ -16,6 +16,9 @@ namespace {
 constexpr uint64_t kLargeBytes = 2 << 20;
 constexpr size_t kLargeJobs = 16;
 
+// A larger file has more than the few flows that another may end with by chance.
+constexpr uint64_t kFewFlowsBytes = 16 << 10;
+
 // Lets files begin in turn, as far as their sizes allow.
 class Room {
  public:
@@ -83,7 +86,7 @@ class Ingest {
   void send(const std::vector<Source*>& due, const std::atomic<bool>& stop) {
     cluster_failed_ = false;
     if (std::ranges::any_of(due, &Source::starts_anew) && !learn_starts()) return;
-    name_live_logs(due);
+    name_later_logs(due);
     for (const std::vector<Source*>& wave : into_waves(due)) visit(wave, stop);
     starts_.unfinished = std::exchange(starts_.pending, {});
     for (const auto& [source, name] : std::exchange(names_, {})) {
@@ -133,24 +136,25 @@ class Ingest {
     }
   }
 
-  // A rotated file may end with the very flows that are all that its live log has so far.
-  // Where all the files of a log are named by date, the one that was written last is live.
-  void name_live_logs(const std::vector<Source*>& due) {
+  // A rotated file may end with the very flows that are all that the next file of its log has, or
+  // all that the last one has so far.
+  void name_later_logs(const std::vector<Source*>& due) {
     const auto recency = [](const Source* it) {
       return std::tie(it->file().is_live, it->file().stamp.written, it->file().path);
     };
-    std::map<std::string_view, const Source*> latest;
-    for (const auto& [id, source] : sources_) {
-      const Source*& live = latest[source.file().log];
-      if (live == nullptr || recency(live) < recency(&source)) live = &source;
-    }
+    std::map<std::string_view, std::vector<const Source*>> logs;
+    for (const auto& [id, source] : sources_) logs[source.file().log].push_back(&source);
+    for (auto& [log, files] : logs) std::ranges::sort(files, {}, recency);
     std::map<const Source*, std::vector<Source*>> rotated;
     for (Source* const source : due) {
-      const Source* const live = latest.at(source->file().log);
-      if (source != live) rotated[live].push_back(source);
+      const std::vector<const Source*>& files = logs.at(source->file().log);
+      const auto next = std::ranges::upper_bound(files, recency(source), {}, recency);
+      if (next == files.end()) continue;
+      rotated[files.back()].push_back(source);
+      if ((*next)->file().stamp.bytes <= kFewFlowsBytes) rotated[*next].push_back(source);
     }
-    for (const auto& [live, earlier] : rotated) {
-      const auto glance = live->glance();
+    for (const auto& [later, earlier] : rotated) {
+      const auto glance = later->glance();
       if (!glance) continue;
       for (Source* const source : earlier) source->precede(glance->opening.front().name);
     }

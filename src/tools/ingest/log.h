@@ -62,9 +62,9 @@ class Log {
   // Says whether its file has the name of one of Zeek's other logs.
   void expect_other_records(bool is_named_so) { is_named_as_other_ = is_named_so; }
 
-  // Names the live log that it was rotated from, which therefore is not joined into it.
-  void precede(std::optional<uint64_t> name) { live_name_ = name; }
-  bool precedes(uint64_t name) const { return live_name_ == name; }
+  // Names later files of the log that it was rotated from, which therefore are not joined into it.
+  void precede(Names names) { later_names_ = std::move(names); }
+  bool precedes(uint64_t name) const { return later_names_.contains(name); }
 
   void rewind();
 
@@ -137,7 +137,7 @@ class Log {
   const Lead lead_;
   const Names* const known_;
   bool is_cut_ = false;
-  std::optional<uint64_t> live_name_;
+  Names later_names_;
   std::optional<ReadAhead> lines_;
   std::unique_ptr<Format> format_;
   Replies replies_;

@@ -90,8 +90,8 @@ bool Matcher::try_own_rival(size_t from) {
 }
 
 // All the trial's receipts match. But a few flows of one second stand for a whole log only if it
-// has no more. Returns whether it is live and may get more, or its file has others than follow
-// here.
+// has no more. Returns whether it came later in the same rotation, or its file has others than
+// follow here.
 bool Matcher::trial_goes_on_otherwise(bool complete) {
   if (trial_->matched >= Pieces::kOpeningEntries || !is_of_one_second(cursor_)) return false;
   if (log_.precedes(trial_->name)) return true;

@@ -145,7 +145,7 @@ void Source::send(const std::atomic<bool>& stop) {
   input.end_with(edges_.suffix);
   input.test_gzip();
   log.expect_cut(edges_.is_cut);
-  log.precede(live_name_);
+  log.precede(later_names_);
   log.expect_other_records(is_other_zeek_log(file_.path));
 
   const Writer writer = input.writer();
@@ -197,7 +197,7 @@ void Source::begin_again() {
   forget_unsent();
   now_ = reported_ = {.files = now_.files};
   edges_ = {};
-  live_name_.reset();
+  later_names_.clear();
   closed_at_ = caught_up_at_ = std::nullopt;
   is_lead_fixed_ = false;
   faults_told_.clear();

@@ -26,8 +26,8 @@ class Source {
   // The next visit is the last, and reads the file to its end.
   void finish() { is_last_visit_ = true; }
 
-  // Names the live log that the file was rotated from.
-  void precede(uint64_t name) { live_name_ = name; }
+  // Names a later file of the same log.
+  void precede(uint64_t name) { later_names_.insert(name); }
 
   const Watched& file() const { return file_; }
   bool is_blocked() const;
@@ -68,7 +68,7 @@ class Source {
   Edges edges_;
   bool is_lead_fixed_ = false;
   bool is_last_visit_ = false;
-  std::optional<uint64_t> live_name_;
+  Log::Names later_names_;
   std::unique_ptr<Open> open_;
   std::optional<Stamp> caught_up_at_;
   std::optional<Stamp> closed_at_;
