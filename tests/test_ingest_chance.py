@@ -176,3 +176,12 @@ def test_a_follower_is_stopped_at_a_row_that_begins_another_log(site: Site) -> N
     site.ingest(site.log("a.csv", [1, 2, 3]))
     with site.following(site.log("b.csv", [4, 5, 6, 1]), status=1):
         site.await_rows(range(1, 7))
+
+
+@pytest.mark.xfail(strict=True, reason="it is also a log that repeats its busy flows")
+def test_a_short_log_is_joined_to_one_that_begins_alike(site: Site) -> None:
+    logs = [1, *range(10, 20)], [1, 2, 3]
+    for name, ports in zip("ab", logs, strict=True):
+        site.ingest(site.log(f"{name}.csv", ports))
+    site.ingest(site.log("all.csv", *logs))
+    site.await_rows(*logs)

@@ -6,6 +6,6 @@
 
 **Cause:** A log is named by its first line, and the comma that now follows the object changed the name. Clusters hold such names, so their formula stays.
 
-**Fix:** An object that begins no known log is also looked for without its comma, as a log of that one entry. The rest gets a producer of its own, as after a cut first line.
+**Fix:** An array's first object is also looked for without its comma, and the array keeps that producer. A producer of its own for the rest [lost rows](array_of_one_flow_swallows_its_repeats.md).
 
 **Test:** `test_an_array_grows_from_one_flow` in `tests/test_ingest_chance.py`.
