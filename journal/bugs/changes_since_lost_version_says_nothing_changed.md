@@ -12,6 +12,6 @@ the backup's last version.
 
 **Test:** `test_the_changes_since_a_version_that_a_restore_undid_are_refused` in `tests/test_copies.py`.
 
-**Cost:** Two numbers in the ledger for each resume. Jumps from before protocol 5 are not known.
+**Cost:** Two numbers in the ledger for each resume. Jumps from before protocol 5 [need another rule](changes_since_false_after_restore_of_old_backup.md).
 
 **Wrong guess:** That `kGone` would do. For `latest` it becomes 503, and the client would ask again for ever.

@@ -47,8 +47,8 @@ serve::Coverage VersionView::coverage(Version known) const {
   return locked(env_, [&] { return reads_.coverage(published_->version, known); });
 }
 
-bool VersionView::was_skipped(Version version) const {
-  return locked(env_, [&] { return reads_.site().ledger.state().was_skipped(version); });
+bool VersionView::may_be_skipped(Version version) const {
+  return locked(env_, [&] { return reads_.site().ledger.state().may_be_skipped(version); });
 }
 
 serve::Staleness VersionView::staleness() const {

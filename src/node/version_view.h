@@ -14,7 +14,7 @@ class VersionView final : public serve::View {
 
   const serve::VersionInfo& info() const override { return *info_; }
   serve::Coverage coverage(Version known) const override;
-  bool was_skipped(Version version) const override;
+  bool may_be_skipped(Version version) const override;
   serve::Staleness staleness() const override;
   std::optional<std::vector<float>> row(int mode, Key key) const override;
   std::unique_ptr<serve::FactorPages> open_factor(int mode) const override;

@@ -112,6 +112,9 @@ TEST_F(Api, GivesEachFailureItsStatus) {
                                                {"42/lookup/10.9.9.9", 404},
                                                {"42/lookup/nonsense", 400},
                                                {"42/changes", 400},
+                                               {"42/changes?since=43", 400},
+                                               {"latest/changes?since=43", 400},
+                                               {"latest/changes?since=43&allow_stale=true", 503},
                                                {"latest/pin", 405},
                                                {"42/nothing", 404}};
   for (const auto& [path, status] : statuses) {

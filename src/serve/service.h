@@ -103,8 +103,8 @@ class View {
   // If an earlier version is `known`, the producers that are the same in both may be left out.
   virtual Coverage coverage(Version known) const = 0;
 
-  // Whether a resume jumped over that number, which a history that is lost may have used.
-  virtual bool was_skipped(Version version) const = 0;
+  // Whether a resume may have jumped over that number, which a history that is lost may have used.
+  virtual bool may_be_skipped(Version version) const = 0;
 
   // Nothing for a label that the version has not seen.
   virtual std::optional<std::vector<float>> row(int mode, Key key) const = 0;

@@ -98,14 +98,21 @@ void unpin(Service& service, Call& call) {
 void get_changes(Service& service, Call& call) {
   const std::optional<Version> since = call.integer("since");
   if (!since) throw Error(Code::kInvalid, "name the earlier version, as in ?since=40");
-  const auto view = service.view(call.query());
-  if (view->was_skipped(*since)) {
+  const Query query = call.query();
+  const auto view = service.view(query);
+  const VersionInfo& info = view->info();
+  if (view->may_be_skipped(*since)) {
     // Unlike lost rows, this is not mended by the next version, so it is 410 for `latest` too.
-    throw Rejection(410, fmt::format("a resume skipped version {}, so it is not of this history: "
-                                     "read the components anew",
+    throw Rejection(410, fmt::format("version {} is not known to be of this history, which a "
+                                     "resume has renumbered: read the components anew",
                                      *since));
   }
-  const VersionInfo& info = view->info();
+  if (*since > info.version) {
+    // A stale node may yet catch up. A current one has never had that version.
+    const bool may_lag = !query.version && query.allow_stale;
+    throw Error(may_lag ? Code::kUnavailable : Code::kInvalid, "since={} is later than version {}",
+                *since, info.version);
+  }
   call.reply(*view, json::object{{"version", info.version},
                                  {"since", *since},
                                  {"born", born_after(info, *since)},

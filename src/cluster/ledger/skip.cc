@@ -6,7 +6,6 @@ namespace tidecp::ledger {
 namespace {
 
 constexpr uint64_t kNumbersPerSecond = 1'000'000;
-constexpr uint64_t kLeastGap = 1'000'000'000;
 
 // A node that has just started may not have applied the last few versions in its log.
 constexpr uint64_t kUnappliedVersions = 100'000;

@@ -12,6 +12,8 @@
 
 namespace tidecp::ledger {
 
+constexpr uint64_t kLeastGap = 1'000'000'000;
+
 // Whether a clock that says so may be right.
 bool is_plausible(int64_t wall_seconds);
 

@@ -33,6 +33,19 @@ void trace_components(const Published& before, Published& next) {
   next.retired = Shared(std::move(retired));
 }
 
+// Some of the numbers that this history has surely published.
+std::vector<Version> known_versions(const State& state) {
+  std::vector<Version> known{state.later.first_of_level5.value_or(0)};
+  for (const auto& [after, before] : state.later.jumps) known.push_back(before);
+  for (const auto& [version, retained] : state.versions) known.push_back(version);
+  if (const Published* latest = state.latest()) {
+    known.insert(known.end(), latest->born.begin(), latest->born.end());
+    for (const auto& [id, born, retired] : *latest->retired)
+      known.insert(known.end(), {born, retired});
+  }
+  return known;
+}
+
 }  // namespace
 
 State::Later State::Later::read(wire::Reader& reader) {
@@ -47,9 +60,16 @@ const Published* State::latest() const {
   return versions.empty() ? nullptr : &*versions.rbegin()->second.published;
 }
 
-bool State::was_skipped(Version version) const {
+bool State::may_be_skipped(Version version) const {
   const auto jump = later.jumps.upper_bound(version);
-  return jump != later.jumps.end() && jump->second < version;
+  if (jump != later.jumps.end() && jump->second < version) return true;
+  if (version == 0 ||
+      version >= std::min(least_version, later.first_of_level5.value_or(least_version)))
+    return false;
+  // Earlier jumps were not noted. None lies below a number that is too small to follow one.
+  return std::ranges::none_of(known_versions(*this), [&](Version known) {
+    return version == known || (version < known && known < kLeastGap);
+  });
 }
 
 std::optional<uint64_t> State::window_end() const {

@@ -115,7 +115,8 @@ struct State {
   const Published* latest() const;
   Version latest_version() const { return versions.empty() ? 0 : versions.rbegin()->first; }
   Version next_version() const { return std::max(latest_version() + 1, least_version); }
-  bool was_skipped(Version version) const;
+  // Whether a resume jumped over that number, or one from before kLevel5 may have.
+  bool may_be_skipped(Version version) const;
   StripeNumber published_through() const { return versions.empty() ? 0 : latest()->through; }
   // Whether a load has saved cells that no version has yet. The latest version's own cells can then
   // not be rebuilt.

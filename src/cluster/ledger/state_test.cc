@@ -52,6 +52,32 @@ TEST_F(StateTest, OneRecordPublishesAVersionAndAdmitsIntoTheNext) {
   EXPECT_EQ(state_.pending_entries, 1);
 }
 
+TEST_F(StateTest, AVersionThatAResumeSkippedUnderTheOldProtocolIsNotVouchedFor) {
+  state_.roster.members.at(2).protocol = kLevel5 - 1;
+  const auto publish_next = [&] {
+    apply(Advance{Publication{state_.attempt, state_.next_version(), 0, {}, {.columns = {{7}}}}});
+    return state_.latest_version();
+  };
+  for (int turn = 0; turn < 3; ++turn) publish_next();
+  EXPECT_FALSE(state_.may_be_skipped(2));
+  apply(Skip{2'000'000'000});
+  const Version after = publish_next();
+  apply(Advance{.expire = {1, 2}});
+  EXPECT_FALSE(state_.may_be_skipped(2));
+  EXPECT_TRUE(state_.may_be_skipped(4));
+
+  publish_next();
+  apply(Boot{2, 202});
+  publish_next();
+  apply(Advance{.expire = {3, after, after + 1}});
+  for (const Version kept : {Version{0}, Version{1}, after, after + 1, after + 2})
+    EXPECT_FALSE(state_.may_be_skipped(kept)) << kept;
+  apply(Skip{2'000'000'000});
+  publish_next();
+  for (const Version undone : {Version{4}, after - 1, after + 3})
+    EXPECT_TRUE(state_.may_be_skipped(undone)) << undone;
+}
+
 TEST_F(StateTest, OnlyAGenericTensorThatHasHadNoBatchIsCutInsideFibres) {
   EXPECT_EQ(state_.later.atom, Atom::kFibre);
   state_.settings->schema = flows::Schema::tensor(3);
