@@ -165,6 +165,16 @@ TEST_F(CapacityTest, SoDoesThatOfANodeThatWasStoppedFirst) {
   EXPECT_FALSE(have_room_without(3, state_, reports_));
 }
 
+TEST_F(CapacityTest, AndThatOfANodeThatIsBackAndHasNoTilesYet) {
+  found({1000, 1000, 1000, 1000}, 3);
+  measure(467, 3000);
+  EXPECT_TRUE(have_room_without(3, state_, reports_));
+  measure(800, 3000);
+  EXPECT_FALSE(have_room_without(3, state_, reports_));
+  apply(ledger::SparingAttempt{{all_}, {3}});
+  EXPECT_TRUE(have_room_without(3, state_, reports_));
+}
+
 TEST_F(CapacityTest, AFullClusterCanLoseAMemberThatAddedNoRoom) {
   found({1000, 1000, 1000, 1000, 1000}, 5);
   measure(500, 3000);

@@ -43,9 +43,10 @@ bool have_disk_without(NodeId node, const ledger::State& state, const Reports& r
 
 bool have_room_without(NodeId node, const ledger::State& state, const Reports& reports) {
   if (!is_staying(node, state)) return true;
-  // The room for a later failure counts on a voter that is away, unless it would get no tiles.
-  const bool is_awaited = !state.is_worker(node) && state.roster.find(node)->voter &&
-                          !state.later.spared_away.contains(node);
+  // The room for a later failure counts on a voter that has no tiles now, unless it would get none.
+  const bool is_spared =
+      state.later.spared.contains(node) || state.later.spared_away.contains(node);
+  const bool is_awaited = state.is_drained(node) && state.roster.find(node)->voter && !is_spared;
   if (state.is_drained(node) && !is_awaited) return true;
   std::vector<NodeId> staying;
   uint32_t fewest = 0;
@@ -77,8 +78,11 @@ bool can_recode_without(NodeId node, const ledger::State& state, const Reports& 
     bytes += receipt.bytes;
     freed_bytes += receipt.bytes / receipt.k;
   }
-  // Other nodes that are away may come back.
-  const fragments::NodeSet& takers = state.is_worker(node) ? voters : staying;
+  // The writers do not wait for nodes that are away.
+  fragments::NodeSet takers;
+  for (const NodeId voter : (state.is_worker(node) ? voters : staying).list()) {
+    if (state.is_worker(voter)) takers.insert(voter);
+  }
   const uint32_t most_k = choose_k(takers, configurations, fragments::Patience::kThorough);
   for (uint32_t k = most_k; k > 0; --k) {
     const uint64_t each = bytes / k;

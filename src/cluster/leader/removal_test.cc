@@ -52,6 +52,13 @@ TEST_F(RemovalTest, OthersMustHaveRoomToWriteAroundAFullDisk) {
   EXPECT_TRUE(last_can_go({0, 300, 300, 300}));
 }
 
+TEST_F(RemovalTest, ANodeThatIsDownTakesNoFragments) {
+  hold(4, 3, 100 * kMiB);
+  state_.workers = Shared(std::vector<NodeId>{1, 2, 3});
+  EXPECT_FALSE(last_can_go({1000, 200, 200, 200}));
+  EXPECT_TRUE(last_can_go({0, 300, 300, 300}));
+}
+
 TEST_F(RemovalTest, WhatStaysSafeNeedsNoRoom) {
   hold(5, 3, 100 * kMiB);
   EXPECT_TRUE(last_can_go({0, 0, 0, 0, 0}));
