@@ -230,7 +230,7 @@ void Driver::heed_protocol() {
   if (protocol >= kLevel5) {
     if (storage_.shut_out_last_release()) raft_->rewrite();
   } else if (protocol != 0) {
-    env_.witness().hand_back();
+    storage_.let_in_last_release();
   }
 }
 

@@ -50,6 +50,10 @@ struct Testimony {
   wire::Added<uint64_t> generation;
 };
 
+Bytes for_last_release(const Testimony& testimony) {
+  return wire::encode(std::pair(testimony.chain, testimony.soundness));
+}
+
 std::optional<Testimony> decode_testimony(const std::optional<Bytes>& bytes) {
   try {
     return bytes ? std::optional(wire::decode<Testimony>(*bytes)) : std::nullopt;
@@ -194,6 +198,14 @@ bool Storage::shut_out_last_release() {
   return !std::exchange(shuts_out_last_release_, true);
 }
 
+void Storage::let_in_last_release() {
+  Witness& witness = env_.witness();
+  if (witness.is_borrowed()) return;
+  const std::optional<Testimony> own = decode_testimony(witness.read());
+  if (own) witness.write(for_last_release(*own));
+  witness.hand_back();
+}
+
 bool Storage::is_intact() {
   if (end_ == 0) return true;
   const uint64_t generation = generation_;
@@ -216,8 +228,8 @@ bool Storage::is_intact() {
 void Storage::testify(Soundness soundness) {
   if (soundness == Soundness::kDamaged) return;
   Witness& witness = env_.witness();
-  witness.write(witness.is_borrowed() ? wire::encode(std::pair(chain_, soundness))
-                                      : wire::encode(Testimony{chain_, soundness, {generation_}}));
+  const Testimony testimony{chain_, soundness, {generation_}};
+  witness.write(witness.is_borrowed() ? for_last_release(testimony) : wire::encode(testimony));
 }
 
 void Storage::append(const Update& update) {

@@ -36,6 +36,9 @@ class Storage {
   // writes anything. Returns whether that is news.
   bool shut_out_last_release();
 
+  // Release 0.4.0 may run on this folder again, so it gets the witness, in the form that it reads.
+  void let_in_last_release();
+
   // Whether a start would find all that was written. It reads from the device, and may run beside a
   // write. If not, a write with a snapshot mends the log.
   bool is_intact();

@@ -29,6 +29,7 @@ class Bench {
   // Returns which of states() was found, or states().size() if none of them.
   size_t boot(bool trusts_reboots = false) {
     machine().start([=, this](Env& env) {
+      env_ = &env;
       storage_ = std::make_shared<Storage>(env, trusts_reboots);
       model_ = storage_->load();
       return storage_;
@@ -72,6 +73,16 @@ class Bench {
     });
   }
 
+  // The witness as release 0.4.0 would find it.
+  Bytes hand_back() {
+    Bytes witness;
+    world_.call(0, [&] {
+      storage_->let_in_last_release();
+      witness = env_->witness().read().value();
+    });
+    return witness;
+  }
+
   bool is_intact() {
     bool intact = false;
     world_.call(0, [&] { intact = storage_->is_intact(); });
@@ -95,6 +106,7 @@ class Bench {
   uint64_t draw(uint64_t bound) { return world_.random().next() % bound; }
 
  private:
+  Env* env_ = nullptr;
   std::shared_ptr<Storage> storage_;
   Write model_;
   bool fresh_ = true;
@@ -286,6 +298,16 @@ TEST(Storage, GoesOnWhenOthersHaveFilledTheDisk) {
   });
   bench.machine().lose_power();
   EXPECT_EQ(bench.boot(), 2001);
+}
+
+TEST(Storage, AWitnessThatIsHandedBackHasTheOldFormBeforeAnyWrite) {
+  Bench bench(1);
+  bench.write(3);
+  const auto [chain, soundness] = wire::decode<std::pair<uint64_t, Soundness>>(bench.hand_back());
+  EXPECT_EQ(soundness, Soundness::kSound);
+  bench.machine().crash();
+  bench.boot();
+  EXPECT_EQ(bench.soundness(), Soundness::kSound);
 }
 
 }  // namespace
