@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint32_t kFormat = 1;
 
-// A reader of one share reads its whole bundle.
-constexpr size_t kBundleBytes = 8 << 20;
 constexpr size_t kSegmentBytes = 2 << 20;
 
 // A share is read whole only if that leaves a node within this part of its limit. It takes up to
@@ -206,17 +204,30 @@ void Keeper::insist_on_room(Version version) const {
   }
 }
 
-// Nothing else would free what was written, since full disks take no checkpoint.
+// Nothing else would free what was written, since full disks and idle clusters take no checkpoint.
 void Keeper::write_or_discard(Version version) {
-  std::optional<Error> no_room;
+  std::erase_if(discarded_, [&](Version it) { return !state_.versions.contains(it); });
+  unrecorded_era_.reset();
+  std::optional<Error> failure;
   try {
     return write(version);
   } catch (const Error& error) {
-    if (error.code() != Code::kFull) throw;
-    no_room = error;
+    const bool leaves_bundles = unrecorded_era_ && *unrecorded_era_ >= state_.oldest_era;
+    if (error.code() != Code::kFull && !leaves_bundles) throw;
+    failure = error;
   }
+  discarded_.insert(version);
   site_.ledger.propose(ledger::Discard{});
-  throw Error(*no_room);
+  throw Error(*failure);
+}
+
+// A discard voids all that others are writing too, so a lost share must not cause one at each try.
+void Keeper::insist_on_shares(const versions::Location& location) const {
+  const Range first{0, 0};
+  for (const NodeId owner : *location.workers) {
+    if (!site_.holder.find(location.version, location.attempt, owner))
+      site_.reader.fetch(location, owner, {&first, 1});
+  }
 }
 
 void Keeper::write(Version version) {
@@ -226,6 +237,7 @@ void Keeper::write(Version version) {
   location.is_away = [this](NodeId node) { return state_.roster.find(node) == nullptr; };
   writing_ = version;
   hold_at_ = env_.now() + ledger::kUnpinnedLife / 3;
+  if (discarded_.contains(version)) insist_on_shares(location);
   ledger::Keep record{version};
   const Shared<findings::Book> book =
       state_.lists_findings_of(version) ? excerpt(*state_.findings, version) : findings_of(version);
@@ -236,8 +248,9 @@ void Keeper::write(Version version) {
     const Range all{0, ~Position{0}};
     shares[owner] = here ? *here : site_.reader.fetch(location, owner, {&all, 1});
     bytes += shares[owner].bytes();
-    if (bytes >= kBundleBytes || owner == location.workers->back()) {
+    if (bytes >= site_.options.pin_bundle_bytes || owner == location.workers->back()) {
       record.bundles.push_back(write_bundle(owner, std::exchange(shares, {})));
+      unrecorded_era_ = record.bundles.back().receipt.era;
       bytes = 0;
     } else if (env_.now() >= hold_at_) {
       note_progress();
@@ -247,6 +260,7 @@ void Keeper::write(Version version) {
     record.bundles.push_back(
         write_bundle(ledger::Bundle::kFindings, StoredFindings(*book, book->details())));
   }
+  unrecorded_era_.reset();
   site_.ledger.propose(record);
   const auto kept = state_.later.kept.find(version);
   if (kept == state_.later.kept.end() ||

@@ -43,6 +43,7 @@ class Keeper {
   void write_forever();
   void insist_on_room(Version version) const;
   void write_or_discard(Version version);
+  void insist_on_shares(const versions::Location& location) const;
   void write(Version version);
   template <class Content>
   ledger::Bundle write_bundle(NodeId last_owner, const Content& content);
@@ -72,6 +73,8 @@ class Keeper {
   Version writing_ = 0;
   Time hold_at_;  // When that version must be pinned, lest it expire before it is written.
   uint64_t progress_ = 0;
+  std::optional<fragments::Era> unrecorded_era_;  // Of the last bundle that this write has stored.
+  std::set<Version> discarded_;  // Versions of which a write has failed part of the way.
 
   const uint64_t memory_limit_bytes_;
   const uint64_t cache_bytes_;       // For the findings that it has read back.

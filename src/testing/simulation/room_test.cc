@@ -29,6 +29,24 @@ class Room : public Scenario {
     ASSERT_TRUE(world().run_until([&] { return state().roster.find(node) == nullptr; }, 2min));
     cluster().retire(node);
   }
+
+  // Of four nodes. The pin is named "old", and both holders of the last share are gone.
+  Version pin_a_lost_version() {
+    const Version lost = state().latest_version();
+    ask_to_remove(3);
+    await_removal(3);
+    cluster().stop(0, true);
+    drive(0).wipe();
+    cluster().start(0);
+    const auto is_pinned = [&] {
+      cluster().ask(1, [&](node::Node& node) {
+        node.ledger().propose(ledger::PinVersion{lost, {1h, "old"}});
+      });
+      return state().pins.contains("old");
+    };
+    EXPECT_TRUE(world().run_until(is_pinned, 10s, 100ms));
+    return lost;
+  }
 };
 
 TEST_F(Room, ANodeWhoseWritesFailIsNotUp) {
@@ -132,18 +150,7 @@ TEST_F(Room, APinWhoseRowsWentWithARemovedNodeHoldsUpNoOther) {
   Plan plan = calm_plan(4);
   plan.producers = 0;
   found(plan);
-  const Version lost = state().latest_version();
-  ask_to_remove(3);
-  await_removal(3);
-  cluster().stop(0, true);
-  drive(0).wipe();
-  cluster().start(0);
-  const auto is_pinned = [&] {
-    cluster().ask(
-        1, [&](node::Node& node) { node.ledger().propose(ledger::PinVersion{lost, {1h, "old"}}); });
-    return state().pins.contains("old");
-  };
-  ASSERT_TRUE(world().run_until(is_pinned, 10s, 100ms));
+  const Version lost = pin_a_lost_version();
   for (int turn = 0; turn < 6; ++turn) {
     demand_progress(cluster(), clients(), {1, 2});
     world().run_for(4s);
@@ -152,6 +159,22 @@ TEST_F(Room, APinWhoseRowsWentWithARemovedNodeHoldsUpNoOther) {
     EXPECT_LT(world().now() - began, 5s);
   }
   EXPECT_FALSE(state().later.kept.contains(lost));
+  cluster().ask(1, [](node::Node& node) { node.unpin("old"); });
+}
+
+TEST_F(Room, APinWhoseLastShareIsLostLeavesNoFragmentsAndStopsDiscarding) {
+  Plan plan = calm_plan(4);
+  plan.producers = 0;
+  plan.options.engine.pin_bundle_bytes = 0;
+  found(plan);
+  const Version lost = pin_a_lost_version();
+  world().run_for(3min);
+  const size_t before = fragment_bytes(1);
+  const fragments::Era era = state().oldest_era;
+  world().run_for(3min);
+  EXPECT_FALSE(state().later.kept.contains(lost));
+  EXPECT_LE(fragment_bytes(1), before);
+  EXPECT_EQ(state().oldest_era, era);
   cluster().ask(1, [](node::Node& node) { node.unpin("old"); });
 }
 
