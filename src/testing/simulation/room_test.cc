@@ -35,6 +35,11 @@ class Room : public Scenario {
     const Version lost = state().latest_version();
     ask_to_remove(3);
     await_removal(3);
+    // Until the others have learnt of it, they need a quorum of the four too.
+    const auto knows = [&](NodeId node) {
+      return cluster().ledger(node)->state().roster.find(3) == nullptr;
+    };
+    EXPECT_TRUE(world().run_until([&] { return knows(1) && knows(2); }, 10s));
     cluster().stop(0, true);
     drive(0).wipe();
     cluster().start(0);
