@@ -11,7 +11,8 @@ A contest that finds one scan then gains too little for the search to go on.
 
 **Fix:** *Fine contests.* One pass sums what is missed along every fiber, into a hashed table. A second keeps the 50,000 cells with the largest sums, and all seeds are drawn by fiber among those.
 They are held at any fit and any number of rows, if light patterns could matter, and go on while they gain 2% of the allowance. Both scenes then had 1.000.
+Looks missed such scans too, and opened the gate at 0.893 in a tensor of 2.5 million cells. So they add such seeds to their own.
 
 **Test:** `src/cp/light_patterns_test.cc`.
 
-**Cost:** A model with such weak components pays two more passes and one more party of scouts in nearly every full refresh, and 16 MB. The rules for random contests are as they were.
+**Cost:** A model with such weak components pays two more passes and one more party of scouts in nearly every full refresh and in every look, and 16 MB. The rules for random contests are as they were.

@@ -61,8 +61,12 @@ double look_for_rivals(Context context, const Miniature& miniature, const Model&
   Shards explained = layout.read(model);
   layout.share(explained);
   const Party party(search_scouts(summary.ids.size(), layout.cells().values()), context.settings);
-  const std::vector<Seed> seeds =
-      draw_seeds(layout, search_sample(layout, seed), explained, party.seeds, seed);
+  const tensor::Cells sample = search_sample(layout, seed);
+  std::vector<Seed> seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
+  if (!mixed && context.team.agree(fineness_for(summary) > kUsualFineness)) {
+    const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
+    seeds.insert(seeds.end(), fine.begin(), fine.end());
+  }
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const PerMode grams = unflattened(summary.grams, summary.ids.size());
   const Weights& weights = miniature.weights();
