@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Cluster
+from promises.nemesis import Cluster, eventually
 from sensor import HEADER, Site
 
 
@@ -185,3 +185,10 @@ def test_a_short_log_is_joined_to_one_that_begins_alike(site: Site) -> None:
         site.ingest(site.log(f"{name}.csv", ports))
     site.ingest(site.log("all.csv", *logs))
     site.await_rows(*logs)
+
+
+@pytest.mark.xfail(strict=True, reason="it is also an earlier state of the longer log")
+def test_a_short_log_equals_the_start_of_another(site: Site) -> None:
+    site.ingest(site.log("a.csv", [1, 2, 3]))
+    site.ingest(site.log("b.csv", [1]))
+    assert eventually("a version", site.held)[1] == 2

@@ -51,7 +51,6 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a majority was impaired",
            "a disk was repaired",
            "an old disk met the nodes that lagged",
-           "an old disk could not reach those that remember",
            "a machine that was replaced came back",
            "the operator resumed without some nodes",
            "a node was added",
@@ -83,6 +82,21 @@ TEST(Random, KeepsEveryPromiseWhenAWholeEarlierClusterComesBack) {
     trial.cluster.world().run_for(4s);
     trial.nemesis.outgrow();
     EXPECT_EQ(trial.cluster.marks()["a whole earlier cluster came back"], 1);
+    trial.conclude();
+  }
+}
+
+// Likewise.
+TEST(Random, KeepsEveryPromiseWhenAnOldDiskCannotReachThoseThatRemember) {
+  for (uint64_t seed = 1; seed <= 15; ++seed) {
+    SCOPED_TRACE(seed);
+    Plan plan(seed);
+    plan.nodes = 3 + seed % 3;
+    Trial trial{plan};
+    demand_convergence(trial.cluster, trial.clients);
+    trial.clients.start();
+    trial.nemesis.forget_behind_cuts();
+    EXPECT_EQ(trial.cluster.marks()["an old disk could not reach those that remember"], 1);
     trial.conclude();
   }
 }
