@@ -34,7 +34,7 @@ std::string first_violation(const Sabotage& sabotage, std::string_view naming = 
 
 TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
   Marks marks;
-  for (uint64_t seed = 1; seed <= 200; ++seed) {
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
     EXPECT_EQ(play(seed, marks), "") << "replay it with: simulate " << seed;
   }
   for (const char* mark : {
@@ -51,6 +51,7 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "a majority was impaired",
            "a disk was repaired",
            "an old disk met the nodes that lagged",
+           "an old disk could not reach those that remember",
            "a machine that was replaced came back",
            "the operator resumed without some nodes",
            "a node was added",
@@ -70,7 +71,7 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
   }
 }
 
-// The nemesis draws this fault too seldom for 200 seeds to be sure of it.
+// The nemesis draws this fault too seldom for those seeds to be sure of it.
 TEST(Random, KeepsEveryPromiseWhenAWholeEarlierClusterComesBack) {
   for (uint64_t seed = 1; seed <= 15; ++seed) {
     SCOPED_TRACE(seed);
