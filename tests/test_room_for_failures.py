@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -118,6 +119,22 @@ def test_a_small_member_serves_a_pinned_version_that_it_could_not_hold(machines:
     kill(nodes[:1])
     assert answers(nodes[1]) == expected
     assert peak_bytes(nodes[1]) < SMALL_MB * MIB
+
+
+def test_a_small_member_does_not_write_a_pin_for_a_large_one_that_pauses(machines: Machines) -> None:
+    load(machines, nodes := [start_large(machines)])
+    join_small(machines, nodes)
+    join_small(machines, nodes)
+    large, small, _ = nodes
+    machines.publish(large, "joined")
+    large.signal(signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        url = f"{small.url}/v1/versions/latest/pin?seconds=600"
+        pin = pool.submit(eventually, "a pin", lambda: machines.transport.request("POST", url).status == 200)
+        time.sleep(6)  # Longer than the small one waits for a writer.
+        large.signal(signal.SIGCONT)
+        pin.result()
+    assert peak_bytes(small) < SMALL_MB * MIB
 
 
 def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartCluster) -> None:

@@ -8,6 +8,7 @@ import pytest
 
 from promises.cap import MIB, peak_bytes
 from promises.workload import FIRST_HOUR, HEADER
+from test_large_batches import new_hosts
 from test_ledger import ask, put, rows
 from trial import StartCluster
 
@@ -36,6 +37,12 @@ def test_a_batch_that_is_refused_does_not_take_a_node_past_its_limit(start_clust
         link.request("PUT", "/v1/batches/p/0", f"{HEADER}\n{ROW}\n")
         assert link.getresponse().status == 200
     assert peak_bytes(cluster.nodes[0]) < 100 * MIB
+
+
+def test_nor_does_a_first_batch_of_new_hosts_on_a_smaller_node(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--memory-limit-mb", 64, rank=32)
+    assert put(cluster, "p/0", new_hosts(ROWS)).status == 413
+    assert peak_bytes(cluster.nodes[0]) < 64 * MIB
 
 
 def test_an_admitted_batch_is_never_refused_unread(start_cluster: StartCluster) -> None:

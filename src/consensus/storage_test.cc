@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "base/wire.h"
 #include "env/sim/world.h"
 
@@ -177,16 +179,30 @@ TEST(Storage, ARestartNeverImprovesTheSoundness) {
   EXPECT_EQ(restart(true, true), Soundness::kDamaged);
 }
 
-// The mark after the last write is not synced, so a power loss may take it.
+// The mark after the last write is not synced, so a power loss may take it. Rot in that write then
+// looks like a write that was torn, unless it began a file and so renamed the generation's.
 TEST(Storage, RotBeforeTheLastWriteShowsWithNoWitness) {
   size_t seen = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Bench bench(seed);
-    bench.write(20);
+    sim::Drive& drive = bench.machine().drive();
+    sim::Drive::Image before;
+    bench.world().call(0, [&] {
+      for (int i = 0; i < 19; ++i) bench.write_one();
+      before = drive.save();
+      bench.write_one();
+    });
+    const sim::Drive::Image written = drive.save();
     bench.machine().lose_power();
-    bench.machine().drive().flip_byte("control-");
+    const std::string last =
+        before["control-a"] != written.at("control-a") ? "control-a" : "control-b";
+    const bool is_marked =
+        drive.save().at(last) == written.at(last) ||
+        !std::ranges::equal(before | std::views::keys, written | std::views::keys);
+    drive.flip_byte("control-");
     const size_t lost = bench.states().size() - 1 - bench.boot();
-    if (lost != 1) EXPECT_EQ(bench.soundness() == Soundness::kDamaged, lost > 1) << "seed " << seed;
+    EXPECT_EQ(bench.soundness() == Soundness::kDamaged, lost > (is_marked ? 0 : 1))
+        << "seed " << seed;
     seen += lost > 1;
   }
   EXPECT_GT(seen, 20);

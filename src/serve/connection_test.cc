@@ -234,6 +234,21 @@ TEST_F(Http, StalledUploadsGiveWayWhenMemoryIsShort) {
   EXPECT_THAT(converse(first.available() > 0 ? first : second, ""), StartsWith("HTTP/1.1 408"));
 }
 
+TEST_F(Http, OneStalledUploadInTheShareGivesWayToANewcomer) {
+  policy_.slow_after = 500ms;
+  restart();
+  // One whose bytes are read late ends up outside the share, so the scene is set until it holds.
+  for (;;) {
+    Client stalled = connect(upload_header(kMebibyte) + std::string(kMebibyte - 1, 'x'));
+    std::this_thread::sleep_for(2 * policy_.slow_after);
+    ASSERT_EQ(stalled.available(), 0) << "it was in nobody's way";
+    ASSERT_THAT(converse(upload_header(2) + "ab"), EndsWith("<2>"));
+    const std::string answer = converse(stalled, stalled.available() == 0 ? "x" : "");
+    if (answer.starts_with("HTTP/1.1 408")) return;
+    ASSERT_THAT(answer, EndsWith("<1048576>"));
+  }
+}
+
 TEST_F(Http, ANewcomerNeedNotWaitForAWholeLineOfStalledClients) {
   policy_.slow_after = 500ms;
   restart();

@@ -52,7 +52,7 @@ class FakeView final : public View {
 
   const VersionInfo& info() const override { return info_; }
   Coverage coverage(Version) const override { return {{"sensor-a", {{0, 118}, {120, 120}}}}; }
-  bool may_be_skipped(Version) const override { return false; }
+  bool may_be_skipped(Version version) const override { return version == 13; }
   Staleness staleness() const override { return {.seconds = 0.2501, .batches_behind = 2}; }
 
   std::optional<std::vector<float>> row(int mode, Key key) const override {

@@ -112,6 +112,8 @@ TEST_F(Api, GivesEachFailureItsStatus) {
                                                {"42/lookup/10.9.9.9", 404},
                                                {"42/lookup/nonsense", 400},
                                                {"42/changes", 400},
+                                               {"42/changes?since=13", 410},
+                                               {"latest/changes?since=13", 410},
                                                {"42/changes?since=43", 400},
                                                {"latest/changes?since=43", 400},
                                                {"latest/changes?since=43&allow_stale=true", 503},

@@ -10,6 +10,21 @@ constexpr Duration kHourLength = 8s;
 constexpr uint64_t kScanCells = 600;
 constexpr int kReaders = 2;
 
+std::optional<Version> jump_to(Version version, const ledger::State& state) {
+  const auto jump = state.later.jumps.find(version);
+  if (jump != state.later.jumps.end()) return jump->second;
+  const bool is_next = version == state.least_version && version == state.next_version();
+  return is_next ? std::optional(state.latest_version()) : std::nullopt;
+}
+
+bool may_lack_room(Cluster& cluster) {
+  return cluster.marks().contains("a disk was filled") ||
+         std::ranges::any_of(cluster.members(), [&](NodeId node) {
+           return cluster.machine(node).drive().conditions().capacity_bytes <
+                  cluster.plan().drive.capacity_bytes;
+         });
+}
+
 }  // namespace
 
 void Clients::start() {
@@ -73,11 +88,11 @@ const Put& Clients::put(NodeId node, const ledger::BatchId& id, size_t content) 
   Put& put = batch.puts.emplace_back(Put{content, cluster_.now()});
   const auto error = cluster_.ask(node, [&](node::Node& asked) {
     put.version = cluster_.put(asked, cluster_.machine(node), id, batch.contents[content]);
+    put.jumps_from = jump_to(put.version, asked.ledger().state());
   });
   put.ended = cluster_.now();
   put.error = error ? std::optional(error->code()) : std::nullopt;
   put.next_by_then = cluster_.next_version();
-  put.resumed_by_then = cluster_.resumed_version();
   spdlog::trace("put {}/{} on node {}: {}", id.producer, id.seq, node,
                 error ? error->what() : fmt::format("version {}", put.version));
   require(!error || put.error == Code::kBusy || put.error == Code::kConflict ||
@@ -178,7 +193,8 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
                                cluster_.now(), opened, read.began});
     cluster_.mark(opened ? "a version's rows were gone" : "a version had expired");
   } else if (error->code() == Code::kBusy && read.pinned_for > 0s) {
-    require(std::string_view(error->what()).find("disk") != std::string_view::npos,
+    require(std::string_view(error->what()).find("disk") != std::string_view::npos &&
+                may_lack_room(cluster_),
             "a pin was refused with room to spare: {}", error->what());
     cluster_.mark("a pin found no room");
   } else {

@@ -129,10 +129,6 @@ Version Cluster::next_version() {
   return next_version_ = std::max(next_version_, newest_state().next_version());
 }
 
-Version Cluster::resumed_version() {
-  return resumed_version_ = std::max(resumed_version_, newest_state().least_version);
-}
-
 std::set<NodeId> Cluster::absentees() {
   std::set<NodeId> absent;
   for (const NodeId id : members_) {

@@ -59,7 +59,6 @@ class Cluster {
   std::optional<NodeId> leader();
   Version highest_version();  // That any node has ever applied.
   Version next_version();     // The one after that, which a resume may have put far ahead.
-  Version resumed_version();  // The first after the latest resume, or 0.
 
   // The nodes that have not been seen caught up since their machines booted. No majority counts
   // them.
@@ -77,7 +76,6 @@ class Cluster {
   std::set<NodeId> arrived_;
   Version highest_version_ = 0;
   Version next_version_ = 1;
-  Version resumed_version_ = 0;
   sim::World world_;
 };
 

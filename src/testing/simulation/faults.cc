@@ -77,6 +77,7 @@ void Nemesis::fill_disk(NodeId victim) {
   sim::Drive& drive = cluster_.machine(victim).drive();
   const uint64_t capacity = std::exchange(drive.conditions().capacity_bytes,
                                           drive.used_bytes() + random_.below(2) * (1 << 20));
+  cluster_.mark("a disk was filled");
   begin({.name = "full disk",
          .victims = {victim},
          .undo = [&drive, capacity] { drive.conditions().capacity_bytes = capacity; },

@@ -13,9 +13,10 @@ struct Put {
   Time began;
   Time ended = Time::max();
   std::optional<Code> error = Code::kUnavailable;
-  Version version = 0;          // As acknowledged,
-  Version next_by_then = 0;     // and the one after all that any node had applied at that moment.
-  Version resumed_by_then = 0;  // The first after the latest resume that any had applied, or 0.
+  Version version = 0;       // As acknowledged,
+  Version next_by_then = 0;  // and the one after all that any node had applied at that moment.
+  std::optional<Version>
+      jumps_from;  // If its version is the first after a resume: the last before.
 };
 
 struct Batch {

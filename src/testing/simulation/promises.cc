@@ -32,10 +32,10 @@ void check_cells(const History& history, const Document& version) {
           version.version, version.nonzeros, cells.size());
 }
 
-// A resume skips the version that a batch awaits, and then a later one is the first to have it.
+// A resume skips the version that a batch awaits, and then the first after the jump has it.
 bool is_moved_by_resume(const Put& lower, const Put& higher) {
   return lower.began <= higher.ended && higher.version - lower.version > kLeastJump &&
-         higher.version <= higher.resumed_by_then;
+         higher.jumps_from && *higher.jumps_from < lower.version;
 }
 
 void check_one_content_counts(const ledger::BatchId& id, const Batch& batch) {

@@ -385,8 +385,13 @@ TEST_F(Traps, ANodeThatLagsGivesNoCellsOfAnOlderVersion) {
     const std::optional<Error> error = compare_cells(cluster(), asked, clients().history());
     if (error) EXPECT_EQ(error->code(), Code::kUnavailable) << error->what();
     world().fabric().heal();
-    world().run_for(15s);  // Cuts of both its links in a row would rightly sideline the leader.
     demand_convergence(cluster(), clients());
+    // Cuts of both its links in a row count as a loss of packets, which sidelines the leader.
+    const auto takes_batches = [&] {
+      const std::optional<NodeId> next = cluster().leader();
+      return next && cluster().node(*next)->is_ready();
+    };
+    ASSERT_TRUE(world().run_until(takes_batches, 15s));
   }
 }
 
