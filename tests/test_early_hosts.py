@@ -39,4 +39,4 @@ def test_a_restart_between_the_host_and_its_peers_leaves_no_row_of_zeros(start_c
     early, peer = (ask(cluster, "GET", f"/v1/versions/{version}/rows/src/10.0.1.{i}").json() for i in (60, 0))
     print(early, peer)
     # It sends what its peers do, in one of the twenty hours.
-    assert max(map(abs, early["row"])) == pytest.approx(max(map(abs, peer["row"])) / 20, rel=0.1)
+    assert max(map(abs, early["values"])) == pytest.approx(max(map(abs, peer["values"])) / 20, rel=0.1)
