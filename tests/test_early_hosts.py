@@ -23,7 +23,7 @@ def noise(hour: int) -> str:
     )
 
 
-def test_a_restart_between_the_host_and_its_peers_leaves_no_row_of_zeros(start_cluster: StartCluster) -> None:
+def test_also_if_its_node_restarts_before_they_come(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, "--values", "binary", rank=12)
 
     def publish(batch: str, lines: str) -> int:
@@ -37,6 +37,5 @@ def test_a_restart_between_the_host_and_its_peers_leaves_no_row_of_zeros(start_c
     for first in range(0, 60, 3):
         version = publish(f"peers/{first}", calls(1, range(first, first + 3), 19))
     early, peer = (ask(cluster, "GET", f"/v1/versions/{version}/rows/src/10.0.1.{i}").json() for i in (60, 0))
-    print(early, peer)
     # It sends what its peers do, in one of the twenty hours.
     assert max(map(abs, early["values"])) == pytest.approx(max(map(abs, peer["values"])) / 20, rel=0.1)

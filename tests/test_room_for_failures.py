@@ -122,19 +122,22 @@ def test_a_small_member_serves_a_pinned_version_that_it_could_not_hold(machines:
 
 
 def test_a_small_member_does_not_write_a_pin_for_a_large_one_that_pauses(machines: Machines) -> None:
+    """Its peak rises by about 4 MB as it stores fragments, and by about 18 if it fetches the share."""
     load(machines, nodes := [start_large(machines)])
     join_small(machines, nodes)
     join_small(machines, nodes)
     large, small, _ = nodes
     machines.publish(large, "joined")
     large.signal(signal.SIGSTOP)
+    eventually("a refusal", lambda: "lack the memory" in (machines.describe(small).get("refusal") or ""))
+    before = peak_bytes(small)
     with ThreadPoolExecutor() as pool:
         url = f"{small.url}/v1/versions/latest/pin?seconds=600"
         pin = pool.submit(eventually, "a pin", lambda: machines.transport.request("POST", url).status == 200)
-        time.sleep(6)  # Longer than the small one waits for a writer.
+        time.sleep(4)  # Longer than the small one waits for the usual writer.
         large.signal(signal.SIGCONT)
         pin.result()
-    assert peak_bytes(small) < SMALL_MB * MIB
+    assert peak_bytes(small) < before + 10 * MIB
 
 
 def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartCluster) -> None:
