@@ -84,3 +84,12 @@ def test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for(
     size = 2 + eventually("the refusal", fill_partly(cluster))  # The first two rows go by themselves.
     log.write_text(f"{HEADER}\n{new_hosts(size)}")
     assert f"{size} sent" in tidecp("ingest", "--url", cluster.urls[0], "--patience", 60, log)
+
+
+def test_ingest_gets_a_large_log_into_a_partly_full_node(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """Here the rows do take room."""
+    cluster, log = start_cluster(1, "--memory-limit-mb", 300, rank=128), tmp_path / "flows.csv"
+    lines = new_hosts(105_000).splitlines(keepends=True)
+    for first, end in itertools.pairwise([0, 15_000, 30_000, 45_000, 105_000]):
+        log.write_text(f"{HEADER}\n{''.join(lines[first:end])}")
+        assert f"{end - first} sent" in tidecp("ingest", "--url", cluster.urls[0], "--patience", 60, log)

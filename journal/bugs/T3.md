@@ -2,7 +2,10 @@
 
 **Found by:** a model reading the history of the tests
 
-**Open.** The trap for lossy nodes after a power loss still loses a quarter of the packets. The original half is back as
-a disabled test, which fails: see [K18](K18.md).
+**How it showed:** The trap for lossy nodes after a power loss lost a quarter of the packets, where it had lost half.
 
-**Test:** `Reboots.DISABLED_NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster`.
+**Cause:** That hid [K18](K18.md).
+
+**Fix:** The trap at half is back beside it, and passes.
+
+**Test:** `Reboots.NodesThatLoseHalfTheirPacketsOnlyDelayTheCluster`.
