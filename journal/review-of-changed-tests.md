@@ -28,7 +28,7 @@ A model reviewing the tests, which had written none of these changes, compared t
 
 ## Not fully strict
 
-T1, T2, T3, T5 and T8 are as they were before they were loosened. These are not:
+T1, T2, T3, T5 and T8 are strict again, though in T1 and T2 an operator now resumes a lone voter after its reboot. These are not:
 
 - [T4](bugs/T4.md) excuses unknown staleness after a power loss on every node, which is a known issue.
 - [T6](bugs/T6.md) forbids 503 only in the tests that pass `only_planned_stops`.

@@ -1,5 +1,6 @@
 """A new host that comes before its peers gets its row when they come."""
 
+import math
 import random
 
 import pytest
@@ -38,4 +39,4 @@ def test_also_if_its_node_restarts_before_they_come(start_cluster: StartCluster)
         version = publish(f"peers/{first}", calls(1, range(first, first + 3), 19))
     early, peer = (ask(cluster, "GET", f"/v1/versions/{version}/rows/src/10.0.1.{i}").json() for i in (60, 0))
     # It sends what its peers do, in one of the twenty hours.
-    assert max(map(abs, early["values"])) == pytest.approx(max(map(abs, peer["values"])) / 20, rel=0.1)
+    assert math.hypot(*early["values"]) == pytest.approx(math.hypot(*peer["values"]) / 20, rel=0.1)

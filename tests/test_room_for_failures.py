@@ -133,7 +133,7 @@ def test_a_small_member_does_not_write_a_pin_for_a_large_one_that_pauses(machine
     before = peak_bytes(small)
     with ThreadPoolExecutor() as pool:
         url = f"{small.url}/v1/versions/latest/pin?seconds=600"
-        pin = pool.submit(eventually, "a pin", lambda: machines.transport.request("POST", url).status == 200)
+        pin = pool.submit(lambda: eventually("a pin", lambda: machines.transport.request("POST", url).status == 200))
         time.sleep(4)  # Longer than the small one waits for the usual writer.
         large.signal(signal.SIGCONT)
         pin.result()
