@@ -8,10 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from machines import Machines, address, flag, machines_in, reboot
+from machines import Machines, address, flag, machines_in, reboot, said
 from promises.client import Client
 from promises.nemesis import Node, eventually, kill, start
-from promises.workload import Workload
+from promises.workload import HEADER, Workload
+from test_room_for_failures import hosts
 from trial import TIDECP, publish, tidecp
 
 PREVIOUS = Path(os.environ.get("TIDECP_PREVIOUS", TIDECP.with_name("tidecp_previous")))
@@ -113,3 +114,31 @@ def test_a_pause_starts_a_refresh_only_once_every_node_is_upgraded(machines: Mac
     else:
         assert not all(islice(turns, 3))  # The stream itself may still have been owed one.
     machines.publish(nodes[1], "late")
+
+
+def test_an_upgraded_node_that_is_full_by_a_guess_has_a_refresh_measured(machines: Machines) -> None:
+    """Four copies of its rows fit the new limit, but not after a failure. With an exact fit no refresh is due."""
+    nodes = machines.peers(5)
+    for node in nodes:
+        node.argv[0] = str(PREVIOUS)
+        node.set_flag("--rank", 128)
+    start(nodes)
+    tidecp("init", "--url", nodes[0].url)
+    machines.await_up(nodes)
+    url, body = f"{nodes[0].url}/v1/batches/all/0", f"{HEADER}\n{hosts(0, 400_000)}"
+    eventually("a 200", lambda: machines.transport.request("PUT", url, body).status == 200)
+    eventually("a version", lambda: machines.transport.get(f"{nodes[0].url}/v1/versions/latest").status == 200)
+
+    kill(nodes)
+    for node in nodes:
+        (node.folder / "memory").unlink(missing_ok=True)  # Release 0.4.0 wrote none.
+        node.argv = [str(TIDECP), *node.argv[1:], "--memory-limit-mb", "370"]
+    start(nodes)
+    machines.await_up(nodes)
+    eventually("a guess", lambda: any("awaits a refresh" in said(node) for node in nodes))
+
+    def is_measured() -> bool:
+        cluster = machines.describe(nodes[0])
+        return any(node["refreshes"] for node in cluster["nodes"]) and "awaits" not in (cluster["refusal"] or "")
+
+    eventually("a refresh", is_measured)

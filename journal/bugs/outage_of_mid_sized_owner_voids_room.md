@@ -7,7 +7,14 @@
 **Cause:** An absent node is [no heir](outage_of_small_owner_voids_room.md) only if it is far smaller. Any other counts as one of the others' size, since the ledger forgets its limit.
 By reading, so does a far smaller one whose last report is lost with the leader before it is spared.
 
-**Open.** No fix was built. To spare every smaller node while it is away would halve the room of three nodes that differ by a tenth, and refuse batches in each of its restarts.
-To keep its limit as the smallest would never end the filling, since only that node can say that it is full. The ledger should record each member's room, and the workers should plan with those of the absent.
+**Fix:** A `Rooms` record keeps each member's limit in the ledger. While a clearly smaller voter is away, or back and still short of its share, the others multiply what they need
+by `intake::shortfall`. They then fill only as far as the cluster could hold after a failure, either with that node or with it spared.
+A removal counts an absent node by its recorded limit too. The same nodes then stopped at 240,000 cells in place of 800,000, and published the batch.
 
-**Test:** `AMidSizedOwnerBoundsTheRoomWhileItIsAway` in `src/cluster/leader/capacity_test.cc`, which is disabled.
+**Cost:** With all three up they took 360,000 cells, since the large nodes' refreshes rise more than the small one's, and they judge by their own.
+Raising the limits of the others gains less while a member with the old limit is away. Nodes of one size are not affected.
+
+**Rejected:** To spare every smaller node while it is away would halve the room of three nodes that differ by a tenth. To keep its limit as the smallest would never end the filling,
+since only that node can say that it is full. A count of tiles does not tell whether a node has its share again, since tiles differ in width.
+
+**Test:** `tests/test_room_of_absent_nodes.py`, and `AMidSizedOwnerBoundsTheRoomWhileItIsAway` with the three tests after it in `src/cluster/leader/capacity_test.cc`.

@@ -1,6 +1,7 @@
 #include "engine/refresh_schedule.h"
 
 #include "cluster/ledger/messages.h"
+#include "cluster/ledger/refusals.h"
 #include "cp/gate.h"
 
 namespace tidecp::engine {
@@ -41,6 +42,9 @@ constexpr double kPauseForANonzero = 1e-7;
 // A trickle never pauses, and hardly grows the tensor. Its flows wait as long as this many pauses.
 constexpr double kLongestWaitInPauses = 5;
 
+// A node that still awaits a refresh after one, since it had no tiles yet, gets the next so late.
+constexpr Duration kLeastRestBeforeMeasuring = 10s;
+
 }  // namespace
 
 bool RefreshSchedule::is_due(const cp::Summary& summary) const {
@@ -59,8 +63,11 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
       attempt_.state().pending_entries == 0 && to_seconds(now - last_round_at_) > pause;
   const bool overdue = !is_backlogged() && to_seconds(now - unswept_since_.value_or(now)) >
                                                kLongestWaitInPauses * pause;
+  const bool awaited = attempt_.state().refusing.ends_with(ledger::kAwaitsRefresh) &&
+                       finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
   // A worker of release 0.4.0 cannot be told to make the refresh a full one.
-  return !summary.exact && (stopped || overdue) && attempt_.state().roster.protocol() >= kLevel5;
+  return (summary.exact ? stopped && awaited : stopped || overdue) &&
+         attempt_.state().roster.protocol() >= kLevel5;
 }
 
 bool RefreshSchedule::wants_more_first(const cp::Summary& summary, uint64_t entries) const {

@@ -18,6 +18,7 @@ class RefreshSchedule {
 
   // Whether the stream has stopped or only trickles, and has left a model that only rounds have
   // brought up to date. One full refresh then does all that was put off for more cells to come.
+  // One is also owed to a node that refuses batches until it has measured what one takes.
   bool is_owed(const cp::Summary& summary) const;
 
   // Whether a round of this many entries will leave the gate closed, and more should be admitted

@@ -30,19 +30,21 @@ double Headroom::Rise::scaled_to(const MemorySample& sample) const {
 void Headroom::recall(const Lessons& lessons) {
   rises_ = lessons.rises;
   settled_overhead_ = recalled_overhead_ = lessons.overhead;
+  most_guess_bytes_ = lessons.most_guess_bytes;
 }
 
 void Headroom::note(const MemorySample& sample) {
   const double resident = sample.resident_bytes;
   if (!last_) fixed_ = resident;
   fixed_ = std::min(fixed_, resident);
+  is_upgraded_ |= sample.is_of_level4;
   was_full_before_upgrade_ |= sample.cluster_is_full && sample.is_of_level4;
 
   // A new record was set between two samples, and may be over already.
   const bool has_record = last_ && sample.peak_bytes > last_->peak_bytes;
   const double peak = has_record ? std::max<double>(resident, sample.peak_bytes) : resident;
   const auto after_failure = [&](double bytes) {
-    return fixed_ + (bytes - fixed_) * sample.failover;
+    return fixed_ + (bytes - fixed_) * sample.failover * sample.shortfall;
   };
   if (sample.phase == Phase::kRecovering) {
     overhead_.clear();
@@ -61,11 +63,15 @@ void Headroom::note(const MemorySample& sample) {
     learn_overhead(sample, overhead);
     const double at_rest = sample.share_bytes + overhead;
     if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
-    if (!known_ && was_full_before_upgrade_) guess_rise(sample, at_rest);
+    if (!known_ && is_upgraded_) begin_guessing(sample, at_rest);
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
     const bool has_had_room = sample.peak_bytes < kPolicy.near_limit_peak * usable_;
-    if (sample.is_swept && !refreshed && has_had_room) stop_scaling();
-    const double rise = std::max(rises_[0].scaled_to(sample), rises_[1].scaled_to(sample));
+    if (sample.is_swept && !refreshed) {
+      if (of_this_share_.bytes > 0 && !sample.is_of_level4) most_guess_bytes_ = 0;
+      if (has_had_room) stop_scaling();
+    }
+    const double rise =
+        std::max({rises_[0].scaled_to(sample), rises_[1].scaled_to(sample), guessed_rise(sample)});
     const double to_hold = at_rest + kPolicy.row_copies * sample.owed_row_bytes;
     needed_ = after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise));
     at_rest_ = at_rest;
@@ -125,6 +131,7 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
       sample.entries_applied - epoch_began_ > kPolicy.epoch_share * sample.cells) {
     rises_ = {Rise(), rises_[0]};
     settled_overhead_ = recalled_overhead_ = {};
+    if (!sample.is_of_level4) most_guess_bytes_ = 0;
     epoch_began_ = sample.entries_applied;
   }
   const double share = sample.refreshed_bytes();
@@ -137,14 +144,25 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   if (bytes > of_this_share_.bytes) of_this_share_ = {bytes, share, most_scaling};
 }
 
-// Release 0.4.0 left no lessons. The guess is no more than fills this limit, so that a higher one
-// ends the refusal.
-void Headroom::guess_rise(const MemorySample& sample, double at_rest) {
-  if (sample.share_bytes == 0 || rises_[0].bytes > 0 || rises_[1].bytes > 0) return;
-  const double bytes = kPolicy.guessed_row_copies * sample.unpacked_row_bytes;
-  rises_[0] = {std::clamp(usable_ - at_rest, 0.0, bytes), sample.refreshed_bytes(),
-               kPolicy.most_scaling};
-  epoch_began_ = sample.entries_applied;
+// A cluster that can lose a node may have been full though this one saw no refusal, since that
+// lapses while the node that caused it is away. The guess is no more than fills this limit, so that
+// a higher one ends the refusal.
+void Headroom::begin_guessing(const MemorySample& sample, double at_rest) {
+  const bool has_lessons = rises_[0].bytes > 0 || rises_[1].bytes > 0 || most_guess_bytes_ > 0;
+  if (sample.share_bytes == 0 || has_lessons) return;
+  if (!was_full_before_upgrade_ && sample.even_failover == 1) return;
+  most_guess_bytes_ = std::max(usable_ - at_rest, 1.0);
+}
+
+// While nodes of 0.4.0 are left, no refresh can be asked for, and they know when to refuse.
+double Headroom::guessed_rise(const MemorySample& sample) const {
+  if (sample.is_of_level4 && !was_full_before_upgrade_) return 0;
+  return std::min(kPolicy.guessed_row_copies * sample.unpacked_row_bytes, most_guess_bytes_);
+}
+
+bool Headroom::awaits_refresh() const {
+  return known_ && most_guess_bytes_ > 0 && !last_->is_of_level4 &&
+         at_rest_ + kPolicy.guess_margin * above_rest_ <= usable_;
 }
 
 // A full refresh of this share has been seen, so no rise need be scaled up to it any more. That of
@@ -167,7 +185,8 @@ double Headroom::entry_bytes(uint32_t rank) const {
   const double expected = expected_bytes();
   const double cells = expected > 0 ? last_->expected_cells : last_ ? last_->cells : 0;
   const double measured = std::max(needed_ - fixed_, expected) / (cells + kPolicy.least_cells);
-  return std::max(with_new_label(rank) * (last_ ? last_->failover : 1), measured);
+  const double growth = last_ ? last_->failover * last_->shortfall : 1;
+  return std::max(with_new_label(rank) * growth, measured);
 }
 
 uint64_t Headroom::spare_entries(uint32_t rank) const {

@@ -42,6 +42,7 @@ struct MemorySample {
   double filled = 1;         // Its cells, over an even part of the tensor.
   double failover = 1;       // By what factor its share grows if a largest minority fails.
   double even_failover = 1;  // The same if all nodes are up, and have even shares.
+  double shortfall = 1;      // By what factor smaller peers that lack their share then hold less.
 
   // An even share, by what the cluster has recorded of the tensor. 0 if it has not.
   uint64_t expected_bytes = 0;
@@ -73,6 +74,9 @@ class Headroom {
     std::array<Rise, 2> rises;  // The greatest in this epoch, and in the one before.
     Rise overhead;              // What it held beyond its share when it last came to rest.
 
+    // Release 0.4.0 left no lessons. Until a full refresh is seen, a rise is guessed up to this.
+    double most_guess_bytes = 0;
+
     bool operator==(const Lessons&) const = default;
   };
 
@@ -81,7 +85,7 @@ class Headroom {
 
   void note(const MemorySample& sample);
 
-  Lessons lessons() const { return {rises_, settled_overhead_}; }
+  Lessons lessons() const { return {rises_, settled_overhead_, most_guess_bytes_}; }
   void recall(const Lessons& lessons);
 
   // The most that the node would hold, if nothing more were admitted.
@@ -92,6 +96,9 @@ class Headroom {
 
   // Whether the cluster should refuse batches. Once it does, it waits for some more room.
   bool is_full() const { return full_; }
+
+  // Whether it plans with a guess, and has the room for the full refresh that would replace that.
+  bool awaits_refresh() const;
 
   // What it has for a share, and what its own takes in a refresh.
   double room_bytes() const;
@@ -127,7 +134,8 @@ class Headroom {
   uint64_t entries_at(double bytes_each) const;
   double resting_overhead(const MemorySample& sample);
   void learn_overhead(const MemorySample& sample, double overhead);
-  void guess_rise(const MemorySample& sample, double at_rest);
+  void begin_guessing(const MemorySample& sample, double at_rest);
+  double guessed_rise(const MemorySample& sample) const;
   void stop_scaling();
   void judge_fullness(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
@@ -145,6 +153,7 @@ class Headroom {
   uint64_t epoch_began_ = 0;   // In entries applied.
 
   Rise of_this_share_;  // The greatest since the last entry came.
+  double most_guess_bytes_ = 0;
 
   // A recovery may include a refresh. Its rise shows only once the node has come to rest.
   double recovery_peak_ = 0;
@@ -156,6 +165,7 @@ class Headroom {
   bool known_ = false;
   bool full_ = false;
   bool started_full_ = false;  // And it has had no room since.
+  bool is_upgraded_ = false;
   bool was_full_before_upgrade_ = false;
 };
 

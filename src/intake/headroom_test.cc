@@ -276,11 +276,55 @@ TEST_F(HeadroomTest, ANodeThatWasFullBeforeItsUpgradeGuessesARiseThatAHigherLimi
   EXPECT_TRUE(headroom_.is_full());
 }
 
+TEST_F(HeadroomTest, AGuessThatFillsTheLimitIsKeptOverARestartAndNotPutToTheTest) {
+  sample_.cluster_is_full = sample_.is_of_level4 = true;
+  restart();
+  sample_.is_of_level4 = false;
+  sample_.unpacked_row_bytes = 1000 * kMb;
+  see(Phase::kRounds, 200, 100);
+  restart();
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 1200);
+  EXPECT_FALSE(headroom_.awaits_refresh());
+}
+
+TEST_F(HeadroomTest, AFullRefreshReplacesAGuess) {
+  sample_.cluster_is_full = sample_.is_of_level4 = true;
+  restart();
+  sample_.is_of_level4 = false;
+  sample_.is_swept = true;
+  sample_.failover = 2;
+  sample_.unpacked_row_bytes = 100 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 1350);
+  EXPECT_TRUE(headroom_.awaits_refresh());
+  see(Phase::kRefreshing, 400, 100);
+  see(Phase::kRounds, 200, 100);
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 850);
+  EXPECT_FALSE(headroom_.is_full() || headroom_.awaits_refresh());
+}
+
 TEST_F(HeadroomTest, ANodeThatHadRoomBeforeItsUpgradeGuessesNothing) {
   sample_.is_of_level4 = true;
   restart();
   sample_.unpacked_row_bytes = 1000 * kMb;
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 200);
+  sample_.is_of_level4 = false;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 200);
+}
+
+TEST_F(HeadroomTest, OneWhosePeersMayHaveEndedARefusalGuessesOnceItCanAskForARefresh) {
+  sample_.is_of_level4 = true;
+  sample_.failover = sample_.even_failover = 1.5;
+  restart();
+  sample_.unpacked_row_bytes = 120 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 275);
+  sample_.is_of_level4 = false;
+  see(Phase::kRounds, 200, 100);
+  EXPECT_TRUE(headroom_.is_full() && headroom_.awaits_refresh());
+}
+
+TEST_F(HeadroomTest, RoomIsKeptForWhatASmallerPeerCouldNotTake) {
+  sample_.shortfall = 2;
+  EXPECT_EQ(see(Phase::kRounds, 300, 200), 550);
 }
 
 TEST_F(HeadroomTest, ARiseIsRememberedThoughTheRowsThatCausedItPackSmall) {

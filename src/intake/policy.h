@@ -56,6 +56,7 @@ struct Policy {
 
   // A refresh that nobody has measured is taken to hold so many copies of the rows, as in a flood.
   double guessed_row_copies = 4;
+  double guess_margin = 1.5;  // One is run to measure it only if so many times that would fit.
 
   // Much of a small share's rise is fixed, so it is not scaled further as the node is filled.
   double most_scaling = 2;

@@ -27,6 +27,7 @@ class MemoryWatch {
   uint32_t fewest_workers() const { return fewest_workers_; }
   leader::Footprint footprint() const { return footprint_; }
   bool takes_smaller_batches() const;
+  bool awaits_refresh() const { return headroom_.awaits_refresh(); }
 
  private:
   intake::MemorySample sample() const;

@@ -196,7 +196,8 @@ leader::Report Presence::compose_report() {
           .footprint = {memory_.footprint()},
           .disk_is_spent = {disk_is_spent},
           .disk_room_bytes = {disk_room_bytes},
-          .takes_smaller_batches = {memory_.takes_smaller_batches()}};
+          .takes_smaller_batches = {memory_.takes_smaller_batches()},
+          .awaits_refresh = {memory_.awaits_refresh()}};
 }
 
 }  // namespace tidecp::node

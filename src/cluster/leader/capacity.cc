@@ -33,6 +33,13 @@ double room_of(NodeId node, const Reports& reports) {
   return room == 0 ? HUGE_VAL : room;
 }
 
+// A joiner that does not work may never come.
+fragments::NodeSet voters_and(std::span<const NodeId> workers, const ledger::State& state) {
+  fragments::NodeSet nodes = state.roster.voters();
+  for (const NodeId worker : workers) nodes.insert(worker);
+  return nodes;
+}
+
 // Whether a node that was spared has since taken tiles, as in a failure, and the room has run out.
 bool is_held_back(const fragments::NodeSet& owners, const ledger::State& state,
                   const Reports& reports) {
@@ -60,13 +67,14 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
   const double tensor = is_unknown ? HUGE_VAL : sizing.tensor_bytes;
   const bool wants_room = is_held_back(owners, state, reports);
   const double wanted = wants_room ? HUGE_VAL : kMargin * tensor;
+  const size_t members = voters_and(workers, state).size();
   Deal best;
   std::pair best_merit(-1.0, -1.0);
   fragments::NodeSet spared;
   for (const NodeId smallest : by_room) {
     const double room = room_of(smallest, reports);
     const double capacity = room * (workers.size() - spared.size());
-    const size_t left = ledger::fewest_heirs(state.roster.members.size(), spared.size());
+    const size_t left = ledger::fewest_heirs(members, spared.size());
     const std::pair merit(std::min(capacity, tensor), std::min(room * left, wanted));
     if (merit > best_merit) {
       best = {spared, capacity, room};
@@ -150,6 +158,20 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
   return is_new ? std::optional(next) : std::nullopt;
 }
 
+std::optional<ledger::Rooms> next_rooms(const ledger::State& state, const Reports& reports) {
+  if (state.roster.protocol() < kLevel5) return std::nullopt;
+  ledger::Rooms next;
+  for (const auto& [node, report] : reports) {
+    const ledger::Member* member = state.roster.find(node);
+    if (member == nullptr || member->boot != report.boot) continue;
+    const auto recorded = state.later.rooms.find(node);
+    const uint64_t room = report.footprint.value.room_bytes;
+    if (room != (recorded == state.later.rooms.end() ? 0 : recorded->second))
+      next.bytes[node] = room;
+  }
+  return next.bytes.empty() ? std::nullopt : std::optional(next);
+}
+
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports) {
   Deal deal = best_deal(workers, state, reports);
@@ -164,11 +186,12 @@ fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::
     const bool counts = !state.is_worker(voter) && !state.later.spared_away.contains(voter);
     if (counts && reports.contains(voter)) heirs.push_back(voter);
   }
+  const size_t members = voters_and(workers, state).size();
   for (const NodeId heir : heirs) {
     if (staying.contains(heir)) continue;
     const double room =
         reports.contains(heir) ? room_of(heir, reports) : std::exchange(unclaimed_room, 0);
-    const size_t left = ledger::fewest_heirs(state.roster.members.size(), spared);
+    const size_t left = ledger::fewest_heirs(members, spared);
     if (room == 0 || left == 1 || room * left >= deal.room_each * (left - 1)) continue;
     deal.spared.insert(heir);
     ++spared;
@@ -202,14 +225,25 @@ bool can_inherit(size_t heirs, const ledger::State& state) {
          (sizing.least_room_bytes == 0 || sizing.least_room_bytes * heirs >= needed_bytes(sizing));
 }
 
-bool can_hold(std::span<const NodeId> workers, const ledger::State& state, const Reports& reports) {
+bool can_hold(NodeId without, std::span<const NodeId> workers, const ledger::State& state,
+              const Reports& reports) {
   const ledger::Sizing& sizing = state.later.sizing;
   const Deal deal = best_deal(workers, state, reports);
-  const auto stays = [](const auto& entry) { return !entry.second.leaving; };
-  const size_t members = std::ranges::count_if(state.roster.members, stays) - 1;
-  const size_t left = ledger::fewest_heirs(members, deal.spared.size() + state.spared_members());
+  size_t members = 0;
+  std::vector<uint64_t> smaller_rooms;
+  for (const NodeId node : voters_and(*state.workers, state).list()) {
+    const ledger::Member* member = state.roster.find(node);
+    if (node == without || member == nullptr || member->leaving) continue;
+    ++members;
+    const auto room = state.later.rooms.find(node);
+    if (state.is_worker(node) || state.later.spared_away.contains(node)) continue;
+    if (room != state.later.rooms.end() && room->second < kAlike * deal.room_each)
+      smaller_rooms.push_back(room->second);
+  }
+  const size_t spared = deal.spared.size() + state.spared_members();
   return deal.capacity >= sizing.tensor_bytes &&
-         deal.room_each * left >= needed_bytes(sizing, kMargin);
+         ledger::room_after_failure(members, spared, deal.room_each, smaller_rooms) >=
+             needed_bytes(sizing, kMargin);
 }
 
 }  // namespace tidecp::leader

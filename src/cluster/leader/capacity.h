@@ -11,6 +11,9 @@ namespace tidecp::leader {
 // What the workers have measured, if that has changed enough to be recorded.
 std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports);
 
+// The limits that members report, where the record has others.
+std::optional<ledger::Rooms> next_rooms(const ledger::State& state, const Reports& reports);
+
 // Tiles are shared evenly, so the smallest machine bounds them all. These are the ones of `workers`
 // that own no tile, and without which the others can hold more of the tensor. In a full cluster
 // they may own tiles, if they were spared before. Far smaller members that are not among
@@ -31,7 +34,8 @@ bool can_take_over(std::span<const NodeId> workers, const ledger::State& state,
 bool can_inherit(size_t heirs, const ledger::State& state);
 
 // Whether the tensor fits these workers as it was last measured, with room for a minority of the
-// members to fail once one more has been removed.
-bool can_hold(std::span<const NodeId> workers, const ledger::State& state, const Reports& reports);
+// members to fail once that one has been removed.
+bool can_hold(NodeId without, std::span<const NodeId> workers, const ledger::State& state,
+              const Reports& reports);
 
 }  // namespace tidecp::leader

@@ -45,12 +45,16 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   }
   std::vector<NodeId> full_disks;
   std::string of_large_batches;
+  std::string of_guesses;
   for (const NodeId worker : *state.workers) {
     const Report& report = reports.at(worker);
     if (report.disk_full) full_disks.push_back(worker);
     // No batch adds to what it holds, unless it takes that batch itself.
     if (state.later.spared.contains(worker)) continue;
-    if (report.memory == Memory::kFull) {
+    if (report.memory == Memory::kFull && report.awaits_refresh.value) {
+      if (of_guesses.empty())
+        of_guesses = fmt::format("node {} {}", worker, ledger::kAwaitsRefresh);
+    } else if (report.memory == Memory::kFull) {
       if (!report.takes_smaller_batches.value || state.roster.protocol() < kLevel5) {
         return fmt::format("node {} {}", worker, kLacksMemory);
       }
@@ -69,7 +73,7 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
   if (state.is_degraded() && state.catalog.degraded_bytes_per_node > kMostDegradedBytesPerNode) {
     return "too much was written while many nodes were down";
   }
-  return of_large_batches;
+  return of_guesses.empty() ? of_large_batches : of_guesses;
 }
 
 uint64_t retention(const ledger::State& state, const Reports& reports) {

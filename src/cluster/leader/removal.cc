@@ -58,7 +58,8 @@ bool have_room_without(NodeId node, const ledger::State& state, const Reports& r
     }
   }
   return (is_awaited || staying.size() >= fewest) &&
-         (staying.empty() ? state.later.spared.size() == 0 : can_hold(staying, state, reports));
+         (staying.empty() ? state.later.spared.size() == 0
+                          : can_hold(node, staying, state, reports));
 }
 
 // A writer lowers k until enough nodes have taken their fragments, which then grow.

@@ -111,7 +111,8 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (auto sizing = next_sizing(state_, reports_)) return sizing;
   if (auto attempt = next_attempt()) return attempt;
   if (auto relief = next_relief()) return relief;
-  return next_refusal();
+  if (auto refusal = next_refusal()) return refusal;
+  return next_rooms(state_, reports_);
 }
 
 void Supervisor::watch_workers() {

@@ -1,0 +1,76 @@
+"""The room for a failure counts on no more than absent nodes would bring."""
+
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from machines import Machines, machines_in
+from promises.nemesis import Node, eventually, kill, start
+from promises.workload import FIRST_HOUR, HEADER
+from test_ledger import rows
+from test_room_for_failures import hosts
+from trial import tidecp
+
+BATCH = 10_000
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with machines_in(tmp_path) as made:
+        yield made
+
+
+def found(machines: Machines, *limits_mb: int) -> list[Node]:
+    nodes = machines.peers(len(limits_mb), "--retain-hours", 24, "--memory-limit-mb", 0)
+    for node, limit_mb in zip(nodes, limits_mb, strict=True):
+        node.set_flag("--memory-limit-mb", limit_mb)
+        node.set_flag("--rank", 32)
+    start(nodes)
+    tidecp("init", "--url", nodes[0].url)
+    machines.await_up(nodes)
+    machines.publish(nodes[0], "first")
+    return nodes
+
+
+def await_version(machines: Machines, node: Node, version: int) -> None:
+    url = f"{node.url}/v1/versions/latest"
+
+    def is_there() -> bool:
+        reply = machines.transport.get(url)
+        return reply.status == 200 and int(reply.json()["version"]) >= version
+
+    eventually(f"version {version}", is_there)
+
+
+def fill(machines: Machines, node: Node) -> None:
+    """Sends new hosts, each batch once the last is published, until the memory is full."""
+    seq = 0
+    while "memory limit" not in (machines.describe(node).get("refusal") or ""):
+        body = f"{HEADER}\n{hosts(seq * BATCH, BATCH)}"
+        reply = machines.transport.request("PUT", f"{node.url}/v1/batches/fill/{seq}", body)
+        if reply.status == 200:
+            await_version(machines, node, reply.json()["version"])
+            seq += 1
+        else:
+            assert reply.status in (0, 429, 503)
+            time.sleep(0.1)
+
+
+def test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back(machines: Machines) -> None:
+    """Retention lets the batch of a new hour into a full cluster."""
+    nodes = found(machines, 200, 200, 120)
+    kill(nodes[2:], signal.SIGTERM)
+    fill(machines, nodes[0])
+    nodes[2].start()
+    machines.await_up(nodes)
+    kill(nodes[1:2])
+    url, body = f"{nodes[0].url}/v1/batches/late/0", f"{HEADER}\n{rows(100, FIRST_HOUR + 3600)}"
+
+    def acknowledged() -> int | None:
+        reply = machines.transport.request("PUT", url, body)
+        return reply.json()["version"] if reply.status == 200 else None
+
+    await_version(machines, nodes[0], eventually("a 200", acknowledged))
