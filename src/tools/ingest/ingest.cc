@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <map>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -15,9 +16,6 @@ namespace {
 // rows in memory, up to two full batches, so a file counts by its size up to that of a large one.
 constexpr uint64_t kLargeBytes = 2 << 20;
 constexpr size_t kLargeJobs = 16;
-
-// A larger file has more than the few flows that another may end with by chance.
-constexpr uint64_t kFewFlowsBytes = 16 << 10;
 
 // Lets files begin in turn, as far as their sizes allow.
 class Room {
@@ -55,6 +53,22 @@ void for_each_index(size_t count, size_t threads, const std::function<void(size_
   }
 }
 
+// Both the names and the times must say so, since copying mixes up times. Dates rise, and the
+// numbers of a rotation fall.
+bool is_rotated_before(const Watched& file, const Watched& next) {
+  if (file.log != next.log || file.is_live || file.stamp.written >= next.stamp.written)
+    return false;
+  if (next.is_live) return true;
+  const auto unpacked = [](std::string_view path) {
+    return path.substr(0, path.size() - (path.ends_with(".gz") ? 3 : 0));
+  };
+  const std::string_view name = unpacked(file.path);
+  const std::string_view next_name = unpacked(next.path);
+  constexpr size_t kDateDigits = 6;
+  const bool is_dated = name.size() > file.log.size() + kDateDigits;
+  return name.size() == next_name.size() && (is_dated ? name < next_name : name > next_name);
+}
+
 class Ingest {
  public:
   Ingest(const Plan& plan, Watcher& watcher, Destination& destination, Report& report)
@@ -80,6 +94,11 @@ class Ingest {
     for (Source* const source : due) {
       if (!source->is_caught_up()) source->fail("it was rotated away, and not all of it is sent");
     }
+    // To settle these now would send twice the start of a log that is being joined to the file.
+    for (auto& [id, source] : sources_) {
+      if (source.file().is_rotated || !source.holds_entries()) continue;
+      source.fail("its last rows may begin another log, and are left for the next run");
+    }
   }
 
  private:
@@ -87,14 +106,18 @@ class Ingest {
     cluster_failed_ = false;
     if (std::ranges::any_of(due, &Source::starts_anew) && !learn_starts()) return;
     name_later_logs(due);
+    if (!due.empty()) find_short_logs();
     for (const std::vector<Source*>& wave : into_waves(due)) visit(wave, stop);
     starts_.unfinished = std::exchange(starts_.pending, {});
-    for (const auto& [source, name] : std::exchange(names_, {})) {
+    for (const auto& [source, name] : names_) {
       if (!source->is_blocked()) starts_.unfinished.erase(name);
     }
     std::vector<Source*> blocked;
     std::ranges::copy_if(due, std::back_inserter(blocked), &Source::is_blocked);
     visit(blocked, stop);
+    if (!plan_.follow && !cluster_failed_) doubt_short_successors(due);
+    names_.clear();
+    starts_.shorts.clear();
     starts_.openings.clear();
     starts_.unfinished.clear();
     starts_.pieces.stop_looking();
@@ -156,7 +179,45 @@ class Ingest {
     for (const auto& [later, earlier] : rotated) {
       const auto glance = later->glance();
       if (!glance) continue;
-      for (Source* const source : earlier) source->precede(glance->opening.front().name);
+      for (Source* const source : earlier) source->precede(glance->opening);
+    }
+  }
+
+  void find_short_logs() {
+    for (auto& [id, source] : sources_) {
+      const std::vector<Entry>& entries = source.few_flows();
+      if (entries.empty()) continue;
+      const Watched& file = source.file();
+      starts_.shorts.emplace(entries.front().name,
+                             ShortLog{entries, {file.log, file.stamp.written}});
+    }
+  }
+
+  // A file that equals the start of another passes for an old copy of it. But a log has no old copy
+  // of a file that was rotated before it.
+  void doubt_short_successors(const std::vector<Source*>& due) {
+    std::multimap<uint64_t, const Source*> alike;
+    for (Source* const source : due) {
+      if (const auto name = names_.find(source); name != names_.end()) {
+        alike.emplace(name->second, source);
+      }
+    }
+    for (Source* const source : due) {
+      const std::vector<Entry>& few = source->few_flows();
+      if (few.empty()) continue;
+      const auto [first, last] = alike.equal_range(few.front().name);
+      for (const auto& [name, other] : std::ranges::subrange(first, last)) {
+        if (!is_rotated_before(other->file(), source->file())) continue;
+        const auto start = other->glance();
+        if (!start || start->opening.size() <= few.size() || !begins_with(start->opening, few)) {
+          continue;
+        }
+        source->fail_in_part(fmt::format(
+            "its rows equal the first of {}, and count only once. If it is no old copy of that, "
+            "send it under another --sensor than {}",
+            other->file().path, plan_.upload.sensor));
+        break;
+      }
     }
   }
 
@@ -175,7 +236,7 @@ class Ingest {
       if (!glances[i]) continue;
       const uint64_t name = glances[i]->opening.front().name;
       alike[name].emplace(glances[i]->bytes, i);
-      names_.emplace_back(due[i], name);
+      names_.emplace(due[i], name);
       if (!starts_.known.contains(name)) starts_.pieces.look_for(glances[i]->opening);
       starts_.openings.emplace(name, glances[i]->opening);
     }
@@ -214,7 +275,7 @@ class Ingest {
   Seams seams_;
   std::atomic<bool> cluster_failed_ = false;
   Starts starts_;
-  std::vector<std::pair<const Source*, uint64_t>> names_;  // Of the logs that this pass began.
+  std::map<const Source*, uint64_t> names_;  // Of the logs that this pass began.
   std::map<FileId, Source> sources_;
 };
 

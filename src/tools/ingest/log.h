@@ -32,6 +32,12 @@ struct Lead {
   friend bool operator==(const Lead&, const Lead&) = default;
 };
 
+// What a file's name and time tell of it. Empty for a pipe.
+struct Origin {
+  std::string log;  // The path of the live log that it is, or was rotated from.
+  std::chrono::system_clock::time_point written;
+};
+
 // The entries of one log, in whichever format its first lines show. Borrows its input and options.
 class Log {
  public:
@@ -63,8 +69,12 @@ class Log {
   void expect_other_records(bool is_named_so) { is_named_as_other_ = is_named_so; }
 
   // Names later files of the log that it was rotated from, which therefore are not joined into it.
+  // Each start of such a file is named by the sum of its entries' names.
   void precede(Names names) { later_names_ = std::move(names); }
   bool precedes(uint64_t name) const { return later_names_.contains(name); }
+
+  void come_from(Origin origin) { origin_ = std::move(origin); }
+  const Origin& origin() const { return origin_; }
 
   void rewind();
 
@@ -138,6 +148,7 @@ class Log {
   const Names* const known_;
   bool is_cut_ = false;
   Names later_names_;
+  Origin origin_;
   std::optional<ReadAhead> lines_;
   std::unique_ptr<Format> format_;
   Replies replies_;

@@ -128,6 +128,7 @@ void Matcher::begin_chain(Chain chain) {
 }
 
 void Matcher::enter(Chain chain) {
+  doubted_.reset();
   begin_chain(std::move(chain));
   cursor_ = 0;
   checked_ = {};
@@ -168,8 +169,10 @@ Matcher::Step Matcher::place(bool complete) {
     trial_ = fetched_;
     return Step::kProgress;
   }
+  report_doubt();
   entry_ = first;
   pop_held();
+  follows_new_ = true;
   is_placed_ = false;
   return Step::kNew;
 }
@@ -242,6 +245,7 @@ bool Matcher::check(bool complete) {
 
 void Matcher::pop_held() {
   ++placed_;
+  follows_new_ = false;
   start_.opening.add(held_.front());
   held_.pop_front();
 }
@@ -251,6 +255,7 @@ void Matcher::drop_compared() {
 }
 
 void Matcher::accept_trial() {
+  doubt_short_trial();
   begin_chain(*std::exchange(trial_, std::nullopt));
   matched_ += chain_.matched;
 }
@@ -275,6 +280,12 @@ Matcher::Step Matcher::mismatch(bool complete) {
       stop(
           fmt::format("it is an edited copy of a log that was sent: line {} differs, and later "
                       "lines match",
+                      first.line));
+    }
+    if (parts_here && parts_from_another_file()) {
+      stop(
+          fmt::format("above line {} it has the flows that another of these logs begins with, "
+                      "which may be chance",
                       first.line));
     }
     if (parts_here) {

@@ -96,6 +96,10 @@ class Matcher {
   void drop_trial();
   bool try_own_rival(size_t from);
   bool trial_goes_on_otherwise(bool complete);
+  const ShortLog* short_log_of_trial() const;
+  void doubt_short_trial();
+  void report_doubt();
+  bool parts_from_another_file() const;
   bool is_of_one_second(size_t entries) const;
   bool trial_was_chance(bool complete);
   bool is_repeat_in_one_second() const;
@@ -129,6 +133,11 @@ class Matcher {
   Chain fetched_;               // The same, as it was before any of it was compared.
   absl::flat_hash_map<uint64_t, Chain> repeated_;  // Logs whose first entry came up by chance.
   std::optional<std::vector<Chain>> own_rivals_;   // The long ones of `chain_`, once looked up.
+
+  bool follows_new_ = false;  // The entry above the held ones was new.
+
+  // The lines that were taken for a short log, until it is seen whether another log follows them.
+  std::optional<std::pair<uint64_t, uint64_t>> doubted_;
 
   std::deque<Entry> held_;  // Read, and not yet found to be sent or new.
   size_t cursor_ = 0;       // How many of them have been compared.

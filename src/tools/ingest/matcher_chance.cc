@@ -90,11 +90,20 @@ bool Matcher::try_own_rival(size_t from) {
 }
 
 // All the trial's receipts match. But a few flows of one second stand for a whole log only if it
-// has no more. Returns whether it came later in the same rotation, or its file has others than
-// follow here.
+// has no more. Returns whether it is of the same rotation, and came later or follows rows that no
+// other log has, or whether its file has others than follow here.
 bool Matcher::trial_goes_on_otherwise(bool complete) {
   if (trial_->matched >= Pieces::kOpeningEntries || !is_of_one_second(cursor_)) return false;
-  if (log_.precedes(trial_->name)) return true;
+  uint64_t names = 0;
+  for (const Entry& entry : held_ | std::views::take(cursor_)) names += entry.name;
+  if (log_.precedes(names)) return true;
+  const auto [first_short, last_short] = starts_.shorts.equal_range(held_.front().name);
+  for (const auto& [name, other] : std::ranges::subrange(first_short, last_short)) {
+    if (follows_new_ && other.origin.log == log_.origin().log && other.entries.size() == cursor_ &&
+        begins_with(held_, other.entries)) {
+      return true;
+    }
+  }
   bool parts = false;
   const auto [first, last] = starts_.openings.equal_range(trial_->name);
   for (const auto& [name, opening] : std::ranges::subrange(first, last)) {
@@ -106,6 +115,76 @@ bool Matcher::trial_goes_on_otherwise(bool complete) {
     if (agreeing < cursor_) continue;  // That of a rival.
     if (agreeing == opening.size() || !is_of_one_second(agreeing)) return false;
     parts = true;
+  }
+  return parts;
+}
+
+// The longest short file that the trial has matched, unless a longer log matches too. Of several
+// copies it is the oldest.
+const ShortLog* Matcher::short_log_of_trial() const {
+  const ShortLog* found = nullptr;
+  const auto [first, last] = starts_.shorts.equal_range(held_.front().name);
+  for (const auto& [name, other] : std::ranges::subrange(first, last)) {
+    if (other.entries.size() > cursor_ || !begins_with(held_, other.entries)) continue;
+    if (found == nullptr || std::pair(other.entries.size(), found->origin.written) >
+                                std::pair(found->entries.size(), other.origin.written)) {
+      found = &other;
+    }
+  }
+  if (found == nullptr) return nullptr;
+  const auto [first_log, last_log] = starts_.openings.equal_range(held_.front().name);
+  for (const auto& [name, opening] : std::ranges::subrange(first_log, last_log)) {
+    const auto start = std::span(opening).first(std::min(opening.size(), cursor_));
+    if (opening.size() > found->entries.size() && begins_with(held_, start) &&
+        (start.size() > found->entries.size() || !trial_->unchecked.empty())) {
+      return nullptr;
+    }
+  }
+  return found;
+}
+
+// The trial is being taken for a joined log. If that is a few flows of one second, below rows that
+// no other log is seen to have, it may be chance all the same. The file then fails if it is older
+// than that log, or goes on with rows of its own.
+void Matcher::doubt_short_trial() {
+  doubted_.reset();
+  const bool is_own_above =
+      follows_new_ || (chains_ == 1 && starts_.openings.count(chain_.name) <= 1);
+  if (!is_own_above) return;
+  const ShortLog* const file = short_log_of_trial();
+  const bool is_whole = trial_->unchecked.empty();
+  if (file == nullptr && !(follows_new_ && is_whole && cursor_ < Pieces::kOpeningEntries &&
+                           is_of_one_second(cursor_))) {
+    return;
+  }
+  const size_t size = file != nullptr ? file->entries.size() : cursor_;
+  doubted_.emplace(held_.front().line, held_[size - 1].line);
+  const bool is_older =
+      file != nullptr && !log_.origin().log.empty() && log_.origin().written < file->origin.written;
+  // An earlier run has put the rows that follow on the short log's chain.
+  if (is_older || !is_whole || size < cursor_) report_doubt();
+}
+
+void Matcher::report_doubt() {
+  if (!doubted_) return;
+  const auto [first, last] = *std::exchange(doubted_, std::nullopt);
+  log_.add_fault(fmt::format(
+      "from line {} to line {} it equals all of a short log that was sent, so those rows are not "
+      "sent again. If that log is not joined here, send them under another --sensor than {}",
+      first, last, sensor_));
+}
+
+// Whether the entries that matched are a few of one second, which no file has alone, and a file at
+// hand goes on from them as the chain does.
+bool Matcher::parts_from_another_file() const {
+  const size_t size = chain_.matched;
+  if (chains_ > 1 || size >= Pieces::kOpeningEntries) return false;
+  bool parts = false;
+  const auto [first, last] = starts_.openings.equal_range(chain_.name);
+  for (const auto& [name, opening] : std::ranges::subrange(first, last)) {
+    if (opening.size() == size) return false;
+    parts |= opening.size() > size && opening[size - 1].seconds == opening.front().seconds &&
+             opening[size].digest == chain_.unchecked.front().digest;
   }
   return parts;
 }

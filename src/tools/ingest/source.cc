@@ -1,5 +1,7 @@
 #include "tools/ingest/source.h"
 
+#include <algorithm>
+
 namespace tidecp::ingest {
 namespace {
 
@@ -40,9 +42,14 @@ void Source::found(Watched file, Edges edges) {
   }
   if (!edges_.suffix.empty()) edges = edges_;
   if (edges.lead != edges_.lead) open_ = nullptr;
-  if (edges != edges_) closed_at_ = caught_up_at_ = std::nullopt;
+  if (edges != edges_) closed_at_ = caught_up_at_ = few_flows_at_ = std::nullopt;
   edges_ = std::move(edges);
   is_lead_fixed_ = is_ready() && file_.head.find_first_of("\r\n") != std::string::npos;
+}
+
+void Source::precede(std::span<const Entry> opening) {
+  uint64_t sum = 0;
+  for (const Entry& entry : opening) later_names_.insert(sum += entry.name);
 }
 
 bool Source::is_blocked() const { return open_ && open_->upload.is_blocked(); }
@@ -82,6 +89,18 @@ std::optional<Source::Glance> Source::glance() const {
     return {};  // The visit meets the same fault, and reports it.
   }
   return {};
+}
+
+const std::vector<Entry>& Source::few_flows() {
+  if (std::exchange(few_flows_at_, file_.stamp) == file_.stamp) return few_flows_;
+  few_flows_.clear();
+  std::optional<Glance> start = file_.stamp.bytes <= kFewFlowsBytes ? glance() : std::nullopt;
+  if (start && start->opening.size() < Pieces::kOpeningEntries &&
+      std::ranges::adjacent_find(start->opening, std::not_equal_to(), &Entry::seconds) ==
+          start->opening.end()) {
+    few_flows_ = std::move(start->opening);
+  }
+  return few_flows_;
 }
 
 bool Source::visit(const std::atomic<bool>& stop) {
@@ -146,13 +165,16 @@ void Source::send(const std::atomic<bool>& stop) {
   input.test_gzip();
   log.expect_cut(edges_.is_cut);
   log.precede(later_names_);
+  if (!input.is_pipe()) log.come_from({file_.log, file_.stamp.written});
   log.expect_other_records(is_other_zeek_log(file_.path));
 
   const Writer writer = input.writer();
   const bool is_quiet = std::chrono::system_clock::now() - file_.stamp.written > plan_.settle;
   const bool complete = !plan_.follow || is_quiet || is_last_visit_;
   for (bool more = true; more && !stop;) {
-    more = upload.step(complete) || (input.is_pipe() && !log.ended() && !is_blocked());
+    more = upload.step(complete);
+    holds_entries_ = !more && log.tally().entries > upload.safe();
+    more |= input.is_pipe() && !log.ended() && !is_blocked();
     for (const std::string& fault : log.take_faults()) fail_in_part(fault);
     update_report();
   }
@@ -198,8 +220,8 @@ void Source::begin_again() {
   now_ = reported_ = {.files = now_.files};
   edges_ = {};
   later_names_.clear();
-  closed_at_ = caught_up_at_ = std::nullopt;
-  is_lead_fixed_ = false;
+  closed_at_ = caught_up_at_ = few_flows_at_ = std::nullopt;
+  is_lead_fixed_ = holds_entries_ = false;
   faults_told_.clear();
   last_failure_.clear();
   complained_up_to_ = 0;

@@ -6,6 +6,9 @@
 
 namespace tidecp::ingest {
 
+// A larger file has more than the few flows that another may have by chance.
+inline constexpr uint64_t kFewFlowsBytes = 16 << 10;
+
 // One file in the course of an ingest: read when it has changed, and sent as far as the watcher has
 // seen it. Borrows what it is given. One thread at a time.
 class Source {
@@ -26,8 +29,8 @@ class Source {
   // The next visit is the last, and reads the file to its end.
   void finish() { is_last_visit_ = true; }
 
-  // Names a later file of the same log.
-  void precede(uint64_t name) { later_names_.insert(name); }
+  // Tells how a later file of the same log begins.
+  void precede(std::span<const Entry> opening);
 
   const Watched& file() const { return file_; }
   bool is_blocked() const;
@@ -36,23 +39,29 @@ class Source {
   bool is_closed() const;
   bool can_be_let_go() const { return is_closed() && !edges_.awaits_rest; }
 
+  // Whether it was read as far as it went, and its last entries need more to be placed.
+  bool holds_entries() const { return open_ && holds_entries_; }
+
   // Whether the next visit reads from the start of the file.
   bool starts_anew() const;
 
   // Nothing for a pipe, and for a file with no entry.
   std::optional<Glance> glance() const;
 
+  // All its entries if they are a few of one second, and else none.
+  const std::vector<Entry>& few_flows();
+
   // Sends what there is. Reports a failure, and returns whether it was the cluster's, which other
   // files would meet too.
   bool visit(const std::atomic<bool>& stop);
 
   void fail(std::string_view cause);
+  void fail_in_part(std::string_view cause);
 
  private:
   struct Open;
 
   void send(const std::atomic<bool>& stop);
-  void fail_in_part(std::string_view cause);
   void close();
   void forget_unsent();
   void begin_again();
@@ -68,7 +77,10 @@ class Source {
   Edges edges_;
   bool is_lead_fixed_ = false;
   bool is_last_visit_ = false;
+  bool holds_entries_ = false;
   Log::Names later_names_;
+  std::vector<Entry> few_flows_;
+  std::optional<Stamp> few_flows_at_;
   std::unique_ptr<Open> open_;
   std::optional<Stamp> caught_up_at_;
   std::optional<Stamp> closed_at_;
