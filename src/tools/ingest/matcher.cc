@@ -39,6 +39,7 @@ Matcher::Step Matcher::next(bool complete) {
       drop_compared();
       return Step::kProgress;
     }
+    if (log_.ended() && doubted_ && doubted_->is_older && !trial_) report_doubt();
     const bool ends_unmatched =
         log_.ended() && !log_.is_cut_off() && (cursor_ > 0 || checked_.entries > 0);
     return ends_unmatched ? mismatch(complete) : Step::kNothing;

@@ -77,6 +77,13 @@ class Matcher {
     Opening opening;
   };
 
+  // Lines that were taken for a short log which is joined here.
+  struct Doubt {
+    uint64_t first_line = 0;
+    uint64_t last_line = 0;
+    bool is_older = false;  // This file was written before that log's.
+  };
+
   bool read(bool complete);
   void read_ahead(size_t entries, bool complete);
   Chain fetch(uint64_t name, size_t rival = 0);
@@ -97,6 +104,7 @@ class Matcher {
   bool try_own_rival(size_t from);
   bool trial_goes_on_otherwise(bool complete);
   const ShortLog* short_log_of_trial() const;
+  bool follows_own_rows() const;
   void doubt_short_trial();
   void report_doubt();
   bool parts_from_another_file() const;
@@ -136,8 +144,7 @@ class Matcher {
 
   bool follows_new_ = false;  // The entry above the held ones was new.
 
-  // The lines that were taken for a short log, until it is seen whether another log follows them.
-  std::optional<std::pair<uint64_t, uint64_t>> doubted_;
+  std::optional<Doubt> doubted_;  // Until it is seen whether another log follows.
 
   std::deque<Entry> held_;  // Read, and not yet found to be sent or new.
   size_t cursor_ = 0;       // How many of them have been compared.

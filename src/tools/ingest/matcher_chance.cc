@@ -143,14 +143,21 @@ const ShortLog* Matcher::short_log_of_trial() const {
   return found;
 }
 
-// The trial is being taken for a joined log. If that is a few flows of one second, below rows that
-// no other log is seen to have, it may be chance all the same. The file then fails if it is older
-// than that log, or goes on with rows of its own.
+// Whether the entries above the held ones are new, or are the log's first and no other file's.
+bool Matcher::follows_own_rows() const {
+  if (follows_new_ || chains_ > 1) return follows_new_;
+  const size_t size = std::min(chain_.matched, Pieces::kOpeningEntries);
+  const auto [first, last] = starts_.openings.equal_range(chain_.name);
+  const auto files = std::count_if(first, last, [&](auto& it) { return it.second.size() == size; });
+  return files <= (size == Pieces::kOpeningEntries ? 1 : 0);  // This file counts, if that is full.
+}
+
+// The trial is being taken for a joined log. If that is a few flows of one second, below the log's
+// own rows, it may be chance all the same. The file then fails if it goes on with rows of its own,
+// or ends there and is older than that log.
 void Matcher::doubt_short_trial() {
   doubted_.reset();
-  const bool is_own_above =
-      follows_new_ || (chains_ == 1 && starts_.openings.count(chain_.name) <= 1);
-  if (!is_own_above) return;
+  if (!follows_own_rows()) return;
   const ShortLog* const file = short_log_of_trial();
   const bool is_whole = trial_->unchecked.empty();
   if (file == nullptr && !(follows_new_ && is_whole && cursor_ < Pieces::kOpeningEntries &&
@@ -158,20 +165,20 @@ void Matcher::doubt_short_trial() {
     return;
   }
   const size_t size = file != nullptr ? file->entries.size() : cursor_;
-  doubted_.emplace(held_.front().line, held_[size - 1].line);
-  const bool is_older =
-      file != nullptr && !log_.origin().log.empty() && log_.origin().written < file->origin.written;
+  const Origin& origin = log_.origin();
+  doubted_ = {held_.front().line, held_[size - 1].line,
+              file != nullptr && !origin.log.empty() && origin.written < file->origin.written};
   // An earlier run has put the rows that follow on the short log's chain.
-  if (is_older || !is_whole || size < cursor_) report_doubt();
+  if (!is_whole || size < cursor_) report_doubt();
 }
 
 void Matcher::report_doubt() {
   if (!doubted_) return;
-  const auto [first, last] = *std::exchange(doubted_, std::nullopt);
+  const Doubt doubt = *std::exchange(doubted_, std::nullopt);
   log_.add_fault(fmt::format(
       "from line {} to line {} it equals all of a short log that was sent, so those rows are not "
       "sent again. If that log is not joined here, send them under another --sensor than {}",
-      first, last, sensor_));
+      doubt.first_line, doubt.last_line, sensor_));
 }
 
 // Whether the entries that matched are a few of one second, which no file has alone, and a file at
