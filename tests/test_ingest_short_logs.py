@@ -1,0 +1,122 @@
+"""A log of a few flows of one second may turn up in another by chance. No row is then left out in silence."""
+
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import Cluster
+from sensor import Site
+
+ABOVE, BELOW = range(10, 20), range(20, 30)
+DATED = ("flows-20260101.csv", "flows-20260102.csv", "flows-20260103.csv")
+ROTATIONS = [DATED[:2], ("flows.csv.2", "flows.csv.1"), ("flows.csv.1", "flows.csv")]
+
+
+@pytest.fixture
+def site(cluster: Cluster, tmp_path: Path) -> Site:
+    return Site(cluster, tmp_path)
+
+
+def write(site: Site, minute: int, name: str, *ports: Iterable[int]) -> Path:
+    path = site.log(name, *ports)
+    os.utime(path, (1e9 + 60 * minute,) * 2)
+    return path
+
+
+@pytest.mark.parametrize("names", ROTATIONS, ids=str)
+@pytest.mark.parametrize("below", [BELOW, ()], ids=["inside", "at the end"])
+def test_a_log_has_all_of_one_that_was_rotated_before_it(
+    site: Site, names: tuple[str, str], below: Iterable[int]
+) -> None:
+    write(site, 0, names[0], [1, 2])
+    write(site, 1, names[1], ABOVE, [1, 2], below)
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows(ABOVE, below, [1, 2, 1, 2])
+
+
+def test_a_join_of_rotated_logs_has_the_plain_name(site: Site) -> None:
+    write(site, 0, DATED[0], ABOVE)
+    write(site, 1, DATED[1], [1, 2])
+    write(site, 2, "flows.csv", ABOVE, [1, 2], BELOW)
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows(ABOVE, [1, 2], BELOW)
+
+
+@pytest.mark.parametrize("short", [[1], [1, 2, 3, 4]], ids=["one", "four"])
+def test_a_short_log_is_amid_the_rows_of_another(site: Site, short: list[int]) -> None:
+    write(site, 0, "a.csv", short)
+    write(site, 1, "b.csv", ABOVE, short, BELOW)
+    for _ in range(2):
+        assert f"from line 12 to line {11 + len(short)} it equals" in site.ingest(site.folder, status=1)
+        site.await_rows(ABOVE, short, BELOW)
+
+
+def test_a_short_log_that_is_not_at_hand_is_amid_new_rows(site: Site) -> None:
+    site.ingest(site.log("a.csv", [1]))
+    assert "a short log" in site.ingest(site.log("b.csv", ABOVE, [1], BELOW), status=1)
+    site.await_rows(ABOVE, [1], BELOW)
+
+
+def test_a_log_ends_with_all_of_one_that_was_written_later(site: Site) -> None:
+    write(site, 0, "b.csv", ABOVE, [1])
+    write(site, 1, "a.csv", [1])
+    for _ in range(2):
+        assert "a short log" in site.ingest(site.folder, status=1)
+    site.await_rows(ABOVE, [1])
+
+
+@pytest.mark.parametrize("given", ["a", "c", "ac"])
+def test_a_short_log_is_joined_to_a_known_one_whatever_their_times(site: Site, given: str) -> None:
+    write(site, 0, "all.csv", ABOVE, [1], BELOW)
+    write(site, 1, "b.csv", [1])
+    for name in given:
+        write(site, 2, f"{name}.csv", ABOVE if name == "a" else BELOW)
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows(ABOVE, [1], BELOW)
+
+
+@pytest.mark.parametrize("names", ROTATIONS, ids=str)
+def test_a_short_log_equals_the_start_of_one_that_was_rotated_before_it(site: Site, names: tuple[str, str]) -> None:
+    write(site, 0, names[0], [1, 2, 3])
+    write(site, 1, names[1], [1])
+    for _ in range(2):
+        assert f"{names[1]}: error: its rows equal the first of" in site.ingest(site.folder, status=1)
+    site.await_rows([1, 2, 3])
+
+
+@pytest.mark.parametrize("minutes", [(0, 1, 2), (2, 1, 0)], ids=["in order", "copied"])
+def test_dated_copies_of_a_growing_log_pass(site: Site, minutes: tuple[int, ...]) -> None:
+    for size, (minute, name) in enumerate(zip(minutes, DATED, strict=True), 1):
+        write(site, minute, name, range(1, size + 1))
+    assert site.ingest(site.folder) == ""
+    site.await_rows([1, 2, 3])
+
+
+def test_two_logs_part_after_their_first_two_flows(site: Site) -> None:
+    site.log("a.csv", [1, 2, 3])
+    site.log("b.csv", [1, 2], ABOVE)
+    for _ in range(2):
+        assert "b.csv: error: above line 4" in site.ingest(site.folder, status=1)
+    site.await_rows([1, 2, 3])
+
+
+def test_the_rest_of_a_join_is_not_sent_again_when_a_later_log_begins_like_its_part(site: Site) -> None:
+    write(site, 0, "a.csv", ABOVE)
+    write(site, 1, "b.csv", [1])
+    write(site, 2, "flows.csv.1", ABOVE, [1, 2, 3])
+    site.ingest(site.folder)
+    write(site, 3, "flows.csv", [1], BELOW)
+    site.ingest(site.folder)
+    site.await_rows(ABOVE, [1, 1, 2, 3], BELOW)
+
+
+@pytest.mark.xfail(strict=True, reason="it is also a new log with the short one joined to it")
+def test_a_log_ends_with_all_of_one_that_was_written_earlier(site: Site) -> None:
+    write(site, 0, "a.csv", [1])
+    write(site, 1, "b.csv", ABOVE, [1])
+    assert site.ingest(site.folder, status=1)
