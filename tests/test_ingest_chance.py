@@ -171,7 +171,6 @@ def test_a_one_way_flow_equals_the_first_of_a_later_log(site: Site) -> None:
     site.await_rows([1, 2, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, reason="it exits with 0 while the row waits to be told from a known log")
 def test_a_follower_is_stopped_at_a_row_that_begins_another_log(site: Site) -> None:
     site.ingest(site.log("a.csv", [1, 2, 3]))
     with site.following(site.log("b.csv", [4, 5, 6, 1]), status=1):

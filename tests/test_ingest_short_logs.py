@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Cluster
+from promises.nemesis import Cluster, eventually
 from sensor import Site
+from trial import run
 
 ABOVE, BELOW = range(10, 20), range(20, 30)
 DATED = ("flows-20260101.csv", "flows-20260102.csv", "flows-20260103.csv")
@@ -97,12 +98,14 @@ def test_dated_copies_of_a_growing_log_pass(site: Site, minutes: tuple[int, ...]
     site.await_rows([1, 2, 3])
 
 
-def test_two_logs_part_after_their_first_two_flows(site: Site) -> None:
+@pytest.mark.parametrize("first", [10, 30], ids=["at the first flow of a third", "at a new flow"])
+def test_two_logs_part_after_their_first_two_flows(site: Site, first: int) -> None:
+    site.ingest(site.log("c.csv", [first], BELOW))
     site.log("a.csv", [1, 2, 3])
     site.log("b.csv", [1, 2], ABOVE)
     for _ in range(2):
         assert "b.csv: error: above line 4" in site.ingest(site.folder, status=1)
-    site.await_rows([1, 2, 3])
+    site.await_rows([1, 2, 3, first], BELOW)
 
 
 def test_the_rest_of_a_join_is_not_sent_again_when_a_later_log_begins_like_its_part(site: Site) -> None:
@@ -120,3 +123,11 @@ def test_a_log_ends_with_all_of_one_that_was_written_earlier(site: Site) -> None
     write(site, 0, "a.csv", [1])
     write(site, 1, "b.csv", ABOVE, [1])
     assert site.ingest(site.folder, status=1)
+
+
+@pytest.mark.xfail(strict=True, reason="its rest went on the short log's chain, where a rerun no longer finds it")
+def test_a_log_that_was_taken_for_a_join_is_sent_again(site: Site) -> None:
+    logs = [site.log(f"{i}.csv", ports) for i, ports in enumerate([[1], [7, 1, 20, 1], [2, 7, 1, 8]])]
+    for log in [*logs, logs[1]]:
+        run(*site.command, log)
+    assert eventually("a version", site.held)[20] == 1

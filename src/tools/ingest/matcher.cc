@@ -143,6 +143,7 @@ Matcher::Step Matcher::place(bool complete) {
     stop(fmt::format("a restore lost its rows from line {} on, and some later ones were sent since",
                      first.line));
   }
+  if (const uint64_t line = std::exchange(parted_at_, 0); line == first.line) refuse_parting(line);
   // Flows of one time may truly repeat, so they are doubted only where a run ended.
   const Opening& opening = start_.opening;
   const bool is_doubted =
@@ -283,11 +284,9 @@ Matcher::Step Matcher::mismatch(bool complete) {
                       "lines match",
                       first.line));
     }
-    if (parts_here && parts_from_another_file()) {
-      stop(
-          fmt::format("above line {} it has the flows that another of these logs begins with, "
-                      "which may be chance",
-                      first.line));
+    if (parts_from_another_file()) {
+      if (parts_here) refuse_parting(first.line);
+      if (is_known) parted_at_ = first.line;
     }
     if (parts_here) {
       refuse_other_successor(above_lone_, chain_.unchecked.front().digest);

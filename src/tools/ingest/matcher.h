@@ -108,6 +108,7 @@ class Matcher {
   void doubt_short_trial();
   void report_doubt();
   bool parts_from_another_file() const;
+  [[noreturn]] void refuse_parting(uint64_t line) const;
   bool is_of_one_second(size_t entries) const;
   bool trial_was_chance(bool complete);
   bool is_repeat_in_one_second() const;
@@ -142,6 +143,7 @@ class Matcher {
   absl::flat_hash_map<uint64_t, Chain> repeated_;  // Logs whose first entry came up by chance.
   std::optional<std::vector<Chain>> own_rivals_;   // The long ones of `chain_`, once looked up.
 
+  uint64_t parted_at_ = 0;    // The line where it left another file for what may be a known log.
   bool follows_new_ = false;  // The entry above the held ones was new.
 
   std::optional<Doubt> doubted_;  // Until it is seen whether another log follows.

@@ -196,6 +196,12 @@ bool Matcher::parts_from_another_file() const {
   return parts;
 }
 
+void Matcher::refuse_parting(uint64_t line) const {
+  stop(fmt::format(
+      "above line {} it has the flows that another of these logs begins with, which may be chance",
+      line));
+}
+
 bool Matcher::is_of_one_second(size_t entries) const {
   return std::all_of(held_.begin(), held_.begin() + entries,
                      [&](const Entry& entry) { return entry.seconds == held_.front().seconds; });
