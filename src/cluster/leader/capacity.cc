@@ -174,6 +174,7 @@ std::optional<ledger::Rooms> next_rooms(const ledger::State& state, const Report
 
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
                                  const Reports& reports) {
+  if (state.roster.protocol() < kLevel5) return {};
   Deal deal = best_deal(workers, state, reports);
   // The workers must not count on a heir that leaves, if it would be spared once they had filled.
   const fragments::NodeSet staying(workers);

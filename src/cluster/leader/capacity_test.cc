@@ -15,19 +15,19 @@ constexpr uint64_t kMb = 1'000'000;
 class CapacityTest : public testing::Test {
  protected:
   // All work, and the first so many own the tiles.
-  void found(const std::vector<uint64_t>& rooms_mb, size_t owners) {
+  void found(const std::vector<uint64_t>& rooms_mb, size_t owners, uint32_t protocol = kLevel5) {
     std::vector<consensus::Member> members(rooms_mb.size());
     for (NodeId node = 0; node < rooms_mb.size(); ++node) members[node] = {node, "a"};
     state_.set_members(members);
     apply(ledger::Found{});
     for (NodeId node = 0; node < rooms_mb.size(); ++node) {
-      apply(ledger::Boot{node, 100 + node});
+      apply(ledger::Boot{node, 100 + node, {}, protocol});
       reports_[node].boot = 100 + node;
       reports_[node].footprint = {{.room_bytes = rooms_mb[node] * kMb}};
       all_.push_back(node);
     }
     apply(ledger::Attempt{all_});
-    apply(next_rooms(state_, reports_).value());
+    if (protocol >= kLevel5) apply(next_rooms(state_, reports_).value());
     owners_ = owners;
     publish(std::span(all_).first(owners));
   }
@@ -82,6 +82,12 @@ TEST_F(CapacityTest, ASmallJoinerTakesTilesOnlyIfItHasRoomForThem) {
   EXPECT_EQ(spared(), NodeSet());
   measure(400, 2000);
   EXPECT_EQ(spared(), NodeSet{2});
+}
+
+// Release 0.4.0 cannot read the record that would say so.
+TEST_F(CapacityTest, NobodyIsSparedUntilAllAreUpgraded) {
+  found({1000, 1000, 100}, 2, kLevel5 - 1);
+  EXPECT_EQ(spared(), NodeSet());
 }
 
 // After a failure it has half of the tensor, which it plans for with a quarter more.

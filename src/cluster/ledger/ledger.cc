@@ -36,11 +36,21 @@ Ledger::Ledger(net::Rpc& rpc, consensus::Options options)
 
 Time Ledger::deadline() const { return env_.now() + 3s + 10ms * state_.roster.members.size(); }
 
+// A node of release 0.4.0 could never start again with a later kind of record in its log.
+void Ledger::require_readable(const Record& record) const {
+  if (record.index() >= kKindsOfLevel4 && state_.roster.protocol() < kLevel5 &&
+      !std::holds_alternative<Charter>(record)) {
+    throw Error(Code::kUnavailable, "not every node has been upgraded");
+  }
+}
+
 uint64_t Ledger::propose(const Record& record) {
+  require_readable(record);
   return consensus_.propose(encode(record), deadline());
 }
 
 uint64_t Ledger::propose_as_leader(uint64_t term, const Record& record) {
+  require_readable(record);
   return consensus_.propose_as_leader(term, encode(record), deadline());
 }
 

@@ -87,6 +87,7 @@ class Ledger : private consensus::StateMachine {
   T decode(BytesView bytes, T (*upgrade)(uint32_t, BytesView));
   Time promised_until(Duration duration) const;
   Time deadline() const;
+  void require_readable(const Record& record) const;
 
   net::Rpc& rpc_;
   Env& env_;
