@@ -1,12 +1,15 @@
 """A batch that a node has no memory to read or decode is refused before that."""
 
 import http.client
+import itertools
 import struct
 from contextlib import closing
+from ipaddress import IPv4Address
 
 import pytest
 
 from promises.cap import MIB, peak_bytes
+from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR, HEADER
 from test_large_batches import new_hosts
 from test_ledger import ask, put, rows
@@ -52,3 +55,20 @@ def test_an_admitted_batch_is_never_refused_unread(start_cluster: StartCluster) 
     reply = cluster.transport.request("PUT", f"{cluster.urls[0]}/v1/batches/p/0", body_of("long rows"))
     assert reply.status == 503
     assert "already sent" in reply.json()["error"]
+
+
+def test_a_batch_that_is_refused_unread_gets_the_window_moving(start_cluster: StartCluster) -> None:
+    """The window moves by the clock while the cluster counts as full."""
+    cluster = start_cluster(1, "--memory-limit-mb", 140, "--retain-hours", 1, rank=8)
+    padded = f"{HEADER},note\n" + f"{ROW},{'x' * 450}\n" * 100_000
+    turns = itertools.count()
+
+    def counts_as_full() -> bool:
+        turn = next(turns)
+        if cluster.transport.request("PUT", f"{cluster.urls[0]}/v1/batches/large/{turn}", padded).status == 200:
+            hosts = range(5000 * turn, 5000 * turn + 5000)
+            more = "".join(f"{IPv4Address(1 << 28 | i)},{IPv4Address(1 << 29 | i)},80,{FIRST_HOUR},1\n" for i in hosts)
+            ask(cluster, "PUT", f"/v1/batches/small/{turn}", f"{HEADER}\n{more}")
+        return "smaller batches" in (cluster.describe()["refusal"] or "")
+
+    eventually("the cluster to count as full", counts_as_full)

@@ -81,6 +81,7 @@ void Intake::check_unread(const ledger::BatchId& id, const Reading& reading) {
                 "with it now",
                 id.seq, id.producer, rpc_.self());
   }
+  note_lack_of_room(true);
   ++refused_;
   throw only_smaller_batches(rpc_.self());
 }
@@ -117,17 +118,18 @@ bool Intake::has_room_in_queue(uint64_t entries) const {
 
 bool Intake::fits_in_memory(const Batch& batch) {
   if (room_.fits(batch)) return true;
-  // A large batch is reported only if that would make room for it, by moving the window.
-  if (room_.is_provisional() || room_.never_fits(batch) ||
-      (room_.is_large(batch) && ledger_.state().retained_bins == 0)) {
-    return false;
-  }
+  if (!room_.never_fits(batch)) note_lack_of_room(room_.is_large(batch));
+  return false;
+}
+
+// A large batch is reported only if that would make room for it, by moving the window.
+void Intake::note_lack_of_room(bool for_large_batch) {
+  if (room_.is_provisional() || (for_large_batch && ledger_.state().retained_bins == 0)) return;
   // A refusal that has another cause must end with that cause.
   if (room_.on_its_way() == 0 && (!cluster_refuses_all() || lacks_room_for_a_batch())) {
     lacks_room_until_ = rpc_.env().now() + kPolicy.full_after_large_batch;
-    if (!room_.is_large(batch)) lacks_small_room_until_ = lacks_room_until_;
+    if (!for_large_batch) lacks_small_room_until_ = lacks_room_until_;
   }
-  return false;
 }
 
 std::string Intake::refusing() const {

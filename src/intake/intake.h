@@ -39,6 +39,7 @@ class Intake {
   bool cluster_refuses_all() const;
   bool has_room_in_queue(uint64_t entries) const;
   bool fits_in_memory(const Batch& batch);
+  void note_lack_of_room(bool for_large_batch);
   std::optional<Error> refusal(const Batch& batch);
   NodeId choose_writer(const Batch& batch) const;
   ledger::Admission forward(Batch batch);
