@@ -87,6 +87,11 @@ ingest::Totals follow(Flags& flags, ingest::Watcher& watcher, ingest::Report& re
   std::_Exit(1);
 }
 
+bool is_pipe(const std::string& path) {
+  const std::optional<ingest::Found> file = ingest::find_file(path);
+  return path == "-" || (file && !file->is_regular);
+}
+
 void run(Flags& flags) {
   ingest::Plan& plan = flags.plan;
   ingest::Options& options = plan.options;
@@ -102,10 +107,12 @@ void run(Flags& flags) {
     plan.paths = {"-"};
   }
   // A pipe is read until it closes, which would hold up the following of files.
-  if (std::ranges::count(plan.paths, "-") > 0 && std::exchange(plan.follow, false)) {
+  if (plan.follow && std::ranges::any_of(plan.paths, is_pipe)) {
     if (plan.paths.size() > 1) {
-      throw Error(Code::kInvalid, "--follow takes either files or standard input");
+      throw Error(Code::kInvalid,
+                  "--follow takes either files or one pipe, such as standard input");
     }
+    plan.follow = plan.paths[0] != "-";  // A named pipe may get another writer.
     flags.look_up_round = std::min(flags.look_up_round, from_seconds(flags.patience_seconds));
     flags.patience_seconds = kForEverSeconds;  // Its rows cannot be read again later.
   }

@@ -5,9 +5,11 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <ctime>
 #include <system_error>
+#include <utility>
 
 #include "base/error.h"
 
@@ -15,6 +17,7 @@ namespace tidecp::ingest {
 namespace {
 
 constexpr time_t kRecentSeconds = 60;
+constexpr time_t kFillingSeconds = 3600;  // A hole that a power loss left is never filled.
 constexpr time_t kAbandonedSeconds = 24 * 3600;
 
 bool is_remote(int fd) {
@@ -32,7 +35,8 @@ size_t checked(ssize_t result, std::string_view doing) {
 }
 
 Handle::Handle(const std::string& path)
-    : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open it")) {}
+    : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open it")),
+      is_pipe_(!S_ISREG(status().st_mode) || lseek(fd_, 0, SEEK_CUR) != 0) {}
 
 Handle::~Handle() { close(fd_); }
 
@@ -72,6 +76,18 @@ Writer Handle::writer() const {
   const time_t quiet = std::time(nullptr) - status().st_mtime;
   if (quiet < kRecentSeconds) return Writer::kLikely;
   return quiet < kAbandonedSeconds ? Writer::kUnknown : Writer::kNone;
+}
+
+bool Handle::is_being_filled(bool from_start) const {
+  struct statx file{};
+  if (is_pipe_ || statx(fd_, "", AT_EMPTY_PATH, STATX_BTIME | STATX_SIZE, &file) != 0 ||
+      std::time(nullptr) - file.stx_btime.tv_sec > kFillingSeconds) {
+    return false;
+  }
+  const off_t from = from_start ? 0 : std::max<off_t>(lseek(fd_, 0, SEEK_DATA), 0);
+  const off_t hole = lseek(fd_, from, SEEK_HOLE);
+  lseek(fd_, 0, SEEK_SET);  // Standard input shares its place with other handles.
+  return hole >= 0 && std::cmp_less(hole, file.stx_size) && writer() == Writer::kLikely;
 }
 
 }  // namespace tidecp::ingest

@@ -24,10 +24,11 @@ constexpr auto kGzipMagic = "\x1f\x8b"sv;
 }  // namespace
 
 Input::Input(SharedHandle handle)
-    : handle_(std::move(handle)), gzip_(std::make_unique<z_stream>()) {
-  const int fd = handle_->fd();
-  is_pipe_ = !S_ISREG(handle_->status().st_mode) || lseek(fd, 0, SEEK_CUR) != 0;
-  if (is_pipe_) fcntl(fd, F_SETPIPE_SZ, kPipeBytes);  // So its writer need not wait as often.
+    : handle_(std::move(handle)),
+      is_pipe_(handle_->is_pipe()),
+      gzip_(std::make_unique<z_stream>()) {
+  // Its writer then need not wait as often.
+  if (is_pipe_) fcntl(handle_->fd(), F_SETPIPE_SZ, kPipeBytes);
   check(inflateInit2(gzip_.get(), MAX_WBITS + 16) == Z_OK, "zlib starts");
 }
 

@@ -223,6 +223,27 @@ TEST_F(RotationTest, AReplacedCopyDoesNotSendTheFlowsThatWaitedInIt) {
   EXPECT_EQ(totals.summary(), "4 rows in 2 files: 2 sent, 1 sent before, 1 left out as replies");
 }
 
+TEST_F(RotationTest, AFileThatIsMovedAwayIsFollowedForAsLongAsItsWriterHasIt) {
+  begin(0);
+  plan_.follow = true;
+  plan_.settle = plan_.watch_rotated = 0s;
+  std::thread follower([&] { run(cluster_); });
+  const auto write_rows = [&] {
+    grow();
+    flush(buffer_.size());
+    await_rows(rows_);
+    std::this_thread::sleep_for(50 * plan_.poll);
+  };
+  write_rows();
+  fs::rename(live(), folder_ / ".hidden");
+  std::this_thread::sleep_for(50 * plan_.poll);
+  write_rows();
+  close_log();
+  stop_ = true;
+  follower.join();
+  EXPECT_EQ(difference(), "") << messages_;
+}
+
 TEST_F(RotationTest, AJoinMayHaveMoreLogsThanAProcessHasThreads) {
   std::string text;
   for (int i = 0; i < 36'000; ++i) text += fmt::format("port,src,dst,ts\n{},::1,::2,0\n", i);

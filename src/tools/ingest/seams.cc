@@ -49,8 +49,19 @@ bool lengthens_time(std::string_view joined, std::string_view first, std::string
           (has_long_fraction(joined) && !has_long_fraction(above) && !has_long_fraction(first)));
 }
 
-bool has_writer(const Watched& file) try {
-  return !file.is_lost && file.handle && file.handle->writer() == Writer::kLikely;
+// The number of modes on a line of its own also reads as the last digit of a value. The sizes that
+// follow it are no row.
+bool has_tensor_header(std::string_view head, const Options& options) try {
+  if (options.schema.is_flows()) return false;
+  const std::string_view first = first_line(head);
+  head.remove_prefix(std::min(head.find_first_not_of(kEndings, first.size()), head.size()));
+  const std::string_view second = first_line(head);
+  const auto format = make_tns_format(options);
+  const auto is_of_header = [&](std::string_view line) {
+    return !trimmed(line).empty() && format->parse(line).kind == Row().kind;
+  };
+  return second != head && is_of_header(first) && is_of_header(second) &&
+         absl::ascii_isdigit(trimmed(second).front());
 } catch (const Error&) {
   return false;
 }
@@ -182,7 +193,7 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
         }
         continue;
       }
-      if (joins && is_row && std::ranges::any_of(owners, has_writer, &Part::file)) {
+      if (joins && is_row && std::ranges::any_of(owners, &Watched::has_writer, &Part::file)) {
         own.is_ready = false;  // That writer may finish the line in the file that it has open.
         settle_owners({}, true, true);
       } else if (joins) {
@@ -217,9 +228,10 @@ bool Seams::stands_alone(Part& part) const {
     const std::string_view head = part.file.head;
     const std::string_view first = first_line(head);
     const bool is_object = first.starts_with("{") && !first.ends_with(',') && is_sound(first, {});
-    part.stands_alone = is_object || (first != head && (first == "[" || first == "{" ||
-                                                        first.starts_with("#separator") ||
-                                                        is_header(first, options_)));
+    part.stands_alone =
+        is_object ||
+        (first != head && (first == "[" || first == "{" || first.starts_with("#separator") ||
+                           is_header(first, options_) || has_tensor_header(head, options_)));
   }
   return *part.stands_alone;
 }

@@ -18,9 +18,13 @@ constexpr Duration kTimeStampSlack = 2s;  // Some file systems and packers round
 
 Time now() { return std::chrono::steady_clock::now(); }
 
+// The first line may be a header, which all the files of a log share.
+size_t head_bytes(std::string_view text) {
+  return std::min(text.find_first_of("\r\n"), text.size()) + kHeadBytes;
+}
+
 bool is_whole_head(std::string_view head) {
-  return head.size() >= Lines::kMaxBytes ||
-         (head.size() >= kHeadBytes && head.find_first_of("\r\n") != head.npos);
+  return head.size() >= std::min<size_t>(Lines::kMaxBytes, head_bytes(head));
 }
 
 // A file's head may lie behind a hole of zeros, so the limit grows until it is reached.
@@ -38,15 +42,46 @@ void read_head(const SharedHandle& handle, Watched& file) {
     if (error.code() != Code::kCorrupt) throw;  // Its reader reports the damage.
   }
   text.erase(0, text.size() - Block::without_mark(text).size());
-  const size_t line = std::min(text.find_first_of("\r\n"), text.size());
-  file.head = text.substr(0, std::max(line + 1, kHeadBytes));
+  file.head = text.substr(0, head_bytes(text));
   file.text_bytes = input.is_gzip() ? input.text_bytes() : file.stamp.bytes;
 }
 
+// A JSON array grows in front of its closing bracket.
+std::string_view lasting_part(std::string_view head) {
+  const std::string_view text = trimmed(head);
+  if (!text.starts_with('[') || !text.ends_with(']')) return head;
+  return head.substr(0, head.find_last_not_of(" \t\r\n", head.rfind(']') - 1) + 1);
+}
+
+// As one that is empty, or has only its header.
+bool has_no_rows(const Watched& file) { return std::ranges::count(file.head, '\n') < 2; }
+
 bool is_copy(const Watched& file, const Watched& life) {
-  return file.head.starts_with(life.head) &&
+  return file.head.starts_with(lasting_part(life.head)) &&
          file.stamp.written + kTimeStampSlack >= life.stamp.written &&
          (file.text_bytes >= life.text_bytes || life.text_bytes > UINT32_MAX);
+}
+
+// Whether the live log still has the text of `file`, as far as can be seen without unpacking it.
+bool still_has(const Watched& live, const Watched& file) try {
+  const bool is_packed = file.text_bytes != file.stamp.bytes;
+  return !file.head.empty() && live.head.starts_with(file.head) &&
+         (is_packed || !live.handle || live.handle->holds(file.mark));
+} catch (const Error&) {
+  return false;
+}
+
+bool is_deleted(const Handle& handle) try {
+  return handle.status().st_nlink == 0;
+} catch (const Error&) {
+  return true;
+}
+
+// Whether a file was rotated into another folder, as by logrotate's olddir.
+bool is_put_away(const std::string& from, const std::string& to) {
+  const fs::path folder = fs::path(from).parent_path();
+  const fs::path other = fs::path(to).parent_path();
+  return folder != other && (log_of(to) != plain_path(to) || other.parent_path() == folder);
 }
 
 }  // namespace
@@ -73,6 +108,12 @@ SharedHandle Watched::open() const {
     throw Error(Code::kIo, "it was moved away before it could be read");
   }
   return opened;
+}
+
+bool Watched::has_writer() const try {
+  return !is_lost && handle && handle->writer() == Writer::kLikely;
+} catch (const Error&) {
+  return false;
 }
 
 Watcher::Watcher(const Plan& plan, Report& report)
@@ -123,15 +164,18 @@ std::vector<std::string> Watcher::behind() {
 // A rotation may fall between a listing and the reading of a head. So the look ends with a listing
 // that brings nothing new, and then every earlier life of a head is among the files.
 void Watcher::look(bool is_last) {
+  const auto began = std::chrono::system_clock::now();
   const bool is_first = listings_ == 0;
   for (int i = 0; i < kMaxListings && list(); ++i) {
     if (!is_first || i > 0) continue;
     for (auto& [id, item] : items_) item.is_old = item.stamp.bytes > 0;
   }
   if (!plan_.follow) return;
+  looked_at_ = began;
   settle_truncations(is_last);
   want_new_siblings();
   let_go();
+  release_handles();
 }
 
 // Returns whether a file has begun, been truncated, or gone before it was opened.
@@ -210,6 +254,7 @@ Watcher::Item& Watcher::note(const Found& file) {
   const auto [place, is_new] = items_.try_emplace(file.id);
   Item& item = place->second;
   if (is_new || item.path != file.path) {
+    item.is_adopted |= !is_new && is_put_away(item.path, file.path);
     if (!item.is_adopted) item.log = log_of(file.path);
   }
   const Stamp seen = is_new || !file.is_regular ? file.stamp : item.stamp;
@@ -227,7 +272,8 @@ bool Watcher::refresh(Item& item) try {
   if (item.handle && item.listed_in != listings_) {
     item.is_seen &= Stamp::of(item.handle->status()) == item.stamp;
   }
-  if (item.is_seen || (!item.handle && item.listed_in != listings_)) return false;
+  const bool gets_handle = !item.handle && item.released_path.empty() && handles_ < max_handles_;
+  if ((item.is_seen && !gets_handle) || (!item.handle && item.listed_in != listings_)) return false;
   const SharedHandle handle = item.open();
   if (!item.handle && handles_ < max_handles_) {
     item.handle = handle;
@@ -235,6 +281,7 @@ bool Watcher::refresh(Item& item) try {
   }
   Watched next = static_cast<const Watched&>(item);
   next.stamp = Stamp::of(handle->status());
+  if (is_being_filled(item, *handle)) return false;
   next.mark = handle->mark(next.stamp.bytes);
   const bool was_truncated = !handle->holds(item.mark);
   if (was_truncated && !plan_.follow) return false;  // Its reader finds that out.
@@ -251,9 +298,13 @@ bool Watcher::refresh(Item& item) try {
       item.mark = std::move(last);
     }
   }
-  // A packed file that is not kept open may be deleted, and a new file may get its inode.
-  const bool is_other_file = !item.packed_path.empty() && item.packed_path != item.path;
-  item.packed_path.clear();
+  if (plan_.follow && item.is_live && !item.in_folder && item.stamp != next.stamp &&
+      has_no_rows(item)) {
+    adopt_fresh_copies(item.log);
+  }
+  // A file that is not kept open may be deleted, and a new file may get its inode.
+  const bool is_other_file = !item.released_path.empty() && item.released_path != item.path;
+  item.released_path.clear();
   if (was_truncated) {
     if (is_other_file && std::exchange(item.is_adopted, false)) next.log = log_of(item.path);
     const bool may_have_had_more =
@@ -273,13 +324,54 @@ bool Watcher::refresh(Item& item) try {
   return !find_file(item.path);  // Its reader meets any other fault too, and reports it.
 }
 
-// A copy may have any name that begins like the log's.
-bool Watcher::has_copy(const Watched& life) {
-  const std::string stem = fs::path(life.log).stem();
-  const auto is_like_named = [&](const std::string& path) {
-    return fs::path(path).filename().string().starts_with(stem);
+// Such a file stays as it was at the last look. A writer that keeps its place in a truncated file
+// leaves a hole at its start, which is never filled.
+bool Watcher::is_being_filled(Item& item, const Handle& handle) {
+  const auto is_relative = [&](const auto& other) {
+    return other.second.log == item.log && other.first != item.id;
   };
-  for (const std::string& path : paths_beside(life.log)) {
+  const bool is_new = item.life == 0 && item.mark.end == 0;
+  if (!handle.is_being_filled(is_new) ||
+      (!handle.is_being_filled(false) && std::ranges::any_of(items_, is_relative))) {
+    return false;
+  }
+  if (is_new) item.stamp.bytes = 0;
+  if (!plan_.follow && item.is_wanted && unreadable_.insert(item.path).second) {
+    fail(item.path, "it has holes that its writer has yet to fill, so run this again later");
+  }
+  return true;
+}
+
+// A log with no rows looks the same after a copy and truncate. So a file that has just been written
+// under a longer form of its name counts as rotated from it.
+void Watcher::adopt_fresh_copies(const std::string& log) {
+  for (const std::string& path : paths_beside(log)) {
+    const auto file = path.starts_with(log) ? find_file(path) : std::nullopt;
+    if (!file || !file->is_regular || items_.contains(file->id) ||
+        file->stamp.written + kTimeStampSlack < looked_at_) {
+      continue;
+    }
+    Item& copy = note(*file);
+    copy.log = log;
+    copy.is_adopted = true;
+    refresh(copy);
+  }
+}
+
+// A copy may have any name that begins like the log's, or like that of the file that it links to.
+bool Watcher::has_copy(const Watched& life) {
+  std::error_code ignored;
+  const fs::path target = fs::is_symlink(life.log, ignored)
+                              ? fs::weakly_canonical(life.log, ignored)
+                              : fs::path(life.log);
+  const auto is_like_named = [&](const std::string& path) {
+    const std::string name = fs::path(path).filename();
+    return name.starts_with(fs::path(life.log).stem().native()) ||
+           name.starts_with(target.stem().native());
+  };
+  std::vector<std::string> beside = paths_beside(life.log);
+  if (target != life.log) std::ranges::move(paths_beside(target), std::back_inserter(beside));
+  for (const std::string& path : beside) {
     const auto file = is_like_named(path) ? find_file(path) : std::nullopt;
     if (file && file->is_regular && !items_.contains(file->id) &&
         file->stamp.written + kTimeStampSlack >= life.stamp.written) {
@@ -290,7 +382,7 @@ bool Watcher::has_copy(const Watched& life) {
   for (auto& [id, item] : items_) {
     if (!(item.log == life.log || is_like_named(item.path)) || !is_copy(item, life)) continue;
     // A header alone does not tell a copy from another log.
-    if (item.log != life.log && (item.is_old || std::ranges::count(life.head, '\n') < 2)) continue;
+    if (item.log != life.log && (item.is_old || has_no_rows(life))) continue;
     found = true;
     if (item.is_old) continue;
     item.is_adopted |= item.log != life.log;
@@ -319,15 +411,15 @@ void Watcher::settle_truncations(bool is_last) {
 // A followed log may be begun and rotated between two looks, so each new file that is named as
 // rotated from it is sent. A copy that the log still begins like can wait.
 void Watcher::want_new_siblings() {
-  std::map<std::string, std::string_view> heads;
-  for (const std::string& path : plan_.paths) heads[plain_path(path)];
+  std::map<std::string, const Item*> logs;
+  for (const std::string& path : plan_.paths) logs[plain_path(path)];
   for (const auto& [id, item] : items_) {
-    if (item.is_live && heads.contains(item.log)) heads[item.log] = item.head;
+    if (item.is_live && logs.contains(item.log)) logs[item.log] = &item;
   }
   for (auto& [id, item] : items_) {
-    const auto head = heads.find(item.log);
-    if (item.is_wanted || item.is_old || head == heads.end()) continue;
-    const bool is_kept = !item.head.empty() && head->second.starts_with(item.head);
+    const auto live = logs.find(item.log);
+    if (item.is_wanted || item.is_old || live == logs.end()) continue;
+    const bool is_kept = live->second != nullptr && still_has(*live->second, item);
     item.is_wanted = !is_kept && item.stamp.written + kTimeStampSlack >= began_;
   }
 }
@@ -337,11 +429,15 @@ void Watcher::let_go() {
   handles_ = 0;
   for (auto it = items_.begin(); it != items_.end();) {
     Item& item = it->second;
-    const bool is_done = !item.is_wanted || (item.is_closed && item.caught_up_at == item.stamp);
+    const bool is_done = item.is_done();
     const bool is_listed = item.listed_in == listings_;
-    if (!is_listed &&
-        (!item.handle ||
-         (is_done && (!item.is_wanted || now() > item.changed_at + plan_.watch_rotated)))) {
+    if (is_listed) item.listed_at = now();
+    const auto is_left_alone = [&] {
+      const Time since = now() - plan_.watch_rotated;
+      return item.changed_at < since && (item.listed_at < since || is_deleted(*item.handle)) &&
+             !item.has_writer();
+    };
+    if (!is_listed && (!item.handle || (is_done && (!item.is_wanted || is_left_alone())))) {
       const auto is_packed_copy = [&](const auto& other) {
         return other.second.path == item.path + ".gz";
       };
@@ -352,13 +448,28 @@ void Watcher::let_go() {
       it = items_.erase(it);
       continue;
     }
-    // Nothing writes to a packed file again.
-    if (is_listed && is_done && item.is_wanted && item.path.ends_with(".gz")) {
-      item.handle = nullptr;
-      item.packed_path = item.path;
-    }
     handles_ += item.handle != nullptr;
     ++it;
+  }
+}
+
+// Nothing writes to a packed file once its log has a later one. Other files are closed only to keep
+// descriptors for new ones, the oldest first.
+void Watcher::release_handles() {
+  std::map<std::string_view, std::chrono::system_clock::time_point> last_written;
+  std::vector<Item*> done;
+  for (auto& [id, item] : items_) {
+    last_written[item.log] = std::max(last_written[item.log], item.stamp.written);
+    if (item.handle && item.listed_in == listings_ && item.is_done()) done.push_back(&item);
+  }
+  std::ranges::sort(done, {}, [](const Item* it) { return it->stamp.written; });
+  for (Item* const item : done) {
+    const bool is_archive = item->is_wanted && item->path.ends_with(".gz") &&
+                            item->stamp.written < last_written.at(item->log);
+    if (!is_archive && handles_ <= max_handles_ - max_handles_ / 4) continue;
+    item->handle = nullptr;
+    item->released_path = item->path;
+    --handles_;
   }
 }
 

@@ -32,6 +32,8 @@ struct Watched : Found {
 
   // The same file, also if it has been renamed. Throws kIo.
   SharedHandle open() const;
+
+  bool has_writer() const;
 };
 
 // Keeps hold of the files under a plan's paths, and of those that rotation makes of them. For a
@@ -54,13 +56,16 @@ class Watcher {
   struct Item : Watched {
     size_t order = 0;
     uint64_t listed_in = 0;  // The number of a listing.
+    Time listed_at;
     Time changed_at;
     bool is_seen = false;     // `mark` and `head` go with `stamp`.
     bool is_old = false;      // It lay beside a followed log from the start.
-    bool is_adopted = false;  // Its content showed whose copy it is, and its name did not.
+    bool is_adopted = false;  // Its content or its past showed whose it is, and its name did not.
     bool is_closed = false;
     std::optional<Stamp> caught_up_at;
-    std::string packed_path;  // Where it lay while it was not kept open, being packed and done.
+    std::string released_path;  // Where it lay when it was closed, being done.
+
+    bool is_done() const { return !is_wanted || (is_closed && caught_up_at == stamp); }
   };
 
   struct Truncated {
@@ -73,15 +78,19 @@ class Watcher {
   std::vector<Found> find_siblings(const std::vector<Found>& listed) const;
   Item& note(const Found& file);
   bool refresh(Item& item);
+  bool is_being_filled(Item& item, const Handle& handle);
+  void adopt_fresh_copies(const std::string& log);
   bool has_copy(const Watched& life);
   void settle_truncations(bool is_last);
   void want_new_siblings();
   void let_go();
+  void release_handles();
   void fail(const std::string& path, std::string_view cause);
 
   const Plan& plan_;
   Report& report_;
   const std::chrono::system_clock::time_point began_ = std::chrono::system_clock::now();
+  std::chrono::system_clock::time_point looked_at_ = began_;
   const size_t max_handles_;
   std::mutex mutex_;
   std::map<FileId, Item> items_;

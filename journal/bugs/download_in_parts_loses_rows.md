@@ -1,0 +1,13 @@
+# download_in_parts_loses_rows
+
+**Found by:** a model testing the clients and connectors
+
+**How it showed:** A log was downloaded in parallel ranges into a followed folder. The range that came last was never sent, 10,016 of 30,000 rows, and the follower exited with 0. A rerun refused the file. 0.4.0 has it.
+
+**Cause:** The hole was read as one broken line, and the rows behind it were sent.
+
+**Fix:** A file that has a hole and a writer stays as it was at the last look. The kernel's map of the file shows the hole, so nothing is read for it.
+
+**Limits:** A power loss leaves holes too, which a writer never fills, and to wait for those would block a live log. So only a file in its first hour waits. A hole at the very start counts only if the log has no other file, since copy and truncate leaves one there. A file system that keeps no holes or no time of creation shows nothing.
+
+**Test:** `test_a_download_in_parts_waits_for_its_last` in `tests/test_ingest_watching.py`.

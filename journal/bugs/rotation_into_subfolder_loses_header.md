@@ -1,0 +1,13 @@
+# rotation_into_subfolder_loses_header
+
+**Found by:** a model testing the clients and connectors
+
+**How it showed:** A CSV whose header is written once was rotated into a subfolder of the followed folder. No row of the new log was sent, and the follower exited with 0. 0.4.0 has it.
+
+**Cause:** A file was given to a log by its present path, which includes the folder.
+
+**Fix:** A file that a follower sees move into a subfolder, or to a rotated name in any other folder, stays with its log.
+
+A later run did not see the move. It refuses the file for lack of a header, and needs `--fields`: to take the header of a like-named file in another folder would be a guess.
+
+**Test:** `test_a_log_that_is_put_in_a_subfolder_passes_its_header_on` in `tests/test_ingest_watching.py`.

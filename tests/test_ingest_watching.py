@@ -1,0 +1,179 @@
+"""A follower loses no row of logs that are linked, packed, wide, put away, or written out of order."""
+
+import gzip
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import Cluster, kill, start
+from sensor import HEADER, Site
+from trial import TIDECP, StartCluster, run, tidecp
+
+LONG_AGO = (1767225600, 1767225600)
+
+
+@pytest.fixture
+def site(cluster: Cluster, tmp_path: Path) -> Site:
+    (tmp_path / "logs").mkdir()
+    return Site(cluster, tmp_path / "logs")
+
+
+def await_looks(site: Site, ports: range) -> None:
+    """Each row of another log is sent by a later pass than the one before."""
+    clock = Site(site.cluster, site.folder)
+    log = clock.log("clock.csv")
+    for port in ports:
+        clock.append(log, clock.rows([port]))
+        clock.await_rows(range(ports.start, port + 1))
+
+
+@pytest.mark.parametrize("late", [0, 1, 2])
+def test_a_download_in_parts_waits_for_its_last(site: Site, late: int) -> None:
+    text = (f"{HEADER.strip()},note\n" + site.rows(range(900)).replace("\n", f",{'x' * 100}\n")).encode()
+    size, path = len(text) // 3 + 1, site.folder / "flows.csv"
+    with path.open("wb", buffering=0) as file:
+        file.truncate(len(text))
+        for part in {0, 1, 2} - {late}:
+            os.pwrite(file.fileno(), text[part * size :][:size], part * size)
+        assert "holes" in site.ingest(path, status=1)
+        with site.following(site.folder):
+            await_looks(site, range(2))
+            os.pwrite(file.fileno(), text[late * size :][:size], late * size)
+            site.await_rows(range(900))
+
+
+def test_a_packed_live_log_is_followed_out_of_the_folder(site: Site, tmp_path: Path) -> None:
+    log = site.folder / "flows.csv.gz"
+    log.write_bytes(gzip.compress((HEADER + site.rows([1, 2])).encode()))
+    os.utime(log, LONG_AGO)
+    with site.following(site.folder):
+        await_looks(site, range(3))
+        with site.between_two_looks():
+            with log.open("ab") as file:
+                file.write(gzip.compress(site.rows([3]).encode()))
+            log.rename(tmp_path / log.name)
+        site.await_rows([1, 2, 3])
+
+
+def test_finished_files_give_their_descriptors_to_a_new_log(site: Site, tmp_path: Path) -> None:
+    for port in range(80):
+        os.utime(site.log(f"old{port}.csv", [port]), LONG_AGO)
+    command = ["prlimit", "--nofile=128:128", str(TIDECP), *site.command, "--follow", str(site.folder)]
+    with subprocess.Popen(command) as site.follower:
+        try:
+            log = site.folder / "flows.csv"
+            site.await_rows(range(80))
+            site.log(log.name, [80])
+            await_looks(site, range(3))
+            with site.between_two_looks():
+                site.append(log, site.rows([81]))
+                log.rename(tmp_path / log.name)
+            site.await_rows(range(82))
+        finally:
+            site.follower.terminate()
+    assert site.follower.returncode == 0
+
+
+@pytest.mark.parametrize(
+    "banner", ["", "# A remark that every file of this log has.\n" * 60], ids=["wide header", "long banner"]
+)
+def test_a_long_start_hides_no_log_that_was_never_seen_live(site: Site, banner: str) -> None:
+    more = [f"one more column {number}" for number in range(80)]
+
+    def write(*ports: int) -> Path:
+        rows = site.rows(ports).replace("\n", ",0" * len(more) + "\n")
+        return site.write("flows.csv", f"{banner}{HEADER.strip()},{','.join(more)}\n{rows}")
+
+    log = write(1, 2)
+    with site.following(log):
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            log.rename(f"{log}.2")
+            write(3, 4).rename(f"{log}.1")
+            write(5, 6)
+        site.await_rows(range(1, 7))
+
+
+def test_the_copy_of_a_linked_log_lies_beside_its_target(site: Site, tmp_path: Path) -> None:
+    log, link = site.log("flows.csv", [1, 2]), tmp_path / "current.csv"
+    link.symlink_to(log)
+    with site.following(link):
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            site.append(log, site.rows([3]))
+            shutil.copy2(log, f"{log}.1")
+            log.write_text(site.rows([4]))
+        site.await_rows([1, 2, 3, 4])
+
+
+@pytest.mark.parametrize("ending", [".bak", "~", "_last"])
+def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site, ending: str) -> None:
+    log, other = site.log("flows.csv"), Site(site.cluster, site.folder)
+    site.command += [str(other.log("other.csv", [1]))]
+    with site.following(log):
+        other.await_rows([1])
+        with site.between_two_looks():
+            site.append(log, site.rows([1, 2]))
+            shutil.copy(log, f"{log}{ending}")
+            site.log(log.name, [3])
+        site.await_rows([1, 2, 3])
+
+
+def test_a_short_array_that_grows_in_place_has_lost_nothing(site: Site) -> None:
+    def array(*ports: int) -> str:
+        return json.dumps(
+            [{"src": site.host, "dst": "::2", "port": port, "ts": LONG_AGO[0]} for port in ports], indent=1
+        )
+
+    log = site.write("flows.json", array(1, 2))
+    with site.following(log):
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            log.write_text(array(1, 2, 3))
+        site.await_rows([1, 2, 3])
+
+
+@pytest.mark.parametrize("name", ["flows.csv.1", "flows.csv"])
+def test_a_log_that_is_put_in_a_subfolder_passes_its_header_on(site: Site, name: str) -> None:
+    log = site.log("flows.csv", [1, 2])
+    (site.folder / "old").mkdir()
+    with site.following(site.folder):
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            log.rename(site.folder / "old" / name)
+            log.write_text(site.rows([3, 4]))
+        site.await_rows([1, 2, 3, 4])
+
+
+def test_a_follower_of_a_named_pipe_waits_past_its_patience(start_cluster: StartCluster, tmp_path: Path) -> None:
+    site, pipe = Site(start_cluster(1), tmp_path), tmp_path / "flows.pipe"
+    site.command += ["--patience", "1"]
+    os.mkfifo(pipe)
+    with site.following(pipe), pipe.open("w", buffering=1) as writer:
+        writer.write(HEADER + site.rows([1, 2, 3]))
+        site.await_rows([1, 2, 3])
+        kill(site.cluster.nodes)
+        writer.write(site.rows([4]))
+        with pytest.raises(subprocess.TimeoutExpired):
+            site.follower.wait(6)
+        start(site.cluster.nodes)
+        site.await_rows([1, 2, 3, 4])
+
+
+def test_a_named_pipe_is_not_followed_beside_files(site: Site) -> None:
+    os.mkfifo(pipe := site.folder / "flows.pipe")
+    done = run(*site.command, "--follow", pipe, site.log("flows.csv", [1]))
+    assert done.returncode != 0
+    assert "either files or one pipe" in done.stderr
+
+
+def test_a_tensors_header_does_not_end_the_last_value_of_the_day_before(tmp_path: Path) -> None:
+    for day, rows in enumerate(["1 1 1 1\n2 2 2 4", "3 1 1 1\n4 2 2 4"], start=1):
+        (path := tmp_path / f"day-2026010{day}.tns").write_text(f"3\n9 9 9\n{rows}")
+        os.utime(path, (day, day))
+    printed = tidecp("ingest", "--dry-run", "--modes", 3, tmp_path)
+    assert [line.split(",")[-1] for line in printed.split()[1:]] == ["1", "4", "1", "4"]
