@@ -104,8 +104,6 @@ def test_a_time_late_in_the_hour_falls_into_its_bin(cluster: Cluster) -> None:
         ({"port": [80, 81]}, "differ in length"),
         ({"src": ["10.0.0"]}, "src: '10.0.0'"),
         ({"dst": [2**32]}, "dst must hold"),
-        ({"ts": [float("nan")]}, "ts must hold"),
-        ({"ts": np.array(["NaT"], "datetime64[s]")}, "ts must hold"),
         ({"port": pd.array([None], "Int64")}, "port has no value in row 0"),
         ({"count": pd.array([None], "Float64")}, "count has no value in row 0"),
         ({"src": pd.array([None], "string")}, "src has no value in row 0"),
@@ -115,8 +113,8 @@ def test_a_time_late_in_the_hour_falls_into_its_bin(cluster: Cluster) -> None:
         ({"ts": np.array([HOUR], np.float32)}, "ts must hold"),
         ({"ts": pd.Series([HOUR + 60], dtype="Float32")}, "float32 has rounded"),
         ({"ts": [np.float32(HOUR + 60)]}, "float32 has rounded"),
-        ({"count": [pd.NA]}, "count must hold numbers"),
-        ({"count": [float("nan")]}, "400: entry 1: count"),
+        ({"count": ["many"]}, "count must hold numbers"),
+        ({"count": [float("inf")]}, "400: entry 1: count"),
     ],
 )
 def test_a_bad_value_is_refused_with_its_cause(cluster: Cluster, change: dict[str, Any], cause: str) -> None:
@@ -124,6 +122,25 @@ def test_a_bad_value_is_refused_with_its_cause(cluster: Cluster, change: dict[st
     with pytest.raises((ValueError, Error), match=cause):
         client.send("bad", 0, ONE_FLOW | change)
     assert client.get("/v1/producers/bad")["admitted"] == []
+
+
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("count", [1, float("nan")]),
+        ("count", np.array([1, np.nan], np.float32)),
+        ("count", [1, pd.NA]),
+        ("ts", [HOUR, float("nan")]),
+        ("ts", [pd.Timestamp(HOUR, unit="s"), pd.NaT]),
+        ("ts", [HOUR, pd.NaT]),
+        ("ts", np.array([HOUR, "NaT"], "datetime64[s]")),
+        ("src", np.array(["10.0.0.1", np.nan], object)),
+    ],
+)
+def test_a_missing_value_is_refused_by_column_and_row(cluster: Cluster, name: str, values: Any) -> None:
+    two_flows = {column: np.repeat(np.array(one), 2) for column, one in ONE_FLOW.items()}
+    with pytest.raises(ValueError, match=f"{name} has no value in row 1"):
+        Client(cluster.urls).send("bad", 0, two_flows | {name: values})
 
 
 def test_a_generic_tensor_keeps_its_64_bit_labels(start_cluster: StartCluster) -> None:

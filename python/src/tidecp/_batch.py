@@ -2,6 +2,7 @@
 
 import ipaddress
 import numbers
+import operator
 import struct
 from collections.abc import Sequence
 from contextlib import suppress
@@ -66,11 +67,13 @@ def _column(columns: Columns, name: str) -> NDArray[Any]:
         _refuse_missing(name, np.asarray(values.is_null()))
     if isinstance(values, np.ma.MaskedArray):
         _refuse_missing(name, np.asarray(values.mask))
-    if column.dtype.kind != "O":
-        return column
-    # pandas hands over a Float32 as Python's floats, which look more exact than they are.
-    held = getattr(getattr(values, "dtype", None), "numpy_dtype", column.dtype)
-    return column.astype(held) if held.kind == "f" else _unboxed(name, column)
+    if column.dtype.kind == "O":
+        # pandas hands over a Float32 as Python's floats, which look more exact than they are.
+        held = getattr(getattr(values, "dtype", None), "numpy_dtype", column.dtype)
+        column = column.astype(held) if held.kind == "f" else _unboxed(name, column)
+    if column.dtype.kind in "fM":
+        _refuse_missing(name, np.isnan(column))
+    return column
 
 
 def _refuse_missing(name: str, missing: NDArray[Any]) -> None:
@@ -78,12 +81,18 @@ def _refuse_missing(name: str, missing: NDArray[Any]) -> None:
         raise ValueError(f"{name} has no value in row {missing.argmax()}, counting from 0")
 
 
+def _is_missing(item: object) -> bool:
+    """NaN and NaT do not equal themselves, and pandas' NA does not say whether it does."""
+    is_itself: object = operator.eq(item, item)
+    return item is None or not (is_itself is True or is_itself is np.True_)
+
+
 def _unboxed(name: str, column: NDArray[Any]) -> NDArray[Any]:
     """Gives a column of Python objects, which is how pandas hands over its own types, the type that they have."""
     items = column.tolist()
     kinds = set(map(type, items))
-    if type(None) in kinds:
-        _refuse_missing(name, np.array([item is None for item in items]))
+    if not (kinds <= {int, float, Decimal} or kinds == {str}):
+        _refuse_missing(name, np.array([_is_missing(item) for item in items]))
     if all(issubclass(kind, numbers.Integral) for kind in kinds):
         whole = [int(item) for item in items]
         if min(whole, default=0) >= 0 and max(whole, default=0) < 2**64:
