@@ -279,6 +279,31 @@ def test_a_backup_is_restored_under_a_follower(start_cluster: StartCluster, tmp_
         site.await_rows(range(1, 7))
 
 
+@pytest.mark.parametrize("header", ["", HEADER], ids=["one-part", "parts"])
+@pytest.mark.parametrize("sender", ["follower", "earlier-run"])
+def test_a_follower_sends_every_part_that_a_restore_lost(
+    start_cluster: StartCluster, tmp_path: Path, header: str, sender: str
+) -> None:
+    site = Site(start_cluster(1), tmp_path)
+    (node,), log = site.cluster.nodes, site.log("flows.csv", [1, 2, 3])
+    site.ingest(log)
+    kill([node], signal.SIGTERM)
+    node.back_up()
+    start([node])
+    site.append(log, header + site.rows([4, 5]))
+    if sender == "earlier-run":
+        site.ingest(log)
+    with site.following(log):
+        site.await_rows(range(1, 6))
+        time.sleep(ONE_LOOK_SECONDS)
+        kill([node], signal.SIGTERM)
+        node.restore()
+        start([node])
+        eventually("the resume", lambda: run("resume", "--url", node.url).returncode == 0)
+        site.append(log, header + site.rows([6, 7]))
+        site.await_rows(range(1, 8))
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_random_histories_store_the_rows_that_were_written(site: Site, seed: int) -> None:
     """No run stores a false row, or one twice. The last has all the files at hand, and must leave none out."""

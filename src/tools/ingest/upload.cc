@@ -104,7 +104,6 @@ void Upload::add(const Entry& entry) {
     producer_ = matcher_->producer();
     next_seq_ = matcher_->first_seq();
     lone_entries_ = Matcher::kLoneEntries;
-    has_paused_ = false;
   }
   batch_.append(std::span(entry.cell).first(modes_), entry.count);
   if (lone_entries_ > 0) {
@@ -119,7 +118,7 @@ void Upload::send(std::launch launch) {
   if (full_.empty()) return;
   while (has_landed() || is_flying(producer_) || is_crowded()) await_oldest();
 
-  if (std::exchange(has_paused_, false)) destination_.require_all_before(producer_, next_seq_);
+  if (std::exchange(has_paused_, false)) require_earlier_batches();
 
   Flight flight{producer_};
   for (const tensor::Entries& batch : full_) flight.entries += batch.size();
@@ -163,6 +162,17 @@ void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entri
   }
 }
 
+// A restore takes away the newest batches, so the chains that were seen last stand for all. Each is
+// checked twice, since the restore may come between a check and the batch that follows it.
+void Upload::require_earlier_batches() {
+  seen_[producer_] = std::max(seen_[producer_], next_seq_);
+  for (const auto& [producer, seq] : seen_) {
+    seen_before_[producer] = std::max(seen_before_[producer], seq);
+  }
+  for (const auto& [producer, seq] : seen_before_) destination_.require_all_before(producer, seq);
+  seen_before_ = std::exchange(seen_, {});
+}
+
 void Upload::flush() {
   send(flights_.empty() ? std::launch::deferred : std::launch::async);
   while (!flights_.empty()) await_oldest();
@@ -190,6 +200,7 @@ void Upload::await_oldest() {
   flights_.pop_front();
   const uint64_t next = flight.landed.get();
   if (flight.producer == producer_) next_seq_ = std::max(next_seq_, next);
+  seen_[flight.producer] = std::max(seen_[flight.producer], next);
   conflicts_ = 0;
   if (lone_entries_ == 0) input_.forget();
 }
@@ -198,10 +209,17 @@ void Upload::start() {
   // A log may hold the same chain twice, so the receipts must show what this upload has read.
   const auto look_up = [this](const std::string& producer) {
     if (producer == producer_ || is_flying(producer)) flush();
-    return destination_.receipts(producer);
+    std::vector<Receipt> receipts = destination_.receipts(producer);
+    for (const Receipt& receipt : receipts) {
+      uint64_t& next = seen_[producer];
+      if (receipt.first <= next) next = std::max(next, receipt.last + 1);
+    }
+    return receipts;
   };
   matcher_.emplace(log_, starts_, settings_.sensor, rival_, look_up, note_);
   chains_ = 0;
+  seen_.clear();
+  seen_before_.clear();
   full_.clear();
   batch_ = {};
   sent_before_start_ = sent_;

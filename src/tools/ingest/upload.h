@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <map>
 
 #include "flows/batch.h"
 #include "tools/ingest/matcher.h"
@@ -62,6 +63,7 @@ class Upload {
   size_t share() const;
   void send(std::launch launch = std::launch::async);
   void put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch);
+  void require_earlier_batches();
   void flush();
   bool is_flying(const std::string& producer) const;
   bool has_landed() const;
@@ -80,7 +82,12 @@ class Upload {
   size_t rival_ = 0;
   std::optional<Matcher> matcher_;
   bool is_blocked_ = false;
-  bool has_paused_ = false;  // Since the last batch of `producer_`.
+  bool has_paused_ = false;  // Since the last batch.
+
+  // By producer, the seq below which the cluster was seen to have every batch: since the last check
+  // for a restore, and between the last two.
+  std::map<std::string, uint64_t> seen_;
+  std::map<std::string, uint64_t> seen_before_;
 
   size_t chains_ = 0;  // As the matcher counted them when `producer_` was taken.
   std::string producer_;
