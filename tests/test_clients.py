@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
 
@@ -84,6 +85,45 @@ def test_each_command_gets_past_a_dead_node(start_cluster: StartCluster, tmp_pat
         eventually("a confirmed version", partial(is_confirmed, urls))
 
 
+CHANGES = [("known-good", "--add", "192.0.2.9"), ("members", "add", "127.0.0.1:1"), ("members", "remove", "7")]
+
+
+@pytest.mark.parametrize("words", CHANGES, ids=" ".join)
+def test_a_change_that_a_node_may_yet_make_is_not_made_at_another(cluster: Cluster, words: tuple[str, ...]) -> None:
+    changes = []
+
+    class Forgetful(BaseHTTPRequestHandler):
+        """Answers reads, and hangs up on changes."""
+
+        def do_GET(self) -> None:
+            body = json.dumps(cluster.transport.get(cluster.urls[0] + self.path).json()).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_POST(self) -> None:
+            changes.append(self.path)
+
+        do_DELETE = do_POST
+
+    with HTTPServer(("127.0.0.1", 0), Forgetful) as one, HTTPServer(("127.0.0.1", 0), Forgetful) as two:
+        for server in (one, two):
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        done = run(words[0], "--url", f"{url_of(one.socket)},{url_of(two.socket)}", *words[1:])
+        one.shutdown()
+        two.shutdown()
+    assert (done.returncode, len(changes)) == (1, 1)
+    assert "may have made the change" in done.stderr
+
+
+def test_a_paused_node_is_left_no_change_to_make_when_it_wakes(cluster: Cluster, hung: socket.socket) -> None:
+    urls = f"{url_of(hung)},{cluster.urls[0]}"
+    assert tidecp("known-good", "--url", urls, "--remove", "192.0.2.9") == ""
+    with hung.accept()[0] as abandoned:
+        assert abandoned.recv(4096).startswith(b"GET ")
+
+
 def test_a_long_request_leaves_a_node_that_has_hung(cluster: Cluster, hung: socket.socket) -> None:
     published(cluster, "before-verify")
     for urls in itertools.permutations([url_of(hung), cluster.urls[0]]):
@@ -132,7 +172,7 @@ def test_python_times_are_stored_whatever_holds_them(start_cluster: StartCluster
     for number, column in enumerate(columns):
         model = published(cluster, f"p{number}", ONE_FLOW | {"ts": column})
     assert model.labels["hour"].astype(int).tolist() == [HOUR]
-    with pytest.raises(ValueError, match="ts must hold"):
+    with pytest.raises(ValueError, match="ts has no value in row 0"):
         published(cluster, "never", ONE_FLOW | {"ts": [np.datetime64("NaT", "h")]})
 
 

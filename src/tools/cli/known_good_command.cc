@@ -20,7 +20,7 @@ void run(const KnownGoodOptions& options) {
     };
     const std::string target = fmt::format("/v1/known-good?add={}&remove={}", encoded(options.add),
                                            encoded(options.remove));
-    cluster.ask([&](client::Connection& node) { return node.post(target); });
+    cluster.change("POST", target);
   }
   const boost::json::value document = cluster.get_json("/v1/known-good");
   for (const auto& host : document.at("known_good").as_array()) fmt::print("{}\n", plain(host));

@@ -17,10 +17,6 @@ struct MembersOptions {
   bool no_wait = false;
 };
 
-json::value change(client::Cluster& cluster, std::string_view method, const std::string& target) {
-  return cluster.ask([&](client::Connection& node) { return node.request(method, target); }).json();
-}
-
 void list(const MembersOptions& options) {
   const json::value document = options.client.cluster().get_json("/v1/cluster");
   std::vector<TableRow> rows = {{"ID", "URL", "PEER ADDRESS", "STATE"}};
@@ -37,7 +33,7 @@ void add(const MembersOptions& options) {
   std::string target = "/v1/cluster/nodes?address=" + client::percent_encode(options.address);
   if (options.replaces) target += fmt::format("&replaces={}", *options.replaces);
   fmt::print("The node at {} has id {}.\n", options.address,
-             plain(change(cluster, "POST", target).at("id")));
+             plain(cluster.change("POST", target).json().at("id")));
 }
 
 bool is_member(client::Cluster& cluster, NodeId id) {
@@ -59,7 +55,7 @@ client::Cluster with_every_node(client::Cluster& given) {
 void remove(const MembersOptions& options) {
   client::Cluster given = options.client.cluster();
   client::Cluster cluster = with_every_node(given);
-  change(given, "DELETE", fmt::format("/v1/cluster/nodes/{}", options.id));
+  given.change("DELETE", fmt::format("/v1/cluster/nodes/{}", options.id));
   fmt::print("Node {} is leaving. Keep it running until it is no longer listed.\n", options.id);
   if (options.no_wait) return;
   std::fflush(stdout);

@@ -68,6 +68,29 @@ json::value Cluster::get_json(std::string_view target, Duration patience) {
   return ask([&](Connection& node) { return node.get(target); }, timeout, patience).json();
 }
 
+Response Cluster::change(std::string_view method, std::string_view target, Duration timeout,
+                         Duration patience) {
+  std::string url;
+  const auto confirmed_read = [&](Connection& node) {
+    url = node.url();
+    return node.get("/v1/known-good");
+  };
+  ask(confirmed_read, urls().size() > 1 ? std::min<Duration>(timeout, 10s) : timeout, patience);
+  for (const Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(100ms)) {
+    Response response;
+    try {
+      response = Connection(url, credentials(), timeout).request(method, target);
+      response.require_success();
+      return response;
+    } catch (const Error& error) {
+      if (error.code() != Code::kUnavailable) throw;
+      if (response.status != 0 && Clock::now() < deadline) continue;
+      throw Error(Code::kUnavailable, "{}. That node may have made the change, or make it later",
+                  error.what());
+    }
+  }
+}
+
 Settings Cluster::discover(bool adopt_nodes, Duration patience) {
   const json::value document = get_json("/v1/cluster", patience);
   const Settings settings = settings_of(document);

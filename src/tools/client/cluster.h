@@ -33,6 +33,12 @@ class Cluster {
   // The same for a GET of a document that is quickly made.
   boost::json::value get_json(std::string_view target, Duration patience = 10s);
 
+  // Makes a request that has no id, at the first node that shows itself to be in touch with the
+  // others. It is never repeated elsewhere: that node might carry it out later, and so undo what
+  // followed. Throws kUnavailable if the outcome is unknown.
+  Response change(std::string_view method, std::string_view target, Duration timeout = 30s,
+                  Duration patience = 10s);
+
   // Reads /v1/cluster. With `adopt_nodes`, the nodes that it lists join the known ones, provided
   // that it lists a known one: behind a proxy or a tunnel, its URLs mean nothing here. From then
   // on, requests are for this cluster only.
