@@ -6,7 +6,7 @@
 
 **Cause:** The second log's first row was dropped as a reply to the first log.
 
-**Fix:** Pairing starts over at each row that names a known log, as it does at a header.
+**Fix:** Pairing starts over where a known log [is shown to begin](one_way_parts_are_refused_as_they_grow.md), as it does at a header.
 
 **Test:** `tests/test_ingest_matching.py`, `test_joined_one_way_logs_of_which_one_answers_the_other`.
 

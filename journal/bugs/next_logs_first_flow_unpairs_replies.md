@@ -2,10 +2,8 @@
 
 **Found by:** a model testing `ingest` after a pass of fixes.
 
-**How it shows:** A one-way log has the line that a later log begins with, between a request and its reply on like ports. Once that log is known, a rerun stores the reply as a request, or refuses the unchanged log.
+**How it showed:** A one-way log had the line that a later log begins with, between a request and its reply on like ports. Once that log was known, a rerun stored the reply as a request, or refused the unchanged log.
 
-**Cause:** As in [one_way_parts_are_refused_as_they_grow](one_way_parts_are_refused_as_they_grow.md): the pairing starts over at a known log's first entry, before the matcher has shown that a join is there.
+**Cause, fix and cost:** As in [one_way_parts_are_refused_as_they_grow](one_way_parts_are_refused_as_they_grow.md). The pairing started over at a known log's first entry, before the matcher had shown that a join is there.
 
-**Still open:** Nothing was tried. Never to start over would give the parts of a join other entries than they gave alone. The pairing should start over only where a trial is accepted, which needs the log to be read again after a trial that fails.
-
-**Test:** `test_a_one_way_flow_equals_the_first_of_a_later_log` in `tests/test_ingest_chance.py`. It is expected to fail.
+**Tests:** `test_a_one_way_flow_equals_the_first_of_a_later_log` in `tests/test_ingest_chance.py`, and `ALaterLogBeginsWithOneOfItsLines` in `src/tools/ingest/pairing_test.cc`.

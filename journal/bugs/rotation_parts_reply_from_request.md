@@ -12,7 +12,19 @@
 If the predecessor ended with the opposite flow at `.1`, this is a reply. If not, it is a call that got no answer, as each probe of a scan for NTP servers is.
 To stop at it would refuse every log with an unanswered call among its first rows, so that is no safer.
 
-**With both files at hand it can be told, but that was not built.** The earlier file expires first. A rerun over the folder would then read the reply as an entry,
-which the receipts lack, and refuse the log from there on. A live log would be blocked for the sake of one row.
+**With both files at hand it can be told, but the fix that was tried is worse than the bug.** A trial build carried the requests of `flows.csv.1` over into `flows.csv`.
+It was run on 200 random logs of 100 calls, half of them NTP's, each rotated after 60 rows. Then the earlier file was deleted, as rotation does in time, and the run was repeated.
+
+| | As it is | Carried over |
+|---|---|---|
+| The first run differs from one over the whole log | 134, with 149 rows too many in all | 66 |
+| The rerun changes nothing | 200 | 67 |
+| The rerun is refused | 0 | 98 |
+| The rerun stores rows that the first left out or had sent | 0 | 35, of which 3 store over 20 |
+
+Alone, the later file gives the reply as an entry, which the receipts lack. So a live log would be blocked for good for the sake of one row.
+Nor does it help where the reply ends the earlier file and its request begins the later.
+
+**Not built:** a mark among the receipts for each reply that was left out, since a batch's digest cannot show which of many unanswered calls it lacks. That would change what a log's receipts mean.
 
 **Test:** `tests/test_ingest_matching.py`, `test_a_reply_that_rotation_parts_from_its_request_is_left_out`. It is expected to fail.

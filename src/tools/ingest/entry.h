@@ -21,9 +21,9 @@ struct Entry {
   uint64_t line = 0;
   uint64_t seconds = 0;
 
-  // If it took the place of its reply, which came first: the digest that an earlier run gave that
-  // place, if the log then ended between the two.
-  std::optional<uint64_t> reply_digest;
+  // Its reply, if that came first and it took its place. The reply is the entry there in a log that
+  // ends between the two.
+  std::shared_ptr<const Entry> reply;
   std::optional<uint64_t> own_name;  // It then has the name of the reply, instead of this.
 
   // If it begins a JSON array, the name that the array had while no comma followed it. Else 0.
@@ -36,6 +36,9 @@ struct Entry {
   bool may_be_reply = false;  // Its log ended while it waited for its opposite.
   bool follows_header = false;
   bool is_whole = true;  // Its line has an ending, and so was not cut short.
+
+  // The line by which it has its place among the entries.
+  uint64_t place() const { return reply ? reply->line : line; }
 };
 
 // Fills in what follows from the row and its line alone.

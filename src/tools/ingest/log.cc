@@ -30,6 +30,10 @@ Log::Log(Input& input, const Options& options, Complaint complain, Lead lead, co
 void Log::rewind() {
   input_.rewind();
   replies_ = {};
+  joins_.clear();
+  kept_.clear();
+  to_pair_again_ = 0;
+  aside_.reset();
   tally_ = {};
   last_time_ = unclosed_lines_ = torn_ = 0;
   ended_ = false;
@@ -37,7 +41,7 @@ void Log::rewind() {
   part_ = excerpt_ = earlier_excerpt_ = asked_ = nullptr;
   first_name_.reset();
   unfinished_.reset();
-  is_as_zeek_wrote_ = has_parts_ = false;
+  is_as_zeek_wrote_ = false;
   unread_line_.clear();
   begin();
 }
@@ -72,6 +76,11 @@ Tally Log::tally() const {
   Tally tally = tally_;
   tally.replies -= replies_.waiting_count();
   tally.left += replies_.waiting_count();
+  if (aside_) {
+    tally.entries -= aside_->held_above;
+    tally.replies -= aside_->waiting_above;
+    tally.left += aside_->held_above + aside_->waiting_above;
+  }
   return tally;
 }
 
@@ -86,6 +95,10 @@ const Entry* Log::search(bool complete) {
   if (gave_entry_) left_out_count_ = 0;
   std::optional<Time> due;
   while (!release(false)) {
+    if (to_pair_again_ > 0) {
+      if (pair_again()) return &entry_;
+      continue;
+    }
     const auto line = lines_->next(complete, tally_.entries > 0 ? format_.get() : nullptr);
     if (!line) return at_end(complete);
     if (tally_.entries == 0) start_.add(*line);
@@ -110,7 +123,7 @@ const Entry* Log::search(bool complete) {
       header_ = *line;
       follows_header_ = true;
       replies_.start_over();
-      has_parts_ |= first_name_.has_value();
+      if (!joins_.empty()) kept_.push_back({.entry = {.line = lines_->number()}});
       if (first_name_) part_ = std::make_shared<Excerpt>(header_, lines_->number() + 1);
     }
     if (row.kind != Kind::kNothing && !starts_json(*line)) {
@@ -182,9 +195,7 @@ bool Log::admit(const Row& row, std::string_view line) {
   }
   is_printed_ = false;
   if (known_ != nullptr && known_->contains(entry_.name)) {
-    // A log that is joined to this one must give the entries that it gave by itself. But where
-    // headers mark the joins, this is an equal flow, which was not known at an earlier run.
-    if (first_name_ && entry_.name != first_name_ && !has_parts_) replies_.start_over();
+    if (replies_.has_requests() && row.zeek != Row::Zeek::kBare) joins_.push_back(lines_->number());
     if (!excerpt_ || excerpt_->is_half_full() || follows_header_) {
       earlier_excerpt_ = follows_header_ ? nullptr : excerpt_;
       excerpt_ = std::make_shared<Excerpt>(header_, lines_->number());
@@ -192,21 +203,26 @@ bool Log::admit(const Row& row, std::string_view line) {
     }
     entry_.below = excerpt_;
   }
-  const Replies::Verdict verdict = replies_.judge(row);
-  ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
-  if (verdict == Replies::Verdict::kReply) return false;
-  if (!first_name_) first_name_ = entry_.name;
-  opens_array_ = false;
   entry_.line = lines_->number();
   entry_.is_whole = lines_->was_ended();
-  entry_.follows_header = std::exchange(follows_header_, false);
-  entry_.above = std::move(part_);
-  if (verdict == Replies::Verdict::kWait) {
-    replies_.hold({entry_, std::string(line)});
-    return false;
-  }
-  line_ = line;
-  return true;
+  entry_.follows_header = follows_header_;
+  entry_.above = part_;
+  if (!joins_.empty()) kept_.push_back({row, entry_, std::string(line)});
+  const Replies::Verdict verdict = pair(row, line);
+  if (verdict == Replies::Verdict::kReply) return false;
+  if (!first_name_) first_name_ = entry_.name;
+  opens_array_ = follows_header_ = false;
+  part_ = nullptr;
+  return verdict == Replies::Verdict::kRequest;
+}
+
+// `entry_` is that of the row.
+Replies::Verdict Log::pair(const Row& row, std::string_view line) {
+  const Replies::Verdict verdict = replies_.judge(row);
+  ++(verdict == Replies::Verdict::kRequest ? tally_.entries : tally_.replies);
+  if (verdict == Replies::Verdict::kWait) replies_.hold({entry_, std::string(line)});
+  if (verdict == Replies::Verdict::kRequest) line_ = line;
+  return verdict;
 }
 
 // That of the last printed object, whose last line gives `name`.
@@ -263,6 +279,7 @@ bool Log::is_other_zeek_record(const Row& row) {
     const size_t dropped = replies_.drop_bare();
     tally_.replies -= dropped;
     tally_.others += dropped;
+    if (dropped > 0 && !aside_) pass_joins(lines_->number());  // Those rows are not paired again.
     if (tally_.entries + replies_.waiting_count() == 0) first_name_.reset();
   }
   return row.zeek == Row::Zeek::kBare && (is_named_as_other_ || is_as_zeek_wrote_);

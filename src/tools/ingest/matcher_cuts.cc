@@ -25,6 +25,7 @@ bool Matcher::was_cut(const Entry& last, const Receipt& receipt) {
     if (ends_inside_line()) return true;
     digest += change;
     if (digest != receipt.digest) continue;
+    if (log_.may_join_between(last.place(), line)) return true;  // That log has the request.
     note_(
         fmt::format("line {} is not sent, since an earlier run sent its reply in its place", line));
     return true;

@@ -42,7 +42,7 @@ void Replies::hold(Waiting waiting) {
   waiting.entry.follows_header = reply.follows_header;
   waiting.entry.above = reply.above;
   waiting.entry.below = reply.below;
-  waiting.entry.reply_digest = reply.digest;
+  waiting.entry.reply = std::make_shared<const Entry>(reply);
   *overturned_ = std::move(waiting);
 }
 
@@ -53,6 +53,17 @@ size_t Replies::drop_bare() {
 void Replies::start_over() {
   requests_.clear();
   for (Place& place : queue_) place.until = 0;
+}
+
+Replies Replies::cut_at(uint64_t line) const {
+  Replies cut;
+  cut.rows_ = rows_;
+  for (const Place& place : queue_) {
+    const Entry& entry = place.waiting.entry;
+    if (entry.place() >= line) break;
+    cut.queue_.push_back({entry.line < line ? place.waiting : Waiting{*entry.reply}});
+  }
+  return cut;
 }
 
 std::optional<Replies::Waiting> Replies::release(bool hurry) {

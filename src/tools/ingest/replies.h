@@ -45,6 +45,12 @@ class Replies {
   // Another log begins, and must give the same entries here as it does by itself.
   void start_over();
 
+  // As this would be had it started over at `line`, and judged no row from there on.
+  Replies cut_at(uint64_t line) const;
+
+  // Whether the rows so far can bear on later ones.
+  bool has_requests() const { return !requests_.empty(); }
+
   // The next request that has waited long enough, or with `hurry`, that is waiting at all.
   std::optional<Waiting> release(bool hurry);
 
