@@ -145,10 +145,7 @@ def test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row(site: Site
     site.await_rows(range(1, 7))
 
 
-ABOVE_HEADERS = pytest.mark.xfail(strict=True, reason="above the second header, it may begin a log that is joined")
-
-
-@pytest.mark.parametrize("parts", ["1|2(2)3", "1|3(2)4|2", pytest.param("1(2)3|2", marks=ABOVE_HEADERS)])
+@pytest.mark.parametrize("parts", ["1|2(2)3", "1|3(2)4|2", "1(2)3|2"])
 def test_a_one_way_flow_equals_the_first_of_a_part(site: Site, parts: str) -> None:
     """A bar stands for a header, a digit for a flow to that port, and brackets for a call and its answer."""
     header = "ts,sa,da,sp,dp,pr\n"
@@ -160,7 +157,6 @@ def test_a_one_way_flow_equals_the_first_of_a_part(site: Site, parts: str) -> No
     site.await_rows(int(it) for it in parts if it.isdigit())
 
 
-@pytest.mark.xfail(strict=True, reason="the flow may begin a log that is joined, so the pairing starts over")
 def test_a_one_way_flow_equals_the_first_of_a_later_log(site: Site) -> None:
     header = "ts,sa,da,sp,dp,pr\n"
     one, two, three = (f"1767225600,{site.host},::1,40000,{port},udp\n" for port in (1, 2, 3))

@@ -116,9 +116,47 @@ class Log {
   // Those, and the entry that an unfinished last line would give.
   std::vector<Entry> left() const;
 
+  // The first line, of those not passed or settled, that has the name of a known log and may be
+  // paired with a row above it. Flows are paired across such a line unless a join is accepted.
+  std::optional<uint64_t> possible_join() const;
+  bool may_join_between(uint64_t above, uint64_t line) const;  // Below the one, down to the other.
+  void pass_joins(uint64_t line);                              // None is there, or above.
+
+  // Gives the entries from possible_join() on again, as if a log began there, until one of the next
+  // two is called. `held` has the last entries that were given, back to above that line.
+  void suppose_join(const std::deque<Entry>& held);
+  // Leaves in `held` the entries of the rows above the join. Those below it are given again.
+  void accept_join(std::deque<Entry>& held);
+  // Goes on from the end of `held`.
+  void reject_join();
+
   Tally tally() const;
 
  private:
+  // A row that may have to be paired again, or with no row, a header.
+  struct Kept {
+    std::optional<Row> row;
+    Entry entry;
+    std::string line;
+  };
+
+  struct Counts {
+    uint64_t entries = 0;
+    uint64_t replies = 0;
+  };
+
+  // How things stood when a join was supposed.
+  struct Aside {
+    Replies replies;
+    size_t paired = 0;  // Of `kept_`.
+    Counts as_read;
+    Counts above;  // The join.
+    size_t held_above = 0;
+    size_t waiting_above = 0;
+    Entry entry;
+    std::string line;
+  };
+
   Row parse(std::string_view line);
   bool is_other_zeek_record(const Row& row);
   void notice_unread_part(const Row& row, std::string_view line);
@@ -130,6 +168,9 @@ class Log {
   void add_cut_forms(std::string_view line, std::vector<Entry>& forms);
   bool count(const Row& row);
   bool admit(const Row& row, std::string_view line);
+  Replies::Verdict pair(const Row& row, std::string_view line);
+  bool pair_again();
+  void go_back(size_t paired, Counts counts);
   bool release(bool hurry);
   const Entry* at_end(bool complete);
   void count_broken(uint64_t line, std::string_view fault);
@@ -158,6 +199,11 @@ class Log {
   std::string released_line_;
   Excerpt start_;  // Up to the first entry, if that comes early.
 
+  std::deque<uint64_t> joins_;  // The lines of the possible ones.
+  std::deque<Kept> kept_;       // From the first of those on.
+  size_t to_pair_again_ = 0;    // So many of the last that are kept.
+  std::optional<Aside> aside_;
+
   // Those that still take lines. The entries that they are for keep them.
   std::shared_ptr<Excerpt> part_;             // From a later header, until it has an entry.
   std::shared_ptr<Excerpt> excerpt_;          // From an entry that has the name of a known log.
@@ -172,7 +218,6 @@ class Log {
   bool gave_entry_ = false;
   bool follows_header_ = false;
   bool opens_array_ = false;  // A bracket has come since the last entry.
-  bool has_parts_ = false;    // A header has come below an entry.
   uint64_t last_time_ = 0;
   bool ended_ = false;
   bool is_named_as_other_ = false;

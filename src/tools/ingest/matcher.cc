@@ -33,7 +33,10 @@ Matcher::Matcher(Log& log, const Starts& starts, std::string sensor, size_t riva
       watch_(starts.pieces) {}
 
 Matcher::Step Matcher::next(bool complete) {
-  if (cursor_ == held_.size() && !read(complete)) {
+  if (scout_) return follow_scout(complete);
+  const bool is_drained = cursor_ == held_.size() && !read(complete);
+  if (chains_ > 0 && !trial_ && chain_.unchecked.empty() && send_scout()) return Step::kProgress;
+  if (is_drained) {
     if (log_.ended() && cursor_ > 0 && !trial_ &&
         (held_a_cut_row(checked_.digest) || held_left_rows())) {
       drop_compared();
@@ -171,6 +174,8 @@ Matcher::Step Matcher::place(bool complete) {
     trial_ = fetched_;
     return Step::kProgress;
   }
+  // It may be a request of the next log that has taken the place of a row of this one.
+  if (send_scout(first.line)) return Step::kProgress;
   report_doubt();
   entry_ = first;
   pop_held();
@@ -205,9 +210,12 @@ bool Matcher::check(bool complete) {
     checked_from_line_ = entry.line;
     overturned_.clear();
   }
-  if (entry.reply_digest) overturned_[entry.line] = *entry.reply_digest - entry.digest;
+  if (entry.reply) overturned_[entry.line] = entry.reply->digest - entry.digest;
   checked_.digest += entry.digest;
   if (++checked_.entries < receipt.entries) {
+    // The log keeps its rows from a possible join on, which is seldom worth it this deep in a
+    // batch.
+    if (!trial_ && cursor_ > Replies::kRowsOfDoubt) log_.pass_joins(entry.place());
     if (cursor_ > kMaxHeldEntries) {
       if (trial_ && trial_was_chance(complete)) return true;
       drop_compared();
@@ -249,6 +257,7 @@ void Matcher::pop_held() {
   ++placed_;
   follows_new_ = false;
   start_.opening.add(held_.front());
+  if (!is_scout_) log_.pass_joins(held_.front().place());
   held_.pop_front();
 }
 
@@ -265,6 +274,8 @@ void Matcher::accept_trial() {
 // The next receipt does not match, or the log has ended inside it.
 Matcher::Step Matcher::mismatch(bool complete) {
   if (trial_ && (trial_was_chance(complete) || checked_.entries == 0)) return Step::kProgress;
+  if (is_scout_) return Step::kProgress;
+  if (chain_.matched > 0 && checked_.entries == cursor_ && send_scout()) return Step::kProgress;
   if (start_was_chance(complete)) return Step::kProgress;
   if (chains_ == 1 && chain_.name == start_.entry.name &&
       !fetch(chain_.name, rival_ + 1).unchecked.empty()) {

@@ -117,6 +117,12 @@ class Matcher {
   bool start_was_chance(bool complete);
   bool resumes_later(bool complete);
 
+  // In matcher_joins.cc.
+  bool send_scout();
+  bool send_scout(uint64_t last);
+  Step follow_scout(bool complete);
+  Step recall_scout(bool is_join);
+
   // In matcher_cuts.cc.
   bool was_cut(const Entry& last, const Receipt& receipt);
   bool held_a_cut_row(uint64_t digest);
@@ -147,6 +153,9 @@ class Matcher {
   bool follows_new_ = false;  // The entry above the held ones was new.
 
   std::optional<Doubt> doubted_;  // Until it is seen whether another log follows.
+
+  std::shared_ptr<Matcher> scout_;  // It has the log while that supposes a join.
+  bool is_scout_ = false;
 
   std::deque<Entry> held_;  // Read, and not yet found to be sent or new.
   size_t cursor_ = 0;       // How many of them have been compared.

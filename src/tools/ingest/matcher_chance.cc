@@ -173,7 +173,7 @@ void Matcher::doubt_short_trial() {
 }
 
 void Matcher::report_doubt() {
-  if (!doubted_) return;
+  if (!doubted_ || is_scout_) return;
   const Doubt doubt = *std::exchange(doubted_, std::nullopt);
   log_.add_fault(fmt::format(
       "from line {} to line {} it equals all of a short log that was sent, so those rows are not "
@@ -217,7 +217,7 @@ bool Matcher::trial_was_chance(bool complete) {
     return true;
   }
   const bool lone_entry_differs = trial_->unchecked.front().entries == 1 && trial_->matched < 2;
-  if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1) {
+  if (lone_entry_differs && cursor_ > 1 && trial_->matched == 1 && !is_scout_) {
     refuse_other_reading(*trial_, held_.front(), 1, complete);
   }
   if (lone_entry_differs && (cursor_ > 1 || trial_->matched == 0) && !repeated_.contains(name)) {

@@ -1,9 +1,10 @@
 // How a Matcher finds where the pairing of one-way flows starts over, in a join with no headers.
 //
-// A log that is joined to another must give the entries that it gave by itself, so no flow is paired
-// across the join. But a row may equal a known log's first by chance, and an earlier run may not
-// have known that log. So such a row changes nothing while the chain's own receipts go on to match.
-// Elsewhere a scout reads on as if a log began there, and only a trial that it accepts makes a join.
+// A log that is joined to another must give the entries that it gave by itself, so no flow is
+// paired across the join. But a row may equal a known log's first by chance, and an earlier run may
+// not have known that log. So such a row changes nothing while the chain's own receipts go on to
+// match. Elsewhere a scout reads on as if a log began there, and only a trial that it accepts makes
+// a join.
 
 #include "tools/ingest/matcher.h"
 
@@ -12,8 +13,7 @@ namespace tidecp::ingest {
 // Returns whether one is sent, to a possible join above all entries that are still to be placed.
 bool Matcher::send_scout() {
   if (!held_.empty()) return send_scout(held_.front().place());
-  return log_.possible_join() && log_.waiting().empty() &&
-         send_scout(log_.line_number());
+  return log_.possible_join() && log_.waiting().empty() && send_scout(log_.line_number());
 }
 
 // The same for one on line `last` or above.
@@ -32,7 +32,6 @@ bool Matcher::send_scout(uint64_t last) {
   scout_->cursor_ = 0;
   scout_->checked_ = {};
   scout_->is_placed_ = false;
-  scout_->doubted_.reset();
   return true;
 }
 
