@@ -26,7 +26,9 @@ While the receipts of the log's own chain match, the row changes nothing. Where 
 | With one, and a log has at most five rows | 91 | 14 |
 
 Of these 4,000, four were right before and are wrong now. Other faults that the old pairing happened to hide show in them: [an older state in a join](older_state_in_join_hides_next_log.md) in two,
-and [a log of one row](short_log_passes_for_a_sent_one.md) in two. The four in the two rows of 2 were refused before as well, and were not traced.
+and [a log of one row](short_log_passes_for_a_sent_one.md) in two. The four that fail with a new first log, or in one run, were refused before as well, and were not traced.
+With the doubts about short logs that came at the same time, the last row is 18, of which 12 are refusals.
+A real node recognised all of 90 logs and joins that 0.4.0 had sent, from a file and from a pipe, against 81 before.
 
 **What failed:** To exempt the current part's first flow left 27 of 33 failures. To let only headers start over below a repeated header left the rows above it, and paired flows across the joins below it.
 To decide a join before the entry above it had been tried as a log's first took a duplicate of that entry for a join.
