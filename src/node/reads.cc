@@ -121,10 +121,11 @@ void Reads::insist_on_room(Version version, const std::string& name) const {
 std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::string& name) {
   view({});
   const ledger::State& state = site_.ledger.state();
-  insist_on_room(state.latest_version(), name);
+  const Version least = state.latest_version();
+  insist_on_room(least, name);
   ledger::Record record = ledger::Pin{duration, name};
   if (state.roster.protocol() >= kLevel5) {
-    const Version version = keeper_.keep(state.latest_version());
+    const Version version = keeper_.keep(least);
     insist_on_room(version, name);
     record = ledger::PinVersion{version, {duration, name}};
   }
@@ -143,8 +144,9 @@ std::shared_ptr<const serve::View> Reads::pin(Duration duration, const std::stri
     throw Error(Code::kUnavailable, "the rows of the version could not be stored in time");
   }
   const auto pin = state.pins.find(name);
-  if (pin == state.pins.end() || pin->second.index < index) {
-    throw Error(Code::kUnavailable, "the pin has ended already, or another took the last room");
+  if (pin == state.pins.end() || pin->second.index < index || pin->second.version < least) {
+    throw Error(Code::kUnavailable,
+                "the pin has ended already, or another took its name or the last room");
   }
   return open(pin->second.version, true);
 }

@@ -385,6 +385,8 @@ void State::on(uint64_t index, const Pin& pin) { on(index, PinVersion{latest_ver
 void State::on(uint64_t index, const PinVersion& chosen) {
   const auto& [version, pin] = chosen;
   if (!has_room_for_pin(version, pin.name)) return;
+  // A request that was delayed must not take a newer version from the one that overtook it.
+  if (pins.contains(pin.name) && pins.at(pin.name).version > version) return;
   ++versions.at(version).pins;
   on(index, Unpin{pin.name});
   pins[pin.name] = {version, pin.duration, index};

@@ -333,6 +333,19 @@ TEST_F(StateTest, AVersionStaysUntilItsLastPinEnds) {
   EXPECT_EQ(state_.pins.at("moved").version, 2);
 }
 
+TEST_F(StateTest, ADelayedRequestDoesNotMoveAPinToAnOlderVersion) {
+  publish();
+  publish();
+  apply(PinVersion{2, {1h, "desk"}});
+  apply(PinVersion{1, {1s, "desk"}});
+  publish();
+  apply(Advance{.expire = {1, 2}});
+  EXPECT_EQ(state_.pins.at("desk").version, 2);
+  EXPECT_EQ(state_.pins.at("desk").duration, 1h);
+  EXPECT_FALSE(state_.versions.contains(1));
+  EXPECT_TRUE(state_.versions.contains(2));
+}
+
 TEST_F(StateTest, ASnapshotHoldsWhatVersionsShareOnce) {
   Publication first = publication();
   first.edits = partition::Placement().edits_to(partition::Placement::even(*state_.workers, 1000));
