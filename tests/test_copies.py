@@ -352,6 +352,75 @@ def test_a_founder_is_copied_to_a_new_address_after_one_node_came_and_another_we
     machines.await_up(nodes)
 
 
+@pytest.mark.parametrize("flags", [(), ("--moved",)], ids=["plain", "moved"])
+def test_the_last_founder_returns_at_a_new_address(machines: Machines, flags: tuple[str, ...]) -> None:
+    """The other entries of its --peers lead nowhere by then."""
+    founders = machines.peers(3, *flags)
+    start(founders)
+    tidecp("init", "--url", founders[0].url)
+    machines.await_up(founders)
+    last, *_ = nodes = [*founders]
+    for number in (1, 2):
+        kill([nodes.pop(1)])
+        machines.grow(nodes, "--replace", number)
+    machines.publish(last, "early")
+    kill([last])
+    machines.readdress(last)
+    last.set_flag("--peers", ",".join(map(address, founders)))
+    last.start()
+    machines.await_up(nodes)
+    assert machines.publish(last, "late") == {"early", "late"}
+
+
+def test_a_restore_in_place_forgets_no_replacement_since_a_move(machines: Machines) -> None:
+    """The nodes still have --moved, and their --peers has the machine that was replaced."""
+    original = machines.found(3)
+    machines.publish(original[0], "early")
+    kill(original)
+    nodes = machines.copy(original)
+    machines.resume(nodes)
+    machines.await_up(nodes)
+    kill([nodes.pop()])
+    late = machines.grow(nodes, "--replace", 2)
+    kill(nodes)
+    for node in nodes:
+        node.back_up()
+        node.restore()
+    start(nodes[:2])
+    machines.resume(nodes[:2])
+    assert addresses(machines, nodes[0])[2] == address(late)
+    late.start()
+    machines.await_up(nodes)
+    assert machines.publish(late, "late") == {"early", "late"}
+
+
+def test_a_copy_that_keeps_some_addresses_calls_only_its_peers(machines: Machines) -> None:
+    """Its --peers is that of the founding, and only --moved is new. It starts twice before the resume."""
+    *two, replaced = founders = machines.found(3)
+    kill([replaced])
+    newer = machines.grow([*two], "--replace", 2)
+    machines.publish(newer, "early")
+    kill([*two, newer])
+    trap = socket.create_server(("127.0.0.1", int(flag(newer, "--peer-port"))))
+    for node in two:
+        node.back_up()
+        node.restore()
+    replaced.wipe()
+    shutil.copytree(newer.folder, replaced.folder, dirs_exist_ok=True)
+    for node in founders:
+        node.argv.append("--moved")
+    for _ in range(2):
+        kill(two)
+        start(two)
+        machines.await_complaint(two[0], "awaits")
+    machines.resume(two)
+    replaced.start()
+    machines.await_up(founders)
+    trap.setblocking(False)
+    with trap, pytest.raises(BlockingIOError):
+        trap.accept()
+
+
 def test_rows_for_a_copy_do_not_reach_the_original(machines: Machines, tmp_path: Path) -> None:
     original = machines.found(3)
     machines.publish(original[0], "early")

@@ -3,6 +3,9 @@
 #include <fmt/ranges.h>
 
 #include <ranges>
+#include <sstream>
+
+#include "base/bytes.h"
 
 namespace tidecp::consensus {
 namespace {
@@ -38,17 +41,44 @@ Members identify(Members peers, const Members& stored, NodeId self, const std::s
   return peers;
 }
 
+constexpr std::string_view kNotePrefix = "peers-";
+
+// It leaves out the node's own entry, which changes with the node's address.
+std::string name_note(const Options& options, bool moved) {
+  std::string list = moved ? "moved" : "";
+  for (const Member& peer : options.founders) {
+    list += "," + (peer.address == options.address ? "" : peer.address);
+  }
+  return fmt::format("{}{:x}-", kNotePrefix, checksum(list));
+}
+
+// The name ends in an index. A note can reach the disk, or a backup, before the log up to there.
+bool has_note(Disk& disk, const std::string& note, Index commit) {
+  return std::ranges::any_of(disk.list(), [&](const std::string& name) {
+    Index spent_at = 0;
+    return name.starts_with(note) && std::istringstream(name.substr(note.size())) >> spent_at &&
+           spent_at <= commit;
+  });
+}
+
 }  // namespace
 
-Addresses::Addresses(Network& network, NodeId self, const Options& options, const Members& stored,
-                     Soundness soundness, bool has_run_here)
-    : network_(network), self_(self), own_(options.address) {
+Addresses::Addresses(Env& env, NodeId self, const Options& options, const Members& stored,
+                     Index commit, Soundness soundness, bool has_run_here)
+    : network_(env.network()),
+      disk_(env.disk()),
+      self_(self),
+      own_(options.address),
+      note_(name_note(options, options.moved)) {
   if (own_.empty() || stored.empty()) return;
   const Members& given = options.founders;
   const bool displaced = !lists(stored, self, own_);
   const bool damaged = soundness == Soundness::kDamaged;
-  const bool moved = options.moved || (given.size() > 1 && !share_an_address(given, stored));
+  is_saved_ = has_note(disk_, note_, commit);
+  const bool is_spent = is_saved_ || has_note(disk_, name_note(options, true), commit);
   // Only a witness shows that the folder is the very one that ran at the other address.
+  if (is_spent && (!displaced || soundness == Soundness::kSound)) return;
+  const bool moved = options.moved || (given.size() > 1 && !share_an_address(given, stored));
   const bool may_be_clone = moved && soundness != Soundness::kSound && !has_run_here;
   is_copy_ = displaced && (damaged || may_be_clone);
   if (!is_copy_ && !(moved && (displaced || damaged))) return;
@@ -72,13 +102,30 @@ Members Addresses::locate(Members members) const {
 }
 
 void Addresses::update(const Raft& raft) {
-  if (!corrections_.empty() && raft.caught_up() && lists(raft.log().members(), self_, own_)) {
-    corrections_.clear();
-    addressed_from_.reset();
-    expected_from_.reset();
+  if (!spent_at_ && !own_.empty() && raft.caught_up() && lists(raft.log().members(), self_, own_)) {
+    spent_at_ = raft.log().members_index();
+    if (!std::exchange(corrections_, {}).empty()) {
+      addressed_from_.reset();
+      expected_from_.reset();
+    }
   }
   set_addresses(raft);
   set_expectations(raft);
+}
+
+// A full disk must not keep the log from being written. The next start tries again.
+void Addresses::save() {
+  is_saved_ = true;
+  const std::string note = fmt::format("{}{}", note_, *spent_at_);
+  try {
+    for (const std::string& name : disk_.list()) {
+      if (name.starts_with(kNotePrefix)) disk_.remove(name);
+    }
+    disk_.open(note);
+    disk_.sync_names();
+  } catch (const Error& error) {
+    if (error.code() != Code::kFull) throw;
+  }
 }
 
 void Addresses::set_addresses(const Raft& raft) {

@@ -67,10 +67,11 @@ void Driver::weigh_disk(Write& stored) {
   const Soundness proven =
       storage_.has_witness() ? soundness : std::min(soundness, Soundness::kUnproven);
   // Until protocol 5 a move is not logged, and only the member's last boot shows it.
-  applier_.apply(log, std::min(stored.update.commit, log.last().index));
+  const Index commit = std::min(stored.update.commit, log.last().index);
+  applier_.apply(log, commit);
   const bool has_run_here = machine_.protocol() < kLevel5 && !options_.url.empty() &&
                             machine_.url_of(rpc_.self()) == options_.url;
-  addresses_.emplace(env_.network(), rpc_.self(), options_, members, proven, has_run_here);
+  addresses_.emplace(env_, rpc_.self(), options_, members, commit, proven, has_run_here);
   if (addresses_->is_copy()) {
     soundness = Soundness::kDamaged;
     spdlog::info("this folder was not at {} before, so the node calls only its --peers or --join",
@@ -143,8 +144,7 @@ void Driver::step() {
   relay_.send(*raft_, std::move(out));
   for (Envelope& envelope : back) receive(rpc_.self(), std::move(envelope.message));
   applier_.apply(raft_->log(), raft_->commit());
-  if (raft_->has_write() || wants_snapshot() || raft_->stranger() != saved_stranger_)
-    write_due_->notify();
+  if (is_write_due()) write_due_->notify();
   announce();
   if (!back.empty()) step();
 }
@@ -197,12 +197,16 @@ bool Driver::wants_snapshot() const {
          std::max(options_.least_log_bytes, snapshot.state.size());
 }
 
+bool Driver::is_write_due() const {
+  return raft_->has_write() || wants_snapshot() || raft_->stranger() != saved_stranger_ ||
+         addresses_->has_unsaved();
+}
+
 void Driver::write_forever() {
   while (true) {
-    write_due_->wait_until(kNever, [this] {
-      return raft_->has_write() || wants_snapshot() || raft_->stranger() != saved_stranger_;
-    });
+    write_due_->wait_until(kNever, [this] { return is_write_due(); });
     if (raft_->stranger() != saved_stranger_) save_stranger();
+    if (addresses_->has_unsaved()) addresses_->save();
     if (!raft_->has_write() && !wants_snapshot()) continue;
     if (wants_snapshot()) {
       const Index index = applied();

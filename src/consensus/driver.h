@@ -63,6 +63,7 @@ class Driver {
   void mark_company(bool has_company);
   bool try_write(const Write& write, bool has_company);
   bool wants_snapshot() const;
+  bool is_write_due() const;
 
   net::Rpc& rpc_;
   Env& env_;
