@@ -57,6 +57,8 @@ look and the probe's k-th find are added by their norms, and set against the k-t
 rejected that rule, since it added the norms of many probes. With two terms, probes cleared about 2% of growth on the
 standard stream at 20M cells before a look was needed.
 
+Finds are [only a sample](bugs/small_scans_pass_the_probe.md), so each component is also set against the best of them.
+
 Scouts stop after a sweep and a half, and left patterns of 50 cells up to a tenth too weak. So what a rival lacks is counted from 1.1 times its energy.
 
 The discount for finds that resemble a component is gone. In that run no find had earned it.

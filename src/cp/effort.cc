@@ -191,12 +191,14 @@ class Improver {
     return total;
   }
 
-  // A small tensor's seeds are drawn among all of its cells anyway.
   double hold_fine_contests() {
-    if (als_.mixed() || effort_.small() || !agree(may_hide_patterns())) return 0;
+    if (als_.mixed() || !agree(may_hide_patterns() || is_very_poor_and_changed())) return 0;
     double total = 0;
     for (int held = 0; held < kPolicy.most_fine_contests; ++held) {
-      const double gain = search_.fine_contest(kPolicy.some_gain * search_.allowance());
+      const double least = kPolicy.some_gain * search_.allowance();
+      double gain = search_.fine_contest(least);
+      // The usual seeds fall on other shapes, but on too few at once for hold_contests() to go on.
+      if (!exceeds(gain, kPolicy.some_gain)) gain += search_.hopeful_contest(least);
       total += gain;
       if (!exceeds(gain, kPolicy.some_gain)) break;
     }
@@ -219,6 +221,11 @@ class Improver {
     const double fit = als_.fit(model);
     return fit > 0 && marks_apart(search_.allowance()) > 0 &&
            fineness_for(model.grams, fit, als_.energy()) > kUsualFineness;
+  }
+
+  bool is_very_poor_and_changed() const {
+    const double fit = als_.fit(search_.incumbent());
+    return fit > 0 && fit < kVeryPoorFit && marks_apart(search_.allowance()) > 0;
   }
 
   // Where one random start has won, others often do.

@@ -1,7 +1,8 @@
-// Many small scans among stray flows, which together matter to the fit.
+// Many small scans or groups among stray flows, which together matter to the fit.
 
 #include "cp/fixtures_test.h"
 #include "cp/look.h"
+#include "cp/probe.h"
 
 namespace tidecp::cp {
 namespace {
@@ -81,6 +82,73 @@ TEST(LightPatterns, GetComponentsIfThereIsNoRoomForARandomContest) {
                     .ports = 15,
                     .members = members});
   }
+}
+
+// Strays in the same batch take most of a probe's seeds.
+TEST(LightPatterns, DoNotPassAProbeAmongStrays) {
+  for (const size_t members : {1, 3}) {
+    const Scene scene{.strays = 170'000,
+                      .hosts = 20'000,
+                      .service_cells = 150'000,
+                      .scans = 30,
+                      .ports = 35,
+                      .members = members};
+    study::Replay replay = before_scans(scene);
+    tensor::Entries batch = scans_of(scene);
+    batch.append(noise(12'000, 19, scene.hosts, 99));
+    replay.ingest(batch);
+    EXPECT_GE(replay.exact_fit(),
+              kPromisedRatio * fit(scene.strays + 12'000, replay.summary().energy));
+  }
+}
+
+TEST(LightPatterns, AreOwedForEveryWeakComponentIfOneIsSeen) {
+  const study::Replay replay = before_scans(
+      {.strays = 20'000, .hosts = 20'000, .service_cells = 20'000, .scans = 30, .ports = 0});
+  const Summary& summary = replay.summary();
+  Watch watch{.base = {summary}, .rivals = {100, 1, 1}};
+  EXPECT_GE(owed(summary, watch, {}), 30 * 90);
+
+  watch.rivals = {1};
+  watch.base.summary.accounts.now.changed -= 10'000;
+  EXPECT_GE(owed(summary, watch, {.energies = {100, 1, 1}}), 30 * 90);
+}
+
+// Each stray pair lasts 12 hours, so its fiber is longer than any of a group's.
+void expect_promise_for_groups(size_t strays, uint64_t side, size_t members) {
+  constexpr uint64_t kLasts = 12;
+  tensor::Entries usual(4);
+  for (uint64_t cell = 0; cell < strays; ++cell) {
+    const uint64_t pair = mix(cell / kLasts);
+    usual.append({key(pair % 500'000), key(mix(pair) % 500'000), key(pair / 500'000 % 1000),
+                  key((cell / kLasts + cell % kLasts) % 24)},
+                 1);
+  }
+  for (uint64_t cell = 0; cell < strays / 20; ++cell) {
+    usual.append(
+        {key(1'000'000 + cell / 120), key(1'000'000 + cell / 24 % 5), key(0), key(cell % 24)}, 1);
+  }
+  tensor::Entries groups(4);
+  const uint64_t cells = 2 * side * side * side;
+  for (uint64_t cell = 0; cell < 30 * cells; ++cell) {
+    const uint64_t first = 2'000'000 + cell / cells * side;
+    groups.append({key(first + cell / 2 % side), key(first + cell / 2 / side % side),
+                   key(first + cell / 2 / side / side % side), key(9 + cell % 2)},
+                  1);
+  }
+  study::Replay replay(
+      {.settings = {.rank = 32}, .values = tensor::Values::kBinary, .members = members});
+  replay.ingest(usual);
+  replay.ingest(groups);
+  EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(strays, replay.summary().energy));
+}
+
+TEST(LightPatterns, GetComponentsAmongLongerFibers) {
+  for (const size_t members : {1, 3}) expect_promise_for_groups(396'000, 4, members);
+}
+
+TEST(LightPatterns, GetComponentsAmongLongerFibersInASmallTensor) {
+  expect_promise_for_groups(96'000, 3, 1);
 }
 
 }  // namespace

@@ -32,9 +32,15 @@ Shards difference(const Layout& layout, const Model& now, Model before) {
   return rows;
 }
 
-// Scouts find only the strongest patterns. Any other may be as strong as the last of those.
+// Any pattern that scouts did not find may be as strong as the last that they did.
 double at_place(std::span<const double> energies, size_t place) {
   return energies.empty() ? 0 : energies[std::min(place, energies.size() - 1)];
+}
+
+// Finds are only a sample, though: a few of many like patterns, and then strays. So any component
+// may have to give way to a pattern that is as strong as the best.
+double lead_of_unseen(std::span<const double> energies, double component) {
+  return std::max(at_place(energies, 0) - component, 0.0);
 }
 
 std::vector<Holes> all_holes(const Watch& watch, const Suspects& suspects) {
@@ -71,8 +77,9 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
     // A suspect may fill the holes of a rival. Then their norms add up, and not their energies.
     const double rival = at_place(watch.rivals, k);
     const double norm = std::sqrt(rival) + std::sqrt(at_place(suspects.energies, k));
-    total += std::max(norm * norm - rival - gap(rival, weakest[k]), 0.0);
-    before_changes += std::max(rival - weakest[k], 0.0);
+    total += std::max(norm * norm - rival - gap(rival, weakest[k]),
+                      lead_of_unseen(suspects.energies, weakest[k]));
+    before_changes += lead_of_unseen(watch.rivals, weakest[k]);
   }
   if (watch.probed.values() == tensor::Values::kCount) {
     total += kAbsorbedCounts * (now.unexplained - before.unexplained);
@@ -104,8 +111,12 @@ Suspects probe(Context context, const Model& frozen, const tensor::Cells& recent
   const Shards explained = difference(layout, frozen, watch.base);
 
   const Party party(scout_count(context.settings.rank, recent.values()), context.settings);
-  const std::vector<Seed> seeds =
-      draw_seeds(layout, seed_sample(layout, kSampleCells, seed), explained, party.seeds, seed);
+  const tensor::Cells sample = seed_sample(layout, kSampleCells, seed);
+  std::vector<Seed> seeds = draw_seeds(layout, sample, explained, party.seeds, seed);
+  if (!context.settings.mixed && context.team.agree(fineness_for(summary) > kUsualFineness)) {
+    const std::vector<Seed> fine = draw_fine_seeds(layout, sample, explained, party.seeds, seed);
+    seeds.insert(seeds.end(), fine.begin(), fine.end());
+  }
   const double mean_energy = summary.energy / std::max<double>(summary.nonzeros, 1);
   const Weights weights = miniature ? miniature->weights() : Weights();
   const Scouts scouts = send_scouts(layout, explained, seeds, quick_passes(layout.modes()),

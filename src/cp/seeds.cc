@@ -32,6 +32,7 @@ constexpr double kMostCount = 1 << 16;
 struct Missed {
   std::array<tensor::Index, kMaxModes> index;
   uint64_t hash;  // The sum of a hash for each mode.
+  double square;  // Of its value.
   double energy;
   // The same if the model has nothing at the cell, and far less if it has. The cells of a block
   // that is in the model are all underestimated too, since the block's zeros pull the model down.
@@ -61,7 +62,7 @@ using Races = std::array<Race, kDraws.size()>;
 uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
 
 Missed located(const tensor::Block& block, size_t i, int modes) {
-  Missed cell{};
+  Missed cell{.square = double{block.value[i]} * block.value[i]};
   for (int mode = 0; mode < modes; ++mode) {
     cell.index[mode] = block.index[mode][i];
     cell.hash += hash_in(mode, cell.index[mode]);
@@ -95,9 +96,10 @@ std::vector<Missed> missed_cells(const tensor::Cells& sample, tensor::Factors ex
   return cells;
 }
 
-// The cells on whose fibers most is missed. A sample cuts fibers short, until those of a light
-// pattern look like chance, so these are summed over all cells. `usual` are the missed cells of a
-// sample. The sums are whole numbers, and so the same in any order.
+// The cells on whose fibers most is missed, by their sum or, as in a small block, their product. A
+// sample cuts fibers short, until those of a light pattern look like chance, so these are summed
+// over all cells. `usual` are the missed cells of a sample. The sums are whole numbers, and so the
+// same in any order.
 tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
                              const std::vector<Missed>& usual, uint64_t seed) {
   const tensor::Cells& all = layout.cells();
@@ -116,21 +118,33 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
     for (int mode = 0; mode < modes && count > 0; ++mode)
       fiber(cell, mode).fetch_add(count, std::memory_order_relaxed);
   });
+  using Scores = std::array<double, 2>;
   const auto score = [&](const Missed& cell) {
-    uint64_t sum = 0;
-    for (int mode = 0; mode < modes; ++mode)
-      sum += fiber(cell, mode).load(std::memory_order_relaxed);
-    return sum << 24 | mix(cell.hash + seed) >> 40;  // Chance breaks ties.
+    const double own = kUsualCount * std::max(cell.square / mean, 1.0);
+    double sum = 0;
+    double product = own;
+    for (int mode = 0; mode < modes; ++mode) {
+      const double missed = fiber(cell, mode).load(std::memory_order_relaxed);
+      sum += missed;
+      product *= missed / own;
+    }
+    const double chance = (mix(cell.hash + seed) >> 40) * 0x1p-24;  // It breaks ties.
+    return Scores{sum + chance, product + chance};
   };
-  std::vector<uint64_t> scores(usual.size());
+  std::vector<Scores> scores(usual.size());
   std::ranges::transform(usual, scores.begin(), score);
-  const auto bar =
+  const auto last =
       scores.begin() + static_cast<size_t>(kSiftedCells / all.pieces() * scores.size());
-  std::ranges::nth_element(scores, bar, std::greater());
+  Scores bars;
+  for (size_t kind = 0; kind < bars.size(); ++kind) {
+    std::ranges::nth_element(scores, last, std::greater(), [&](Scores its) { return its[kind]; });
+    bars[kind] = (*last)[kind];
+  }
   const tensor::Cells kept = all.filter([&](const tensor::Block& block, size_t i) {
-    return score(located(block, i, modes)) >= *bar;
+    const Scores its = score(located(block, i, modes));
+    return its[0] >= bars[0] || its[1] >= bars[1];
   });
-  return kept.sample(std::min(2 * kSiftedCells / (kept.pieces() + 1), 1.0), seed);
+  return kept.sample(std::min(3 * kSiftedCells / (kept.pieces() + 1), 1.0), seed);
 }
 
 // For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
@@ -172,6 +186,24 @@ Odds by_fiber(const std::vector<Missed>& cells, const Odds& energies, int modes)
     odds[i] = energies[i] * pattern * pattern;
   }
   return odds;
+}
+
+// Finds small blocks, whose fibers may all be shorter than those of far more strays. If a block has
+// rank 1, the product of its fibers gives its energy. Its sums are exact, as errors multiply.
+Odds by_block(const std::vector<Missed>& cells, const Odds& energies, int modes) {
+  constexpr int kKeenness = 8;
+  Odds blocks = energies;
+  for (int mode = 0; mode < modes; ++mode) {
+    const auto fiber = [&](size_t i) {
+      return cells[i].hash - hash_in(mode, cells[i].index[mode]);
+    };
+    absl::flat_hash_map<uint64_t, double> fibers(cells.size());
+    for (size_t i = 0; i < cells.size(); ++i) fibers[fiber(i)] += energies[i];
+    for (size_t i = 0; i < cells.size(); ++i)
+      blocks[i] *= std::max(fibers[fiber(i)] / cells[i].square, 1.0);
+  }
+  for (size_t i = 0; i < cells.size(); ++i) blocks[i] = std::pow(blocks[i], kKeenness);
+  return blocks;
 }
 
 // Finds communities, whose fibers are all short: by what is missed at each of a cell's two hosts,
@@ -369,8 +401,13 @@ std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sam
   Odds unknown(cells.size());
   std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
   Races mine;
+  mine.front() = run_race(sifted, cells, by_block(cells, unknown, modes), count, true, seed + 1);
   mine.back() = run_race(sifted, cells, by_fiber(cells, unknown, modes), count, false, seed);
-  return seeds_of(team_races(layout.team(), mine, count, modes).back());
+  const Races races = team_races(layout.team(), mine, count, modes);
+  Race drawn;
+  fill(drawn, races.front(), count / 2, modes, true);
+  fill(drawn, races.back(), count, modes, false);
+  return seeds_of(drawn);
 }
 
 Key draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed) {

@@ -21,8 +21,9 @@ std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
                              const Shards& explained, size_t count, uint64_t seed,
                              std::span<const Seed> tried = {});
 
-// The same for patterns so light that a sample hardly shows them in noise. All are drawn by fiber,
-// among the cells on whose whole fibers most is missed. That takes two passes over all cells.
+// The same for patterns so light that a sample hardly shows them in noise. They are drawn by fiber
+// and by block, among the cells on whose whole fibers most is missed. That takes two passes over
+// all cells.
 std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sample,
                                   const Shards& explained, size_t count, uint64_t seed);
 
