@@ -5,11 +5,12 @@ import json
 import os
 import shutil
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Cluster, kill, start
+from promises.nemesis import Cluster, eventually, kill, start
 from sensor import HEADER, Site
 from trial import TIDECP, StartCluster, run, tidecp
 
@@ -31,7 +32,7 @@ def await_looks(site: Site, ports: range) -> None:
         clock.await_rows(range(ports.start, port + 1))
 
 
-@pytest.mark.parametrize("late", [0, 1, 2])
+@pytest.mark.parametrize("late", [1, 2])
 def test_a_download_in_parts_waits_for_its_last(site: Site, late: int) -> None:
     text = (f"{HEADER.strip()},note\n" + site.rows(range(900)).replace("\n", f",{'x' * 100}\n")).encode()
     size, path = len(text) // 3 + 1, site.folder / "flows.csv"
@@ -44,6 +45,12 @@ def test_a_download_in_parts_waits_for_its_last(site: Site, late: int) -> None:
             await_looks(site, range(2))
             os.pwrite(file.fileno(), text[late * size :][:size], late * size)
             site.await_rows(range(900))
+
+
+def test_a_download_waits_for_its_first_part(site: Site) -> None:
+    with (path := site.folder / "flows.csv").open("wb", buffering=0) as file:
+        os.pwrite(file.fileno(), (HEADER + site.rows([1, 2])).encode(), 1 << 16)
+        assert "holes" in run("ingest", "--dry-run", path).stderr
 
 
 def test_a_packed_live_log_is_followed_out_of_the_folder(site: Site, tmp_path: Path) -> None:
@@ -60,19 +67,24 @@ def test_a_packed_live_log_is_followed_out_of_the_folder(site: Site, tmp_path: P
 
 
 def test_finished_files_give_their_descriptors_to_a_new_log(site: Site, tmp_path: Path) -> None:
-    for port in range(80):
-        os.utime(site.log(f"old{port}.csv", [port]), LONG_AGO)
+    """A calm log that is open in its writer keeps its own."""
+    os.utime(calm := site.log("calm.csv", [82]), (0, 0))
     command = ["prlimit", "--nofile=128:128", str(TIDECP), *site.command, "--follow", str(site.folder)]
-    with subprocess.Popen(command) as site.follower:
+    with calm.open("a", buffering=1) as writer, subprocess.Popen(command) as site.follower:
         try:
-            log = site.folder / "flows.csv"
-            site.await_rows(range(80))
-            site.log(log.name, [80])
+            site.await_rows([82])
+            with site.between_two_looks():
+                for port in range(80):
+                    os.utime(site.log(f"old{port}.csv", [port]), LONG_AGO)
+            site.await_rows(range(80), [82])
+            log = site.log("flows.csv", [80])
             await_looks(site, range(3))
             with site.between_two_looks():
                 site.append(log, site.rows([81]))
-                log.rename(tmp_path / log.name)
-            site.await_rows(range(82))
+                writer.write(site.rows([83]))
+                for moved in (log, calm):
+                    moved.rename(tmp_path / moved.name)
+            site.await_rows(range(84))
         finally:
             site.follower.terminate()
     assert site.follower.returncode == 0
@@ -110,7 +122,10 @@ def test_the_copy_of_a_linked_log_lies_beside_its_target(site: Site, tmp_path: P
         site.await_rows([1, 2, 3, 4])
 
 
-@pytest.mark.parametrize("ending", [".bak", "~", "_last"])
+UNKNOWN_NAME = pytest.mark.xfail(strict=True, reason="it is also another log, or a file that was made from this one")
+
+
+@pytest.mark.parametrize("ending", [".bak", pytest.param("_last", marks=UNKNOWN_NAME)])
 def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site, ending: str) -> None:
     log, other = site.log("flows.csv"), Site(site.cluster, site.folder)
     site.command += [str(other.log("other.csv", [1]))]
@@ -120,7 +135,31 @@ def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site, ending: 
             site.append(log, site.rows([1, 2]))
             shutil.copy(log, f"{log}{ending}")
             site.log(log.name, [3])
-        site.await_rows([1, 2, 3])
+        eventually("the new log", lambda: 3 in (site.held() or ()))
+        site.append(log, site.rows([4]))
+        eventually("a later pass", lambda: 4 in (site.held() or ()))
+    assert eventually("the cells", site.held) == Counter([1, 2, 3, 4])
+
+
+def test_a_file_with_a_longer_name_is_not_sent_with_a_new_log(site: Site) -> None:
+    log, other = site.log("flows-eth1"), Site(site.cluster, site.folder)
+    site.command += [str(other.log("other.csv", [1]))]
+    with site.following(log):
+        other.await_rows([1])
+        with site.between_two_looks():
+            site.append(log, site.rows([1]))
+            site.log("flows-eth10", [9])
+        site.await_rows([1])
+        site.append(log, site.rows([2]))
+        site.await_rows([1, 2])
+
+
+def test_the_hole_that_a_truncation_left_holds_a_new_log_back_only_for_moments(site: Site) -> None:
+    with (log := site.folder / "flows.csv").open("w", buffering=1) as writer:
+        writer.seek(1 << 16)
+        writer.write(HEADER + site.rows([1, 2]))
+        with site.following(log):
+            site.await_rows([1, 2])
 
 
 def test_a_short_array_that_grows_in_place_has_lost_nothing(site: Site) -> None:

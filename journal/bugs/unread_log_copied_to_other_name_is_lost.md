@@ -2,10 +2,15 @@
 
 **Found by:** a model testing the clients and connectors
 
-**How it showed:** A followed log had only its header at one look. Rows, a copy to `flows.csv.bak` and the truncation came before the next, and those rows were lost in silence. 0.4.0 has it.
+**How it showed:** A log that was followed by its name had only its header at one look. Rows, a copy to `flows.csv.bak` and the truncation came before the next, and those rows were lost in silence. 0.4.0 has it.
 
 **Cause:** No truncation can be seen there, and only the usual names count as rotated.
 
-**Fix:** When a log with no rows changes, a file that was written since the last look under a longer form of its name counts as rotated from it. To take every such name at any time would send a user's `flows.csv.sorted` too.
+**Fix, in part:** `.bak` is now a usual name, as `.old` is.
 
-**Test:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`.
+**Tried:** When a log with no rows changed, any file that had just been written under a longer form of its name counted as rotated from it. A model that tested this had `flows-eth10` sent with `flows-eth1`, and
+`flows.csv.anonymized` with `flows.csv`, in plain use. False rows are worse than this loss, so it was undone.
+
+**Still open** for any other name. Such a copy has the log's header and other rows, as those two files have. A follower of the folder sends it.
+
+**Test:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`, whose last case is expected to fail. `test_a_file_with_a_longer_name_is_not_sent_with_a_new_log` guards against the failed fix.

@@ -103,8 +103,8 @@ std::string plain_path(const std::string& path) {
 std::string log_of(const std::string& path) {
   fs::path name = fs::path(path).filename();
   if (name.extension() == ".gz") name = name.stem();
-  std::string log(name.extension() == ".old" ? name.stem().native()
-                                             : without_number(name.native()));
+  const bool is_backup = name.extension() == ".old" || name.extension() == ".bak";
+  std::string log(is_backup ? name.stem().native() : without_number(name.native()));
   if (log == name.native()) {
     log = fmt::format("{}{}", without_number(name.stem().native()), name.extension().native());
   }

@@ -18,6 +18,7 @@ namespace {
 
 constexpr time_t kRecentSeconds = 60;
 constexpr time_t kFillingSeconds = 3600;  // A hole that a power loss left is never filled.
+constexpr time_t kStartingSeconds = 10;   // Nor is one that a truncation left at the start.
 constexpr time_t kAbandonedSeconds = 24 * 3600;
 
 bool is_remote(int fd) {
@@ -84,6 +85,7 @@ bool Handle::is_being_filled(bool from_start) const {
       std::time(nullptr) - file.stx_btime.tv_sec > kFillingSeconds) {
     return false;
   }
+  from_start &= std::time(nullptr) - file.stx_btime.tv_sec <= kStartingSeconds;
   const off_t from = from_start ? 0 : std::max<off_t>(lseek(fd_, 0, SEEK_DATA), 0);
   const off_t hole = lseek(fd_, from, SEEK_HOLE);
   lseek(fd_, 0, SEEK_SET);  // Standard input shares its place with other handles.

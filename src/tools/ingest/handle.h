@@ -38,7 +38,7 @@ class Handle {
   Writer writer() const;
 
   // Whether it is a new file with a hole that its writer may yet fill, as a download in parallel
-  // parts is. A hole before all of its data counts only `from_start`.
+  // parts is. A hole before all of its data counts only `from_start`, in its first seconds.
   bool is_being_filled(bool from_start) const;
 
  private:

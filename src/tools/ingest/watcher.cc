@@ -53,9 +53,6 @@ std::string_view lasting_part(std::string_view head) {
   return head.substr(0, head.find_last_not_of(" \t\r\n", head.rfind(']') - 1) + 1);
 }
 
-// As one that is empty, or has only its header.
-bool has_no_rows(const Watched& file) { return std::ranges::count(file.head, '\n') < 2; }
-
 bool is_copy(const Watched& file, const Watched& life) {
   return file.head.starts_with(lasting_part(life.head)) &&
          file.stamp.written + kTimeStampSlack >= life.stamp.written &&
@@ -164,14 +161,12 @@ std::vector<std::string> Watcher::behind() {
 // A rotation may fall between a listing and the reading of a head. So the look ends with a listing
 // that brings nothing new, and then every earlier life of a head is among the files.
 void Watcher::look(bool is_last) {
-  const auto began = std::chrono::system_clock::now();
   const bool is_first = listings_ == 0;
   for (int i = 0; i < kMaxListings && list(); ++i) {
     if (!is_first || i > 0) continue;
     for (auto& [id, item] : items_) item.is_old = item.stamp.bytes > 0;
   }
   if (!plan_.follow) return;
-  looked_at_ = began;
   settle_truncations(is_last);
   want_new_siblings();
   let_go();
@@ -187,9 +182,8 @@ bool Watcher::list() {
       listed.push_back(std::move(file));
     } else if (unreadable_.insert(file.path).second) {
       // A followed path may be missing for a while, as it is in the middle of a rotation.
-      report_.say(
-          fmt::format("{}: {}: {}", file.path, plan_.follow ? "waiting" : "error", file.fault));
-      if (!plan_.follow) report_.add({.files = 1, .failed_files = 1});
+      hold_back(file.path, file.fault);
+      if (!plan_.follow) report_.add({.files = 1});
     }
   }
   for (auto& [id, item] : items_) {
@@ -298,10 +292,6 @@ bool Watcher::refresh(Item& item) try {
       item.mark = std::move(last);
     }
   }
-  if (plan_.follow && item.is_live && !item.in_folder && item.stamp != next.stamp &&
-      has_no_rows(item)) {
-    adopt_fresh_copies(item.log);
-  }
   // A file that is not kept open may be deleted, and a new file may get its inode.
   const bool is_other_file = !item.released_path.empty() && item.released_path != item.path;
   item.released_path.clear();
@@ -316,6 +306,7 @@ bool Watcher::refresh(Item& item) try {
     ++next.life;
     item.is_old = false;
   }
+  item.has_grown |= item.mark.end > 0 && next.stamp != item.stamp;
   static_cast<Watched&>(item) = std::move(next);
   item.is_seen = true;
   item.changed_at = now();
@@ -336,26 +327,10 @@ bool Watcher::is_being_filled(Item& item, const Handle& handle) {
     return false;
   }
   if (is_new) item.stamp.bytes = 0;
-  if (!plan_.follow && item.is_wanted && unreadable_.insert(item.path).second) {
-    fail(item.path, "it has holes that its writer has yet to fill, so run this again later");
+  if (item.is_wanted && unreadable_.insert(item.path).second) {
+    hold_back(item.path, "it has holes that its writer has yet to fill");
   }
   return true;
-}
-
-// A log with no rows looks the same after a copy and truncate. So a file that has just been written
-// under a longer form of its name counts as rotated from it.
-void Watcher::adopt_fresh_copies(const std::string& log) {
-  for (const std::string& path : paths_beside(log)) {
-    const auto file = path.starts_with(log) ? find_file(path) : std::nullopt;
-    if (!file || !file->is_regular || items_.contains(file->id) ||
-        file->stamp.written + kTimeStampSlack < looked_at_) {
-      continue;
-    }
-    Item& copy = note(*file);
-    copy.log = log;
-    copy.is_adopted = true;
-    refresh(copy);
-  }
 }
 
 // A copy may have any name that begins like the log's, or like that of the file that it links to.
@@ -382,7 +357,7 @@ bool Watcher::has_copy(const Watched& life) {
   for (auto& [id, item] : items_) {
     if (!(item.log == life.log || is_like_named(item.path)) || !is_copy(item, life)) continue;
     // A header alone does not tell a copy from another log.
-    if (item.log != life.log && (item.is_old || has_no_rows(life))) continue;
+    if (item.log != life.log && (item.is_old || std::ranges::count(life.head, '\n') < 2)) continue;
     found = true;
     if (item.is_old) continue;
     item.is_adopted |= item.log != life.log;
@@ -454,7 +429,7 @@ void Watcher::let_go() {
 }
 
 // Nothing writes to a packed file once its log has a later one. Other files are closed only to keep
-// descriptors for new ones, the oldest first.
+// descriptors for new ones, and those that are least likely to grow go first.
 void Watcher::release_handles() {
   std::map<std::string_view, std::chrono::system_clock::time_point> last_written;
   std::vector<Item*> done;
@@ -462,14 +437,24 @@ void Watcher::release_handles() {
     last_written[item.log] = std::max(last_written[item.log], item.stamp.written);
     if (item.handle && item.listed_in == listings_ && item.is_done()) done.push_back(&item);
   }
-  std::ranges::sort(done, {}, [](const Item* it) { return it->stamp.written; });
+  std::ranges::sort(done, {},
+                    [](const Item* it) { return std::pair(it->has_grown, it->stamp.written); });
   for (Item* const item : done) {
     const bool is_archive = item->is_wanted && item->path.ends_with(".gz") &&
                             item->stamp.written < last_written.at(item->log);
-    if (!is_archive && handles_ <= max_handles_ - max_handles_ / 4) continue;
+    const bool is_short = handles_ > max_handles_ - max_handles_ / 16;
+    if (!(is_archive || is_short) || item->has_writer()) continue;
     item->handle = nullptr;
     item->released_path = item->path;
     --handles_;
+  }
+}
+
+void Watcher::hold_back(const std::string& path, std::string_view cause) {
+  if (plan_.follow) {
+    report_.say(fmt::format("{}: waiting: {}", path, cause));
+  } else {
+    fail(path, cause);
   }
 }
 

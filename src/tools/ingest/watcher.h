@@ -62,6 +62,7 @@ class Watcher {
     bool is_old = false;      // It lay beside a followed log from the start.
     bool is_adopted = false;  // Its content or its past showed whose it is, and its name did not.
     bool is_closed = false;
+    bool has_grown = false;  // Between two looks.
     std::optional<Stamp> caught_up_at;
     std::string released_path;  // Where it lay when it was closed, being done.
 
@@ -79,18 +80,17 @@ class Watcher {
   Item& note(const Found& file);
   bool refresh(Item& item);
   bool is_being_filled(Item& item, const Handle& handle);
-  void adopt_fresh_copies(const std::string& log);
   bool has_copy(const Watched& life);
   void settle_truncations(bool is_last);
   void want_new_siblings();
   void let_go();
   void release_handles();
+  void hold_back(const std::string& path, std::string_view cause);
   void fail(const std::string& path, std::string_view cause);
 
   const Plan& plan_;
   Report& report_;
   const std::chrono::system_clock::time_point began_ = std::chrono::system_clock::now();
-  std::chrono::system_clock::time_point looked_at_ = began_;
   const size_t max_handles_;
   std::mutex mutex_;
   std::map<FileId, Item> items_;
