@@ -2,13 +2,14 @@
 
 import itertools
 import json
+import os
 import random
 import shutil
 import signal
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -302,6 +303,56 @@ def test_a_follower_sends_every_part_that_a_restore_lost(
         eventually("the resume", lambda: run("resume", "--url", node.url).returncode == 0)
         site.append(log, header + site.rows([6, 7]))
         site.await_rows(range(1, 8))
+
+
+def json_rows(site: Site, *ports: Iterable[int]) -> list[str]:
+    flow = {"ts": 1767225600, "src": site.host, "dst": "::1"}
+    return [json.dumps(flow | {"port": port}) for port in itertools.chain(*ports)]
+
+
+@pytest.mark.parametrize("end", ["\n]\n", "]"], ids=["line", "bracket"])
+def test_two_states_of_an_array_that_grew_from_one_row_go_in_turn(site: Site, end: str) -> None:
+    for size in (1, 2, 50):
+        site.write(f"state-{size}.json", "[\n" + ",\n".join(json_rows(site, range(1, size + 1))) + end)
+    site.ingest("--strict", site.folder)
+    site.await_rows(range(1, 51))
+
+
+def test_a_copy_that_ends_with_its_first_row_counts_once(site: Site) -> None:
+    os.utime(site.write("copy.csv", HEADER + site.rows([1]).rstrip()), (1767225600, 1767225600))
+    site.log("flows.csv", range(1, 9))
+    site.ingest("--strict", site.folder)
+    site.await_rows(range(1, 9))
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["at-once", "flushed-late"])
+def test_a_follower_sends_the_end_of_a_log_that_has_the_next_ones_first_flows(site: Site, is_late: bool) -> None:
+    def lines(*ports: Iterable[int]) -> str:
+        return "".join(f"{row}\n" for row in json_rows(site, *ports))
+
+    old, tail, new = range(1, 201), [500, 501, *range(201, 211)], range(500, 700)
+    log, rotated = site.write("flows.json", lines(old)), site.folder / "flows.json.1"
+    with site.following(log):
+        site.await_rows(old)
+        with site.between_two_looks():
+            site.append(log, "" if is_late else lines(tail))
+            log.rename(rotated)
+            log.write_text(lines(new))
+        eventually("the new log", lambda: (site.held() or Counter())[new[-1]])
+        site.append(rotated, lines(tail) if is_late else "")
+    site.await_rows(old, tail, new)
+
+
+def test_a_stopped_follower_fails_for_a_file_with_only_broken_rows(
+    site: Site, capfd: pytest.CaptureFixture[str]
+) -> None:
+    site.write("headless.csv", site.rows([1, 2, 3]))
+    log = site.log("sound.csv", [4])
+    with site.following(site.folder, status=1):
+        site.await_rows([4])
+        site.append(log, site.rows([5]))  # A second pass shows that the first has ended.
+        site.await_rows([4, 5])
+    assert "headless.csv: error: " in capfd.readouterr().err
 
 
 @pytest.mark.parametrize("seed", range(4))

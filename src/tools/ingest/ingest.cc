@@ -94,6 +94,7 @@ class Ingest {
     for (Source* const source : due) {
       if (!source->is_caught_up()) source->fail("it was rotated away, and not all of it is sent");
     }
+    for (auto& [id, source] : sources_) source.fail_if_unreadable();
     // To settle these now would send twice the start of a log that is being joined to the file.
     for (auto& [id, source] : sources_) {
       if (source.file().is_rotated || !source.holds_entries()) continue;
@@ -102,12 +103,22 @@ class Ingest {
   }
 
  private:
+  using Openings = std::map<const Source*, std::vector<Entry>>;
+
   void send(const std::vector<Source*>& due, const std::atomic<bool>& stop) {
     cluster_failed_ = false;
     if (std::ranges::any_of(due, &Source::starts_anew) && !learn_starts()) return;
-    name_later_logs(due);
+    const Openings later = name_later_logs(due);
     if (!due.empty()) find_short_logs();
-    for (const std::vector<Source*>& wave : into_waves(due)) visit(wave, stop);
+    const std::vector<std::vector<Source*>> waves = into_waves(due);
+    for (const auto& [source, opening] : later) {
+      if (!names_.contains(source)) starts_.openings.emplace(opening.front().name, opening);
+    }
+    visit(waves.front(), stop);
+    if (!waves.front().empty() && !names_.empty() && !cluster_failed_ && !stop) {
+      cluster_failed_ = !learn_starts();
+    }
+    for (const std::vector<Source*>& wave : waves | std::views::drop(1)) visit(wave, stop);
     starts_.unfinished = std::exchange(starts_.pending, {});
     for (const auto& [source, name] : names_) {
       if (!source->is_blocked()) starts_.unfinished.erase(name);
@@ -160,8 +171,9 @@ class Ingest {
   }
 
   // A rotated file may end with the very flows that are all that the next file of its log has, or
-  // all that the last one has so far.
-  void name_later_logs(const std::vector<Source*>& due) {
+  // all that the last one has so far. Returns how those files begin, since a follower may judge the
+  // end of a file long after the pass in which it began them.
+  Openings name_later_logs(const std::vector<Source*>& due) {
     const auto recency = [](const Source* it) {
       return std::tie(it->file().is_live, it->file().stamp.written, it->file().path);
     };
@@ -174,13 +186,18 @@ class Ingest {
       const auto next = std::ranges::upper_bound(files, recency(source), {}, recency);
       if (next == files.end()) continue;
       rotated[files.back()].push_back(source);
-      if ((*next)->file().stamp.bytes <= kFewFlowsBytes) rotated[*next].push_back(source);
+      if ((*next)->file().stamp.bytes <= kFewFlowsBytes || source->holds_entries()) {
+        rotated[*next].push_back(source);
+      }
     }
+    Openings openings;
     for (const auto& [later, earlier] : rotated) {
       const auto glance = later->glance();
       if (!glance) continue;
       for (Source* const source : earlier) source->precede(glance->opening);
+      openings.emplace(later, glance->opening);
     }
+    return openings;
   }
 
   void find_short_logs() {
@@ -223,7 +240,8 @@ class Ingest {
 
   // Files that begin alike go one after another, the shortest first. An older copy then ends where
   // a receipt does, and so can be checked at every later run. New files go after the known ones,
-  // of which they may be pieces.
+  // of which they may be pieces. The first wave has the short files that show no entry. If such a
+  // file has one that lacks its line ending, only the cluster can then tell its name.
   std::vector<std::vector<Source*>> into_waves(const std::vector<Source*>& due) {
     std::vector<std::optional<Source::Glance>> glances(due.size());
     if (due.size() > 1) {
@@ -250,10 +268,20 @@ class Ingest {
       starts_.pending.insert(name);
       for (const auto& [bytes, i] : files) wave_of[i] = wave++;
     }
-    std::vector<std::vector<Source*>> waves;
+    // A JSON array begins with another name once it has more than one row.
     for (size_t i = 0; i < due.size(); ++i) {
-      waves.resize(std::max(waves.size(), wave_of[i] + 1));
-      waves[wave_of[i]].push_back(due[i]);
+      const uint64_t name_alone = glances[i] ? glances[i]->opening.front().name_alone : 0;
+      const auto alone = name_alone == 0 ? alike.end() : alike.find(name_alone);
+      if (alone != alike.end()) wave_of[i] += wave_of[alone->second.rbegin()->second] + 1;
+    }
+    std::vector<std::vector<Source*>> waves(1);
+    for (size_t i = 0; i < due.size(); ++i) {
+      const uint64_t bytes = due[i]->file().stamp.bytes;
+      const bool goes_first = !glances[i] && due[i]->starts_anew() && due[i]->file().is_regular &&
+                              bytes > 0 && bytes <= kFewFlowsBytes;
+      const size_t wave = goes_first ? 0 : wave_of[i] + 1;
+      waves.resize(std::max(waves.size(), wave + 1));
+      waves[wave].push_back(due[i]);
     }
     return waves;
   }

@@ -128,6 +128,16 @@ bool Source::visit(const std::atomic<bool>& stop) {
   return cluster_failed;
 }
 
+void Source::fail_if_unreadable() {
+  if (!open_ || open_->input.is_pipe() || is_other_zeek_log(file_.path)) return;
+  if (open_->log.tally().entries > 0 || open_->log.tally().broken == 0) return;
+  try {
+    open_->log.next(true);  // At its end, a log refuses such rows, with their cause.
+  } catch (const Error& error) {
+    fail(error.what());
+  }
+}
+
 void Source::fail(std::string_view cause) {
   if (std::exchange(last_failure_, cause) != cause) say(fmt::format("error: {}", cause));
   now_.failed_files = 1;

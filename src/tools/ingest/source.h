@@ -55,6 +55,9 @@ class Source {
   // files would meet too.
   bool visit(const std::atomic<bool>& stop);
 
+  // For a follower that stops. The file fails if it has only broken rows so far.
+  void fail_if_unreadable();
+
   void fail(std::string_view cause);
   void fail_in_part(std::string_view cause);
 
