@@ -14,7 +14,7 @@ flushes the worst of 20 checks had 88.6%. A flush cost 2.9 us an entry, where it
 
 **Fixed for new hosts:** From a million cells on, one that came before its peers had a row of zeros until a full refresh. Now all rounds note such hosts, and the next flush solves them from their cells.
 Growth in an open bin calls for a flush as waiting changes do. In a cluster of 1.4 million cells under a trickle, the row was right when read 4 s later, on one node and on three. It is still zero in the versions before that flush,
-because finding a destination's cells takes a pass over all, which a round cannot afford. A restart loses the notes of so large a tensor.
+because finding a destination's cells takes a pass over all, which a round cannot afford. A restart loses the notes of so large a tensor, and none are made for a pattern that has no component yet.
 The tests are `InALargeTensorAnEarlyHostGetsItsRowAtTheNextFlush` and `AFlushGivesHostsThatCameBeforeTheirPeersTheirRows` in `src/cp/`.
 On the standard stream, rounds took 0.69 us an entry for 0.60, and flushes 0.12 for 0.04, in one run each. On seed 913 the worst of 30 checks had 85% for 79%.
 

@@ -99,17 +99,20 @@ void mend_mode(const Layout& layout, int mode, Model& model) {
       model.rows.with(mode, layout.keys(mode), best, [&](size_t i) { return changed[i] != 0; });
 }
 
-// If any member has lost its notes, makes them again from the cells of the bins that have grown and
-// of later ones.
+// If any member lacks notes, makes them from the cells of the bins that have grown and of later
+// ones. Earlier bins wait until one of them grows.
 void recall_early(Context context, Model& model, const tensor::Cells& all,
                   std::span<const Growth> grown) {
-  double forgot = std::exchange(model.forgot_early, false) ? 1 : 0;
-  context.team.sum({&forgot, 1});
-  if (forgot == 0) return;
   const Key first = std::ranges::min(grown | std::views::values);
+  const Key end = model.recalled_from;
+  std::array lacking{std::exchange(model.forgot_early, false) ? 1.0 : 0.0, first < end ? 1.0 : 0.0};
+  context.team.sum(lacking);
+  const bool forgot = lacking[0] > 0;
+  if (!forgot && lacking[1] == 0) return;
+  model.recalled_from = forgot ? first : std::min(first, end);
   const Settings& settings = context.settings;
-  const tensor::Cells later =
-      cells_of(all, settings.modes - 1, [&](Key bin) { return bin >= first; });
+  const tensor::Cells later = cells_of(
+      all, settings.modes - 1, [&](Key bin) { return bin >= first && (forgot || bin < end); });
   double labels = later.empty() ? 0 : later.label_count();
   context.team.sum({&labels, 1});
   const size_t width = std::max<size_t>(settings.rank, Matrix::kPadding);

@@ -97,6 +97,7 @@ struct Model {
   // owns. See mend.h. The list may be null.
   std::shared_ptr<const std::vector<EarlyHost>> early;
   bool forgot_early = false;  // Some of this member's cells may have come without such notes.
+  Key recalled_from;          // So may those of the time bins before this one.
   std::vector<Growth> grown;
   int unmended = 0;     // Rounds in which some member saw growth. It is the same on every member.
   double patience = 1;  // Scales how much may wait. It is the same on every member.

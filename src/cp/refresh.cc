@@ -413,7 +413,9 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
     model.rows = factors::redeal(context.team, model.rows, context.placement);
     model.patience = live.patience;
     model.early = live.early;
-    model.forgot_early = live.forgot_early;
+    // No round could note the early hosts of a new component.
+    model.forgot_early = live.forgot_early || model.summary.ids != live.summary.ids;
+    model.recalled_from = live.recalled_from;
     model = absorb(context, model, changes_since_frozen);
     model.summary.accounts.now.doubts = std::max(model.summary.accounts.now.doubts, now.doubts);
     model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);

@@ -63,11 +63,11 @@ Entries calls(uint64_t service, uint64_t first, uint64_t end, uint64_t hour) {
 }
 
 // Twelve services in twenty hours. The first has yet to begin the last hour.
-Replay before_a_service_begins(size_t members, double effort = 0.1, double search_bytes = 1e18) {
+Replay before_a_service_begins(size_t members, double effort = 0.1, double search_bytes = 1e18,
+                               Entries before = Entries(4)) {
   Replay replay({.settings = {.rank = 12, .effort = effort, .search_bytes = search_bytes},
                  .values = tensor::Values::kBinary,
                  .members = members});
-  Entries before(4);
   for (uint64_t hour = 0; hour < 20; ++hour) {
     before.append(noise(2000, hour, 100'000, hour));
     for (uint64_t service = hour < 19 ? 1 : 2; service <= 12; ++service)
@@ -100,6 +100,22 @@ TEST_P(RowsAndIdsTest, AnEarlyHostGetsItsRowAlthoughTheNotesWereLost) {
     for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
     EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
   }
+}
+
+TEST_P(RowsAndIdsTest, LostNotesAreMadeAgainThoughALaterHourGrowsFirst) {
+  Replay replay = before_a_service_begins(GetParam());
+  replay.round(calls(1, 60, 61, 19));
+  for (Replay::Member& member : replay.members()) member.model.early.reset();
+  replay.members().back().model.forgot_early = true;
+  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(2, first, first + 3, 20));
+  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
+  EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
+}
+
+TEST_P(RowsAndIdsTest, AnEarlyHostGetsItsRowAlthoughItCameBeforeItsPatternHadAComponent) {
+  Replay replay = before_a_service_begins(GetParam(), 0.1, 1e18, calls(1, 60, 61, 19));
+  for (uint64_t first = 0; first < 60; first += 3) replay.round(calls(1, first, first + 3, 19));
+  EXPECT_NEAR(predicted(replay, {key(1060), key(10), key(1), key(19)}), 0.05, 0.005);
 }
 
 // The cells of all later bins are read then, and a host's flows in those add up.
@@ -136,17 +152,23 @@ TEST_P(RowsAndIdsTest, InALargeTensorAnEarlyHostGetsItsRowAtTheNextFlush) {
   EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-3);
 }
 
+// After a refresh that made components, one round also recalls their early hosts.
 TEST(Mending, CostsOnlyWhatTheEarlyHostsNeed) {
-  Replay replay = before_a_service_begins(3);
-  const auto bytes_for = [&](const Entries& batch) {
-    const uint64_t before = replay.costs().rounds.traffic.bytes;
-    replay.round(batch);
-    return replay.costs().rounds.traffic.bytes - before;
-  };
-  const uint64_t usual = bytes_for(calls(2, 60, 63, 19));
-  replay.round(calls(1, 60, 61, 19));
-  for (uint64_t first = 0; first < 60; first += 3)
-    EXPECT_LT(bytes_for(calls(1, first, first + 3, 19)), 2 * usual) << first;
+  for (const bool recalls : {false, true}) {
+    Replay replay = before_a_service_begins(3);
+    for (Replay::Member& member : replay.members()) member.model.forgot_early &= recalls;
+    const auto bytes_for = [&](const Entries& batch) {
+      const uint64_t before = replay.costs().rounds.traffic.bytes;
+      replay.round(batch);
+      return replay.costs().rounds.traffic.bytes - before;
+    };
+    const uint64_t usual = bytes_for(calls(2, 60, 63, 19));
+    replay.round(calls(1, 60, 61, 19));
+    for (uint64_t first = 0; first < 60; first += 3) {
+      const uint64_t most = (recalls && first == 0 ? 4 : 2) * usual;
+      EXPECT_LT(bytes_for(calls(1, first, first + 3, 19)), most) << first;
+    }
+  }
 }
 
 TEST_P(RowsAndIdsTest, AHugeCountRetiresNoPatternThatItDoesNotTouch) {
