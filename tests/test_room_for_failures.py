@@ -140,6 +140,28 @@ def test_a_small_member_does_not_write_a_pin_for_a_large_one_that_pauses(machine
     assert peak_bytes(small) < before + 10 * MIB
 
 
+def test_a_version_made_beside_only_a_small_member_is_not_lost_once_all_are_up(machines: Machines) -> None:
+    load(machines, nodes := [start_large(machines)])
+    nodes.append(machines.joiner(nodes, "--memory-limit-mb", 4000))
+    nodes[-1].set_flag("--rank", 32)
+    nodes[-1].start()
+    machines.await_up(nodes)
+    join_small(machines, nodes)
+    away, holder, _ = nodes
+    kill([away], signal.SIGTERM)
+    urls = []
+    for _ in range(3):  # The first may be saved with the tensor.
+        machines.publish(holder, "without")
+        version = machines.transport.get(f"{holder.url}/v1/versions/latest").json()["version"]
+        urls.append(f"{away.url}/v1/versions/{version}")
+    away.start()
+    machines.await_up(nodes)
+    retained = [url for url in urls if machines.transport.get(url).status != 410]
+    kill([holder])
+    for url in retained:
+        assert machines.transport.get(f"{url}/factors/port").status == 200
+
+
 def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartCluster) -> None:
     """Retention lets the batch of a new hour into a full cluster."""
     limit_mb, size = 120, 10_000

@@ -123,9 +123,18 @@ fragments::NodeSet left_with_last_copies(const ledger::State& state) {
   fragments::NodeSet nodes;
   if (state.roster.members.size() < 2) return nodes;
   const auto is_member = [&](NodeId id) { return state.roster.find(id) != nullptr; };
+  // With no such node, or too few members to bear a failure, there is nothing to wait for.
+  const auto has_heir_beside = [&](NodeId holder) {
+    return state.roster.members.size() > 2 && is_member(holder) &&
+           std::ranges::any_of(*state.workers, [&](NodeId id) {
+             return id != holder && !state.later.spared.contains(id);
+           });
+  };
   for (const auto& [version, retained] : state.versions) {
     if (retained.pins > 0 || state.later.kept.contains(version)) continue;
     const versions::Location location = retained.published->location();
+    if (location.workers->size() == 1 && has_heir_beside(location.workers->front()))
+      nodes.insert(location.workers->front());
     if (std::ranges::all_of(*location.workers, is_member)) continue;
     for (const NodeId owner : *location.workers) {
       const NodeId backup = location.backup_of(owner).value_or(owner);

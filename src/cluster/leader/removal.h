@@ -16,7 +16,8 @@ bool can_recode_without(NodeId node, const ledger::State& state, const Reports& 
 bool has_last_copy(NodeId node, const ledger::State& state);
 
 // The members that alone have some rows of a readable version, since their other holder was
-// removed. That ends when the version expires, so those that are pinned are left to the Keeper.
+// removed, or came only after it was published. That ends when the version expires, so those that
+// are pinned are left to the Keeper.
 fragments::NodeSet left_with_last_copies(const ledger::State& state);
 
 // Only the leader has the reports, so any node asks it that. Use it under the node's lock. It

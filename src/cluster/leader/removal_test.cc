@@ -73,5 +73,17 @@ TEST_F(RemovalTest, APinnedVersionNeedsItsLastCopyUntilItIsStored) {
   EXPECT_FALSE(has_last_copy(2, state_));
 }
 
+TEST_F(RemovalTest, TheOnlyHolderOfAVersionIsExposedOnceAnotherCanHoldRows) {
+  hold(3, 2, kMiB);
+  state_.versions[1] = {
+      Shared(ledger::Published{.version = 1, .workers = Shared(std::vector<NodeId>{1})})};
+  state_.later.spared = {0, 2};
+  EXPECT_EQ(left_with_last_copies(state_).size(), 0);
+  state_.later.spared = {2};
+  EXPECT_EQ(left_with_last_copies(state_), fragments::NodeSet{1});
+  state_.workers = Shared(std::vector<NodeId>{0, 2});  // It is stopping.
+  EXPECT_EQ(left_with_last_copies(state_), fragments::NodeSet{1});
+}
+
 }  // namespace
 }  // namespace tidecp::leader
