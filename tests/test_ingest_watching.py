@@ -4,7 +4,10 @@ import gzip
 import json
 import os
 import shutil
+import signal
+import socket
 import subprocess
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -122,18 +125,31 @@ def test_the_copy_of_a_linked_log_lies_beside_its_target(site: Site, tmp_path: P
         site.await_rows([1, 2, 3, 4])
 
 
-UNKNOWN_NAME = pytest.mark.xfail(strict=True, reason="it is also another log, or a file that was made from this one")
+@pytest.mark.parametrize("given", ["link", "folder"])
+def test_a_linked_log_with_no_rows_is_copied(site: Site, tmp_path: Path, given: str) -> None:
+    (links := tmp_path / "links").mkdir()
+    log, link, other = site.log("flows.csv"), links / "current.csv", Site(site.cluster, tmp_path)
+    link.symlink_to(log)
+    site.log("flows.csv.2", [9])
+    site.command += [str(other.log("other.csv", [1]))]
+    with site.following(link if given == "link" else links):
+        other.await_rows([1])
+        with site.between_two_looks():
+            site.append(log, site.rows([1, 2]))
+            shutil.copy(log, f"{log}.1")
+            site.log(log.name, [3])
+        site.await_rows([1, 2, 3])
 
 
-@pytest.mark.parametrize("ending", [".bak", pytest.param("_last", marks=UNKNOWN_NAME)])
-def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site, ending: str) -> None:
+@pytest.mark.xfail(strict=True, reason="it is also another log, or a file that was made from this one")
+def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site) -> None:
     log, other = site.log("flows.csv"), Site(site.cluster, site.folder)
     site.command += [str(other.log("other.csv", [1]))]
     with site.following(log):
         other.await_rows([1])
         with site.between_two_looks():
             site.append(log, site.rows([1, 2]))
-            shutil.copy(log, f"{log}{ending}")
+            shutil.copy(log, f"{log}.bak")
             site.log(log.name, [3])
         eventually("the new log", lambda: 3 in (site.held() or ()))
         site.append(log, site.rows([4]))
@@ -186,6 +202,52 @@ def test_a_log_that_is_put_in_a_subfolder_passes_its_header_on(site: Site, name:
             log.rename(site.folder / "old" / name)
             log.write_text(site.rows([3, 4]))
         site.await_rows([1, 2, 3, 4])
+
+
+@pytest.mark.xfail(strict=True, reason="a later run did not see the move", raises=AssertionError)
+def test_a_later_run_finds_the_header_in_a_subfolder(site: Site) -> None:
+    (site.folder / "old").mkdir()
+    site.log("old/flows.csv.1", [1, 2])
+    site.write("flows.csv", site.rows([3, 4]))
+    site.ingest(site.folder)
+
+
+@pytest.mark.xfail(strict=True, reason="it is also a log that was truncated under its writer", raises=AssertionError)
+def test_a_download_waits_long_for_its_first_part(site: Site) -> None:
+    with (path := site.folder / "flows.csv").open("wb", buffering=0) as file:
+        os.pwrite(file.fileno(), (HEADER + site.rows([1, 2])).encode(), 1 << 16)
+        time.sleep(12)
+        assert "holes" in run("ingest", "--dry-run", path).stderr
+
+
+def test_a_socket_among_the_paths_stops_no_follower(site: Site) -> None:
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(f"/proc/self/fd/{(folder := os.open(site.folder, os.O_RDONLY))}/control")
+        os.close(folder)
+        site.command += [str(site.folder / "control")]
+        with site.following(site.log("flows.csv", [1]), status=1):
+            site.await_rows([1])
+
+
+def test_a_follower_of_a_pipe_of_parts_goes_on_after_a_restore(start_cluster: StartCluster, tmp_path: Path) -> None:
+    site, pipe = Site(start_cluster(1), tmp_path), tmp_path / "flows.pipe"
+    (node,) = site.cluster.nodes
+    os.mkfifo(pipe)
+    with site.following(pipe), pipe.open("w", buffering=1) as writer:
+        writer.write(HEADER + site.rows([1, 2, 3]))
+        site.await_rows([1, 2, 3])
+        kill([node], signal.SIGTERM)
+        node.back_up()
+        start([node])
+        writer.write(HEADER + site.rows([4, 5, 6]))
+        site.await_rows(range(1, 7))
+        time.sleep(2)
+        kill([node], signal.SIGTERM)
+        node.restore()
+        start([node])
+        eventually("the resume", lambda: run("resume", "--url", node.url).returncode == 0)
+        writer.write(HEADER + site.rows([7, 8, 9]))
+        site.await_rows([1, 2, 3, 7, 8, 9])
 
 
 def test_a_follower_of_a_named_pipe_waits_past_its_patience(start_cluster: StartCluster, tmp_path: Path) -> None:

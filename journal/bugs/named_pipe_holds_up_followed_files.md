@@ -6,7 +6,7 @@
 
 **Cause:** A pipe is read until it closes, and the next pass waits for that. The mix was refused only for the path `-`.
 
-**Fix:** It is refused for any pipe, before a row is read.
+**Fix:** It is refused for any pipe, before a row is read. At first a socket counted as one, so one in a glob stopped the follower (`test_a_socket_among_the_paths_stops_no_follower`).
 
 **Cost:** each pipe needs a follower of its own.
 

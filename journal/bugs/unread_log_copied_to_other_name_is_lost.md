@@ -6,11 +6,11 @@
 
 **Cause:** No truncation can be seen there, and only the usual names count as rotated.
 
-**Fix, in part:** `.bak` is now a usual name, as `.old` is.
-
 **Tried:** When a log with no rows changed, any file that had just been written under a longer form of its name counted as rotated from it. A model that tested this had `flows-eth10` sent with `flows-eth1`, and
 `flows.csv.anonymized` with `flows.csv`, in plain use. False rows are worse than this loss, so it was undone.
 
-**Still open** for any other name. Such a copy has the log's header and other rows, as those two files have. A follower of the folder sends it.
+**Also tried:** `.bak` as a usual name, as `.old` is. Another tester then had a user's plain backup sent and refused, and a backup of a rotated file part that file from its log. That was undone too.
 
-**Test:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`, whose last case is expected to fail. `test_a_file_with_a_longer_name_is_not_sent_with_a_new_log` guards against the failed fix.
+**Still open.** Such a copy has the log's header and other rows, as those two files have. A follower of the folder sends it.
+
+**Test:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`, which is expected to fail. `test_a_file_with_a_longer_name_is_not_sent_with_a_new_log` guards against the failed fix.

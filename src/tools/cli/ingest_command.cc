@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <future>
 
 #include "tools/cli/client_options.h"
@@ -88,8 +89,9 @@ ingest::Totals follow(Flags& flags, ingest::Watcher& watcher, ingest::Report& re
 }
 
 bool is_pipe(const std::string& path) {
-  const std::optional<ingest::Found> file = ingest::find_file(path);
-  return path == "-" || (file && !file->is_regular);
+  std::error_code ignored;
+  return path == "-" || std::filesystem::is_fifo(path, ignored) ||
+         std::filesystem::is_character_file(path, ignored);
 }
 
 void run(Flags& flags) {

@@ -19,7 +19,10 @@ class Finder {
  public:
   void visit(const std::string& path, bool in_folder) {
     struct stat status{};
-    if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) {
+    int result = path == "-" ? fstat(STDIN_FILENO, &status) : lstat(path.c_str(), &status);
+    const bool is_link = result == 0 && S_ISLNK(status.st_mode);
+    if (is_link) result = stat(path.c_str(), &status);
+    if (result != 0) {
       // Rotation may take a file away between the listing and this look.
       if (!in_folder || errno != ENOENT) fail(path, {errno, std::generic_category()});
       return;
@@ -30,6 +33,8 @@ class Finder {
       visit_folder(path);
     } else if (S_ISREG(status.st_mode) || !in_folder) {
       found.push_back({path, in_folder, id, Stamp::of(status), S_ISREG(status.st_mode)});
+      std::error_code ignored;
+      if (is_link) found.back().target = fs::canonical(path, ignored);
     }
   }
 
@@ -103,8 +108,8 @@ std::string plain_path(const std::string& path) {
 std::string log_of(const std::string& path) {
   fs::path name = fs::path(path).filename();
   if (name.extension() == ".gz") name = name.stem();
-  const bool is_backup = name.extension() == ".old" || name.extension() == ".bak";
-  std::string log(is_backup ? name.stem().native() : without_number(name.native()));
+  std::string log(name.extension() == ".old" ? name.stem().native()
+                                             : without_number(name.native()));
   if (log == name.native()) {
     log = fmt::format("{}{}", without_number(name.stem().native()), name.extension().native());
   }

@@ -36,7 +36,8 @@ struct Found {
   FileId id;
   Stamp stamp;
   bool is_regular = false;
-  std::string fault;  // Why the path cannot be looked at, if so.
+  std::string target;  // If the path is a symbolic link, where it leads in the end.
+  std::string fault;   // Why the path cannot be looked at, if so.
 };
 
 // The files at or under `paths`, each once, in order of name within a folder. Hidden files and

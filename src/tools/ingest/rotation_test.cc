@@ -39,6 +39,10 @@ class Gate final : public Destination {
     return pass().put(producer, seq, entries);
   }
 
+  void require_all_before(const std::string& /*producer*/, uint64_t /*seq*/) override { ++checks; }
+
+  std::atomic<size_t> checks = 0;
+
   void set_away(bool is_away) {
     is_away_ = is_away;
     is_away_.notify_all();
@@ -242,6 +246,24 @@ TEST_F(RotationTest, AFileThatIsMovedAwayIsFollowedForAsLongAsItsWriterHasIt) {
   stop_ = true;
   follower.join();
   EXPECT_EQ(difference(), "") << messages_;
+}
+
+TEST_F(RotationTest, AFollowerLooksForARestoreInAFewOfALogsParts) {
+  constexpr size_t kParts = 500;
+  const auto part = [](size_t i) { return fmt::format("port,src,dst,ts\n{},::1,::2,0\n", i); };
+  for (size_t i = 0; i < kParts; ++i) append("flows.log", part(i));
+  plan_.follow = true;
+  plan_.poll = 2ms;
+  Gate gate(cluster_);
+  std::thread follower([&] { run(gate); });
+  await_rows(kParts);
+  std::this_thread::sleep_for(50 * plan_.poll);
+  append("flows.log", part(kParts));
+  await_rows(kParts + 1);
+  stop_ = true;
+  follower.join();
+  EXPECT_EQ(cluster_.all().size(), kParts + 1);
+  EXPECT_LT(gate.checks, kParts / 10);
 }
 
 TEST_F(RotationTest, AJoinMayHaveMoreLogsThanAProcessHasThreads) {

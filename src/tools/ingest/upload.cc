@@ -12,6 +12,9 @@ using Step = Matcher::Step;
 
 constexpr size_t kMaxConflictsInARow = 100;
 
+// Each costs a request whenever a followed log grows.
+constexpr size_t kCheckedChains = 16;
+
 constexpr size_t kParts = Destination::kParts;
 
 // The longest that an entry of a pipe waits for its batch to fill.
@@ -162,15 +165,30 @@ void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entri
   }
 }
 
-// A restore takes away the newest batches, so the chains that were seen last stand for all. Each is
-// checked twice, since the restore may come between a check and the batch that follows it.
-void Upload::require_earlier_batches() {
-  seen_[producer_] = std::max(seen_[producer_], next_seq_);
-  for (const auto& [producer, seq] : seen_) {
-    seen_before_[producer] = std::max(seen_before_[producer], seq);
+void Upload::see(const std::string& producer, uint64_t next) {
+  if (next == 0) return;
+  if (const auto known = std::ranges::find(seen_, producer, &Seen::producer);
+      known != seen_.end()) {
+    next = std::max(next, known->next);
+    seen_.erase(known);
   }
-  for (const auto& [producer, seq] : seen_before_) destination_.require_all_before(producer, seq);
-  seen_before_ = std::exchange(seen_, {});
+  seen_.push_back({producer, next});
+  if (seen_.size() > kCheckedChains) seen_.pop_front();
+}
+
+// A restore takes away the newest batches, so the chains that were seen last stand for all.
+void Upload::require_earlier_batches() {
+  see(producer_, next_seq_);
+  for (const auto& [producer, next] : std::deque(seen_)) {
+    try {
+      destination_.require_all_before(producer, next);
+    } catch (const Error& error) {
+      if (error.code() != Code::kConflict || !input_.is_pipe() || producer == producer_) throw;
+      note_(
+          "error: the cluster was restored, and lacks earlier rows that a pipe cannot give again");
+      std::erase_if(seen_, [&](const Seen& it) { return it.producer == producer; });
+    }
+  }
 }
 
 void Upload::flush() {
@@ -200,7 +218,7 @@ void Upload::await_oldest() {
   flights_.pop_front();
   const uint64_t next = flight.landed.get();
   if (flight.producer == producer_) next_seq_ = std::max(next_seq_, next);
-  seen_[flight.producer] = std::max(seen_[flight.producer], next);
+  see(flight.producer, next);
   conflicts_ = 0;
   if (lone_entries_ == 0) input_.forget();
 }
@@ -210,16 +228,16 @@ void Upload::start() {
   const auto look_up = [this](const std::string& producer) {
     if (producer == producer_ || is_flying(producer)) flush();
     std::vector<Receipt> receipts = destination_.receipts(producer);
+    uint64_t next = 0;
     for (const Receipt& receipt : receipts) {
-      uint64_t& next = seen_[producer];
       if (receipt.first <= next) next = std::max(next, receipt.last + 1);
     }
+    see(producer, next);
     return receipts;
   };
   matcher_.emplace(log_, starts_, settings_.sensor, rival_, look_up, note_);
   chains_ = 0;
   seen_.clear();
-  seen_before_.clear();
   full_.clear();
   batch_ = {};
   sent_before_start_ = sent_;

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <deque>
 #include <future>
-#include <map>
 
 #include "flows/batch.h"
 #include "tools/ingest/matcher.h"
@@ -63,6 +62,7 @@ class Upload {
   size_t share() const;
   void send(std::launch launch = std::launch::async);
   void put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch);
+  void see(const std::string& producer, uint64_t next);
   void require_earlier_batches();
   void flush();
   bool is_flying(const std::string& producer) const;
@@ -84,10 +84,11 @@ class Upload {
   bool is_blocked_ = false;
   bool has_paused_ = false;  // Since the last batch.
 
-  // By producer, the seq below which the cluster was seen to have every batch: since the last check
-  // for a restore, and between the last two.
-  std::map<std::string, uint64_t> seen_;
-  std::map<std::string, uint64_t> seen_before_;
+  struct Seen {
+    std::string producer;
+    uint64_t next = 0;  // The cluster had every batch below this seq.
+  };
+  std::deque<Seen> seen_;  // The last chains that were sent or matched.
 
   size_t chains_ = 0;  // As the matcher counted them when `producer_` was taken.
   std::string producer_;

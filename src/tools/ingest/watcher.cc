@@ -191,6 +191,7 @@ bool Watcher::list() {
     item.is_rotated = true;
   }
   for (const Found& file : find_siblings(listed)) note(file);
+  if (plan_.follow) note_siblings_of_targets(listed);
   for (size_t i = 0; i < listed.size(); ++i) {
     Item& item = note(listed[i]);
     item.order = i;
@@ -242,6 +243,27 @@ std::vector<Found> Watcher::find_siblings(const std::vector<Found>& listed) cons
     }
   }
   return siblings;
+}
+
+// What rotation makes of the file behind a link belongs to the link's log.
+void Watcher::note_siblings_of_targets(const std::vector<Found>& listed) {
+  std::map<std::string, std::string> logs;  // By target.
+  std::map<fs::path, std::string> one_in_each_folder;
+  for (const Found& file : listed) {
+    if (file.target.empty() || !file.is_regular) continue;
+    logs[file.target] = log_of(file.path);
+    one_in_each_folder.emplace(fs::path(file.target).parent_path(), file.target);
+  }
+  for (const auto& [folder, target] : one_in_each_folder) {
+    for (const std::string& path : paths_beside(target)) {
+      const auto log = logs.contains(path) ? logs.end() : logs.find(log_of(path));
+      const auto file = log == logs.end() ? std::nullopt : find_file(path);
+      if (!file || !file->is_regular) continue;
+      Item& item = note(*file);
+      item.log = log->second;
+      item.is_adopted = true;
+    }
+  }
 }
 
 Watcher::Item& Watcher::note(const Found& file) {
@@ -335,10 +357,7 @@ bool Watcher::is_being_filled(Item& item, const Handle& handle) {
 
 // A copy may have any name that begins like the log's, or like that of the file that it links to.
 bool Watcher::has_copy(const Watched& life) {
-  std::error_code ignored;
-  const fs::path target = fs::is_symlink(life.log, ignored)
-                              ? fs::weakly_canonical(life.log, ignored)
-                              : fs::path(life.log);
+  const fs::path target = life.target.empty() ? life.log : life.target;
   const auto is_like_named = [&](const std::string& path) {
     const std::string name = fs::path(path).filename();
     return name.starts_with(fs::path(life.log).stem().native()) ||
@@ -389,7 +408,7 @@ void Watcher::want_new_siblings() {
   std::map<std::string, const Item*> logs;
   for (const std::string& path : plan_.paths) logs[plain_path(path)];
   for (const auto& [id, item] : items_) {
-    if (item.is_live && logs.contains(item.log)) logs[item.log] = &item;
+    if (item.is_live && (logs.contains(item.log) || !item.target.empty())) logs[item.log] = &item;
   }
   for (auto& [id, item] : items_) {
     const auto live = logs.find(item.log);

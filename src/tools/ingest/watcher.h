@@ -77,6 +77,7 @@ class Watcher {
   void look(bool is_last);
   bool list();
   std::vector<Found> find_siblings(const std::vector<Found>& listed) const;
+  void note_siblings_of_targets(const std::vector<Found>& listed);
   Item& note(const Found& file);
   bool refresh(Item& item);
   bool is_being_filled(Item& item, const Handle& handle);
