@@ -25,9 +25,6 @@ A model reviewing the tests, which had written none of these changes, compared t
 - `Random` checks every promise in twice the seeds. Its demand for rare events is easier to meet in 400, but one of them is also forced 15 times.
 - `Room` waits until the others know of a removal before it wipes the leader. Without that the cluster stalls: the removed node and the wiped one
   are two faults among the old four. The guarantees of 0.4.0 already ask for a quorum of both memberships in that moment.
-- A second reader, which had not written it, compared `AMidSizedOwnerBoundsTheRoomWhileItIsAway` with its disabled form before 061e299, and found it as strict.
-  The old one multiplied two fields that the fix rightly leaves alone, and allowed up to 630 MB. The new one has the same nodes and loads, demands exactly 630, and also loses the absent node's report.
-  But it calls the ledger's formula itself, so it does not show that workers plan with it. `test_room_of_absent_nodes.py` does: it failed when `intake::shortfall` was made to return 1.
 
 ## Not fully strict
 

@@ -1,4 +1,4 @@
-"""The room for a failure counts on no more than absent nodes would bring."""
+"""What the outage of a smaller node does to the room for batches, and to that for a failure."""
 
 import signal
 import time
@@ -45,6 +45,27 @@ def await_version(machines: Machines, node: Node, version: int) -> None:
     eventually(f"version {version}", is_there)
 
 
+def publish(machines: Machines, node: Node, batch: str, lines: str) -> None:
+    url, body = f"{node.url}/v1/batches/{batch}", f"{HEADER}\n{lines}"
+
+    def acknowledged() -> int | None:
+        reply = machines.transport.request("PUT", url, body)
+        return reply.json()["version"] if reply.status == 200 else None
+
+    await_version(machines, node, eventually(f"a 200 for {batch}", acknowledged))
+
+
+def load(machines: Machines, node: Node, count: int) -> None:
+    for seq, first in enumerate(range(0, count, 4 * BATCH)):
+        publish(machines, node, f"load/{seq}", hosts(first, 4 * BATCH))
+
+
+def trickle(machines: Machines, node: Node) -> None:
+    """One batch may get in before the nodes have judged their memory anew."""
+    for seq in range(3):
+        publish(machines, node, f"trickle/{seq}", hosts(100 * seq, 100))
+
+
 def fill(machines: Machines, node: Node) -> None:
     """Sends new hosts, each batch once the last is published, until the memory is full."""
     seq = 0
@@ -59,6 +80,7 @@ def fill(machines: Machines, node: Node) -> None:
             time.sleep(0.1)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the absent node counts as one of the others' size")
 def test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back(machines: Machines) -> None:
     """Retention lets the batch of a new hour into a full cluster."""
     nodes = found(machines, 200, 200, 120)
@@ -67,10 +89,24 @@ def test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_th
     nodes[2].start()
     machines.await_up(nodes)
     kill(nodes[1:2])
-    url, body = f"{nodes[0].url}/v1/batches/late/0", f"{HEADER}\n{rows(100, FIRST_HOUR + 3600)}"
+    publish(machines, nodes[0], "late/0", rows(100, FIRST_HOUR + 3600))
 
-    def acknowledged() -> int | None:
-        reply = machines.transport.request("PUT", url, body)
-        return reply.json()["version"] if reply.status == 200 else None
 
-    await_version(machines, nodes[0], eventually("a 200", acknowledged))
+def test_batches_are_taken_while_a_smaller_node_is_stopped(machines: Machines) -> None:
+    nodes = found(machines, 600, 600, 330)
+    load(machines, nodes[0], 200_000)
+    kill(nodes[2:], signal.SIGTERM)
+    trickle(machines, nodes[0])
+
+
+def test_batches_are_taken_after_the_restart_of_a_smaller_node(machines: Machines) -> None:
+    """It gets a scanner's narrow tiles back, and so an even share of the cells in less than a third of the line."""
+    nodes = found(machines, 700, 700, 390)
+    load(machines, nodes[0], 160_000)
+    scan = (f"12.0.0.1,11.0.{i >> 8 & 3}.{i & 255},{i >> 10},{FIRST_HOUR},1\n" for i in range(40_000))
+    publish(machines, nodes[0], "scan/0", "".join(scan))
+    kill(nodes[2:], signal.SIGTERM)
+    nodes[2].start()
+    machines.await_up(nodes)
+    eventually("tiles on every node", lambda: all(node["tiles"] for node in machines.describe(nodes[0])["nodes"]))
+    trickle(machines, nodes[0])

@@ -7,14 +7,17 @@
 **Cause:** An absent node is [no heir](outage_of_small_owner_voids_room.md) only if it is far smaller. Any other counts as one of the others' size, since the ledger forgets its limit.
 By reading, so does a far smaller one whose last report is lost with the leader before it is spared.
 
-**Fix:** A `Rooms` record keeps each member's limit in the ledger. While a clearly smaller voter is away, or back and still short of its share, the others multiply what they need
-by `intake::shortfall`. They then fill only as far as the cluster could hold after a failure, either with that node or with it spared.
-A removal counts an absent node by its recorded limit too. The same nodes then stopped at 240,000 cells in place of 800,000, and published the batch.
+**Open.** A fix was built (061e299) and undone. The ledger recorded each member's limit. While a clearly smaller voter was away, or owned too little of the line, the others multiplied
+their own need by the ratio of the rooms. Nodes of 200, 200 and 120 MB then stopped at 240,000 cells in place of 800,000, and outlasted the crash.
 
-**Cost:** With all three up they took 360,000 cells, since the large nodes' refreshes rise more than the small one's, and they judge by their own.
-Raising the limits of the others gains less while a member with the old limit is away. Nodes of one size are not affected.
+But a large node's need says little about a small one's: with equal shares, one needed 393 MB and the other 82. So clusters with room refused batches
+[while the smaller node was stopped](stop_of_smaller_node_stops_ingest.md), and [for good after its restart](restart_of_smaller_node_refuses_for_good.md).
+Those take only plain use. This bug takes a cluster that fills during the outage, and then a crash.
 
-**Rejected:** To spare every smaller node while it is away would halve the room of three nodes that differ by a tenth. To keep its limit as the smallest would never end the filling,
-since only that node can say that it is full. A count of tiles does not tell whether a node has its share again, since tiles differ in width.
+A removal still counts an absent node by its own limit, if the leader has had a report from it.
 
-**Test:** `tests/test_room_of_absent_nodes.py`, and `AMidSizedOwnerBoundsTheRoomWhileItIsAway` with the three tests after it in `src/cluster/leader/capacity_test.cc`.
+**Rejected:** To spare every smaller node while it is away would halve the room of three nodes that differ by a tenth, and refuse batches in each of its restarts.
+To keep its limit as the smallest would never end the filling, since only that node can say that it is full.
+
+**Test:** `test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back` in `tests/test_room_of_absent_nodes.py`, which is expected to fail,
+and `AMidSizedOwnerBoundsTheRoomWhileItIsAway` in `src/cluster/leader/capacity_test.cc`, which is disabled.

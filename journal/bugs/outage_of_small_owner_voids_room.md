@@ -9,6 +9,6 @@
 **Fix:** The attempt that leaves an owner out also spares it, if the others would have more room after a failure without it than with it. They then keep the room for a failure
 by themselves. That is never less than the cluster had with it.
 
-An absent node that is less small, over half of the others' size among three, [counts with its own limit](outage_of_mid_sized_owner_voids_room.md).
+An absent node that is less small, over half of the others' size among three, [still counts in full](outage_of_mid_sized_owner_voids_room.md).
 
 **Test:** `AFarSmallerOwnerIsNoHeirWhileItIsAway` in `src/cluster/leader/capacity_test.cc`.

@@ -6,6 +6,6 @@
 
 **Cause:** The first to leave was compared with the other small node, which still worked. So it counted as a heir, and no later attempt looked at it again.
 
-**Fix:** Each attempt looks at all absent voters that still count. That needs their last reports, which a new leader lacks. The workers then [plan with the recorded limits](outage_of_mid_sized_owner_voids_room.md).
+**Fix:** Each attempt looks at all absent voters that still count. That needs their last reports, which [a new leader lacks](outage_of_mid_sized_owner_voids_room.md).
 
 **Test:** `TwoFarSmallerOwnersThatLeaveInTurnAreNoHeirs` in `src/cluster/leader/capacity_test.cc`.

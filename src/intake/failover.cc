@@ -8,12 +8,6 @@ size_t fewest_heirs(const ledger::State& state) {
   return ledger::fewest_heirs(state.roster.voters().size(), state.spared_members());
 }
 
-double shortfall(const ledger::State& state, double room_bytes) {
-  return room_bytes * fewest_heirs(state) /
-         ledger::room_after_failure(state.roster.voters().size(), state.spared_members(),
-                                    room_bytes, state.unfilled_rooms_below(room_bytes));
-}
-
 // Room is kept for an even part of the tensor among the nodes that outlast a largest minority. A
 // node that has that much already, because peers are away or have only just come back, keeps no
 // more.

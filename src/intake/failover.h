@@ -8,10 +8,6 @@ namespace tidecp::intake {
 // How many voters take tiles once a largest minority has failed.
 size_t fewest_heirs(const ledger::State& state);
 
-// By what factor a node with this room could hold more after a failure than the voters can that are
-// smaller, and cannot say so themselves.
-double shortfall(const ledger::State& state, double room_bytes);
-
 // Fills in what the sample of a node that takes tiles says of failures, and of an even share.
 void note_failover(const ledger::State& state, MemorySample& sample);
 

@@ -44,7 +44,7 @@ void Headroom::note(const MemorySample& sample) {
   const bool has_record = last_ && sample.peak_bytes > last_->peak_bytes;
   const double peak = has_record ? std::max<double>(resident, sample.peak_bytes) : resident;
   const auto after_failure = [&](double bytes) {
-    return fixed_ + (bytes - fixed_) * sample.failover * sample.shortfall;
+    return fixed_ + (bytes - fixed_) * sample.failover;
   };
   if (sample.phase == Phase::kRecovering) {
     overhead_.clear();
@@ -185,8 +185,7 @@ double Headroom::entry_bytes(uint32_t rank) const {
   const double expected = expected_bytes();
   const double cells = expected > 0 ? last_->expected_cells : last_ ? last_->cells : 0;
   const double measured = std::max(needed_ - fixed_, expected) / (cells + kPolicy.least_cells);
-  const double growth = last_ ? last_->failover * last_->shortfall : 1;
-  return std::max(with_new_label(rank) * growth, measured);
+  return std::max(with_new_label(rank) * (last_ ? last_->failover : 1), measured);
 }
 
 uint64_t Headroom::spare_entries(uint32_t rank) const {

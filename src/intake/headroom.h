@@ -42,7 +42,6 @@ struct MemorySample {
   double filled = 1;         // Its cells, over an even part of the tensor.
   double failover = 1;       // By what factor its share grows if a largest minority fails.
   double even_failover = 1;  // The same if all nodes are up, and have even shares.
-  double shortfall = 1;      // By what factor smaller peers that lack their share then hold less.
 
   // An even share, by what the cluster has recorded of the tensor. 0 if it has not.
   uint64_t expected_bytes = 0;

@@ -322,11 +322,6 @@ TEST_F(HeadroomTest, OneWhosePeersMayHaveEndedARefusalGuessesOnceItCanAskForARef
   EXPECT_TRUE(headroom_.is_full() && headroom_.awaits_refresh());
 }
 
-TEST_F(HeadroomTest, RoomIsKeptForWhatASmallerPeerCouldNotTake) {
-  sample_.shortfall = 2;
-  EXPECT_EQ(see(Phase::kRounds, 300, 200), 550);
-}
-
 TEST_F(HeadroomTest, ARiseIsRememberedThoughTheRowsThatCausedItPackSmall) {
   sample_.owed_row_bytes = 200 * kMb;
   see(Phase::kRounds, 100, 10);

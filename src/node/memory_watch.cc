@@ -96,9 +96,7 @@ void MemoryWatch::note_footprint(bool recovering) {
   if (recovering || !worker_.published_share()) return;
   footprint_.share_bytes = headroom_.taken_bytes();
   if (headroom_.is_full()) return;
-  const ledger::State& state = site_.ledger.state();
-  footprint_.planned_bytes = footprint_.room_bytes * intake::fewest_heirs(state) /
-                             intake::shortfall(state, headroom_.room_bytes());
+  footprint_.planned_bytes = footprint_.room_bytes * intake::fewest_heirs(site_.ledger.state());
 }
 
 // The kernel makes a large page whole again if any of it is in use. The allocator does not learn of
@@ -150,10 +148,7 @@ intake::MemorySample MemoryWatch::sample() const {
     sample.share_bytes = sample.published_share_bytes;
     sample.cells = share->store.nonzeros();
   }
-  if (!state.later.spared.contains(options_.self)) {
-    intake::note_failover(state, sample);
-    sample.shortfall = intake::shortfall(state, headroom_.room_bytes());
-  }
+  if (!state.later.spared.contains(options_.self)) intake::note_failover(state, sample);
   if (state.latest() == nullptr || !state.is_worker(options_.self)) return sample;
   if (!share || share->arrears || state.latest()->attempt != state.attempt) {
     sample.refreshes_to_recover = sample.phase == Phase::kRefreshing;

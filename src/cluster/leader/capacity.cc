@@ -138,6 +138,18 @@ double needed_bytes(const ledger::Sizing& sizing, double margin = 1) {
   return std::min(margin * sizing.tensor_bytes, kAlike * sizing.planned_bytes);
 }
 
+// What the fewest heirs hold, if each has `room_each` but for some that have less. Tiles are shared
+// evenly, so each of these either bounds them all or is spared.
+double room_after_failure(size_t nodes, size_t spared, double room_each,
+                          std::vector<double> smaller_rooms) {
+  std::ranges::sort(smaller_rooms);
+  double most = 0;
+  for (const double room : smaller_rooms) {
+    most = std::max(most, room * ledger::fewest_heirs(nodes, spared++));
+  }
+  return std::max(most, room_each * ledger::fewest_heirs(nodes, spared));
+}
+
 }  // namespace
 
 std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports) {
@@ -156,20 +168,6 @@ std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Repo
                       differs(recorded.planned_bytes, next.planned_bytes) ||
                       differs(recorded.least_room_bytes, next.least_room_bytes);
   return is_new ? std::optional(next) : std::nullopt;
-}
-
-std::optional<ledger::Rooms> next_rooms(const ledger::State& state, const Reports& reports) {
-  if (state.roster.protocol() < kLevel5) return std::nullopt;
-  ledger::Rooms next;
-  for (const auto& [node, report] : reports) {
-    const ledger::Member* member = state.roster.find(node);
-    if (member == nullptr || member->boot != report.boot) continue;
-    const auto recorded = state.later.rooms.find(node);
-    const uint64_t room = report.footprint.value.room_bytes;
-    if (room != (recorded == state.later.rooms.end() ? 0 : recorded->second))
-      next.bytes[node] = room;
-  }
-  return next.bytes.empty() ? std::nullopt : std::optional(next);
 }
 
 fragments::NodeSet choose_spared(std::span<const NodeId> workers, const ledger::State& state,
@@ -231,19 +229,18 @@ bool can_hold(NodeId without, std::span<const NodeId> workers, const ledger::Sta
   const ledger::Sizing& sizing = state.later.sizing;
   const Deal deal = best_deal(workers, state, reports);
   size_t members = 0;
-  std::vector<uint64_t> smaller_rooms;
+  std::vector<double> smaller_rooms;
   for (const NodeId node : voters_and(*state.workers, state).list()) {
     const ledger::Member* member = state.roster.find(node);
     if (node == without || member == nullptr || member->leaving) continue;
     ++members;
-    const auto room = state.later.rooms.find(node);
     if (state.is_worker(node) || state.later.spared_away.contains(node)) continue;
-    if (room != state.later.rooms.end() && room->second < kAlike * deal.room_each)
-      smaller_rooms.push_back(room->second);
+    const double room = room_of(node, reports);
+    if (room < kAlike * deal.room_each) smaller_rooms.push_back(room);
   }
   const size_t spared = deal.spared.size() + state.spared_members();
   return deal.capacity >= sizing.tensor_bytes &&
-         ledger::room_after_failure(members, spared, deal.room_each, smaller_rooms) >=
+         room_after_failure(members, spared, deal.room_each, smaller_rooms) >=
              needed_bytes(sizing, kMargin);
 }
 

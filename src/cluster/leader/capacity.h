@@ -11,9 +11,6 @@ namespace tidecp::leader {
 // What the workers have measured, if that has changed enough to be recorded.
 std::optional<ledger::Sizing> next_sizing(const ledger::State& state, const Reports& reports);
 
-// The limits that members report, where the record has others.
-std::optional<ledger::Rooms> next_rooms(const ledger::State& state, const Reports& reports);
-
 // Tiles are shared evenly, so the smallest machine bounds them all. These are the ones of `workers`
 // that own no tile, and without which the others can hold more of the tensor. In a full cluster
 // they may own tiles, if they were spared before. Far smaller members that are not among

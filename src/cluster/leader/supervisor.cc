@@ -111,8 +111,7 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (auto sizing = next_sizing(state_, reports_)) return sizing;
   if (auto attempt = next_attempt()) return attempt;
   if (auto relief = next_relief()) return relief;
-  if (auto refusal = next_refusal()) return refusal;
-  return next_rooms(state_, reports_);
+  return next_refusal();
 }
 
 void Supervisor::watch_workers() {

@@ -270,11 +270,6 @@ struct Sizing {
   uint64_t its_share_bytes = 0;
 };
 
-// The memory that members have for a share, of those for which it has changed. 0 is no limit.
-struct Rooms {
-  std::map<NodeId, uint64_t> bytes;
-};
-
 // When the cluster was founded, in Unix time. It sets the pace of the numbers: see skip.h.
 struct Birth {
   int64_t wall_seconds = 0;
@@ -288,9 +283,8 @@ struct Charter {
   Birth birth;  // 0 if the founders' clocks cannot be right.
 };
 
-using Record =
-    std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
-                 Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep,
-                 DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Rooms>;
+using Record = std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse,
+                            Leave, Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion,
+                            Keep, DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter>;
 
 }  // namespace tidecp::ledger

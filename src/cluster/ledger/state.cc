@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kRememberedRetirements = 256;
 constexpr size_t kRememberedCopies = 64;
-constexpr double kAlike = 0.9;  // Machines of one kind differ a little, and so do even shares.
 
 // Carries each component's birth over from `before`, and notes the components that are gone.
 void trace_components(const Published& before, Published& next) {
@@ -48,16 +47,6 @@ std::vector<Version> known_versions(const State& state) {
 }
 
 }  // namespace
-
-double room_after_failure(size_t nodes, size_t spared, double room_each,
-                          std::vector<uint64_t> smaller_rooms) {
-  std::ranges::sort(smaller_rooms);
-  double most = 0;
-  for (const uint64_t room : smaller_rooms) {
-    most = std::max<double>(most, room * fewest_heirs(nodes, spared++));
-  }
-  return std::max(most, room_each * fewest_heirs(nodes, spared));
-}
 
 State::Later State::Later::read(wire::Reader& reader) {
   Later later;
@@ -178,27 +167,6 @@ size_t State::spared_members() const {
   return later.spared.size() + later.spared_away.count_in(roster.voters());
 }
 
-std::vector<uint64_t> State::unfilled_rooms_below(double room_bytes) const {
-  std::map<NodeId, double> parts;  // Of all positions.
-  for (const auto& [node, room] : later.rooms) {
-    const bool is_spared = later.spared.contains(node) || later.spared_away.contains(node);
-    if (room < kAlike * room_bytes && !is_spared && roster.members.at(node).voter) parts[node] = 0;
-  }
-  if (parts.empty() || latest() == nullptr) return {};
-  const partition::Placement& placement = *latest()->placement;
-  for (size_t tile = 0; tile < placement.size(); ++tile) {
-    const auto owner = parts.find(placement.owner(tile));
-    const Range range = placement.range(tile);
-    if (owner != parts.end()) owner->second += (range.last - range.first) * 0x1p-64;
-  }
-  const size_t sharers = heirs()->size();
-  std::vector<uint64_t> rooms;
-  for (const auto& [node, part] : parts) {
-    if (!is_worker(node) || part * sharers < kAlike) rooms.push_back(later.rooms.at(node));
-  }
-  return rooms;
-}
-
 bool State::is_staying(NodeId node) const {
   const Member* member = roster.find(node);
   return member != nullptr && (is_worker(node) || member->booted_at > attempt) &&
@@ -245,7 +213,6 @@ void State::apply(uint64_t index, const Record& record) {
 void State::set_members(const std::vector<consensus::Member>& members) {
   for (const NodeId gone : roster.update(members)) {
     catalog.remove_holder(gone);
-    later.rooms.erase(gone);
     for (Bundle& bundle : later.kept | std::views::values | std::views::join) {
       bundle.receipt.holders.erase(gone);
     }
@@ -334,14 +301,6 @@ void State::on(uint64_t index, const SparingAttempt& next) {
 
 void State::on(uint64_t /*index*/, const Sizing& sizing) {
   if (roster.protocol() >= kLevel5) later.sizing = sizing;
-}
-
-void State::on(uint64_t /*index*/, const Rooms& rooms) {
-  if (roster.protocol() < kLevel5) return;
-  for (const auto& [node, bytes] : rooms.bytes) {
-    later.rooms.erase(node);
-    if (bytes > 0 && roster.find(node) != nullptr) later.rooms[node] = bytes;
-  }
 }
 
 void State::on(uint64_t index, const Advance& advance) {

@@ -30,11 +30,6 @@ inline size_t fewest_heirs(size_t nodes, size_t spared) {
   return left > spared ? left - spared : 1;
 }
 
-// How many bytes those hold, if each has `room_each` but for some that have less. Tiles are shared
-// evenly, so each of these either bounds them all or is spared.
-double room_after_failure(size_t nodes, size_t spared, double room_each,
-                          std::vector<uint64_t> smaller_rooms);
-
 // What the control log adds up to: the same on every node that has applied the same records. A
 // record that no longer makes sense when it is applied has no effect.
 struct State {
@@ -78,9 +73,6 @@ struct State {
 
     // For each jump of the numbers at a resume, the version after it and the one before.
     std::map<Version, Version> jumps;
-
-    // The memory for a share that members last reported. One with no limit has no entry.
-    std::map<NodeId, uint64_t> rooms;
 
     static Later read(wire::Reader& reader);
   };
@@ -167,10 +159,6 @@ struct State {
   // How many members get no tiles, whether they work or not.
   size_t spared_members() const;
 
-  // The rooms that are clearly less than this one, of voters that are not spared and lack their
-  // share of the tiles. Those are away or being filled, so they cannot say when they would be full.
-  std::vector<uint64_t> unfilled_rooms_below(double room_bytes) const;
-
   // The workers that are not spared. They own the tiles, and hold the rows of their versions.
   Shared<std::vector<NodeId>> heirs() const;
 
@@ -205,7 +193,6 @@ struct State {
   void on(uint64_t index, const Attempt& next);
   void on(uint64_t index, const SparingAttempt& next);
   void on(uint64_t index, const Sizing& sizing);
-  void on(uint64_t index, const Rooms& rooms);
   void on(uint64_t index, const Advance& advance);
   void on(uint64_t index, const Checkpoint& checkpoint);
   void on(uint64_t index, const Discard& discard);
