@@ -110,3 +110,13 @@ def test_batches_are_taken_after_the_restart_of_a_smaller_node(machines: Machine
     machines.await_up(nodes)
     eventually("tiles on every node", lambda: all(node["tiles"] for node in machines.describe(nodes[0])["nodes"]))
     trickle(machines, nodes[0])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it stays spared, and the others plan to hold all alone")
+def test_batches_are_taken_after_the_restart_of_a_far_smaller_node(machines: Machines) -> None:
+    nodes = found(machines, 560, 560, 230)
+    load(machines, nodes[0], 200_000)
+    kill(nodes[2:], signal.SIGTERM)
+    nodes[2].start()
+    machines.await_up(nodes)
+    trickle(machines, nodes[0])
