@@ -28,6 +28,7 @@ struct Entry {
 
   // If it begins a JSON array, the name that the array had while no comma followed it. Else 0.
   uint64_t name_alone = 0;
+  uint64_t name_grown = 0;  // If none follows, the name that it has with one.
 
   // Lines to read in other ways. They stay with the entry, however far the log is read ahead.
   std::shared_ptr<const Excerpt> above;  // From its header on, if it begins a later part of a log.

@@ -114,6 +114,7 @@ class Ingest {
     for (const auto& [source, opening] : later) {
       if (!names_.contains(source)) starts_.openings.emplace(opening.front().name, opening);
     }
+    find_waiting_logs();
     visit(waves.front(), stop);
     if (!waves.front().empty() && !names_.empty() && !cluster_failed_ && !stop) {
       cluster_failed_ = !learn_starts();
@@ -125,8 +126,16 @@ class Ingest {
     }
     std::vector<Source*> blocked;
     std::ranges::copy_if(due, std::back_inserter(blocked), &Source::is_blocked);
+    find_waiting_logs();
     visit(blocked, stop);
-    if (!plan_.follow && !cluster_failed_) doubt_short_successors(due);
+    if (!plan_.follow && !cluster_failed_) {
+      doubt_short_successors(due);
+      for (Source* const source : blocked) {
+        if (stop || !source->is_blocked()) continue;
+        source->fail(
+            "it has the rows of a log that still waits, so the rest is left for a later run");
+      }
+    }
     names_.clear();
     starts_.shorts.clear();
     starts_.openings.clear();
@@ -207,6 +216,15 @@ class Ingest {
       const Watched& file = source.file();
       starts_.shorts.emplace(entries.front().name,
                              ShortLog{entries, {file.log, file.stamp.written}});
+    }
+  }
+
+  void find_waiting_logs() {
+    starts_.waiting.clear();
+    for (const auto& [id, source] : sources_) {
+      if (source.waiting().empty()) continue;
+      starts_.known.insert(source.waiting().front().name);
+      starts_.waiting.emplace(source.waiting().front().name, source.waiting());
     }
   }
 

@@ -192,6 +192,10 @@ bool Log::admit(const Row& row, std::string_view line) {
   if ((opens_array_ || !first_name_) && line.ends_with("},")) {
     const uint64_t name = entry_of(row, line.substr(0, line.size() - 1), modes_).name;
     entry_.name_alone = is_printed_ ? printed_name(name) : name;
+  } else if (opens_array_) {
+    const std::string grown = fmt::format("{},", line.substr(0, line.rfind('}') + 1));
+    const uint64_t name = entry_of(row, grown, modes_).name;
+    entry_.name_grown = is_printed_ ? printed_name(name) : name;
   }
   is_printed_ = false;
   if (known_ != nullptr && known_->contains(entry_.name)) {

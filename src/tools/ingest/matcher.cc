@@ -50,6 +50,7 @@ Matcher::Step Matcher::next(bool complete) {
   if (chains_ == 0) {
     Chain chain = rival_ == 0 ? chain_for(held_[0]) : fetch(held_[0].name, rival_);
     if (chain.unchecked.empty() && drop_half_line(complete)) return Step::kProgress;
+    if (chain.unchecked.empty() && refuse_early_array(complete)) return Step::kNothing;
     enter(std::move(chain));
   }
   if (!trial_ && chain_.unchecked.empty()) return place(complete);
@@ -121,6 +122,16 @@ Matcher::Chain Matcher::chain_for(const Entry& first) {
   return first.is_whole ? chain : fetch(unended(first.name));
 }
 
+// Stops if the log is an array of one row, with which a longer one that was sent begins. It may be
+// an early copy of that, or have an equal flow by chance. Returns whether more rows may yet come.
+bool Matcher::refuse_early_array(bool complete) {
+  const uint64_t grown = held_.front().name_grown;
+  if (grown == 0 || !starts_.known.contains(grown) || fetch(grown).unchecked.empty()) return false;
+  if (held_.size() > 1 || read(complete)) return false;
+  if (!log_.ended()) return true;
+  stop("it may be an older copy: its only row is the first of an array that was sent");
+}
+
 void Matcher::begin_chain(Chain chain) {
   if (chains_ == 1 && start_.opening.is_unique() && !starts_.known.contains(chain_.name)) {
     first_ = std::move(start_);
@@ -168,7 +179,10 @@ Matcher::Step Matcher::place(bool complete) {
     if (starts_.pending.contains(name)) return Step::kBlocked;
     const auto seen = repeated_.find(name);
     fetched_ = seen == repeated_.end() ? fetch(name) : seen->second;
-    if (fetched_.unchecked.empty()) continue;
+    if (fetched_.unchecked.empty()) {
+      if (const std::optional<Step> step = await_part(name, complete)) return *step;
+      continue;
+    }
     // One equal entry stands for a whole log only if that log has no more.
     if (starts_.unfinished.contains(name) && fetched_.next_seq == 1) continue;
     trial_ = fetched_;
@@ -182,6 +196,23 @@ Matcher::Step Matcher::place(bool complete) {
   follows_new_ = true;
   is_placed_ = false;
   return Step::kNew;
+}
+
+// A log whose rows all wait has no receipts to be found by, so its entries are compared. A few of
+// one second may be chance. Returns nothing if no such log begins at the first held entry.
+std::optional<Matcher::Step> Matcher::await_part(uint64_t name, bool complete) {
+  const auto [first, last] = starts_.waiting.equal_range(name);
+  for (const auto& [key, part] : std::ranges::subrange(first, last)) {
+    for (size_t i = 0; i < part.size(); ++i) {
+      if (i == held_.size() && !read(complete)) {
+        if (log_.ended()) break;
+        return Step::kNothing;
+      }
+      if (held_[i].name != part[i].name) break;
+      if (i + 1 == Pieces::kOpeningEntries || !is_of_one_second(i + 1)) return Step::kBlocked;
+    }
+  }
+  return std::nullopt;
 }
 
 // Stops if the log begins again at the first held entry, with no header. Nothing shows where such a

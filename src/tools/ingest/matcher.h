@@ -34,7 +34,7 @@ class Matcher {
     kNew,       // The cluster lacks entry().
     kProgress,  // Call again.
     kNothing,   // The log has no more for now.
-    kBlocked,   // The next entry begins a pending log, which must be sent first.
+    kBlocked,   // The next entry begins a pending or waiting log, which must be sent first.
     kRestart,   // Rewind the log, and match it against the next rival.
   };
 
@@ -88,8 +88,10 @@ class Matcher {
   void read_ahead(size_t entries, bool complete);
   Chain fetch(uint64_t name, size_t rival = 0);
   Chain chain_for(const Entry& first);
+  bool refuse_early_array(bool complete);
   void enter(Chain chain);
   Step place(bool complete);
+  std::optional<Step> await_part(uint64_t name, bool complete);
   bool refuse_copy(const Start& start, bool complete);
   bool check(bool complete);
   void drop_compared();

@@ -39,6 +39,7 @@ void Replies::hold(Waiting waiting) {
   const Entry& reply = overturned_->entry;
   waiting.entry.own_name = std::exchange(waiting.entry.name, reply.name);
   waiting.entry.name_alone = reply.name_alone;
+  waiting.entry.name_grown = reply.name_grown;
   waiting.entry.follows_header = reply.follows_header;
   waiting.entry.above = reply.above;
   waiting.entry.below = reply.below;

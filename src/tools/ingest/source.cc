@@ -107,11 +107,13 @@ bool Source::visit(const std::atomic<bool>& stop) {
   Code code{};
   try {
     now_.failed_files = 0;
+    waiting_.clear();
     send(stop);
     last_failure_.clear();
     return false;
   } catch (const Error& error) {
     code = error.code();
+    waiting_.clear();
     const bool no_flows = code == Code::kInvalid && open_ && open_->log.tally().entries == 0;
     if (no_flows && is_other_zeek_log(file_.path)) {
       now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
@@ -198,6 +200,7 @@ void Source::send(const std::atomic<bool>& stop) {
   }
   if (is_blocked() || stop) return;
   caught_up_at_ = file_.stamp;
+  if (log.tally().entries == 0) waiting_ = log.waiting();
   if (!log.ended()) return;
   if (input.is_cut_off()) {
     throw Error(Code::kCorrupt, "its gzip data ends early, after line {}", log.line_number());
@@ -230,6 +233,7 @@ void Source::begin_again() {
   now_ = reported_ = {.files = now_.files};
   edges_ = {};
   later_names_.clear();
+  waiting_.clear();
   closed_at_ = caught_up_at_ = few_flows_at_ = std::nullopt;
   is_lead_fixed_ = holds_entries_ = false;
   faults_told_.clear();

@@ -42,6 +42,9 @@ class Source {
   // Whether it was read as far as it went, and its last entries need more to be placed.
   bool holds_entries() const { return open_ && holds_entries_; }
 
+  // Its entries, if the last visit held them all back to see whether they count.
+  const std::vector<Entry>& waiting() const { return waiting_; }
+
   // Whether the next visit reads from the start of the file.
   bool starts_anew() const;
 
@@ -82,6 +85,7 @@ class Source {
   bool is_last_visit_ = false;
   bool holds_entries_ = false;
   Log::Names later_names_;
+  std::vector<Entry> waiting_;
   std::vector<Entry> few_flows_;
   std::optional<Stamp> few_flows_at_;
   std::unique_ptr<Open> open_;

@@ -24,6 +24,7 @@ struct Starts {
   absl::flat_hash_set<uint64_t> unfinished;  // Those that it has sent only the start of.
   std::multimap<uint64_t, std::vector<Entry>> openings;  // Of the logs that are at hand.
   std::multimap<uint64_t, ShortLog> shorts;              // Likewise, also those that are done.
+  std::multimap<uint64_t, std::vector<Entry>> waiting;   // Those whose rows are all held back.
   Pieces pieces;
 
   // Adds the logs that `destination` has from `sensor`.
