@@ -1,0 +1,19 @@
+# join_that_ends_with_short_live_log_counts_twice
+
+**Open.**
+
+**Found by:** a model testing `ingest`. The case was rebuilt from its name.
+
+**How it shows:** A join with no headers ends with a live log of under 8 flows of one second. Those flows count twice, with exit 0.
+
+**Cause:** The same bytes come from a log that has those flows by chance, whose rows must be sent.
+
+| The join | It is also |
+|---|---|
+| Is named as a rotation of the live log | A log that was [rotated between equal flows](quiet_new_log_swallows_equal_flow.md). |
+| Is read after the live log has grown, even if it was sent before | A log that ends with the flows that another begins with. |
+| Is read while the live log's rows [all wait](follower_sends_join_before_its_waiting_part.md) | The same. |
+
+Join logs with their headers, or leave the live one out.
+
+**Test:** The last three in `tests/test_ingest_joins.py` are expected to fail.
