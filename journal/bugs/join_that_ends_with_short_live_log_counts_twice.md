@@ -14,6 +14,11 @@
 | Is read after the live log has grown, even if it was sent before | A log that ends with the flows that another begins with. |
 | Is read while the live log's rows [all wait](follower_sends_join_before_its_waiting_part.md) | The same. |
 
-Join logs with their headers, or leave the live one out.
+**What failed:** To refuse such an end where the rows above it seem to be another file's. Of 300 random folders with a join, 44 of the 62 that had a row
+stored twice then failed with the right rows instead. But three ordinary rotations between equal flows lacked a row, and failed again at a rerun: a log beside its gzipped
+copy, one beside an old snapshot, and one with a repeated header. A join whose upper part was not given still counted twice. To leave the flows out with
+exit 0 would lose those three rows in silence.
+
+**To avoid it:** Join logs with their headers, or leave the live one out.
 
 **Test:** The last three in `tests/test_ingest_joins.py` are expected to fail.
