@@ -173,6 +173,25 @@ def test_a_follower_is_stopped_at_a_row_that_begins_another_log(site: Site) -> N
         site.await_rows(range(1, 7))
 
 
+@pytest.mark.parametrize("kind", ["no line end", "one-way"])
+@pytest.mark.parametrize("is_sent", [True, False], ids=["sent", "edited"])
+def test_a_follower_is_stopped_before_it_has_read_the_end_of_a_sent_log(site: Site, kind: str, is_sent: bool) -> None:
+    """The last row is not read for a minute, and those above it are in the same batch."""
+
+    def write(*ports: int) -> Path:
+        rows = "".join(f"1767225600,{site.host},::1,40000,{port},udp\n" for port in ports)
+        last = f"1767225600,{site.host},::1,123,123,udp" + ("\n" if kind == "one-way" else "")
+        return site.write("flows.csv.1", f"ts,sa,da,sp,dp,pr\n{rows}{last}")
+
+    site.ingest(write(1, 2, 3, 4))
+    write(1, 2, 3, 4 if is_sent else 5)
+    log = site.log("live.csv", [6])
+    with site.following(site.folder, status=0 if is_sent else 1):
+        site.await_rows([1, 2, 3, 4, 123, 6])
+        site.append(log, site.rows([7]))  # A second pass shows that the first has ended.
+        site.await_rows([1, 2, 3, 4, 123, 6, 7])
+
+
 @pytest.mark.xfail(strict=True, reason="it is also a log that repeats its busy flows")
 def test_a_short_log_is_joined_to_one_that_begins_alike(site: Site) -> None:
     logs = [1, *range(10, 20)], [1, 2, 3]

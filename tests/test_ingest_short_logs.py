@@ -1,5 +1,6 @@
 """A log of a few flows of one second may turn up in another by chance. No row is then left out in silence."""
 
+import itertools
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from promises.nemesis import Cluster, eventually
-from sensor import Site
+from sensor import HEADER, Site
 from trial import run
 
 ABOVE, BELOW = range(10, 20), range(20, 30)
@@ -116,6 +117,59 @@ def test_the_rest_of_a_join_is_not_sent_again_when_a_later_log_begins_like_its_p
     write(site, 3, "flows.csv", [1], BELOW)
     site.ingest(site.folder)
     site.await_rows(ABOVE, [1, 1, 2, 3], BELOW)
+
+
+def write_with_ids(site: Site, minute: int, name: str, *ports: Iterable[int], end: str = "\n") -> None:
+    """The lines to port 1 are the same in every file. The others have their file's name in an unused column."""
+    rows = (f"{'' if port == 1 else name},{site.rows([port])}" for port in itertools.chain(*ports))
+    path = site.write(name, f"id,{HEADER}{''.join(rows).rstrip()}{end}")
+    os.utime(path, (1e9 + 60 * minute,) * 2)
+
+
+@pytest.mark.parametrize("names", ROTATIONS, ids=str)
+@pytest.mark.parametrize("end", ["\n", ""], ids=["ended", "no line end"])
+def test_a_rotated_log_ends_in_the_cells_of_the_next(site: Site, names: tuple[str, str], end: str) -> None:
+    write_with_ids(site, 0, names[0], ABOVE, [1, 2, 3])
+    write_with_ids(site, 1, names[1], [1, 2, 3], end=end)
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows(ABOVE, [1, 2, 3] * 2)
+
+
+def test_a_log_ends_in_the_cells_of_one_that_was_rotated_before_it(site: Site) -> None:
+    write_with_ids(site, 0, DATED[0], [1, 2, 3])
+    write_with_ids(site, 1, DATED[1], ABOVE, [1, 2, 3])
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows(ABOVE, [1, 2, 3] * 2)
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (1, 2, 0, 1)], ids=["first", "amid"])
+def test_a_join_has_a_log_of_one_row_that_another_begins_with(site: Site, order: tuple[int, ...]) -> None:
+    logs = [1], [4, 5, 6], [1, 2, 3]
+    for minute, (name, ports) in enumerate(zip(DATED, logs, strict=True)):
+        site.ingest(write(site, minute, name, ports))
+    write(site, 3, "flows.csv", *(logs[i] for i in order))
+    for _ in range(2):
+        site.ingest(site.folder)
+        site.await_rows(*logs)
+
+
+def test_new_rows_above_a_short_log_only_end_like_another(site: Site) -> None:
+    logs = [1, 2, 3], [4], [5, 6, 3, 4, 7]
+    for minute, (name, ports) in enumerate(zip(DATED, logs, strict=True)):
+        write(site, minute, name, ports)
+    assert site.ingest(site.folder) == ""
+    site.await_rows(*logs)
+
+
+@pytest.mark.xfail(strict=True, reason="it is also a rotated log that ends with the flows of a later one")
+def test_a_join_is_named_as_rotated_from_its_short_part(site: Site) -> None:
+    write(site, 0, DATED[0], ABOVE)
+    write(site, 1, "flows.csv", [1, 2])
+    write(site, 2, "flows-202601.csv", ABOVE, [1, 2])
+    site.ingest(site.folder)
+    site.await_rows(ABOVE, [1, 2])
 
 
 @pytest.mark.xfail(strict=True, reason="it is also a new log with the short one joined to it")

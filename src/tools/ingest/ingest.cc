@@ -97,8 +97,7 @@ class Ingest {
     for (auto& [id, source] : sources_) source.fail_if_unreadable();
     // To settle these now would send twice the start of a log that is being joined to the file.
     for (auto& [id, source] : sources_) {
-      if (source.file().is_rotated || !source.holds_entries()) continue;
-      source.fail("its last rows may begin another log, and are left for the next run");
+      if (!source.file().is_rotated) source.fail_if_held();
     }
   }
 
@@ -203,7 +202,7 @@ class Ingest {
     for (const auto& [later, earlier] : rotated) {
       const auto glance = later->glance();
       if (!glance) continue;
-      for (Source* const source : earlier) source->precede(glance->opening);
+      for (Source* const source : earlier) source->precede(*glance);
       openings.emplace(later, glance->opening);
     }
     return openings;

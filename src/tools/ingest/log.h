@@ -69,7 +69,7 @@ class Log {
   void expect_other_records(bool is_named_so) { is_named_as_other_ = is_named_so; }
 
   // Names later files of the log that it was rotated from, which therefore are not joined into it.
-  // Each start of such a file is named by the sum of its entries' names.
+  // Each start of such a file is named by its first entry's name plus the digest of all.
   void precede(Names names) { later_names_ = std::move(names); }
   bool precedes(uint64_t name) const { return later_names_.contains(name); }
 

@@ -192,6 +192,7 @@ Matcher::Step Matcher::place(bool complete) {
   if (send_scout(first.line)) return Step::kProgress;
   report_doubt();
   entry_ = first;
+  new_names_ = (follows_new_ ? new_names_ : 0) + first.name;
   pop_held();
   follows_new_ = true;
   is_placed_ = false;

@@ -153,6 +153,7 @@ class Matcher {
 
   uint64_t parted_at_ = 0;    // The line where it left another file for what may be a known log.
   bool follows_new_ = false;  // The entry above the held ones was new.
+  uint64_t new_names_ = 0;    // If so, the sum of the names of the new ones in a row.
 
   std::optional<Doubt> doubted_;  // Until it is seen whether another log follows.
 

@@ -36,6 +36,13 @@ Receipt merged(const std::deque<Receipt>& receipts, size_t first) {
   return sum;
 }
 
+// As a receipt for the first `size` of them has it. Lines that differ may give the same.
+uint64_t digest_of(const auto& entries, size_t size) {
+  uint64_t digest = 0;
+  for (const Entry& entry : entries | std::views::take(size)) digest += entry.digest;
+  return digest;
+}
+
 bool holds_run(const std::deque<Entry>& entries, const Receipt& receipt) {
   uint64_t digest = 0;
   for (size_t i = 0; i < entries.size(); ++i) {
@@ -94,13 +101,19 @@ bool Matcher::try_own_rival(size_t from) {
 // other log has, or whether its file has others than follow here.
 bool Matcher::trial_goes_on_otherwise(bool complete) {
   if (trial_->matched >= Pieces::kOpeningEntries || !is_of_one_second(cursor_)) return false;
-  uint64_t names = 0;
-  for (const Entry& entry : held_ | std::views::take(cursor_)) names += entry.name;
-  if (log_.precedes(names)) return true;
+  const uint64_t digest = digest_of(held_, cursor_);
+  if (log_.precedes(held_.front().name + digest)) return true;
+  // A short file is taken for new in some joins. That is no sign that the parts below it are new.
+  const auto is_all_that_is_new = [&](const auto& it) {
+    uint64_t names = 0;
+    for (const Entry& entry : it.second.entries) names += entry.name;
+    return names == new_names_;
+  };
   const auto [first_short, last_short] = starts_.shorts.equal_range(held_.front().name);
   for (const auto& [name, other] : std::ranges::subrange(first_short, last_short)) {
     if (follows_new_ && other.origin.log == log_.origin().log && other.entries.size() == cursor_ &&
-        begins_with(held_, other.entries)) {
+        digest_of(other.entries, cursor_) == digest &&
+        std::ranges::none_of(starts_.shorts, is_all_that_is_new)) {
       return true;
     }
   }
@@ -112,7 +125,10 @@ bool Matcher::trial_goes_on_otherwise(bool complete) {
            held_[agreeing].name == opening[agreeing].name) {
       ++agreeing;
     }
-    if (agreeing < cursor_) continue;  // That of a rival.
+    if (agreeing < cursor_) {  // That of a rival, unless only its lines differ.
+      parts |= opening.size() > cursor_ && digest_of(opening, cursor_) == digest;
+      continue;
+    }
     if (agreeing == opening.size() || !is_of_one_second(agreeing)) return false;
     parts = true;
   }
@@ -125,8 +141,9 @@ const ShortLog* Matcher::short_log_of_trial() const {
   const ShortLog* found = nullptr;
   const auto [first, last] = starts_.shorts.equal_range(held_.front().name);
   for (const auto& [name, other] : std::ranges::subrange(first, last)) {
-    if (other.entries.size() > cursor_ || !begins_with(held_, other.entries)) continue;
-    if (found == nullptr || std::pair(other.entries.size(), found->origin.written) >
+    const size_t size = other.entries.size();
+    if (size > cursor_ || digest_of(held_, size) != digest_of(other.entries, size)) continue;
+    if (found == nullptr || std::pair(size, found->origin.written) >
                                 std::pair(found->entries.size(), other.origin.written)) {
       found = &other;
     }

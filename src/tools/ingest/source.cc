@@ -47,9 +47,10 @@ void Source::found(Watched file, Edges edges) {
   is_lead_fixed_ = is_ready() && file_.head.find_first_of("\r\n") != std::string::npos;
 }
 
-void Source::precede(std::span<const Entry> opening) {
-  uint64_t sum = 0;
-  for (const Entry& entry : opening) later_names_.insert(sum += entry.name);
+void Source::precede(const Glance& later) {
+  uint64_t sum = later.opening.front().name;
+  for (const Entry& entry : later.opening) later_names_.insert(sum += entry.digest);
+  if (later.unended) later_names_.insert(sum + later.unended->digest);
 }
 
 bool Source::is_blocked() const { return open_ && open_->upload.is_blocked(); }
@@ -84,11 +85,17 @@ std::optional<Source::Glance> Source::glance() const {
       }
       if (limit >= file_.stamp.bytes) break;
     }
-    if (!opening.empty()) return Glance{std::move(opening), input.text_bytes()};
+    if (opening.empty()) return {};
+    Glance glance{std::move(opening), input.text_bytes()};
+    if (glance.opening.size() < Pieces::kOpeningEntries && file_.stamp.bytes <= kFewFlowsBytes) {
+      while (const Entry* const entry = log.next(true)) {
+        if (!entry->is_whole) glance.unended = *entry;
+      }
+    }
+    return glance;
   } catch (const Error&) {
     return {};  // The visit meets the same fault, and reports it.
   }
-  return {};
 }
 
 const std::vector<Entry>& Source::few_flows() {
@@ -138,6 +145,20 @@ void Source::fail_if_unreadable() {
   } catch (const Error& error) {
     fail(error.what());
   }
+}
+
+// Entries are also held while their batch lacks the file's last rows, which wait for its end.
+void Source::fail_if_held() try {
+  if (!holds_entries()) return;
+  if (open_->input.is_pipe() || !open_->upload.finds_sent(now_.tally.entries)) {
+    fail("its last rows may begin another log, and are left for the next run");
+    return;
+  }
+  for (const std::string& fault : open_->log.take_faults()) fail_in_part(fault);
+  now_.safe = now_.tally.entries;
+  report_.advance(std::exchange(reported_, now_), now_);
+} catch (const Error& error) {
+  fail(error.what());
 }
 
 void Source::fail(std::string_view cause) {

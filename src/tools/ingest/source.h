@@ -17,6 +17,7 @@ class Source {
   struct Glance {
     std::vector<Entry> opening;  // Not empty.
     uint64_t bytes = 0;
+    std::optional<Entry> unended;  // That of a last line with no ending, just below a short one.
   };
 
   Source(const Plan& plan, const Starts& starts, Destination& destination, Report& report);
@@ -30,7 +31,7 @@ class Source {
   void finish() { is_last_visit_ = true; }
 
   // Tells how a later file of the same log begins.
-  void precede(std::span<const Entry> opening);
+  void precede(const Glance& later);
 
   const Watched& file() const { return file_; }
   bool is_blocked() const;
@@ -60,6 +61,9 @@ class Source {
 
   // For a follower that stops. The file fails if it has only broken rows so far.
   void fail_if_unreadable();
+
+  // Likewise if it holds entries that the cluster is not shown to have.
+  void fail_if_held();
 
   void fail(std::string_view cause);
   void fail_in_part(std::string_view cause);

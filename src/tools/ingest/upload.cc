@@ -66,6 +66,12 @@ bool Upload::step(bool complete) {
   return true;
 }
 
+bool Upload::finds_sent(uint64_t entries) {
+  while (safe() < entries && matcher_->next(true) == Step::kProgress) {
+  }
+  return safe() >= entries;
+}
+
 bool Upload::advance(bool complete) {
   const Time due = now() + kLinger;
   for (size_t taken = 0; taken < settings_.batch_entries; ++taken) {

@@ -40,6 +40,10 @@ class Upload {
   // returns false, all that was new is acknowledged. `complete` is as for Log::next().
   bool step(bool complete);
 
+  // Reads on as if the log were complete, and sends nothing. Returns whether the receipts account
+  // for its first `entries`. No step may follow.
+  bool finds_sent(uint64_t entries);
+
   // Whether the last step ended at the start of a pending log.
   bool is_blocked() const { return is_blocked_; }
 
