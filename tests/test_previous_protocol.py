@@ -1,14 +1,18 @@
 """A cluster that is, or was, held at protocol 4. TIDECP_PREVIOUS names a program that speaks no later one."""
 
 import os
+import signal
 import time
 from collections.abc import Iterator
-from itertools import islice
+from contextlib import suppress
+from itertools import count, islice
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from machines import Machines, address, flag, machines_in, reboot, said
+from promises.cap import MIB, peak_bytes
 from promises.client import Client
 from promises.nemesis import Node, eventually, kill, start
 from promises.workload import HEADER, Workload
@@ -17,6 +21,7 @@ from trial import TIDECP, publish, tidecp
 
 PREVIOUS = Path(os.environ.get("TIDECP_PREVIOUS", TIDECP.with_name("tidecp_previous")))
 PAUSE_SECONDS = 4  # Twice what a small tensor waits before it is refreshed.
+LOW_MB = 330
 
 
 @pytest.fixture
@@ -25,10 +30,11 @@ def machines(tmp_path: Path) -> Iterator[Machines]:
         yield made
 
 
-def found(machines: Machines, programs: list[Path]) -> list[Node]:
+def found(machines: Machines, programs: list[Path], rank: int = 4) -> list[Node]:
     nodes = machines.peers(len(programs))
     for node, program in zip(nodes, programs, strict=True):
         node.argv[0] = str(program)
+        node.set_flag("--rank", rank)
     start(nodes)
     tidecp("init", "--url", nodes[0].url)
     machines.await_up(nodes)
@@ -142,3 +148,71 @@ def test_an_upgraded_node_that_is_full_by_a_guess_has_a_refresh_measured(machine
         return any(node["refreshes"] for node in cluster["nodes"]) and "awaits" not in (cluster["refusal"] or "")
 
     eventually("a refresh", is_measured)
+
+
+def test_the_first_refresh_after_an_upgrade_waits_for_a_limit_that_holds_it(machines: Machines) -> None:
+    """The nodes can hold these rows, but not refresh them. The last flows have left a model that is not exact."""
+    nodes = found(machines, [PREVIOUS] * 3, rank=32)
+    client = Client([node.url for node in nodes], machines.transport)
+    turns = count()
+
+    def latest() -> Any:
+        url = f"{nodes[0].url}/v1/versions/latest"
+        return eventually(
+            "a version", lambda: reply if (reply := machines.transport.get(url)).status == 200 else None
+        ).json()
+
+    def leaves_inexact(flows: int) -> bool:
+        publish(client, f"hosts-{next(turns)}", [f"{HEADER}\n{hosts(0, flows)}"])
+        return not latest()["fit_is_exact"]
+
+    def restart_in_turn(limit_mb: int) -> None:
+        for node in nodes:
+            kill([node], signal.SIGTERM)
+            if node.argv[0] == str(PREVIOUS):
+                (node.folder / "memory").unlink(missing_ok=True)  # Release 0.4.0 wrote none.
+            node.argv[0] = str(TIDECP)
+            node.set_flag("--memory-limit-mb", limit_mb)
+            node.start()
+            machines.await_up(nodes)
+
+    leaves_inexact(900_000)
+    eventually("a model that is not exact", lambda: leaves_inexact(1))
+    digest = latest()["cell_digest"]
+    restart_in_turn(LOW_MB)
+
+    def has_decided() -> bool:
+        return latest()["fit_is_exact"] or "needs a higher limit" in (machines.describe(nodes[0]).get("refusal") or "")
+
+    eventually("a refresh or a refusal", has_decided)
+    time.sleep(2 * PAUSE_SECONDS)
+    assert max(map(peak_bytes, nodes)) < LOW_MB * MIB
+    assert not latest()["fit_is_exact"]
+
+    restart_in_turn(2000)
+    eventually("a full refresh", lambda: bool(latest()["fit_is_exact"]))
+    assert latest()["cell_digest"] == digest
+    machines.publish(nodes[0], "late")
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_so_does_a_refresh_that_the_first_version_after_an_upgrade_needs(machines: Machines) -> None:
+    """All nodes stop with a batch that is acknowledged, and cannot be published without a full refresh."""
+    nodes = found(machines, [PREVIOUS] * 3, rank=32)
+    publish(Client([nodes[0].url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, 600_000)}"])
+    url, body = f"{nodes[0].url}/v1/batches/more/0", f"{HEADER}\n{hosts(600_000, 600_000)}"
+    eventually("a 200", lambda: machines.transport.request("PUT", url, body).status == 200)
+    kill(nodes)
+    for node in nodes:
+        (node.folder / "memory").unlink(missing_ok=True)  # Release 0.4.0 wrote none.
+        node.argv = [str(TIDECP), *node.argv[1:], "--memory-limit-mb", str(LOW_MB)]
+    start(nodes)
+
+    def has_decided() -> bool:
+        reply = machines.transport.get(f"{nodes[0].url}/v1/versions/latest")
+        covered = reply.status == 200 and "more" in reply.json()["covers"]
+        return covered or max(map(peak_bytes, nodes)) > LOW_MB * MIB
+
+    with suppress(TimeoutError):
+        eventually("a version or a peak", has_decided)
+    assert max(map(peak_bytes, nodes)) < LOW_MB * MIB

@@ -8,6 +8,6 @@
 
 **Fix:** A node that was refusing under 0.4.0, and has no measurement, takes a refresh to hold four copies of its rows. In three runs it then took nothing more.
 The guess is no larger than fills the limit, so a restart with a clearly higher limit ends the refusal. The guess may be far too high,
-so [a refresh replaces it](upgrade_misjudges_memory.md). In a cluster of one or two, a node that was not refusing guesses nothing, and plans with no rise until its first refresh.
+so [a refresh replaces it](upgrade_misjudges_memory.md).
 
 **Test:** `ANodeThatWasFullBeforeItsUpgradeGuessesARiseThatAHigherLimitHolds` in `src/intake/headroom_test.cc`.

@@ -56,11 +56,13 @@ bool RefreshSchedule::is_due(const cp::Summary& summary) const {
 }
 
 bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
+  if (!published_at_ || attempt_.state().refusing.ends_with(ledger::kLacksRoomToRefresh))
+    return false;
   const double pause = std::max({to_seconds(kLeastPause), kPauseInRefreshes * to_seconds(took_),
                                  kPauseForANonzero * summary.nonzeros / attempt_.workers->size()});
   const Time now = attempt_.env().now();
-  const bool stopped =
-      attempt_.state().pending_entries == 0 && to_seconds(now - last_round_at_) > pause;
+  const bool stopped = attempt_.state().pending_entries == 0 &&
+                       to_seconds(now - std::max(last_round_at_, *published_at_)) > pause;
   const bool overdue = !is_backlogged() && to_seconds(now - unswept_since_.value_or(now)) >
                                                kLongestWaitInPauses * pause;
   const bool awaited = attempt_.state().refusing.ends_with(ledger::kAwaitsRefresh) &&
@@ -126,6 +128,8 @@ bool RefreshSchedule::is_loading() const {
 void RefreshSchedule::note_admissions() {
   const ledger::State& state = attempt_.state();
   const ledger::Catalog& catalog = state.catalog;
+  if (!published_at_ && state.latest() != nullptr && state.latest()->attempt == attempt_.number)
+    published_at_ = attempt_.env().now();
   if (state.published_through() == catalog.last()) backlog_.note_caught_up();
   if (admitted_ == catalog.last()) return;
   const double entries =

@@ -18,7 +18,8 @@ class RefreshSchedule {
 
   // Whether the stream has stopped or only trickles, and has left a model that only rounds have
   // brought up to date. One full refresh then does all that was put off for more cells to come.
-  // One is also owed to a node that refuses batches until it has measured what one takes.
+  // One is also owed to a node that refuses batches until it has measured what one takes. None is
+  // while a node may lack the memory for it.
   bool is_owed(const cp::Summary& summary) const;
 
   // Whether a round of this many entries will leave the gate closed, and more should be admitted
@@ -61,6 +62,7 @@ class RefreshSchedule {
 
   Time last_round_at_ = attempt_.env().now();
   std::optional<Time> unswept_since_;  // The first round after the last full refresh.
+  std::optional<Time> published_at_;   // Only from then on do the workers know their room.
   Time started_at_;
   Time finished_at_ = Time::min();  // Of the last refresh,
   Version finished_in_ = 0;         // and the latest version then.

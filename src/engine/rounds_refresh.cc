@@ -102,7 +102,10 @@ void Rounds::finish_refresh() {
     adopt_new_tiles();
   }
   share_.settling = unchecked_ = {};
-  env_.locked([&] { ++progress_.refreshes; });
+  env_.locked([&] {
+    ++progress_.refreshes;
+    progress_.has_refreshed_in_full |= refreshed.model && !mixed_;
+  });
 }
 
 cp::Refreshed Rounds::take_refresh() {

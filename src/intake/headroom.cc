@@ -65,15 +65,15 @@ void Headroom::note(const MemorySample& sample) {
     if (sample.at > recovered_at_ + kPolicy.rest_window) recovery_peak_ = 0;
     if (!known_ && is_upgraded_) begin_guessing(sample, at_rest);
     learn_rise(sample, std::max(refreshed ? peak : 0, recovery_peak_) - at_rest);
+    if (sample.has_refreshed_in_full) most_guess_bytes_ = 0;
     const bool has_had_room = sample.peak_bytes < kPolicy.near_limit_peak * usable_;
-    if (sample.is_swept && !refreshed) {
-      if (of_this_share_.bytes > 0 && !sample.is_of_level4) most_guess_bytes_ = 0;
-      if (has_had_room) stop_scaling();
-    }
+    if (sample.is_swept && !refreshed && has_had_room) stop_scaling();
     const double rise =
         std::max({rises_[0].scaled_to(sample), rises_[1].scaled_to(sample), guessed_rise(sample)});
     const double to_hold = at_rest + kPolicy.row_copies * sample.owed_row_bytes;
-    needed_ = after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise));
+    first_refresh_bytes_ = most_guess_bytes_ > 0 ? at_rest + most_first_rise(sample) : 0;
+    needed_ = std::max(after_failure(std::max(peak, to_hold + kPolicy.rise_margin * rise)),
+                       first_refresh_bytes_);
     at_rest_ = at_rest;
     above_rest_ = to_hold + rise - at_rest;
     known_ |= sample.share_bytes > 0;
@@ -144,13 +144,12 @@ void Headroom::learn_rise(const MemorySample& sample, double rise_bytes) {
   if (bytes > of_this_share_.bytes) of_this_share_ = {bytes, share, most_scaling};
 }
 
-// A cluster that can lose a node may have been full though this one saw no refusal, since that
-// lapses while the node that caused it is away. The guess is no more than fills this limit, so that
-// a higher one ends the refusal.
+// A cluster may have been full though this node saw no refusal, since that lapses while the node
+// that caused it is away. The guess is no more than fills this limit, so that a higher one ends
+// the refusal.
 void Headroom::begin_guessing(const MemorySample& sample, double at_rest) {
   const bool has_lessons = rises_[0].bytes > 0 || rises_[1].bytes > 0 || most_guess_bytes_ > 0;
   if (sample.share_bytes == 0 || has_lessons) return;
-  if (!was_full_before_upgrade_ && sample.even_failover == 1) return;
   most_guess_bytes_ = std::max(usable_ - at_rest, 1.0);
 }
 
@@ -160,9 +159,16 @@ double Headroom::guessed_rise(const MemorySample& sample) const {
   return std::min(kPolicy.guessed_row_copies * sample.unpacked_row_bytes, most_guess_bytes_);
 }
 
+// No limit bounds this. It counts while nodes of 0.4.0 are left too, or the batches that were taken
+// just before the last one went would call for that refresh.
+double Headroom::most_first_rise(const MemorySample& sample) const {
+  return (sample.is_alone ? kPolicy.share_if_alone : 1) *
+         std::max(kPolicy.most_row_copies * (sample.unpacked_row_bytes + sample.owed_row_bytes),
+                  kPolicy.most_label_bytes * sample.labels);
+}
+
 bool Headroom::awaits_refresh() const {
-  return known_ && most_guess_bytes_ > 0 && !last_->is_of_level4 &&
-         at_rest_ + kPolicy.guess_margin * above_rest_ <= usable_;
+  return known_ && most_guess_bytes_ > 0 && !last_->is_of_level4 && !lacks_room_to_refresh();
 }
 
 // A full refresh of this share has been seen, so no rise need be scaled up to it any more. That of

@@ -18,14 +18,17 @@ struct MemorySample {
 
   Time at;
   Phase phase = Phase::kRounds;
-  bool refreshes_to_recover = false;  // Its recovery has got as far as a refresh.
-  bool cluster_is_full = false;       // It refuses batches for memory.
-  bool is_of_level4 = false;          // The latest version is of release 0.4.0.
-  bool is_swept = false;              // No entry has come since a full refresh.
+  bool refreshes_to_recover = false;   // Its recovery has got as far as a refresh.
+  bool cluster_is_full = false;        // It refuses batches for memory.
+  bool is_of_level4 = false;           // The latest version is of release 0.4.0.
+  bool is_swept = false;               // No entry has come since a full refresh.
+  bool has_refreshed_in_full = false;  // Since it started, and with no worker of release 0.4.0.
+  bool is_alone = false;               // It has all tiles.
   uint64_t resident_bytes = 0;
   uint64_t peak_bytes = 0;   // The most that was ever resident.
   uint64_t share_bytes = 0;  // Its cells, labels and rows, as far as its rounds have got.
   uint64_t cells = 0;
+  uint64_t labels = 0;
   uint64_t entries_applied = 0;  // Since it started.
 
   // A load only stores cells, and leaves their new labels' rows to the next refresh.
@@ -99,6 +102,9 @@ class Headroom {
   // Whether it plans with a guess, and has the room for the full refresh that would replace that.
   bool awaits_refresh() const;
 
+  // Whether it plans with a guess, and may lack that room. It is then full.
+  bool lacks_room_to_refresh() const { return first_refresh_bytes_ > usable_; }
+
   // What it has for a share, and what its own takes in a refresh.
   double room_bytes() const;
   double taken_bytes() const;
@@ -135,6 +141,7 @@ class Headroom {
   void learn_overhead(const MemorySample& sample, double overhead);
   void begin_guessing(const MemorySample& sample, double at_rest);
   double guessed_rise(const MemorySample& sample) const;
+  double most_first_rise(const MemorySample& sample) const;
   void stop_scaling();
   void judge_fullness(const MemorySample& sample);
   void learn_rise(const MemorySample& sample, double rise_bytes);
@@ -153,6 +160,7 @@ class Headroom {
 
   Rise of_this_share_;  // The greatest since the last entry came.
   double most_guess_bytes_ = 0;
+  double first_refresh_bytes_ = 0;  // The most that it may hold in the refresh that ends the guess.
 
   // A recovery may include a refresh. Its rise shows only once the node has come to rest.
   double recovery_peak_ = 0;

@@ -268,19 +268,19 @@ TEST_F(HeadroomTest, ARestartThatSavesALittleEndsNoRefusal) {
 }
 
 TEST_F(HeadroomTest, ANodeThatWasFullBeforeItsUpgradeGuessesARiseThatAHigherLimitHolds) {
-  sample_.cluster_is_full = sample_.is_of_level4 = true;
+  sample_.cluster_is_full = sample_.is_of_level4 = sample_.is_alone = true;
   restart();
   sample_.is_of_level4 = false;
-  sample_.unpacked_row_bytes = 1000 * kMb;
+  sample_.unpacked_row_bytes = 300 * kMb;
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 1200);
   EXPECT_TRUE(headroom_.is_full());
 }
 
 TEST_F(HeadroomTest, AGuessThatFillsTheLimitIsKeptOverARestartAndNotPutToTheTest) {
-  sample_.cluster_is_full = sample_.is_of_level4 = true;
+  sample_.cluster_is_full = sample_.is_of_level4 = sample_.is_alone = true;
   restart();
   sample_.is_of_level4 = false;
-  sample_.unpacked_row_bytes = 1000 * kMb;
+  sample_.unpacked_row_bytes = 300 * kMb;
   see(Phase::kRounds, 200, 100);
   restart();
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 1200);
@@ -297,18 +297,48 @@ TEST_F(HeadroomTest, AFullRefreshReplacesAGuess) {
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 1350);
   EXPECT_TRUE(headroom_.awaits_refresh());
   see(Phase::kRefreshing, 400, 100);
+  sample_.has_refreshed_in_full = true;
   see(Phase::kRounds, 200, 100);
   EXPECT_EQ(see(Phase::kRounds, 200, 100), 850);
   EXPECT_FALSE(headroom_.is_full() || headroom_.awaits_refresh());
 }
 
-TEST_F(HeadroomTest, ANodeThatHadRoomBeforeItsUpgradeGuessesNothing) {
+TEST_F(HeadroomTest, ALoneNodeThatHadRoomBeforeItsUpgradeKeepsRoomForItsFirstRefresh) {
+  sample_.is_of_level4 = sample_.is_alone = true;
+  restart();
+  sample_.unpacked_row_bytes = 100 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 500);
+  sample_.is_of_level4 = false;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 700);
+  EXPECT_FALSE(headroom_.is_full());
+}
+
+TEST_F(HeadroomTest, TheFirstRefreshAfterAnUpgradeIsPricedByLabelsAtALowRank) {
   sample_.is_of_level4 = true;
   restart();
-  sample_.unpacked_row_bytes = 1000 * kMb;
-  EXPECT_EQ(see(Phase::kRounds, 200, 100), 200);
+  sample_.labels = 1'000'000;
+  sample_.unpacked_row_bytes = 32 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 1600);
   sample_.is_of_level4 = false;
-  EXPECT_EQ(see(Phase::kRounds, 200, 100), 200);
+  restart();
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 1600);
+  EXPECT_TRUE(headroom_.is_full() && headroom_.lacks_room_to_refresh());
+  EXPECT_FALSE(headroom_.awaits_refresh());
+  sample_.has_refreshed_in_full = true;
+  see(Phase::kRounds, 200, 100);
+  EXPECT_FALSE(headroom_.is_full() || headroom_.lacks_room_to_refresh());
+}
+
+TEST_F(HeadroomTest, ARefreshBesideWorkersOfTheLastReleaseReplacesNoGuess) {
+  sample_.is_of_level4 = sample_.is_swept = true;
+  restart();
+  sample_.labels = 1'000'000;
+  see(Phase::kRounds, 200, 100);
+  see(Phase::kRefreshing, 400, 100);
+  see(Phase::kRounds, 200, 100);
+  sample_.is_of_level4 = false;
+  see(Phase::kRounds, 200, 100);
+  EXPECT_TRUE(headroom_.lacks_room_to_refresh());
 }
 
 TEST_F(HeadroomTest, OneWhosePeersMayHaveEndedARefusalGuessesOnceItCanAskForARefresh) {
@@ -316,7 +346,8 @@ TEST_F(HeadroomTest, OneWhosePeersMayHaveEndedARefusalGuessesOnceItCanAskForARef
   sample_.failover = sample_.even_failover = 1.5;
   restart();
   sample_.unpacked_row_bytes = 120 * kMb;
-  EXPECT_EQ(see(Phase::kRounds, 200, 100), 275);
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 920);
+  EXPECT_FALSE(headroom_.is_full());
   sample_.is_of_level4 = false;
   see(Phase::kRounds, 200, 100);
   EXPECT_TRUE(headroom_.is_full() && headroom_.awaits_refresh());

@@ -56,7 +56,12 @@ struct Policy {
 
   // A refresh that nobody has measured is taken to hold so many copies of the rows, as in a flood.
   double guessed_row_copies = 4;
-  double guess_margin = 1.5;  // One is run to measure it only if so many times that would fit.
+
+  // One is run only if this much fits for each label: so many copies of its row, and at least what
+  // the scouts take at any rank (journal/bugs/refresh_after_upgrade_passes_limit.md).
+  double most_row_copies = 6;
+  double most_label_bytes = 1400;
+  double share_if_alone = 0.5;  // Of those, since a lone node has no copies of its peers' rows.
 
   // Much of a small share's rise is fixed, so it is not scaled further as the node is filled.
   double most_scaling = 2;

@@ -158,8 +158,11 @@ intake::MemorySample MemoryWatch::sample() const {
   sample.filled =
       (sample.cells + 1.0) * state.heirs()->size() / (state.latest()->figures.nonzeros + 1);
   sample.is_swept = state.latest()->figures.fit_is_exact && state.pending_entries == 0;
+  sample.has_refreshed_in_full = progress.has_refreshed_in_full;
+  sample.is_alone = state.heirs()->size() == 1;
   sample.share_bytes = progress.stored_bytes;
   sample.cells = progress.stored_cells;
+  sample.labels = progress.stored_labels;
   // With the gate open it is about to be published. Tiles that have just arrived are no load.
   if (!progress.gate_closed) sample.published_share_bytes = sample.share_bytes;
   const size_t new_labels =

@@ -28,6 +28,7 @@ class MemoryWatch {
   leader::Footprint footprint() const { return footprint_; }
   bool takes_smaller_batches() const;
   bool awaits_refresh() const { return headroom_.awaits_refresh(); }
+  bool lacks_room_to_refresh() const { return headroom_.lacks_room_to_refresh(); }
 
  private:
   intake::MemorySample sample() const;

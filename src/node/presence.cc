@@ -197,7 +197,8 @@ leader::Report Presence::compose_report() {
           .disk_is_spent = {disk_is_spent},
           .disk_room_bytes = {disk_room_bytes},
           .takes_smaller_batches = {memory_.takes_smaller_batches()},
-          .awaits_refresh = {memory_.awaits_refresh()}};
+          .awaits_refresh = {memory_.awaits_refresh()},
+          .lacks_room_to_refresh = {memory_.lacks_room_to_refresh()}};
 }
 
 }  // namespace tidecp::node

@@ -43,6 +43,15 @@ std::string refusal(const ledger::State& state, const Reports& reports) {
     const std::string& failure = reports.at(worker).failure.value;
     if (!failure.empty()) return fmt::format("node {} cannot compute ({})", worker, failure);
   }
+  // This comes before other lacks of room, since the root puts off refreshes for it.
+  for (const NodeId worker : *state.workers) {
+    const Report& report = reports.at(worker);
+    if (state.later.spared.contains(worker)) continue;
+    if (report.lacks_room_to_refresh.value)
+      return fmt::format("node {} {}", worker, ledger::kLacksRoomToRefresh);
+    if (report.memory == Memory::kUnknown && state.refusing.ends_with(ledger::kLacksRoomToRefresh))
+      return state.refusing;
+  }
   std::vector<NodeId> full_disks;
   std::string of_large_batches;
   std::string of_guesses;

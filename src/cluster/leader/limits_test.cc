@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/leader/removal.h"
+#include "cluster/ledger/refusals.h"
 
 namespace tidecp::leader {
 namespace {
@@ -63,6 +64,17 @@ TEST_F(LimitsTest, ARestartDoesNotEndARefusalForMemory) {
   EXPECT_EQ(refusal(), "node 2 is near its memory limit");
   reports_[2].memory = Memory::kFree;
   EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(LimitsTest, ALackOfRoomToRefreshComesFirstAndOutlastsARestart) {
+  reports_[0].memory = reports_[2].memory = Memory::kFull;
+  reports_[2].lacks_room_to_refresh.value = true;
+  apply(ledger::Refuse{refusal()});
+  reports_[2] = {.memory = Memory::kUnknown};
+  EXPECT_TRUE(refusal().starts_with("node 2 needs a higher limit"));
+  EXPECT_FALSE(ledger::is_for_room(refusal()));
+  reports_[2].memory = Memory::kFree;
+  EXPECT_EQ(refusal(), "node 0 is near its memory limit");
 }
 
 TEST_F(LimitsTest, WhatWasWrittenInHealthDoesNotCount) {

@@ -57,7 +57,8 @@ struct Report {
   wire::Added<bool> disk_is_spent;  // See fragments::Shelf::has_room_to_rewrite().
   wire::Added<std::optional<uint64_t>> disk_room_bytes;  // See fragments::Shelf::room_bytes().
   wire::Added<bool> takes_smaller_batches;               // Its memory is full only for a large one.
-  wire::Added<bool> awaits_refresh;                      // See intake::Headroom.
+  wire::Added<bool> awaits_refresh;                      // See intake::Headroom,
+  wire::Added<bool> lacks_room_to_refresh;               // for both.
 };
 
 // The newest from each node.

@@ -11,11 +11,15 @@ namespace tidecp::ledger {
 inline constexpr std::string_view kLacksMemory = "is near its memory limit";
 inline constexpr std::string_view kAwaitsRefresh =
     "awaits a refresh, to learn whether it is near its memory limit";
-static_assert(kAwaitsRefresh.ends_with(kLacksMemory));
+inline constexpr std::string_view kLacksRoomToRefresh =
+    "needs a higher limit for its first refresh since the upgrade, as it is near its memory limit";
+static_assert(kAwaitsRefresh.ends_with(kLacksMemory) &&
+              kLacksRoomToRefresh.ends_with(kLacksMemory));
 inline constexpr std::string_view kLacksDisk = "is full";
 
-// Whether expiry could end that refusal.
+// Whether expiry could end that refusal. It takes a full refresh.
 inline bool is_for_room(std::string_view cause) {
+  if (cause.ends_with(kLacksRoomToRefresh)) return false;
   return cause.ends_with(kLacksMemory) || cause.ends_with(kLacksDisk) ||
          cause.ends_with(kOnlySmallerBatches);
 }
