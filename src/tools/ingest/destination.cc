@@ -1,5 +1,7 @@
 #include "tools/ingest/destination.h"
 
+#include <absl/strings/str_join.h>
+
 #include <boost/json.hpp>
 #include <mutex>
 
@@ -12,7 +14,11 @@ namespace {
 class ToCluster final : public Destination {
  public:
   ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience, Duration round)
-      : cluster_(cluster), schema_(schema), patience_(patience), round_(round) {}
+      : cluster_(cluster),
+        schema_(schema),
+        patience_(patience),
+        round_(round),
+        ids_(cluster.credentials().cluster) {}
 
   std::vector<std::string> producers(const std::string& prefix) override {
     const auto document = get("/v1/producers?prefix=" + client::percent_encode(prefix));
@@ -51,6 +57,26 @@ class ToCluster final : public Destination {
     }
   }
 
+  std::string known_ids() override {
+    const std::lock_guard lock(mutex_);
+    return ids_;
+  }
+
+  std::string current_ids() override {
+    const auto document = get("/v1/cluster");
+    std::vector<std::string> ids;
+    try {
+      if (const boost::json::value* const list = document.as_object().if_contains("ids")) {
+        ids = boost::json::value_to<std::vector<std::string>>(*list);
+      }
+    } catch (const std::exception&) {
+      throw Error(Code::kCorrupt, "the cluster's list of ids is malformed");
+    }
+    const std::lock_guard lock(mutex_);
+    if (!ids.empty()) ids_ = absl::StrJoin(ids, ",");
+    return ids_;
+  }
+
   // The cluster may be restored from a backup between two attempts.
   uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
     const auto after_failure = [&] { require_all_before(producer, seq); };
@@ -79,6 +105,8 @@ class ToCluster final : public Destination {
   const flows::Schema schema_;
   const Duration patience_;
   const Duration round_;
+  std::mutex mutex_;
+  std::string ids_;
 };
 
 class ToStandardOutput final : public Destination {

@@ -35,6 +35,11 @@ class Destination {
   // Throws kConflict unless the producer has the batch before `seq`, as after a restore.
   virtual void require_all_before(const std::string& /*producer*/, uint64_t /*seq*/) {}
 
+  // The cluster's ids, which change when it resumes, as it must after a restore: as they were last
+  // seen, and as they are now. Release 0.4.0 has none.
+  virtual std::string known_ids() { return {}; }
+  virtual std::string current_ids() { return {}; }
+
   // Returns, once the batch is acknowledged, how many of its entries retention leaves out.
   // Throws kConflict if its id has other content, and kGone
   // if the id is taken and its content can no longer be compared.

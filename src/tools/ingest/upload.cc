@@ -182,7 +182,8 @@ void Upload::see(const std::string& producer, uint64_t next) {
   if (seen_.size() > kCheckedChains) seen_.pop_front();
 }
 
-// A restore takes away the newest batches, so the chains that were seen last stand for all.
+// Only the ids show a restore after which other batches were sent. The chains that were seen last
+// show one in a cluster without ids, and asking for them waits until the cluster has resumed.
 void Upload::require_earlier_batches() {
   see(producer_, next_seq_);
   for (const auto& [producer, next] : std::deque(seen_)) {
@@ -194,6 +195,9 @@ void Upload::require_earlier_batches() {
           "error: the cluster was restored, and lacks earlier rows that a pipe cannot give again");
       std::erase_if(seen_, [&](const Seen& it) { return it.producer == producer; });
     }
+  }
+  if (!input_.is_pipe() && destination_.current_ids() != ids_) {
+    throw Error(Code::kConflict, "the cluster may have been restored from a backup");
   }
 }
 
@@ -244,6 +248,7 @@ void Upload::start() {
   matcher_.emplace(log_, starts_, settings_.sensor, rival_, look_up, note_);
   chains_ = 0;
   seen_.clear();
+  ids_ = destination_.known_ids();
   full_.clear();
   batch_ = {};
   sent_before_start_ = sent_;

@@ -93,6 +93,7 @@ class Upload {
     uint64_t next = 0;  // The cluster had every batch below this seq.
   };
   std::deque<Seen> seen_;  // The last chains that were sent or matched.
+  std::string ids_;        // The cluster's, from before any of those.
 
   size_t chains_ = 0;  // As the matcher counted them when `producer_` was taken.
   std::string producer_;
