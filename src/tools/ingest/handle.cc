@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -28,6 +29,11 @@ bool is_remote(int fd) {
           system.f_type == SMB2_SUPER_MAGIC);
 }
 
+bool shows(int fd, int event) {
+  pollfd state{fd, POLLIN, 0};
+  return poll(&state, 1, 0) > 0 && (state.revents & event) != 0;
+}
+
 }  // namespace
 
 size_t checked(ssize_t result, std::string_view doing) {
@@ -35,8 +41,9 @@ size_t checked(ssize_t result, std::string_view doing) {
   throw Error(Code::kIo, "cannot {}: {}", doing, std::generic_category().message(errno));
 }
 
-Handle::Handle(const std::string& path)
-    : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY), "open it")),
+Handle::Handle(const std::string& path, int flags)
+    : fd_(checked(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | flags),
+                  "open it")),
       is_pipe_(!S_ISREG(status().st_mode) || lseek(fd_, 0, SEEK_CUR) != 0) {}
 
 Handle::~Handle() { close(fd_); }
@@ -78,6 +85,10 @@ Writer Handle::writer() const {
   if (quiet < kRecentSeconds) return Writer::kLikely;
   return quiet < kAbandonedSeconds ? Writer::kUnknown : Writer::kNone;
 }
+
+bool Handle::has_unread_bytes() const { return shows(fd_, POLLIN); }
+
+bool Handle::has_lost_writer() const { return shows(fd_, POLLHUP); }
 
 bool Handle::is_being_filled(bool from_start) const {
   struct statx file{};

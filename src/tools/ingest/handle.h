@@ -23,7 +23,8 @@ enum class Writer : uint8_t { kNone, kUnknown, kLikely };
 // An open file, whatever becomes of its name. Calls throw kIo. Thread-safe.
 class Handle {
  public:
-  explicit Handle(const std::string& path);  // "-" is standard input.
+  // "-" is standard input. `flags` are further ones for open().
+  explicit Handle(const std::string& path, int flags = 0);
   Handle(const Handle&) = delete;
   ~Handle();
 
@@ -36,6 +37,10 @@ class Handle {
   bool holds(const Mark& mark) const;
 
   Writer writer() const;
+
+  // Of a pipe.
+  bool has_unread_bytes() const;
+  bool has_lost_writer() const;
 
   // Whether it is a new file with a hole that its writer may yet fill, as a download in parallel
   // parts is. A hole before all of its data counts only `from_start`, in its first seconds.

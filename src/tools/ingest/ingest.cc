@@ -17,6 +17,9 @@ namespace {
 constexpr uint64_t kLargeBytes = 2 << 20;
 constexpr size_t kLargeJobs = 16;
 
+// Writers of a pipe that come before it is read again cannot be told apart.
+constexpr Duration kPipePoll = 10ms;
+
 // Lets files begin in turn, as far as their sizes allow.
 class Room {
  public:
@@ -85,15 +88,33 @@ class Ingest {
     }
   }
 
+  // Until the next pass is due.
+  void rest() const {
+    const auto sources = sources_ | std::views::values;
+    const Duration nap =
+        std::ranges::any_of(sources, &Source::is_followed_pipe) ? kPipePoll : plan_.poll;
+    const Time end = std::chrono::steady_clock::now() + plan_.poll;
+    do {
+      std::this_thread::sleep_for(nap);
+    } while (std::chrono::steady_clock::now() < end &&
+             std::ranges::none_of(sources, &Source::has_next_writer));
+  }
+
   // A follower that is stopped finishes the files that the next one would not find.
   void finish() {
     std::vector<Source*> due = find_due(true);
+    std::vector<Source*> pipes;
+    std::ranges::copy_if(due, std::back_inserter(pipes), &Source::can_be_drained);
     std::erase_if(due, [](const Source* source) { return !source->file().is_rotated; });
     std::ranges::for_each(due, &Source::finish);
     send(due, false);
     for (Source* const source : due) {
       if (!source->is_caught_up()) source->fail("it was rotated away, and not all of it is sent");
     }
+    if (!pipes.empty()) send(pipes, false);
+    // A stream that was under way may have had another writer's behind it.
+    if (std::ranges::any_of(pipes, &Source::can_be_drained)) send(pipes, false);
+    for (auto& [id, source] : sources_) source.fail_if_undrained();
     for (auto& [id, source] : sources_) source.fail_if_unreadable();
     // To settle these now would send twice the start of a log that is being joined to the file.
     for (auto& [id, source] : sources_) {
@@ -161,6 +182,9 @@ class Ingest {
         source.fail(
             "its first line may belong to the file before it, which is still being written");
       }
+    }
+    for (auto& [id, source] : sources_) {
+      if (!wanted.contains(id)) source.fail_if_undrained();
     }
     std::erase_if(sources_, [&](const auto& it) { return !wanted.contains(it.first); });
     return due;
@@ -329,9 +353,7 @@ class Ingest {
 Totals ingest(const Plan& plan, Watcher& watcher, Destination& destination, Report& report,
               const std::atomic<bool>& stop) {
   Ingest ingest(plan, watcher, destination, report);
-  for (ingest.pass(stop); plan.follow && !stop; ingest.pass(stop)) {
-    std::this_thread::sleep_for(plan.poll);
-  }
+  for (ingest.pass(stop); plan.follow && !stop; ingest.pass(stop)) ingest.rest();
   if (plan.follow) ingest.finish();
   return report.finish();
 }

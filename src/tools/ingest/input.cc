@@ -117,10 +117,16 @@ size_t Input::read_pipe(char* into, size_t size, bool wait) {
   if (offset_ < piped_)
     return checked(pread(fileno(kept_.get()), into, size, offset_), "reread it");
   if (!keeping_) kept_.reset();
+  if (has_met_end_) {
+    closed_ = true;
+    return 0;
+  }
   pollfd readable{handle_->fd(), POLLIN, 0};
   if (poll(&readable, 1, wait ? kPipeWaitMs : 0) <= 0) return 0;
-  size = checked(::read(handle_->fd(), into, size), "read it");
-  closed_ = size == 0;
+  const ssize_t result = ::read(handle_->fd(), into, size);
+  if (result < 0 && errno == EAGAIN) return 0;  // A writer has come since the last one left.
+  size = checked(result, "read it");
+  closed_ = has_met_end_ = size == 0;
   piped_ += size;
   if (keeping_) {
     if (!kept_) kept_.reset(tmpfile());

@@ -71,6 +71,7 @@ class Input {
   std::unique_ptr<Input> tester_;
   bool is_pipe_ = false;
   bool closed_ = false;
+  bool has_met_end_ = false;  // What a named pipe gives after that is another writer's.
   bool keeping_ = true;
   File kept_{nullptr, fclose};
   uint64_t piped_ = 0;

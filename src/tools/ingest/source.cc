@@ -1,6 +1,9 @@
 #include "tools/ingest/source.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+#include <filesystem>
 
 namespace tidecp::ingest {
 namespace {
@@ -13,7 +16,7 @@ bool is_tns(std::string_view path) { return path.ends_with(".tns") || path.ends_
 
 struct Source::Open {
   explicit Open(Source& source)
-      : input(source.file_.open()),
+      : input(source.pipe_ ? source.pipe_ : source.file_.open()),
         log(input, source.plan_.options, std::bind_front(&Source::complain, &source),
             source.edges_.lead, &source.starts_.known),
         upload(input, log, source.plan_.options, source.plan_.upload, source.starts_,
@@ -35,6 +38,9 @@ Source::~Source() = default;
 void Source::found(Watched file, Edges edges) {
   if (file.life != file_.life) begin_again();
   file_ = std::move(file);
+  std::error_code ignored;
+  is_followed_pipe_ |=
+      plan_.follow && !file_.is_regular && std::filesystem::is_fifo(file_.path, ignored);
   if (is_lead_fixed_) {
     edges.lead = edges_.lead;
     edges.fault = edges_.fault;
@@ -56,6 +62,7 @@ void Source::precede(const Glance& later) {
 bool Source::is_blocked() const { return open_ && open_->upload.is_blocked(); }
 
 bool Source::is_closed() const try {
+  if (is_followed_pipe_) return pipe_ && !open_ && !pipe_->has_unread_bytes();
   return closed_at_ == file_.stamp && (!waits_for_ || file_.open()->writer() == waits_for_);
 } catch (const Error&) {
   return false;
@@ -113,7 +120,7 @@ const std::vector<Entry>& Source::few_flows() {
 bool Source::visit(const std::atomic<bool>& stop) {
   Code code{};
   try {
-    now_.failed_files = 0;
+    now_.failed_files = has_lost_rows_ ? 1 : 0;
     waiting_.clear();
     send(stop);
     last_failure_.clear();
@@ -126,8 +133,11 @@ bool Source::visit(const std::atomic<bool>& stop) {
       now_ = {.bytes = file_.stamp.bytes, .other_logs = 1};
     } else {
       fail(error.what());
+      has_lost_rows_ |= pipe_ != nullptr;
     }
   }
+  // The rest of a failed stream is no log of its own, and its writer should learn of the failure.
+  if (open_ && !open_->input.is_closed()) pipe_ = nullptr;
   // A file that is no log has no rows, broken or not.
   if (open_ && open_->log.tally().entries == 0) open_ = nullptr;
   update_report();
@@ -161,6 +171,12 @@ void Source::fail_if_held() try {
   fail(error.what());
 }
 
+void Source::fail_if_undrained() {
+  if (pipe_ && ((open_ && has_more_) || pipe_->has_unread_bytes())) {
+    fail("its last rows are not sent, and a pipe cannot give them again");
+  }
+}
+
 void Source::fail(std::string_view cause) {
   if (std::exchange(last_failure_, cause) != cause) say(fmt::format("error: {}", cause));
   now_.failed_files = 1;
@@ -190,6 +206,7 @@ void Source::send(const std::atomic<bool>& stop) {
     throw Error(Code::kInvalid, "a .tns file needs a cluster that was started with --modes");
   }
   if (!edges_.fault.empty()) fail_in_part(edges_.fault);
+  if (!open_ && is_followed_pipe_ && !begin_next_writer()) return;
   if (!open_) open_ = std::make_unique<Open>(*this);
   auto& [input, log, upload, sent_earlier] = *open_;
   // The watcher has no mark of a file that it could not open.
@@ -205,7 +222,7 @@ void Source::send(const std::atomic<bool>& stop) {
   const bool is_quiet = std::chrono::system_clock::now() - file_.stamp.written > plan_.settle;
   const bool complete = !plan_.follow || is_quiet || is_last_visit_;
   for (bool more = true; more && !stop;) {
-    more = upload.step(complete);
+    has_more_ = more = upload.step(complete);
     holds_entries_ = !more && log.tally().entries > upload.safe();
     more |= input.is_pipe() && !log.ended() && !is_blocked();
     for (const std::string& fault : log.take_faults()) fail_in_part(fault);
@@ -232,6 +249,23 @@ void Source::send(const std::atomic<bool>& stop) {
   }
   close();
   if (has_left_rows && plan_.follow) waits_for_ = writer;
+}
+
+// Returns whether there is one. Each writer's stream is a log of its own.
+bool Source::begin_next_writer() {
+  if (!pipe_) {
+    auto opened = std::make_shared<const Handle>(file_.path, O_NONBLOCK);
+    if (FileId::of(opened->status()) != file_.id) {
+      throw Error(Code::kIo, "it was moved away before it could be read");
+    }
+    pipe_ = std::move(opened);
+  }
+  update_report();
+  if (!pipe_->has_unread_bytes()) return false;
+  now_ = reported_ = {.files = now_.files, .failed_files = now_.failed_files};
+  last_failure_.clear();
+  complained_up_to_ = 0;
+  return true;
 }
 
 void Source::close() {

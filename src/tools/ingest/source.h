@@ -34,11 +34,18 @@ class Source {
   void precede(const Glance& later);
 
   const Watched& file() const { return file_; }
+  bool is_followed_pipe() const { return is_followed_pipe_; }
   bool is_blocked() const;
   bool is_ready() const { return !file_.awaits_copy && edges_.is_ready; }
-  bool is_caught_up() const { return caught_up_at_ == file_.stamp; }
+  bool is_caught_up() const { return pipe_ ? is_closed() : caught_up_at_ == file_.stamp; }
   bool is_closed() const;
   bool can_be_let_go() const { return is_closed() && !edges_.awaits_rest; }
+
+  // Whether a followed pipe has bytes of a writer that no visit has begun to read.
+  bool has_next_writer() const { return pipe_ && !open_ && pipe_->has_unread_bytes(); }
+
+  // Whether a followed pipe has rows left, and no writer that could add to them.
+  bool can_be_drained() const { return pipe_ && !is_closed() && pipe_->has_lost_writer(); }
 
   // Whether it was read as far as it went, and its last entries need more to be placed.
   bool holds_entries() const { return open_ && holds_entries_; }
@@ -65,6 +72,9 @@ class Source {
   // Likewise if it holds entries that the cluster is not shown to have.
   void fail_if_held();
 
+  // For a followed pipe that is given up. It fails if it has taken rows that are not sent.
+  void fail_if_undrained();
+
   void fail(std::string_view cause);
   void fail_in_part(std::string_view cause);
 
@@ -72,6 +82,7 @@ class Source {
   struct Open;
 
   void send(const std::atomic<bool>& stop);
+  bool begin_next_writer();
   void close();
   void forget_unsent();
   void begin_again();
@@ -88,6 +99,11 @@ class Source {
   bool is_lead_fixed_ = false;
   bool is_last_visit_ = false;
   bool holds_entries_ = false;
+  bool is_followed_pipe_ = false;
+  bool has_more_ = false;       // The last step left rows that it could have taken.
+  bool has_lost_rows_ = false;  // Of a pipe, so that no later visit makes up for it.
+  SharedHandle
+      pipe_;  // Open between writers too, since closing it discards what they have written.
   Log::Names later_names_;
   std::vector<Entry> waiting_;
   std::vector<Entry> few_flows_;
