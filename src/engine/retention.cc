@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "cluster/ledger/refusals.h"
 
 namespace tidecp::engine {
 namespace {
@@ -12,6 +13,12 @@ constexpr int64_t kLeastCells = 10;
 constexpr double kLeastShareOfMeanBin = 0.01;
 constexpr double kLeastShareWhileFull = 0.0001;  // The mean may be that of a surge.
 constexpr uint64_t kFarFutureSeconds = uint64_t{30} * 24 * 3600;
+
+// Expiry cannot be undone, so this is well above the few seconds that one refused batch causes.
+constexpr Duration kRefusedUntilFull = 10s;
+
+// A refusal often ends with the refresh that kept the root from looking.
+constexpr Duration kMostRefusedPerLook = 2s;
 
 std::optional<Key> window_ending_at(uint64_t time, uint64_t bins, uint64_t width) {
   if (time / width < bins) return std::nullopt;
@@ -113,16 +120,31 @@ tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
   return {changes.values(), changes.labels(), std::move(runs)};
 }
 
+bool WindowSchedule::watch_room(Time now) {
+  const ledger::State& state = attempt_.state();
+  const bool has_admitted =
+      std::exchange(last_batch_, state.catalog.last()) != state.catalog.last();
+  if (!ledger::is_for_room(state.refusing)) {
+    if (has_admitted) refused_for_ = {};
+    refused_at_.reset();
+    return false;
+  }
+  refused_for_ += std::min(now - refused_at_.value_or(now), kMostRefusedPerLook);
+  refused_at_ = now;
+  return refused_for_ >= kRefusedUntilFull;
+}
+
 std::optional<WindowCheck> WindowSchedule::take_check() {
   const ledger::State& state = attempt_.state();
   const Time now = attempt_.env().now();
+  const bool full = watch_room(now);
   if (state.retained_bins == 0 || state.must_open_window()) {
     last_ = {};  // So that a check follows as soon as there may be a window again.
     return std::nullopt;
   }
   if (state.latest() == nullptr || now < next_) return std::nullopt;
 
-  WindowCheck check{.bins = state.retained_bins, .full = !state.refusing.empty()};
+  WindowCheck check{.bins = state.retained_bins, .full = full};
   const Duration bin_time = std::chrono::seconds(attempt_.settings.schema.bin_seconds());
   if (!check.full) {
     overdue_at_.reset();

@@ -60,11 +60,19 @@ class WindowSchedule {
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
 
  private:
+  // Whether batches are refused for lack of room, and that has lasted. Call it often.
+  bool watch_room(Time now);
+
   const Attempt& attempt_;
   Time next_;
   WindowCheck last_;
   std::optional<Time> overdue_at_;
   Key newest_time_;  // Among the entries since the last check.
+
+  // Refusals add up until a batch gets in between them, since a sender may pause between its tries.
+  Duration refused_for_{};
+  std::optional<Time> refused_at_;  // Of the last look, if it saw a refusal.
+  uint64_t last_batch_ = 0;         // At the last look.
 };
 
 }  // namespace tidecp::engine

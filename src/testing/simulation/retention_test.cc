@@ -129,6 +129,71 @@ TEST_F(LengtheningWithANodeDown, TakesOldRowsThoughOtherSavesWait) {
   trial_.reset();  // The clients' record lacks those batches.
 }
 
+// Three old bins, and stray cells in a new one that are between 0.01% and 1% of the mean bin's.
+class StrayBin : public Scenario {
+ protected:
+  void SetUp() override {
+    Plan plan = calm_plan(3);
+    plan.options.retain_seconds = 3 * kHour;
+    trial_.emplace(plan, false);
+    ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
+    for (const uint64_t age : {102, 101, 100}) store(age, 2000);
+    store(10, 10);
+    world().run_for(30s);
+    ASSERT_EQ(nonzeros(), 6010);
+  }
+
+  void store(uint64_t age, uint64_t cells) {
+    const uint64_t hour = cluster().machine(0).wall_seconds() / kHour - age;
+    tensor::Entries entries(flows::kFlowModes);
+    for (uint64_t i = 0; i < cells; ++i) {
+      entries.append({{0, i % 30}, {0, i / 30}, {0, sent_}, {0, hour * kHour}}, 1);
+    }
+    const auto put = [&](node::Node& node) { node.put("p", sent_++, entries); };
+    EXPECT_EQ(cluster().ask(0, put), std::nullopt);
+    world().run_for(5s);
+  }
+
+  void refuse_for(Duration length) {
+    for (const NodeId node : cluster().members()) {
+      drive(node).conditions().capacity_bytes =
+          drive(node).used_bytes() + cluster().options().log.reserve_bytes * 7 / 4;
+    }
+    ASSERT_TRUE(world().run_until([&] { return !state().refusing.empty(); }, 30s, 10ms));
+    world().run_for(length);
+    for (const NodeId node : cluster().members()) {
+      drive(node).conditions().capacity_bytes = uint64_t{1} << 40;
+    }
+    ASSERT_TRUE(world().run_until([&] { return state().refusing.empty(); }, 30s, 10ms));
+    world().run_for(20s);
+  }
+
+  uint64_t nonzeros() { return state().latest()->figures.nonzeros; }
+
+  uint64_t sent_ = 0;
+};
+
+TEST_F(StrayBin, ExpiresNothingAfterBriefRefusals) {
+  for (uint64_t turn = 1; turn <= 5; ++turn) {
+    refuse_for(3s);
+    store(100, 1);
+    EXPECT_EQ(nonzeros(), 6010 + turn);
+  }
+  trial_.reset();  // The clients' record lacks those batches.
+}
+
+TEST_F(StrayBin, EndsTheWindowOfAClusterThatStaysFull) {
+  refuse_for(12s);
+  EXPECT_EQ(nonzeros(), 10);
+  trial_.reset();
+}
+
+TEST_F(StrayBin, EndsTheWindowIfNoBatchGetsInBetweenRefusals) {
+  for (int turn = 0; turn < 5; ++turn) refuse_for(3s);
+  EXPECT_EQ(nonzeros(), 10);
+  trial_.reset();
+}
+
 class Pair : public Scenario {};
 
 TEST_F(Pair, NeverComputesOnOneNode) {
