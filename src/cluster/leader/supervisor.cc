@@ -122,7 +122,9 @@ void Supervisor::watch_workers() {
   const std::pair awaited(state_.attempt, state_.next_version());
   if (awaited.second != awaited_.second || is_up_to_date(state_)) flowed_at_ = now;
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
-  suspicion_.watch_stall(reports_, *state_.workers, unchanged && !is_up_to_date(state_), now);
+  suspicion_.watch_stall(
+      reports_, *state_.workers, [this] { return count_tiles(state_); },
+      unchanged && !is_up_to_date(state_), now);
   setbacks_.watch(now - std::max(flowed_at_, elected_at_), now);
 
   // A machine that keeps pausing does little work, and still delays every step. It is borne with

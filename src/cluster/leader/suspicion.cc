@@ -25,6 +25,7 @@ constexpr int kSheddingsToBar = 3;
 // In a large cluster a few writers route every entry, which is work and not slowness.
 constexpr uint64_t kRoutedPerApplied = 5;
 constexpr int kStallSilences = 6;
+constexpr size_t kMostTilesPerPeerTile = 3;
 constexpr int kOftenLate = health::kProbeWindow / 2;
 constexpr int kSometimesLate = health::kProbeWindow / 4;
 
@@ -44,13 +45,15 @@ auto excess_of(int Report::* count, const Reports& reports, const fragments::Nod
 }
 
 // The worker that has worked longest between two sets of reports, and how long is usual.
+// Those with far fewer tiles, such as spared or new ones, say nothing of what is usual for it.
 struct Lead {
   NodeId node = 0;
   Duration most{};
   Duration usual{};
 };
 
-Lead find_lead(const Reports& earlier, const Reports& later, std::span<const NodeId> workers) {
+Lead find_lead(const Reports& earlier, const Reports& later, std::span<const NodeId> workers,
+               const TileCounts& tiles) {
   std::vector<std::pair<Duration, NodeId>> worked;
   for (const NodeId node : workers) {
     const auto before = earlier.find(node);
@@ -61,6 +64,11 @@ Lead find_lead(const Reports& earlier, const Reports& later, std::span<const Nod
   }
   if (worked.empty()) return {};
   std::ranges::sort(worked, std::greater());
+  const auto tiles_of = [&](NodeId node) { return tiles.contains(node) ? tiles.at(node) : 0; };
+  const size_t of_lead = tiles_of(worked[0].second);
+  std::erase_if(worked, [&](const auto& one) {
+    return kMostTilesPerPeerTile * tiles_of(one.second) < of_lead;
+  });
   return {worked[0].second, worked[0].first, worked[std::min<size_t>(2, worked.size() / 2)].first};
 }
 
@@ -72,6 +80,18 @@ Duration rebuilding_time(const ledger::State& state, NodeId node) {
   return kRebuildingPerCell *
          static_cast<int64_t>(latest->figures.nonzeros / latest->placement->size() *
                               state.tiles_of(node));
+}
+
+TileCounts count_tiles(const ledger::State& state) {
+  TileCounts tiles;
+  if (const ledger::Published* latest = state.latest()) {
+    const partition::Placement& placement = *latest->placement;
+    for (size_t tile = 0; tile < placement.size(); ++tile) ++tiles[placement.owner(tile)];
+  } else {
+    for (const NodeId node : *state.workers) tiles[node] = 1;
+  }
+  for (const NodeId node : state.later.spared.list()) tiles.erase(node);
+  return tiles;
 }
 
 fragments::NodeSet find_lossy(const Reports& reports, const fragments::NodeSet& voters,
@@ -189,8 +209,8 @@ void Suspicion::note_slow_window(NodeId node, Duration window, Time now) {
 }
 
 // Recoveries and refreshes are uneven, so only a node that nearly alone has work counts as slow.
-void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> workers, bool stalled,
-                            Time now) {
+void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> workers,
+                            absl::FunctionRef<TileCounts()> count, bool stalled, Time now) {
   if (!stalled) return stall_.reset();
   if (!stall_) stall_ = {reports, now, reports};
   const Duration length = now - stall_->window_start;
@@ -200,7 +220,8 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   if (length < silence) return;
   const bool is_overdue = length >= kStallSilences * silence * (1 << doublings);
 
-  const auto [node, most, usual] = find_lead(stall_->at_window_start, reports, workers);
+  const TileCounts tiles = count();
+  const auto [node, most, usual] = find_lead(stall_->at_window_start, reports, workers, tiles);
   if (is_overdue) stall_ = {std::move(stall_->at_start), now, reports};
   if (most <= length / 4 || most <= kSlowRatio * usual) return;
   // Only work shows whether a barred node has recovered, so its return is watched closely.
@@ -209,7 +230,7 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   if (!is_overdue && !relapsed) return;
   if (!reports.at(node).recovering) stall_->laggard = node;
   // The others would do again all that they have done since the last version.
-  const Lead whole = find_lead(stall_->at_start, reports, workers);
+  const Lead whole = find_lead(stall_->at_start, reports, workers, tiles);
   if (whole.node != node || whole.most - whole.usual <= whole.usual + rebuilding_time_(node))
     return;
   bar(node, "keeps all others waiting", now);

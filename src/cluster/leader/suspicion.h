@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 
 #include "cluster/leader/report.h"
@@ -26,6 +28,10 @@ fragments::NodeSet find_starved(const Reports& reports, const fragments::NodeSet
 // About how long the others would take to rebuild that node's tiles.
 Duration rebuilding_time(const ledger::State& state, NodeId node);
 
+// Of the workers that have any. Until there is a version, all that are not spared count alike.
+using TileCounts = std::map<NodeId, size_t>;
+TileCounts count_tiles(const ledger::State& state);
+
 // Finds the nodes that answer the leader and still hold the others up, because they cannot reach
 // some peer or are much slower than the rest, and bars them from attempts for a while.
 //
@@ -51,7 +57,8 @@ class Suspicion {
                   Time now);
 
   // Call it often too. `stalled` says that one version has been awaited since the last call.
-  void watch_stall(const Reports& reports, std::span<const NodeId> workers, bool stalled, Time now);
+  void watch_stall(const Reports& reports, std::span<const NodeId> workers,
+                   absl::FunctionRef<TileCounts()> count, bool stalled, Time now);
 
   // Each bar of a node lasts twice as long as its last.
   void bar(NodeId node, std::string_view cause, Time now);

@@ -23,7 +23,7 @@ class SuspicionTest : public testing::Test {
       for (const NodeId node : workers_) work(node, reports_[node]);
       now_ += 1s;
       suspicion_.watch_pace(reports_, workers_, 0, now_);
-      suspicion_.watch_stall(reports_, workers_, stalled, now_);
+      suspicion_.watch_stall(reports_, workers_, [this] { return tiles_; }, stalled, now_);
     }
   }
 
@@ -36,6 +36,7 @@ class SuspicionTest : public testing::Test {
   }
 
   const std::vector<NodeId> workers_ = {0, 1, 2, 3, 4};
+  TileCounts tiles_ = {{0, 16}, {1, 16}, {2, 16}, {3, 16}, {4, 16}};
   Reports reports_;
   Duration rebuilding_{};
   Suspicion suspicion_{[this](NodeId) { return rebuilding_; }};
@@ -127,6 +128,30 @@ TEST_F(SuspicionTest, ANodeThatReturnsAsSlowAsBeforeIsSoonBarredAgain) {
 TEST_F(SuspicionTest, ALongRecoveryOnSeveralNodesBarsNobody) {
   pass(60, true, [](NodeId node, Report& report) { report.team_work_time += node < 3 ? 1s : 0s; });
   EXPECT_TRUE(barred().empty());
+}
+
+TEST_F(SuspicionTest, NodesWithFewOrNoTilesMakeNoOtherLookSlow) {
+  for (const TileCounts& tiles : {TileCounts{{0, 40}, {1, 40}}, TileCounts{{0, 80}},
+                                  TileCounts{{0, 72}, {1, 2}, {2, 2}, {3, 2}, {4, 2}}}) {
+    tiles_ = tiles;
+    pass(60, true, [this](NodeId node, Report& report) {
+      if (tiles_.contains(node)) report.team_work_time += 12ms * static_cast<int>(tiles_.at(node));
+    });
+    EXPECT_TRUE(barred().empty());
+    for (const NodeId node : workers_) EXPECT_FALSE(suspicion_.should_shed(node)) << node;
+    pass(1, false, [](NodeId, Report&) {});
+  }
+}
+
+TEST_F(SuspicionTest, ANodeThatStallsTheOthersIsBarredThoughSomeHaveNoTiles) {
+  tiles_ = {{0, 40}, {1, 40}};
+  for (const NodeId slow : {1, 4}) {
+    pass(26, true, [=](NodeId node, Report& report) {
+      report.team_work_time += node == slow ? 900ms : 10ms;
+    });
+    EXPECT_EQ(barred(), std::vector<NodeId>{slow});
+    pass(700, false, [](NodeId, Report&) {});
+  }
 }
 
 TEST_F(SuspicionTest, TheLastToEndALongRecoveryIsAwaitedUntilItHasCostAsMuchAgain) {
