@@ -98,6 +98,43 @@ def test_a_witness_is_where_the_last_release_looks_until_that_cannot_return(mach
     eventually("this release's name", lambda: former not in witnesses())
 
 
+def upgrade(machines: Machines, nodes: list[Node], node: Node) -> None:
+    kill([node], signal.SIGTERM)
+    node.argv[0] = str(TIDECP)
+    node.start()
+    machines.await_up(nodes)
+
+
+def pin_a_new_version(machines: Machines, node: Node) -> str:
+    """Returns the path of some of its rows."""
+    machines.publish(node, "pinned")
+    url = f"{node.url}/v1/versions/latest/pin?seconds=3600"
+    version: int = eventually("a pin", lambda: machines.transport.request("POST", url).json().get("version"))
+    return f"/v1/versions/{version}/factors/port"
+
+
+def test_pins_from_before_an_upgrade_are_stored_once_all_are_up(machines: Machines) -> None:
+    first, _, last = nodes = found(machines, [TIDECP, TIDECP, PREVIOUS], rank=32)
+    publish(Client([first.url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, 200_000)}"])
+    paths = [pin_a_new_version(machines, first) for _ in range(25)]
+    upgrade(machines, nodes, last)
+    kill(nodes)
+    start(nodes)
+    machines.await_up(nodes)
+    assert [path for path in paths if machines.transport.get(first.url + path).status != 200] == []
+
+
+def test_a_pin_that_was_lost_before_an_upgrade_keeps_no_node_from_being_up(machines: Machines) -> None:
+    nodes = found(machines, [PREVIOUS] * 3)
+    paths = [pin_a_new_version(machines, nodes[0]) for _ in range(8)]  # Some are saved with the tensor.
+    kill(nodes)
+    for node in nodes:
+        node.argv[0] = str(TIDECP)
+    start(nodes)
+    machines.await_up(nodes)
+    assert any(machines.transport.get(nodes[0].url + path).status == 410 for path in paths)
+
+
 @pytest.mark.parametrize("upgraded", [False, True])
 def test_a_pause_starts_a_refresh_only_once_every_node_is_upgraded(machines: Machines, upgraded: bool) -> None:
     """A worker of protocol 4 is not told that such a refresh is a full one, and would wait in another collective."""

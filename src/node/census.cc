@@ -32,14 +32,17 @@ struct Census::AskAll {
 
 Census::Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
                const MemoryWatch& memory, const Copies& copies, const Bounds& bounds,
-               const Options& options, BootId boot)
+               const Keeper& keeper, const Options& options, BootId boot)
     : site_(site), worker_(worker), intake_(intake), memory_(memory), options_(options) {
-  site.rpc.serve<Ask>([this, boot, &copies, &bounds](NodeId, const Ask& ask) {
+  site.rpc.serve<Ask>([this, boot, &copies, &bounds, &keeper](NodeId, const Ask& ask) {
     site_.ledger.wait_until(site_.rpc.env().now() + 200ms,
                             [&] { return site_.ledger.state().latest_version() >= ask.version; });
     fragments::NodeSet wanting = copies.creditors();
     const bool cannot_write = site_.log.fails_writes() || site_.ledger.consensus().awaits_room();
     if (!bounds.is_settled() || cannot_write) wanting.insert(site_.rpc.self());
+    if (keeper.owes_old_pins()) {  // Each voter is to hold a part of them.
+      for (const NodeId voter : site_.ledger.state().roster.voters().list()) wanting.insert(voter);
+    }
     return Ask::Reply{{boot, metrics()}, {wanting.list()}};
   });
   // One at a time, so that those that come during a poll get its answers.

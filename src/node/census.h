@@ -4,6 +4,7 @@
 #include "intake/intake.h"
 #include "node/bounds.h"
 #include "node/copies.h"
+#include "node/keeper.h"
 #include "node/memory_watch.h"
 #include "serve/service.h"
 
@@ -15,7 +16,7 @@ class Census {
  public:
   Census(const engine::Site& site, const engine::Worker& worker, const intake::Intake& intake,
          const MemoryWatch& memory, const Copies& copies, const Bounds& bounds,
-         const Options& options, BootId boot);
+         const Keeper& keeper, const Options& options, BootId boot);
 
   serve::NodeMetrics metrics() const;
   serve::ClusterStatus cluster();

@@ -27,6 +27,7 @@ constexpr Duration kLongestWait = 10min;
 constexpr Duration kAfterFailure = 3s;
 constexpr Duration kAfterLoss = 5min;
 constexpr Duration kHold = 30s;
+constexpr Duration kOldPinPatience = 30s;
 
 // Smaller findings stay in the ledger. All versions that may be pinned then take 64 MiB there.
 constexpr size_t kMostFindingBytesInLedger = 64 << 10;
@@ -169,6 +170,34 @@ std::optional<Version> Keeper::next_repair() const {
   return {};
 }
 
+// Whether a version from before the cluster spoke this protocol is pinned, and has no copy yet.
+bool Keeper::is_old_pin(Version version) const {
+  const auto found = state_.versions.find(version);
+  return found != state_.versions.end() && found->second.pins > 0 &&
+         !state_.later.kept.contains(version) &&
+         version < state_.later.first_of_level5.value_or(version + 1);
+}
+
+bool Keeper::owes_old_pins() const {
+  if (state_.roster.protocol() < kLevel5 || state_.workers->empty() ||
+      state_.heirs()->back() != site_.rpc.self() || env_.now() > old_pins_overdue_at_) {
+    return false;
+  }
+  return std::ranges::any_of(state_.versions | std::views::keys, [this](Version version) {
+    return is_old_pin(version) && !lost_old_pins_.contains(version);
+  });
+}
+
+void Keeper::note_old_pin_failure(Version version, const Error& error) {
+  if (error.code() == Code::kGone) {
+    if (lost_old_pins_.insert(version).second)
+      spdlog::warn("pinned version {} cannot be stored: {}", version, error.what());
+  } else if (old_pins_overdue_at_ == kNever) {
+    spdlog::warn("pinned version {} cannot be stored now: {}", version, error.what());
+    old_pins_overdue_at_ = env_.now() + kOldPinPatience;
+  }
+}
+
 void Keeper::write_forever() {
   for (;;) {
     const std::optional<Version> version = next_task();
@@ -176,10 +205,13 @@ void Keeper::write_forever() {
       asked_->wait(env_.now() + (wanted_until_ > env_.now() ? kTick / 10 : kTick));
       continue;
     }
+    const bool is_old = is_old_pin(*version);
     try {
       insist_on_room(*version);
       write_or_discard(*version);
+      if (is_old) old_pins_overdue_at_ = kNever;
     } catch (const Error& error) {
+      if (is_old) note_old_pin_failure(*version, error);
       spdlog::debug("could not keep version {}: {}", *version, error.what());
       put_off_[*version] = env_.now() + (error.code() == Code::kGone ? kAfterLoss : kAfterFailure);
       if (error.code() == Code::kFull && !state_.later.kept.contains(*version) &&

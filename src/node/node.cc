@@ -48,8 +48,9 @@ Node::Node(Env& env, Options options)
       membership_(rpc_, ledger_, supervisor_.reports()),
       memory_(site_, worker_, intake_, options_),
       presence_(site_, worker_, memory_, options_, boot_),
-      census_(site_, worker_, intake_, memory_, copies_, bounds_, options_, boot_),
-      reads_(site_, worker_, intake_, bounds_, options_.memory_limit_bytes) {
+      reads_(site_, worker_, intake_, bounds_, options_.memory_limit_bytes),
+      census_(site_, worker_, intake_, memory_, copies_, bounds_, reads_.keeper(), options_,
+              boot_) {
   rpc_.serve<AskVerify>([this](NodeId, const AskVerify& ask) {
     const engine::Verifying done = worker_.verify(ask.seed);
     const cp::Verification& fits = *done.result;

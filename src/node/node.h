@@ -82,8 +82,8 @@ class Node final : public serve::Service {
   Presence presence_;
   Copies copies_{site_};
   Bounds bounds_{rpc_, ledger_};
-  Census census_;
   Reads reads_;
+  Census census_;
 };
 
 }  // namespace tidecp::node
