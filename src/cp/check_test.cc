@@ -10,7 +10,10 @@ using tensor::Entries;
 
 class CheckTest : public testing::TestWithParam<size_t> {
  protected:
-  CheckTest() {
+  explicit CheckTest(double effort = 0)
+      : replay_({.settings = {.rank = 4, .effort = effort},
+                 .values = tensor::Values::kBinary,
+                 .members = GetParam()}) {
     Entries day(4);
     for (uint64_t hour = 0; hour < 24; ++hour) {
       day.append(noise(1500, hour, 100'000, hour));
@@ -23,9 +26,7 @@ class CheckTest : public testing::TestWithParam<size_t> {
 
   bool is_closed() const { return need(replay_.summary()) == Need::kRefreshNow; }
 
-  Replay replay_{{.settings = {.rank = 4, .effort = 0},
-                  .values = tensor::Values::kBinary,
-                  .members = GetParam()}};
+  Replay replay_;
 };
 INSTANTIATE_TEST_SUITE_P(Members, CheckTest, testing::Values(1, 3));
 
@@ -55,6 +56,29 @@ TEST_P(CheckTest, LeavesItClosedOnceTheRefreshIsFarOverdue) {
   replay_.round(noise(5000, 23, 100'000, 100));
   replay_.check();
   EXPECT_TRUE(is_closed());
+}
+
+// At this effort the tensor is too small for its rows to lag, and too large to go without a watch.
+class CheckOfPromptRowsTest : public CheckTest {
+ protected:
+  CheckOfPromptRowsTest() : CheckTest(/*effort=*/0.05) {}
+};
+INSTANTIATE_TEST_SUITE_P(Members, CheckOfPromptRowsTest, testing::Values(1, 3));
+
+TEST_P(CheckOfPromptRowsTest, OpensItWithTheRowOfAHostThatCameBeforeItsPeers) {
+  constexpr uint64_t kHost = 7'000'000;
+  Entries early(4);
+  for (uint64_t server = 0; server < 3; ++server)
+    early.append({key(kHost), key(server), key(0), key(24)}, 1);
+  replay_.round(early);
+  Entries peers = noise(100, 24, 100'000, 100);
+  peers.append(block(0, 24));
+  replay_.round(peers);
+  ASSERT_TRUE(is_closed());
+  replay_.check();
+  ASSERT_FALSE(is_closed());
+  // It sends what its peers do, in one of the 25 hours.
+  EXPECT_NEAR(predicted(replay_, {key(kHost), key(0), key(0), key(0)}), 1.0 / 25, 0.01);
 }
 
 }  // namespace

@@ -236,10 +236,8 @@ bool solve_early(Context context, Model& model, const tensor::Cells& all) {
 Model mend(Context context, Model model, const tensor::Cells& all) {
   const Summary& summary = model.summary;
   if (model.unmended == 0 || may_lag(context, model)) return model;
-  // The refresh that opens the gate of an overdue model solves all rows.
-  const bool superfluous = need(summary) == Need::kRefreshNow && sweep_due(summary);
-  if (summary.accounts.trusted() && !superfluous && !is_doubtful(summary))
-    solve_early(context, model, all);
+  // Even if a sweep is due, a check or a look may open the gate with these rows.
+  if (summary.accounts.trusted() && !is_doubtful(summary)) solve_early(context, model, all);
   model.grown.clear();
   model.unmended = 0;
   return model;
