@@ -8,10 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Cluster, kill
+from promises.nemesis import Cluster, kill, start
 from promises.record import NO_ANSWER
 from promises.transport import Transport
 from promises.workload import Workload
+from sensor import Site
 from trial import TIDECP, StartCluster, StartTrial, tidecp
 
 
@@ -73,6 +74,30 @@ def test_a_running_cluster_takes_a_renewed_certificate(
     assert f"tidecp_certificate_expiry_timestamp_seconds {expires}" in client.get(f"{url}/metrics").body.decode()
     status = tidecp("status", "--url", url, "--ca-file", keys / "ca.pem", "--token-file", keys / "read.token")
     assert time.strftime("lasts until %F", time.gmtime(expires)) in status
+
+
+def test_a_follower_takes_a_new_authority(start_cluster: StartCluster, keys: Path, tmp_path: Path) -> None:
+    """It keeps the old one while its file is gone or empty, as in the middle of a copy."""
+    site = Site(start_cluster(1, "--credentials", keys, transport=transport_for(keys, "admin")), tmp_path)
+    shutil.copy(keys / "ca.pem", ca_file := tmp_path / "ca.pem")
+    site.command += ["--ca-file", str(ca_file), "--token-file", str(keys / "ingest.token")]
+
+    def restart_and_send(port: int) -> None:
+        kill(site.cluster.nodes)
+        start(site.cluster.nodes)
+        site.append(log, site.rows([port]))
+        site.await_rows(range(port + 1))
+
+    with site.following(log := site.log("flows.csv", [0])):
+        site.await_rows([0])
+        ca_file.unlink()
+        restart_and_send(1)
+        ca_file.touch()
+        restart_and_send(2)
+        assert "new authority" in tidecp("keys", "--dir", keys, "--renew", "--host", "n2")
+        shutil.copy(keys / "ca.pem", ca_file)
+        site.cluster.transport = transport_for(keys, "admin")
+        restart_and_send(3)
 
 
 def test_each_token_may_do_only_its_own_work(secured: Cluster, keys: Path, tmp_path: Path) -> None:

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <netinet/tcp.h>
+#include <sys/stat.h>
 
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
@@ -9,8 +10,10 @@
 #include <boost/beast/ssl.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/url.hpp>
+#include <memory>
 #include <mutex>
 #include <optional>
+#include <tuple>
 
 #include "base/error.h"
 
@@ -34,12 +37,22 @@ constexpr int kUnsentBytes = 128 << 10;
 // so.
 constexpr Duration kSignOfLife = 10s;
 
-// Shared, since loading authorities takes far longer than a handshake.
-asio::ssl::context& tls_context(const std::string& ca_file) {
+// Shared, since loading authorities takes far longer than a handshake. A file that has changed is
+// loaded again. While it is missing or unreadable, what it last held stays in force.
+std::shared_ptr<asio::ssl::context> tls_context(const std::string& ca_file) {
+  struct Loaded {
+    std::shared_ptr<asio::ssl::context> context;
+    std::tuple<ino_t, off_t, time_t, int64_t> stamp;
+  };
   static std::mutex mutex;
-  static std::map<std::string, asio::ssl::context> contexts;
+  static std::map<std::string, Loaded> contexts;
   const std::lock_guard lock(mutex);
-  if (const auto found = contexts.find(ca_file); found != contexts.end()) return found->second;
+  Loaded& loaded = contexts[ca_file];
+  struct stat status{};
+  const bool is_regular = stat(ca_file.c_str(), &status) == 0 && S_ISREG(status.st_mode);
+  const std::tuple stamp(status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                         status.st_ctim.tv_nsec);
+  if (loaded.context && (!is_regular || stamp == loaded.stamp)) return loaded.context;
   asio::ssl::context context(asio::ssl::context::tls_client);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   context.set_verify_mode(asio::ssl::verify_peer);
@@ -47,9 +60,10 @@ asio::ssl::context& tls_context(const std::string& ca_file) {
   // NOLINTNEXTLINE(bugprone-unused-return-value): it returns `error`.
   ca_file.empty() ? context.set_default_verify_paths(error)
                   : context.load_verify_file(ca_file, error);
-  if (error)
+  if (!error) loaded = {std::make_shared<asio::ssl::context>(std::move(context)), stamp};
+  if (!loaded.context)
     throw Error(Code::kInvalid, "cannot read a certificate from {}: {}", ca_file, error.message());
-  return contexts.emplace(ca_file, std::move(context)).first->second;
+  return loaded.context;
 }
 
 Code code_of(int status) {
@@ -70,7 +84,7 @@ class Connection::Impl {
     const boost::urls::url_view parsed(url);
     host_ = parsed.host_address();
     authority_ = parsed.encoded_host_and_port();
-    if (parsed.scheme() == "https") tls_context_ = &tls_context(credentials.ca_file);
+    if (parsed.scheme() == "https") tls_context_ = tls_context(credentials.ca_file);
     // A number, since a minimal system has no /etc/services to look a name up in.
     port_ = parsed.port();
     if (port_.empty()) port_ = tls_context_ != nullptr ? "443" : "80";
@@ -150,6 +164,7 @@ class Connection::Impl {
                sizeof kUnsentBytes);
     if (tls_context_ == nullptr) return;
 
+    tls_context_ = tls_context(credentials_.ca_file);
     tls_.emplace(*tcp_, *tls_context_);
     // A proxy picks its certificate by this name. An address is not allowed there.
     if (host_is_name_) SSL_set_tlsext_host_name(tls_->native_handle(), host_.c_str());
@@ -203,7 +218,7 @@ class Connection::Impl {
   bool host_is_name_ = false;
   std::string port_;
   std::string authority_;
-  asio::ssl::context* tls_context_ = nullptr;
+  std::shared_ptr<asio::ssl::context> tls_context_;
 
   asio::io_context io_{1};
   std::optional<beast::tcp_stream> tcp_;
