@@ -125,10 +125,11 @@ def test_the_copy_of_a_linked_log_lies_beside_its_target(site: Site, tmp_path: P
         site.await_rows([1, 2, 3, 4])
 
 
+@pytest.mark.parametrize("name", ["current.csv", "fw-192.168.1.1.csv", "since-20260101.csv"])
 @pytest.mark.parametrize("given", ["link", "folder"])
-def test_a_linked_log_with_no_rows_is_copied(site: Site, tmp_path: Path, given: str) -> None:
+def test_a_linked_log_with_no_rows_is_copied(site: Site, tmp_path: Path, given: str, name: str) -> None:
     (links := tmp_path / "links").mkdir()
-    log, link, other = site.log("flows.csv"), links / "current.csv", Site(site.cluster, tmp_path)
+    log, link, other = site.log("flows.csv"), links / name, Site(site.cluster, tmp_path)
     link.symlink_to(log)
     site.log("flows.csv.2", [9])
     site.command += [str(other.log("other.csv", [1]))]
@@ -139,6 +140,46 @@ def test_a_linked_log_with_no_rows_is_copied(site: Site, tmp_path: Path, given: 
             shutil.copy(log, f"{log}.1")
             site.log(log.name, [3])
         site.await_rows([1, 2, 3])
+
+
+@pytest.mark.parametrize("name", ["current.csv", "fw-192.168.1.1.csv"])
+@pytest.mark.parametrize(("target", "ports"), [("flows.csv", [5]), ("flows.csv.1", [3, 4])])
+def test_a_run_through_a_link_sees_the_rotated_files(
+    site: Site, tmp_path: Path, name: str, target: str, ports: list[int]
+) -> None:
+    """Rows 2 and 4 are split between two files, and count with the earlier one."""
+    os.utime(site.write("flows.csv.2", HEADER + site.rows([1]) + site.rows([2])[:1]), (0, 0))
+    os.utime(site.write("flows.csv.1", site.rows([2, 3])[1:] + site.rows([4])[:1]), LONG_AGO)
+    site.write("flows.csv", site.rows([4, 5])[1:])
+    (link := tmp_path / name).symlink_to(site.folder / target)
+    site.ingest(link)
+    site.await_rows(ports)
+
+
+@pytest.mark.parametrize(
+    ("older", "newer", "target"),
+    [
+        ("flows.csv.1", "flows.csv", "flows.csv"),
+        ("flows.csv.1", "flows.csv", "flows.csv.1"),
+        ("flows-20260101.csv", "flows-20260102.csv", "flows-20260102.csv"),
+    ],
+)
+def test_a_link_in_a_folder_does_not_part_a_log(site: Site, older: str, newer: str, target: str) -> None:
+    os.utime(site.log(older, [1, 2]), LONG_AGO)
+    site.write(newer, site.rows([3, 4]))
+    (site.folder / "current.csv").symlink_to(target)
+    site.ingest(os.path.relpath(site.folder))
+    site.await_rows([1, 2, 3, 4])
+
+
+def test_links_that_are_named_as_one_log_stay_joined(site: Site, tmp_path: Path) -> None:
+    (links := tmp_path / "links").mkdir()
+    os.utime(old := site.log("other.csv.1", [1, 2]), LONG_AGO)
+    site.log("other.csv", [9])
+    (links / "flows.csv.1").symlink_to(old)
+    (links / "flows.csv").symlink_to(site.write("new.csv", site.rows([3, 4])))
+    site.ingest(links)
+    site.await_rows([1, 2, 3, 4])
 
 
 @pytest.mark.xfail(strict=True, reason="it is also another log, or a file that was made from this one")

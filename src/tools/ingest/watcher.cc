@@ -191,7 +191,7 @@ bool Watcher::list() {
     item.is_rotated = true;
   }
   for (const Found& file : find_siblings(listed)) note(file);
-  if (plan_.follow) note_siblings_of_targets(listed);
+  note_siblings_of_targets(listed);
   for (size_t i = 0; i < listed.size(); ++i) {
     Item& item = note(listed[i]);
     item.order = i;
@@ -245,18 +245,34 @@ std::vector<Found> Watcher::find_siblings(const std::vector<Found>& listed) cons
   return siblings;
 }
 
-// What rotation makes of the file behind a link belongs to the link's log.
+// What rotation makes of the file behind a link belongs to the link's log. In a plain run, a link
+// to a rotated file belongs to the log of that file, unless it is named as rotated from another.
 void Watcher::note_siblings_of_targets(const std::vector<Found>& listed) {
   std::map<std::string, std::string> logs;  // By target.
   std::map<fs::path, std::string> one_in_each_folder;
   for (const Found& file : listed) {
     if (file.target.empty() || !file.is_regular) continue;
-    logs[file.target] = log_of(file.path);
-    one_in_each_folder.emplace(fs::path(file.target).parent_path(), file.target);
+    const fs::path folder = fs::path(file.target).parent_path();
+    logs[file.target] = plain_path(file.path);
+    one_in_each_folder.emplace(folder, file.target);
+    const std::string log = log_of(file.target);
+    if (plan_.follow || logs.contains(log)) continue;
+    if (const std::string own = log_of(file.path); own != plain_path(file.path) && find_file(own)) {
+      continue;
+    }
+    const fs::path beside = fs::path(file.path).replace_filename(fs::path(log).filename());
+    if (const auto live = find_file(log); live && live->is_regular) {
+      const auto named = std::ranges::find(listed, live->id, &Found::id);
+      logs[log] = plain_path(named != listed.end() ? named->path : note(*live).path);
+    } else if (std::error_code ignored;
+               file.in_folder && fs::equivalent(beside.parent_path(), folder, ignored)) {
+      logs[log] = plain_path(beside);
+    }
   }
   for (const auto& [folder, target] : one_in_each_folder) {
     for (const std::string& path : paths_beside(target)) {
-      const auto log = logs.contains(path) ? logs.end() : logs.find(log_of(path));
+      const bool is_own_log = plan_.follow ? logs.contains(path) : log_of(path) == path;
+      const auto log = is_own_log ? logs.end() : logs.find(log_of(path));
       const auto file = log == logs.end() ? std::nullopt : find_file(path);
       if (!file || !file->is_regular) continue;
       Item& item = note(*file);
