@@ -182,20 +182,34 @@ def test_links_that_are_named_as_one_log_stay_joined(site: Site, tmp_path: Path)
     site.await_rows([1, 2, 3, 4])
 
 
-@pytest.mark.xfail(strict=True, reason="it is also another log, or a file that was made from this one")
-def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site) -> None:
+@pytest.mark.xfail(strict=True, reason="it is also another log, or a file made from this one", raises=AssertionError)
+@pytest.mark.parametrize("ending", [".bak", "_last"])
+def test_a_log_with_no_rows_is_copied_under_an_unusual_name(site: Site, ending: str) -> None:
     log, other = site.log("flows.csv"), Site(site.cluster, site.folder)
     site.command += [str(other.log("other.csv", [1]))]
     with site.following(log):
         other.await_rows([1])
         with site.between_two_looks():
             site.append(log, site.rows([1, 2]))
-            shutil.copy(log, f"{log}.bak")
+            shutil.copy(log, f"{log}{ending}")
             site.log(log.name, [3])
         eventually("the new log", lambda: 3 in (site.held() or ()))
         site.append(log, site.rows([4]))
         eventually("a later pass", lambda: 4 in (site.held() or ()))
     assert eventually("the cells", site.held) == Counter([1, 2, 3, 4])
+
+
+def test_a_backup_beside_a_followed_log_is_not_sent(site: Site) -> None:
+    log, old = site.log("flows.csv", [1]), site.log("flows.csv.1", [9])
+    with site.following(log):
+        site.await_rows([1])
+        with site.between_two_looks():
+            shutil.copy(old, f"{log}.bak")
+            site.append(log, site.rows([2]))
+        site.await_rows([1, 2])
+        site.append(log, site.rows([3]))
+        site.await_rows([1, 2, 3])
+    site.await_rows([1, 2, 3])
 
 
 def test_a_file_with_a_longer_name_is_not_sent_with_a_new_log(site: Site) -> None:

@@ -13,4 +13,4 @@
 
 **Still open.** Such a copy has the log's header and other rows, as those two files have. A follower of the folder sends it.
 
-**Test:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`, which is expected to fail. `test_a_file_with_a_longer_name_is_not_sent_with_a_new_log` guards against the failed fix.
+**Test:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`, which is expected to fail. `test_a_file_with_a_longer_name_is_not_sent_with_a_new_log` and `test_a_backup_beside_a_followed_log_is_not_sent` guard against the two failed fixes.
