@@ -1,5 +1,7 @@
 """`tidecp ingest --follow` stores each row once when the cluster is restored from a backup, or says that it cannot."""
 
+import json
+import os
 import signal
 import time
 from collections.abc import Iterator
@@ -69,3 +71,31 @@ def test_a_rerun_that_takes_the_lost_seqs_doubles_no_rows(site: Site) -> None:
             site.ingest(log)
             site.append(log, site.rows([9]))
         site.await_rows(range(1, 10))
+
+
+@pytest.mark.parametrize("is_sending", [False, True], ids=["idle", "sending"])
+@pytest.mark.parametrize("form", ["csv", "json"])
+def test_a_follower_of_a_pipe_stores_later_rows_and_fails(site: Site, form: str, is_sending: bool) -> None:
+    def rows(*ports: int) -> str:
+        flow = {"ts": 1767225600, "src": site.host, "dst": "::1"}
+        return site.rows(ports) if form == "csv" else "".join(json.dumps(flow | {"port": p}) + "\n" for p in ports)
+
+    os.mkfifo(pipe := site.folder / "flows.pipe")
+    with site.following(pipe, status=1), pipe.open("w", buffering=1) as writer:
+        writer.write((HEADER if form == "csv" else "") + rows(1, 2, 3))
+        site.await_rows([1, 2, 3])
+        back_up(site)
+        writer.write(rows(4, 5))
+        site.await_rows(range(1, 6))
+        time.sleep(PAUSE_SECONDS)
+        with restoring(site):
+            if is_sending:
+                writer.write(rows(6))
+                time.sleep(PAUSE_SECONDS)
+        if not is_sending:
+            writer.write(rows(6))
+        site.await_rows([1, 2, 3, 6])
+        kill(site.cluster.nodes, signal.SIGTERM)  # The gap must not end it at a later outage.
+        writer.write(rows(7, 8))
+        start(site.cluster.nodes)
+        site.await_rows([1, 2, 3, 6, 7, 8])

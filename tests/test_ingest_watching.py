@@ -288,7 +288,7 @@ def test_a_follower_of_a_pipe_of_parts_goes_on_after_a_restore(start_cluster: St
     site, pipe = Site(start_cluster(1), tmp_path), tmp_path / "flows.pipe"
     (node,) = site.cluster.nodes
     os.mkfifo(pipe)
-    with site.following(pipe), pipe.open("w", buffering=1) as writer:
+    with site.following(pipe, status=1), pipe.open("w", buffering=1) as writer:
         writer.write(HEADER + site.rows([1, 2, 3]))
         site.await_rows([1, 2, 3])
         kill([node], signal.SIGTERM)

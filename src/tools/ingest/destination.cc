@@ -79,7 +79,22 @@ class ToCluster final : public Destination {
 
   // The cluster may be restored from a backup between two attempts.
   uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    const auto after_failure = [&] { require_all_before(producer, seq); };
+    return send(producer, seq, entries, [&, ids = known_ids()] {
+      require_all_before(producer, seq);
+      if (seq > 0 && current_ids() != ids) {
+        throw Error(Code::kConflict, "the cluster may have been restored from a backup");
+      }
+    });
+  }
+
+  uint64_t put_despite_restore(const std::string& producer, uint64_t seq,
+                               const tensor::Entries& entries) override {
+    return send(producer, seq, entries, nullptr);
+  }
+
+ private:
+  uint64_t send(const std::string& producer, uint64_t seq, const tensor::Entries& entries,
+                const std::function<void()>& after_failure) {
     return client::Sender(cluster_, {.patience = patience_,
                                      .can_split = entries.size() >= kParts,
                                      .after_failure = after_failure})
@@ -87,7 +102,6 @@ class ToCluster final : public Destination {
         .outside_window;
   }
 
- private:
   // One attempt may take all the time that it is given, on a connection that has gone dead.
   boost::json::value get(std::string_view target) {
     const Time deadline = std::chrono::steady_clock::now() + patience_;

@@ -54,7 +54,12 @@ Upload::Upload(Input& input, Log& log, const Options& options, const Settings& s
 // An id that is too old to compare is taken all the same, and the receipts say by what.
 bool Upload::step(bool complete) {
   try {
-    return advance(complete);
+    const bool has_more = advance(complete);
+    if (has_lost_rows_.exchange(false)) {
+      log_.add_fault(
+          "the cluster was restored, and lacks earlier rows that a pipe cannot give again");
+    }
+    return has_more;
   } catch (const Error& error) {
     flights_.clear();  // It waits for them.
     const bool is_taken = error.code() == Code::kConflict || error.code() == Code::kGone;
@@ -150,7 +155,8 @@ void Upload::send(std::launch launch) {
 // A batch that is too large for the cluster goes in parts, which take a seq each.
 void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch) {
   const auto put_whole = [&] {
-    outside_window_ += destination_.put(producer, seq, batch);
+    outside_window_ += input_.is_pipe() ? put_from_pipe(producer, seq, batch)
+                                        : destination_.put(producer, seq, batch);
     sent_ += batch.size();
     ++seq;
   };
@@ -166,9 +172,29 @@ void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entri
   } catch (const Error& error) {
     if (error.code() != Code::kConflict || seq != first) throw;
     // An attempt that got no answer may have been admitted since, and a pipe cannot be read again.
-    destination_.require_all_before(producer, seq);
+    if (!input_.is_pipe()) destination_.require_all_before(producer, seq);
     put_whole();
   }
+}
+
+// A pipe goes on after a restore with its next seq. The gap keeps a later run of the same log from
+// counting the rows behind it twice.
+uint64_t Upload::put_from_pipe(const std::string& producer, uint64_t seq,
+                               const tensor::Entries& batch) {
+  try {
+    return destination_.put(producer, seq, batch);
+  } catch (const Error& error) {
+    if (error.code() != Code::kConflict) throw;
+  }
+  check_pipe(producer, seq);
+  return destination_.put_despite_restore(producer, seq, batch);
+}
+
+void Upload::check_pipe(const std::string& producer, uint64_t next) try {
+  destination_.require_all_before(producer, next);
+} catch (const Error& error) {
+  if (error.code() != Code::kConflict) throw;
+  has_lost_rows_ = true;
 }
 
 void Upload::see(const std::string& producer, uint64_t next) {
@@ -186,14 +212,11 @@ void Upload::see(const std::string& producer, uint64_t next) {
 // show one in a cluster without ids, and asking for them waits until the cluster has resumed.
 void Upload::require_earlier_batches() {
   see(producer_, next_seq_);
-  for (const auto& [producer, next] : std::deque(seen_)) {
-    try {
+  for (const auto& [producer, next] : seen_) {
+    if (input_.is_pipe() && (has_forgotten_ || producer != producer_)) {
+      check_pipe(producer, next);
+    } else {
       destination_.require_all_before(producer, next);
-    } catch (const Error& error) {
-      if (error.code() != Code::kConflict || !input_.is_pipe() || producer == producer_) throw;
-      note_(
-          "error: the cluster was restored, and lacks earlier rows that a pipe cannot give again");
-      std::erase_if(seen_, [&](const Seen& it) { return it.producer == producer; });
     }
   }
   if (!input_.is_pipe() && destination_.current_ids() != ids_) {
@@ -230,7 +253,9 @@ void Upload::await_oldest() {
   if (flight.producer == producer_) next_seq_ = std::max(next_seq_, next);
   see(flight.producer, next);
   conflicts_ = 0;
-  if (lone_entries_ == 0) input_.forget();
+  if (lone_entries_ > 0) return;
+  input_.forget();
+  has_forgotten_ = true;
 }
 
 void Upload::start() {

@@ -66,6 +66,8 @@ class Upload {
   size_t share() const;
   void send(std::launch launch = std::launch::async);
   void put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch);
+  uint64_t put_from_pipe(const std::string& producer, uint64_t seq, const tensor::Entries& batch);
+  void check_pipe(const std::string& producer, uint64_t next);
   void see(const std::string& producer, uint64_t next);
   void require_earlier_batches();
   void flush();
@@ -106,6 +108,8 @@ class Upload {
   std::atomic<uint64_t> outside_window_ = 0;
   uint64_t sent_before_start_ = 0;
   size_t conflicts_ = 0;
+  bool has_forgotten_ = false;               // A pipe cannot go back from then on.
+  std::atomic<bool> has_lost_rows_ = false;  // Of a pipe, by a restore.
   std::atomic<size_t> unlanded_ = 0;
   std::deque<Flight> flights_;
 };
