@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import random
 import signal
 import subprocess
 import time
@@ -160,6 +161,31 @@ def test_a_version_made_beside_only_a_small_member_is_not_lost_once_all_are_up(m
     kill([holder])
     for url in retained:
         assert machines.transport.get(f"{url}/factors/port").status == 200
+
+
+def test_a_small_replacement_is_not_sent_the_rows_of_a_large_one(machines: Machines) -> None:
+    """Versions of which the old machine held rows are still readable when the new one joins."""
+    nodes = machines.peers(3, "--memory-limit-mb", 4000)
+    for node in nodes:
+        node.set_flag("--rank", 64)
+    start(nodes)
+    tidecp("init", "--url", nodes[0].url)
+    machines.await_up(nodes)
+    pick = random.Random(1).randrange  # Flows with no pattern give dense rows.
+    sources = [f"10.{i >> 16}.{i >> 8 & 255}.{i & 255}" for i in range(330_000)]
+    flows = "".join(f"{source},11.0.0.{pick(12)},{pick(12)},{FIRST_HOUR},1\n" for source in sources * 2)
+    url, body = f"{nodes[0].url}/v1/batches/all/0", f"{HEADER}\n{flows}"
+    eventually("a 200", lambda: machines.transport.request("PUT", url, body).status == 200)
+    machines.publish(nodes[0], "with")
+    old = nodes.pop()
+    (replaced,) = (entry["id"] for entry in machines.describe(old)["nodes"] if entry["url"] == old.url)
+    kill([old])
+    machines.publish(nodes[0], "without")
+    nodes.append(small := machines.joiner(nodes, "--memory-limit-mb", SMALL_MB, "--replace", replaced))
+    small.set_flag("--rank", 64)
+    small.start()
+    machines.await_up(nodes)
+    assert peak_bytes(small) < 56 * MIB  # It takes about 35 MB, and 77 with the rows.
 
 
 def test_a_full_cluster_publishes_after_losing_two_of_five(start_cluster: StartCluster) -> None:

@@ -7,6 +7,14 @@ namespace {
 
 constexpr Duration kPeriod = 250ms;
 
+// Whether a member is too small for rows. Of one with no tiles, the attempt after its boot tells.
+bool may_lack_room(const ledger::State& state, NodeId node) {
+  const ledger::Member* member = state.roster.find(node);
+  return member == nullptr || state.later.spared.contains(node) ||
+         (state.roster.protocol() >= kLevel5 && member->booted_at > state.attempt &&
+          state.tiles_of(node) == 0);
+}
+
 }  // namespace
 
 void Copies::start() {
@@ -26,6 +34,8 @@ std::vector<Copies::Debt> Copies::debts() const {
     const NodeId other =
         share.owner == self ? published.location().backup_of(self).value_or(self) : share.owner;
     if (published.attempt != share.attempt || other == self || !state.is_staying(other)) continue;
+    // It is never repaid, so only a version that is about to expire may be waited for.
+    if (state.later.spared.contains(other) && version->second.pins > 0) continue;
     const ledger::Member& member = *state.roster.find(other);
     const auto repaid = repaid_.find(share);
     const bool has_it = member.booted_at < share.attempt ||
@@ -48,6 +58,7 @@ void Copies::repay() {
   fragments::NodeSet failed;
   for (const Debt& debt : debts()) {
     if (failed.contains(debt.to) || !site_.holder.holds(debt.share)) continue;
+    if (may_lack_room(site_.ledger.state(), debt.to)) continue;
     try {
       site_.holder.copy_again(debt.share, debt.to, last_of_owner[debt.share.owner]);
       repaid_[debt.share] = debt.boot;

@@ -6,7 +6,8 @@ namespace tidecp::node {
 
 // A version's rows are on two nodes, and a node that restarts loses its copies. This sends them
 // back from the other holder, so that readable versions outlast one restart after another. The
-// Keeper sees to those that are pinned. Use it under the node's lock. It lives as long as the node,
+// Keeper sees to those that are pinned. A spared node is sent none, and stays a creditor until they
+// expire. Use it under the node's lock. It lives as long as the node,
 // and borrows the site.
 class Copies {
  public:
