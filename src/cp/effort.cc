@@ -369,7 +369,8 @@ class Improver {
 bool Effort::small() const { return sweeps >= kPolicy.small_sweeps; }
 
 Effort effort_for(Settings settings, const Summary& summary, double pieces, uint64_t seed) {
-  const bool known = summary.accounts.trusted() && summary.energy > 0;
+  const bool known = summary.accounts.trusted() && summary.energy > 0 &&
+                     (settings.mixed || !is_inherited(summary));
   const double growth = known ? std::min(unswept(summary.accounts) / summary.energy, 1.0) : 1;
   const double rank = settings.rank;
   const double one_sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;

@@ -96,7 +96,9 @@ void reopen_books(Summary& summary) {
   const double cycle = std::exp2(std::ceil(std::log2(summary.energy)) + 1);
   const double changed = std::fmod(accounts.now.changed, cycle);
   accounts.now = {.changed = std::isfinite(changed) ? changed : 0, .doubts = accounts.now.doubts};
+  const uint64_t searched = accounts.swept.doubts & Accounts::kSearched;
   accounts.checked = accounts.swept = accounts.now;
+  accounts.swept.doubts |= searched;
   accounts.owed = 0;
 }
 

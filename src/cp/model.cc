@@ -40,6 +40,11 @@ Model distrust(Model model, ComponentId least_new_id) {
   return model;
 }
 
+bool is_inherited(const Summary& summary) {
+  return (summary.accounts.swept.doubts & Accounts::kSearched) == 0 &&
+         std::ranges::any_of(summary.ids, [](ComponentId id) { return id != kNoComponent; });
+}
+
 double residual_estimate(const Summary& summary) {
   const size_t rank = summary.ids.size();
   double model_energy = 0;

@@ -46,13 +46,16 @@ struct Accounts {
     uint64_t doubts = 0;     // Calls of distrust().
   };
 
+  // A bit of `swept.doubts`, since the format has no room for a field. See is_inherited().
+  static constexpr uint64_t kSearched = uint64_t{1} << 48;
+
   Totals now;
   Totals checked;          // At the last refresh.
   Totals swept;            // At the last refresh that read all cells.
   double owed = 0;         // What a refit could gain at the last refresh.
   double sweep_after = 0;  // The change after which all cells are due to be read again.
 
-  bool trusted() const { return now.doubts == swept.doubts; }
+  bool trusted() const { return now.doubts == (swept.doubts & ~kSearched); }
 };
 
 // All of a model but its rows. The same bits on every member, and wire-encodable.
@@ -113,6 +116,10 @@ void expect_shape(const Summary& summary, Settings settings);
 // closes the gate. The next refresh recomputes the summary from the cells, keeps exactly the rows
 // that they name, and gives new components ids of `least_new_id` or more.
 Model distrust(Model model, ComponentId least_new_id = 0);
+
+// Whether the model has yet to get this release's search of all its cells as new ones. That of
+// release 0.4.0 missed some patterns.
+bool is_inherited(const Summary& summary);
 
 struct Component {
   ComponentId id = kNoComponent;  // An unused column has none, and zeros for weight and scales.

@@ -141,6 +141,10 @@ Model succeed(const Summary& previous, std::span<const PackedRows> start, const 
     rows = layout.written(rows, mode, all);
     factors.grams[mode] = mix[mode].transpose() * factors.grams[mode] * mix[mode];
   }
+  Accounts accounts = previous.accounts;
+  // The search of a distrusted model may take only what was lost or added for new.
+  if (!als.mixed() && (accounts.trusted() || !is_inherited(previous)))
+    accounts.swept.doubts |= Accounts::kSearched;
   return {{.grams = flattened(factors.grams),
            .scales = empty_model({layout.modes(), int(factors.width())}).summary.scales,
            .ids = std::move(plan.ids),
@@ -150,7 +154,7 @@ Model succeed(const Summary& previous, std::span<const PackedRows> start, const 
            .nonzeros = als.nonzeros(),
            .exact = true,
            .usual_bin = std::move(usual_bin),
-           .accounts = previous.accounts},
+           .accounts = accounts},
           std::move(rows),
           nullptr,
           nullptr,

@@ -67,8 +67,11 @@ bool RefreshSchedule::is_owed(const cp::Summary& summary) const {
                                                kLongestWaitInPauses * pause;
   const bool awaited = attempt_.state().refusing.ends_with(ledger::kAwaitsRefresh) &&
                        finished_at_ < now - std::max(kLeastRestBeforeMeasuring, took_);
+  // This needs no pause in the stream, only the time in which a lack of room is reported.
+  const bool inherited =
+      cp::is_inherited(summary) && !is_backlogged() && to_seconds(now - *published_at_) > pause;
   // A worker of release 0.4.0 cannot be told to make the refresh a full one.
-  return (summary.exact ? stopped && awaited : stopped || overdue) &&
+  return (inherited || (summary.exact ? stopped && awaited : stopped || overdue)) &&
          attempt_.state().roster.protocol() >= kLevel5;
 }
 

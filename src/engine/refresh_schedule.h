@@ -18,8 +18,8 @@ class RefreshSchedule {
 
   // Whether the stream has stopped or only trickles, and has left a model that only rounds have
   // brought up to date. One full refresh then does all that was put off for more cells to come.
-  // One is also owed to a node that refuses batches until it has measured what one takes. None is
-  // while a node may lack the memory for it.
+  // One is also owed to a node that refuses batches until it has measured what one takes, and to a
+  // model that release 0.4.0 fitted. None is while a node may lack the memory for it.
   bool is_owed(const cp::Summary& summary) const;
 
   // Whether a round of this many entries will leave the gate closed, and more should be admitted
