@@ -52,9 +52,9 @@ refresh, which starts the books afresh.
 The bound is far too high for noise, and only a search can tell. A probe now reads all changes since the last look. Taken
 one at a time, the thin slices of a dense block each pass for noise.
 
-The best pattern in a sum of two tensors has at most the sum of their best patterns' norms. So the k-th rival of the last
+The best pattern in a sum of two tensors has at most the sum of their best patterns' norms. So the best rival of the last
 look and the probe's k-th find are added by their norms, and set against the k-th weakest component. The first gate had
-rejected that rule, since it added the norms of many probes. With two terms, probes cleared about 2% of growth on the
+rejected that rule, since it added the norms of many probes. With two terms, and [the k-th rival in place of the best](bugs/late_flows_of_many_patterns_pass_the_probe.md), probes cleared about 2% of growth on the
 standard stream at 20M cells before a look was needed.
 
 Finds are [only a sample](bugs/small_scans_pass_the_probe.md), so each component is also set against the best of them.

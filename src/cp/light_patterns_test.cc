@@ -114,6 +114,44 @@ TEST(LightPatterns, AreOwedForEveryWeakComponentIfOneIsSeen) {
   EXPECT_GE(owed(summary, watch, {.energies = {100, 1, 1}}), 30 * 90);
 }
 
+// Each fleet has a rank-1 block of 432 cells, of which 40% come late. Until then a scan is
+// stronger.
+TEST(LightPatterns, DoNotPassAProbeIfLateFlowsCompleteThem) {
+  constexpr uint64_t kFleets = 26;
+  constexpr size_t kStrays = 270'000;
+  tensor::Entries usual(4);
+  tensor::Entries late(4);
+  for (uint64_t hour = 0; hour < 24; ++hour) {
+    usual.append(noise(kStrays / 24, hour, 100'000, hour));
+    for (uint64_t service = 0; service < 6; ++service) {
+      const uint64_t first = 1'000'000 + 1000 * service;
+      for (uint64_t cell = 0; cell < 5 * (750 / (service + 1)); ++cell)
+        usual.append({key(first + cell / 5), key(first + cell % 5), key(443), key(hour)}, 1);
+    }
+    for (uint64_t host = 0; host < 18 * kFleets; ++host) {
+      const uint64_t fleet = host / 18;
+      (mix(24 * host + hour) % 5 < 2 ? late : usual)
+          .append({key(2'000'000 + host), key(2'000'000 + fleet), key(10'000 + fleet), key(hour)},
+                  1);
+    }
+  }
+  for (uint64_t cell = 0; cell < 200 * kFleets; ++cell) {
+    const uint64_t scan = cell / 200;
+    usual.append({key(3'000'000 + scan), key(3'000'000 + cell), key(20'000 + scan), key(23)}, 1);
+  }
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    study::Replay replay({.settings = {.rank = 32},
+                          .values = tensor::Values::kBinary,
+                          .members = seed == 1 ? 3U : 1U,
+                          .seed = seed});
+    replay.ingest(usual);
+    replay.ingest(late);
+    EXPECT_GE(replay.exact_fit(),
+              kPromisedRatio * fit(kStrays + 200 * kFleets, replay.summary().energy))
+        << seed;
+  }
+}
+
 // Each stray pair lasts 12 hours, so its fiber is longer than any of a group's.
 void expect_promise_for_groups(size_t strays, uint64_t side, size_t members) {
   constexpr uint64_t kLasts = 12;

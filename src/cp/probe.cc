@@ -71,11 +71,12 @@ double owed(const Summary& summary, const Watch& watch, const Suspects& suspects
   const std::vector<double> weakest = losses(unflattened(summary.grams, summary.ids.size()));
   const Accounts::Totals& before = watch.base.summary.accounts.now;
   const Accounts::Totals& now = summary.accounts.now;
+  // The rivals are a sample too, so any suspect may belong to one that is as strong as the best.
+  const double rival = at_place(watch.rivals, 0);
   double before_changes = 0;
   double total = 0;
   for (size_t k = 0; k < weakest.size(); ++k) {
     // A suspect may fill the holes of a rival. Then their norms add up, and not their energies.
-    const double rival = at_place(watch.rivals, k);
     const double norm = std::sqrt(rival) + std::sqrt(at_place(suspects.energies, k));
     total += std::max(norm * norm - rival - gap(rival, weakest[k]),
                       lead_of_unseen(suspects.energies, weakest[k]));

@@ -290,6 +290,8 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   std::vector<double> rivals = search.rivals();
   const double weakest = losses(incumbent.grams).front();
   for (double& rival : rivals) rival = std::min(rival, weakest);
+  if (const double best = search.best_find_below(weakest); rivals.empty() || best > rivals[0])
+    rivals.insert(rivals.begin(), best);
   if (context.team.is_root()) {
     spdlog::debug("a full refresh took {} sweeps, and gained {:.2g} of the energy", als.sweeps(),
                   gain / als.energy());

@@ -409,7 +409,16 @@ Scouts Search::scout(const Shards& explained, int passes) {
   Scouts scouts =
       send_scouts(scouted(), explained, seeds, passes, als_.mean_energy(), weights(), party.broad);
   rivals_ = scouts.energies();
+  if (!regrowing_) all_finds_.insert(all_finds_.end(), rivals_.begin(), rivals_.end());
   return scouts;
+}
+
+double Search::best_find_below(double energy) const {
+  double best = 0;
+  for (const double find : all_finds_) {
+    if (find < energy) best = std::max(best, find);
+  }
+  return best;
 }
 
 Factors Search::narrowed(Factors wide) {

@@ -86,6 +86,10 @@ class Search {
   // The energies of what the last scouts found, strongest first.
   const std::vector<double>& rivals() const { return rivals_; }
 
+  // The strongest find of any contest that had less than this energy, or 0. The last scouts avoid
+  // the hosts that earlier ones tried, and so may see none of what those left out.
+  double best_find_below(double energy) const;
+
   // Of the last finds that may rival the incumbent. An escape's are not among them.
   const std::vector<Holes>& holes() const { return holes_; }
 
@@ -121,6 +125,7 @@ class Search {
   std::vector<Seed> tried_;
   std::optional<double> doubt_;  // Of the incumbent's `inner`, once it has one.
   std::vector<double> rivals_;
+  std::vector<double> all_finds_;  // Their energies. An escape's are not among them.
   std::vector<Holes> holes_;
   bool regrowing_ = false;
   bool fine_ = false;  // During such a contest.
