@@ -1,9 +1,10 @@
-# tidecp_folder(NAME USES targets... [TEST_USES targets...])
+# tidecp_folder(NAME USES targets... [TEST_USES targets...] [TEST_SHARDS count])
 #
 # Builds the folder's sources as the library NAME, its *_test.cc files as the program NAME_test,
-# and each *_main.cc as a program named after the file.
+# and each *_main.cc as a program named after the file. With TEST_SHARDS, ctest runs the tests
+# in that many parts, side by side.
 function(tidecp_folder name)
-  cmake_parse_arguments(arg "" "" "USES;TEST_USES" ${ARGN})
+  cmake_parse_arguments(arg "" "TEST_SHARDS" "USES;TEST_USES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
   file(GLOB mains CONFIGURE_DEPENDS *_main.cc)
@@ -21,7 +22,16 @@ function(tidecp_folder name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE ${name} ${arg_TEST_USES} GTest::gmock
                                                GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(arg_TEST_SHARDS)
+      math(EXPR last "${arg_TEST_SHARDS} - 1")
+      foreach(shard RANGE ${last})
+        add_test(NAME ${name}.${shard} COMMAND ${name}_test)
+        set_property(TEST ${name}.${shard} PROPERTY ENVIRONMENT GTEST_SHARD_INDEX=${shard}
+                                                    GTEST_TOTAL_SHARDS=${arg_TEST_SHARDS})
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
 
   foreach(main IN LISTS mains)

@@ -1,1 +1,1 @@
-tidecp_folder(simulation USES node sim)
+tidecp_folder(simulation USES node sim TEST_SHARDS 8)
