@@ -14,7 +14,7 @@ from promises.record import Json
 from trial import TIDECP, run
 
 HEADER = "src,dst,port,ts,count\n"
-HOSTS = (f"192.0.2.{number}" for number in itertools.count(2))
+HOSTS = itertools.cycle(f"192.0.2.{number}" for number in range(2, 256))  # More than share one cluster.
 
 
 class Site:

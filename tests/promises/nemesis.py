@@ -22,7 +22,7 @@ T = TypeVar("T")
 
 PATIENCE = 120  # Seconds. It only tells a stuck cluster from a slow machine.
 # Below the ephemeral range, so no outgoing connection takes a stopped node's port.
-PORTS = range(29000, 30000, 40)
+PORTS = range(29000, 32000, 40)
 LARGE_CLUSTER_PORTS = range(24000, 29000, 1000)
 ASKED_AT_ONCE = 10  # In a cluster of hundreds, each node takes a second to answer.
 SPARE_PORTS = 16  # At least, for nodes that join.
@@ -42,9 +42,12 @@ def reserve_ports(blocks: range) -> socket.socket:
     """Holding a block's first port keeps the whole block from other tests."""
     for first in random.sample(blocks, len(blocks)) if blocks is PORTS else blocks:
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            # This comes first, since a node cannot start while its port is being tried.
+            reservation = held.enter_context(socket.create_server(("127.0.0.1", first)))
             for port in range(first + 1, first + blocks.step):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return socket.create_server(("127.0.0.1", first))
+                socket.create_server(("127.0.0.1", port)).close()
+            held.pop_all()
+            return reservation
     raise OSError(f"no block of ports is free in {blocks}")
 
 
