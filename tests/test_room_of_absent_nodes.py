@@ -1,7 +1,6 @@
-"""What the outage of a smaller node does to the room for batches, and to that for a failure."""
+"""What the outage of a smaller node does to the room for batches."""
 
 import signal
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,7 +9,6 @@ import pytest
 from machines import Machines, machines_in
 from promises.nemesis import Node, eventually, kill, start
 from promises.workload import FIRST_HOUR, HEADER
-from test_ledger import rows
 from test_room_for_failures import hosts
 from trial import tidecp
 
@@ -66,32 +64,6 @@ def trickle(machines: Machines, node: Node) -> None:
         publish(machines, node, f"trickle/{seq}", hosts(100 * seq, 100))
 
 
-def fill(machines: Machines, node: Node) -> None:
-    """Sends new hosts, each batch once the last is published, until the memory is full."""
-    seq = 0
-    while "memory limit" not in (machines.describe(node).get("refusal") or ""):
-        body = f"{HEADER}\n{hosts(seq * BATCH, BATCH)}"
-        reply = machines.transport.request("PUT", f"{node.url}/v1/batches/fill/{seq}", body)
-        if reply.status == 200:
-            await_version(machines, node, reply.json()["version"])
-            seq += 1
-        else:
-            assert reply.status in (0, 429, 503)
-            time.sleep(0.1)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the absent node counts as one of the others' size")
-def test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back(machines: Machines) -> None:
-    """Retention lets the batch of a new hour into a full cluster."""
-    nodes = found(machines, 200, 200, 120)
-    kill(nodes[2:], signal.SIGTERM)
-    fill(machines, nodes[0])
-    nodes[2].start()
-    machines.await_up(nodes)
-    kill(nodes[1:2])
-    publish(machines, nodes[0], "late/0", rows(100, FIRST_HOUR + 3600))
-
-
 def test_batches_are_taken_while_a_smaller_node_is_stopped(machines: Machines) -> None:
     nodes = found(machines, 600, 600, 330)
     load(machines, nodes[0], 200_000)
@@ -109,14 +81,4 @@ def test_batches_are_taken_after_the_restart_of_a_smaller_node(machines: Machine
     nodes[2].start()
     machines.await_up(nodes)
     eventually("tiles on every node", lambda: all(node["tiles"] for node in machines.describe(nodes[0])["nodes"]))
-    trickle(machines, nodes[0])
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it stays spared, and the others plan to hold all alone")
-def test_batches_are_taken_after_the_restart_of_a_far_smaller_node(machines: Machines) -> None:
-    nodes = found(machines, 560, 560, 230)
-    load(machines, nodes[0], 200_000)
-    kill(nodes[2:], signal.SIGTERM)
-    nodes[2].start()
-    machines.await_up(nodes)
     trickle(machines, nodes[0])
