@@ -19,5 +19,5 @@ A removal still counts an absent node by its own limit, if the leader has had a 
 **Rejected:** To spare every smaller node while it is away would halve the room of three nodes that differ by a tenth, and refuse batches in each of its restarts.
 To keep its limit as the smallest would never end the filling, since only that node can say that it is full.
 
-**Test:** `test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back` in `tests/test_room_of_absent_nodes.py`, which is expected to fail,
+**Test:** `test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back` in `tests/test_known_issues.py`, which is expected to fail,
 and `AMidSizedOwnerBoundsTheRoomWhileItIsAway` in `src/cluster/leader/capacity_test.cc`, which is disabled.

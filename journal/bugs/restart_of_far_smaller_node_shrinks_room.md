@@ -12,4 +12,8 @@ though a failure would not add to it.
 **Open.** No fix was built. To stop sparing would bring back a batch that is acknowledged and never published, which is worse.
 To leave the root's rise out of the reserve needs what [k21](k21_three_small_nodes_refuse_for_good.md) lacks: a way to tell the fixed part of a rise from the rest.
 
-**Test:** `test_batches_are_taken_after_the_restart_of_a_far_smaller_node` in `tests/test_room_of_absent_nodes.py`, which is expected to fail.
+**Test:** `test_batches_are_taken_after_the_restart_of_a_far_smaller_node` in `tests/test_known_issues.py`, which is expected to fail.
+
+At the limits above it passed now and then, and so failed CI. The root's rise in one early refresh, which it learns from samples of its resident memory, was 113 to 152 MB in 12 runs.
+From 122 MB up it planned with 534 to 602 MB after the restart, and refused for good. At 113 MB, twice, it planned with about the 523 MB at which a refusal begins, and took batches between refusals.
+With limits of 460, 460 and 235 MB the refusal lasted in 9 of 9 runs, and 2 of 2 runs with no restart passed. It still rests on measured memory, so a pass is no error.
