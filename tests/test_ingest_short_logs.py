@@ -144,6 +144,38 @@ def test_a_log_ends_in_the_cells_of_one_that_was_rotated_before_it(site: Site) -
         site.await_rows(ABOVE, [1, 2, 3] * 2)
 
 
+def write_with_times(site: Site, minute: int, name: str, *flows: tuple[int, int]) -> None:
+    """A flow is a port and a second, all in one time bin."""
+    rows = (site.rows([port]).replace("1767225600", str(1767225600 + second)) for port, second in flows)
+    os.utime(site.write(name, HEADER + "".join(rows)), (1e9 + 60 * minute,) * 2)
+
+
+@pytest.mark.parametrize("names", [ROTATIONS[2], ("a.csv", "b.csv")], ids=str)
+@pytest.mark.parametrize("seconds", [(0, 1), (1, 0), (1, 2)], ids=str)
+@pytest.mark.parametrize("below", [[20], []], ids=["inside", "at the end"])
+def test_a_log_has_the_cells_of_a_short_one_at_other_times(
+    site: Site, names: tuple[str, str], seconds: tuple[int, int], below: list[int]
+) -> None:
+    write_with_times(site, 0, names[0], (1, 0), (1, seconds[0]))
+    write_with_times(site, 1, names[1], (10, 0), (1, 0), (1, seconds[1]), *((port, 9) for port in below))
+    for _ in range(2):
+        assert site.ingest(site.folder) == ""
+        site.await_rows([10], [1] * 4, below)
+
+
+def test_a_joined_part_has_the_cells_of_a_short_log_at_other_times(site: Site) -> None:
+    part = (1, 0), (2, 1)
+    write_with_times(site, 0, "a.csv", *part)
+    site.ingest(site.folder)
+    write_with_times(site, 1, "b.csv", (1, 0), (2, 0))
+    write_with_times(site, 2, "all.csv", (10, 0), *part)
+    write_with_times(site, 3, "more.csv", (11, 0), *part)
+    site.ingest(site.folder)
+    held = eventually("a version", site.held)
+    assert held[10] == held[11] == 1
+    assert held[2] in (1, 2), "a.csv and b.csv have one each, and the joins add none"
+
+
 @pytest.mark.parametrize("order", [(0, 1, 2), (1, 2, 0, 1)], ids=["first", "amid"])
 def test_a_join_has_a_log_of_one_row_that_another_begins_with(site: Site, order: tuple[int, ...]) -> None:
     logs = [1], [4, 5, 6], [1, 2, 3]
@@ -185,3 +217,20 @@ def test_a_log_that_was_taken_for_a_join_is_sent_again(site: Site) -> None:
     for log in [*logs, logs[1]]:
         run(*site.command, log)
     assert eventually("a version", site.held)[20] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a receipt has no seconds, and a log's start is judged by receipts alone")
+def test_a_log_begins_with_the_cells_of_a_short_one_at_other_times(site: Site) -> None:
+    write_with_times(site, 0, "a.csv", (1, 0), (2, 0))
+    write_with_times(site, 1, "b.csv", (1, 0), (2, 1), (3, 1))
+    done = run(*site.command, site.folder)
+    assert done.returncode == 1 or eventually("a version", site.held)[2] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="only the short log's file has its seconds")
+def test_a_log_ends_with_the_cells_of_a_short_one_that_is_not_at_hand_at_other_times(site: Site) -> None:
+    write_with_times(site, 0, "a.csv", (1, 0), (2, 0))
+    write_with_times(site, 1, "b.csv", (10, 0), (1, 0), (2, 1))
+    site.ingest(site.folder / "a.csv")
+    done = run(*site.command, site.folder / "b.csv")
+    assert done.returncode == 1 or eventually("a version", site.held)[2] == 2

@@ -50,4 +50,4 @@ Rows that follow a supposed join go on the short log's chain. If later logs chan
 That is the one folder above. Where 0.4.0 had sent the folders, which took more for joins, a rerun stored rows twice in 16 before and in 4 after.
 To find those rows, a rerun would have to trust matches that are more often chance. That was not tried.
 
-**Test:** `tests/test_ingest_short_logs.py`. Its last two, and `test_a_short_log_equals_the_start_of_another` in `tests/test_ingest_chance.py`, are expected to fail.
+**Test:** `tests/test_ingest_short_logs.py`. Its `test_a_log_ends_with_all_of_one_that_was_written_earlier` and `test_a_log_that_was_taken_for_a_join_is_sent_again`, and `test_a_short_log_equals_the_start_of_another` in `tests/test_ingest_chance.py`, are expected to fail.

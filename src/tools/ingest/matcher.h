@@ -104,6 +104,7 @@ class Matcher {
   // In matcher_chance.cc.
   void drop_trial();
   bool try_own_rival(size_t from);
+  bool has_other_times() const;
   bool trial_goes_on_otherwise(bool complete);
   const ShortLog* short_log_of_trial() const;
   bool follows_own_rows() const;

@@ -96,11 +96,32 @@ bool Matcher::try_own_rival(size_t from) {
   return true;
 }
 
+// A receipt has a flow's time bin, but not its second. Returns whether the compared entries have
+// the cells that files at hand begin with, and the times of none of those.
+bool Matcher::has_other_times() const {
+  const auto ours = held_ | std::views::take(cursor_);
+  bool is_at_hand = false;
+  const auto agrees = [&](const std::vector<Entry>& file) {
+    if (file.size() < cursor_ || digest_of(file, cursor_) != digest_of(ours, cursor_)) return false;
+    is_at_hand = true;
+    return std::ranges::is_permutation(ours, file | std::views::take(cursor_), {}, &Entry::seconds,
+                                       &Entry::seconds);
+  };
+  const auto [first, last] = starts_.openings.equal_range(held_.front().name);
+  const auto [first_short, last_short] = starts_.shorts.equal_range(held_.front().name);
+  return std::none_of(first, last, [&](auto& it) { return agrees(it.second); }) &&
+         std::none_of(first_short, last_short,
+                      [&](auto& it) { return agrees(it.second.entries); }) &&
+         is_at_hand;
+}
+
 // All the trial's receipts match. But a few flows of one second stand for a whole log only if it
 // has no more. Returns whether it is of the same rotation, and came later or follows rows that no
-// other log has, or whether its file has others than follow here.
+// other log has, or whether its file has other times, or other flows than follow here.
 bool Matcher::trial_goes_on_otherwise(bool complete) {
-  if (trial_->matched >= Pieces::kOpeningEntries || !is_of_one_second(cursor_)) return false;
+  if (trial_->matched >= Pieces::kOpeningEntries) return false;
+  if (has_other_times()) return true;
+  if (!is_of_one_second(cursor_)) return false;
   const uint64_t digest = digest_of(held_, cursor_);
   if (log_.precedes(held_.front().name + digest)) return true;
   // A short file is taken for new in some joins. That is no sign that the parts below it are new.
