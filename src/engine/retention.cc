@@ -143,6 +143,8 @@ std::optional<WindowCheck> WindowSchedule::take_check() {
     return std::nullopt;
   }
   if (state.latest() == nullptr || now < next_) return std::nullopt;
+  // Expiry takes a full refresh.
+  if (state.refusing.ends_with(ledger::kLacksRoomToRefresh)) return std::nullopt;
 
   WindowCheck check{.bins = state.retained_bins, .full = full};
   const Duration bin_time = std::chrono::seconds(attempt_.settings.schema.bin_seconds());
