@@ -3,7 +3,7 @@
 import os
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import count, islice
 from pathlib import Path
@@ -15,7 +15,7 @@ from machines import Machines, address, flag, machines_in, reboot, said
 from promises.cap import MIB, peak_bytes
 from promises.client import Client
 from promises.nemesis import Node, eventually, kill, start
-from promises.workload import HEADER, Workload
+from promises.workload import FIRST_HOUR, HEADER, Workload
 from test_room_for_failures import hosts
 from trial import TIDECP, publish, tidecp
 
@@ -30,8 +30,8 @@ def machines(tmp_path: Path) -> Iterator[Machines]:
         yield made
 
 
-def found(machines: Machines, programs: list[Path], rank: int = 4) -> list[Node]:
-    nodes = machines.peers(len(programs))
+def found(machines: Machines, programs: list[Path], rank: int = 4, flags: Sequence[object] = ()) -> list[Node]:
+    nodes = machines.peers(len(programs), *flags)
     for node, program in zip(nodes, programs, strict=True):
         node.argv[0] = str(program)
         node.set_flag("--rank", rank)
@@ -253,3 +253,77 @@ def test_so_does_a_refresh_that_the_first_version_after_an_upgrade_needs(machine
     with suppress(TimeoutError):
         eventually("a version or a peak", has_decided)
     assert max(map(peak_bytes, nodes)) < LOW_MB * MIB
+
+
+def stop_for_upgrade(node: Node, limit_mb: int) -> None:
+    kill([node], signal.SIGTERM)
+    (node.folder / "memory").unlink(missing_ok=True)  # Release 0.4.0 wrote none.
+    node.argv[0] = str(TIDECP)
+    node.set_flag("--memory-limit-mb", limit_mb)
+
+
+def test_tiles_that_a_node_held_for_its_peers_do_not_hold_back_that_refresh(machines: Machines) -> None:
+    """The limit has room to refresh a third of these hosts, but not the two thirds that the first node has seen."""
+    flows, limit_mb = 500_000, 520
+    nodes = found(machines, [PREVIOUS] * 3)
+    publish(Client([nodes[0].url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, flows)}"])
+
+    def figures(name: str, of: list[Node]) -> list[int]:
+        urls = {node.url for node in of}
+        return [entry.get(name) or 0 for entry in machines.describe(of[0])["nodes"] if entry["url"] in urls]
+
+    def await_all_cells(holders: list[Node]) -> None:
+        def are_even() -> bool:
+            shares = figures("nonzeros", holders)
+            return sum(shares) == flows and min(shares) > 0.75 * flows / len(holders)
+
+        eventually(f"{holders} to share all cells", are_even)
+
+    for node in nodes:
+        await_all_cells(nodes)
+        stop_for_upgrade(node, limit_mb)
+        await_all_cells([other for other in nodes if other is not node])
+        node.start()
+        machines.await_up(nodes)
+    eventually("a refresh", lambda: any(figures("refreshes", nodes[-1:])))
+    assert max(map(peak_bytes, nodes)) < limit_mb * MIB
+
+
+@pytest.mark.parametrize("shortened", [False, True])
+def test_the_window_does_not_move_while_that_refresh_is_held_back(machines: Machines, shortened: bool) -> None:
+    """It would move by itself in a cluster that is full for 10 s and a bin, or at once for a shorter retention."""
+    nodes = found(machines, [PREVIOUS] * 3, flags=("--bin-seconds", 1, "--retain-hours", 2))
+    late = hosts(0, 10_000).replace(str(FIRST_HOUR), str(FIRST_HOUR + 5400))
+    publish(Client([nodes[0].url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, 300_000)}{late}"])
+
+    def window_start() -> Any:
+        url = f"{nodes[0].url}/v1/versions/latest"
+        reply = eventually("a version", lambda: r if (r := machines.transport.get(url)).status == 200 else None)
+        return reply.json()["window_start"]
+
+    def is_held_back() -> bool:
+        return "needs a higher limit" in (machines.describe(nodes[0]).get("refusal") or "")
+
+    def restart_in_turn(name: str, value: int) -> None:
+        for node in nodes:
+            kill([node], signal.SIGTERM)
+            node.set_flag(name, value)
+            node.start()
+            machines.await_up(nodes)
+
+    before: int = eventually("a window", window_start)
+    for node in nodes:
+        stop_for_upgrade(node, 150)
+        if node is nodes[-1]:
+            eventually("a refusal", is_held_back)
+        node.start()
+        machines.await_up(nodes)
+    if shortened:
+        restart_in_turn("--retain-hours", 1)
+    time.sleep(15)
+    assert window_start() == before
+    assert is_held_back()
+
+    if shortened:
+        restart_in_turn("--memory-limit-mb", 2000)
+        eventually("the shorter window", lambda: bool(window_start() == before + 3600))

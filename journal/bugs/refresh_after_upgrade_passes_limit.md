@@ -13,8 +13,8 @@ A node of a cluster of one or two guessed only if it had been refusing.
 If that does not fit, the refusal says that the node needs a higher limit. Under that refusal no pause starts a refresh, and no batch is taken to move the window. The gate is as it was, so the model that is served still keeps the promise.
 A pause counts only from an attempt's first version, when the nodes know their room. Two of those three streams then peaked at 288 to 386 MB, and the third at 447. With a limit of 1,400 or 1,750 MB each was refreshed.
 
-**Cost:** The bound is for the worst stream, and after a rolling restart a node also counts the labels of tiles that it held meanwhile, up to twice its own. So a cluster may refuse that would have fitted:
-one of 875,000 cells of `spoofed-flood` had peaked at 429 of 700 MB and gone on, and those of 736,000 and 934,000 now wait for a higher limit.
+**Cost:** The bound is for the worst stream, so a cluster may refuse that would have fitted. While [dead labels were priced too](rolling_upgrade_refuses_with_room.md),
+one of 875,000 cells of `spoofed-flood` had peaked at 429 of 700 MB and gone on, and those of 736,000 and 934,000 waited for a higher limit.
 
 **A doubled limit may still refuse,** and rightly. At rank 64 the refresh peaked at 879 MB, which with the room for a failure fills 1,400.
 

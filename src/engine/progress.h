@@ -28,6 +28,7 @@ struct Progress {
   uint64_t stored_bytes = 0;  // Of its cells, labels and rows.
   size_t stored_labels = 0;
   size_t staged_labels = 0;  // When it last staged a version.
+  size_t dead_labels = 0;    // Stored ones that the first refresh after an upgrade will shed.
 
   bool recovering = false;
   bool gate_closed = false;

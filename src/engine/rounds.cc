@@ -17,6 +17,10 @@ constexpr size_t kCompactionRatio = 10;
 
 constexpr Duration kLogPatience = 2s;
 
+// Dead labels are counted anew once the cells have changed by this share.
+constexpr double kRecountAfter = 1.0 / 32;
+constexpr double kLeastDeadShare = 1.0 / 16;  // Fewer are not worth shedding, and count as live.
+
 void tally_store(const Share& share, bool is_root, Tally& tally) {
   const TileLoads loads = tile_loads(share.store);
   tally.load = total_load(loads);
@@ -101,6 +105,7 @@ void Rounds::run() {
     if (changed && may_publish) stage(step.version);
     tally_store(share_, team_.is_root(), tally);
     const uint64_t stored_bytes = share_.store.bytes() + share_.model.rows.bytes();
+    count_dead_labels();
     std::vector<Tally> tallies = team_.gather(tally);
     env_.locked([&] {
       const Duration took = env_.now() - started_at;
@@ -111,6 +116,7 @@ void Rounds::run() {
       progress_.stored_cells = share_.store.nonzeros();
       progress_.stored_bytes = stored_bytes;
       progress_.stored_labels = share_.store.label_count();
+      progress_.dead_labels = dead_labels_;
       if (!closed) progress_.staged_labels = progress_.stored_labels;
       if (!refresh_ || step.finish_refresh) progress_.refreshing_since.reset();
       if (refresh_ && !progress_.refreshing_since) progress_.refreshing_since = started_at;
@@ -322,6 +328,29 @@ void Rounds::adopt_new_tiles() {
   if (!share_.arrears) share_.adopted = ranges_of(*share_.placement, attempt_.self());
 }
 
+// The store keeps the labels of tiles that have left, and new cells may name some of them again.
+// Counting reads every cell, so it is done only while the first refresh after an upgrade is owed.
+void Rounds::count_dead_labels() {
+  if (!cp::is_inherited(share_.model.summary) || share_.arrears) {
+    dead_labels_ = 0;
+    counted_cells_.reset();
+    return;
+  }
+  const double nonzeros = share_.store.nonzeros();
+  if (counted_cells_ && std::abs(nonzeros - *counted_cells_) <= kRecountAfter * nonzeros) return;
+  const tensor::Cells cells = share_.store.cells();
+  dead_labels_ = cells.label_count();
+  for (const auto& named : cells.named()) dead_labels_ -= named.size();
+  if (dead_labels_ < kLeastDeadShare * cells.label_count()) dead_labels_ = 0;
+  counted_cells_ = nonzeros;
+}
+
+// They would take room in that refresh, and then be part of what the node plans with.
+void Rounds::shed_dead_labels() {
+  count_dead_labels();
+  if (std::exchange(dead_labels_, 0) > 0) share_.store.shed_all_dead_labels();
+}
+
 void Rounds::start_rebalance(const partition::Limits& limits) {
   hand_over_.emplace(share_);
   env_.locked([&] {
@@ -354,6 +383,7 @@ bool Rounds::finish_rebalance() {
     }
   }
   hand_over_.reset();
+  if (planned.changed) counted_cells_.reset();
   env_.locked([&] {
     progress_.moved_bytes += planned.sent_bytes;
     conductor_.note_rebalance(planned.changed, env_.now() - started_at);

@@ -35,6 +35,8 @@ class Rounds {
   void start_flush();
   bool finish_flush();
   void adopt_new_tiles();
+  void count_dead_labels();
+  void shed_dead_labels();
   void start_rebalance(const partition::Limits& limits);
   bool finish_rebalance();
   void stage(Version version);
@@ -62,7 +64,9 @@ class Rounds {
   Conductor conductor_;      // Used on the root only,
   bool unpublished_ = true;  // as is this.
 
-  bool mixed_ = true;  // As in cp::Settings, by the root's last step.
+  bool mixed_ = true;                    // As in cp::Settings, by the root's last step.
+  size_t dead_labels_ = 0;               // As in Progress,
+  std::optional<double> counted_cells_;  // and the cells when they were counted, for these tiles.
   uint32_t jobs_started_ = 0;
   std::optional<Job<cp::Refreshed>> refresh_;
   ChangeList missed_;               // Since that job was started.

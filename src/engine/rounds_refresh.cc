@@ -9,6 +9,7 @@
 namespace tidecp::engine {
 
 void Rounds::start_refresh(uint64_t seed, bool in_full) {
+  if (!mixed_) shed_dead_labels();
   share_.settling.append(std::exchange(share_.recent, {}));
   refreshed_ranges_ = ranges_of(*share_.placement, attempt_.self());
   unchecked_ = share_.settling;

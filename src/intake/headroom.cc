@@ -162,7 +162,8 @@ double Headroom::guessed_rise(const MemorySample& sample) const {
 // No limit bounds this. It counts while nodes of 0.4.0 are left too, or the batches that were taken
 // just before the last one went would call for that refresh.
 double Headroom::most_first_rise(const MemorySample& sample) const {
-  return (sample.is_alone ? kPolicy.share_if_alone : 1) *
+  const double live_share = 1 - sample.dead_labels / std::max<double>(sample.labels, 1);
+  return live_share * (sample.is_alone ? kPolicy.share_if_alone : 1) *
          std::max(kPolicy.most_row_copies * (sample.unpacked_row_bytes + sample.owed_row_bytes),
                   kPolicy.most_label_bytes * sample.labels);
 }

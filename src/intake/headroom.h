@@ -29,6 +29,7 @@ struct MemorySample {
   uint64_t share_bytes = 0;  // Its cells, labels and rows, as far as its rounds have got.
   uint64_t cells = 0;
   uint64_t labels = 0;
+  uint64_t dead_labels = 0;      // Those of them that are shed before its first refresh.
   uint64_t entries_applied = 0;  // Since it started.
 
   // A load only stores cells, and leaves their new labels' rows to the next refresh.

@@ -329,6 +329,16 @@ TEST_F(HeadroomTest, TheFirstRefreshAfterAnUpgradeIsPricedByLabelsAtALowRank) {
   EXPECT_FALSE(headroom_.is_full() || headroom_.lacks_room_to_refresh());
 }
 
+TEST_F(HeadroomTest, DeadLabelsAddNothingToTheFirstRefreshAfterAnUpgrade) {
+  sample_.is_of_level4 = true;
+  restart();
+  sample_.labels = 1'000'000;
+  sample_.dead_labels = 500'000;
+  sample_.unpacked_row_bytes = 32 * kMb;
+  EXPECT_EQ(see(Phase::kRounds, 200, 100), 900);
+  EXPECT_FALSE(headroom_.lacks_room_to_refresh());
+}
+
 TEST_F(HeadroomTest, ARefreshBesideWorkersOfTheLastReleaseReplacesNoGuess) {
   sample_.is_of_level4 = sample_.is_swept = true;
   restart();

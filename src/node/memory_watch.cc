@@ -163,6 +163,7 @@ intake::MemorySample MemoryWatch::sample() const {
   sample.share_bytes = progress.stored_bytes;
   sample.cells = progress.stored_cells;
   sample.labels = progress.stored_labels;
+  sample.dead_labels = progress.dead_labels;
   // With the gate open it is about to be published. Tiles that have just arrived are no load.
   if (!progress.gate_closed) sample.published_share_bytes = sample.share_bytes;
   const size_t new_labels =

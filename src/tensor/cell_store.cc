@@ -168,7 +168,19 @@ void CellStore::shed_dead_labels(size_t pieces_before) {
   live = 0;
   most_pieces = pieces;
   for (const Renumbering& mode : *renumberings) live += mode.named().size();
-  if (3 * live > 2 * known) return;
+  if (3 * live <= 2 * known) renumber_labels(old, renumberings);
+}
+
+void CellStore::shed_all_dead_labels() {
+  const std::vector<Labels> old = labels();
+  renumber_labels(
+      old, std::make_shared<const std::vector<Renumbering>>(Renumbering::of(cells().runs(), old)));
+  last_live_ = {label_count(), sum(&Slab::pieces)};
+}
+
+void CellStore::renumber_labels(
+    std::span<const Labels> old,
+    const std::shared_ptr<const std::vector<Renumbering>>& renumberings) {
   parallel_for(modes(), [&](size_t mode, int /*slot*/) {
     dictionaries_[mode] = std::make_shared<Dictionary>();
     dictionaries_[mode]->add((*renumberings)[mode].keys(old[mode]));

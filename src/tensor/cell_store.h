@@ -11,6 +11,8 @@
 
 namespace tidecp::tensor {
 
+class Renumbering;
+
 // The cells of one node's tiles. It is a value: a copy is a cheap snapshot, which another thread
 // may read while the original changes, and which may itself be changed, as after a rollback.
 // Methods that take long run on all threads.
@@ -54,6 +56,10 @@ class CellStore {
   // Forgets the cells of other times, and frees their memory. Large bins cost nothing to drop.
   void keep_times(Times kept);
   void drop_before(Key first_kept) { keep_times({.first = first_kept}); }
+
+  // Forgets the labels that no cell names, which otherwise happens only once they are many.
+  // It reads every cell.
+  void shed_all_dead_labels();
 
   // About how many cells encode() would write. Zero only if none changed after `since`.
   size_t changed(size_t tile, Times times, Stamp since) const;
@@ -123,6 +129,8 @@ class CellStore {
 
   void adopt_into(std::vector<Tile>& tiles, std::span<const Part> parts);
   void shed_dead_labels(size_t pieces_before);
+  void renumber_labels(std::span<const Labels> old,
+                       const std::shared_ptr<const std::vector<Renumbering>>& renumberings);
 
   Values values_;
   Atom atom_;

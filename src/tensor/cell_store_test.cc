@@ -396,6 +396,23 @@ TEST(CellStore, ASnapshotCanBeReadWhileTheStoreGrows) {
   }
 }
 
+TEST(CellStore, ShedsEvenAFewDeadLabelsOnRequest) {
+  Entries entries(3);
+  for (uint64_t i = 0; i < 1000; ++i) entries.append({{0, i}, {0, i}, {0, 0}}, 1);
+  CellStore store(3, Values::kCount);
+  const std::vector<Range> ranges = even_ranges(4);
+  store.recut(ranges);
+  store.apply(entries);
+  store.recut(std::span(ranges).first(3));
+  const Counts kept = counts_of(store.cells().entries());
+  ASSERT_EQ(store.label_count(), 2001);
+  ASSERT_LT(kept.size(), 1000);
+
+  store.shed_all_dead_labels();
+  EXPECT_EQ(store.label_count(), 2 * kept.size() + 1);
+  expect_same(store, kept);
+}
+
 // As in a rebalance: both add labels to the same dictionaries at once.
 TEST(CellStore, ASnapshotCanAdoptTilesWhileTheStoreGrows) {
   std::mt19937_64 random(2);
