@@ -122,10 +122,8 @@ tensor::Cells Expiry::kept(const tensor::Cells& changes) const {
 
 bool WindowSchedule::watch_room(Time now) {
   const ledger::State& state = attempt_.state();
-  const bool has_admitted =
-      std::exchange(last_batch_, state.catalog.last()) != state.catalog.last();
   if (!ledger::is_for_room(state.refusing)) {
-    if (has_admitted) refused_for_ = {};
+    if (std::exchange(last_batch_, state.catalog.last()) != state.catalog.last()) refused_for_ = {};
     refused_at_.reset();
     return false;
   }

@@ -69,10 +69,10 @@ class WindowSchedule {
   std::optional<Time> overdue_at_;
   Key newest_time_;  // Among the entries since the last check.
 
-  // Refusals add up until a batch gets in between them, since a sender may pause between its tries.
+  // Refusals add up until a batch gets in among them, since a sender may pause between its tries.
   Duration refused_for_{};
   std::optional<Time> refused_at_;  // Of the last look, if it saw a refusal.
-  uint64_t last_batch_ = 0;         // At the last look.
+  uint64_t last_batch_ = 0;         // At the last look that saw none.
 };
 
 }  // namespace tidecp::engine

@@ -135,6 +135,7 @@ class StrayBin : public Scenario {
   void SetUp() override {
     Plan plan = calm_plan(3);
     plan.options.retain_seconds = 3 * kHour;
+    plan.options.memory_limit_bytes = 1 << 30;
     trial_.emplace(plan, false);
     ASSERT_TRUE(world().run_until([&] { return state().workers->size() == 3; }, 60s, 10ms));
     for (const uint64_t age : {102, 101, 100}) store(age, 2000);
@@ -144,14 +145,28 @@ class StrayBin : public Scenario {
   }
 
   void store(uint64_t age, uint64_t cells) {
+    put(age, cells);
+    world().run_for(5s);
+  }
+
+  void put(uint64_t age, uint64_t cells) {
     const uint64_t hour = cluster().machine(0).wall_seconds() / kHour - age;
     tensor::Entries entries(flows::kFlowModes);
     for (uint64_t i = 0; i < cells; ++i) {
       entries.append({{0, i % 30}, {0, i / 30}, {0, sent_}, {0, hour * kHour}}, 1);
     }
-    const auto put = [&](node::Node& node) { node.put("p", sent_++, entries); };
-    EXPECT_EQ(cluster().ask(0, put), std::nullopt);
-    world().run_for(5s);
+    const auto send = [&](node::Node& node) { node.put("p", sent_++, entries); };
+    EXPECT_EQ(cluster().ask(0, send), std::nullopt);
+  }
+
+  // The cluster goes on saying for some seconds that it takes only smaller ones.
+  void have_large_batch_refused() {
+    uint64_t& resident = cluster().machine(0).conditions().memory_bytes;
+    const auto announce = [&](node::Node& node) { node.check_memory("p", sent_, 0, 700 << 20); };
+    resident = 400 << 20;
+    EXPECT_NE(cluster().ask(0, announce), std::nullopt);
+    resident = 0;
+    ASSERT_TRUE(world().run_until([&] { return !state().refusing.empty(); }, 30s, 10ms));
   }
 
   void refuse_for(Duration length) {
@@ -180,6 +195,16 @@ TEST_F(StrayBin, ExpiresNothingAfterBriefRefusals) {
     EXPECT_EQ(nonzeros(), 6010 + turn);
   }
   trial_.reset();  // The clients' record lacks those batches.
+}
+
+TEST_F(StrayBin, ExpiresNothingIfSmallerBatchesGetInDuringBriefRefusals) {
+  for (uint64_t turn = 1; turn <= 10; ++turn) {
+    have_large_batch_refused();
+    put(100, 1);
+    world().run_for(20s);
+    ASSERT_EQ(nonzeros(), 6010 + turn);
+  }
+  trial_.reset();
 }
 
 TEST_F(StrayBin, EndsTheWindowOfAClusterThatStaysFull) {
