@@ -1,11 +1,16 @@
 """A follower of a named pipe reads one writer after another, and tells truly what became of their rows."""
 
 import gzip
+import json
 import os
 import signal
+import socket
+import socketserver
 import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -29,6 +34,12 @@ def pipe(tmp_path: Path) -> Path:
 def write(pipe: Path, text: str | bytes) -> None:
     data = text.encode() if isinstance(text, str) else text
     subprocess.run(["dd", f"of={pipe}", "status=none"], input=data, timeout=30, check=True)
+
+
+def lines(site: Site, ports: Iterable[int], **members: object) -> str:
+    """JSON Lines, so any part of them can be read as a log."""
+    flow = {"src": site.host, "dst": "::1"} | members
+    return "".join(json.dumps({"ts": 1767225600 + port} | flow | {"port": port}) + "\n" for port in ports)
 
 
 @contextmanager
@@ -99,3 +110,130 @@ def test_a_refused_writer_fails_the_follower_and_the_next_is_read(site: Site, pi
             follower.terminate()
     assert follower.returncode == 1
     assert "waiting for the cluster" not in said.read_text()
+
+
+@pytest.mark.parametrize(("half_line", "status"), [("", 0), ('{"ts": 17', 1)], ids=["whole lines", "half a line"])
+def test_a_stopped_follower_sends_the_rows_that_wait(site: Site, pipe: Path, half_line: str, status: int) -> None:
+    """The flow to port 3 is between like ports, so it and those below it wait for its opposite."""
+    sources = ([1, 2], 40000), ([3], 999), ([4, 5], 40000)
+    text = "".join(lines(site, ports, sport=sport, proto="udp") for ports, sport in sources)
+    site.command.append("--one-way")
+    with site.following(pipe, status), pipe.open("wb", buffering=0) as writer:
+        writer.write((text + half_line).encode())
+        site.await_rows([1, 2])
+        site.follower.terminate()
+        site.follower.wait(30)
+    site.await_rows(range(1, 6))
+
+
+def test_a_removed_pipe_is_read_to_its_end(site: Site, pipe: Path) -> None:
+    with site.following(pipe):
+        write(pipe, HEADER + site.rows([1, 2]))
+        site.await_rows([1, 2])
+        with site.between_two_looks():
+            write(pipe, HEADER + site.rows([3, 4]))
+            pipe.unlink()
+            os.mkfifo(pipe)
+        write(pipe, HEADER + site.rows([5, 6]))
+        site.await_rows(range(1, 7))
+
+
+def test_a_removed_pipe_waits_for_the_writer_that_has_it_open(site: Site, pipe: Path) -> None:
+    with site.following(pipe):
+        with pipe.open("w") as writer:
+            pipe.unlink()
+            os.mkfifo(pipe)
+            write(pipe, HEADER + site.rows([1, 2]))
+            site.await_rows([1, 2])
+            writer.write(HEADER + site.rows([3, 4]))
+        site.await_rows([1, 2, 3, 4])
+
+
+def test_a_pipe_that_is_made_late_outlasts_the_patience(site: Site, pipe: Path) -> None:
+    pipe.unlink()
+    said = site.folder / "said"
+    command = [str(TIDECP), *site.command, "--patience", "1", "-f", str(pipe)]
+    with said.open("w") as stderr, subprocess.Popen(command, stderr=stderr) as follower:
+        try:
+            eventually("the first look", lambda: "waiting" in said.read_text())
+            os.mkfifo(pipe)
+            with pipe.open("w", buffering=1) as writer:
+                writer.write(HEADER + site.rows([1, 2]))
+                site.await_rows([1, 2])
+                kill(site.cluster.nodes)
+                writer.write(site.rows([3]))
+                with pytest.raises(subprocess.TimeoutExpired):
+                    follower.wait(4)
+                start(site.cluster.nodes)
+                writer.write(site.rows([4]))
+            site.await_rows([1, 2, 3, 4])
+        finally:
+            follower.terminate()
+    assert follower.returncode == 0
+
+
+def test_a_refusal_under_a_writer_ends_the_follower(site: Site, pipe: Path) -> None:
+    """What that writer has yet to write would pass for a new log."""
+    for end in 21, 41:
+        site.ingest(site.write("sent.json", lines(site, range(1, end))))
+    with site.following(pipe, status=1), pipe.open("wb", buffering=0) as writer:
+        writer.write(lines(site, [*range(1, 12), *range(13, 31)]).encode())
+        site.follower.wait(30)
+        with pytest.raises(BrokenPipeError):
+            writer.write(lines(site, range(31, 41)).encode())
+    site.await_rows(range(1, 41))
+
+
+@contextmanager
+def slow_batches(url: str) -> Iterator[str]:
+    """The URL of a proxy that holds each batch back for a second."""
+    host, port = url.removeprefix("http://").split(":")
+
+    def pump(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while piece := source.recv(65536):
+                if piece.startswith(b"PUT "):
+                    time.sleep(1)
+                sink.sendall(piece)
+            sink.shutdown(socket.SHUT_WR)
+
+    class Proxy(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.create_connection((host, int(port))) as far:
+                threading.Thread(target=pump, args=(self.request, far), daemon=True).start()
+                pump(far, self.request)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy) as proxy:
+        proxy.daemon_threads = True
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{proxy.server_address[1]}"
+        finally:
+            proxy.shutdown()
+
+
+def test_a_stopped_follower_goes_on_while_batches_are_acknowledged(site: Site, pipe: Path) -> None:
+    """Two logs take three batches each, and with one job they go in turn."""
+    with slow_batches(site.cluster.urls[0]) as url:
+        site.command = ["ingest", "--url", url, "--jobs", "1"]
+        with site.following(pipe):
+            with pipe.open("w") as writer, site.between_two_looks():
+                writer.write(HEADER + site.rows([1, 2, 3]) + HEADER + site.rows([4, 5, 6]))
+                writer.close()
+                site.follower.terminate()
+            site.follower.wait(60)
+    site.await_rows(range(1, 7))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in a pipe shows where a writer's bytes end")
+def test_a_log_that_was_read_behind_another_writers_is_not_sent_again(site: Site, pipe: Path) -> None:
+    first, second = lines(site, range(1, 11)), lines(site, range(11, 21))
+    with site.following(pipe):
+        with pipe.open("w"), site.between_two_looks():
+            write(pipe, first)
+            write(pipe, second)
+        site.await_rows(range(1, 21))
+    with site.following(pipe):
+        write(pipe, second + lines(site, [21]))
+        eventually("the last row", lambda: 21 in (site.held() or {}))
+    site.await_rows(range(1, 22))

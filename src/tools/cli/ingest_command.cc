@@ -18,18 +18,18 @@ struct Flags {
   std::string time_zone = "UTC";
   double patience_seconds = 600;
   int modes = 0;
-  Duration look_up_round = ingest::kLookUpRound;
+  bool follows_pipe = false;
   bool strict = false;
   bool dry_run = false;
   bool progress = isatty(STDERR_FILENO) != 0;
 };
 
-// How long a follower that is told to stop waits for the cluster.
+// How long a follower that is told to stop waits for an acknowledgement, and for all of them.
 constexpr Duration kGrace = 5s;
-
-constexpr double kForEverSeconds = 1e9;
+constexpr Duration kLongestStop = 60s;
 
 std::atomic<bool> stop = false;
+std::atomic<bool> was_acknowledged = false;
 
 // A second signal ends the process at once, which loses nothing.
 void stop_at_signals() {
@@ -67,9 +67,11 @@ ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& repo
     options.values = tensor::Values::kCount;
   }
   const auto destination =
-      flags.dry_run ? ingest::to_standard_output(options.schema)
-                    : ingest::to_cluster(*cluster, options.schema,
-                                         from_seconds(flags.patience_seconds), flags.look_up_round);
+      flags.dry_run
+          ? ingest::to_standard_output(options.schema)
+          : ingest::to_cluster(*cluster, options.schema, from_seconds(flags.patience_seconds),
+                               ingest::kLookUpRound, [] { was_acknowledged = true; });
+  if (flags.follows_pipe) destination->wait_for_ever();
   return ingest::ingest(flags.plan, watcher, *destination, report, stop);
 }
 
@@ -80,7 +82,12 @@ ingest::Totals follow(Flags& flags, ingest::Watcher& watcher, ingest::Report& re
   auto totals = std::async(std::launch::async, [&] { return send(flags, watcher, report); });
   while (!stop && totals.wait_for(100ms) != std::future_status::ready) {
   }
-  if (totals.wait_for(kGrace) == std::future_status::ready) return totals.get();
+  const auto now = std::chrono::steady_clock::now;
+  const Time latest = now() + kLongestStop;
+  for (Time end = now() + kGrace; now() < std::min(end, latest);) {
+    if (totals.wait_for(100ms) == std::future_status::ready) return totals.get();
+    if (was_acknowledged.exchange(false)) end = now() + kGrace;
+  }
   for (const std::string& path : watcher.behind()) {
     report.say(fmt::format("{}: error: not all of it is acknowledged", path));
   }
@@ -115,8 +122,7 @@ void run(Flags& flags) {
                   "--follow takes either files or one pipe, such as standard input");
     }
     plan.follow = plan.paths[0] != "-";  // A named pipe may get another writer.
-    flags.look_up_round = std::min(flags.look_up_round, from_seconds(flags.patience_seconds));
-    flags.patience_seconds = kForEverSeconds;  // Its rows cannot be read again later.
+    flags.follows_pipe = true;
   }
 
   if (flags.client.urls.empty() && !flags.dry_run) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include <atomic>
 #include <boost/json.hpp>
 #include <mutex>
 
@@ -11,14 +12,20 @@
 namespace tidecp::ingest {
 namespace {
 
+constexpr Duration kForEver = 1'000'000'000s;
+
 class ToCluster final : public Destination {
  public:
-  ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience, Duration round)
+  ToCluster(client::Cluster& cluster, flows::Schema schema, Duration patience, Duration round,
+            std::function<void()> acknowledged)
       : cluster_(cluster),
         schema_(schema),
         patience_(patience),
-        round_(round),
+        round_(std::min(round, patience)),
+        acknowledged_(std::move(acknowledged)),
         ids_(cluster.credentials().cluster) {}
+
+  void wait_for_ever() override { patience_ = kForEver; }
 
   std::vector<std::string> producers(const std::string& prefix) override {
     const auto document = get("/v1/producers?prefix=" + client::percent_encode(prefix));
@@ -95,16 +102,19 @@ class ToCluster final : public Destination {
  private:
   uint64_t send(const std::string& producer, uint64_t seq, const tensor::Entries& entries,
                 const std::function<void()>& after_failure) {
-    return client::Sender(cluster_, {.patience = patience_,
-                                     .can_split = entries.size() >= kParts,
-                                     .after_failure = after_failure})
-        .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries))
-        .outside_window;
+    const uint64_t outside_window =
+        client::Sender(cluster_, {.patience = patience_,
+                                  .can_split = entries.size() >= kParts,
+                                  .after_failure = after_failure})
+            .send(producer, seq, flows::kBinaryType, flows::encode_binary(schema_, entries))
+            .outside_window;
+    if (acknowledged_) acknowledged_();
+    return outside_window;
   }
 
   // One attempt may take all the time that it is given, on a connection that has gone dead.
   boost::json::value get(std::string_view target) {
-    const Time deadline = std::chrono::steady_clock::now() + patience_;
+    const Time deadline = std::chrono::steady_clock::now() + patience_.load();
     for (Duration left = patience_;;) {
       try {
         return cluster_.get_json(target, std::min(left, round_));
@@ -117,8 +127,9 @@ class ToCluster final : public Destination {
 
   client::Cluster& cluster_;
   const flows::Schema schema_;
-  const Duration patience_;
+  std::atomic<Duration> patience_;
   const Duration round_;
+  const std::function<void()> acknowledged_;
   std::mutex mutex_;
   std::string ids_;
 };
@@ -151,8 +162,9 @@ class ToStandardOutput final : public Destination {
 }  // namespace
 
 std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
-                                        Duration patience, Duration round) {
-  return std::make_unique<ToCluster>(cluster, schema, patience, round);
+                                        Duration patience, Duration round,
+                                        std::function<void()> acknowledged) {
+  return std::make_unique<ToCluster>(cluster, schema, patience, round, std::move(acknowledged));
 }
 
 std::unique_ptr<Destination> to_standard_output(flows::Schema schema) {

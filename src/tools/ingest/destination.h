@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,6 +26,9 @@ class Destination {
   static constexpr size_t kParts = 8;
 
   virtual ~Destination() = default;
+
+  // No later request is given up, since the rows of a pipe cannot be read again.
+  virtual void wait_for_ever() {}
 
   // The producers whose names begin with `prefix`.
   virtual std::vector<std::string> producers(const std::string& prefix) = 0;
@@ -56,9 +60,10 @@ class Destination {
 inline constexpr Duration kLookUpRound = 30s;
 
 // Borrows `cluster`, and tries each request for up to `patience`. A look-up that has had no
-// answer for `round` is made again.
+// answer for `round` is made again. `acknowledged` is called after each batch, from any thread.
 std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, flows::Schema schema,
-                                        Duration patience, Duration round = kLookUpRound);
+                                        Duration patience, Duration round = kLookUpRound,
+                                        std::function<void()> acknowledged = nullptr);
 
 // Prints the batches as one CSV table.
 std::unique_ptr<Destination> to_standard_output(flows::Schema schema);

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <ctime>
 #include <system_error>
@@ -89,6 +90,15 @@ Writer Handle::writer() const {
 bool Handle::has_unread_bytes() const { return shows(fd_, POLLIN); }
 
 bool Handle::has_lost_writer() const { return shows(fd_, POLLHUP); }
+
+// poll() does not tell an idle writer from none so far. tee() does, and takes no bytes.
+bool Handle::is_spent() const {
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0) return false;
+  const bool is_spent = tee(fd_, ends[1], 1, SPLICE_F_NONBLOCK) == 0;
+  for (const int end : ends) close(end);
+  return is_spent;
+}
 
 bool Handle::is_being_filled(bool from_start) const {
   struct statx file{};

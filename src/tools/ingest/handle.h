@@ -41,6 +41,7 @@ class Handle {
   // Of a pipe.
   bool has_unread_bytes() const;
   bool has_lost_writer() const;
+  bool is_spent() const;  // It has neither bytes nor a writer.
 
   // Whether it is a new file with a hole that its writer may yet fill, as a download in parallel
   // parts is. A hole before all of its data counts only `from_start`, in its first seconds.

@@ -88,6 +88,10 @@ class Ingest {
     }
   }
 
+  bool can_go_on() const {
+    return std::ranges::none_of(sources_ | std::views::values, &Source::ends_following);
+  }
+
   // Until the next pass is due.
   void rest() const {
     const auto sources = sources_ | std::views::values;
@@ -114,6 +118,9 @@ class Ingest {
     if (!pipes.empty()) send(pipes, false);
     // A stream that was under way may have had another writer's behind it.
     if (std::ranges::any_of(pipes, &Source::can_be_drained)) send(pipes, false);
+    for (auto& [id, source] : sources_) {
+      if (source.end_waiting()) send({&source}, false);
+    }
     for (auto& [id, source] : sources_) source.fail_if_undrained();
     for (auto& [id, source] : sources_) source.fail_if_unreadable();
     // To settle these now would send twice the start of a log that is being joined to the file.
@@ -183,8 +190,11 @@ class Ingest {
             "its first line may belong to the file before it, which is still being written");
       }
     }
+    // A pipe outlives its name.
     for (auto& [id, source] : sources_) {
-      if (!wanted.contains(id)) source.fail_if_undrained();
+      if (wanted.contains(id) || !source.is_in_use()) continue;
+      wanted.insert(id);
+      if (!source.is_closed()) due.push_back(&source);
     }
     std::erase_if(sources_, [&](const auto& it) { return !wanted.contains(it.first); });
     return due;
@@ -353,7 +363,9 @@ class Ingest {
 Totals ingest(const Plan& plan, Watcher& watcher, Destination& destination, Report& report,
               const std::atomic<bool>& stop) {
   Ingest ingest(plan, watcher, destination, report);
-  for (ingest.pass(stop); plan.follow && !stop; ingest.pass(stop)) ingest.rest();
+  for (ingest.pass(stop); plan.follow && !stop && ingest.can_go_on(); ingest.pass(stop)) {
+    ingest.rest();
+  }
   if (plan.follow) ingest.finish();
   return report.finish();
 }

@@ -37,6 +37,9 @@ class Input {
   void rewind();
   void forget() { keeping_ = false; }
 
+  // A pipe ends with what has been read of it, although its writer may go on.
+  void end_here() { has_met_end_ = true; }
+
   bool is_pipe() const { return is_pipe_; }
   bool is_closed() const { return closed_; }   // A pipe whose writer has gone.
   uint64_t offset() const { return offset_; }  // Before gunzipping.

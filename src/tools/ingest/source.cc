@@ -9,6 +9,8 @@ namespace tidecp::ingest {
 namespace {
 
 constexpr uint64_t kGlanceBytes = 128 << 10;
+constexpr std::string_view kUndrained =
+    "its last rows are not sent, and a pipe cannot give them again";
 
 bool is_tns(std::string_view path) { return path.ends_with(".tns") || path.ends_with(".tns.gz"); }
 
@@ -62,6 +64,7 @@ void Source::precede(const Glance& later) {
 bool Source::is_blocked() const { return open_ && open_->upload.is_blocked(); }
 
 bool Source::is_closed() const try {
+  if (ends_following_) return true;
   if (is_followed_pipe_) return pipe_ && !open_ && !pipe_->has_unread_bytes();
   return closed_at_ == file_.stamp && (!waits_for_ || file_.open()->writer() == waits_for_);
 } catch (const Error&) {
@@ -137,7 +140,11 @@ bool Source::visit(const std::atomic<bool>& stop) {
     }
   }
   // The rest of a failed stream is no log of its own, and its writer should learn of the failure.
-  if (open_ && !open_->input.is_closed()) pipe_ = nullptr;
+  if (pipe_ && open_ && !open_->input.is_closed()) {
+    ends_following_ = open_->log.tally().entries > 0 && !pipe_->has_lost_writer();
+    if (ends_following_) say("its writer has not closed it, so it is followed no further");
+    pipe_ = nullptr;
+  }
   // A file that is no log has no rows, broken or not.
   if (open_ && open_->log.tally().entries == 0) open_ = nullptr;
   update_report();
@@ -171,9 +178,17 @@ void Source::fail_if_held() try {
   fail(error.what());
 }
 
+// Entries that are held may begin a sent log, and would count twice if the log ended with them.
+bool Source::end_waiting() {
+  if (!pipe_ || !open_ || now_.tally.left == 0 || holds_entries_) return false;
+  open_->input.end_here();
+  edges_.is_cut = is_last_visit_ = true;
+  return true;
+}
+
 void Source::fail_if_undrained() {
-  if (pipe_ && ((open_ && has_more_) || pipe_->has_unread_bytes())) {
-    fail("its last rows are not sent, and a pipe cannot give them again");
+  if (pipe_ && ((open_ && (has_more_ || now_.tally.left > 0)) || pipe_->has_unread_bytes())) {
+    fail(kUndrained);
   }
 }
 
@@ -245,7 +260,8 @@ void Source::send(const std::atomic<bool>& stop) {
   }
   const bool has_left_rows = log.tally().left > 0;
   if (has_left_rows && is_last_visit_) {
-    throw Error(Code::kInvalid, "it was rotated away, and its last rows are not sent");
+    throw Error(Code::kInvalid, "{}",
+                pipe_ ? kUndrained : "it was rotated away, and its last rows are not sent");
   }
   close();
   if (has_left_rows && plan_.follow) waits_for_ = writer;
@@ -259,6 +275,7 @@ bool Source::begin_next_writer() {
       throw Error(Code::kIo, "it was moved away before it could be read");
     }
     pipe_ = std::move(opened);
+    destination_.wait_for_ever();
   }
   update_report();
   if (!pipe_->has_unread_bytes()) return false;

@@ -47,6 +47,16 @@ class Source {
   // Whether a followed pipe has rows left, and no writer that could add to them.
   bool can_be_drained() const { return pipe_ && !is_closed() && pipe_->has_lost_writer(); }
 
+  // Whether a followed pipe has rows left, or a writer that could add some.
+  bool is_in_use() const { return pipe_ && (open_ || !pipe_->is_spent()); }
+
+  // Whether a followed pipe failed under a writer, whose rest cannot be told from a new log.
+  bool ends_following() const { return ends_following_; }
+
+  // If rows of a followed pipe wait for their opposites, the next visit ends its log and sends
+  // them. Returns whether so.
+  bool end_waiting();
+
   // Whether it was read as far as it went, and its last entries need more to be placed.
   bool holds_entries() const { return open_ && holds_entries_; }
 
@@ -72,7 +82,7 @@ class Source {
   // Likewise if it holds entries that the cluster is not shown to have.
   void fail_if_held();
 
-  // For a followed pipe that is given up. It fails if it has taken rows that are not sent.
+  // For a followed pipe at a stop. It fails if it has taken rows that are not sent.
   void fail_if_undrained();
 
   void fail(std::string_view cause);
@@ -100,6 +110,7 @@ class Source {
   bool is_last_visit_ = false;
   bool holds_entries_ = false;
   bool is_followed_pipe_ = false;
+  bool ends_following_ = false;
   bool has_more_ = false;       // The last step left rows that it could have taken.
   bool has_lost_rows_ = false;  // Of a pipe, so that no later visit makes up for it.
   SharedHandle
