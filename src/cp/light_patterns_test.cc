@@ -115,8 +115,9 @@ TEST(LightPatterns, AreOwedForEveryWeakComponentIfOneIsSeen) {
 }
 
 // Each fleet has a rank-1 block of 432 cells, of which 40% come late. Until then a scan is
-// stronger.
-TEST(LightPatterns, DoNotPassAProbeIfLateFlowsCompleteThem) {
+// stronger. With a `mesh`, sparse flows among 300 x 300 peers come late too, and a fleet is one
+// host that polls 18 ports.
+void expect_promise_for_late_flows(bool mesh) {
   constexpr uint64_t kFleets = 26;
   constexpr size_t kStrays = 270'000;
   tensor::Entries usual(4);
@@ -131,13 +132,22 @@ TEST(LightPatterns, DoNotPassAProbeIfLateFlowsCompleteThem) {
     for (uint64_t host = 0; host < 18 * kFleets; ++host) {
       const uint64_t fleet = host / 18;
       (mix(24 * host + hour) % 5 < 2 ? late : usual)
-          .append({key(2'000'000 + host), key(2'000'000 + fleet), key(10'000 + fleet), key(hour)},
+          .append({key(2'000'000 + (mesh ? fleet : host)), key(2'000'000 + fleet),
+                   key(10'000 + (mesh ? host : fleet)), key(hour)},
                   1);
     }
   }
   for (uint64_t cell = 0; cell < 200 * kFleets; ++cell) {
     const uint64_t scan = cell / 200;
     usual.append({key(3'000'000 + scan), key(3'000'000 + cell), key(20'000 + scan), key(23)}, 1);
+  }
+  size_t unexplained = kStrays + 200 * kFleets;
+  for (uint64_t cell = 0; mesh && cell < 300UL * 300 * 24; ++cell) {
+    if (mix(cell) % 1000 >= 3) continue;
+    late.append({key(4'000'000 + cell % 300), key(4'000'000 + cell / 300 % 300), key(6881),
+                 key(cell / 300 / 300)},
+                1);
+    ++unexplained;
   }
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     study::Replay replay({.settings = {.rank = 32},
@@ -146,10 +156,17 @@ TEST(LightPatterns, DoNotPassAProbeIfLateFlowsCompleteThem) {
                           .seed = seed});
     replay.ingest(usual);
     replay.ingest(late);
-    EXPECT_GE(replay.exact_fit(),
-              kPromisedRatio * fit(kStrays + 200 * kFleets, replay.summary().energy))
+    EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(unexplained, replay.summary().energy))
         << seed;
   }
+}
+
+TEST(LightPatterns, DoNotPassAProbeIfLateFlowsCompleteThem) {
+  expect_promise_for_late_flows(/*mesh=*/false);
+}
+
+TEST(LightPatterns, DISABLED_DoNotPassAProbeIfLateFlowsComeBesideAMesh) {
+  expect_promise_for_late_flows(/*mesh=*/true);
 }
 
 // Each stray pair lasts 12 hours, so its fiber is longer than any of a group's.

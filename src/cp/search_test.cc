@@ -52,6 +52,27 @@ TEST_P(SearchTest, SweepsGoOnWhileScansThatCrossGain) {
   EXPECT_GE(replay.exact_fit(), kPromisedRatio);
 }
 
+// One of three scans that cross in one cell: a flood, a host scan or a port scan, by its mode.
+tensor::Entries scan_along(int mode, uint64_t length, uint64_t crossing = 0) {
+  tensor::Entries flows(4);
+  for (uint64_t i = 0; i < length; ++i) {
+    const auto label = [&](int at) { return key(1'000'000 * crossing + (at == mode ? i : 0)); };
+    flows.append({label(0), label(1), label(2), key(0)}, 1);
+  }
+  return flows;
+}
+
+// The first two get a component each, and those do not cancel yet.
+TEST_P(SearchTest, DISABLED_ScansThatCrossInTurnShareTwoComponents) {
+  for (int last = 0; last < 3; ++last) {
+    Replay replay({.settings = {.rank = 2, .effort = 0}, .members = GetParam()});
+    replay.ingest(scan_along((last + 1) % 3, 60'000));
+    replay.ingest(scan_along((last + 2) % 3, 60'000));
+    replay.ingest(scan_along(last, 36'000));
+    EXPECT_GE(replay.exact_fit(), kPromisedRatio) << last;
+  }
+}
+
 // Most seeds fall on the noise, and most components hold single cells of it.
 TEST(Search, ManySmallScansInNoiseGetComponents) {
   tensor::Entries usual(4);
