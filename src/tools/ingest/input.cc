@@ -162,7 +162,8 @@ void Input::rewind() {
   if (is_pipe_ && !keeping_) {
     throw Error(Code::kConflict,
                 "another ingest is sending the same log, or the cluster was restored from a "
-                "backup; run this one again");
+                "backup. The rest is not sent, since a pipe cannot be read again. Send the whole "
+                "log again");
   }
   offset_ = 0;
   raw_.clear();

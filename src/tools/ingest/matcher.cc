@@ -81,7 +81,10 @@ Matcher::Chain Matcher::fetch(uint64_t name, size_t rival) {
     if (chain.has_gap) break;
     if (receipt.entries > 0) chain.unchecked.push_back(receipt);
     chain.next_seq = receipt.last + 1;
+    chain.entries += receipt.entries;
   }
+  // Such a chain has nothing to compare, and would pass for one that was never sent.
+  if (chain.has_gap && chain.unchecked.empty()) refuse_gap();
   return chain;
 }
 
@@ -153,10 +156,7 @@ void Matcher::enter(Chain chain) {
 // The chain has no more receipts, so the first held entry is new unless another log begins there.
 Matcher::Step Matcher::place(bool complete) {
   const Entry& first = held_.front();
-  if (chain_.has_gap) {
-    stop(fmt::format("a restore lost its rows from line {} on, and some later ones were sent since",
-                     first.line));
-  }
+  if (chain_.has_gap) refuse_gap();
   if (const uint64_t line = std::exchange(parted_at_, 0); line == first.line) refuse_parting(line);
   // Flows of one time may truly repeat, so they are doubted only where a run ended.
   const Opening& opening = start_.opening;
@@ -349,6 +349,11 @@ Matcher::Step Matcher::mismatch(bool complete) {
                        ? "may be an older copy: it ends inside"
                        : "may be edited, or read with other flags: it differs from",
                    size, size == 1 ? "entry" : "entries"));
+}
+
+void Matcher::refuse_gap() const {
+  stop(fmt::format("a restore lost its rows from line {} on, and some later ones were sent since",
+                   held_.empty() ? log_.line_number() : held_.front().line));
 }
 
 void Matcher::stop(std::string_view how) const {

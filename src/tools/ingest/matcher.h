@@ -30,6 +30,11 @@ class Matcher {
   using Note = std::function<void(std::string_view)>;
   using LookUp = std::function<std::vector<Receipt>(const std::string& producer)>;
 
+  struct End {
+    uint64_t seq = 0;      // The first that is free.
+    uint64_t entries = 0;  // In the batches below it.
+  };
+
   enum class Step : uint8_t {
     kNew,       // The cluster lacks entry().
     kProgress,  // Call again.
@@ -48,11 +53,11 @@ class Matcher {
   Step next(bool complete);
 
   // After kNew: the entry, and the chain that it goes on. chains() counts the chains so far, and
-  // first_seq() is the first that was free in this one.
+  // end() is where this one ended in the cluster.
   const Entry& entry() const { return entry_; }
   size_t chains() const { return chains_; }
   const std::string& producer() const { return chain_.producer; }
-  uint64_t first_seq() const { return chain_.next_seq; }
+  End end() const { return {chain_.next_seq, chain_.entries}; }
 
   uint64_t matched() const { return matched_; }  // Entries that the receipts account for.
 
@@ -66,6 +71,7 @@ class Matcher {
     std::string producer;
     std::deque<Receipt> unchecked;
     uint64_t next_seq = 0;
+    uint64_t entries = 0;  // Below `next_seq`.
     uint64_t matched = 0;
     bool has_gap = false;  // It has later receipts, which a restore cut off from these.
   };
@@ -99,6 +105,7 @@ class Matcher {
   void begin_chain(Chain chain);
   Step mismatch(bool complete);
   void accept_trial();
+  [[noreturn]] void refuse_gap() const;
   [[noreturn]] void stop(std::string_view how) const;
 
   // In matcher_chance.cc.

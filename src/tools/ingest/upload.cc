@@ -55,7 +55,7 @@ Upload::Upload(Input& input, Log& log, const Options& options, const Settings& s
 bool Upload::step(bool complete) {
   try {
     const bool has_more = advance(complete);
-    if (has_lost_rows_.exchange(false)) {
+    if (std::exchange(has_lost_rows_, false)) {
       log_.add_fault(
           "the cluster was restored, and lacks earlier rows that a pipe cannot give again");
     }
@@ -116,7 +116,7 @@ void Upload::add(const Entry& entry) {
     send();
     chains_ = matcher_->chains();
     producer_ = matcher_->producer();
-    next_seq_ = matcher_->first_seq();
+    end_ = matcher_->end();
     lone_entries_ = Matcher::kLoneEntries;
   }
   batch_.append(std::span(entry.cell).first(modes_), entry.count);
@@ -132,11 +132,13 @@ void Upload::send(std::launch launch) {
   if (full_.empty()) return;
   while (has_landed() || is_flying(producer_) || is_crowded()) await_oldest();
 
+  // A busy pipe never pauses, yet a restore may fit between two of its batches.
+  has_paused_ |= input_.is_pipe() && now() > checked_at_ + kLinger / 2;
   if (std::exchange(has_paused_, false)) require_earlier_batches();
 
   Flight flight{producer_};
   for (const tensor::Entries& batch : full_) flight.entries += batch.size();
-  const uint64_t first = std::exchange(next_seq_, next_seq_ + full_.size());
+  const End first = std::exchange(end_, {end_.seq + full_.size(), end_.entries + flight.entries});
   ++chains_in_flight;
   if (unlanded_++ == 0) ++uploads_in_flight;
   flight.landed =
@@ -145,20 +147,20 @@ void Upload::send(std::launch launch) {
           --chains_in_flight;
           if (--unlanded_ == 0) --uploads_in_flight;
         };
-        uint64_t seq = first;
-        for (const tensor::Entries& batch : batches) put(producer, seq, batch);
-        return seq;
+        End end = first;
+        for (const tensor::Entries& batch : batches) put(producer, end, batch);
+        return end.seq;
       });
   flights_.push_back(std::move(flight));
 }
 
 // A batch that is too large for the cluster goes in parts, which take a seq each.
-void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch) {
+void Upload::put(const std::string& producer, End& end, const tensor::Entries& batch) {
   const auto put_whole = [&] {
-    outside_window_ += input_.is_pipe() ? put_from_pipe(producer, seq, batch)
-                                        : destination_.put(producer, seq, batch);
+    outside_window_ += input_.is_pipe() ? put_from_pipe(producer, end, batch)
+                                        : destination_.put(producer, end.seq, batch);
     sent_ += batch.size();
-    ++seq;
+    end = {end.seq + 1, end.entries + batch.size()};
   };
   try {
     put_whole();
@@ -166,35 +168,47 @@ void Upload::put(const std::string& producer, uint64_t& seq, const tensor::Entri
   } catch (const Error& error) {
     if (error.code() != Code::kTooLarge || batch.size() < kParts) throw;
   }
-  const uint64_t first = seq;
+  const uint64_t first = end.seq;
   try {
-    for (size_t part = 0; part < kParts; ++part) put(producer, seq, part_of(batch, part));
+    for (size_t part = 0; part < kParts; ++part) put(producer, end, part_of(batch, part));
   } catch (const Error& error) {
-    if (error.code() != Code::kConflict || seq != first) throw;
+    if (error.code() != Code::kConflict || end.seq != first) throw;
     // An attempt that got no answer may have been admitted since, and a pipe cannot be read again.
-    if (!input_.is_pipe()) destination_.require_all_before(producer, seq);
+    if (input_.is_pipe() && seq_after(producer, end.entries) != end.seq) throw;
+    destination_.require_all_before(producer, end.seq);
     put_whole();
   }
 }
 
-// A pipe goes on after a restore with its next seq. The gap keeps a later run of the same log from
-// counting the rows behind it twice.
-uint64_t Upload::put_from_pipe(const std::string& producer, uint64_t seq,
-                               const tensor::Entries& batch) {
+// A resume looks like a restore, and must not end a pipe whose chain is as it left it.
+uint64_t Upload::put_from_pipe(const std::string& producer, End end, const tensor::Entries& batch) {
   try {
-    return destination_.put(producer, seq, batch);
+    return destination_.put(producer, end.seq, batch);
   } catch (const Error& error) {
-    if (error.code() != Code::kConflict) throw;
+    if (error.code() != Code::kConflict || seq_after(producer, end.entries) != end.seq) throw;
   }
-  check_pipe(producer, seq);
-  return destination_.put_despite_restore(producer, seq, batch);
+  return destination_.put(producer, end.seq, batch);
 }
 
-void Upload::check_pipe(const std::string& producer, uint64_t next) try {
-  destination_.require_all_before(producer, next);
+// Throws kConflict unless a batch of the chain ends after just so many entries.
+uint64_t Upload::seq_after(const std::string& producer, uint64_t entries) {
+  End end;
+  for (const Receipt& receipt : destination_.receipts(producer)) {
+    if (receipt.first != end.seq || end.entries + receipt.entries > entries) break;
+    end = {receipt.last + 1, end.entries + receipt.entries};
+  }
+  if (end.entries != entries) {
+    throw Error(Code::kConflict, "the cluster no longer has the batches of {}", producer);
+  }
+  return end.seq;
+}
+
+bool Upload::has_all_before(const std::string& producer, uint64_t seq) try {
+  destination_.require_all_before(producer, seq);
+  return true;
 } catch (const Error& error) {
   if (error.code() != Code::kConflict) throw;
-  has_lost_rows_ = true;
+  return false;
 }
 
 void Upload::see(const std::string& producer, uint64_t next) {
@@ -211,17 +225,27 @@ void Upload::see(const std::string& producer, uint64_t next) {
 // Only the ids show a restore after which other batches were sent. The chains that were seen last
 // show one in a cluster without ids, and asking for them waits until the cluster has resumed.
 void Upload::require_earlier_batches() {
-  see(producer_, next_seq_);
-  for (const auto& [producer, next] : seen_) {
-    if (input_.is_pipe() && (has_forgotten_ || producer != producer_)) {
-      check_pipe(producer, next);
-    } else {
-      destination_.require_all_before(producer, next);
-    }
+  if (input_.is_pipe()) {
+    check_pipe();
+    return;
   }
-  if (!input_.is_pipe() && destination_.current_ids() != ids_) {
+  see(producer_, end_.seq);
+  for (const auto& [producer, next] : seen_) destination_.require_all_before(producer, next);
+  if (destination_.current_ids() != ids_) {
     throw Error(Code::kConflict, "the cluster may have been restored from a backup");
   }
+}
+
+// A pipe never sends behind a gap, which no rerun could fill. It goes on if its chain has all that
+// it sent, even in a rerun's batches. A rerun can send an earlier chain by itself.
+void Upload::check_pipe() {
+  std::erase_if(seen_, [&](const Seen& it) { return it.producer == producer_; });
+  for (const auto& [producer, next] : seen_) has_lost_rows_ |= !has_all_before(producer, next);
+  const bool has_seqs = has_all_before(producer_, end_.seq);
+  std::string ids = destination_.current_ids();
+  if (!has_seqs || ids != ids_) end_.seq = seq_after(producer_, end_.entries);
+  ids_ = std::move(ids);
+  checked_at_ = now();
 }
 
 void Upload::flush() {
@@ -250,12 +274,10 @@ void Upload::await_oldest() {
   Flight flight = std::move(flights_.front());
   flights_.pop_front();
   const uint64_t next = flight.landed.get();
-  if (flight.producer == producer_) next_seq_ = std::max(next_seq_, next);
+  if (flight.producer == producer_) end_.seq = std::max(end_.seq, next);
   see(flight.producer, next);
   conflicts_ = 0;
-  if (lone_entries_ > 0) return;
-  input_.forget();
-  has_forgotten_ = true;
+  if (lone_entries_ == 0) input_.forget();
 }
 
 void Upload::start() {

@@ -53,6 +53,8 @@ class Upload {
   uint64_t safe() const { return matcher_->matched() + sent_ - sent_before_start_; }
 
  private:
+  using End = Matcher::End;
+
   // Some batches of one chain, which a thread sends in turn.
   struct Flight {
     std::string producer;
@@ -65,11 +67,13 @@ class Upload {
   bool may_grow() const;
   size_t share() const;
   void send(std::launch launch = std::launch::async);
-  void put(const std::string& producer, uint64_t& seq, const tensor::Entries& batch);
-  uint64_t put_from_pipe(const std::string& producer, uint64_t seq, const tensor::Entries& batch);
-  void check_pipe(const std::string& producer, uint64_t next);
+  void put(const std::string& producer, End& end, const tensor::Entries& batch);
+  uint64_t put_from_pipe(const std::string& producer, End end, const tensor::Entries& batch);
+  uint64_t seq_after(const std::string& producer, uint64_t entries);
+  bool has_all_before(const std::string& producer, uint64_t seq);
   void see(const std::string& producer, uint64_t next);
   void require_earlier_batches();
+  void check_pipe();
   void flush();
   bool is_flying(const std::string& producer) const;
   bool has_landed() const;
@@ -89,6 +93,7 @@ class Upload {
   std::optional<Matcher> matcher_;
   bool is_blocked_ = false;
   bool has_paused_ = false;  // Since the last batch.
+  Time checked_at_ = std::chrono::steady_clock::now();
 
   struct Seen {
     std::string producer;
@@ -99,7 +104,7 @@ class Upload {
 
   size_t chains_ = 0;  // As the matcher counted them when `producer_` was taken.
   std::string producer_;
-  uint64_t next_seq_ = 0;
+  End end_;
   size_t lone_entries_ = 0;            // How many more go in batches of their own.
   std::vector<tensor::Entries> full_;  // They go before `batch_`.
   tensor::Entries batch_;
@@ -108,8 +113,7 @@ class Upload {
   std::atomic<uint64_t> outside_window_ = 0;
   uint64_t sent_before_start_ = 0;
   size_t conflicts_ = 0;
-  bool has_forgotten_ = false;               // A pipe cannot go back from then on.
-  std::atomic<bool> has_lost_rows_ = false;  // Of a pipe, by a restore.
+  bool has_lost_rows_ = false;  // Of a pipe's earlier chains, by a restore.
   std::atomic<size_t> unlanded_ = 0;
   std::deque<Flight> flights_;
 };
