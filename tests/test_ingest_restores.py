@@ -1,6 +1,7 @@
 """`tidecp ingest --follow` stores each row once when the cluster is restored from a backup, or says that it cannot."""
 
 import json
+import os
 import signal
 import subprocess
 import threading
@@ -132,8 +133,9 @@ def test_a_rerun_completes_a_pipe_that_never_paused(site: Site) -> None:
             return port
 
         write(HEADER + site.rows([1, 2, 3]))
+        site.await_rows([1, 2, 3])
         writer = pool.submit(trickle)
-        eventually("a second lot", lambda: (held := site.held()) and held.total() > 120)
+        eventually("a second lot", lambda: (held := site.held()) and held.total() > 3)
         with site.between_two_looks(), restoring(site):
             pass
         done.set()
@@ -154,6 +156,21 @@ def test_a_pipe_stores_the_rows_behind_those_that_a_restore_lost(site: Site) -> 
         write(site.rows([4]))
     site.ingest(site.log("other.csv", [5]))
     assert 4 in eventually("a version", site.held)
+
+
+def test_a_follower_of_a_named_pipe_ends_if_a_restore_lost_its_rows(site: Site) -> None:
+    os.mkfifo(pipe := site.folder / "flows.pipe")
+    back_up(site)
+    with site.following(pipe, status=1), pipe.open("w", buffering=1) as writer:
+        writer.write(json_rows(site, [1, 2, 3]))
+        site.await_rows([1, 2, 3])
+        time.sleep(PAUSE_SECONDS)
+        with restoring(site):
+            pass
+        writer.write(json_rows(site, [4]))
+        eventually("the follower's end", lambda: site.follower.poll() is not None)
+    site.ingest(site.write("flows.json", json_rows(site, range(1, 5))))
+    site.await_rows(range(1, 5))
 
 
 def test_a_join_completes_a_pipe_that_began_after_the_backup(site: Site) -> None:

@@ -86,22 +86,12 @@ class ToCluster final : public Destination {
 
   // The cluster may be restored from a backup between two attempts.
   uint64_t put(const std::string& producer, uint64_t seq, const tensor::Entries& entries) override {
-    return send(producer, seq, entries, [&, ids = known_ids()] {
+    const auto after_failure = [&, ids = known_ids()] {
       require_all_before(producer, seq);
       if (seq > 0 && current_ids() != ids) {
         throw Error(Code::kConflict, "the cluster may have been restored from a backup");
       }
-    });
-  }
-
-  uint64_t put_despite_restore(const std::string& producer, uint64_t seq,
-                               const tensor::Entries& entries) override {
-    return send(producer, seq, entries, nullptr);
-  }
-
- private:
-  uint64_t send(const std::string& producer, uint64_t seq, const tensor::Entries& entries,
-                const std::function<void()>& after_failure) {
+    };
     const uint64_t outside_window =
         client::Sender(cluster_, {.patience = patience_,
                                   .can_split = entries.size() >= kParts,
@@ -112,6 +102,7 @@ class ToCluster final : public Destination {
     return outside_window;
   }
 
+ private:
   // One attempt may take all the time that it is given, on a connection that has gone dead.
   boost::json::value get(std::string_view target) {
     const Time deadline = std::chrono::steady_clock::now() + patience_.load();

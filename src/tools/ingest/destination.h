@@ -45,16 +45,10 @@ class Destination {
   virtual std::string current_ids() { return {}; }
 
   // Returns, once the batch is acknowledged, how many of its entries retention leaves out.
-  // Throws kConflict if its id has other content, and kGone
-  // if the id is taken and its content can no longer be compared.
+  // Throws kConflict if its id has other content or the cluster may have been restored meanwhile,
+  // and kGone if the id is taken and its content can no longer be compared.
   virtual uint64_t put(const std::string& producer, uint64_t seq,
                        const tensor::Entries& entries) = 0;
-
-  // put() also throws kConflict if the cluster may have been restored meanwhile. This goes on.
-  virtual uint64_t put_despite_restore(const std::string& producer, uint64_t seq,
-                                       const tensor::Entries& entries) {
-    return put(producer, seq, entries);
-  }
 };
 
 inline constexpr Duration kLookUpRound = 30s;
