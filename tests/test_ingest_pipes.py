@@ -149,6 +149,19 @@ def test_a_removed_pipe_waits_for_the_writer_that_has_it_open(site: Site, pipe: 
         site.await_rows([1, 2, 3, 4])
 
 
+def test_a_pipe_that_is_removed_while_it_is_read_is_no_failure(site: Site, pipe: Path) -> None:
+    with site.following(pipe):
+        with pipe.open("w", buffering=1) as writer:
+            writer.write(HEADER + site.rows([1, 2]))
+            site.await_rows([1, 2])
+            os.utime(pipe, (0, 0))
+            with pytest.raises(subprocess.TimeoutExpired):
+                site.follower.wait(2)
+            pipe.unlink()
+            writer.write(site.rows([3]))
+        site.await_rows([1, 2, 3])
+
+
 def test_a_pipe_that_is_made_late_outlasts_the_patience(site: Site, pipe: Path) -> None:
     pipe.unlink()
     said = site.folder / "said"

@@ -494,7 +494,7 @@ void Watcher::let_go() {
       const auto is_packed_copy = [&](const auto& other) {
         return other.second.path == item.path + ".gz";
       };
-      if (!is_done && item.caught_up_at != item.stamp &&
+      if (item.is_regular && !is_done && item.caught_up_at != item.stamp &&
           std::ranges::none_of(items_, is_packed_copy)) {
         fail(item.path, "it went away before it could be read, so rows may be missing");
       }
