@@ -48,6 +48,7 @@ class Node final : public serve::Service {
   // For tests. They need the lock.
   ledger::Ledger& ledger() { return ledger_; }
   const fragments::Store& log() const { return log_; }
+  const versions::Holder& holder() const { return holder_; }
 
  private:
   void start();

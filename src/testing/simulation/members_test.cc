@@ -55,6 +55,88 @@ TEST_F(Members, ASilentNodeIsReplacedThoughItIsStillAWorker) {
   cluster().start(other);
 }
 
+// Node 2 is replaced by a machine that is too small for a third of the tensor.
+class SmallReplacement : public Members {
+ protected:
+  void SetUp() override {
+    Plan plan = calm_plan(3);
+    plan.options.memory_limit_bytes = 4'000'000'000;
+    found(plan);
+    clients().flood(100);
+    world().run_for(30s);
+    for (const NodeId node : cluster().members())
+      cluster().machine(node).conditions().memory_bytes = 2 * kSmallBytes;
+    world().run_for(40s);
+    ASSERT_GT(state().later.sizing.tensor_bytes, 3 * kSmallBytes);
+    ASSERT_GT(state().tiles_of(2), 0);
+    old_attempt_ = state().attempt;
+  }
+
+  void enrol() {
+    const auto is_taken = [&] { return cluster().leader() && !ask_to_replace(2); };
+    ASSERT_TRUE(world().run_until(is_taken, 1min, 10ms));
+  }
+
+  void install() {
+    cluster().machine(2).conditions().memory_bytes = 0;
+    const auto large = std::exchange(cluster().options().memory_limit_bytes, kSmallBytes);
+    cluster().install(2);
+    ASSERT_TRUE(world().run_until([&] { return cluster().node(2) != nullptr; }, 10s));
+    cluster().options().memory_limit_bytes = large;
+  }
+
+  void set_compute(Duration time) {
+    for (const NodeId node : {0, 1}) cluster().machine(node).conditions().compute = time;
+  }
+
+  bool has_worked() {
+    const ledger::Member& member = *state().roster.find(2);
+    return state().is_worker(2) && member.booted_at > old_attempt_ &&
+           member.booted_at < state().attempt && state().latest()->attempt == state().attempt;
+  }
+
+  // Looks until the new machine has worked on a version.
+  bool gets_old_rows() {
+    const auto has_some = [&] {
+      return std::ranges::any_of(cluster().node(2)->holder().shares(),
+                                 [&](const auto& share) { return share.attempt <= old_attempt_; });
+    };
+    EXPECT_TRUE(world().run_until([&] { return has_some() || has_worked(); }, 5min, 10ms));
+    return has_some();
+  }
+
+  static constexpr uint64_t kSmallBytes = 200'000'000;
+  ledger::AttemptNumber old_attempt_ = 0;
+};
+
+TEST_F(SmallReplacement, GetsNoRowsAndNoTilesAfterAVersionWithoutTheOldMachine) {
+  cluster().stop(2);
+  enrol();
+  ASSERT_TRUE(world().run_until([&] { return state().tiles_of(2) == 0; }, 1min));
+  install();
+  EXPECT_FALSE(gets_old_rows());
+  EXPECT_TRUE(state().later.spared.contains(2));
+}
+
+TEST_F(SmallReplacement, DISABLED_GetsNoRowsWhileTheOthersRecover) {
+  cluster().stop(2);
+  ASSERT_TRUE(world().run_until([&] { return !state().is_worker(2); }, 1min));
+  set_compute(100ms);
+  enrol();
+  install();
+  EXPECT_FALSE(gets_old_rows());
+  set_compute(cluster().plan().compute);
+}
+
+TEST_F(SmallReplacement, DISABLED_GetsNoTilesAfterAStopOfAll) {
+  for (const NodeId node : {0, 1, 2}) cluster().stop(node);
+  for (const NodeId node : {0, 1}) cluster().start(node);
+  enrol();
+  install();
+  ASSERT_TRUE(world().run_until([&] { return has_worked(); }, 1min, 10ms));
+  EXPECT_EQ(state().tiles_of(2), 0);
+}
+
 // One list of the founders is then enough for a snapshot of the control log.
 TEST_F(Members, AFoundingThatIsCutShortIsDoneAgainHoweverShortTheLog) {
   Plan plan = calm_plan(3);
